@@ -58,13 +58,13 @@ impl Figures {
     }
 }
 
-pub fn figures(shape: &Shape, faults: &Faults, timings: &Timings, records: &[Record]) -> Vec<Figure> {
+pub fn figures(shape: &Shape, faults: &Faults, timings: &Timings, all_orders: u64, records: &[Record]) -> Vec<Figure> {
     let mut figures = Figures::default();
     tablets(&mut figures, shape, timings);
     orders(&mut figures, timings);
     under_faults(&mut figures, faults, timings);
     replays(&mut figures, timings, records);
-    disk(&mut figures, shape, timings, records);
+    disk(&mut figures, shape, all_orders as f64, records);
     memory(&mut figures, shape, records);
     figures.0
 }
@@ -156,7 +156,7 @@ fn replays(figures: &mut Figures, timings: &Timings, records: &[Record]) {
 
 /// Patches and orders share a log, so the two targets are summed over what the run added. With `--order-rate 0
 /// --hold-probe-rate 0` or `--tablets 0`, the figure is the one for a patch or for an order.
-fn disk(figures: &mut Figures, shape: &Shape, timings: &Timings, records: &[Record]) {
+fn disk(figures: &mut Figures, shape: &Shape, orders: f64, records: &[Record]) {
     let sizes = |wanted: bool| -> BTreeMap<u32, (u64, u64)> {
         pick(records, |record| match *record {
             Record::Sized { plant, at_end, entries, disk_bytes } if at_end == wanted => {
@@ -168,7 +168,6 @@ fn disk(figures: &mut Figures, shape: &Shape, timings: &Timings, records: &[Reco
     let (before, after) = (sizes(false), sizes(true));
     let growth = after.iter().filter_map(|(plant, size)| Some(size.0.saturating_sub(before.get(plant)?.0))).max();
     let patches = (shape.shift_patches() * u64::from(shape.shifts)) as f64;
-    let orders = (timings.answers.prompt.count() + timings.answers.waited.count()) as f64;
     let each = |bytes: f64| bytes / (patches + orders);
     let targets = [each(16.0 * patches + 350.0 * orders), each(10.0 * patches + 200.0 * orders)];
     let label = "disk for a patch or an order, in this run's mix";

@@ -20,7 +20,7 @@ pub use self::faults::Faults;
 use self::figures::Figure;
 use self::timings::Timings;
 use crate::plan::Plan;
-use crate::records::Record;
+use crate::records::{Answers, Record};
 use crate::workload::{Shape, Workload};
 
 /// How a report is given.
@@ -56,14 +56,22 @@ impl Report {
         let workload = Workload::new(plan.shape.clone());
         let (timed, converged_us) = faults.sift(&workload, records);
         let timings = Timings { converged_us, ..Timings::join(&workload, &timed) };
+        // Those of a lost plant too, which are not timed.
+        let mut answers = Answers::default();
+        for record in records {
+            if let Record::Orders { answers: more, .. } = record {
+                answers.merge(more);
+            }
+        }
+        let orders = answers.kinds.values().flatten().sum();
         Report {
             shape: plan.shape.clone(),
             hosts: pick(records, |record| match record {
                 Record::Started { host, cores, .. } => Some((host.clone(), *cores)),
                 _ => None,
             }),
-            figures: figures::figures(&plan.shape, faults, &timings, records),
-            orders: timings.answers.kinds.clone(),
+            figures: figures::figures(&plan.shape, faults, &timings, orders, records),
+            orders: answers.kinds,
             history_hash: check::common_hash(plan, records),
             notes: notes(plan, faults, &timings, records),
             wrong: check::check(plan, &workload, records),

@@ -75,6 +75,7 @@ fn faults_change_what_is_timed_and_not_what_is_checked() {
     };
     let lost = Faults { lost_plant: Some(2), split_s: None };
     assert_eq!(figure(&records, &lost, "lost_catch_up_max"), 2.0);
+    assert!(Report::new(&plan, &records, &lost).to_string().contains("1000 acknowledged patches and 80 orders"));
     let last_due_us = Workload::new(plan.shape.clone()).probes(0).last().unwrap().0;
     let split = Faults { lost_plant: None, split_s: Some(vec![0, 2]) };
     assert_eq!(figure(&records, &split, "converged"), (last_due_us + 1_000_000) as f64 / 1e6);
