@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Builder;
 
 use crate::host::{Interrupted, Share};
 use crate::plan::{Checking, Plan};
@@ -198,7 +199,10 @@ fn with_nodes(share: &Share, work: impl Future<Output = Result<()>>) -> Result<(
     // keeps its lower limit, which is enough for a small run.
     let files = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(share.threads()).enable_all().build()?;
+    let runtime = match share.threads() {
+        1 => Builder::new_current_thread().enable_all().build()?,
+        threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build()?,
+    };
     let outcome = runtime.block_on(work);
     // Tasks go first, since they expect their nodes to be there.
     share.cancel();

@@ -115,7 +115,8 @@ impl Plan {
 
     /// Where a tablet goes while its own plant does not answer: another at that site, if there is one.
     pub fn stand_in(&self, home: u32, tablet: u32) -> u32 {
-        let near = self.hosts.iter().filter(|host| host.site == self.host_of_plant(home).site);
+        let site = &self.host_of_plant(home).site;
+        let near = self.hosts.iter().filter(|host| host.site == *site);
         let near: Vec<_> = near.flat_map(|host| &host.plants).filter(|plant| **plant != home).collect();
         near.get(tablet as usize % near.len().max(1)).map_or(home, |plant| **plant)
     }

@@ -1,33 +1,28 @@
 //! A client for one node's public HTTP API.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::{Method, Request, StatusCode};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::http::{Client, Response};
 use crate::workload::{Node, Part};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
-/// Connections kept open to one node between requests.
-const IDLE_CONNECTIONS_MAX: usize = 64;
+const KNOWN: &str = "/v1/known";
 
 #[derive(Clone)]
 pub struct Api {
     pub node: Node,
-    client: Client<HttpConnector, Full<Bytes>>,
-    address: String,
+    client: Arc<Client>,
     authorization: String,
     patience: Duration,
 }
@@ -68,7 +63,7 @@ pub struct Reading {
 
 /// The answer to the last try of a request.
 pub struct Answer {
-    status: StatusCode,
+    found: bool,
     pub body: Bytes,
     pub sent_at: Instant,
     pub retries: u32,
@@ -76,15 +71,12 @@ pub struct Answer {
 
 impl Api {
     pub fn new(node: Node, address: String, token: &str, patience: Duration) -> Api {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        let mut builder = Client::builder(TokioExecutor::new());
-        let client = builder.pool_max_idle_per_host(IDLE_CONNECTIONS_MAX).build(connector);
-        Api { node, client, address, authorization: format!("Bearer {}", token.trim()), patience }
+        let authorization = format!("authorization: Bearer {}\r\n", token.trim());
+        Api { node, client: Arc::new(Client::new(address)), authorization, patience }
     }
 
     pub async fn status(&self) -> Result<Status> {
-        self.parse(&self.call(Method::GET, "/v1/status", None, Bytes::new()).await?.body)
+        self.parse(&self.call("GET", "/v1/status", None, Bytes::new()).await?.body)
     }
 
     /// Saves patches, given as JSON Lines, and returns their ids. Sending them again with the same key saves nothing new.
@@ -93,16 +85,21 @@ impl Api {
         struct Saved {
             ids: Vec<String>,
         }
-        Ok(self.parse::<Saved>(&self.call(Method::POST, "/v1/patches", Some(key), lines.into()).await?.body)?.ids)
+        Ok(self.parse::<Saved>(&self.call("POST", "/v1/patches", Some(key), lines.into()).await?.body)?.ids)
     }
 
     pub async fn order(&self, body: String) -> Result<Receipt> {
-        self.parse(&self.call(Method::POST, "/v1/orders", None, body.into()).await?.body)
+        self.parse(&self.call("POST", "/v1/orders", None, body.into()).await?.body)
     }
 
     pub async fn follow(&self, parts: &[impl ToString]) -> Result<()> {
-        let body = json!({"parts": parts.iter().map(ToString::to_string).collect::<Vec<_>>()});
-        self.call(Method::PUT, "/v1/worklist", None, body.to_string().into()).await.map(drop)
+        self.call("PUT", "/v1/worklist", None, list_of(parts)).await.map(drop)
+    }
+
+    /// What the node says of the first of these parts that it does not know, if there is one.
+    pub async fn unknown(&self, parts: &[Part]) -> Result<Option<String>> {
+        let answer = self.call("POST", KNOWN, None, list_of(parts)).await?;
+        Ok((!answer.found).then(|| String::from_utf8_lossy(&answer.body).into_owned()))
     }
 
     pub async fn sync(&self, peer: &str) -> Result<(Exchange, Answer)> {
@@ -112,7 +109,7 @@ impl Api {
     /// Tries the peers in turn until a sync succeeds.
     pub async fn sync_any(&self, peers: &[&str]) -> Result<(Exchange, Answer)> {
         let body = |retries: u32| json!({"peer": peers[retries as usize % peers.len()]}).to_string().into();
-        let answer = self.call_with(Method::POST, "/v1/sync", None, body).await?;
+        let answer = self.call_with("POST", "/v1/sync", None, body).await?;
         Ok((self.parse(&answer.body)?, answer))
     }
 
@@ -133,36 +130,42 @@ impl Api {
 
     async fn about(&self, what: &str, part: &str, more: &str) -> Result<Option<Bytes>> {
         let path = format!("/v1/{what}?part={}{more}", utf8_percent_encode(part, NON_ALPHANUMERIC));
-        let answer = self.call(Method::GET, &path, None, Bytes::new()).await?;
-        Ok(answer.status.is_success().then_some(answer.body))
+        let answer = self.call("GET", &path, None, Bytes::new()).await?;
+        Ok(answer.found.then_some(answer.body))
     }
 
     /// Sends a request until it succeeds or patience runs out. Every request here is safe to repeat. A node may be
-    /// busy, catching up or out of reach of its peer; any other error, but a GET's 404, ends the run.
-    async fn call(&self, method: Method, path: &str, key: Option<&str>, body: Bytes) -> Result<Answer> {
+    /// busy, catching up or out of reach of its peer; any other error, but an unknown part, ends the run.
+    async fn call(&self, method: &str, path: &str, key: Option<&str>, body: Bytes) -> Result<Answer> {
         self.call_with(method, path, key, |_| body.clone()).await
     }
 
     /// `body` is given the number of tries that have failed.
     async fn call_with(
         &self,
-        method: Method,
+        method: &str,
         path: &str,
         key: Option<&str>,
         body: impl Fn(u32) -> Bytes,
     ) -> Result<Answer> {
+        let headers = match key {
+            Some(key) => {
+                format!("{}idempotency-key: {key}\r\ncontent-type: application/x-ndjson\r\n", self.authorization)
+            }
+            None => format!("{}content-type: application/json\r\n", self.authorization),
+        };
         let mut last = Cow::Borrowed("no answer");
         let tries = async {
             let (mut pause, mut retries) = (RETRY_PAUSE_MIN, 0);
             loop {
                 let sent_at = Instant::now();
-                match self.send(&method, path, key, body(retries)).await {
-                    Ok((status, body)) => {
-                        if status.is_success() || (status == StatusCode::NOT_FOUND && method == Method::GET) {
-                            return Ok(Answer { status, body, sent_at, retries });
+                match self.client.send(method, path, &headers, &body(retries)).await {
+                    Ok(Response { status, body }) => {
+                        if (200..300).contains(&status) || (status == 404 && (method == "GET" || path == KNOWN)) {
+                            return Ok(Answer { found: status != 404, body: body.into(), sent_at, retries });
                         }
                         let problem = format!("{status}: {}", String::from_utf8_lossy(&body));
-                        if !matches!(status.as_u16(), 502..=504) {
+                        if !matches!(status, 502..=504) {
                             bail!(problem);
                         }
                         last = problem.into();
@@ -177,15 +180,8 @@ impl Api {
         let outcome = outcome.unwrap_or_else(|_| Err(anyhow!("no success in {:?}: {last}", self.patience)));
         outcome.with_context(|| format!("{method} {path} at {}", self.node))
     }
+}
 
-    async fn send(&self, method: &Method, path: &str, key: Option<&str>, body: Bytes) -> Result<(StatusCode, Bytes)> {
-        let mut request = Request::builder().method(method).uri(format!("http://{}{path}", self.address));
-        request = request.header("authorization", &self.authorization);
-        request = match key {
-            Some(key) => request.header("idempotency-key", key).header("content-type", "application/x-ndjson"),
-            None => request.header("content-type", "application/json"),
-        };
-        let response = self.client.request(request.body(Full::new(body))?).await?;
-        Ok((response.status(), response.into_body().collect().await?.to_bytes()))
-    }
+fn list_of(parts: &[impl ToString]) -> Bytes {
+    json!({"parts": parts.iter().map(ToString::to_string).collect::<Vec<_>>()}).to_string().into()
 }

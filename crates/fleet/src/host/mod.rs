@@ -6,6 +6,7 @@
 pub mod api;
 mod clock;
 pub mod folders;
+mod http;
 mod inspect;
 mod nodes;
 mod plants;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -91,13 +91,17 @@ fn lookout(share: &Share, host: &Host) -> Option<u32> {
     host.tablets.iter().copied().find(|&tablet| tablet < share.plan.shape.tricklers().end)
 }
 
+/// One question to each plant covers all the markers, of which there may be one for each host.
 async fn plants_await(share: &Share, markers: impl Iterator<Item = Part>) -> Result<()> {
-    for marker in markers {
-        for &plant in &share.host.plants {
-            let api = &share.api(Node::Plant(plant));
-            let shown = || async move { Ok(api.reading(marker, "").await?.is_some()) };
-            share.poll_until(format!("{} shows {marker}", api.node), shown).await?;
-        }
+    let markers: &[Part] = &markers.collect::<Vec<_>>();
+    for &plant in &share.host.plants {
+        let (api, lacking) = (&share.api(Node::Plant(plant)), &Mutex::new(None));
+        let shown = || async move {
+            let unknown = api.unknown(markers).await?;
+            Ok(unknown.map(|answer| *lacking.lock() = Some(answer)).is_none())
+        };
+        let outcome = share.poll_until(format!("{} shows every marker", api.node), shown).await;
+        outcome.with_context(|| lacking.lock().take().unwrap_or_else(|| "awaiting markers".into()))?;
     }
     Ok(())
 }

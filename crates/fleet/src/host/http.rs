@@ -1,0 +1,122 @@
+//! HTTP/1.1 to one node on loopback.
+//!
+//! The load generator shares its plant's cores. A general client hands each request to a task that owns the connection,
+//! and each answer back. Here the caller holds the connection, so a request is one write and nearly always one read.
+
+use anyhow::{Context, Result, bail, ensure};
+use httparse::Status::Complete;
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+/// Connections kept open between requests. A slow plant answers hundreds of orders at once, and should not then have to
+/// accept as many connections again.
+const IDLE_CONNECTIONS_MAX: usize = 1_024;
+const HEADERS_MAX: usize = 32;
+const LINE_BYTES_MAX: u64 = 8 << 10;
+
+type Connection = BufReader<TcpStream>;
+
+pub struct Client {
+    address: String,
+    idle: Mutex<Vec<Connection>>,
+}
+
+pub struct Response {
+    pub status: u16,
+    pub body: Vec<u8>,
+}
+
+impl Client {
+    pub fn new(address: String) -> Client {
+        Client { address, idle: Mutex::default() }
+    }
+
+    /// Each line of `headers` ends in CRLF. A call that fails, or is dropped, closes its connection.
+    pub async fn send(&self, method: &str, path: &str, headers: &str, body: &[u8]) -> Result<Response> {
+        let idle = self.idle.lock().pop();
+        let mut connection = match idle {
+            Some(connection) => connection,
+            None => {
+                let stream = TcpStream::connect(&self.address).await?;
+                stream.set_nodelay(true)?;
+                BufReader::new(stream)
+            }
+        };
+        let (host, length) = (&self.address, body.len());
+        let head = format!("{method} {path} HTTP/1.1\r\nhost: {host}\r\ncontent-length: {length}\r\n{headers}\r\n");
+        connection.write_all(&[head.as_bytes(), body].concat()).await?;
+        let (response, stays_open) = read_response(&mut connection).await?;
+        let mut idle = self.idle.lock();
+        if stays_open && idle.len() < IDLE_CONNECTIONS_MAX {
+            idle.push(connection);
+        }
+        Ok(response)
+    }
+}
+
+/// Also says whether the connection can take another request. An answer that is cut short is an error.
+async fn read_response(from: &mut (impl AsyncBufReadExt + Unpin)) -> Result<(Response, bool)> {
+    let mut head = Vec::with_capacity(512);
+    for _ in 0..HEADERS_MAX {
+        read_line(from, &mut head).await?;
+        if head.ends_with(b"\r\n\r\n") {
+            break;
+        }
+    }
+    let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
+    let mut parsed = httparse::Response::new(&mut headers);
+    ensure!(parsed.parse(&head)?.is_complete(), "the answer has too many headers");
+    let header = |name: &str| parsed.headers.iter().find(|h| h.name.eq_ignore_ascii_case(name)).map(|h| h.value);
+    let mut body = Vec::new();
+    match (header("content-length"), header("transfer-encoding")) {
+        (Some(length), None) => read_exactly(from, std::str::from_utf8(length)?.parse()?, &mut body).await?,
+        (None, Some(b"chunked")) => while read_chunk(from, &mut body).await? {},
+        _ => bail!("the answer has neither a length nor chunks"),
+    }
+    let stays_open = header("connection") != Some(b"close");
+    Ok((Response { status: parsed.code.context("the answer has no status")?, body }, stays_open))
+}
+
+/// Says whether more follow.
+async fn read_chunk(from: &mut (impl AsyncBufReadExt + Unpin), body: &mut Vec<u8>) -> Result<bool> {
+    let mut line = Vec::new();
+    read_line(from, &mut line).await?;
+    let Ok(Complete((_, size_bytes))) = httparse::parse_chunk_size(&line) else { bail!("a chunk has no size") };
+    read_exactly(from, size_bytes, body).await?;
+    ensure!(from.read_u16().await?.to_be_bytes() == *b"\r\n", "a chunk is longer than its size");
+    Ok(size_bytes > 0)
+}
+
+async fn read_line(from: &mut (impl AsyncBufReadExt + Unpin), into: &mut Vec<u8>) -> Result<()> {
+    let read_bytes = from.take(LINE_BYTES_MAX).read_until(b'\n', into).await?;
+    ensure!(read_bytes > 0 && into.ends_with(b"\n"), "the connection closed, or a line is too long");
+    Ok(())
+}
+
+async fn read_exactly(from: &mut (impl AsyncBufReadExt + Unpin), size_bytes: u64, into: &mut Vec<u8>) -> Result<()> {
+    let read_bytes = from.take(size_bytes).read_to_end(into).await?;
+    ensure!(read_bytes as u64 == size_bytes, "the connection closed inside the answer");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_answer_is_read_whole_and_no_further_or_is_an_error() {
+        let sized = "HTTP/1.1 404 Not Found\r\nContent-Length: 5\r\nconnection: close\r\n\r\nab\r\nc";
+        let chunked = "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n2\r\nab\r\n3\r\n\r\nc\r\n0\r\n\r\n";
+        for (answer, status) in [(sized, 404), (chunked, 200)] {
+            let followed = format!("{answer}next");
+            let mut bytes = followed.as_bytes();
+            let (response, stays_open) = read_response(&mut bytes).await.unwrap();
+            assert_eq!((response.status, &response.body[..], stays_open), (status, &b"ab\r\nc"[..], status == 200));
+            assert_eq!(bytes, b"next");
+            for cut in 0..answer.len() {
+                assert!(read_response(&mut &answer.as_bytes()[..cut]).await.is_err(), "{cut}");
+            }
+        }
+    }
+}
