@@ -5,7 +5,6 @@
 //! admitted: nearly always their packs come, and they are dropped. If not, see [`crate::orphans`].
 
 use crate::download::Purpose;
-use crate::intake::problem_of;
 use crate::message::{ChainTip, Want};
 use crate::room::Waiting;
 use crate::support::{Lanes, survey};
@@ -103,7 +102,7 @@ impl Causes {
             .and(Error::check_limit("suffixes of one tablet's causes", answers.len() as u64 + 1, ANSWER_SUFFIXES_MAX))
             .and(Error::check_limit("bytes of held causes", held_bytes + size_bytes, HELD_BYTES_MAX))
             .map(|()| answers.push(answer))
-            .map_err(|error| problem_of(&error))
+            .map_err(|error| Problem::of_store(&error))
     }
 }
 

@@ -156,7 +156,7 @@ impl Exchange {
             let fresh = || Partial { spool: self.host.store().spool(), hasher: Box::default() };
             let mut partial = download.partial.take().unwrap_or_else(fresh);
             if let Err(error) = partial.spool.append(&bytes) {
-                self.cancel(transfer, crate::intake::problem_of(&error));
+                self.cancel(transfer, Problem::of_store(&error));
                 return Ok(());
             }
             if last && matches!(download.purpose, Purpose::Causes) {

@@ -231,7 +231,7 @@ impl Exchange {
                 pages.into_iter().for_each(|page| exchange.send(id, &Message::Statement(page)));
                 exchange.download(id, Want::Lanes { since, saved }, Purpose::Lanes { peer });
             }
-            failed => exchange.on_lanes_fetched(id, peer, End::Done, failed.err().map(Problem::Deferred)),
+            failed => exchange.on_lanes_fetched(id, peer, End::Done, failed.err().map(Problem::deferred)),
         };
         if lanes.is_empty() {
             ask(self, Ok(Vec::new()));
@@ -262,8 +262,7 @@ impl Exchange {
             memory.stated.clear();
             self.follower.once.entry(id).or_default().extend(fetch.once);
             if !again {
-                let problem =
-                    problem.unwrap_or_else(|| Problem::Deferred("the peer did not answer the work list".to_owned()));
+                let problem = problem.unwrap_or_else(|| Problem::deferred("the peer did not answer the work list"));
                 self.note_problem(id, &problem);
                 self.follower.due_ms.insert(id, self.now.steady_ms + RETRY_MS);
             }
@@ -276,7 +275,7 @@ impl Exchange {
         if again {
             self.follower.due_ms.insert(id, 0);
         } else if link.opening.refetches > 3 {
-            self.note_problem(id, &Problem::Deferred("the peer keeps forgetting the work list".to_owned()));
+            self.note_problem(id, &Problem::deferred("the peer keeps forgetting the work list"));
         }
         self.link_ids(|_| true).into_iter().for_each(|id| self.owed.stir(id));
     }

@@ -122,7 +122,7 @@ impl Exchange {
             return reply(Err(Problem::Unreachable("no peer was named, and this node has no --peer".to_owned())));
         };
         if self.owed.dialling.len() + self.link_ids(|link| link.opening.sync.is_some()).len() >= SYNCS_MAX {
-            return reply(Err(Problem::Deferred(format!("{SYNCS_MAX} syncs are under way already"))));
+            return reply(Err(Problem::deferred(format!("{SYNCS_MAX} syncs are under way already"))));
         }
         let link = self.dial(&address);
         self.owed.dialling.insert(link, Sync { address, reply, called_ms: self.now.steady_ms, saved_ms: None });
@@ -206,9 +206,9 @@ impl Exchange {
             }
             for ((writer, tip), asked) in postponed.tips {
                 let gone = match (self.waiting.missing(writer, tip), self.refusal_of(id)) {
-                    (Some(missing), _) => crate::offer::deferral(missing),
+                    (Some(missing), _) => Problem::missing(missing),
                     (None, Some(reason)) => Problem::Refused(reason.to_owned()),
-                    (None, None) => Problem::Deferred("the suffix is no longer held here: offer it again".to_owned()),
+                    (None, None) => Problem::deferred("the suffix is no longer held here: offer it again"),
                 };
                 let outcome = self.outcome_for(id, writer, tip).unwrap_or(Outcome::Problem(gone));
                 self.answer_now(id, (writer, tip), outcome, asked);
@@ -317,8 +317,8 @@ impl Exchange {
         let Some(sync) = link.opening.sync.take() else { return };
         let problem = match (link.opening.problem.take(), theirs) {
             (_, Some(Problem::Refused(reason))) => Some(Problem::Refused(format!("by {}: {reason}", link.peer.name()))),
-            (None, Some(Problem::Deferred(reason) | Problem::Unreachable(reason))) => {
-                Some(Problem::Deferred(format!("by {}: {reason}", link.peer.name())))
+            (None, Some(Problem::Deferred(crate::Deferral { reason, .. }) | Problem::Unreachable(reason))) => {
+                Some(Problem::deferred(format!("by {}: {reason}", link.peer.name())))
             }
             (ours, _) => ours,
         };

@@ -1,6 +1,6 @@
 //! What two nodes say to each other. `docs/protocol.md` describes the conversation.
 
-use crate::Standing;
+use crate::{Problem, Standing};
 use bytes::Bytes;
 use twinlaw_history::{Hash, PhotoId, Position, Prefix, Tip, WriterId, cbor_enum, cbor_struct};
 use twinlaw_store::Missing;
@@ -177,18 +177,6 @@ pub(crate) enum Outcome {
 }
 cbor_enum!(Outcome, "an outcome" { 0 => Held { safe }, 1 => Shelved(problem), 2 => Problem(problem) });
 
-/// Why an exchange did not end level.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Problem {
-    /// A cause is missing, or a node is busy or has trouble of its own. Trying again later can work.
-    Deferred(String),
-    /// The history is invalid.
-    Refused(String),
-    /// The peer could not be reached, or the link broke.
-    Unreachable(String),
-}
-cbor_enum!(Problem, "a kind of problem" { 0 => Deferred(reason), 1 => Refused(reason), 2 => Unreachable(reason) });
-
 impl Message {
     /// Cuts a peer's reason short. It is kept, shown, and repeated in answers that must fit in a message.
     pub fn shorten_problem(&mut self) {
@@ -196,18 +184,8 @@ impl Message {
         | Message::Outcome { outcome: Outcome::Problem(problem) | Outcome::Shelved(Some(problem)), .. }
         | Message::Level { problem: Some(problem), .. } = self
         {
-            let (Problem::Deferred(reason) | Problem::Refused(reason) | Problem::Unreachable(reason)) = problem;
+            let reason = problem.reason_mut();
             *reason = crate::status::shorten(reason);
-        }
-    }
-}
-
-impl std::fmt::Display for Problem {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Problem::Deferred(reason) => write!(f, "deferred: {reason}"),
-            Problem::Refused(reason) => write!(f, "refused: {reason}"),
-            Problem::Unreachable(reason) => write!(f, "unreachable: {reason}"),
         }
     }
 }

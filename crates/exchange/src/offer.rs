@@ -87,7 +87,7 @@ impl Exchange {
             None => (!self.is_whole()).then_some(Outcome::Shelved(None)),
             Some(_) if self.waiting.is_adopted(writer, tip) => Some(Outcome::Shelved(None)),
             Some(missing) if self.waiting_tips(writer, true).contains(&tip) => {
-                Some(Outcome::Shelved(Some(deferral(missing))))
+                Some(Outcome::Shelved(Some(Problem::missing(missing))))
             }
             // There is a gap before it, which the peer may be able to fill.
             Some(_) => None,
@@ -224,14 +224,4 @@ impl Exchange {
             }
         });
     }
-}
-
-const CAUSE_MISSING: &str = "a cause is missing";
-
-pub(crate) fn deferral(missing: &Missing) -> Problem {
-    Problem::Deferred(format!("{CAUSE_MISSING}: {missing}"))
-}
-
-pub(crate) fn is_deferral(problem: &Problem) -> bool {
-    matches!(problem, Problem::Deferred(reason) if reason.starts_with(CAUSE_MISSING))
 }

@@ -262,12 +262,12 @@ impl Exchange {
             return;
         }
         for tip in tips {
-            let waits = self.waiting.missing(writer, tip).map(crate::offer::deferral);
+            let waits = self.waiting.missing(writer, tip).map(Problem::missing);
             if self.outcome_of(writer, tip).is_some() || self.waiting_tips(writer, false).contains(&tip) {
                 self.pulls.forget(writer, |wanted| wanted == tip);
             }
             self.pulls.forget_holder((writer, tip), link);
-            let unsent = || Problem::Deferred("the peer did not send what it offered".to_owned());
+            let unsent = || Problem::deferred("the peer did not send what it offered");
             self.fail_owed(link, (writer, tip), &problem.clone().or(waits).unwrap_or_else(unsent));
         }
     }

@@ -56,7 +56,7 @@ impl Exchange {
                 let newcomers = std::mem::take(&mut exchange.sealer.owed_again);
                 exchange.sealer.seal_owed &= newcomers && sealed.is_ok() && exchange.host.needs_seal();
                 if let Err(reason) = sealed {
-                    let problem = Problem::Deferred(format!("this tablet cannot seal its patches: {reason}"));
+                    let problem = Problem::deferred(format!("this tablet cannot seal its patches: {reason}"));
                     exchange.link_ids(|_| true).into_iter().for_each(|id| exchange.note_problem(id, &problem));
                     exchange.carrier.problem = Some(problem);
                 }

@@ -1,6 +1,6 @@
 //! How the exchange meets the world: what it asks of the node's data, and what it asks its driver to do.
 
-use crate::{Exchange, Problem};
+use crate::{Deferral, Exchange, Problem};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -20,7 +20,7 @@ pub trait Host: Send + Sync {
     fn with_chains(&self, visit: &mut dyn FnMut(&mut ChainFrontier));
     /// Every commit since the last call, in log order, and the snapshot just after the last of them.
     fn take_commits(&self) -> (Vec<Commit>, Snapshot);
-    fn admit(&self, suffixes: &[Arc<Verified>]) -> Result<Vec<Admit>, String>;
+    fn admit(&self, suffixes: &[Arc<Verified>]) -> Result<Vec<Admit>, Deferral>;
     /// The runs that the requests lack, with proofs, as one suffix. It is empty if they lack nothing. With it come the
     /// parts that it leaves out, since a proof that they need is not held.
     fn excerpt(

@@ -1,7 +1,7 @@
 //! What the shelf holds of each chain: reading it at a start, and letting suffixes go.
 
 use crate::causes::is_causes;
-use crate::intake::{Origin, Source, problem_of};
+use crate::intake::{Origin, Source};
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
 use crate::{Class, Exchange, Host, Problem};
@@ -137,7 +137,7 @@ impl Exchange {
         let id = self.shelf.current.expect("a suffix was being read");
         self.shelf.unread.remove(&id);
         if let Some(problem @ Problem::Deferred(_)) = problem {
-            self.shelf.unread.insert(id, !crate::offer::is_deferral(problem));
+            self.shelf.unread.insert(id, problem.delay() != Some(crate::Delay::MissingCause));
         }
     }
 
@@ -155,7 +155,7 @@ impl Exchange {
             spool => Ok(spool.map(Loaded::Packs)),
         };
         self.job(Class::Bulk, load, |exchange, loaded| {
-            let problem = loaded.as_ref().err().map(problem_of);
+            let problem = loaded.as_ref().err().map(Problem::of_store);
             problem.iter().for_each(|problem| tracing::warn!(%problem, "a suffix on the shelf cannot be read"));
             if let Ok(Some(Loaded::Packs(spool))) = loaded {
                 return exchange.intake.push(Source::Shelf, spool, Some(Origin { handed: true, ..Origin::default() }));

@@ -165,9 +165,9 @@ impl Exchange {
         } else if everything {
             // Tips that were shown during the stream fail with it, or nothing would ever answer for them.
             let lacking = std::mem::take(&mut behind.tips);
-            let unsent = || Problem::Deferred("the peer did not send what it showed".to_owned());
+            let unsent = || Problem::deferred("the peer did not send what it showed");
             for (writer, tip) in lacking {
-                let waits = self.waiting.missing(writer, tip).map(crate::offer::deferral);
+                let waits = self.waiting.missing(writer, tip).map(Problem::missing);
                 self.fail_owed(id, (writer, tip), &problem.clone().or(waits).unwrap_or_else(unsent));
             }
         }

@@ -156,7 +156,7 @@ impl Exchange {
             || theirs.map(|upload| upload.want_bytes).sum::<usize>() > WANT_BYTES_MAX
         {
             self.links.entry(id).and_modify(|link| _ = of_lanes.then(|| std::mem::take(&mut link.statement)));
-            let busy = Problem::Deferred("the peer is sending this node too much already".to_owned());
+            let busy = Problem::deferred("the peer is sending this node too much already");
             self.end_upload(id, transfer, End::Failed(busy));
             return Ok(());
         }
@@ -248,7 +248,7 @@ impl Exchange {
                     Ok(true) => Ok(reader),
                     Ok(false) => Err(reader.end),
                     Err(error) => {
-                        Err(End::Failed(Problem::Deferred(format!("the peer cannot read its copy: {error}"))))
+                        Err(End::Failed(Problem::deferred(format!("the peer cannot read its copy: {error}"))))
                     }
                 };
                 (messages.iter().map(|message| encode(hops, message)).collect::<Vec<_>>(), cost_bytes, next)

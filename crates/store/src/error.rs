@@ -13,9 +13,9 @@ pub enum Error {
     /// From verifying only: the suffix may be good, but cannot be checked without this.
     #[error("a cause is missing: {0}")]
     Missing(Missing),
-    #[error("{full}: {0}", full = Error::FULL)]
+    #[error("the disk is full: {0}")]
     Full(io::Error),
-    #[error("{failed}: {0}", failed = Error::FAILED)]
+    #[error("the disk failed: {0}")]
     Io(io::Error),
     #[error("{0}")]
     Damaged(Damage),
@@ -36,10 +36,6 @@ pub enum Error {
 }
 
 impl Error {
-    /// How the messages of these two kinds start, for those who get only the message.
-    pub const FULL: &str = "the disk is full";
-    pub const FAILED: &str = "the disk failed";
-
     pub(crate) fn other_fleet(fleet: FleetId) -> Error {
         Refusal::from(Invalid::OtherFleet(fleet)).into()
     }

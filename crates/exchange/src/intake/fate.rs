@@ -2,7 +2,6 @@
 
 use super::{Imported, Origin, Source};
 use crate::message::{Message, Outcome};
-use crate::offer::deferral;
 use crate::{Exchange, Problem};
 use std::sync::Arc;
 use twinlaw_history::{Role, Witness};
@@ -47,7 +46,7 @@ impl Exchange {
                 Ok(Imported { outcome: "carried", entries: parcels.iter().map(|parcel| parcel.entries()).sum() })
             }
             Fate::Deferred { suffix, missing, shelved } => {
-                let problem = deferral(&missing);
+                let problem = Problem::missing(&missing);
                 if !self.defer(suffix, missing, origin, shelved)
                     && let Some(Source::Transfer(transfer)) = source
                 {

@@ -2,19 +2,10 @@
 
 use super::Fate;
 use crate::arrival::Arrival;
-use crate::offer::deferral;
 use crate::{Admit, Host, Problem};
 use std::sync::Arc;
 use twinlaw_history::{Item, Pack, PackBuilder, Role};
 use twinlaw_store::{self as store, Verified};
-
-pub(crate) fn problem_of(error: &store::Error) -> Problem {
-    match error {
-        store::Error::Refused(_) | store::Error::Limit { .. } => Problem::Refused(error.to_string()),
-        store::Error::Missing(missing) => deferral(missing),
-        _ => Problem::Deferred(error.to_string()),
-    }
-}
 
 /// A new writer's enrolment is admitted ahead of its deferred first pack, so that its later packs can be verified and
 /// held too.
@@ -29,7 +20,7 @@ fn hold(host: &dyn Host, suffix: &Verified, shelve: bool) -> Result<(), store::E
                 .for_each(|it| enrolments.push(&Item::Enrolment(it)));
         }
         let enrolments = store.verify_packs([&enrolments.unsealed(fleet)?], store::Source::Peer)?;
-        host.admit(&[Arc::new(enrolments)]).map_err(std::io::Error::other)?;
+        host.admit(&[Arc::new(enrolments)]).map_err(|deferral| std::io::Error::other(deferral.reason))?;
     }
     if shelve { store.shelf().put(&[suffix]) } else { Ok(()) }
 }
@@ -38,17 +29,17 @@ fn hold(host: &dyn Host, suffix: &Verified, shelve: bool) -> Result<(), store::E
 pub(crate) fn admit(host: &dyn Host, suffixes: Vec<Arc<Verified>>, shelve: bool) -> Vec<Fate> {
     let outcomes = match if suffixes.is_empty() { Ok(Vec::new()) } else { host.admit(&suffixes) } {
         Ok(outcomes) => outcomes,
-        Err(reason) => return suffixes.iter().map(|_| Fate::Failed(Problem::Deferred(reason.clone()))).collect(),
+        Err(deferral) => return suffixes.iter().map(|_| Fate::Failed(Problem::Deferred(deferral.clone()))).collect(),
     };
     let fate = |(suffix, outcome): (Arc<Verified>, Admit)| match outcome {
         Admit::Admitted { new_entries, .. } => Fate::Admitted(suffix, new_entries),
         Admit::Known => Fate::Known(suffix),
         Admit::Refused(refusal) => Fate::Failed(Problem::Refused(refusal.to_string())),
-        Admit::Deferred(missing) if suffix.seals().is_empty() => Fate::Failed(deferral(&missing)),
+        Admit::Deferred(missing) if suffix.seals().is_empty() => Fate::Failed(Problem::missing(&missing)),
         Admit::Deferred(missing) => match hold(host, &suffix, shelve) {
             Ok(()) => Fate::Deferred { suffix, missing, shelved: shelve },
             Err(error) => {
-                Fate::Failed(Problem::Deferred(format!("{missing} is missing, and the suffix cannot be held: {error}")))
+                Fate::Failed(Problem::deferred(format!("{missing} is missing, and the suffix cannot be held: {error}")))
             }
         },
     };
@@ -75,7 +66,7 @@ pub(super) fn import(host: &dyn Host, arrivals: Vec<Arc<Arrival>>, whole: bool, 
             Err(error) => Err(error),
         };
         flush(&mut fates, &mut batch);
-        fates.push(fate.unwrap_or_else(|error| Fate::Failed(problem_of(&error))));
+        fates.push(fate.unwrap_or_else(|error| Fate::Failed(Problem::of_store(&error))));
     }
     flush(&mut fates, &mut batch);
     fates

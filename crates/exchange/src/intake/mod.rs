@@ -7,7 +7,7 @@ mod fate;
 mod import;
 
 pub(crate) use fate::Fate;
-pub(crate) use import::{admit, problem_of};
+pub(crate) use import::admit;
 
 use crate::arrival::Arrival;
 use crate::download::Purpose;

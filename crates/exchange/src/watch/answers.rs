@@ -148,7 +148,7 @@ impl Exchange {
         for (link, transfer) in
             self.watches.answers.readers(&answer).into_iter().chain([(request.link, request.transfer)])
         {
-            self.end_upload(link, transfer, End::Failed(Problem::Deferred(reason.clone())));
+            self.end_upload(link, transfer, End::Failed(Problem::deferred(reason.clone())));
         }
         self.watches.answers.parked.retain(|parked| !Arc::ptr_eq(&parked.suffix, &answer.suffix));
     }

@@ -1,10 +1,10 @@
 //! The replica, as the exchange sees it.
 
-use crate::Replica;
+use crate::{Code, Error, Replica};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use twinlaw_exchange::{Admit, Commit, Introduced, LaneRequest, WorkList};
+use twinlaw_exchange::{Admit, Commit, Deferral, Delay, Introduced, LaneRequest, WorkList};
 use twinlaw_history::{ChainFrontier, Identity, Position, Witness};
 use twinlaw_store::{Snapshot, Spool, Store, Verified};
 
@@ -12,6 +12,15 @@ pub(super) struct Host(pub Arc<Replica>);
 
 fn plain<T>(result: crate::Result<T>) -> Result<T, String> {
     result.map_err(|error| error.to_string())
+}
+
+fn deferral(error: Error) -> Deferral {
+    let delay = match error.kind() {
+        Code::DiskFull => Delay::DiskFull,
+        Code::Storage => Delay::DiskFailed,
+        _ => Delay::Other,
+    };
+    Deferral { delay, reason: error.to_string() }
 }
 
 impl twinlaw_exchange::Host for Host {
@@ -39,8 +48,8 @@ impl twinlaw_exchange::Host for Host {
         self.0.take_commits()
     }
 
-    fn admit(&self, suffixes: &[Arc<Verified>]) -> Result<Vec<Admit>, String> {
-        Ok(plain(self.0.admit(suffixes))?.outcomes)
+    fn admit(&self, suffixes: &[Arc<Verified>]) -> Result<Vec<Admit>, Deferral> {
+        Ok(self.0.admit(suffixes).map_err(deferral)?.outcomes)
     }
 
     fn excerpt(

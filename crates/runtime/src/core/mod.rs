@@ -22,7 +22,9 @@ pub use suffix_file::Contents;
 use crate::{Code, Error, Replica, Result, WaitingOrder};
 use std::collections::VecDeque;
 use std::sync::Arc;
-use twinlaw_exchange::{self as exchange, Class, Command, Exchange, Imported, Job, Notice, Now, Problem, Synced};
+use twinlaw_exchange::{
+    self as exchange, Class, Command, Deferral, Delay, Exchange, Imported, Job, Notice, Now, Problem, Synced,
+};
 use twinlaw_history::{PhotoId, Role};
 use twinlaw_store::Spool;
 
@@ -122,8 +124,8 @@ impl Core {
     pub fn import(&mut self, suffix: Spool, reply: Reply<Imported>) {
         // No peer is involved, so trouble with a disk is this node's own.
         let own = |problem| match problem {
-            Problem::Deferred(why) if why.starts_with(twinlaw_store::Error::FULL) => Error::new(Code::DiskFull, why),
-            Problem::Deferred(why) if why.starts_with(twinlaw_store::Error::FAILED) => Error::new(Code::Storage, why),
+            Problem::Deferred(Deferral { delay: Delay::DiskFull, reason }) => Error::new(Code::DiskFull, reason),
+            Problem::Deferred(Deferral { delay: Delay::DiskFailed, reason }) => Error::new(Code::Storage, reason),
             problem => problem.into(),
         };
         self.exchange.import(suffix, Box::new(move |imported| reply(imported.map_err(own))));
