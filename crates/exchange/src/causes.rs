@@ -47,6 +47,13 @@ pub(crate) struct Support {
     survey_ms: u64,
 }
 
+impl Support {
+    /// A tablet may still bring the cause, which ends this.
+    pub fn is_stranded(&self) -> bool {
+        self.is_given_up && !self.is_held
+    }
+}
+
 #[derive(Default)]
 struct Asking {
     /// The chains that the tablet has handed over, and that were not in the log.

@@ -69,6 +69,13 @@ pub(crate) struct Opening {
     peer_level: Option<(u64, Option<Problem>)>,
 }
 
+impl Opening {
+    /// The peer has admitted all that this node held when the link opened.
+    pub fn is_peer_level(&self) -> bool {
+        matches!(self.peer_level, Some((_, None)))
+    }
+}
+
 /// The tips that peers have shown or handed over, and that this node has yet to deal with.
 #[derive(Debug, Default)]
 pub(crate) struct Owed {

@@ -17,7 +17,9 @@
 //! | `lag` | catching up on ticks from far behind |
 //! | `push` | sending ticks to every plant |
 //! | `spread` | which plants have a large suffix, so that ticks do not build on it too early |
+//! | `lone` | whether a tick's causes are on another plant |
 //! | `vouch` | whether a plant's disk still has what it kept for another |
+//! | `kept` | a plant's own ticks from before it lost its disk, while their causes are missing |
 //! | `level` | the end of an exchange, and its outcome |
 
 mod arrival;
@@ -28,9 +30,11 @@ mod dial;
 mod download;
 mod follow;
 mod intake;
+mod kept;
 mod lag;
 mod level;
 mod link;
+mod lone;
 mod message;
 mod offer;
 mod order;
@@ -128,8 +132,10 @@ pub struct Exchange {
     sealer: sealing::Sealer,
     carrier: carry::Carrier,
     spread: spread::Spread,
+    lone: lone::Lone,
     bundles: push::Bundles,
     vouching: vouch::Vouching,
+    forgone: kept::Forgone,
     watches: watch::Watches,
     follower: follow::Follower,
     photos: photo::Photos,
@@ -172,8 +178,10 @@ impl Exchange {
             sealer: Default::default(),
             carrier: carry::Carrier::new(&*host),
             spread: Default::default(),
+            lone: Default::default(),
             bundles: Default::default(),
             vouching: vouch::Vouching::new(&*host),
+            forgone: kept::Forgone::new(&*host),
             watches: Default::default(),
             follower: Default::default(),
             photos: Default::default(),
@@ -211,9 +219,11 @@ impl Exchange {
             self.sweep_waiting();
             self.sweep_streams();
             self.sweep_spread();
+            self.sweep_lone();
             self.sweep_watches();
             self.sweep_downloads();
             self.sweep_shelf();
+            self.sweep_kept();
             self.sweep_orphans();
             self.sweep_carried();
             self.sweep_photos();
@@ -289,6 +299,7 @@ impl Exchange {
             self.mark_watches(&commit);
             self.mark_followed(&commit);
             self.begin_spread(&commit);
+            self.note_lone(&commit);
             for writer in commit.suffix.seals().iter().map(|seal| seal.writer) {
                 if last_commits.get(&writer) != Some(&index) {
                     continue;

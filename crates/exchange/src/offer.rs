@@ -190,14 +190,14 @@ impl Exchange {
             sync.saved_ms = Some(self.now.steady_ms);
         }
         // A plant that starts is offered what is shelved of its own chain, and of no other.
-        let kept = if writer == self.me { durable } else { matches!(outcome, Outcome::Held { .. }) };
-        if mesh && kept && peer != self.me {
-            self.out.push_back(Output::Notice(Notice::Kept { plant: peer, writer, tip }));
+        let admitted = matches!(outcome, Outcome::Held { .. });
+        if mesh && (admitted || (durable && writer == self.me)) && peer != self.me {
+            self.out.push_back(Output::Notice(Notice::Kept { plant: peer, writer, tip, admitted }));
         }
         if let Outcome::Problem(Problem::Refused(reason)) = &outcome {
             self.note_refusal(Some(id), true, reason);
         }
-        if mesh && matches!(outcome, Outcome::Held { .. }) {
+        if mesh && admitted {
             self.on_held_by_plant(id, writer, tip);
             self.note_safe(id, writer, tip);
         }

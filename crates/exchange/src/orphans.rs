@@ -82,9 +82,15 @@ impl Exchange {
                 for key in giving_up {
                     self.waiting.get_mut(&key).into_iter().for_each(|waiting| waiting.support.is_given_up = true);
                 }
+                self.note_stranded();
             }
             Adopted::Failed => {}
         }
+    }
+
+    fn note_stranded(&self) {
+        let stranded = self.waiting.all().filter(|(_, waiting)| waiting.support.is_stranded());
+        self.waiting.by_part.set_stranded(stranded.map(|(_, waiting)| waiting.suffix().id()).collect());
     }
 
     /// Whether each plant that could have the packs has shown what it holds. By name, since one may have been replaced.
@@ -105,6 +111,7 @@ impl Exchange {
         }
         self.vigil.look_ms = now_ms + LOOK_MS;
         self.tend_causes();
+        self.note_stranded();
         let is_waiting = self.waiting.all().any(|(_, waiting)| waiting.is_open());
         // A tablet adopts nothing. It only has to notice when a plant has.
         if !is_waiting || (self.role == Role::Plant && !self.has_heard_all_plants()) {
@@ -130,31 +137,30 @@ impl Exchange {
         };
         self.vigil.busy = true;
         self.job(Class::Bulk, find_held, |exchange, (held, unheld)| {
-            held.into_iter().for_each(|(key, _)| exchange.on_entries_held(key));
+            held.into_iter().for_each(|(key, _)| exchange.waiting.set_adopted(&key));
             exchange.gather_orphans(unheld.into_iter().map(|(key, _)| key).collect());
         });
     }
 
-    /// All of a suffix's entries are in the log, though its packs may never be.
-    fn on_entries_held(&mut self, key: ChainTip) {
-        self.waiting.set_adopted(&key);
-        // A plant that is starting waits for each tick of its own that it was offered when the link opened.
-        for id in self.link_ids(|link| link.mesh && link.peer.id() == key.0 && !link.peer_ready) {
-            self.close(id, "a tick that was kept for this plant has been adopted");
-        }
+    /// Whether an overdue suffix's writer will not bring the causes that it lacks.
+    fn is_hopeless(&self, waiting: &Waiting) -> bool {
+        let is_tick = waiting.suffix().seals().iter().all(|seal| seal.role == Role::Plant);
+        let ahead = waiting.awaited().and_then(|key| self.waiting.get(&key));
+        // Before the longest wait, a suffix is overdue only if all plants have been heard.
+        waiting.support.writer_lacks
+            || is_tick
+            || ahead.is_some_and(|ahead| ahead.support.is_stranded())
+            || self.now.steady_ms >= waiting.since_ms + PATIENCE_MS
     }
 
     /// `overdue` is oldest first.
     fn gather_orphans(&mut self, overdue: Vec<ChainTip>) {
         let is_supported = |waiting: &Waiting| waiting.is_open() && waiting.support.is_held;
-        let is_stranded = |it: &Waiting| {
-            let is_hopeless = it.support.writer_lacks || self.now.steady_ms >= it.since_ms + PATIENCE_MS;
-            is_hopeless && !it.support.is_held && !it.support.is_given_up
-        };
+        let is_lost = |it: &Waiting| !it.support.is_held && !it.support.is_given_up && self.is_hopeless(it);
         let overdue = overdue.iter().filter_map(|key| Some((*key, self.waiting.get(key)?)));
-        let in_pieces = overdue.clone().any(|(_, waiting)| is_stranded(waiting));
+        let in_pieces = overdue.clone().any(|(_, waiting)| is_lost(waiting));
         let (mut batch, mut size_bytes) = (BTreeMap::new(), 0);
-        for (key, waiting) in overdue.filter(|(_, it)| if in_pieces { is_stranded(it) } else { is_supported(it) }) {
+        for (key, waiting) in overdue.filter(|(_, it)| if in_pieces { is_lost(it) } else { is_supported(it) }) {
             if size_bytes < BATCH_BYTES << self.vigil.fruitless.min(BATCH_DOUBLINGS_MAX) {
                 size_bytes += waiting.suffix().size_bytes();
                 batch.insert(key, waiting.suffix().clone());

@@ -228,8 +228,10 @@ impl Exchange {
     fn pull(&mut self, link: LinkId, writer: WriterId, haste: Haste) {
         let offered = self.pulls.of(writer).filter(|(_, wanted)| wanted.holders.contains(&link));
         let tips = offered.map(|(tip, _)| tip).collect();
-        let shelve = self.links[&link].peer.role() == Role::Tablet || !self.is_whole();
-        let want = Want::Chains { chains: vec![(writer, self.locator(writer, shelve))], shelf: haste == Haste::Handed };
+        let shelve = self.links[&link].peer.role() == Role::Tablet || !self.is_whole() || writer == self.me;
+        // All else that comes from a plant is taken to be in its log.
+        let shelf = haste == Haste::Handed && (writer == self.me || !self.links[&link].mesh);
+        let want = Want::Chains { chains: vec![(writer, self.locator(writer, shelve))], shelf };
         let transfer =
             self.download(link, want, Purpose::Chain { writer, tips, shelve, hurried: haste <= Haste::Awaited });
         self.pulls.claims.insert(writer, transfer);

@@ -1,14 +1,14 @@
 //! The suffixes that wait for a cause, arranged so that no routine step has to look at all of them.
 
+use crate::LinkId;
 use crate::causes::Support;
 use crate::intake::Origin;
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
-use crate::{DeferredStatus, LinkId};
 use foldhash::HashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, RwLock};
-use twinlaw_history::{Tip, WriterId};
+use twinlaw_history::{Hash, Tip, WriterId};
 use twinlaw_store::{Missing, Verified};
 
 /// Limits on suffixes that wait in memory only. Their sender still has them.
@@ -20,11 +20,20 @@ const ALL_BYTES_MAX: u64 = 1 << 30;
 
 /// The deferred suffixes by part, as they are now. Clones share them.
 #[derive(Debug, Clone, Default)]
-pub struct Deferred(Arc<RwLock<HashMap<String, Vec<Arc<Verified>>>>>);
+pub struct Deferred(Arc<RwLock<HashMap<String, Vec<Arc<Verified>>>>>, Arc<RwLock<BTreeSet<Hash>>>);
 
 impl Deferred {
     pub fn touching(&self, part: &str) -> Vec<Arc<Verified>> {
         self.0.read().expect("a panic ends the process").get(part).cloned().unwrap_or_default()
+    }
+
+    /// Whether a cause of this one is taken to be on no disk, so that waiting for it is of no use.
+    pub fn is_stranded(&self, suffix: &Verified) -> bool {
+        self.1.read().expect("a panic ends the process").contains(&suffix.id())
+    }
+
+    pub(crate) fn set_stranded(&self, ids: BTreeSet<Hash>) {
+        *self.1.write().expect("a panic ends the process") = ids;
     }
 
     pub(crate) fn add(&self, suffix: &Arc<Verified>) {
@@ -93,7 +102,7 @@ impl Waiting {
     }
 
     /// The seal that it waits for, if that is what it lacks.
-    fn awaited(&self) -> Option<ChainTip> {
+    pub fn awaited(&self) -> Option<ChainTip> {
         match self.missing {
             Missing::Seal { writer, tip } => Some((writer, tip)),
             _ => None,
@@ -271,22 +280,6 @@ impl Room {
         if let Some(old) = self.unlink(key).filter(|old| !old.adopted) {
             self.by_part.remove(&old.suffix);
         }
-    }
-
-    pub fn status(&self, now_ms: u64, name: impl Fn(WriterId) -> String) -> Vec<DeferredStatus> {
-        let status = |((writer, tip), waiting): (&ChainTip, &Waiting)| DeferredStatus {
-            writer: {
-                let writer = waiting.suffix.seals().last().map_or(*writer, |seal| seal.writer);
-                waiting.suffix.enrolment(writer).map_or_else(|| name(writer), |brought| brought.name().to_owned())
-            },
-            seal: *tip,
-            entries: waiting.suffix.entries(),
-            missing: waiting.missing.to_string(),
-            durable: waiting.shelved,
-            causes_held: waiting.support.is_held,
-            waited_ms: now_ms - waiting.since_ms,
-        };
-        self.heads().filter(|(_, waiting)| !waiting.adopted).take(100).map(status).collect()
     }
 }
 

@@ -157,8 +157,9 @@ pub enum Output {
 pub enum Notice {
     /// Something became readable.
     Committed(Commit),
-    /// A plant has a chain on its disk through `tip`, and would give it to this node at a start.
-    Kept { plant: WriterId, writer: WriterId, tip: Tip },
+    /// A plant has a chain on its disk through `tip`, and would give it to this node at a start. If it has
+    /// `admitted` it, it has its causes too.
+    Kept { plant: WriterId, writer: WriterId, tip: Tip, admitted: bool },
     /// Ticks may now build on a suffix. It has a `start` in the log if it was spreading, and `parts` if a tablet handed
     /// it to this plant.
     Settled { start: Option<LogPosition>, parts: Vec<String> },

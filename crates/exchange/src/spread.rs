@@ -210,6 +210,7 @@ impl Exchange {
         {
             spreading.holders.insert(link);
         }
+        self.note_shared(link, writer, tip);
         // Plants' ticks are too many to note unasked, and tablets carry them only from files.
         if self.view.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Tablet) {
             self.note_safe(link, writer, tip);

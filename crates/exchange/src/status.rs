@@ -1,10 +1,13 @@
 //! What the exchange shows of itself.
 
+use crate::message::ChainTip;
+use crate::room::Waiting;
 use crate::{Exchange, LinkId};
 use serde::Serialize;
 use twinlaw_history::{Role, Tip, WriterId};
 
 const REFUSALS_MAX: usize = 32;
+const SUFFIXES_MAX: usize = 100;
 const PEERS_MAX: usize = 1_000;
 const REASON_CHARS_MAX: usize = 500;
 
@@ -16,6 +19,8 @@ pub struct Status {
     pub refusals: Vec<RefusalStatus>,
     /// The first waiting suffix of each chain.
     pub deferred: Vec<DeferredStatus>,
+    /// Suffixes with a cause that no node has given. Their other runs have been adopted, and nothing waits for them.
+    pub stranded: Vec<DeferredStatus>,
     /// Entries that this plant has adopted by itself since it started.
     pub adopted: u64,
     /// Suffixes on the shelf: carried for others, or deferred.
@@ -94,6 +99,20 @@ impl Exchange {
         Some(&refusal.reason)
     }
 
+    fn describe(&self, (writer, seal): ChainTip, waiting: &Waiting) -> DeferredStatus {
+        let writer = waiting.suffix().seals().last().map_or(writer, |seal| seal.writer);
+        let enrolment = waiting.suffix().enrolment(writer).or_else(|| self.view.enrolment(writer));
+        DeferredStatus {
+            writer: enrolment.map_or_else(|| writer.to_string(), |it| it.name().to_owned()),
+            seal,
+            entries: waiting.suffix().entries(),
+            missing: waiting.missing().to_string(),
+            durable: waiting.shelved,
+            causes_held: waiting.support.is_held,
+            waited_ms: self.now.steady_ms - waiting.since_ms,
+        }
+    }
+
     pub fn status(&self) -> Status {
         let now_ms = self.now.steady_ms;
         let mut links: Vec<_> = self.links.values().filter(|link| link.greeted).collect();
@@ -123,11 +142,17 @@ impl Exchange {
                 problem: target.error.clone(),
             }
         });
-        let name = |writer| self.view.enrolment(writer).map_or_else(|| writer.to_string(), |it| it.name().to_owned());
+        let is_awaited = |waiting: &Waiting| !waiting.is_adopted() && !waiting.support.is_stranded();
+        let is_behind = |it: &Waiting| it.awaited().and_then(|key| self.waiting.get(&key)).is_some_and(is_awaited);
+        let list = |wanted: &dyn Fn(&Waiting) -> bool| {
+            let listed = self.waiting.all().filter(|(_, waiting)| wanted(waiting)).take(SUFFIXES_MAX);
+            listed.map(|(key, waiting)| self.describe(*key, waiting)).collect()
+        };
         Status {
             peers: linked.chain(silent).collect(),
             refusals: self.refusals.iter().cloned().collect(),
-            deferred: self.waiting.status(now_ms, name),
+            deferred: list(&|waiting| is_awaited(waiting) && !is_behind(waiting)),
+            stranded: list(&|waiting| !waiting.is_adopted() && waiting.support.is_stranded()),
             adopted: self.vigil.adopted_entries,
             shelved: self.shelf.len(),
             queued: self.pulls.len(),

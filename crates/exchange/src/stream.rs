@@ -178,8 +178,11 @@ impl Exchange {
             self.start_stream(id);
         }
         for id in self.link_ids(|link| !link.behind.is_admitted()) {
+            let kept = self.waiting_tips(self.me, true);
             let (view, link) = (&self.view, self.links.get_mut(&id).expect("the link was just listed"));
-            link.behind.unadmitted.retain(|(writer, tip)| !view.holds_seal(*writer, *tip).unwrap_or(false));
+            // A start looks for its own ticks on the shelf too.
+            let is_kept = |(writer, tip): ChainTip| writer == self.me && kept.binary_search(&tip).is_ok();
+            link.behind.unadmitted.retain(|it| !(is_kept(*it) || view.holds_seal(it.0, it.1).unwrap_or(false)));
             self.owed.stir(id);
         }
         let now_ms = self.now.steady_ms;

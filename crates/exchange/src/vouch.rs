@@ -116,7 +116,11 @@ impl Exchange {
         let ready = self.role == Role::Plant && self.host.is_ready();
         self.vouching.note.0 |= ready;
         // An empty plant cannot name a peer that has not answered, and those that hear it must not take it to know none.
-        let is_named = |known: &KnownPlant<'_>| matches!(known, KnownPlant::Writer(_));
+        // It learns who is at an address as the link opens, but passes that on only after the hello.
+        let is_named = |known: &KnownPlant<'_>| {
+            let KnownPlant::Writer(id) = *known else { return false };
+            self.plants().any(|it| it.enrolment.id() == id) || self.dialler.addresses().iter().any(|it| it.0 == id)
+        };
         let knows_all = self.is_established() || self.known_plants().iter().all(is_named);
         for id in self.vouching.open.clone() {
             if self.vouch_on(id, ready, knows_all) {

@@ -45,7 +45,7 @@ fn describe_status(status: &Value) -> Vec<String> {
     };
     let summary = output::facts([
         ("node", format!("{} {}, {state}", text("role"), text("name"))),
-        ("waiting for", text("waiting_for")),
+        ("not ready", text("waiting_for")),
         ("started alone", said_if("start_alone", "it did not wait for its keepers")),
         ("releases", said_if("releases_stopped", "stopped: this build cannot read the fleet's schema")),
         ("fleet", text("fleet")),
@@ -65,6 +65,7 @@ fn describe_status(status: &Value) -> Vec<String> {
         summary,
         section("peers", table(list("peers").map(describe_peer))),
         section("deferred", table(list("deferred").map(describe_deferred))),
+        section("stranded", table(list("stranded").map(describe_deferred))),
         section("refusals", table(list("refusals").map(describe_refusal))),
         section("forks", table(list("forks").map(|fork| [words(&fork["name"]), fields(fork, &["name"])]))),
         section("damage", list("damage").map(words)),

@@ -140,10 +140,7 @@ impl Core {
         if self.replica.role() != Role::Plant {
             return Err(Error::new(Code::WrongRole, format!("a tablet takes no {what}: send it to a plant")));
         }
-        match self.plant.start.reason.clone().or_else(|| self.waiting_for()) {
-            Some(reason) => Err(Error::new(Code::CatchingUp, format!("this plant is catching up: {reason}"))),
-            None => Ok(()),
-        }
+        self.replica.require_ready()
     }
 
     /// Acts on all that happened since the last call. Call it after each batch of other calls, after recording patches

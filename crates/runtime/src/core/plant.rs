@@ -115,9 +115,9 @@ impl Core {
     pub(super) fn on_notice(&mut self, notice: Notice) {
         let plant = &mut self.plant;
         match notice {
-            Notice::Kept { plant: keeper, writer, tip } => {
+            Notice::Kept { plant: keeper, writer, tip, admitted } => {
                 if writer == self.replica.identity().id() || plant.keepers.awaits(writer) {
-                    plant.keepers.kept(keeper, (writer, tip));
+                    plant.keepers.kept(keeper, (writer, tip), admitted);
                 }
             }
             Notice::Settled { start, parts } => {

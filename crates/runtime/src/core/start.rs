@@ -2,7 +2,8 @@
 //!
 //! It hears from other plants until fewer than a quorum of its latest list could be hiding a tick. A keeper could, if
 //! it has not been heard, or does not vouch for this plant. A plant that has heard every plant that it knows is done
-//! in any case, which is how a fleet starts from empty disks.
+//! in any case, which is how a fleet starts from empty disks. It must hear them all before it goes on without a kept
+//! tick whose cause it lacks.
 
 use super::Core;
 use super::keepers::{majority, quorum};
@@ -16,6 +17,9 @@ const GRACE_MS: u64 = 1_500;
 const GRACE_MS_MAX: u64 = 6_000;
 /// The most plants that a status names.
 const NAMED_MAX: usize = 10;
+/// Ends each reason to wait that only another plant can end.
+const REMEDY: &str = "Bring such a plant back, or revoke it if it is gone for good. Starting this plant once with \
+    --start-alone ends the wait too, but it may then answer without orders that it has acknowledged";
 
 #[derive(Default)]
 pub(super) struct Start {
@@ -23,8 +27,6 @@ pub(super) struct Start {
     /// The plants with which this start has caught up. By name, since one that was lost may have been replaced by a
     /// new enrolment.
     heard: BTreeMap<String, Standing>,
-    /// Why it was last found not to be ready. Thousands of orders a second may have to be told.
-    pub reason: Option<String>,
 }
 
 impl Start {
@@ -51,18 +53,16 @@ impl Core {
             heard.established |= plant.standing.established;
             heard.vouches |= plant.standing.vouches;
         }
-        self.plant.start.reason = self.reason_to_wait();
-        if self.plant.start.reason.is_none() {
-            tracing::info!(waited_ms = self.now.steady_ms - self.plant.start.started_ms, "ready");
-            self.inherit_keepers();
-            self.replica.set_ready(true);
-            self.out.push_back(super::Output::Committed);
+        if let Some(reason) = self.reason_to_wait() {
+            return self.replica.set_reason_to_wait(reason);
         }
-    }
-
-    /// What keeps this plant from taking orders and serving latest readings.
-    pub(super) fn waiting_for(&self) -> Option<String> {
-        (!self.replica.is_ready()).then(|| self.reason_to_wait().unwrap_or_else(|| "about to be ready".to_owned()))
+        if let Some(cause) = self.exchange.own_missing_cause() {
+            tracing::warn!(%cause, "going on without ticks from before a lost disk, since one of their causes is missing");
+        }
+        tracing::info!(waited_ms = self.now.steady_ms - self.plant.start.started_ms, "ready");
+        self.inherit_keepers();
+        self.replica.set_ready(true);
+        self.out.push_back(super::Output::Committed);
     }
 
     /// The plants that a start may have to hear.
@@ -85,9 +85,12 @@ impl Core {
             return None;
         }
         if let Some(plant) = self.exchange.plants().find(|plant| plant.responsive && plant.has_ours) {
-            return Some(format!("fetching its own ticks, or their causes, from {}", plant.enrolment.name()));
+            return Some(format!("fetching its own ticks from {}", plant.enrolment.name()));
         }
-        self.unheard_plants().or_else(|| self.plants_in_reach())
+        if self.exchange.is_admitting_own() {
+            return Some("admitting its own ticks".to_owned());
+        }
+        self.unheard_plants().map(|reason| format!("{reason}. {REMEDY}")).or_else(|| self.plants_in_reach())
     }
 
     /// The plants without which a tick that was answered with copies could be missed.
@@ -117,6 +120,9 @@ impl Core {
         let unheard: Vec<_> = plants.iter().filter(|name| !heard.contains_key(*name)).chain(&addresses).collect();
         if unheard.is_empty() {
             return None;
+        }
+        if let Some(cause) = self.exchange.own_missing_cause() {
+            return Some(format!("waiting for {}, which may have a cause of its own ticks: {cause}", listed(unheard)));
         }
         for list in &lists {
             let keepers = unrevoked(list);

@@ -100,7 +100,7 @@ impl Core {
             fleet: enrolment.fleet(),
             writer: enrolment.id(),
             ready: self.replica.is_ready(),
-            waiting_for: self.waiting_for(),
+            waiting_for: self.replica.waiting_for(),
             start_alone: self.config.start_alone,
             releases_stopped: self.releases_stopped(),
             entries: 0,

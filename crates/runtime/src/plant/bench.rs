@@ -52,6 +52,8 @@ struct OpenLane {
     heads: Basis,
     /// This tick has accepted an order here.
     is_changed: bool,
+    /// All that the plant holds beyond the settled lane is stranded.
+    is_stranded: bool,
 }
 
 impl<'a> Bench<'a> {
@@ -79,8 +81,10 @@ impl<'a> Bench<'a> {
     fn open(&mut self, part: &str) -> Result<&OpenLane> {
         if !self.lanes.contains_key(part) {
             let suffixes = self.input.deferred.touching(part);
+            let is_stranded = suffixes.iter().all(|suffix| self.input.deferred.is_stranded(suffix));
             let lane = self.with_lane(part, |lane, moment, unsettled| {
                 let (settled, differs) = (lane.settled().clone(), !unsettled.is_empty() || !suffixes.is_empty());
+                let is_spreading = !unsettled.is_empty();
                 let widest = lane.widest(part, moment, &suffixes)?;
                 Ok(OpenLane {
                     is_unknown: widest.is_none(),
@@ -89,6 +93,7 @@ impl<'a> Bench<'a> {
                     settled,
                     unsettled,
                     deferred: suffixes.iter().map(|suffix| suffix.id()).collect(),
+                    is_stranded: is_stranded && !is_spreading,
                     is_changed: false,
                 })
             })?;
@@ -111,10 +116,16 @@ impl<'a> Bench<'a> {
         let is_plain_hold = waiting.is_hold() && waiting.order.steps().all(|(_, step)| step.expect.is_none());
         if !is_plain_hold && source.lanes().any(|lane| lane.widest.is_some()) {
             source.widest = true;
+            let is_unknown = |source: &Source<'_, '_>| source.lanes().any(|lane| lane.is_unknown);
             let agrees = match (&settled, judge(&waiting.order, &stamp, &mut source)) {
                 (Err(JudgeError::Lanes(_)), _) => true,
                 (_, Err(JudgeError::Lanes(error))) => return Err(error),
-                _ if source.lanes().any(|lane| lane.is_unknown) => false,
+                // What may never be read stops only a release, and only if it may speak against it.
+                (ours, widest) if source.lanes().all(|lane| lane.is_stranded) => {
+                    let releases = ours.as_ref().is_ok_and(|it| it.answer.is_accepted() && waiting.releases());
+                    !releases || (!is_unknown(&source) && widest.is_ok_and(|it| it.answer.is_accepted()))
+                }
+                _ if is_unknown(&source) => false,
                 (Ok(ours), Ok(widest)) if waiting.is_hold() => ours.answer.is_accepted() == widest.answer.is_accepted(),
                 (Ok(ours), Ok(widest)) => ours.agrees_with(&widest),
                 (ours, widest) => ours.is_err() && widest.is_err(),
@@ -209,7 +220,7 @@ impl Lanes for Source<'_, '_> {
     fn since(&mut self, part: &str, basis: &Basis) -> Result<Since> {
         let (lane, Moment { replica, snapshot, .. }) = (&self.bench.lanes[part], &self.bench.moment);
         // This tick's runs are left out, but then no caller can have named them.
-        let found = match self.widest && lane.widest.is_some() {
+        let found = match self.widest && lane.widest.is_some() && !lane.is_stranded {
             false if *basis == lane.heads => Since::Unchanged,
             false => replica.with_lane(part, snapshot, |cached| Ok(since(cached.all.lane(), &lane.heads, basis)))?,
             true => {

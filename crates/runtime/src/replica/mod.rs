@@ -72,6 +72,7 @@ pub struct Replica {
     pub(crate) disk: Arc<dyn Disk>,
     store: Store,
     ready: AtomicBool,
+    reason_to_wait: Mutex<String>,
     pub(crate) lanes: cache::LaneCache<CachedLane>,
     pub(crate) folded: cache::LaneCache<FoldedLane>,
     blocks: cache::LaneCache<excerpt::Blocks>,
@@ -109,6 +110,7 @@ impl Replica {
             tablet,
             nonce: seed.to_be_bytes(),
             ready: AtomicBool::new(is_tablet),
+            reason_to_wait: Mutex::new("starting".to_owned()),
             lanes: cache::LaneCache::new(options.cache_bytes),
             folded: cache::LaneCache::new(options.cache_bytes * FOLDED_CACHE_FACTOR),
             blocks: cache::LaneCache::new(options.cache_bytes),
@@ -148,9 +150,18 @@ impl Replica {
         self.ready.store(ready, Ordering::Release);
     }
 
-    pub(crate) fn require_ready(&self) -> Result<()> {
-        let detail = "this node is catching up, and may not yet hold all that it has acknowledged";
-        if self.is_ready() { Ok(()) } else { Err(Error::new(Code::CatchingUp, detail)) }
+    pub(crate) fn set_reason_to_wait(&self, reason: String) {
+        *self.reason_to_wait.lock() = reason;
+    }
+
+    /// Why it is not ready, for whom it waits, and what an operator can do.
+    pub fn waiting_for(&self) -> Option<String> {
+        (!self.is_ready()).then(|| self.reason_to_wait.lock().clone())
+    }
+
+    pub fn require_ready(&self) -> Result<()> {
+        let refuse = |reason| Err(Error::new(Code::CatchingUp, format!("this plant is catching up: {reason}")));
+        self.waiting_for().map_or(Ok(()), refuse)
     }
 
     /// How many lanes are in memory, and about how many bytes they take.

@@ -2,7 +2,7 @@
 //!
 //! A pack is an *orphan* if a fault destroyed one of its causes. No plant can admit it until the cause is adopted.
 
-use super::facts::{PackFacts, Thing};
+use super::facts::{PackFacts, RunFacts, Thing};
 use super::holdings::Holdings;
 use super::{Checker, Machine, demand};
 use crate::{NodeId, World};
@@ -21,8 +21,7 @@ fn is_admissible(held: &Holdings, others: &Packs<'_>, last: &PackFacts) -> bool 
         next = pack.seal.as_ref().and_then(|seal| seal.previous);
     }
     let brought: HashSet<Thing> = suffix.iter().flat_map(|pack| pack.things()).collect();
-    let runs = suffix.iter().flat_map(|pack| &pack.runs);
-    let mut causes = runs.flat_map(|run| run.causes.iter().chain(run.named.iter().filter(|_| !run.is_adopted)));
+    let mut causes = suffix.iter().flat_map(|pack| &pack.runs).flat_map(RunFacts::needs);
     !suffix.is_empty() && causes.all(|cause| held.things.contains(cause) || brought.contains(cause))
 }
 
@@ -85,18 +84,6 @@ impl Checker {
 
     pub fn has_orphans(&self) -> bool {
         !self.unadmitted().is_empty()
-    }
-
-    /// Whether another plant has a tick of this one on its shelf, and a destroyed pack had one of that tick's causes.
-    pub fn has_orphaned_tick(&self, plant: NodeId) -> bool {
-        let Machine { writer, holdings, .. } = &self.machines[&plant];
-        let existing =
-            self.machines.values().flat_map(Machine::copies).filter_map(|it| Some((it.id()?, &**it))).collect();
-        let mut shelved = self.plants().flat_map(|(_, keeper)| keeper.holdings.shelved());
-        let is_orphan = |pack: &PackFacts| {
-            pack.id().is_some_and(|id| !holdings.seals.contains(&id)) && !is_admissible(holdings, &existing, pack)
-        };
-        !self.ledger.destroyed_packs.is_empty() && shelved.any(|pack| pack.writer() == Some(*writer) && is_orphan(pack))
     }
 
     /// Whether the tablet has acknowledged patches that the plants lack.

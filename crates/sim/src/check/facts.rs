@@ -44,6 +44,11 @@ pub(super) struct PackFacts {
 }
 
 impl RunFacts {
+    /// What a whole-history node must have first. The format does not make an adopted receipt's named bases its causes.
+    pub fn needs(&self) -> impl Iterator<Item = &Thing> {
+        self.causes.iter().chain(self.named.iter().filter(|_| !self.is_adopted))
+    }
+
     fn of(run: &Run, is_adopted: bool) -> RunFacts {
         let (summary, mut ids, mut calls) = (run.summary(), Vec::new(), Vec::new());
         for (position, entry) in run.entries() {

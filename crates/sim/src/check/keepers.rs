@@ -1,11 +1,13 @@
-//! An order that is acknowledged with two copies has them, and its plant never answers without it.
+//! An order that is acknowledged with two copies has them, and so have its causes. Its plant never answers without it.
 //!
 //! The second half rests on a few assumptions. Each is an exact excuse here, and each use of one is counted.
 
+use super::facts::{PackFacts, RunFacts, Thing};
 use super::{Checker, demand};
 use crate::{NodeId, World};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use twinlaw_history::SealId;
 use twinlaw_runtime::OrderAnswer;
 
@@ -17,6 +19,8 @@ struct Copied {
     plant: NodeId,
     tick: SealId,
     holders: BTreeSet<NodeId>,
+    /// Each cause, with the other plants whose logs had it then, and how many disks each had lost.
+    causes: Vec<(Thing, Vec<(NodeId, u32)>)>,
     /// The last time that each of them was without it, and that one was whose disk had been rolled back unawares.
     lacked_ms: BTreeMap<NodeId, u64>,
     lacked_unawares_ms: Option<u64>,
@@ -37,9 +41,13 @@ impl Checker {
         self.keepers.split_ms = Some(now_ms);
     }
 
-    pub fn on_starting_alone(&mut self, plant: NodeId) {
-        self.keepers.copied.retain(|copied| copied.plant != plant);
-        self.tally.add("excused: starts alone, since a cause of a kept tick was destroyed", 1);
+    /// What a tick and those before it in its chain build on, and do not bring.
+    fn causes_of(&self, tick: SealId) -> BTreeSet<Thing> {
+        let previous = |pack: &&Rc<PackFacts>| self.catalogue.sealed.get(&pack.seal.as_ref()?.previous?);
+        let chain = std::iter::successors(self.catalogue.sealed.get(&tick), previous);
+        let brought: BTreeSet<_> = chain.clone().flat_map(|pack| pack.things()).collect();
+        let causes = chain.flat_map(|pack| &pack.runs).flat_map(RunFacts::needs);
+        causes.copied().filter(|cause| !brought.contains(cause)).collect()
     }
 
     pub(super) fn check_copies(&mut self, plant: NodeId, answer: &OrderAnswer) {
@@ -48,7 +56,20 @@ impl Checker {
         demand!("keepers", holders.len() >= copies, "{plant} said {copies} copies, and only {holders:?} have had one");
         if copies >= 2 && answer.decision.writer == self.machines[&plant].writer {
             let holders = holders.iter().copied().filter(|holder| *holder != plant).collect();
+            let mut causes = Vec::new();
+            for cause in self.causes_of(tick) {
+                let others = || self.plants().filter(|(other, _)| *other != plant);
+                let count = 1 + others().filter(|(_, it)| it.ever_logged.contains(&cause)).count();
+                demand!(
+                    "keepers",
+                    count >= copies,
+                    "{plant} said {copies} copies of {tick:?}, and a cause has had {count}"
+                );
+                let holders = others().filter(|(_, it)| it.holdings.things.contains(&cause));
+                causes.push((cause, holders.map(|(node, it)| (node, it.losses)).collect()));
+            }
             self.keepers.copied.push(Copied {
+                causes,
                 plant,
                 tick,
                 holders,
@@ -88,8 +109,13 @@ impl Checker {
             let has_lost = |holder: &NodeId| copied.lacked_ms.get(holder).copied() >= since_ms;
             let (tick, left): (_, Vec<_>) = (copied.tick, copied.holders.iter().filter(|it| !has_lost(it)).collect());
             copied.was_destroyed.set(copied.was_destroyed.get() || left.is_empty());
+            let is_lost = |(cause, holders): &(Thing, Vec<(NodeId, u32)>)| {
+                !held.things.contains(cause) && holders.iter().all(|(it, losses)| self.machines[it].losses > *losses)
+            };
             excuses.insert(if copied.was_destroyed.get() && left.len() < copied.holders.len() {
                 "excused: starts without an order, since every copy was destroyed"
+            } else if copied.causes.iter().any(is_lost) {
+                "excused: starts without an order, since every plant with one of its causes has lost a disk"
             } else if copied.lacked_unawares_ms >= since_ms {
                 "excused: starts without an order, since a keeper's disk was rolled back unawares"
             } else if was_split && !names_keepers && !left.iter().any(|holder| world.knows_of(node, **holder)) {

@@ -52,6 +52,8 @@ struct Machine {
     role: Role,
     is_whole: bool,
     holdings: Holdings,
+    /// All that its log has had, on any disk.
+    ever_logged: foldhash::HashSet<facts::Thing>,
     /// The calls that this disk acknowledged.
     saved: Vec<Rc<Saved>>,
     /// How often its disk has been replaced.
@@ -87,6 +89,7 @@ impl Checker {
             role,
             is_whole: role == Role::Plant,
             holdings: Holdings::default(),
+            ever_logged: Default::default(),
             saved: Vec::new(),
             losses: 0,
             seen: (0, 0),
@@ -137,6 +140,7 @@ impl Checker {
             }
             whole::check_causes(node, &self.machines[&node], &pack);
             self.note_copy(node, &pack);
+            self.machine(node).ever_logged.extend(pack.things());
             self.machine(node).holdings.add(pack);
         }
         for pack in self.machines[&node].holdings.shelved().cloned().collect::<Vec<_>>() {

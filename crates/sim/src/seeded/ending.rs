@@ -27,6 +27,7 @@ impl Run {
         while let Some(((due_ms, _), _)) = self.agenda.last_key_value() {
             self.run_for(due_ms - self.world.now_ms());
         }
+        self.faults.marked.clear();
         tracing::info!(ms = self.world.now_ms(), "the faults are over");
         self.converge();
         self.world.nodes().for_each(|node| self.check.on_disk_failing(node, false));
@@ -54,6 +55,7 @@ impl Run {
             let pending = self.world.begin(node, Core::status);
             let status = self.wait(node, pending).expect("a healthy node gives its status");
             self.check.check_refusals(node, &status);
+            self.check.tally.add("suffixes that end stranded", status.exchange.stranded.len());
         }
         if self.one_in(16) && !self.check.has_orphans() {
             self.damage_and_mend();
@@ -101,9 +103,6 @@ impl Run {
                 self.trace_statuses();
             }
             demand!("convergence", waited_ms <= CONVERGE_MS_MAX, "{reason}");
-            if waited_ms > CONVERGE_MS_MAX / 2 {
-                self.start_orphaned_plants_alone();
-            }
             if waited_ms >= sync_ms {
                 sync_ms = waited_ms + waited_ms / 4;
                 for tablet in self.offline_tablets() {
@@ -113,19 +112,6 @@ impl Run {
             }
             self.run_for(POLL_MS);
             self.finish_calls(POLL_MS);
-        }
-    }
-
-    /// A plant rightly waits for a tick of its own that a keeper has. If a cause of that tick is gone for good, only an
-    /// operator can end the wait.
-    fn start_orphaned_plants_alone(&mut self) {
-        for plant in self.plants.clone() {
-            if !self.world.replica(plant).is_ready() && self.check.has_orphaned_tick(plant) {
-                self.check.on_starting_alone(plant);
-                self.world.config(plant).start_alone = true;
-                self.world.kill(plant);
-                self.start(plant);
-            }
         }
     }
 

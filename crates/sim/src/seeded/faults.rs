@@ -25,7 +25,8 @@ pub(super) const ACTIONS: &[Action] = &[
 ];
 
 /// The faults that can destroy the last copy of something.
-pub(super) const LOSSES: &[Action] = &[("fault: restore", Run::restore), ("fault: wipe", Run::wipe)];
+pub(super) const LOSSES: &[Action] =
+    &[("fault: restore", Run::restore), ("fault: wipe", Run::wipe), ("fault: lost cause", Run::lose_cause)];
 
 const CLONES_MAX: usize = 2;
 
@@ -52,13 +53,15 @@ pub(super) struct Faults {
     failing: BTreeSet<NodeId>,
     /// A second flip near the first could be past repair, which is a loss.
     pub flipped: BTreeSet<NodeId>,
+    /// Plants at whose next answer these nodes are wiped.
+    pub marked: BTreeMap<NodeId, Vec<NodeId>>,
     backups: BTreeMap<NodeId, Replacement>,
     clones: usize,
     were_split: bool,
 }
 
 impl Run {
-    fn draw_outage_ms(&mut self) -> u64 {
+    pub(super) fn draw_outage_ms(&mut self) -> u64 {
         let longest_ms = if self.rng.bool() { self.shape.outage_ms } else { self.shape.outage_ms / 10 };
         self.rng.u64(..=longest_ms)
     }
@@ -115,6 +118,13 @@ impl Run {
         }
     }
 
+    pub(super) fn cut_off(&mut self, node: NodeId, others: &[NodeId], outage_ms: u64) {
+        for other in others {
+            self.world.cut_one_way(*other, node);
+            self.cut(node, *other, outage_ms);
+        }
+    }
+
     fn cut(&mut self, from: NodeId, to: NodeId, outage_ms: u64) {
         self.world.cut_one_way(from, to);
         self.later(outage_ms, move |run| {
@@ -128,10 +138,7 @@ impl Run {
         let (side, others): (Vec<_>, Vec<_>) =
             self.world.nodes().partition(|node| *node == first || (wide && self.rng.bool()));
         tracing::info!("{side:?} are cut off for {outage_ms} ms");
-        for (a, b) in side.iter().flat_map(|a| others.iter().map(move |b| (*a, *b))) {
-            self.world.cut_one_way(b, a);
-            self.cut(a, b, outage_ms);
-        }
+        side.into_iter().for_each(|node| self.cut_off(node, &others, outage_ms));
         Some(())
     }
 
@@ -279,6 +286,11 @@ impl Run {
 
     /// The node has just acknowledged something.
     pub(super) fn maybe_strike(&mut self, node: NodeId) {
+        if let Some(victims) = self.faults.marked.remove(&node) {
+            self.world.crash(node);
+            let wipe = |run: &mut Run| victims.into_iter().for_each(|it| run.replace_disk(it, Replacement::empty()));
+            return self.later(0, wipe);
+        }
         if self.faults.over || !self.shape.sudden_odds.is_some_and(|odds| self.one_in(odds)) {
             return;
         }

@@ -3,6 +3,7 @@
 mod ending;
 mod faults;
 mod forgery;
+mod lost_cause;
 mod mending;
 mod orders;
 mod patches;

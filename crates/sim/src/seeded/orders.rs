@@ -63,7 +63,7 @@ impl Run {
         Some(())
     }
 
-    fn order_new(&mut self, plant: NodeId, steps: Vec<Value>) {
+    pub(super) fn order_new(&mut self, plant: NodeId, steps: Vec<Value>) {
         let key = self.work.orders.len().to_string();
         let of_kind = |kind: &str, field: &str| {
             let steps = steps.iter().filter(|step| step["kind"] == kind);

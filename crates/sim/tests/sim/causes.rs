@@ -1,98 +1,8 @@
 //! A cause's pack is destroyed, or is only late.
 
+use crate::split_fleet::*;
 use twinlaw_runtime::{Code, Contents, WorkList};
-use twinlaw_sim::{NodeId, World};
-
-/// Past the wait for a pack while every plant is in reach, and past the longest wait.
-const ADOPTED_MS: u64 = 25_000;
-const PATIENCE_MS: u64 = 610_000;
-
-fn hold(part: &str) -> String {
-    format!(r#"{{"key":"{part}","by":"quality","steps":[{{"kind":"hold","part":"{part}","ref":"H","text":"check"}}]}}"#)
-}
-
-fn count(world: &mut World, tablet: NodeId, part: &str) {
-    world.record(tablet, &format!(r#"{{"kind":"count","part":"{part}","counter":"cycles","delta":1}}"#)).unwrap();
-}
-
-fn cycles(world: &World, node: NodeId, part: &str) -> String {
-    world.read(node, part).map_or(String::new(), |it| it["counters"]["cycles"].as_str().unwrap_or("").to_owned())
-}
-
-fn lose_disk(world: &mut World, node: NodeId) {
-    world.wipe(node);
-    world.start(node).unwrap();
-}
-
-struct Fleet {
-    world: World,
-    north: NodeId,
-    south: NodeId,
-    west: NodeId,
-    tablet: NodeId,
-}
-
-/// Three plants that know each other, of which north is then cut off.
-fn split_fleet() -> Fleet {
-    let mut world = World::new(1);
-    let north = world.add_plant("north", &[]);
-    let (south, west) = (world.add_plant("south", &[north]), world.add_plant("west", &[north]));
-    world.set_peers(north, &[south]);
-    world.run_until_quiet();
-    for (plant, part) in [(north, "N"), (south, "S"), (west, "W")] {
-        world.order(plant, &hold(part)).unwrap();
-    }
-    world.run_until_quiet();
-    world.cut(north, south);
-    world.cut(north, west);
-    // Long enough for the links to end, so that nothing is on its way when the cut heals.
-    world.run_for(10_000);
-    let tablet = world.add_tablet("tablet", &[]);
-    world.follow(tablet, &["A", "B"]).unwrap();
-    Fleet { world, north, south, west, tablet }
-}
-
-/// The tablet has a shift on two parts, one of which builds on a hold that only north has.
-fn with_orphans() -> Fleet {
-    let mut fleet = split_fleet();
-    let Fleet { ref mut world, north, tablet, .. } = fleet;
-    assert_eq!(world.order(north, &hold("A")).unwrap().copies, 1);
-    world.sync(tablet, north).unwrap();
-    count(world, tablet, "A");
-    count(world, tablet, "B");
-    fleet
-}
-
-impl Fleet {
-    fn hand_over(&mut self, tablet: NodeId, plant: NodeId) {
-        assert_eq!(self.world.sync(tablet, plant).unwrap_err().kind(), Code::Deferred);
-    }
-
-    fn destroy_north(&mut self) {
-        lose_disk(&mut self.world, self.north);
-        self.world.heal();
-    }
-
-    fn adopted(&mut self) -> u64 {
-        [self.north, self.south, self.west].map(|plant| self.world.status(plant).unwrap().exchange.adopted).iter().sum()
-    }
-
-    fn assert_settled(&mut self, cycles_of_a: &str) {
-        for plant in [self.north, self.south, self.west] {
-            assert_eq!(cycles(&self.world, plant, "A"), cycles_of_a);
-            assert_eq!(self.world.read(plant, "A"), self.world.read(self.south, "A"));
-            assert_eq!(self.world.status(plant).unwrap().exchange.deferred.len(), 0);
-            assert!(self.world.replica(plant).verify(&mut |_| {}).unwrap().is_sound());
-        }
-    }
-
-    fn assert_shift_is_read(&mut self) {
-        self.assert_settled("1");
-        assert_eq!(self.world.read(self.west, "A").unwrap()["status"], "held");
-        assert_eq!(cycles(&self.world, self.west, "B"), "1");
-        assert_eq!(self.world.replica(self.south).store().shelf().list(), []);
-    }
-}
+use twinlaw_sim::World;
 
 #[test]
 fn a_saved_shift_is_read_though_its_cause_and_its_tablet_are_destroyed_and_its_plant_loses_power() {
@@ -215,34 +125,6 @@ fn a_wiped_tablet_that_carries_its_own_packs_from_after_a_gap_syncs_again() {
     assert_eq!(cycles(&world, south, "A"), "3");
 }
 
-/// South keeps a tick of west, which builds on a hold of north that only west and a tablet have seen.
-#[test]
-fn a_kept_tick_whose_cause_died_with_its_writer_does_not_keep_that_plant_from_starting() {
-    let mut fleet = split_fleet();
-    let Fleet { ref mut world, north, south, west, tablet } = fleet;
-    world.heal_between(north, west);
-    world.run_for(20_000);
-    world.order(north, &hold("A")).unwrap();
-    let second = hold("A").replace(r#""key":"A""#, r#""key":"second""#).replace(r#""H""#, r#""H-2""#);
-    let answer = world.order(west, &second).unwrap();
-    assert!(world.run_until(100, |world| !world.replica(south).store().shelf().list().is_empty()));
-    world.cut(south, west);
-    world.sync(tablet, north).unwrap();
-    world.run_for(10_000);
-    [north, west].into_iter().for_each(|plant| world.wipe(plant));
-    world.heal();
-    for plant in [north, west] {
-        world.start(plant).unwrap();
-        world.run_for(5_000);
-    }
-    assert_eq!(world.status(south).unwrap().exchange.deferred.len(), 1);
-    assert!(!world.replica(west).is_ready());
-
-    world.sync(tablet, south).unwrap();
-    world.run_for(ADOPTED_MS);
-    assert_eq!(world.order(west, &second).unwrap().decision, answer.decision);
-}
-
 #[test]
 fn a_suffix_whose_cause_is_on_no_disk_holds_up_neither_its_carrier_nor_its_other_parts() {
     let mut fleet = with_orphans();
@@ -255,7 +137,8 @@ fn a_suffix_whose_cause_is_on_no_disk_holds_up_neither_its_carrier_nor_its_other
     fleet.world.run_for(PATIENCE_MS);
     assert_eq!([cycles(&fleet.world, fleet.west, "A"), cycles(&fleet.world, fleet.west, "B")], ["", "1"]);
     fleet.world.sync(carrier, fleet.south).unwrap();
-    assert!(!fleet.world.status(fleet.south).unwrap().exchange.deferred[0].causes_held);
+    let status = fleet.world.status(fleet.south).unwrap().exchange;
+    assert_eq!((status.deferred.len(), status.stranded.len()), (0, 1));
 }
 
 #[test]

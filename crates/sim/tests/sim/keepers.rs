@@ -33,6 +33,10 @@ fn start_and_settle(world: &mut World, plants: &[NodeId]) {
 fn assert_waits_for(world: &mut World, plant: NodeId, awaited: NodeId, key: &str) {
     let reason = world.status(plant).unwrap().waiting_for.expect("the plant is not ready");
     assert!(reason.contains(world.identity(awaited).enrolment().name()), "{reason}");
+    assert!(reason.contains("--start-alone"), "{reason}");
+    for refusal in [world.read(plant, key).unwrap_err(), world.order(plant, &hold("refused")).unwrap_err()] {
+        assert!(refusal.to_string().ends_with(&reason), "{refusal}");
+    }
     world.heal();
     if !world.is_running(awaited) {
         world.start(awaited).unwrap();

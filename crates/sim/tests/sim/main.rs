@@ -3,5 +3,7 @@ mod hard_cases;
 mod keepers;
 mod scripted;
 mod seeds;
+mod split_fleet;
 mod spreading;
 mod storm;
+mod stranded;

@@ -6,6 +6,7 @@ const SEEDS_PER_HALF: u64 = 100;
 
 /// A workload that stopped reaching any of these would pass for no good reason.
 const EXERCISED: &[&str] = &[
+    "fault: lost cause",
     "invalid suffixes refused",
     "orders accepted",
     "orders acknowledged with copies",

@@ -99,6 +99,17 @@ impl Verified {
         self.facts().lane(part).iter().any(|run| self.facts().part(run) == part)
     }
 
+    /// False if no entry or plan of `earlier` can be a direct cause of this suffix.
+    pub fn may_build_on(&self, earlier: &Verified) -> bool {
+        let brings = |plan| earlier.mentions().any(|mention| matches!(mention, Mention::Plan(it) if it == plan));
+        earlier.parts().any(|part| self.touches(part))
+            || self.mentions().any(|mention| match mention {
+                Mention::NamedBasis(part, _) => earlier.touches(part),
+                Mention::CitedPlan(plan) => brings(plan),
+                _ => false,
+            })
+    }
+
     /// Its runs for one part, in the suffix's order.
     pub fn runs(&self, part: &str) -> Result<Vec<Run>> {
         let facts = self.facts();

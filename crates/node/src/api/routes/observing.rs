@@ -2,14 +2,14 @@
 
 use super::typed;
 use crate::api::input::NoQuery;
-use crate::api::problem::{Answer, Problem};
+use crate::api::problem::Answer;
 use crate::api::{Api, OPENAPI};
 use axum::extract::State;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use twinlaw_runtime::{Code, Status, wall_ms};
+use twinlaw_runtime::{Status, wall_ms};
 
 pub(super) fn routes() -> Router<Api> {
     Router::new()
@@ -48,9 +48,6 @@ async fn metrics(State(api): State<Api>, query: NoQuery) -> Answer<impl IntoResp
 }
 
 async fn health(State(api): State<Api>, _: NoQuery) -> Answer<Json<Value>> {
-    if api.runtime.replica().is_ready() {
-        Ok(Json(json!({ "ready": true })))
-    } else {
-        Err(Problem::new(Code::CatchingUp, "the node is catching up"))
-    }
+    api.runtime.replica().require_ready()?;
+    Ok(Json(json!({ "ready": true })))
 }

@@ -64,9 +64,7 @@ async fn chain(State(api): State<Api>, Query(ChainOf { writer, seal }): Query<Ch
         if *replica.work_list() != WorkList::All {
             return Err(Problem::new(Code::WrongRole, "this tablet does not hold the whole history: ask a plant"));
         }
-        if !replica.is_ready() {
-            return Err(Problem::new(Code::CatchingUp, "the node is catching up"));
-        }
+        replica.require_ready()?;
         let snapshot = replica.store().snapshot();
         let mut tips = snapshot.tips(writer);
         if let Some(id) = seal {

@@ -1,7 +1,8 @@
 //! Getting each tick onto other plants' disks before its orders are answered.
 //!
 //! A plant declares up to four keepers in its chain. A tick counts as copied once two of them have it, or one of a list
-//! of fewer than three, and a plant that starts hears from enough of them to meet any such quorum.
+//! of fewer than three, and a plant that starts hears from enough of them to meet any such quorum. A keeper may have only
+//! shelved the tick, so its causes must be in some other plant's log as well.
 
 mod lists;
 
@@ -27,6 +28,21 @@ const KEPT_TIPS_MAX: usize = 4;
 /// A plant, and the seal of one of its ticks.
 type Tick = (WriterId, Tip);
 
+/// How a keeper has a tick.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Depth {
+    OnDisk,
+    /// In its log, and so with all its causes.
+    Admitted,
+}
+
+/// What the declared keepers have of one tick.
+struct Holders {
+    on_disk: Vec<WriterId>,
+    /// How many plants are known to have both it and its causes. They need not be the same plants.
+    copies: usize,
+}
+
 struct Uncopied {
     submitted: Submitted,
     decision: Decision,
@@ -39,7 +55,7 @@ pub(super) struct Keepers {
     /// When this plant became ready.
     ready_ms: u64,
     /// The latest tips that each plant has said it has, by keeper and writer.
-    kept: BTreeMap<(WriterId, WriterId), VecDeque<Tip>>,
+    kept: BTreeMap<(WriterId, WriterId, Depth), VecDeque<Tip>>,
     /// Keepers that were late, and those that never answered, until they next do.
     late: BTreeSet<WriterId>,
     failed: BTreeSet<WriterId>,
@@ -65,10 +81,12 @@ impl Keepers {
         self.uncopied.iter().any(|uncopied| uncopied.decision.writer == writer)
     }
 
-    pub fn kept(&mut self, keeper: WriterId, (writer, tip): Tick) {
-        let tips = self.kept.entry((keeper, writer)).or_default();
-        tips.push_front(tip);
-        tips.truncate(KEPT_TIPS_MAX);
+    pub fn kept(&mut self, keeper: WriterId, (writer, tip): Tick, admitted: bool) {
+        for depth in std::iter::once(Depth::OnDisk).chain(admitted.then_some(Depth::Admitted)) {
+            let tips = self.kept.entry((keeper, writer, depth)).or_default();
+            tips.push_front(tip);
+            tips.truncate(KEPT_TIPS_MAX);
+        }
         self.look_ms = 0;
         self.late.remove(&keeper);
         self.failed.remove(&keeper);
@@ -119,24 +137,32 @@ impl Core {
         (self.replica.identity().id(), tip)
     }
 
-    fn has(&self, keeper: WriterId, (writer, wanted): Tick) -> bool {
-        let descends = |kept: Tip| self.replica.store().snapshot().descends(writer, kept, wanted);
-        let covers = |kept: &Tip| *kept == wanted || (kept.number > wanted.number && descends(*kept).unwrap_or(false));
-        self.plant.keepers.kept.get(&(keeper, writer)).is_some_and(|kept| kept.iter().any(covers))
+    fn has(&self, keeper: WriterId, tick: Tick) -> bool {
+        self.has_at(Depth::OnDisk, keeper, tick)
     }
 
-    /// The declared keepers that have this tip and the tick that declared them.
-    fn holders(&self, tip: Tick) -> Vec<WriterId> {
-        let keepers = &self.plant.keepers;
-        let Some(declared_in) = keepers.lists.declared_in else { return Vec::new() };
-        keepers
-            .lists
+    fn has_at(&self, depth: Depth, keeper: WriterId, (writer, wanted): Tick) -> bool {
+        let descends = |kept: Tip| self.replica.store().snapshot().descends(writer, kept, wanted);
+        let covers = |kept: &Tip| *kept == wanted || (kept.number > wanted.number && descends(*kept).unwrap_or(false));
+        self.plant.keepers.kept.get(&(keeper, writer, depth)).is_some_and(|kept| kept.iter().any(covers))
+    }
+
+    /// A keeper counts only if it also has the tick that declared it.
+    fn holders(&self, tick: Tick) -> Holders {
+        let lists = &self.plant.keepers.lists;
+        let is_declared = |keeper: WriterId| lists.declared_in.is_some_and(|tip| self.has(keeper, self.own(tip)));
+        let on_disk: Vec<_> = lists
             .now
             .keepers
             .iter()
             .copied()
-            .filter(|keeper| self.has(*keeper, tip) && self.has(*keeper, self.own(declared_in)))
-            .collect()
+            .filter(|keeper| self.has(*keeper, tick) && is_declared(*keeper))
+            .collect();
+        let copies = match on_disk.iter().filter(|keeper| self.has_at(Depth::Admitted, **keeper, tick)).count() {
+            0 => 1 + usize::from(!on_disk.is_empty() && self.exchange.has_shared_causes(tick.1)),
+            admitted => 1 + admitted,
+        };
+        Holders { on_disk, copies }
     }
 
     fn retire_outgoing(&mut self) {
@@ -162,19 +188,20 @@ impl Core {
         let candidates: BTreeMap<_, _> =
             self.candidates().iter().map(|it| (it.enrolment.id(), it.round_trip_ms.unwrap_or(0))).collect();
         let hopeless = self.possible_keepers() == 0;
-        let mut known: Option<(Tick, Vec<WriterId>)> = None;
+        let mut known: Option<(Tick, Holders)> = None;
         for uncopied in std::mem::take(&mut self.plant.keepers.uncopied) {
             let tip = (uncopied.decision.writer, uncopied.decision.tip);
             let holders =
                 known.take().filter(|(of, _)| *of == tip).map_or_else(|| self.holders(tip), |(_, holders)| holders);
             let keepers = &mut self.plant.keepers;
             let asked = uncopied.submitted.order.min_copies().unwrap_or(0) as usize;
+            let Holders { on_disk, copies } = &holders;
             let quorate =
-                keepers.lists.now.outgoing.is_empty() && holders.len() >= quorum(keepers.lists.now.keepers.len());
-            let copied = quorate && 1 + holders.len() >= asked;
+                keepers.lists.now.outgoing.is_empty() && on_disk.len() >= quorum(keepers.lists.now.keepers.len());
+            let copied = quorate && *copies >= asked.max(2);
             let timed_out = now_ms >= uncopied.since_ms + COPY_MS_MAX;
             let waited_ms = now_ms - uncopied.since_ms.max(keepers.lists.declared_ms);
-            for keeper in keepers.lists.now.keepers.iter().filter(|keeper| !copied && !holders.contains(keeper)) {
+            for keeper in keepers.lists.now.keepers.iter().filter(|keeper| !copied && !on_disk.contains(keeper)) {
                 if waited_ms >= LATE_MS + candidates.get(keeper).unwrap_or(&0) {
                     keepers.late.insert(*keeper);
                 }
@@ -184,8 +211,7 @@ impl Core {
             }
             if copied || timed_out || hopeless {
                 // A start without its disk might miss a tick that fewer than a quorum have, so theirs do not count.
-                let copies = if quorate { 1 + holders.len() } else { 1 };
-                finish(uncopied.submitted, uncopied.decision, copies as u32);
+                finish(uncopied.submitted, uncopied.decision, if quorate { *copies as u32 } else { 1 });
             } else {
                 keepers.uncopied.push_back(uncopied);
             }
@@ -198,7 +224,7 @@ impl Core {
             (self.now.steady_ms, self.exchange.plants().map(|it| it.enrolment.id()).collect::<BTreeSet<_>>());
         let keepers = &mut self.plant.keepers;
         // A keeper that comes back may have lost its disk, so what it said before no longer counts.
-        keepers.kept.retain(|(keeper, _), _| linked.contains(keeper));
+        keepers.kept.retain(|(keeper, ..), _| linked.contains(keeper));
         keepers.late.retain(|keeper| linked.contains(keeper));
         keepers.failed.retain(|keeper| linked.contains(keeper));
         let keepers = &self.plant.keepers;
@@ -213,8 +239,10 @@ impl Core {
         // A chain's last tick answers for those before it, unless it has forked.
         for chain in Vec::from_iter(ticks).chunk_by(|a, b| a.0 == b.0) {
             for tick in [chain[0], chain[chain.len() - 1]] {
-                let holders = self.holders(tick);
-                for keeper in keepers.lists.now.keepers.iter().filter(|keeper| !holders.contains(keeper)) {
+                let holders = self.holders(tick).on_disk;
+                let is_done =
+                    |keeper: &WriterId| holders.contains(keeper) && self.has_at(Depth::Admitted, *keeper, tick);
+                for keeper in keepers.lists.now.keepers.iter().filter(|keeper| !is_done(keeper)) {
                     asks.extend([Some(tick), declared_in].into_iter().flatten().map(|tick| (*keeper, tick)));
                 }
             }

@@ -1,0 +1,103 @@
+//! The suffixes in this plant's log that no other plant is known to have, and which of its ticks build on them.
+//!
+//! A keeper may shelve a tick that it cannot admit. That copy is of use only if the tick's causes outlive this plant's
+//! disk too. Nearly always they came from another plant, or got to one before the tick did, so nothing waits for this.
+
+use crate::level::FIRST_TIP;
+use crate::message::{ChainTip, Message};
+use crate::offer::hand;
+use crate::{Commit, Exchange, LinkId};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use twinlaw_history::{Role, SealNumber, Tip, WriterId};
+use twinlaw_store::Verified;
+
+/// Past this many, and for a large suffix, every later tick is taken to build on it.
+const REMEMBERED_MAX: usize = 256;
+/// Past this many, a suffix also stands for the one before it, so there is at most one more for each branch of a chain.
+const SEPARATE_MAX: usize = 4_096;
+/// How often the nearest plant is asked about them, and about how many.
+const ASK_MS: u64 = 1_000;
+const ASKED_MAX: usize = 256;
+const UNNEEDED: SealNumber = SealNumber(u64::MAX);
+
+struct Suffix {
+    contents: Option<Arc<Verified>>,
+    /// This plant's first tick that builds on it.
+    needed_from: SealNumber,
+    since_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Lone {
+    suffixes: BTreeMap<ChainTip, Suffix>,
+    /// Some plant has admitted all that the log had at this start.
+    has_shared_start: bool,
+    asked_ms: u64,
+}
+
+impl Exchange {
+    /// Whether all that this plant's chain builds on, through `tip`, is known to be in other plants' logs too.
+    pub fn has_shared_causes(&self, tip: Tip) -> bool {
+        self.lone.has_shared_start && self.lone.suffixes.values().all(|suffix| suffix.needed_from > tip.number)
+    }
+
+    /// A commit is seen before its origin is, so each counts as lone until [`Exchange::note_shared`] says otherwise.
+    pub(crate) fn note_lone(&mut self, Commit { suffix, .. }: &Commit) {
+        if self.role != Role::Plant || suffix.parts().next().is_none() {
+            return;
+        }
+        let lone = &mut self.lone.suffixes;
+        let is_remembered = lone.len() < REMEMBERED_MAX && suffix.size_bytes() <= crate::spread::PUSH_BYTES_MAX;
+        for seal in suffix.seals().iter().filter(|seal| seal.writer != self.me) {
+            let earlier = seal.previous.filter(|_| lone.len() >= SEPARATE_MAX);
+            let earlier = earlier.and_then(|previous| lone.remove(&(seal.writer, previous)));
+            let contents = (is_remembered && earlier.is_none()).then(|| suffix.clone());
+            let needed_from = earlier.map_or(UNNEEDED, |earlier| earlier.needed_from);
+            if !seal.more || needed_from != UNNEEDED || lone.len() >= SEPARATE_MAX {
+                lone.insert((seal.writer, seal.tip), Suffix { contents, needed_from, since_ms: self.now.steady_ms });
+            }
+        }
+        let Some(own) = suffix.seals().iter().find(|seal| seal.writer == self.me).filter(|_| !lone.is_empty()) else {
+            return;
+        };
+        // An adoption, or a tick of an earlier life, was not made on the settled lanes.
+        let avoids_spreading = self.host.is_ready() && !suffix.has_adoptions();
+        for ((writer, tip), earlier) in lone.iter_mut().filter(|(_, it)| it.needed_from > own.tip.number) {
+            let is_avoided = avoids_spreading && self.spread.has(*writer, *tip);
+            if !is_avoided && earlier.contents.as_ref().is_none_or(|contents| suffix.may_build_on(contents)) {
+                earlier.needed_from = own.tip.number;
+            }
+        }
+    }
+
+    /// The plant on this link has this chain in its log through `tip`, and so all of its causes.
+    pub(crate) fn note_shared(&mut self, link: LinkId, writer: WriterId, tip: Tip) {
+        if self.links.get(&link).is_some_and(|link| link.peer.id() != self.me) {
+            let is_covered = |lone: Tip| lone == tip || self.view.descends(writer, tip, lone).unwrap_or(false);
+            let chain = (writer, FIRST_TIP)..=(writer, tip);
+            self.lone.suffixes.extract_if(chain, |(_, lone), _| is_covered(*lone)).for_each(drop);
+        }
+    }
+
+    /// A plant that fetches a small suffix in a stream does not say so, and an answer can be lost with its link.
+    pub(crate) fn sweep_lone(&mut self) {
+        let now_ms = self.now.steady_ms;
+        if !self.lone.has_shared_start {
+            let mut others = self.spread.mesh.iter().filter_map(|id| self.links.get(id));
+            self.lone.has_shared_start = others.any(|link| link.peer.id() != self.me && link.opening.is_peer_level());
+        }
+        if self.lone.suffixes.is_empty() || now_ms < self.lone.asked_ms + ASK_MS {
+            return;
+        }
+        self.lone.asked_ms = now_ms;
+        let is_unanswered = |((writer, tip), it): &(&ChainTip, &Suffix)| {
+            now_ms >= it.since_ms + ASK_MS && !self.spread.has(*writer, *tip)
+        };
+        let unanswered = self.lone.suffixes.iter().rev().filter(is_unanswered).take(ASKED_MAX);
+        let offers: Vec<_> = unanswered.map(|((writer, tip), _)| hand(*writer, *tip)).collect();
+        if let Some(link) = self.nearest_plants().first().filter(|_| !offers.is_empty()) {
+            self.send(*link, &Message::Offers(offers));
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! A tick or a suffix is on a plant's shelf, and one of its causes is on no plant.
+
+use crate::split_fleet::*;
+use serde_json::{Value, json};
+use twinlaw_runtime::{Code, Contents, OrderAnswer};
+
+fn order(key: &str, steps: Value) -> String {
+    json!({"key": key, "by": "quality", "steps": steps}).to_string()
+}
+
+fn holds_of_a_and_c() -> String {
+    order("second", ["A", "C"].map(|part| json!({"kind": "hold", "part": part, "ref": "H-2", "text": "check"})).into())
+}
+
+/// South keeps a tick of west, which builds on a hold of north that only west and the tablet have seen. West is wiped.
+fn with_kept_tick() -> (Fleet, OrderAnswer) {
+    let mut fleet = split_fleet();
+    let Fleet { ref mut world, north, south, west, tablet } = fleet;
+    world.heal_between(north, west);
+    world.run_for(20_000);
+    world.order(north, &hold("A")).unwrap();
+    let answer = world.order(west, &holds_of_a_and_c()).unwrap();
+    assert!(world.run_until(100, |world| !world.replica(south).store().shelf().list().is_empty()));
+    world.cut(south, west);
+    world.sync(tablet, north).unwrap();
+    world.run_for(10_000);
+    world.wipe(west);
+    (fleet, answer)
+}
+
+#[test]
+fn a_plant_waits_for_any_plant_that_may_have_the_cause_of_its_kept_tick() {
+    let (Fleet { mut world, north, west, .. }, answer) = with_kept_tick();
+    world.kill(north);
+    world.heal();
+    world.start(west).unwrap();
+    world.run_for(60_000);
+    let reason = world.status(west).unwrap().waiting_for.unwrap();
+    assert!(reason.starts_with("waiting for north, which may have a cause"), "{reason}");
+    world.start(north).unwrap();
+    assert!(world.run_until(10_000, |world| world.replica(west).is_ready()));
+    assert_eq!(world.order(west, &holds_of_a_and_c()).unwrap().decision, answer.decision);
+}
+
+#[test]
+fn a_kept_tick_whose_cause_is_on_no_plant_keeps_none_from_starting_and_is_read_when_the_cause_comes() {
+    let (mut fleet, answer) = with_kept_tick();
+    fleet.destroy_north();
+    let Fleet { mut world, north, south, west, tablet } = fleet;
+    world.start(west).unwrap();
+    assert!(world.run_until(10_000, |world| [north, west].iter().all(|plant| world.replica(*plant).is_ready())));
+
+    world.run_for(ADOPTED_MS);
+    for plant in [south, west] {
+        let status = world.status(plant).unwrap().exchange;
+        assert_eq!((status.deferred.len(), status.stranded[0].writer.as_str()), (0, "west"));
+    }
+    assert_eq!(world.read(north, "C").unwrap()["status"], "held", "what does not build on the lost cause is adopted");
+
+    world.kill(north);
+    world.run_for(3_000);
+    world.restart(west);
+    world.run_for(10_000);
+    assert_eq!(world.status(west).unwrap().waiting_for, None, "it need not hear every plant again");
+    world.start(north).unwrap();
+
+    world.sync(tablet, south).unwrap();
+    world.run_for(2 * ADOPTED_MS);
+    assert_eq!(world.order(west, &holds_of_a_and_c()).unwrap().decision.bases, answer.decision.bases);
+    assert_eq!(world.status(west).unwrap().exchange.stranded.len(), 0);
+}
+
+#[test]
+fn a_tick_has_one_copy_while_only_its_plant_has_a_cause() {
+    let Fleet { mut world, north, tablet, .. } = split_fleet();
+    world.heal();
+    world.run_until_quiet();
+    world.isolate(&[north, tablet]);
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..40 {
+        let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(1_000).collect();
+        world.record(tablet, &json!({"kind": "note", "part": "A", "text": text}).to_string()).unwrap();
+    }
+    world.sync(tablet, north).unwrap();
+    world.run_for(3_000);
+    world.timing.bytes_per_ms = 3;
+    world.heal();
+    world.run_for(500);
+    assert!(world.order(north, &hold("C")).unwrap().copies >= 2, "it does not build on the shift");
+    assert_eq!(world.order(north, &hold("A")).unwrap().copies, 1);
+    world.run_for(60_000);
+    assert!(world.order(north, &hold("A")).unwrap().copies >= 2);
+}
+
+#[test]
+fn a_stranded_suffix_stops_only_a_release_that_it_speaks_against() {
+    for fails in [false, true] {
+        let (mut fleet, mut file) = (with_orphans(), Vec::new());
+        let Fleet { ref mut world, south, tablet, .. } = fleet;
+        if fails {
+            world.record(tablet, r#"{"kind":"flag","part":"A","code":"crack","text":"crack"}"#).unwrap();
+        }
+        world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+        world.import(south, &file).unwrap_err();
+        world.wipe(tablet);
+        fleet.destroy_north();
+        let world = &mut fleet.world;
+        world.run_for(PATIENCE_MS);
+        let revise = json!({"kind": "revise", "part": "A", "revision": "1", "characteristics": []});
+        world.order(south, &order("plan", json!([revise]))).unwrap();
+        let basis = world.read(south, "A").unwrap()["basis"].clone();
+        let release = order("release", json!([{"kind": "release", "part": "A", "expect": basis}]));
+        let answer = world.order(south, &release).map(drop).map_err(|error| error.kind());
+        assert_eq!(answer, if fails { Err(Code::Deferred) } else { Ok(()) });
+        assert_eq!(world.read(south, "A").unwrap()["status"] == "released", !fails);
+    }
+}
