@@ -1,0 +1,116 @@
+//! The largest plant, with a timer on each kind of work.
+
+use super::STEP_US;
+use super::node::Node;
+use anyhow::Result;
+use rustix::time::{ClockId, clock_gettime};
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use twinlaw_fleet::keys::Keys;
+use twinlaw_fleet::workload::{self, Workload};
+use twinlaw_history::WriterId;
+use twinlaw_runtime::{At, LaneRequest};
+use twinlaw_store::Verified;
+
+const READING_US: i64 = 100_000;
+const REPORT_US: i64 = 60_000_000;
+
+#[derive(Clone, Copy)]
+enum Work {
+    Parse,
+    Warm,
+    Tick,
+    Join,
+    Import,
+    Serve,
+    Read,
+}
+
+const NAMES: [&str; 7] = ["parse", "warm", "tick", "join", "import", "serve", "read"];
+
+pub struct Plant<'a> {
+    node: Node<'a>,
+    workload: &'a Workload,
+    /// Its own tablets' numbers.
+    tablets: HashMap<WriterId, u32>,
+    rng: fastrand::Rng,
+    /// Since the last report: each kind's total, and its longest call.
+    spent_ms: [(f64, f64); NAMES.len()],
+}
+
+fn cpu_ms() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
+}
+
+impl<'a> Plant<'a> {
+    pub fn new(workload: &'a Workload, earlier: &Path) -> Result<Self> {
+        let keys = Keys::new(workload);
+        let own = (0..workload.shape.tablets).filter(|tablet| workload.home(*tablet) == 0);
+        let tablets = own.map(|n| Ok((keys.node(workload::Node::Tablet(n))?.id(), n))).collect::<Result<_>>()?;
+        let (node, rng) = (Node::new(workload, earlier, 0..1)?, workload.stream("readings", &[]));
+        Ok(Plant { node, workload, tablets, rng, spent_ms: Default::default() })
+    }
+
+    fn timed<T>(&mut self, kind: Work, work: impl FnOnce(&mut Node<'a>) -> T) -> T {
+        let (start_ms, result) = (cpu_ms(), work(&mut self.node));
+        let (spent_ms, (total_ms, longest_ms)) = (cpu_ms() - start_ms, self.spent_ms[kind as usize]);
+        self.spent_ms[kind as usize] = (total_ms + spent_ms, longest_ms.max(spent_ms));
+        result
+    }
+
+    pub fn tick(&mut self, now_us: i64) -> Result<Vec<Vec<u8>>> {
+        self.timed(Work::Join, |node| node.settle(now_us));
+        let bodies = self.node.due(now_us);
+        self.timed(Work::Parse, |node| node.submit(&bodies))?;
+        let orders = std::mem::take(&mut self.node.ready);
+        let mut input = self.node.input(now_us, orders);
+        input.warmed = vec![self.timed(Work::Warm, |node| Arc::new(node.replica.warm(&input)))];
+        Ok(Vec::from_iter(self.timed(Work::Tick, |node| node.tick(input))?))
+    }
+
+    pub fn hear(&mut self, now_us: i64, suffixes: &[Vec<u8>]) -> Result<()> {
+        for shift in self.timed(Work::Import, |node| node.import(now_us, suffixes))? {
+            if let Some(tablet) = self.tablets.get(&shift.seals()[0].writer) {
+                let requests = self.requests(*tablet, &shift)?;
+                self.timed(Work::Serve, |node| node.replica.excerpt(&node.replica.store().snapshot(), &requests))?;
+            }
+        }
+        if now_us % READING_US == 0 {
+            let part = self.workload.ordinary_part(&mut self.rng).to_string();
+            self.timed(Work::Read, |node| node.replica.reading(&part, &At::Latest))?;
+        }
+        if (now_us + STEP_US) % REPORT_US == 0 {
+            self.report((now_us + STEP_US) / 1_000_000)?;
+        }
+        Ok(())
+    }
+
+    /// The tablet's next work list, of which it holds only the parts that it has just measured.
+    fn requests(&self, tablet: u32, shift: &Verified) -> Result<Vec<LaneRequest>> {
+        let mut parts: Vec<_> = self.workload.worklist(1, tablet).iter().map(ToString::to_string).collect();
+        parts.sort_unstable();
+        let request = |part: String| {
+            let mut theirs = Vec::new();
+            shift.runs(&part)?.iter().for_each(|run| theirs.extend(run.parents().iter().copied().chain([run.last()])));
+            Ok(LaneRequest { part, theirs, ..LaneRequest::default() })
+        };
+        parts.into_iter().map(request).collect()
+    }
+
+    fn report(&mut self, second: i64) -> Result<()> {
+        let status = std::fs::read_to_string("/proc/self/status")?;
+        let memory = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB"));
+        let memory_mib = memory.unwrap_or_default().parse::<u64>()? >> 10;
+        let share = |total_ms: f64| total_ms * 1e5 / REPORT_US as f64;
+        let spent_ms = std::mem::take(&mut self.spent_ms);
+        let all = share(spent_ms.iter().map(|(total_ms, _)| total_ms).sum());
+        print!("{second:3} s, {memory_mib:4} MiB, {all:.1}% of a core (longest call, ms):");
+        for (name, (total_ms, longest_ms)) in NAMES.into_iter().zip(spent_ms) {
+            print!(" {name} {:.1} ({longest_ms:.0})", share(total_ms));
+        }
+        println!();
+        Ok(())
+    }
+}
