@@ -162,6 +162,11 @@ impl Assessment {
         }
     }
 
+    /// Its tallies are counted with the evidence.
+    pub fn size_bytes(&self) -> usize {
+        self.open.size() * 128
+    }
+
     pub fn tally(&self, characteristic: u32) -> Tally {
         self.tallies.get(characteristic as usize).copied().unwrap_or_default()
     }

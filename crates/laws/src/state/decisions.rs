@@ -185,6 +185,12 @@ impl Decisions {
         }
     }
 
+    /// Whether a gauge has a void that a run with `seen` did not see.
+    #[inline]
+    pub fn missed_a_void(&self, gauge: &str, seen: &[EffectId]) -> bool {
+        self.gauge_marks.get(gauge).is_some_and(|mark| seen.binary_search(mark).is_err())
+    }
+
     /// The plans of those of `effects` that are revisions, each once.
     pub fn plans_of(&self, effects: &[EffectId]) -> Vec<&Plan> {
         distinct_plans(effects.iter().filter_map(|effect| self.revisions.get(effect))).map(|plan| &**plan).collect()

@@ -52,10 +52,9 @@ impl<'a> Examiner<'a> {
         let (Examiner { evidence, decisions, .. }, id) = (self, &row.position.id);
         let withdrawn = evidence.amendments.get(id).is_some_and(|amendment| amendment.withdrawn);
         let voided = !decisions.voided.is_empty() && decisions.voided.contains(id);
-        let missed_a_void = row.gauge != NONE && !decisions.gauge_marks.is_empty() && {
-            let mark = decisions.gauge_marks.get(&*evidence.gauges[row.gauge as usize]);
-            mark.is_some_and(|mark| evidence.views[row.view as usize].binary_search(mark).is_err())
-        };
+        let missed_a_void = row.gauge != NONE
+            && !decisions.gauge_marks.is_empty()
+            && decisions.missed_a_void(&evidence.gauges[row.gauge as usize], &evidence.views[row.view as usize]);
         !(withdrawn || voided || missed_a_void)
     }
 

@@ -7,6 +7,7 @@ use super::assessment::{Assessment, Share};
 use super::decisions::{Decisions, Effect};
 use super::examiner::Examiner;
 use super::patches::{Patches, patches_of};
+use super::sieve::{Derived, Sifted};
 use super::{State, ascending};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -88,8 +89,9 @@ impl State {
     pub fn fold_next(&mut self, LaneRun { run, held, .. }: &LaneRun, plans: &impl Plans) -> Result<(), MissingPlan> {
         let range = *held as usize..run.count() as usize;
         if run.summary().law == Law::Merge && Patches::put_off(&mut self.evidence, run, range.clone()) {
-            self.take_assessment();
             self.entries += range.len() as u64;
+            let sifted = self.take_derived().sifted.into_inner().flatten();
+            self.keep_sifted(sifted.and_then(|sifted| sifted.add(&self.decisions, run, range)));
             return Ok(());
         }
         self.fold(run, *held..run.count(), plans)
@@ -122,7 +124,7 @@ impl State {
 
     /// Folds patches of a run whose header has `seen`. A tablet uses this for a run that is still open.
     pub fn fold_patches<'a>(&mut self, seen: &[EffectId], patches: impl IntoIterator<Item = (Position, Patch<'a>)>) {
-        let mut assessment = self.take_assessment();
+        let mut assessment = self.take_derived().assessment.into_inner();
         let (evidence, decisions) = (Patches::to_mut(&mut self.evidence), &*self.decisions);
         let view = evidence.view(seen);
         // Rows from here on are weighed at the end, with the earlier ones that a correction took out.
@@ -156,12 +158,20 @@ impl State {
 
     /// Puts one step's effect in force in the lane of part `lane`.
     pub(crate) fn apply(&mut self, lane: &str, effect: &Effect) {
-        let Some(mut assessment) = effect.bears_on_evidence().then(|| self.take_assessment()).flatten() else {
-            return Arc::make_mut(&mut self.decisions).apply(lane, effect);
-        };
-        let before = self.decisions.clone();
+        let derived = if effect.bears_on_evidence() { self.take_derived() } else { Derived::default() };
+        let (assessment, sifted) = (derived.assessment.into_inner(), derived.sifted.into_inner().flatten());
+        let before = (assessment.is_some() || sifted.is_some()).then(|| self.decisions.clone());
         Arc::make_mut(&mut self.decisions).apply(lane, effect);
-        let Some(rows) = self.rows_affected(effect, &before, &assessment) else { return };
+        match (assessment, sifted, before) {
+            (Some(assessment), _, Some(before)) => self.reassess(assessment, effect, &before),
+            (_, Some(sifted), Some(before)) => self.keep_sifted(sifted.after(effect, &before, &self.decisions)),
+            _ => {}
+        }
+    }
+
+    /// Brings the assessment from before an effect up to date and keeps it, unless starting again is as cheap.
+    pub(super) fn reassess(&mut self, mut assessment: Assessment, effect: &Effect, before: &Decisions) {
+        let Some(rows) = self.rows_affected(effect, before, &assessment) else { return };
         // Starting again when it is next asked for costs no more, and several revisions may come before that.
         if rows.len() > self.evidence.rows.len() / 2 {
             return;
@@ -170,12 +180,7 @@ impl State {
             Outcome::Disposed { finding, .. } => self.evidence.subject(finding).into_iter().collect(),
             _ => Vec::new(),
         };
-        assessment.weigh(
-            &mut Examiner::new(&self.evidence, &before),
-            rows.iter().copied(),
-            Share::Remove,
-            &mut touched,
-        );
+        assessment.weigh(&mut Examiner::new(&self.evidence, before), rows.iter().copied(), Share::Remove, &mut touched);
         let examiner = &mut self.examiner();
         assessment.weigh(examiner, rows.into_iter(), Share::Add, &mut touched);
         assessment.review(examiner, touched);
@@ -231,8 +236,14 @@ impl State {
     }
 
     /// Leaves the state with nothing derived, and no share in a clone's.
-    fn take_assessment(&mut self) -> Option<Assessment> {
-        std::mem::take(Arc::make_mut(&mut self.derived)).assessment.into_inner()
+    pub(super) fn take_derived(&mut self) -> Derived {
+        std::mem::take(Arc::make_mut(&mut self.derived))
+    }
+
+    fn keep_sifted(&mut self, sifted: Option<Sifted>) {
+        if sifted.is_some() {
+            Arc::make_mut(&mut self.derived).sifted = OnceLock::from(sifted);
+        }
     }
 
     fn keep_assessment(&mut self, assessment: Assessment) {

@@ -25,7 +25,7 @@ use decisions::Decisions;
 use examiner::Examiner;
 use foldhash::fast::FixedState;
 use patches::Patches;
-use sieve::Derived;
+use sieve::{Derived, Sifted};
 use std::sync::Arc;
 
 type Map<K, V> = rpds::HashTrieMapSync<K, V, FixedState>;
@@ -56,9 +56,9 @@ impl State {
 
     /// About how much memory it holds, apart from its plans, and counting all that it shares with clones.
     pub fn size_bytes(&self) -> usize {
-        let open_findings = self.derived.assessment.get().map_or(0, |assessment| assessment.open.size());
-        let sifted = self.derived.sifted.get().into_iter().flatten().map(|(kept, _)| 2560 + kept.size_bytes());
-        2560 + sifted.sum::<usize>() + self.evidence.size_bytes() + self.decisions_bytes + open_findings * 128
+        let assessment = self.derived.assessment.get().map_or(0, Assessment::size_bytes);
+        let sifted = self.derived.sifted.get().and_then(Option::as_ref).map_or(0, Sifted::size_bytes);
+        2560 + assessment + sifted + self.evidence.size_bytes() + self.decisions_bytes
     }
 
     /// The ids of its open findings, ascending.

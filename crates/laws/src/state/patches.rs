@@ -2,22 +2,18 @@
 
 use super::evidence::Evidence;
 use std::ops::{Deref, Range};
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{Entry, Patch};
 use twinlaw_history::{Position, Run};
 
 /// At most this many patches wait, so whoever asks first is held up for a few milliseconds at most.
 const WAITING_PATCHES_MAX: usize = 16 << 10;
-/// A fold costs about as much as this many siftings, and is kept.
-const SIFTINGS_MAX: u32 = 8;
 
 /// Like a `LazyLock`, it folds on the first dereference.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Patches {
     waiting: Vec<(Arc<Run>, Range<usize>)>,
     waiting_patches: usize,
-    siftings: Arc<AtomicU32>,
     folded: OnceLock<Evidence>,
 }
 
@@ -69,9 +65,9 @@ impl Patches {
         self.folded.get().is_some()
     }
 
-    /// All the patches, if sifting them once more is cheaper than folding them.
-    pub fn to_sift(&self) -> Option<&[(Arc<Run>, Range<usize>)]> {
-        (self.siftings.fetch_add(1, Ordering::Relaxed) < SIFTINGS_MAX).then_some(&self.waiting)
+    /// All the patches, unless they are folded.
+    pub fn waiting(&self) -> &[(Arc<Run>, Range<usize>)] {
+        &self.waiting
     }
 
     /// The runs are their lane's, and are counted there.

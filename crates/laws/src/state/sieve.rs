@@ -1,17 +1,40 @@
-//! Answers for a lane that was just loaded, without folding its passing measurements.
+//! Answers for a lane without folding its passing measurements.
 //!
-//! Nearly every patch is a measurement that passes, counts, and is named by nothing. To a status, a release or a
-//! disposition, all that such a one says is that its characteristic has been measured. So a *sifted* state has a mark
+//! Nearly every patch is a measurement that passes and is named by nothing. To a status, a release or a disposition,
+//! all that such a one says is that its characteristic has been measured, if it counts. So a *sifted* state has a mark
 //! for that, and only the other patches get an id and a row. The laws then run on it as on any state.
+//!
+//! It is kept up through new runs and dispositions. After a revision or a void, the runs are sifted again.
 
-use super::State;
 use super::assessment::Assessment;
+use super::decisions::{Decisions, Effect};
 use super::examiner::breaks;
 use super::patches::{Patches, patch};
+use super::{State, ascending};
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::cbor::Reader;
-use twinlaw_history::entry::{Body, Entry, Plan, Sketch};
+use twinlaw_history::entry::{Body, Entry, Outcome, Plan, Sketch};
+use twinlaw_history::{EffectId, Run};
+
+/// What the decisions mean for one run's measurements.
+struct Mesh<'a> {
+    /// Of the plans that judge them, in [`Passed`].
+    places: Vec<usize>,
+    decisions: &'a Decisions,
+    seen: &'a [EffectId],
+    /// The characteristics with a rework that it may answer, ascending.
+    reworked: Vec<&'a [u8]>,
+}
+
+impl Mesh<'_> {
+    #[inline]
+    fn counts(&self, measure: &Sketch<'_>) -> bool {
+        let gauge = measure.gauge.filter(|_| !self.decisions.gauge_marks.is_empty());
+        !gauge.is_some_and(|gauge| self.decisions.missed_a_void(&String::from_utf8_lossy(gauge), self.seen))
+    }
+}
 
 /// Which lines of some plans were met by measurements that were sifted out.
 #[derive(Debug, Clone, Default)]
@@ -29,11 +52,11 @@ impl Passed {
         })
     }
 
-    /// Whether a measurement surely counts, and has a value that the plans at `places` pass. If so, it is marked.
+    /// Whether a measurement has a value that the plans pass, and answers no rework. If it also counts, it is marked.
     #[inline]
-    fn takes(&mut self, measure: &Sketch<'_>, places: &[usize], voided_gauges: &[&[u8]]) -> bool {
-        let may_be_void = measure.gauge.is_some_and(|gauge| voided_gauges.binary_search(&gauge).is_ok());
-        if measure.value.is_none() || measure.fails_itself || may_be_void {
+    fn takes(&mut self, measure: &Sketch<'_>, mesh: &Mesh<'_>) -> bool {
+        let Mesh { places, reworked, .. } = mesh;
+        if measure.value.is_none() || measure.fails_itself || reworked.binary_search(&measure.characteristic).is_ok() {
             return false;
         }
         // With no revision in the lane, nothing asks what was measured.
@@ -49,7 +72,10 @@ impl Passed {
             }
             met = Some((place, line));
         }
-        met.inspect(|&(place, line)| self.0[place].1[line] = true).is_some()
+        let Some((place, line)) = met else { return false };
+        let mark = &mut self.0[place].1[line];
+        *mark = *mark || mesh.counts(measure);
+        true
     }
 }
 
@@ -57,52 +83,96 @@ impl Passed {
 #[derive(Debug, Clone, Default)]
 pub(super) struct Derived {
     pub assessment: OnceLock<Assessment>,
-    /// Of the sifted state, if there can be one.
-    pub sifted: OnceLock<Option<(Arc<Patches>, Arc<Derived>)>>,
+    /// `None` if there can be no sifted state.
+    pub sifted: OnceLock<Option<Sifted>>,
+}
+
+/// A sifted state, less the decisions that it shares with the whole one.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Sifted {
+    evidence: Arc<Patches>,
+    derived: Arc<Derived>,
+}
+
+impl Sifted {
+    pub fn size_bytes(&self) -> usize {
+        1024 + self.evidence.size_bytes() + self.derived.assessment.get().map_or(0, Assessment::size_bytes)
+    }
+
+    fn with(self, decisions: &Arc<Decisions>) -> State {
+        let Sifted { evidence, derived } = self;
+        State { evidence, derived, decisions: decisions.clone(), entries: 0, decisions_bytes: 0 }
+    }
+
+    fn of(State { evidence, derived, .. }: State) -> Sifted {
+        Sifted { evidence, derived }
+    }
+
+    /// Follows an effect that took the decisions from `before` to `after`, unless that may bear on what was sifted out.
+    pub fn after(self, effect: &Effect, before: &Decisions, after: &Arc<Decisions>) -> Option<Sifted> {
+        let Outcome::Disposed { finding, .. } = &effect.outcome else { return None };
+        if self.evidence.subject(finding).is_none() || self.evidence.mentioned.contains(&effect.id) {
+            return None;
+        }
+        let mut state = self.with(after);
+        let assessment = state.take_derived().assessment.into_inner();
+        assessment.into_iter().for_each(|assessment| state.reassess(assessment, effect, before));
+        Some(Sifted::of(state))
+    }
+
+    /// Takes in the patches of a run at `range`, unless one is a correction or the run saw a rework of something that
+    /// is not here.
+    pub fn add(mut self, decisions: &Arc<Decisions>, run: &Run, range: Range<usize>) -> Option<Sifted> {
+        let (evidence, seen) = (Patches::to_mut(&mut self.evidence), &run.header().seen);
+        let mut passed = std::mem::take(&mut evidence.passed);
+        let mut reworked = Vec::new();
+        for finding in seen.iter().filter_map(|effect| decisions.reworks.get(effect)).flatten() {
+            let characteristic = evidence.characteristic_of(evidence.subject(finding)?);
+            reworked.extend(characteristic.map(|index| evidence.name(index).as_bytes()));
+        }
+        let mesh = Mesh {
+            places: decisions.plans_that_judge(seen).map(|plan| passed.place_of(plan)).collect(),
+            decisions,
+            seen,
+            reworked: ascending(reworked).collect(),
+        };
+        let (mut kept, mut positions, mut r) = (Vec::new(), run.positions(), Reader::new(run.entry_bytes()));
+        for index in 0..range.end {
+            let start = r.clone();
+            if Sketch::take(&mut r).is_some_and(|it| index < range.start || passed.takes(&it, &mesh)) {
+                positions.pass(r.offset() - start.offset());
+                continue;
+            }
+            r = start.clone();
+            let patch = patch(Entry::decode(&mut r).expect("a run's entries were checked when it was parsed"));
+            positions.pass(r.offset() - start.offset());
+            match patch.body {
+                _ if index < range.start => {}
+                Body::Correct(_) => return None,
+                _ => kept.push((positions.last(), patch)),
+            }
+        }
+        evidence.passed = passed;
+        let mut state = self.with(decisions);
+        state.fold_patches(seen, kept);
+        Some(Sifted::of(state))
+    }
 }
 
 impl State {
     /// A state with the same status, tags and findings, and as fit for release. It is good for nothing else.
     pub(crate) fn sifted(&self) -> Cow<'_, State> {
-        let sift = || self.sift().map(|kept| (kept, Arc::default()));
-        match (!self.evidence.is_folded()).then(|| self.derived.sifted.get_or_init(sift).clone()).flatten() {
-            Some((evidence, derived)) => Cow::Owned(State { evidence, derived, ..self.clone() }),
+        match (!self.evidence.is_folded()).then(|| self.derived.sifted.get_or_init(|| self.sift()).clone()).flatten() {
+            Some(sifted) => Cow::Owned(sifted.with(&self.decisions)),
             None => Cow::Borrowed(self),
         }
     }
 
-    /// None if anything could name a passing measurement: a void by id, a rework, a correction or a disposition.
-    fn sift(&self) -> Option<Arc<Patches>> {
-        let decisions = &*self.decisions;
-        if !decisions.voided.is_empty() || !decisions.reworks.is_empty() {
-            return None;
-        }
-        let (waiting, mut kept, mut passed) = (self.evidence.to_sift()?, Arc::default(), Passed::default());
-        let evidence = Patches::to_mut(&mut kept);
-        let voided_gauges: Vec<_> = super::ascending(decisions.gauge_marks.keys().map(String::as_bytes)).collect();
-        for (run, range) in waiting {
-            let seen = &run.header().seen;
-            let places: Vec<_> = decisions.plans_that_judge(seen).map(|plan| passed.place_of(plan)).collect();
-            let (view, mut positions, mut r) = (evidence.view(seen), run.positions(), Reader::new(run.entry_bytes()));
-            for index in 0..range.end {
-                let start = r.clone();
-                if Sketch::take(&mut r)
-                    .is_some_and(|it| index < range.start || passed.takes(&it, &places, &voided_gauges))
-                {
-                    positions.pass(r.offset() - start.offset());
-                    continue;
-                }
-                r = start.clone();
-                let body = patch(Entry::decode(&mut r).expect("a run's entries were checked when it was parsed")).body;
-                positions.pass(r.offset() - start.offset());
-                match body {
-                    _ if index < range.start => {}
-                    Body::Correct(_) => return None,
-                    body => _ = evidence.add(positions.last(), &body, view),
-                }
-            }
-        }
-        evidence.passed = passed;
-        decisions.dispositions.keys().all(|finding| evidence.subject(finding).is_some()).then_some(kept)
+    /// None if anything names a passing measurement: a void by id, a correction or a disposition.
+    fn sift(&self) -> Option<Sifted> {
+        let (decisions, mut waiting) = (&self.decisions, self.evidence.waiting().iter());
+        let empty = decisions.voided.is_empty().then(Sifted::default)?;
+        let sifted = waiting.try_fold(empty, |sifted, (run, range)| sifted.add(decisions, run, range.clone()))?;
+        decisions.dispositions.keys().all(|finding| sifted.evidence.subject(finding).is_some()).then_some(sifted)
     }
 }

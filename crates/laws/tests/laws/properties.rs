@@ -7,7 +7,7 @@ use fastrand::Rng;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use twinlaw_history::entry::{Action, Law, Outcome, Receipt, Share};
+use twinlaw_history::entry::{Action, Body, Entry, Law, Outcome, Receipt, Share, Voided};
 use twinlaw_history::{Basis, EffectId, Header, Lane, OrderId, Position, Run, RunBuilder};
 use twinlaw_laws::testing::History;
 use twinlaw_laws::{Archive, Lanes, Order, Since, Stamp, State, judge, reading, replay, replay_at, since, trail};
@@ -100,13 +100,6 @@ fn a_sifted_state_has_the_status_and_the_verdicts_of_a_folded_one() {
         let whole = History::random(seed, 60).whole;
         let plans = |id: &_| whole.plan(id);
         for (part, lane) in lanes(&whole) {
-            let (mut lazy, mut eager) = (State::default(), State::default());
-            for held in lane.runs() {
-                let (earlier, status) = (lazy.clone(), eager.status());
-                lazy.fold_next(held, &plans).unwrap();
-                eager.fold(&held.run, held.held..held.run.count(), &plans).unwrap();
-                assert_eq!((lazy.status(), earlier.status()), (eager.status(), status), "seed {seed}");
-            }
             for basis in lane.runs().iter().map(|held| Basis::from_iter([held.run.last()])).chain([lane.heads()]) {
                 let fresh = || replay_at(&lane, &basis, &plans).unwrap().0;
                 let folded = fresh();
@@ -119,6 +112,48 @@ fn a_sifted_state_has_the_status_and_the_verdicts_of_a_folded_one() {
                 for step in steps.chain([json!({"kind": "release", "part": part})]) {
                     assert_eq!(verdict(&step, fresh()), verdict(&step, folded.clone()), "seed {seed}: {step}");
                 }
+            }
+        }
+    }
+}
+
+/// Most random lanes soon have a correction or a void by id, and then cannot be sifted. So some seeds leave those out.
+#[test]
+fn a_sifting_that_is_kept_up_agrees_with_the_full_fold_after_every_run() {
+    let stops_sifting = |run: &Run| {
+        run.decoded().any(|(entry, _)| match entry {
+            Entry::Patch(patch) => matches!(patch.body, Body::Correct(_)),
+            Entry::Submission(it) => {
+                it.steps.iter().any(|step| matches!(step.action, Action::Void { what: Voided::Measurements(_), .. }))
+            }
+            _ => false,
+        })
+    };
+    for seed in seeds(400) {
+        let (whole, mut rng) = (History::random(seed, 100).whole, Rng::with_seed(seed));
+        let plans = |id: &_| whole.plan(id);
+        for (part, lane) in lanes(&whole) {
+            let mut runs: Vec<_> =
+                lane.runs().iter().filter(|held| seed % 4 == 0 || !stops_sifting(&held.run)).collect();
+            if seed % 3 == 0 {
+                runs.chunks_mut(6).for_each(|nearby| rng.shuffle(nearby));
+            }
+            let release = json!({"kind": "release", "part": part});
+            let answers = |state: &State| (state.status_and_tags(), verdict(&release, state.clone()));
+            let (mut kept, mut full) = (State::default(), State::default());
+            for (index, held) in runs.iter().enumerate() {
+                let earlier = rng.bool().then(|| (kept.clone(), answers(&full)));
+                let mut fresh = State::default();
+                runs[..=index].iter().for_each(|held| fresh.fold_next(held, &plans).unwrap());
+                kept.fold_next(held, &plans).unwrap();
+                full.fold(&held.run, held.held..held.run.count(), &plans).unwrap();
+                assert_eq!(answers(&kept), answers(&full), "seed {seed}");
+                assert_eq!(answers(&fresh), answers(&full), "seed {seed}");
+                // A state that once could not be sifted stays folded in full.
+                if rng.u8(..8) == 0 {
+                    kept = fresh;
+                }
+                earlier.into_iter().for_each(|(clone, then)| assert_eq!(answers(&clone), then, "seed {seed}"));
             }
         }
     }

@@ -19,7 +19,7 @@ use twinlaw_store::{LogPosition, RunPlace, Snapshot, Verified};
 
 /// A lane with this many entries keeps two standings even while they are the same. To part them again would copy every
 /// measurement.
-const KEPT_APART_ENTRIES: u64 = 100_000;
+const KEPT_APART_ENTRIES: u64 = 32_000;
 /// A lane with this many runs is costly to load again.
 const LONG_RUNS: usize = 32;
 /// Past this many deferred suffixes on a lane, a plant is so far behind that folding them for each order would keep it so.
