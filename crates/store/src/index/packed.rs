@@ -10,6 +10,9 @@ use std::ops::RangeInclusive;
 
 pub(super) const BLOCK_BYTES: usize = 512;
 const BODY_BYTES: usize = BLOCK_BYTES - CHECKSUM_BYTES;
+/// Each step of a search misses the processor's cache. Orders' keys are uniform, so its first steps interpolate. A
+/// writer's seals all have one key, so the rest halve.
+const GUESSES_MAX: usize = 8;
 
 /// A row starts with a byte that has one bit for each field that is not as [`expected`]. Those fields follow.
 type Fields = [u64; 7];
@@ -143,11 +146,14 @@ impl<'a> Packed<'a> {
         // The search reads unchecked bytes. It stops at a block that is checked below, and whose own first row was seen to
         // be early enough, so damage elsewhere can only make it stop too soon.
         let (mut first, mut past) = (0, self.blocks.len());
+        let (mut low, mut high, mut guesses) = (0, u64::MAX, 0..GUESSES_MAX);
         while past - first > 1 {
-            let middle = first.midpoint(past);
+            let share = key.saturating_sub(low) as f64 / high.saturating_sub(low) as f64;
+            let guess = guesses.next().map(|_| first + ((past - first) as f64 * share.min(1.0)) as usize);
+            let middle = guess.unwrap_or(first.midpoint(past)).clamp(first + 1, past - 1);
             match decode(&origin(), &mut &self.blocks[middle][1..]) {
-                Some(row) if place(&row) < *wanted.start() => first = middle,
-                _ => past = middle,
+                Some(row) if place(&row) < *wanted.start() => (first, low) = (middle, row.key()),
+                row => (past, high) = (middle, row.map_or(high, |row| row.key())),
             }
         }
         for block in first..self.blocks.len() {
