@@ -16,6 +16,9 @@ const AFTER_ERROR: Duration = Duration::from_secs(60);
 const QUIET_ENTRIES_MAX: f64 = 1000.0;
 /// On a busy plant it rests this many times as long as it worked, and so takes a twentieth of one core at most.
 const BUSY_REST_FACTOR: u32 = 19;
+/// Past this many entries a second it only skims. A fold takes its lane's lock, and when the cores are full this thread
+/// may not run again for a second, while a tick waits for that lock. Most folds would soon be out of date anyway.
+const FOLDING_ENTRIES_MAX: f64 = 50_000.0;
 
 /// Dropping it ends the thread.
 pub(super) struct Cataloguer(Option<(Sender<()>, JoinHandle<()>)>);
@@ -26,16 +29,21 @@ impl Cataloguer {
         let thread = pool::spawn("catalogue", move || {
             pool::lower_priority(NICENESS);
             let entries = || replica.store().snapshot().entries();
-            let (mut watched, mut was_busy, mut rest) = ((Instant::now(), entries()), false, PERIOD);
+            let (mut watched, mut last_rate, mut rest) = ((Instant::now(), entries()), 0.0_f64, PERIOD);
             while stopped.recv_timeout(rest) == Err(RecvTimeoutError::Timeout) {
-                let started = Instant::now();
-                let outcome = if replica.is_ready() { replica.tend_catalogue() } else { Ok(Upkeep::Done) };
-                let (span, now) = (watched.0.elapsed(), entries());
-                let is_busy = (now - watched.1) as f64 > QUIET_ENTRIES_MAX * span.max(PERIOD).as_secs_f64();
-                let earned = if is_busy || was_busy { started.elapsed() * BUSY_REST_FACTOR } else { Duration::ZERO };
+                let (started, span, now) = (Instant::now(), watched.0.elapsed(), entries());
+                let new_rate = (now - watched.1) as f64 / span.max(PERIOD).as_secs_f64();
+                let rate = new_rate.max(last_rate);
                 if span >= PERIOD {
-                    (watched, was_busy) = ((Instant::now(), now), is_busy);
+                    (watched, last_rate) = ((started, now), new_rate);
                 }
+                let outcome = match replica.is_ready() {
+                    false => Ok(Upkeep::Done),
+                    true if rate > FOLDING_ENTRIES_MAX => replica.skim_for_catalogue(),
+                    true => replica.tend_catalogue(),
+                };
+                let earned =
+                    if rate > QUIET_ENTRIES_MAX { started.elapsed() * BUSY_REST_FACTOR } else { Duration::ZERO };
                 rest = earned.max(match outcome {
                     Ok(Upkeep::More) => Duration::ZERO,
                     Ok(Upkeep::Done) => PERIOD,

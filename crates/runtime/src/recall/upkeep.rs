@@ -22,6 +22,18 @@ pub enum Upkeep {
 }
 
 impl Replica {
+    /// As [`Replica::tend_catalogue`], but it folds nothing, and so takes no lane's lock.
+    pub(crate) fn skim_for_catalogue(&self) -> Result<Upkeep> {
+        self.mending_catalogue(|| {
+            let mut catalogue = self.catalogue.lock();
+            let snapshot = self.store().snapshot();
+            catalogue.follow(&snapshot)?;
+            let upkeep = if catalogue.position() < snapshot.position() { Upkeep::More } else { Upkeep::Done };
+            MutexGuard::unlock_fair(catalogue);
+            Ok(upkeep)
+        })
+    }
+
     /// Does one step toward a catalogue from which listings need to fold nothing. No answer depends on it.
     pub fn tend_catalogue(&self) -> Result<Upkeep> {
         self.mending_catalogue(|| {
