@@ -1,11 +1,10 @@
 //! A file that names the whole history as it stood, so that any part can later be read as of that moment.
 
 use super::Reader;
-use crate::replica::with_unsealed;
 use crate::{Code, Error, Replica, Result, WorkList};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use twinlaw_history::{Basis, FleetId, Hash, Prefix, Tip, WriterId};
+use twinlaw_history::{Basis, FleetId, Hash, Tip, WriterId};
 use twinlaw_store::LogPosition;
 
 /// It names the runs in the packs of `chains`, and the entries under `lanes`.
@@ -16,7 +15,7 @@ pub struct FrontierFile {
     pub history_hash: Hash,
     /// The tips of every chain of a whole-history node.
     pub chains: BTreeMap<WriterId, Vec<Tip>>,
-    /// A basis for each lane of a work-list node, or for each in which a whole-history tablet has unsealed runs.
+    /// A basis for each lane of a work-list node, or for each in which a whole-history tablet holds more than its chains.
     pub lanes: BTreeMap<String, String>,
 }
 
@@ -24,24 +23,16 @@ impl Replica {
     pub fn frontier(&self) -> Result<FrontierFile> {
         self.require_ready()?;
         let mut reader = self.reader();
-        reader.exact = true;
-        let (history_hash, chains, lanes);
+        let history_hash = self.name_frontier(&mut reader)?;
+        let (chains, lanes);
         if *self.work_list() == WorkList::All {
-            let ends = reader.unsealed_parts(0).map(|part| Ok((part, reader.unsealed_ends(part)?)));
-            let ends = ends.collect::<Result<Vec<_>>>()?;
-            let sealed_hash;
-            (sealed_hash, chains) = self.with_chains(|chains| {
-                let tips = chains.under(Prefix::default()).map(|(writer, tips)| (WriterId(*writer), tips.clone()));
-                let tips = tips.collect();
-                (chains.history_hash(), tips)
-            });
-            history_hash = with_unsealed(sealed_hash, &ends);
-            lanes = ends.into_iter().map(|(part, ends)| (part.to_owned(), ends.to_string())).collect();
+            chains = reader.snapshot.all_tips().filter(|(_, tips)| !tips.is_empty()).collect();
+            lanes = self.beyond_chains(&reader)?.into_iter().map(|(part, ends)| (part, ends.to_string())).collect();
         } else {
-            let stored = reader.snapshot.parts_between(LogPosition::default()..reader.snapshot.position())?;
+            let stored = reader.snapshot.all_parts()?;
             let parts = stored.iter().map(String::as_str).chain(reader.unsealed_parts(0));
             lanes = parts.map(|part| Ok((part.to_owned(), reader.heads(part)?.to_string()))).collect::<Result<_>>()?;
-            (history_hash, chains) = (self.hash_of_lanes(&reader)?, BTreeMap::new());
+            chains = BTreeMap::new();
         }
         Ok(FrontierFile { fleet: self.identity.fleet(), history_hash, chains, lanes })
     }

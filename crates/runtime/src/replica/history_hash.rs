@@ -4,12 +4,12 @@ use super::Replica;
 use crate::read::Reader;
 use crate::{Result, WorkList};
 use sha2::{Digest, Sha256};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Basis, Domain, Hash, LaneFrontier, Prefix};
 use twinlaw_store::{Cursor, LogPosition, read_file, replace_file};
 
-/// Follows the chains' hash in that of a node with unsealed runs. No node of the trie starts with it.
+/// Follows the chains' hash in that of a node that holds more. No node of the trie starts with it.
 const UNSEALED: u8 = 0xff;
 
 /// Saves a start from loading every lane that was ever held. It is derived from the log, and may be lost.
@@ -89,11 +89,10 @@ impl Replica {
         }
         let chains;
         (reader.snapshot, chains) = self.named_snapshot();
-        let unsealed = reader.unsealed_parts(0).map(|part| Ok((part, reader.unsealed_ends(part)?)));
-        Ok(with_unsealed(chains, &unsealed.collect::<Result<Vec<_>>>()?))
+        Ok(with_lanes(chains, self.beyond_chains(reader)?))
     }
 
-    pub(crate) fn hash_of_lanes(&self, reader: &Reader<'_>) -> Result<Hash> {
+    fn hash_of_lanes(&self, reader: &Reader<'_>) -> Result<Hash> {
         // The reader holds the journal's lock, so callers come one at a time, each with a later snapshot.
         let mut heads = self.lane_heads.lock();
         if heads.through == LogPosition::default()
@@ -114,13 +113,13 @@ impl Replica {
     }
 }
 
-/// The history hash of a whole-history node, from that of its chains and the ends of its unsealed runs.
-pub(crate) fn with_unsealed(chains: Hash, unsealed: &[(&str, Basis)]) -> Hash {
-    if unsealed.is_empty() {
+/// The history hash of a whole-history node, from that of its chains and what it holds beyond them.
+fn with_lanes(chains: Hash, beyond: BTreeMap<String, Basis>) -> Hash {
+    if beyond.is_empty() {
         return chains;
     }
     let mut lanes = LaneFrontier::default();
-    unsealed.iter().for_each(|(part, ends)| lanes.set(key(part), ends.clone()));
+    beyond.into_iter().for_each(|(part, ends)| lanes.set(key(&part), ends));
     let hasher = Domain::ChainFrontier.hasher().chain_update([UNSEALED]).chain_update(chains.0);
     Hash(hasher.chain_update(lanes.history_hash().0).finalize().into())
 }

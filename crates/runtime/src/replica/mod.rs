@@ -8,6 +8,7 @@ mod cached_lane;
 mod commit;
 mod excerpt;
 mod history_hash;
+mod loose;
 mod notes;
 mod plans;
 mod verify;
@@ -20,7 +21,6 @@ pub use verify::{Verification, VerifyProgress};
 
 pub(crate) use cache::{Cached, Handle};
 pub(crate) use cached_lane::{BUSY_RUNS, CachedLane, load_in_batches, possible_twins};
-pub(crate) use history_hash::with_unsealed;
 pub(crate) use view::View;
 
 use crate::plant::FoldedLane;
@@ -82,6 +82,7 @@ pub struct Replica {
     /// The last seal made in this life. Its lock is held from choosing a seal's number until the seal is committed.
     pub(crate) chain: Mutex<Option<Tip>>,
     lane_heads: Mutex<history_hash::LaneHeads>,
+    loose: Mutex<loose::LooseHeads>,
     notes: Mutex<notes::Notes>,
     pub(crate) work_list: Mutex<Arc<WorkList>>,
     pub(crate) tablet: Option<Tablet>,
@@ -119,6 +120,7 @@ impl Replica {
             ledger: Mutex::new(commit::Ledger::new(snapshot)),
             chain: Mutex::default(),
             lane_heads: Mutex::default(),
+            loose: Mutex::default(),
             notes: Mutex::new(notes::read(&*disk)?),
             work_list: Mutex::new(Arc::new(work_list)),
             identity,

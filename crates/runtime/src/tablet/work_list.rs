@@ -49,6 +49,9 @@ impl Replica {
         if *self.work_list() == list {
             return Ok(());
         }
+        if list == WorkList::All {
+            self.expect_loose_heads()?;
+        }
         replace_file(&*self.disk, FILE, &encode(&list)?)?;
         self.store().set_holding(holding(&list));
         *self.work_list.lock() = Arc::new(list);

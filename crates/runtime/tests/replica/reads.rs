@@ -90,6 +90,27 @@ fn work_list_nodes_with_the_same_lanes_have_one_hash() {
 }
 
 #[test]
+fn a_tablet_that_gave_up_its_list_names_the_lanes_whose_packs_it_lacks() {
+    let site = Site::new();
+    let (plant, other, tablet) = (site.plant(), site.plant(), site.tablet());
+    site.accept(&plant, &[hold("A", "H")]);
+    fetch(&tablet, &plant, &["A"]);
+    tablet.set_work_list(WorkList::All).unwrap();
+    let tablet = site.restart(tablet);
+    site.accept(&other, &[hold("B", "H")]);
+    send(&other, &tablet);
+    assert_ne!(tablet.history_hash().unwrap(), other.history_hash().unwrap());
+    let frontier = tablet.frontier().unwrap();
+    assert_eq!(frontier.history_hash, tablet.history_hash().unwrap());
+    assert_eq!(tablet.reading("A", &At::Frontier(frontier)).unwrap(), plant.reading("A", &At::Latest).unwrap());
+
+    send(&plant, &other);
+    send(&other, &tablet);
+    assert_eq!(tablet.frontier().unwrap(), other.frontier().unwrap());
+    assert_eq!(site.restart(tablet).history_hash().unwrap(), other.history_hash().unwrap());
+}
+
+#[test]
 fn a_deep_read_shows_the_worst_component_as_of_its_basis() {
     let site = Site::new();
     let plant = site.plant();

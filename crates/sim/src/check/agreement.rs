@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use std::collections::BTreeMap;
 use twinlaw_history::Hash;
 
-/// Whether the node holds the whole history, and a sum over the ids of its packs or else of its entries.
+/// Whether the node holds the whole history, and a sum over the ids of its entries, and if so of its packs too.
 type Frontier = (bool, u128);
 
 #[derive(Default)]
@@ -34,7 +34,7 @@ impl Checker {
         let counted = replica.entries();
         demand!("P8", counted == entries.len() as u64, "{node} counts {counted} entries and has {}", entries.len());
         let frontier = match machine.is_whole {
-            true => (true, sum(machine.holdings.seals.iter().map(|id| id.0))),
+            true => (true, sum(machine.holdings.seals.iter().map(|id| id.0).chain(entries))),
             false => (false, sum(entries.into_iter())),
         };
         let Hashes { of_frontier, frontiers } = &mut self.hashes;

@@ -1,0 +1,97 @@
+//! What a whole-history tablet holds beyond its chains.
+//!
+//! While it followed a list, it got runs without their packs. Until those packs come, its chains do not name all that it
+//! reads, so the *loose* heads of its lanes go into its history hash and its frontier, as its unsealed runs do.
+
+use super::Replica;
+use crate::Result;
+use crate::read::Reader;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use twinlaw_history::{Basis, Lane, Pack};
+use twinlaw_store::{Cursor, LogPosition, Snapshot};
+
+/// Empty while the log may have loose heads, and then a cursor at which it had none. So later starts need not read the
+/// log for them, unless damage has cut it short of that cursor.
+const NOTE: &str = "loose heads";
+
+#[derive(Default)]
+pub(super) struct LooseHeads {
+    lanes: BTreeMap<String, Basis>,
+    through: LogPosition,
+    /// The list was given up in this life, so lanes that were on their way may still land.
+    may_grow: bool,
+}
+
+impl LooseHeads {
+    /// After an error it can be called again.
+    fn follow(&mut self, snapshot: &Snapshot) -> Result<()> {
+        let mut moved = BTreeSet::new();
+        for pack in snapshot.packs_between(self.through..snapshot.position()) {
+            let pack = Pack::parse(pack?.1, snapshot.fleet())?;
+            let is_unsealed = pack.seal().is_none();
+            if is_unsealed || !self.lanes.is_empty() {
+                pack.skim(|_, part, _| {
+                    moved.extend((is_unsealed || self.lanes.contains_key(part)).then(|| part.to_owned()));
+                })?;
+            }
+        }
+        for part in moved {
+            match loose_heads(snapshot, &part)? {
+                heads if heads.positions().is_empty() => self.lanes.remove(&part),
+                heads => self.lanes.insert(part, heads),
+            };
+        }
+        self.through = snapshot.position();
+        Ok(())
+    }
+}
+
+/// The heads of a stored lane that end no run of a sealed pack.
+fn loose_heads(snapshot: &Snapshot, part: &str) -> Result<Basis> {
+    let (mut lane, mut sealed) = (Lane::default(), BTreeSet::new());
+    for places in snapshot.lane(part, LogPosition::default())?.chunk_by(|a, b| a.position == b.position) {
+        let is_sealed = snapshot.seal_at(places[0].position)?.is_some();
+        for run in snapshot.load(part, places)? {
+            sealed.extend(is_sealed.then(|| run.last()));
+            lane.add(Arc::new(run));
+        }
+    }
+    Ok(lane.heads().positions().iter().copied().filter(|head| !sealed.contains(head)).collect())
+}
+
+impl Replica {
+    /// Must succeed before a tablet gives up its list to follow everything.
+    pub(crate) fn expect_loose_heads(&self) -> Result<()> {
+        let mut loose = self.loose.lock();
+        loose.may_grow = true;
+        self.set_note(NOTE, Some(&[]))
+    }
+
+    fn may_have_loose_heads(&self, snapshot: &Snapshot) -> Result<bool> {
+        // A plant never has any, and must not wait for the notes' lock.
+        let Some(note) = self.tablet.as_ref().and_then(|_| self.note(NOTE)) else { return Ok(false) };
+        let cursor = str::from_utf8(&note).ok().and_then(|text| text.parse::<Cursor>().ok());
+        Ok(!cursor.map_or(Ok(false), |cursor| snapshot.continues(&cursor))?)
+    }
+
+    /// By part, the entries that a whole-history node's chains do not name: loose heads, and the ends of unsealed runs.
+    pub(crate) fn beyond_chains(&self, reader: &Reader<'_>) -> Result<BTreeMap<String, Basis>> {
+        let mut lanes = BTreeMap::new();
+        if self.may_have_loose_heads(&reader.snapshot)? {
+            // The reader holds the journal's lock, so callers come one at a time, each with a later snapshot.
+            let mut loose = self.loose.lock();
+            loose.follow(&reader.snapshot)?;
+            lanes.clone_from(&loose.lanes);
+            if lanes.is_empty() && !loose.may_grow {
+                // A failure costs only time.
+                let _ = self.set_note(NOTE, Some(reader.snapshot.cursor().to_string().as_bytes()));
+            }
+        }
+        for part in reader.unsealed_parts(0) {
+            let (ends, unsealed) = (lanes.entry(part.to_owned()).or_default(), reader.unsealed_ends(part)?);
+            *ends = ends.positions().iter().chain(unsealed.positions()).copied().collect();
+        }
+        Ok(lanes)
+    }
+}
