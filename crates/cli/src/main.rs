@@ -8,7 +8,9 @@ mod output;
 mod progress;
 
 use clap::Parser;
-use commands::{auditing, backup, enrolling, exchange, reading, recalls, recording, root, serve, status, tokens};
+use commands::{
+    auditing, backup, enrolling, exchange, ordering, reading, recalls, recording, root, serve, status, tokens,
+};
 use std::process::ExitCode;
 
 /// The exit code when the command ran and its answer is no. Bad usage exits with 2, and any other failure with 1.
@@ -29,7 +31,7 @@ enum Command {
     Serve(serve::Serve),
     Status(status::Status),
     Record(recording::Record),
-    Order(recording::Order),
+    Order(ordering::Order),
     Plan(recording::Plan),
     Follow(exchange::Follow),
     Sync(exchange::Sync),

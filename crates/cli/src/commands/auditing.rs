@@ -21,6 +21,7 @@ const TRAIL_PAGE_BYTES: usize = 64 << 10;
 pub struct Export {
     #[command(flatten)]
     at: PartAt,
+    /// The file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
     /// Include the attachments' bytes, as far as the node holds them

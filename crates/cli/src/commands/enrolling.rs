@@ -46,6 +46,7 @@ enum NodeRole {
 pub struct Enrol {
     /// The fleet's folder
     fleet: PathBuf,
+    /// A plant decides orders, and a tablet records patches
     #[arg(long)]
     role: NodeRole,
     /// The node's name. A replacement may take the name of the node that it replaces
@@ -83,6 +84,12 @@ impl Enrol {
             let data = self.data.expect("clap requires it without a key");
             fleet.enrol_node(&data, new_key(), &self.name, role)?.identity()?.enrolment().clone()
         };
+        if fleet.enrolled(&self.name)?.len() > 1 {
+            let name = self.name;
+            output::warn([format!(
+                "another node was enrolled as {name:?}, and this one replaces it: stop and revoke that one"
+            )]);
+        }
         print(&self.format, &enrolment)
     }
 }

@@ -80,6 +80,7 @@ impl Sync {
 pub struct Send {
     #[command(flatten)]
     target: Target,
+    /// The file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
     /// Leave out what the receiver has, by the file that `twinlaw frontier` wrote there
@@ -104,6 +105,7 @@ impl Send {
 pub struct Receive {
     #[command(flatten)]
     target: Target,
+    /// What `twinlaw send` wrote
     file: PathBuf,
 }
 

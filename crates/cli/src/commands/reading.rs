@@ -5,6 +5,7 @@ use crate::client::Answer;
 use crate::output::{self, fields, items, section, short, table, words};
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use twinlaw_history::PhotoId;
@@ -63,7 +64,13 @@ impl Read {
             return output::exact(&text);
         }
         let answer = serde_json::from_str(&text)?;
-        output::lines(if self.deep { describe_deep(&answer) } else { describe_reading(&answer) })
+        output::lines(if self.deep { describe_deep(&answer) } else { describe_reading(&answer) })?;
+        let PartAt { target, part, basis: None, frontier: None } = &self.at else { return Ok(()) };
+        let list = target.connect()?.get("/v1/worklist")?.json()?;
+        if list["all"] != true && !items(&list["parts"]).iter().any(|followed| followed == part) {
+            output::warn(["this tablet does not follow the part, so no sync brings what others have written"]);
+        }
+        Ok(())
     }
 }
 
@@ -79,7 +86,7 @@ fn describe_deep(deep: &Value) -> Vec<String> {
     .concat()
 }
 
-pub fn describe_reading(reading: &Value) -> Vec<String> {
+fn describe_reading(reading: &Value) -> Vec<String> {
     let text = |name: &str| words(&reading[name]);
     let revisions = items(&reading["revisions"]).iter().map(|revision| revision["revision"].clone()).collect();
     let summary = [
@@ -111,7 +118,7 @@ pub fn describe_reading(reading: &Value) -> Vec<String> {
 /// The last value of each characteristic, beside its limits where one revision is in force.
 fn measurements(reading: &Value) -> Vec<String> {
     let plan = if let [revision] = items(&reading["revisions"]) { items(&revision["characteristics"]) } else { &[] };
-    let mut rows = std::collections::BTreeMap::<_, (&Value, &Value)>::new();
+    let mut rows = BTreeMap::<_, (&Value, &Value)>::new();
     rows.extend(plan.iter().filter_map(|line| Some((line["characteristic"].as_str()?, (line, &Value::Null)))));
     for (name, measured) in reading["measurements"].as_object().into_iter().flatten() {
         rows.entry(name.as_str()).or_insert((&Value::Null, &Value::Null)).1 = measured;
@@ -137,13 +144,15 @@ pub struct Trail {
 
 impl Trail {
     pub fn run(self) -> Result<()> {
+        let names = if self.at.target.format.json { BTreeMap::new() } else { writers_names(&self.at.target)? };
         let mut lines = BufReader::new(self.at.fetch("/v1/trail", false)?.reader()).lines().peekable();
         while lines.peek().is_some() {
             let page: Vec<_> = lines.by_ref().take(TRAIL_PAGE).collect::<Result<_, _>>()?;
             if self.at.target.format.json {
                 output::exact(&(page.join("\n") + "\n"))?;
             } else {
-                let entries = page.iter().map(|line| serde_json::from_str(line).map(|entry| describe_entry(&entry)));
+                let entries =
+                    page.iter().map(|line| serde_json::from_str(line).map(|entry| describe_entry(&entry, &names)));
                 output::lines(entries.collect::<Result<Vec<_>, _>>()?)?;
             }
         }
@@ -151,13 +160,23 @@ impl Trail {
     }
 }
 
-pub fn describe_entry(entry: &Value) -> String {
+/// By id. A name that several writers have is left out, since it would not tell them apart.
+fn writers_names(target: &Target) -> Result<BTreeMap<String, String>> {
+    let mut named = BTreeMap::<_, Vec<_>>::new();
+    for writer in items(&target.connect()?.get("/v1/writers")?.json()?["writers"]) {
+        named.entry(words(&writer["name"])).or_default().push(words(&writer["writer"]));
+    }
+    Ok(named.into_iter().filter(|(_, ids)| ids.len() == 1).map(|(name, mut ids)| (ids.remove(0), name)).collect())
+}
+
+fn describe_entry(entry: &Value, names: &BTreeMap<String, String>) -> String {
     const ELSEWHERE: [&str; 11] =
         ["height", "id", "writer", "kind", "part", "parents", "seen", "named", "outcomes", "order", "steps"];
     let step = |step: &Value| format!(" [{} {}]", words(&step["kind"]), fields(step, &["kind", "id", "index", "plan"]));
     let rest = fields(entry, &ELSEWHERE) + &items(&entry["steps"]).iter().map(step).collect::<String>();
     let (height, kind) = (words(&entry["height"]), words(&entry["kind"]));
-    format!("{height:>5}  {}  {}  {kind:10}  {rest}", short(&entry["id"]), short(&entry["writer"]))
+    let writer = names.get(&words(&entry["writer"])).cloned().unwrap_or_else(|| short(&entry["writer"]));
+    format!("{height:>5}  {}  {writer:12}  {kind:10}  {rest}", short(&entry["id"]))
 }
 
 /// Write a file that names the whole history as it stands
@@ -165,6 +184,7 @@ pub fn describe_entry(entry: &Value) -> String {
 pub struct Frontier {
     #[command(flatten)]
     target: Target,
+    /// The file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
 }
@@ -185,6 +205,7 @@ pub struct Photo {
     target: Target,
     /// The attachment's `photo`, from the trail
     id: PhotoId,
+    /// The file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
 }

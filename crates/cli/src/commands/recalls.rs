@@ -3,12 +3,10 @@
 use super::{Target, read_input};
 use crate::output::{self, counted, items, table, words};
 use crate::progress;
-use anyhow::{Context, Result, bail, ensure};
-use serde_json::value::RawValue;
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use twinlaw_runtime::ORDER_BYTES_MAX;
 
 const PAGE_PARTS: &str = "10000";
 
@@ -110,7 +108,7 @@ impl Uses {
     }
 }
 
-fn text_of(bytes: &[u8]) -> Result<&str> {
+pub fn text_of(bytes: &[u8]) -> Result<&str> {
     let text = str::from_utf8(bytes).context("it is not UTF-8")?;
     Ok(text.strip_prefix('\u{feff}').unwrap_or(text))
 }
@@ -137,32 +135,4 @@ pub fn read_parts(path: &Path) -> Result<BTreeSet<String>> {
         anyhow::Ok(saved.parts.into_iter().map(|row| row.part).collect())
     };
     parsing().with_context(|| format!("{} is not a file of parts", path.display()))
-}
-
-/// An order with its steps once for each part. All else stays as it was typed, for the plant to check.
-pub fn for_each_part(order: &[u8], parts: &BTreeSet<String>) -> Result<Vec<u8>> {
-    #[derive(serde::Deserialize)]
-    struct Steps<'a> {
-        #[serde(borrow)]
-        steps: &'a RawValue,
-    }
-    ensure!(!parts.is_empty(), "the file of parts has none");
-    let order = text_of(order).context("cannot read the order")?;
-    let listed = serde_json::from_str::<Steps>(order).context("cannot read the order")?.steps.get();
-    let steps: Vec<&RawValue> = serde_json::from_str(listed).context("the order's steps are not a list")?;
-    for (index, step) in steps.iter().enumerate() {
-        match serde_json::from_str::<BTreeMap<String, &RawValue>>(step.get()) {
-            Ok(fields) if fields.contains_key("kind") && !fields.contains_key("part") => {}
-            _ => bail!("with --parts, steps[{index}] must have a \"kind\" and no \"part\""),
-        }
-    }
-    let (mut repeated, mut size_bytes) = (Vec::new(), 0);
-    for (part, step) in parts.iter().flat_map(|part| steps.iter().map(move |step| (part, step))) {
-        let step = format!("{{\"part\":{},{}", json!(part), &step.get()[1..]);
-        size_bytes += step.len();
-        ensure!(size_bytes <= ORDER_BYTES_MAX, "the order would pass {} MiB: split the file", ORDER_BYTES_MAX >> 20);
-        repeated.push(step);
-    }
-    let (before, rest) = order.split_at(listed.as_ptr().addr() - order.as_ptr().addr());
-    Ok(format!("{before}[{}]{}", repeated.join(","), &rest[listed.len()..]).into_bytes())
 }

@@ -1,11 +1,11 @@
-//! Patches and orders, from files.
+//! Patches and plans, from files.
 
-use super::{Format, No, Target, number, read_input, recalls};
+use super::{Format, read_input};
 use crate::client::{Client, Problem};
 use crate::output::{self, counted, items, words};
 use crate::progress;
-use anyhow::{Context, Result};
-use serde_json::{Value, json};
+use anyhow::{Result, anyhow};
+use serde_json::json;
 use std::path::PathBuf;
 use twinlaw_files::{Beside, Column, DecimalMark, LowerTolerance, Options, UtcOffset};
 use ureq::http::Method;
@@ -56,7 +56,7 @@ pub struct Record {
     /// The part, in place of the file's own serial number
     #[arg(long)]
     part: Option<String>,
-    /// Print the patches as JSON Lines, and record nothing
+    /// Check the patches and print them as JSON Lines, and record nothing
     #[arg(long)]
     dry_run: bool,
     /// Record the file even if it has been recorded before
@@ -76,7 +76,11 @@ impl Record {
         let once = !self.again && self.source.file != *"-";
         let patches = self.source.convert(self.part, twinlaw_files::patches)?;
         output::warn(&patches.warnings);
-        let Some(data) = self.data.filter(|_| !self.dry_run) else { return output::exact(&patches.json_lines) };
+        let Some(data) = self.data.filter(|_| !self.dry_run) else {
+            let checked = twinlaw_laws::parse_patches(patches.json_lines.as_bytes());
+            checked.map_err(|bad| anyhow!(patches.locate(bad.to_string())))?;
+            return output::exact(&patches.json_lines);
+        };
         let node = Client::connect(&data)?;
         let mut request = node.request(Method::POST, "/v1/patches").header("Content-Type", "application/jsonl");
         if once {
@@ -96,52 +100,6 @@ impl Record {
         output::warn(items(&answer["warnings"]).iter().map(|warning| patches.locate(words(warning))));
         Ok(())
     }
-}
-
-/// Submit an order to a plant. Exits 0 only if it is accepted
-#[derive(clap::Args)]
-pub struct Order {
-    #[command(flatten)]
-    target: Target,
-    /// The order as JSON, or - for standard input
-    file: PathBuf,
-    /// Repeat its steps, which name no part, for each part in this file: one a line, or what `parts` or `uses` saved
-    #[arg(long, value_name = "FILE")]
-    parts: Option<PathBuf>,
-    /// Allow parts in that file that have no history yet
-    #[arg(long, requires = "parts")]
-    new_parts: bool,
-}
-
-impl Order {
-    pub fn run(self) -> Result<()> {
-        let (node, mut order) = (self.target.connect()?, read_input(&self.file)?);
-        if let Some(path) = &self.parts {
-            let parts = recalls::read_parts(path)?;
-            order = recalls::for_each_part(&order, &parts)?;
-            if !self.new_parts {
-                // A hold on a mistyped name would be accepted, and the part that was meant would go free.
-                let known = self.target.format.checked(node.post_json("/v1/known", &json!({ "parts": parts })));
-                known.context("the order was not submitted")?;
-            }
-        }
-        let answer = progress::of_step("waiting for the receipt", || node.post("/v1/orders", order));
-        let answer = self.target.format.print_answer(answer, describe_receipt)?;
-        if answer["verdict"] == "accepted" { Ok(()) } else { Err(No("the order was rejected".into()).into()) }
-    }
-}
-
-fn describe_receipt(answer: &Value) -> Vec<String> {
-    let rows = [
-        ("verdict", words(&answer["verdict"])),
-        ("reason", words(&answer["reason"])),
-        ("detail", words(&answer["detail"])),
-        ("blocked by", words(&answer["blocked_by"])),
-        ("order", words(&answer["order"])),
-        ("tick", words(&answer["tick"])),
-        ("saved on", counted(number(&answer["copies"]), "plant", "plants")),
-    ];
-    output::facts(rows)
 }
 
 /// Print an order that gives parts the inspection plan in a CSV or QIF file

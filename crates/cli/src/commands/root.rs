@@ -5,7 +5,7 @@ use crate::client::Client;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use std::path::{Path, PathBuf};
-use twinlaw_history::{Decree, Enrolment, NotAnId, SealId, Tip, WriterId};
+use twinlaw_history::{Decree, Enrolment, NotAnId, SCHEMA, SealId, Tip, WriterId};
 use twinlaw_runtime::folder::{DataFolder, FleetFolder};
 
 /// A fleet's folder, and a running node of that fleet.
@@ -117,13 +117,22 @@ pub struct Schema {
     /// The schema's number
     #[arg(value_parser = clap::value_parser!(u64).range(2..))]
     number: u64,
+    /// Do it although this build cannot read that schema. Plants with this build then stop releasing parts
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     target: Target,
 }
 
 impl Schema {
     pub fn run(self) -> Result<()> {
-        Herald::find(&self.fleet, &self.target)?.proclaim(Decree::Schema(self.number))?;
+        let herald = Herald::find(&self.fleet, &self.target)?;
+        ensure!(
+            self.number <= SCHEMA || self.force,
+            "this build reads only schema {SCHEMA}, so its plants would stop releasing parts, and that cannot be undone: \
+             upgrade every plant and this command, or give --force"
+        );
+        herald.proclaim(Decree::Schema(self.number))?;
         let described = |_: &_| vec![format!("switched on schema {}", self.number)];
         self.target.format.print(&json!({ "schema": self.number }), described)
     }

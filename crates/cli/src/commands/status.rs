@@ -43,6 +43,12 @@ fn describe_status(status: &Value) -> Vec<String> {
         0 => "all that was saved here is held by a plant".into(),
         _ => format!("{} saved here, and not yet held by a plant", entries(&status["unsent"])),
     };
+    let keepers = match text("keepers") {
+        none if none.is_empty() && status["role"] == "plant" => {
+            "none, so each receipt is on this plant alone at first".into()
+        }
+        names => names,
+    };
     let summary = output::facts([
         ("node", format!("{} {}, {state}", text("role"), text("name"))),
         ("not ready", text("waiting_for")),
@@ -54,7 +60,7 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("disk", format!("{log} of log, {index} of indexes")),
         ("delivery", delivery),
         ("not admitted", text("problem")),
-        ("keepers", text("keepers")),
+        ("keepers", keepers),
         ("orders waiting", count("orders_waiting")),
         ("suffixes to fetch", count("queued")),
         ("suffixes on the shelf", count("shelved")),

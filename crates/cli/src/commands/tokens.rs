@@ -35,6 +35,7 @@ enum Action {
     Remove {
         #[command(flatten)]
         target: Target,
+        /// The token's name
         name: String,
     },
 }

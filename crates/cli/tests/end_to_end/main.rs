@@ -14,6 +14,7 @@ mod exchange;
 mod guards;
 mod harness;
 mod lifecycle;
+mod mistakes;
 mod openapi;
 mod operating;
 mod paging;

@@ -9,6 +9,7 @@ pub(crate) use headings::Field;
 use limits::Numbers;
 use rows::{Row, Table};
 
+use crate::number::Limits;
 use crate::report::{Warnings, quoted};
 use crate::sheet::{self, Measure, Origin, Sheet, Verdict};
 use crate::{Characteristic, Error, Options};
@@ -72,6 +73,10 @@ pub(crate) fn plan(
             requirement: row.get(Field::Requirement).map(str::to_owned),
             required,
         };
+        if required && characteristic.nominal.is_some() && characteristic.limits == Limits::default() {
+            let name = quoted(&characteristic.characteristic);
+            warnings.at(row.line, format_args!("{name} has a nominal and no limits, so any value passes"));
+        }
         plan.push((row.line, characteristic));
         Ok(())
     })?;

@@ -169,6 +169,9 @@ fn a_plan_lists_each_characteristic_once() {
     );
     let error = plan(&format!("{text}2;Burrs;;;;;yes\n")).unwrap_err();
     assert_eq!(error.to_string(), "p.csv line 4: \"2\" is defined differently on line 3");
+    assert_eq!(plan(text).unwrap().warnings, [""; 0]);
+    let warnings = plan(&format!("{text}3;Depth;4,0;;;mm;\n")).unwrap().warnings;
+    assert_eq!(warnings, ["p.csv line 4: \"3\" has a nominal and no limits, so any value passes"]);
 }
 
 #[test]

@@ -36,7 +36,8 @@ pub struct Manifest {
 impl DataFolder {
     /// Copies this folder, whose replica is open, with all that was acknowledged before the call.
     pub fn back_up(&self, replica: &Replica, backup: &Path, report: Report<'_>) -> Result<Manifest> {
-        files::require_absent(backup, &[MANIFEST, DATA])?;
+        // A folder with a key is another node's, or a fleet's.
+        files::require_absent(backup, &[MANIFEST, DATA, files::KEY])?;
         let copy = DataFolder { path: backup.join(DATA) };
         files::make_folder(&copy.path)?;
         let written = self.copy_to(&copy, replica, report).and_then(|manifest| {

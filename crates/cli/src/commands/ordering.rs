@@ -1,0 +1,122 @@
+//! Submitting an order.
+
+use super::recalls::{read_parts, text_of};
+use super::{No, Target, number, read_input};
+use crate::client::Client;
+use crate::output::{self, counted, items, words};
+use crate::progress;
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use twinlaw_history::entry::{Action, Voided};
+use twinlaw_history::{Basis, Height};
+use twinlaw_runtime::ORDER_BYTES_MAX;
+
+/// The most parts, and the most gauges, that one order is warned about.
+const DOUBTS_MAX: usize = 20;
+
+/// Submit an order to a plant. Exits 0 only if it is accepted
+#[derive(clap::Args)]
+pub struct Order {
+    #[command(flatten)]
+    target: Target,
+    /// The order as JSON, or - for standard input
+    file: PathBuf,
+    /// Repeat its steps, which name no part, for each part in this file: one a line, or what `parts` or `uses` saved
+    #[arg(long, value_name = "FILE")]
+    parts: Option<PathBuf>,
+    /// Allow parts in that file that have no history yet
+    #[arg(long, requires = "parts")]
+    new_parts: bool,
+}
+
+impl Order {
+    pub fn run(self) -> Result<()> {
+        let (node, mut order) = (self.target.connect()?, read_input(&self.file)?);
+        if let Some(path) = &self.parts {
+            let parts = read_parts(path)?;
+            order = for_each_part(&order, &parts)?;
+            if !self.new_parts {
+                // A hold on a mistyped name would be accepted, and the part that was meant would go free.
+                let known = self.target.format.checked(node.post_json("/v1/known", &json!({ "parts": parts })));
+                known.context("the order was not submitted")?;
+            }
+        }
+        let answer = progress::of_step("waiting for the receipt", || node.post("/v1/orders", &order));
+        let answer = self.target.format.print_answer(answer, describe_receipt)?;
+        ensure!(answer["verdict"] == "accepted", No("the order was rejected".into()));
+        if let (false, Ok(order)) = (self.new_parts, twinlaw_laws::Order::parse(&order)) {
+            output::warn(progress::of_step("checking its names", || doubts(&node, &order, &answer["bases"])));
+        }
+        Ok(())
+    }
+}
+
+fn describe_receipt(answer: &Value) -> Vec<String> {
+    let rows = [
+        ("verdict", words(&answer["verdict"])),
+        ("reason", words(&answer["reason"])),
+        ("detail", words(&answer["detail"])),
+        ("blocked by", words(&answer["blocked_by"])),
+        ("order", words(&answer["order"])),
+        ("tick", words(&answer["tick"])),
+        ("saved on", counted(number(&answer["copies"]), "plant", "plants")),
+    ];
+    output::facts(rows)
+}
+
+/// A hold or a void is accepted whatever it names, so a mistyped name would leave the real part free unnoticed.
+fn doubts(node: &Client, order: &twinlaw_laws::Order, bases: &Value) -> Vec<String> {
+    // The order's own submission and receipt are at heights 1 and 2.
+    let was_empty = |part: &&str| words(&bases[part]).parse::<Basis>().is_ok_and(|it| it.next_height() == Height(3));
+    let is_unused = |gauge: &&str| {
+        let query = form_urlencoded::Serializer::new(String::new()).append_pair("gauge", gauge).finish();
+        let page = node.get(&format!("/v1/parts?limit=1&{query}")).and_then(|answer| answer.json());
+        page.is_ok_and(|page| items(&page["parts"]).is_empty())
+    };
+    let (mut parts, mut gauges, mut revised) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    for (part, step) in order.steps() {
+        match &step.action {
+            Action::Revise { .. } => _ = revised.insert(part),
+            Action::Hold { .. } => _ = parts.insert(part),
+            Action::Void { what: Voided::Gauge(gauge), .. } => _ = (parts.insert(part), gauges.insert(&**gauge)),
+            _ => {}
+        }
+    }
+    let parts = parts.difference(&revised).copied().filter(was_empty).take(DOUBTS_MAX);
+    let parts = parts.map(|part| format!("part {part:?} had no history before this order: check its name"));
+    let gauges = gauges.into_iter().take(DOUBTS_MAX).filter(is_unused);
+    parts
+        .chain(gauges.map(|gauge| format!("this plant has no measurement by gauge {gauge:?}: check its name")))
+        .collect()
+}
+
+/// An order with its steps once for each part. All else stays as it was typed, for the plant to check.
+fn for_each_part(order: &[u8], parts: &BTreeSet<String>) -> Result<Vec<u8>> {
+    #[derive(serde::Deserialize)]
+    struct Steps<'a> {
+        #[serde(borrow)]
+        steps: &'a RawValue,
+    }
+    ensure!(!parts.is_empty(), "the file of parts has none");
+    let order = text_of(order).context("cannot read the order")?;
+    let listed = serde_json::from_str::<Steps>(order).context("cannot read the order")?.steps.get();
+    let steps: Vec<&RawValue> = serde_json::from_str(listed).context("the order's steps are not a list")?;
+    for (index, step) in steps.iter().enumerate() {
+        match serde_json::from_str::<BTreeMap<String, &RawValue>>(step.get()) {
+            Ok(fields) if fields.contains_key("kind") && !fields.contains_key("part") => {}
+            _ => bail!("with --parts, steps[{index}] must have a \"kind\" and no \"part\""),
+        }
+    }
+    let (mut repeated, mut size_bytes) = (Vec::new(), 0);
+    for (part, step) in parts.iter().flat_map(|part| steps.iter().map(move |step| (part, step))) {
+        let step = format!("{{\"part\":{},{}", json!(part), &step.get()[1..]);
+        size_bytes += step.len();
+        ensure!(size_bytes <= ORDER_BYTES_MAX, "the order would pass {} MiB: split the file", ORDER_BYTES_MAX >> 20);
+        repeated.push(step);
+    }
+    let (before, rest) = order.split_at(listed.as_ptr().addr() - order.as_ptr().addr());
+    Ok(format!("{before}[{}]{}", repeated.join(","), &rest[listed.len()..]).into_bytes())
+}
