@@ -1,14 +1,14 @@
 //! A part's history as a file for an auditor.
 
-use super::typed;
+use super::{at, typed};
 use crate::api::Api;
 use crate::api::input::{JsonUpload, NoQuery, Query};
-use crate::api::problem::{Answer, Problem};
+use crate::api::problem::Answer;
 use axum::Router;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use twinlaw_runtime::{At, ExportRequest, FrontierFile, wall_ms};
+use twinlaw_runtime::{ExportRequest, FrontierFile, wall_ms};
 
 pub(super) fn routes() -> Router<Api> {
     let by_body = |State(api): State<Api>, _: NoQuery, body: JsonUpload| async move {
@@ -29,12 +29,7 @@ struct Export {
 }
 
 async fn export(api: Api, Export { part, basis, frontier, photos }: Export) -> Answer<impl IntoResponse> {
-    let at = match (basis, frontier) {
-        (None, None) => At::Latest,
-        (Some(basis), None) => At::Basis(basis.parse().map_err(|cause| Problem::bad_input(format!("{cause}")))?),
-        (None, Some(frontier)) => At::Frontier(frontier),
-        (Some(_), Some(_)) => return Err(Problem::bad_input("give a basis or a frontier, not both")),
-    };
+    let at = at(basis, frontier)?;
     let request = move || ExportRequest { part, at, photos, now_ms: wall_ms() };
     let file = api.exports.run(|runtime| Ok(runtime.replica().export(&request())?)).await?;
     Ok(typed("application/octet-stream", file))

@@ -17,7 +17,7 @@ use axum::Router;
 use axum::http::{HeaderValue, Method, Uri, header};
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::Response;
-use twinlaw_runtime::Code;
+use twinlaw_runtime::{At, Code, FrontierFile};
 
 pub(crate) fn router(api: &Api) -> Router {
     let guarded = Router::new()
@@ -47,6 +47,15 @@ pub(crate) fn router(api: &Api) -> Router {
 async fn never_sniffed(mut response: Response) -> Response {
     response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response
+}
+
+fn at(basis: Option<String>, frontier: Option<FrontierFile>) -> Answer<At> {
+    match (basis, frontier) {
+        (None, None) => Ok(At::Latest),
+        (Some(basis), None) => basis.parse().map(At::Basis).map_err(|cause| Problem::bad_input(format!("{cause}"))),
+        (None, Some(frontier)) => Ok(At::Frontier(frontier)),
+        (Some(_), Some(_)) => Err(Problem::bad_input("give a basis or a frontier, not both")),
+    }
 }
 
 fn page_limit(asked: Option<usize>) -> Answer<usize> {

@@ -1,6 +1,6 @@
 //! Readings, trails, graphs, photos, the frontier and the feed of changes.
 
-use super::{page_limit, typed};
+use super::{at, page_limit, typed};
 use crate::api::input::{JsonUpload, NoQuery, Query};
 use crate::api::problem::{Answer, Problem};
 use crate::api::{Api, limits, trail, waiting, work};
@@ -97,12 +97,10 @@ async fn fetch_once_held<T: Send + 'static>(
     fetch: impl Fn(&Replica, &str, &At) -> Result<T, Error> + Copy + Send + Sync + 'static,
 ) -> Answer<T> {
     let deadline = waiting::deadline(wait_ms)?;
-    let at = match (basis, frontier) {
-        (None, None) => At::Latest,
-        (Some(basis), None) => At::Basis(basis.parse().map_err(|cause| Problem::bad_input(format!("{cause}")))?),
-        (None, Some(frontier)) if wait_ms == 0 => At::Frontier(frontier),
-        (_, Some(_)) => return Err(Problem::bad_input("a frontier goes with neither a basis nor wait_ms")),
-    };
+    if frontier.is_some() && wait_ms > 0 {
+        return Err(Problem::bad_input("a frontier does not go with wait_ms"));
+    }
+    let at = at(basis, frontier)?;
     let asked = Arc::new((part, at));
     let attempt = || {
         let asked = asked.clone();
