@@ -8,6 +8,8 @@ use twinlaw_history::{Role, Tip, WriterId, cbor_struct};
 use twinlaw_store::Verified;
 
 const NOTE: &str = "marks";
+/// Saving takes two fsyncs, and a connected tablet's marks move with every patch.
+const SAVE_GAP_MS: u64 = 10_000;
 /// How soon a connected tablet asks again about what two plants do not have yet. The gap doubles, this many times,
 /// while nothing happens.
 const OFFER_AGAIN_MS: u64 = 3_000;
@@ -31,6 +33,8 @@ pub(crate) struct Carrier {
     marks: Marks,
     unsaved: bool,
     saving: bool,
+    /// When the marks may next be saved.
+    rested_ms: u64,
     pub offered_ms: u64,
     /// Rounds of offers since anything happened.
     pub idle_offers: u32,
@@ -109,8 +113,9 @@ impl Exchange {
 
     pub(crate) fn sweep_carried(&mut self) {
         let carrier = &mut self.carrier;
-        if carrier.unsaved && !std::mem::replace(&mut carrier.saving, true) {
-            carrier.unsaved = false;
+        let is_due = self.now.steady_ms >= carrier.rested_ms || self.links.is_empty();
+        if carrier.unsaved && is_due && !std::mem::replace(&mut carrier.saving, true) {
+            (carrier.unsaved, carrier.rested_ms) = (false, self.now.steady_ms + SAVE_GAP_MS);
             let marks = carrier.marks.to_cbor();
             let save = move |host: &dyn Host| host.set_note(NOTE, &marks);
             self.job(Class::Bulk, save, |exchange, saved| {

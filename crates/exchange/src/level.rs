@@ -229,9 +229,6 @@ impl Exchange {
             self.links.entry(id).and_modify(|link| link.behind.unadmitted(writer, tip, link.mesh));
         }
         if asked {
-            if matches!(outcome, Outcome::Held { safe } if safe != Some(tip)) {
-                self.ask_for_second_copy(id, writer, tip);
-            }
             // The history may have come over another link, or one that broke before its photos.
             if self.links.get(&id).is_some_and(|link| !link.mesh)
                 && self.host.store().snapshot().enrolment(writer).is_some()

@@ -164,7 +164,13 @@ impl Exchange {
             self.on_held_by_plant(id, writer, tip);
         }
         match (self.outcome_for(id, writer, tip), kind) {
-            (Some(outcome), OfferKind::Hand) => self.answer(id, (writer, tip), outcome, true),
+            (Some(outcome), OfferKind::Hand) => {
+                // One that has yet to be fetched will be pushed or announced, which brings that answer unasked.
+                if matches!(outcome, Outcome::Held { safe } if safe != Some(tip)) {
+                    self.ask_for_second_copy(id, writer, tip);
+                }
+                self.answer(id, (writer, tip), outcome, true);
+            }
             // Committed a moment ago. The queue remembers this holder until the suffix begins to spread.
             (Some(Outcome::Held { .. }), _) if !self.view.holds_seal(writer, tip).unwrap_or(true) => {
                 self.pulls.want(id, offer, self.now.steady_ms, &mut self.rng);

@@ -25,6 +25,11 @@ const BATCH_BYTES: u64 = 2 << 20;
 /// The commit lock is held while a batch of small suffixes is added, so a tick waits for this many at most.
 const BATCH_SUFFIXES: usize = 256;
 const URGENT_BYTES: u64 = 64 << 10;
+/// Tablets' suffixes up to this size are imported in groups, one group at a time. With a job and an fsync for each, a
+/// thousand connected tablets would take all the threads of ticks.
+const GROUPED_BYTES: u64 = 4 << 10;
+/// The least time between the starts of two groups, which leaves the commit lock mostly free for ticks.
+const GROUP_GAP_MS: u64 = 5;
 /// Past this, finding a batch's causes takes so long that it would hold up the commits of others.
 const GIANT_BYTES: u64 = 8 << 20;
 const USUAL_COMPRESSION: u64 = 16;
@@ -92,7 +97,12 @@ pub(crate) struct Intake {
     gap_ms: u64,
     spaced_ms: u64,
     is_held_back: bool,
-    is_busy: bool,
+    pub is_busy: bool,
+    /// A job is importing a group.
+    is_grouping: bool,
+    /// The earliest time for the next, and whether any suffix waits for that.
+    grouped_ms: u64,
+    awaits_group: bool,
 }
 
 /// What a suffix counts against its queue. It is never nothing, so that empty ones cannot come without end.
@@ -108,10 +118,11 @@ impl Intake {
         queue.spools.push_back((Arc::new(Arrival::new(spool)), origin));
     }
 
-    /// When pushes that are gathering, or a large suffix that is held back, should be imported.
+    /// When small suffixes that are gathering, or a large suffix that is held back, should be imported.
     pub fn wake_ms(&self) -> Option<u64> {
         let gathered_ms = self.queues.get(&Source::Pushed).filter(|queue| !queue.busy).map(|_| self.gathered_ms);
-        gathered_ms.into_iter().chain(self.is_held_back.then_some(self.spaced_ms)).min()
+        let grouped_ms = (self.awaits_group && !self.is_grouping).then_some(self.grouped_ms);
+        [gathered_ms, grouped_ms, self.is_held_back.then_some(self.spaced_ms)].into_iter().flatten().min()
     }
 
     /// None once everything from this source has been dealt with.
@@ -169,22 +180,39 @@ impl Exchange {
             _ => (None, *source),
         };
         let now_ms = self.now.steady_ms;
-        self.intake.is_held_back = false;
+        (self.intake.is_held_back, self.intake.awaits_group) = (false, false);
+        let mut group = Vec::new();
         for (haste, source) in BTreeSet::from_iter(idle.map(place)) {
             if haste.is_some() && now_ms < self.intake.spaced_ms {
                 self.intake.is_held_back = true;
                 break;
             }
-            let bytes = self.start_import(source);
+            let may_group = self.is_small_from_tablet(source);
+            if may_group
+                && (self.intake.is_grouping || now_ms < self.intake.grouped_ms || group.len() >= BATCH_SUFFIXES)
+            {
+                self.intake.awaits_group = true;
+                continue;
+            }
+            let bytes = self.start_import(source, may_group.then_some(&mut group));
             if haste.is_some() {
                 let cost_ms = (self.intake.gap_ms * bytes.min(BATCH_BYTES)).div_ceil(SHIFT_BYTES);
                 self.intake.spaced_ms = self.intake.spaced_ms.max(now_ms.saturating_sub(BURST_MS)) + cost_ms;
             }
         }
+        if !group.is_empty() {
+            (self.intake.is_grouping, self.intake.grouped_ms) = (true, now_ms + GROUP_GAP_MS);
+            self.import_batches(Class::Urgent, group, |exchange| exchange.intake.is_grouping = false);
+        }
+    }
+
+    fn is_small_from_tablet(&self, source: Source) -> bool {
+        let is_from_tablet = || matches!(source, Source::Transfer(transfer) if self.tablet_sending(transfer).is_some());
+        self.role == Role::Plant && self.intake.queues[&source].bytes <= GROUPED_BYTES && is_from_tablet()
     }
 
     /// Returns the bytes that it took from the queue.
-    fn start_import(&mut self, source: Source) -> u64 {
+    fn start_import(&mut self, source: Source, group: Option<&mut Vec<Batch>>) -> u64 {
         let (mut origin, mut shelve, mut hurried) = (Origin::default(), source != Source::Pushed, false);
         let mut is_stream = false;
         if let Source::Transfer(transfer) = source {
@@ -221,7 +249,9 @@ impl Exchange {
         }
         let batch = Batch { source, arrivals: spools, origins, bytes, shelve };
         let class = if hurried { Class::Hurried } else { Class::Bulk };
-        if source == Source::Pushed || work_bytes <= URGENT_BYTES {
+        if let Some(group) = group.filter(|_| shelve && work_bytes <= GROUPED_BYTES) {
+            group.push(batch);
+        } else if source == Source::Pushed || work_bytes <= URGENT_BYTES {
             self.import_batch(Class::Urgent, batch);
         } else if work_bytes > GIANT_BYTES {
             self.import_batch(class, batch);
@@ -238,26 +268,38 @@ impl Exchange {
         bytes
     }
 
-    fn import_batch(&mut self, class: Class, Batch { source, arrivals, origins, bytes, shelve }: Batch) {
-        let whole = self.is_whole();
+    fn import_batch(&mut self, class: Class, batch: Batch) {
+        self.import_batches(class, vec![batch], |_| {});
+    }
+
+    /// With one fsync for all. They must agree on whether to shelve.
+    fn import_batches(&mut self, class: Class, mut batches: Vec<Batch>, then: fn(&mut Exchange)) {
+        let (whole, shelve) = (self.is_whole(), batches[0].shelve);
+        let arrivals = batches.iter_mut().flat_map(|batch| std::mem::take(&mut batch.arrivals)).collect();
         self.job(
             class,
             move |host| import::import(host, arrivals, whole, shelve),
             move |exchange, fates| {
-                for (fate, origin) in fates.into_iter().zip(origins) {
-                    exchange.on_fate(fate, origin, Some(source));
-                }
-                let queue = exchange.intake.queues.get_mut(&source).expect("a busy queue stays");
-                (queue.busy, queue.bytes) = (false, queue.bytes - bytes);
-                if queue.spools.is_empty() {
-                    exchange.intake.queues.remove(&source);
-                }
-                match source {
-                    Source::Transfer(transfer) => exchange.advance_download(transfer),
-                    Source::Shelf => exchange.load_next_shelved(),
-                    Source::Pushed | Source::File(_) => {}
-                }
+                let mut fates = fates.into_iter();
+                batches.into_iter().for_each(|batch| exchange.on_imported(batch, &mut fates));
+                then(exchange);
             },
         );
+    }
+
+    fn on_imported(&mut self, Batch { source, origins, bytes, .. }: Batch, fates: impl Iterator<Item = Fate>) {
+        for (origin, fate) in origins.into_iter().zip(fates) {
+            self.on_fate(fate, origin, Some(source));
+        }
+        let queue = self.intake.queues.get_mut(&source).expect("a busy queue stays");
+        (queue.busy, queue.bytes) = (false, queue.bytes - bytes);
+        if queue.spools.is_empty() {
+            self.intake.queues.remove(&source);
+        }
+        match source {
+            Source::Transfer(transfer) => self.advance_download(transfer),
+            Source::Shelf => self.load_next_shelved(),
+            Source::Pushed | Source::File(_) => {}
+        }
     }
 }

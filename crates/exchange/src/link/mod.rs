@@ -185,7 +185,8 @@ impl Exchange {
 
     /// The standing links to other plants.
     pub fn plants(&self) -> impl Iterator<Item = PlantLink<'_>> {
-        self.links.iter().filter(|(_, link)| link.mesh && link.peer.id() != self.me).map(|(id, link)| PlantLink {
+        let mesh = self.spread.mesh.iter().filter_map(|id| self.links.get_key_value(id));
+        mesh.filter(|(_, link)| link.peer.id() != self.me).map(|(id, link)| PlantLink {
             has_ours: !link.opening.caught_up && (self.owed.has(self.me, *id) || link.behind.has_unadmitted(self.me)),
             greeted_ms: link.greeted_ms,
             enrolment: &link.peer,

@@ -1,4 +1,5 @@
 mod causes;
+mod connected;
 mod hard_cases;
 mod keepers;
 mod scripted;

@@ -1,0 +1,33 @@
+//! Tablets that stay connected, and send each patch as it is recorded.
+
+use serde_json::json;
+use twinlaw_sim::{NodeId, World};
+
+const TABLETS: usize = 200;
+
+fn count(world: &mut World, tablet: NodeId, part: &str) {
+    world.record(tablet, &json!({"kind": "count", "part": part, "counter": "n", "delta": 1}).to_string()).unwrap();
+}
+
+#[test]
+fn patches_that_come_together_share_commits_and_reach_whoever_follows_them() {
+    let mut world = World::new(3);
+    let plant = world.add_plant("plant", &[]);
+    let tablets: Vec<_> = (0..TABLETS).map(|index| world.add_tablet(&format!("tablet-{index}"), &[plant])).collect();
+    // Two tablets to a part, so each must hear of the other's patch though it is not told of its own.
+    let part = |index: usize| format!("P{}", index / 2);
+    tablets.iter().enumerate().for_each(|(index, tablet)| world.follow(*tablet, &[&part(index)]).unwrap());
+    world.run_until_quiet();
+
+    let before = world.disk(plant).operations();
+    tablets.iter().enumerate().for_each(|(index, tablet)| count(&mut world, *tablet, &part(index)));
+    world.run_until_quiet();
+    let operations = world.disk(plant).operations() - before;
+    // Each patch is one write, and a commit of its own would be three more operations.
+    assert!(operations < 3 * TABLETS as u64, "{operations} disk operations for {TABLETS} patches");
+    assert_eq!(world.replica(plant).entries(), TABLETS as u64);
+    for (index, tablet) in tablets.iter().enumerate() {
+        assert_eq!(world.replica(*tablet).entries(), 2);
+        assert_eq!(world.read(*tablet, &part(index)).unwrap(), world.read(plant, &part(index)).unwrap());
+    }
+}
