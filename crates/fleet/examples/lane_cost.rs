@@ -36,7 +36,7 @@ fn fetch(plant: &Replica, tablet: &Replica, parts: Vec<Part>) -> Result<[f64; 5]
     let parts: BTreeSet<_> = parts.iter().map(Part::to_string).collect();
     let requests: Vec<_> = parts.into_iter().map(|part| LaneRequest { part, ..LaneRequest::default() }).collect();
     let start_ms = cpu_ms();
-    let excerpt = plant.excerpt(&plant.store().snapshot(), &requests)?;
+    let excerpt = plant.excerpt(&plant.store().snapshot().for_one_pass(), &requests)?;
     let (served_ms, size_kb) = (cpu_ms(), excerpt.spool.len() as f64 / 1e3);
     let suffix = tablet.store().verify(excerpt.spool, Source::Peer)?;
     let verified_ms = cpu_ms();

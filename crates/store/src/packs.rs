@@ -7,6 +7,9 @@ use std::sync::Arc;
 use twinlaw_history::merkle::TREE_NODE_BYTES;
 use twinlaw_history::{FleetId, Frame, PackHead};
 
+/// Holds the packs of a few hundred runs, and a few frames of each of a dozen shifts.
+const APART_BYTES: usize = 2 << 20;
+
 /// A logged pack whose head has been read.
 pub(crate) struct Opened {
     pub position: LogPosition,
@@ -32,6 +35,12 @@ impl Packs {
             heads: Cache::new(options.head_cache_bytes),
             frames: Cache::new(options.frame_cache_bytes),
         }
+    }
+
+    /// The same log, with small caches that nobody else uses.
+    pub fn apart(&self) -> Packs {
+        let (heads, frames) = (Cache::new(APART_BYTES), Cache::new(APART_BYTES));
+        Packs { log: self.log.clone(), fleet: self.fleet, heads, frames }
     }
 
     /// Must be called when positions are given up, since other packs will take them.

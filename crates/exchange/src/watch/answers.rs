@@ -12,8 +12,9 @@ use twinlaw_store::{LogPosition, Snapshot};
 const MAKING_MAX: [usize; 2] = [4, 2];
 const SENDING_MAX: [usize; 2] = [1_024, 64];
 const FEW_LANES: usize = 32;
-/// An answer is made in steps, each sent while the next is made. They double from the first to the longest, in lanes.
-const STEP_LANES: [usize; 2] = [2 * FEW_LANES, 1_024];
+/// An answer is made in steps, each sent while the next is made. They grow by an eighth from the first to the longest, in
+/// lanes, so that a link which is nearly as fast as this node does not run dry.
+const STEP_LANES: [usize; 2] = [FEW_LANES, 1_024];
 /// Unfinished answers that are kept for a tablet to resume, and for how long.
 const PARKED_MAX: usize = 64;
 const PARKED_MS: u64 = 600_000;
@@ -55,6 +56,8 @@ pub(super) struct Answers {
     /// Requests for a few lanes, and for many.
     queues: [VecDeque<Request>; 2],
     making: [usize; 2],
+    /// Those of them that have no job.
+    between_steps: [VecDeque<Making>; 2],
     sending: [BTreeMap<(LinkId, TransferId), Answer>; 2],
     parked: VecDeque<Answer>,
 }
@@ -96,13 +99,25 @@ impl Exchange {
             while self.watches.answers.making[many] < MAKING_MAX[many]
                 && self.watches.answers.sending[many].len() < SENDING_MAX[many]
             {
-                let Some(request) = self.watches.answers.queues[many].pop_front() else { break };
+                let Some(mut request) = self.watches.answers.queues[many].pop_front() else { break };
+                // A few lanes have just been written, and other tablets will ask for them too.
+                if many == 1 {
+                    request.snapshot = request.snapshot.for_one_pass();
+                }
                 self.watches.answers.making[many] += 1;
                 let Request { owner, digest, token, .. } = request;
                 let suffix = Arc::new(Growing::new(self.host.store().spool()));
                 let answer = Answer { owner, digest, suffix, token, made_ms: self.now.steady_ms };
                 let (step_lanes, introduced) = (STEP_LANES[0], Introduced::default());
-                self.make_step(Making { request, answer, many, step_lanes, introduced, is_sent: false });
+                let making = Making { request, answer, many, step_lanes, introduced, is_sent: false };
+                self.watches.answers.between_steps[many].push_back(making);
+            }
+            // Even a thread of low priority finishes its time slice first, so a busy plant keeps a core clear of them.
+            let steps_max = if many == 1 && self.intake.is_busy { 1 } else { MAKING_MAX[many] };
+            while self.watches.answers.making[many] - self.watches.answers.between_steps[many].len() < steps_max
+                && let Some(making) = self.watches.answers.between_steps[many].pop_front()
+            {
+                self.make_step(making);
             }
         }
     }
@@ -112,7 +127,7 @@ impl Exchange {
         let step = move |host: &dyn crate::Host| {
             let Making { request: Request { snapshot, lanes, .. }, answer, step_lanes, introduced, .. } = &mut making;
             let lanes: Vec<_> = lanes.drain(..lanes.len().min(*step_lanes)).collect();
-            *step_lanes = STEP_LANES[1].min(2 * *step_lanes);
+            *step_lanes = STEP_LANES[1].min(*step_lanes + *step_lanes / 8);
             let made = host.excerpt(snapshot, &lanes, introduced).and_then(|(spool, unproven)| {
                 answer.suffix.append(spool).map(|()| unproven).map_err(|error| error.to_string())
             });
@@ -140,7 +155,10 @@ impl Exchange {
             self.send_answer(request.link, request.transfer, answer.clone(), request.staged, false, *many == 1);
         }
         self.watches.answers.readers(answer).into_iter().for_each(|upload| self.uploads.on_grown(upload));
-        if is_whole { self.watches.answers.making[*many] -= 1 } else { self.make_step(making) }
+        match is_whole {
+            true => self.watches.answers.making[*many] -= 1,
+            false => self.watches.answers.between_steps[*many].push_back(making),
+        }
     }
 
     fn on_step_failed(&mut self, Making { request, answer, many, .. }: Making, reason: String) {

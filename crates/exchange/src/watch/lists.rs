@@ -26,8 +26,8 @@ pub(super) struct Watch {
     /// The oldest position for which `moved` is complete.
     floor: LogPosition,
     parts: BTreeSet<Arc<str>>,
-    /// The lanes that moved since `floor`, with the end of the last commit in each.
-    moved: BTreeMap<Arc<str>, LogPosition>,
+    /// The lanes that moved since `floor`.
+    moved: BTreeSet<Arc<str>>,
     /// Lanes that an answer has left out, so that no token stands for them.
     withheld: BTreeSet<Arc<str>>,
     /// The link to tell, once, when a lane moves.
@@ -35,11 +35,24 @@ pub(super) struct Watch {
     pub used_ms: u64,
 }
 
-impl Watch {
-    /// No token before `position` will be shown again.
-    pub fn raise_floor(&mut self, position: LogPosition) {
-        self.floor = self.floor.max(position);
-        self.moved.retain(|_, end| *end > self.floor);
+/// Who follows one part. A list hears of the first move only, so a commit on a part that hundreds of offline tablets
+/// follow costs no more than any other.
+#[derive(Default)]
+struct Watchers {
+    /// The end of the last commit in the lane, since it has been watched.
+    end: LogPosition,
+    /// The first `told` are the slots that have nothing to learn from another commit.
+    slots: Vec<u32>,
+    told: usize,
+}
+
+impl Watchers {
+    /// The next commit is to reach this slot.
+    fn arm(&mut self, slot: usize) {
+        if let Some(index) = self.slots[..self.told].iter().position(|told| *told as usize == slot) {
+            self.told -= 1;
+            self.slots.swap(index, self.told);
+        }
     }
 }
 
@@ -47,8 +60,7 @@ impl Watch {
 pub(super) struct Lists {
     slots: Vec<Option<Watch>>,
     owners: BTreeMap<Owner, usize>,
-    /// The slots that watch each part.
-    watchers: HashMap<Arc<str>, Vec<u32>, foldhash::fast::RandomState>,
+    watchers: HashMap<Arc<str>, Watchers, foldhash::fast::RandomState>,
     lanes: usize,
 }
 
@@ -68,7 +80,7 @@ impl Lists {
             id,
             floor: LogPosition::default(),
             parts: BTreeSet::new(),
-            moved: BTreeMap::new(),
+            moved: BTreeSet::new(),
             withheld: BTreeSet::new(),
             listener,
             used_ms: 0,
@@ -115,7 +127,8 @@ impl Lists {
         let part = self.watchers.get_key_value(part).map_or_else(|| Arc::from(part), |(part, _)| part.clone());
         if self.watch(slot).parts.insert(part.clone()) {
             self.lanes += weight(&part);
-            self.watchers.entry(part).or_insert_with(|| Vec::with_capacity(1)).push(slot as u32);
+            let new = || Watchers { slots: Vec::with_capacity(1), ..Watchers::default() };
+            self.watchers.entry(part).or_insert_with(new).slots.push(slot as u32);
         }
     }
 
@@ -130,20 +143,34 @@ impl Lists {
     fn unlist(&mut self, slot: usize, part: &str) {
         self.lanes -= weight(part);
         let watchers = self.watchers.get_mut(part).expect("a watched part has watchers");
-        watchers.retain(|watcher| *watcher as usize != slot);
-        if watchers.is_empty() {
+        watchers.arm(slot);
+        watchers.slots.retain(|watcher| *watcher as usize != slot);
+        if watchers.slots.is_empty() {
             self.watchers.remove(part);
         }
     }
 
-    /// Applies a statement to a watch, and returns what the tablet may lack.
-    pub fn requests(&mut self, slot: usize, after: LogPosition, statement: Vec<Stated>) -> Vec<LaneRequest> {
+    /// Applies a statement to a watch, and returns what the tablet may lack. No token before `floor` will be shown again.
+    pub fn requests(
+        &mut self,
+        slot: usize,
+        floor: LogPosition,
+        after: LogPosition,
+        statement: Vec<Stated>,
+    ) -> Vec<LaneRequest> {
         let request =
             |part: &str, after, theirs| (part.to_owned(), LaneRequest { part: part.to_owned(), after, theirs });
-        let Watch { moved, withheld, .. } = self.watch(slot);
-        let after_in = |part| if withheld.contains(part) { LogPosition::default() } else { after };
-        let moved = moved.iter().filter(|(_, end)| **end > after);
-        let mut requests: BTreeMap<_, _> = moved.map(|(part, _)| request(part, after_in(part), Vec::new())).collect();
+        let watch = self.slots[slot].as_mut().expect("an owner's slot is filled");
+        watch.floor = watch.floor.max(floor);
+        let Watch { floor, moved, withheld, .. } = watch;
+        let after_in = |part: &str| if withheld.contains(part) { LogPosition::default() } else { after };
+        let mut requests = BTreeMap::new();
+        moved.retain(|part| {
+            let watchers = self.watchers.get_mut(part).expect("a watched part has watchers");
+            watchers.arm(slot);
+            requests.extend((watchers.end > after).then(|| request(part, after_in(part), Vec::new())));
+            watchers.end > *floor
+        });
         for Stated { part, change, held } in statement {
             match change {
                 Change::Added | Change::Once => {
@@ -168,20 +195,30 @@ impl Lists {
         watch.withheld.extend(parts.iter().filter_map(|part| watch.parts.get(part.as_str()).cloned()));
     }
 
-    /// Marks the lanes that a commit moved, and returns the links to tell.
-    pub fn mark(&mut self, commit: &Commit) -> Vec<LinkId> {
+    /// Marks the lanes that a commit moved, and returns the links to tell. Those in `sources` have all of it.
+    pub fn mark(&mut self, commit: &Commit, sources: &[LinkId]) -> Vec<LinkId> {
         let mut listeners = Vec::new();
         if self.watchers.is_empty() {
             return listeners;
         }
-        for (part, watching) in commit.suffix.parts().filter_map(|part| self.watchers.get_key_value(part)) {
-            for slot in watching {
-                let watch = self.slots[*slot as usize].as_mut().expect("a watcher's slot is filled");
-                watch.moved.insert(part.clone(), commit.range.end);
-                listeners.extend(watch.listener.take());
-            }
+        for part in commit.suffix.parts() {
+            self.mark_part(part, commit.range.end, sources, &mut listeners);
         }
         listeners
+    }
+
+    fn mark_part(&mut self, part: &str, end: LogPosition, sources: &[LinkId], listeners: &mut Vec<LinkId>) {
+        let Some(Watchers { end: last_end, slots, told }) = self.watchers.get_mut(part) else { return };
+        *last_end = end;
+        for index in *told..slots.len() {
+            let watch = self.slots[slots[index] as usize].as_mut().expect("a watcher's slot is filled");
+            watch.moved.extend(watch.parts.get(part).cloned());
+            if !watch.listener.is_some_and(|link| sources.contains(&link)) {
+                listeners.extend(watch.listener.take());
+                slots.swap(index, *told);
+                *told += 1;
+            }
+        }
     }
 
     /// Forgets lists until they are within their limit, and returns the links to tell.
@@ -203,11 +240,49 @@ mod tests {
         let (mut lists, owner) = (Lists::default(), (WriterId::default(), 1));
         let slot = lists.create(owner, 7);
         let added = |part: &str| Stated { part: part.to_owned(), change: Change::Added, held: Vec::new() };
-        lists.requests(slot, LogPosition(0), ["A", "B", "C"].map(added).into());
+        lists.requests(slot, LogPosition(0), LogPosition(0), ["A", "B", "C"].map(added).into());
         lists.withhold(owner, &["B", "C"].map(str::to_owned));
-        lists.watch(slot).moved.extend(["A", "B"].map(|part| (part.into(), LogPosition(200))));
-        let requests = lists.requests(slot, LogPosition(100), Vec::new());
+        ["A", "B"].iter().for_each(|part| lists.mark_part(part, LogPosition(200), &[], &mut Vec::new()));
+        let requests = lists.requests(slot, LogPosition(0), LogPosition(100), Vec::new());
         let starts: Vec<_> = requests.iter().map(|request| (request.part.as_str(), request.after.0)).collect();
         assert_eq!(starts, [("A", 100), ("B", 0)]);
+    }
+
+    #[test]
+    fn requests_and_notices_match_a_model_that_remembers_every_move() {
+        let (mut rng, mut lists) = (fastrand::Rng::with_seed(1), Lists::default());
+        let slots = [0, 1, 2].map(|start| lists.create((WriterId::default(), start), start));
+        // For each list: the last move of each of its parts, its floor, and whether it is listening.
+        let mut models: [(BTreeMap<&str, u64>, u64, bool); 3] = Default::default();
+        for now in 1..5_000 {
+            let (part, slot) = (["A", "B", "C", "D"][rng.usize(..4)], slots[rng.usize(..3)]);
+            if rng.bool() {
+                let (mut told, source) = (Vec::new(), rng.usize(..6));
+                lists.mark_part(part, LogPosition(now), &[LinkId(source as u64)], &mut told);
+                for (slot, (moves, _, listens)) in models.iter_mut().enumerate() {
+                    let follows = moves.get_mut(part).map(|end| *end = now).is_some();
+                    assert_eq!(
+                        told.contains(&LinkId(slot as u64)),
+                        follows && slot != source && std::mem::take(listens)
+                    );
+                }
+                continue;
+            }
+            let (moves, floor, listens) = &mut models[slot];
+            let after = rng.u64(*floor..=now);
+            *floor = rng.u64(*floor..=after);
+            let change = [Change::Added, Change::Dropped, Change::Moved][rng.usize(..3)];
+            let stated = vec![Stated { part: part.to_owned(), change, held: Vec::new() }];
+            let requests = lists.requests(slot, LogPosition(*floor), LogPosition(after), stated);
+            (lists.watch(slot).listener, *listens) = (Some(LinkId(slot as u64)), true);
+            match change {
+                Change::Added => _ = moves.entry(part).or_default(),
+                Change::Dropped => _ = moves.remove(part),
+                _ => {}
+            }
+            let is_due = |(it, end): &(&&str, &u64)| **end > after || (**it == part && change == Change::Added);
+            let due: Vec<_> = moves.iter().filter(is_due).map(|(part, _)| *part).collect();
+            assert_eq!(Vec::from_iter(requests.iter().map(|request| request.part.as_str())), due);
+        }
     }
 }

@@ -10,6 +10,7 @@ use crate::{Commit, Exchange, LinkId};
 use answers::{Answers, Request};
 use foldhash::fast::FixedState;
 use lists::Lists;
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use twinlaw_store::LogPosition;
 
@@ -27,11 +28,19 @@ pub(crate) struct Statement {
 pub(crate) struct Watches {
     lists: Lists,
     answers: Answers,
+    /// The links on which a statement may be arriving.
+    stating: BTreeSet<LinkId>,
 }
 
 impl Exchange {
     pub(crate) fn mark_watches(&mut self, commit: &Commit) {
-        self.watches.lists.mark(commit).into_iter().for_each(|link| self.send(link, &Message::Changed));
+        // A tablet is not told of a pack of its own that it has just offered.
+        let mut sources = Vec::new();
+        if let [seal] = commit.suffix.seals() {
+            let holders = self.pulls.holders((seal.writer, seal.tip)).iter().copied();
+            sources.extend(holders.filter(|link| self.tablet_at(*link) == Some(seal.writer)));
+        }
+        self.watches.lists.mark(commit, &sources).into_iter().for_each(|link| self.send(link, &Message::Changed));
     }
 
     pub(crate) fn on_statement(&mut self, id: LinkId, mut lanes: Vec<Stated>) -> Result<(), &'static str> {
@@ -43,10 +52,12 @@ impl Exchange {
         let size_bytes = |lane: &Stated| size_of::<Stated>() + lane.part.len() + size_of_val(&lane.held[..]);
         statement.size_bytes += lanes.iter().map(size_bytes).sum::<usize>();
         statement.lanes.append(&mut lanes);
-        let arriving = self.links.iter().map(|(id, link)| (link.statement.size_bytes, *id));
+        self.watches.stating.insert(id);
+        self.watches.stating.retain(|id| self.links.get(id).is_some_and(|link| link.statement.size_bytes > 0));
+        let arriving = self.watches.stating.iter().map(|id| (self.links[id].statement.size_bytes, *id));
         let arriving_bytes: usize = arriving.clone().map(|(size_bytes, _)| size_bytes).sum();
         if arriving_bytes + self.watches.answers.queued_bytes() > PENDING_BYTES_MAX {
-            let (_, largest) = arriving.max().expect("this link is one");
+            let largest = arriving.max().map_or(id, |(_, largest)| largest);
             self.close(largest, "too many work lists wait for an answer here; try again later");
         }
         Ok(())
@@ -87,8 +98,8 @@ impl Exchange {
         if statement.iter().any(|stated| matches!(stated.change, Change::Added | Change::Dropped)) {
             watch.id = self.rng.u64(..);
         }
-        watch.raise_floor(LogPosition(after.min(saved.unwrap_or(after))));
-        let lanes = self.watches.lists.requests(slot, LogPosition(after), statement);
+        let floor = LogPosition(after.min(saved.unwrap_or(after)));
+        let lanes = self.watches.lists.requests(slot, floor, LogPosition(after), statement);
         let watch = self.watches.lists.watch(slot);
         (watch.listener, watch.used_ms) = (listener.or(watch.listener), self.now.steady_ms);
         // `view` is exactly the history that the marks reflect, so all of a tick's runs are sent or none.

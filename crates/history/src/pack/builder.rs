@@ -49,7 +49,7 @@ impl PackBuilder {
     /// Seals the pack after `previous`. `more` marks that its suffix goes on.
     pub fn seal(self, identity: &Identity, previous: Option<Tip>, more: bool) -> Result<Pack, Refusal> {
         let items_max = self.leaves.len().isqrt().next_power_of_two().max(FRAME_ITEMS_LEAST);
-        let (spans, frames) = self.frames(items_max, FRAME_TARGET_BYTES)?;
+        let (spans, frames) = self.frames(items_max, FRAME_TARGET_BYTES, compression::LEVEL)?;
         let mut seal = Seal {
             fleet: identity.fleet(),
             writer: identity.id(),
@@ -72,11 +72,11 @@ impl PackBuilder {
 
     /// Larger frames compress better, and cost more to take one item from. No proof is made from these.
     pub fn unsealed_in_frames(self, fleet: FleetId, frame_bytes: usize) -> Result<Pack, Refusal> {
-        let (spans, frames) = self.frames(limits::FRAME_ITEMS, frame_bytes)?;
+        let (spans, frames) = self.frames(limits::FRAME_ITEMS, frame_bytes, compression::QUICK_LEVEL)?;
         Pack::parse([PackHead::encode(None, &spans), frames].concat().into(), fleet)
     }
 
-    fn frames(&self, items_max: usize, frame_bytes: usize) -> Result<(Vec<FrameSpan>, Vec<u8>), Invalid> {
+    fn frames(&self, items_max: usize, frame_bytes: usize, level: i32) -> Result<(Vec<FrameSpan>, Vec<u8>), Invalid> {
         Invalid::unless_within("a pack's size before compression", self.raw.len(), limits::PACK_RAW_BYTES)?;
         let (mut spans, mut frames) = (Vec::new(), Vec::new());
         let (mut start, mut offset, total) = (0, 0, self.leaves.len());
@@ -92,7 +92,7 @@ impl PackBuilder {
             }
             let end = end_of(count);
             let raw = &self.raw[offset..self.ends[end - 1]];
-            let stored = compression::compress(raw);
+            let stored = compression::compress(raw, level);
             let node = Node { leaves: start as u32..end as u32, hash: merkle::root(&self.leaves[start..end]) };
             spans.push(FrameSpan { node, bytes: frames.len()..frames.len() + stored.len(), raw_len: raw.len() });
             frames.extend_from_slice(&stored);

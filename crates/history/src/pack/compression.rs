@@ -6,7 +6,9 @@ use std::cell::RefCell;
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 
-const LEVEL: i32 = 3;
+pub(super) const LEVEL: i32 = 3;
+/// For what is compressed anew for each reader.
+pub(super) const QUICK_LEVEL: i32 = 1;
 /// In a frame header's descriptor, and as its window descriptor (RFC 8878, section 3.1.1.1).
 const SINGLE_SEGMENT: u8 = 0x20;
 const WINDOW_128_MIB: u8 = 0x88;
@@ -17,8 +19,9 @@ thread_local! {
 }
 
 /// A frame's stored bytes: compressed if that saves an eighth, and otherwise as they are.
-pub(super) fn compress(raw: &[u8]) -> Cow<'_, [u8]> {
-    let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(raw)).expect("compressing to memory");
+pub(super) fn compress(raw: &[u8], level: i32) -> Cow<'_, [u8]> {
+    let compress = |zstd: &mut Compressor<'_>| zstd.set_compression_level(level).and_then(|()| zstd.compress(raw));
+    let compressed = COMPRESSOR.with_borrow_mut(compress).expect("compressing to memory");
     if compressed.len() < raw.len() - raw.len() / 8 { Cow::Owned(compressed) } else { Cow::Borrowed(raw) }
 }
 

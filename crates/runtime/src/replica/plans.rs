@@ -2,6 +2,7 @@
 
 use super::Replica;
 use crate::{Error, Result};
+use bytes::Bytes;
 use foldhash::HashMap;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
@@ -9,11 +10,11 @@ use twinlaw_history::entry::Plan;
 use twinlaw_history::{LaneRun, PlanId};
 use twinlaw_laws::State;
 
-/// A decoded plan takes about this many times its encoded size.
-const GROWTH: usize = 8;
+/// A plan with its bytes takes about this many times their size.
+const GROWTH: usize = 9;
 
 pub(super) struct PlanCache {
-    plans: HashMap<PlanId, Arc<Plan>>,
+    plans: HashMap<PlanId, (Arc<Plan>, Bytes)>,
     size_bytes: usize,
     bound_bytes: usize,
 }
@@ -26,6 +27,10 @@ impl PlanCache {
 
 impl Replica {
     pub(crate) fn plan(&self, id: PlanId) -> Result<Option<Arc<Plan>>> {
+        Ok(self.plan_with_bytes(id)?.map(|(plan, _)| plan))
+    }
+
+    pub(super) fn plan_with_bytes(&self, id: PlanId) -> Result<Option<(Arc<Plan>, Bytes)>> {
         if let Some(plan) = self.plans.lock().plans.get(&id) {
             return Ok(Some(plan.clone()));
         }
@@ -36,8 +41,8 @@ impl Replica {
             *cache = PlanCache::new(cache.bound_bytes);
         }
         cache.size_bytes += bytes.len() * GROWTH;
-        cache.plans.insert(id, plan.clone());
-        Ok(Some(plan))
+        cache.plans.insert(id, (plan.clone(), bytes.clone()));
+        Ok(Some((plan, bytes)))
     }
 
     /// Folds what a run adds to its lane. The store must hold the plans that it cites.

@@ -82,7 +82,7 @@ fn a_tablet_passes_on_a_busy_lane_that_it_was_served() {
 #[test]
 fn a_long_lane_is_served_in_blocks_that_need_no_more_proofs() {
     let site = Site::new();
-    let (plant, writer, late) = (site.plant(), site.tablet(), site.tablet());
+    let (plant, writer, early, late) = (site.plant(), site.tablet(), site.tablet(), site.tablet());
     let (mut halfway, mut near_a_block_end) = (None, None);
     for round in 0..1200 {
         site.accept(&plant, &[hold("A", &format!("H{round}"))]);
@@ -90,6 +90,9 @@ fn a_long_lane_is_served_in_blocks_that_need_no_more_proofs() {
             fetch(&writer, &plant, &["A"]);
             record(&writer, &[count("A")]);
             send(&writer, &plant);
+        }
+        if round == 5 {
+            fetch(&early, &plant, &["A"]);
         }
         if round == 100 {
             fetch(&late, &plant, &["A"]);
@@ -110,6 +113,11 @@ fn a_long_lane_is_served_in_blocks_that_need_no_more_proofs() {
     }
     assert_eq!(serve(&halfway.unwrap()), (3, 2, 1208), "blocks are kept that reach past the snapshot");
     assert_eq!(fetch(&late, &plant, &["A"]), 2412 - 203);
+    let rest = plant.excerpt(&plant.store().snapshot(), &requests(&early, &["A"])).unwrap();
+    assert_eq!((rest.spool.packs().count(), rest.entries), (5, 2412), "a block that is nearly all wanted comes whole");
+    admit(&early, verified(&early, rest.spool));
+    assert_eq!((early.entries(), read(&early, "A")), (2412, read(&plant, "A")));
+    assert_sound(&early);
     let relayed = site.tablet();
     assert_eq!((fetch(&relayed, &late, &["A"]), read(&relayed, "A")), (2412, read(&plant, "A")));
 

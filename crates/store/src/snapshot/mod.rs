@@ -45,12 +45,24 @@ pub struct Snapshot {
     pub(crate) shared: Arc<Shared>,
     state: Arc<State>,
     rebuilds: u64,
+    /// Read from in place of the store's.
+    own_packs: Option<Arc<Packs>>,
 }
 
 impl Snapshot {
     pub(crate) fn new(shared: Arc<Shared>, state: State) -> Snapshot {
         let rebuilds = *shared.rebuilds.lock();
-        Snapshot { shared, state: Arc::new(state), rebuilds }
+        Snapshot { shared, state: Arc::new(state), rebuilds, own_packs: None }
+    }
+
+    /// The same view with small caches of its own, for one pass over thousands of packs. It pushes nothing out of the
+    /// store's caches and takes none of their locks, so a tick cannot wait for a thread of low priority there.
+    pub fn for_one_pass(&self) -> Snapshot {
+        Snapshot { own_packs: Some(Arc::new(self.shared.packs.apart())), ..self.clone() }
+    }
+
+    fn packs(&self) -> &Packs {
+        self.own_packs.as_deref().unwrap_or(&self.shared.packs)
     }
 
     pub(crate) fn state(&self) -> &State {
@@ -159,13 +171,13 @@ impl Snapshot {
     }
 
     fn open(&self, pack: LogPosition) -> Result<Arc<Opened>> {
-        self.shared.packs.open(pack)?.ok_or_else(|| self.damaged(pack))
+        self.packs().open(pack)?.ok_or_else(|| self.damaged(pack))
     }
 
     /// The frame that holds an item.
     fn frame_in(&self, pack: &Opened, item: u32) -> Result<Arc<Frame>> {
         let index = self.watch(pack.head.frame_of(item).ok_or(Error::IndexDamaged))?;
-        self.shared.packs.frame(pack, index)?.ok_or_else(|| self.damaged(pack.position))
+        self.packs().frame(pack, index)?.ok_or_else(|| self.damaged(pack.position))
     }
 
     pub(crate) fn forget_cached(&self) {

@@ -13,6 +13,8 @@ use twinlaw_store::RunPlace;
 
 /// Enough that each of 40 plants has most likely written in the next range too.
 pub(super) const BLOCK_RUNS: usize = 256;
+/// The most runs of a block that are sent though they are not wanted.
+const SPARE_RUNS_MAX: usize = BLOCK_RUNS / 8;
 /// A range with more than this is not made a block, which must fit in a pack.
 pub(super) const BLOCK_BYTES_MAX: usize = 4 << 20;
 /// Whoever reads a busy lane reads all of it, so its frames can be large.
@@ -80,6 +82,25 @@ pub(super) enum Stretch<'a> {
         own: &'a [RunPlace],
         later: &'a [RunPlace],
     },
+}
+
+/// Those of `wanted` that are among `all` a lane's places, and the rest of any block that they nearly fill. The tablet
+/// has that rest, but taking it again costs less than making the block anew without it.
+pub(super) fn rounded(all: &[RunPlace], wanted: &[RunPlace]) -> Vec<RunPlace> {
+    let mut rounded = Vec::with_capacity(wanted.len() + SPARE_RUNS_MAX);
+    let mut wanted = wanted.iter().peekable();
+    for range in all.chunks(BLOCK_RUNS) {
+        let start = rounded.len();
+        for place in range {
+            while wanted.next_if(|next| *next < place).is_some() {}
+            rounded.extend(wanted.next_if_eq(&place));
+        }
+        if range.len() == BLOCK_RUNS && rounded.len() - start + SPARE_RUNS_MAX >= BLOCK_RUNS {
+            rounded.truncate(start);
+            rounded.extend(range);
+        }
+    }
+    rounded
 }
 
 /// Cuts `wanted`, which are some of `all` a lane's places, into blocks and what lies between. Both ascend.

@@ -164,13 +164,23 @@ impl Output<'_> {
     fn in_blocks(&self, part: &str, wanted: &[RunPlace]) -> Result<Option<Vec<Piece>>> {
         let (cache, revocations) = (&self.replica.blocks, self.proving.revoked.len());
         let (handle, all) = (cache.handle(part), self.snapshot.distinct_lane(part)?);
-        let wanted: Vec<_> = wanted.iter().copied().filter(|place| all.binary_search(place).is_ok()).collect();
-        let (mut pieces, mut ahead) = (Vec::new(), None);
+        let wanted = blocks::rounded(&all, wanted);
+        // The range after the last block that was made, which the next stretch starts with.
+        let mut ahead = Loaded::new();
+        let load_on = |ahead: Loaded, places: &[RunPlace]| {
+            let is_start =
+                ahead.len() <= places.len() && ahead.iter().zip(places).all(|((_, had), place)| had == place);
+            let mut loaded = if is_start { ahead } else { Loaded::new() };
+            loaded.extend(self.load(part, &places[loaded.len()..])?);
+            Result::<_>::Ok(loaded)
+        };
+        let mut pieces = Vec::new();
         for stretch in blocks::stretches(&all, &wanted) {
             let (first, own, later) = match stretch {
                 Stretch::Block { first, own, later } => (first, own, later),
                 Stretch::Loose(places) => {
-                    let Some(items) = self.prove(self.load(part, places)?, &[])? else { return Ok(None) };
+                    let loaded = load_on(std::mem::take(&mut ahead), places)?;
+                    let Some(items) = self.prove(loaded, &[])? else { return Ok(None) };
                     pieces.push(Piece::Items(items));
                     continue;
                 }
@@ -179,11 +189,10 @@ impl Output<'_> {
                 pieces.push(Piece::Block(block));
                 continue;
             }
-            let at_hand = ahead.take().filter(|(at, _)| *at == first);
-            let own = at_hand.map_or_else(|| self.load(part, own), |(_, own)| Ok(own))?;
+            let own = load_on(ahead, own)?;
             let fits = own.iter().map(|(run, _)| run.bytes().len()).sum::<usize>() <= BLOCK_BYTES_MAX;
-            let (_, later) = ahead.insert((first + BLOCK_RUNS, self.load(part, later)?));
-            let Some(items) = self.prove(own, later)? else { return Ok(None) };
+            ahead = self.load(part, later)?;
+            let Some(items) = self.prove(own, &ahead)? else { return Ok(None) };
             pieces.push(if fits && !items.is_empty() {
                 let block = Arc::new(Block::new(self.snapshot.fleet(), &items, revocations)?);
                 cache.with(part, &handle, |blocks| blocks.keep(first, block.clone()));
@@ -206,7 +215,8 @@ impl Output<'_> {
         }
         for id in plans {
             if self.introduced.plans.insert(*id) {
-                self.push(&Item::Plan(self.snapshot.plan(*id)?.ok_or_else(|| lost("a plan"))?))?;
+                let (_, bytes) = self.replica.plan_with_bytes(*id)?.ok_or_else(|| lost("a plan"))?;
+                self.push(&Item::Plan(bytes))?;
             }
         }
         Ok(())
