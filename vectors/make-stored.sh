@@ -26,6 +26,11 @@ order plan '{"kind":"revise","part":"blade","revision":"A","characteristics":[{"
 record tablet '{"kind":"measure","part":"blade","characteristic":"bore","value":"10.050"}'
 record tablet '{"kind":"note","part":"blade","text":"see","attachment":{"name":"a","type":"text/plain","base64":"cGhvdG8="}}'
 "$twinlaw" sync --data tablet "$address"
+# Enough small ticks that the plant's log has a dictionary, and abridges the last of them and all that follow.
+for number in $(seq 140); do
+    order "hold-$number" "{\"kind\":\"hold\",\"part\":\"lot\",\"ref\":\"H-$number\",\"text\":\"under review\"}"
+    order "lift-$number" "{\"kind\":\"lift\",\"part\":\"lot\",\"hold\":\"H-$number\"}"
+done > /dev/null
 order ship '{"kind":"release","part":"blade"},{"kind":"install","part":"blade","assembly":"rotor"}'
 record "$scratch/lost" '{"kind":"measure","part":"blade","characteristic":"bore","value":"10.2"}'
 "$twinlaw" sync --data "$scratch/lost" "$address"
@@ -35,6 +40,7 @@ record "$scratch/lost" '{"kind":"measure","part":"blade","characteristic":"bore"
 record tablet '{"kind":"tag","part":"rotor","tag":"unsealed"}'
 
 "$twinlaw" export --data plant rotor --photos --output rotor.export
+"$twinlaw" read --data plant lot --json > plant-lot.reading.json
 for node in plant tablet; do
     for part in blade rotor; do "$twinlaw" read --data "$node" "$part" --json > "$node-$part.reading.json"; done
 done

@@ -41,6 +41,8 @@ pub struct Options {
     pub frame_cache_bytes: usize,
     /// A suffix larger than this is spooled in a file, and is written and synced outside the commit lock.
     pub large_suffix_bytes: u64,
+    /// How many small packs are logged after a start until a dictionary is made, to abridge later ones.
+    pub first_dictionary_packs: usize,
     /// Bytes of the suffixes on the shelf.
     pub shelf_bytes: u64,
 }
@@ -55,6 +57,7 @@ impl Options {
             head_cache_bytes: 96 << 20,
             frame_cache_bytes: 32 << 20,
             large_suffix_bytes: 1 << 20,
+            first_dictionary_packs: 256,
             shelf_bytes: limits::SUFFIX_BYTES,
         }
     }

@@ -1,8 +1,10 @@
 //! Taking single items out of logged packs, with a cache of decoded heads and frames.
 
 use crate::cache::Cache;
-use crate::log::{Header, Kind, Log};
+use crate::log::{Dictionary, Header, Kind, Log};
 use crate::{LogPosition, Options, Result};
+use bytes::Bytes;
+use parking_lot::RwLock;
 use std::sync::Arc;
 use twinlaw_history::merkle::TREE_NODE_BYTES;
 use twinlaw_history::{FleetId, Frame, PackHead};
@@ -22,6 +24,8 @@ pub(crate) struct Opened {
 /// Each method gives `None` if the log is damaged there.
 pub(crate) struct Packs {
     pub log: Arc<Log>,
+    /// The latest that was committed since the store was opened.
+    dictionary: RwLock<Option<Dictionary>>,
     fleet: FleetId,
     heads: Cache<LogPosition, Opened>,
     frames: Cache<(LogPosition, usize), Frame>,
@@ -31,6 +35,7 @@ impl Packs {
     pub fn new(log: Arc<Log>, options: &Options) -> Packs {
         Packs {
             log,
+            dictionary: RwLock::default(),
             fleet: options.fleet,
             heads: Cache::new(options.head_cache_bytes),
             frames: Cache::new(options.frame_cache_bytes),
@@ -40,7 +45,19 @@ impl Packs {
     /// The same log, with small caches that nobody else uses.
     pub fn apart(&self) -> Packs {
         let (heads, frames) = (Cache::new(APART_BYTES), Cache::new(APART_BYTES));
-        Packs { log: self.log.clone(), fleet: self.fleet, heads, frames }
+        Packs { log: self.log.clone(), fleet: self.fleet, heads, frames, dictionary: RwLock::default() }
+    }
+
+    /// Abridges later packs with this dictionary, whose record must be committed.
+    pub fn use_dictionary(&self, position: u64, bytes: Vec<u8>) {
+        self.log.cache_dictionary(position, Some(bytes.clone()));
+        *self.dictionary.write() = Some(Dictionary::new(position, bytes));
+    }
+
+    /// The kind and payload of the record to log a verified pack in.
+    pub fn record_for(&self, pack: Bytes) -> (Kind, Bytes) {
+        let abridged = self.dictionary.read().as_ref().and_then(|dictionary| dictionary.abridge(&pack));
+        abridged.map_or((Kind::Data, pack), |payload| (Kind::Abridged, payload.into()))
     }
 
     /// Must be called when positions are given up, since other packs will take them.
@@ -54,16 +71,16 @@ impl Packs {
             return Ok(Some(opened));
         }
         let Some((header, mut start)) = self.log.head(position.0)? else { return Ok(None) };
-        let head_len = PackHead::len_from(&start, header.payload_bytes)
-            .ok()
-            .filter(|&len| header.kind == Kind::Data && len <= header.payload_bytes);
+        let pack_len = if header.kind == Kind::Abridged { start.len() } else { header.payload_bytes };
+        let head_len =
+            PackHead::len_from(&start, pack_len).ok().filter(|&len| header.kind.is_data() && len <= pack_len);
         match head_len {
             None => return Ok(None),
             Some(len) if len > start.len() => start = self.log.range(position.0, header, 0..len)?.unwrap_or_default(),
             Some(_) => {}
         }
         let Ok(head) = PackHead::parse(&start, self.fleet) else { return Ok(None) };
-        let whole = (start.len() == header.payload_bytes).then_some(start);
+        let whole = (start.len() == pack_len).then_some(start);
         let table_bytes = size_of_val(head.spans()) + head.spans().len() * TREE_NODE_BYTES;
         let size_bytes = 2 * size_of::<Opened>() + table_bytes + whole.as_ref().map_or(0, Vec::len);
         Ok(Some(self.heads.put(position, Arc::new(Opened { position, head, header, whole }), size_bytes)))

@@ -75,7 +75,7 @@ impl Store {
         let salvage = damage.map(|range| Salvage::shelve(&log, range, &shelf, options.fleet, spool)).transpose()?;
         let cut_at = salvage.is_some().then(|| held.position());
         let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at };
-        let committer = Mutex::new(Committer::new(Appender::recover(log.clone(), &scan)?));
+        let committer = Mutex::new(Committer::new(Appender::recover(log.clone(), &scan)?, &options));
         let (maintainer, latest) = (Mutex::new(maintainer), RwLock::new(held));
         let store = Store { disk, options, temporaries, shelf, recovery, maintainer, committer, latest };
         if let Some(position) = cut_at {

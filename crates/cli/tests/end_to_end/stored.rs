@@ -35,6 +35,7 @@ fn folders_and_an_export_of_format_version_1_still_open_and_go_on() {
         }
         site.run(&format!("verify --data {node}")).ok();
     }
+    assert_eq!(site.run("read --data plant lot --json").ok(), site.read("plant-lot.reading.json"));
     assert_eq!(plant.reading("blade")["status"], "escape");
     plant.call("POST", "/v1/orders", order("plan", hold("blade", "H-1"))).is_problem(409, "key-reused", &[]);
 

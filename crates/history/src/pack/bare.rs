@@ -4,21 +4,25 @@ use super::FrameSpan;
 use crate::cbor::{Codec, Reader};
 use crate::merkle::{self, Node};
 use crate::{FleetId, Hash, Invalid, Item, Seal, SealId, WriterId};
+use std::ops::Range;
 
 /// Where a pack with a head has that head's length.
-pub(super) const MARK: u8 = 0;
+pub const BARE_MARK: u8 = 0;
 /// Whoever opens such a pack hashes all of it.
-const BYTES_MAX: usize = 4096;
+pub const BARE_PACK_BYTES: usize = 4096;
+/// The previous seal's id and the signature, which no other pack shares. The mark and the writer come before them.
+pub const BARE_UNIQUE: Range<usize> = 33..129;
 
 /// None unless the pack can be bare.
 pub(super) fn encode(seal: &Seal, items: &[u8]) -> Option<Vec<u8>> {
-    let previous = seal.previous.filter(|_| !seal.more && (1..BYTES_MAX).contains(&items.len()))?;
-    let bytes = [&[MARK], &seal.writer.0[..], &previous.0, &seal.signature, &seal.number.to_cbor(), items].concat();
-    (bytes.len() <= BYTES_MAX).then_some(bytes)
+    let previous = seal.previous.filter(|_| !seal.more && (1..BARE_PACK_BYTES).contains(&items.len()))?;
+    let bytes =
+        [&[BARE_MARK], &seal.writer.0[..], &previous.0, &seal.signature, &seal.number.to_cbor(), items].concat();
+    (bytes.len() <= BARE_PACK_BYTES).then_some(bytes)
 }
 
 pub(super) fn check_len(pack_len: usize) -> Result<usize, Invalid> {
-    Invalid::unless_within("a bare pack's size", pack_len, BYTES_MAX).map(|()| pack_len)
+    Invalid::unless_within("a bare pack's size", pack_len, BARE_PACK_BYTES).map(|()| pack_len)
 }
 
 /// The seal of a whole bare pack, which still lacks its count and root, and its items as one frame.

@@ -2,13 +2,16 @@ use super::head::nodes;
 use super::{FrameSpan, Pack, PackHead, bare, compression};
 use crate::cbor::Writer;
 use crate::merkle::{self, Node};
-use crate::{FleetId, Identity, Invalid, Item, Refusal, Seal, SealNumber, Tip, limits};
+use crate::{FleetId, Identity, Invalid, Item, Refusal, Role, Seal, SealNumber, Tip, limits};
 
 /// A frame takes the most items that fit in this many bytes and form one node of the Merkle tree.
 const FRAME_TARGET_BYTES: usize = 32 << 10;
 /// A proof hashes all the items of its frame and then all the frames of its pack, so there should be about as many of
 /// each. Fewer items than this would compress badly.
 const FRAME_ITEMS_LEAST: usize = 32;
+/// A tick with up to this many bytes of items is bare even if a frame would be shorter. Nobody has to compress or
+/// decompress it, and a log's dictionary saves more than zstd can on so little.
+const BARE_TICK_BYTES: usize = 2 << 10;
 /// A suffix goes on in another pack once one holds this many bytes before compression.
 const PACK_TARGET_BYTES: usize = 8 << 20;
 
@@ -48,19 +51,28 @@ impl PackBuilder {
 
     /// Seals the pack after `previous`. `more` marks that its suffix goes on.
     pub fn seal(self, identity: &Identity, previous: Option<Tip>, more: bool) -> Result<Pack, Refusal> {
+        let seal = |root| {
+            let mut seal = Seal {
+                fleet: identity.fleet(),
+                writer: identity.id(),
+                number: SealNumber(previous.map_or(0, |tip| tip.number.0) + 1),
+                previous: previous.map(|tip| tip.id),
+                more,
+                count: self.leaves.len() as u32,
+                root,
+                signature: [0; 64],
+            };
+            seal.signature = identity.sign(&seal.id().0);
+            seal
+        };
+        let is_small_tick = identity.enrolment().role() == Role::Plant && self.raw.len() <= BARE_TICK_BYTES;
+        if is_small_tick && previous.is_some() && !more && !self.is_empty() {
+            let bare = bare::encode(&seal(merkle::root(&self.leaves)), &self.raw).expect("it can be bare");
+            return Pack::parse(bare.into(), identity.fleet());
+        }
         let items_max = self.leaves.len().isqrt().next_power_of_two().max(FRAME_ITEMS_LEAST);
         let (spans, frames) = self.frames(items_max, FRAME_TARGET_BYTES, compression::LEVEL)?;
-        let mut seal = Seal {
-            fleet: identity.fleet(),
-            writer: identity.id(),
-            number: SealNumber(previous.map_or(0, |tip| tip.number.0) + 1),
-            previous: previous.map(|tip| tip.id),
-            more,
-            count: self.leaves.len() as u32,
-            root: merkle::root(&nodes(&spans)),
-            signature: [0; 64],
-        };
-        seal.signature = identity.sign(&seal.id().0);
+        let seal = seal(merkle::root(&nodes(&spans)));
         let framed = [PackHead::encode(Some(&seal), &spans), frames].concat();
         let bare = bare::encode(&seal, &self.raw).filter(|bare| bare.len() < framed.len());
         Pack::parse(bare.unwrap_or(framed).into(), identity.fleet())

@@ -32,7 +32,7 @@ pub struct PackHead {
 impl PackHead {
     /// How many bytes [`PackHead::parse`] needs, given at least the first 5 of a pack. Of a bare pack, it needs all.
     pub fn len_from(start: &[u8], pack_len: usize) -> Result<usize, Invalid> {
-        if start.first() == Some(&bare::MARK) {
+        if start.first() == Some(&bare::BARE_MARK) {
             return bare::check_len(pack_len);
         }
         let mut r = Reader::new(start);
@@ -45,7 +45,7 @@ impl PackHead {
     pub fn parse(start: &[u8], fleet: FleetId) -> Result<PackHead, Invalid> {
         let head_len = Self::len_from(start, start.len())?;
         let (mut seal, spans) = match start[0] {
-            bare::MARK => bare::parse(start, fleet).map(|(seal, span)| (Some(seal), vec![span]))?,
+            bare::BARE_MARK => bare::parse(start, fleet).map(|(seal, span)| (Some(seal), vec![span]))?,
             _ => decode_head(start.get(..head_len).ok_or(Invalid::Broken("the pack ends inside its head"))?, fleet)?,
         };
         let tree = seal.is_some().then(|| Tree::new(nodes(&spans)));

@@ -9,6 +9,7 @@ mod compression;
 mod frame;
 mod head;
 
+pub use bare::{BARE_MARK, BARE_PACK_BYTES, BARE_UNIQUE};
 pub use builder::{PackBuilder, seal_suffix, unsealed_suffix};
 pub use frame::Frame;
 pub use head::{FrameSpan, PackHead};
@@ -156,7 +157,7 @@ impl Pack {
     /// Only its signature covers a bare pack's items, so damage to them shows there first.
     fn refuse_seal(&self, reason: Invalid) -> Refusal {
         match reason {
-            Invalid::Signature(_) if self.bytes[0] == bare::MARK => self.items().err().unwrap_or_else(|| {
+            Invalid::Signature(_) if self.bytes[0] == BARE_MARK => self.items().err().unwrap_or_else(|| {
                 self.head.refuse(None, Invalid::Broken("the seal's signature does not match the hash of the items"))
             }),
             reason => self.head.refuse(None, reason),

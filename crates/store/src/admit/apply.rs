@@ -6,17 +6,20 @@ use crate::index::{MAX_ITEM, Row, Topic};
 use crate::suffix::{Link, Mention};
 use crate::{Error, Result, Snapshot, limits};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_history::WriterId;
 
+const ONE_LAYER_ROWS: usize = 64;
+
 impl Plan {
-    /// Adds the packs, whose first is at `start`, and returns the writers whose tips moved. After an error the
+    /// Adds the packs, whose records take these bytes of the log, and returns the writers whose tips moved. After an error the
     /// snapshot must be dropped.
-    pub fn apply(mut self, held: &mut Snapshot, start: u64) -> Result<Vec<WriterId>> {
-        let (facts, end) = (self.suffix.facts(), start + self.size_bytes);
+    pub fn apply(mut self, held: &mut Snapshot, records: &[Range<u64>]) -> Result<Vec<WriterId>> {
+        let (facts, end) = (self.suffix.facts(), records.last().expect("a plan has a pack").end);
         let mut chains: BTreeMap<WriterId, Chain> = BTreeMap::new();
         let mut seal_rows = Vec::new();
-        for &(pack, offset) in &self.packs {
+        for (&pack, record) in self.packs.iter().zip(records) {
             let pack = &facts.packs[pack];
             if let Some(seal) = pack.seal {
                 let chain =
@@ -26,14 +29,18 @@ impl Plan {
                 seal_rows.push(Row::new(
                     key,
                     seal.tip.number.0,
-                    pack.len as u32 & MAX_ITEM,
-                    start + offset,
+                    (record.end - record.start) as u32 & MAX_ITEM,
+                    record.start,
                     branch,
                     print,
                 ));
             }
         }
-        self.rows.iter_mut().for_each(|row| *row = row.at(start + row.position().0));
+        self.rows.iter_mut().for_each(|row| *row = row.at(records[row.position().0 as usize].start));
+        // A tick's rows make one layer. Sorting a shift's again would hold the commit lock for longer.
+        if self.rows.len() <= ONE_LAYER_ROWS {
+            seal_rows.append(&mut self.rows);
+        }
         seal_rows.sort_unstable();
 
         let state = held.state_mut();
@@ -42,7 +49,7 @@ impl Plan {
         (state.position, state.entries) = (end, state.entries + self.new_entries);
         let moved = chains.keys().copied().collect();
         chains.into_iter().for_each(|(writer, chain)| state.chains.insert_mut(writer, chain));
-        for pack in self.packs.iter().map(|&(pack, _)| &facts.packs[pack]) {
+        for pack in self.packs.iter().map(|&pack| &facts.packs[pack]) {
             pack.mentions.iter().try_for_each(|(_, mention)| register(held, pack.seal, mention))?;
         }
         Ok(moved)
@@ -97,9 +104,9 @@ fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mention) -> Resul
 }
 
 impl Snapshot {
-    /// Adds a memo whose record takes these bytes of the log.
-    pub(crate) fn apply_memo(&mut self, key: &[u8], record: std::ops::Range<u64>) {
-        let row = Row::new(self.keys().key(Topic::Memo, key), 0, 0, record.start, 0, 0);
+    /// Adds a memo or a dictionary, whose record takes these bytes of the log.
+    pub(crate) fn apply_record(&mut self, topic: Topic, key: &[u8], record: Range<u64>) {
+        let row = Row::new(self.keys().key(topic, key), 0, 0, record.start, 0, 0);
         let state = self.state_mut();
         state.index.push(vec![row], record.end);
         state.position = record.end;

@@ -4,6 +4,7 @@ mod apply;
 mod causes;
 mod lanes;
 mod plan;
+mod sampler;
 mod writer;
 
 pub(crate) use plan::Plan;

@@ -10,11 +10,11 @@ use crate::{Holding, Missing, Result, Snapshot, Verified};
 
 pub(crate) struct Plan {
     pub suffix: Verified,
-    /// The packs to log, by their index in the suffix, each with its offset from the first.
-    pub packs: Vec<(usize, u64)>,
-    /// What they take in the log.
+    /// The packs to log, by their index in the suffix.
+    pub packs: Vec<usize>,
+    /// The most that they take in the log.
     pub size_bytes: u64,
-    /// All rows but those of seals, sorted, with offsets for positions.
+    /// All rows but those of seals, sorted, with places in `packs` for positions.
     pub(super) rows: Vec<Row>,
     pub new_entries: u64,
 }
@@ -52,18 +52,18 @@ impl Plan {
 
     fn new(suffix: &Verified, wanted: &[bool], new_entries: u64) -> Plan {
         let facts = suffix.facts();
-        let (mut packs, mut offsets, mut size_bytes) = (Vec::new(), Vec::with_capacity(wanted.len()), 0);
+        let (mut packs, mut places, mut size_bytes) = (Vec::new(), Vec::with_capacity(wanted.len()), 0);
         for (index, pack) in facts.packs.iter().enumerate() {
-            offsets.push(size_bytes);
+            places.push(packs.len() as u64);
             if wanted[index] {
-                packs.push((index, size_bytes));
+                packs.push(index);
                 size_bytes += Header { kind: Kind::Data, payload_bytes: pack.len }.record_bytes();
             }
         }
         let mut rows = Vec::with_capacity(facts.runs.len());
-        rows.extend(facts.runs.iter().filter(|run| wanted[run.pack()]).map(|run| run.row.at(offsets[run.pack()])));
+        rows.extend(facts.runs.iter().filter(|run| wanted[run.pack()]).map(|run| run.row.at(places[run.pack()])));
         let run_rows = rows.len();
-        for &(pack, offset) in &packs {
+        for (place, &pack) in (0..).zip(&packs) {
             rows.extend(facts.packs[pack].mentions.iter().filter_map(|(item, mention)| {
                 let (topic, id, number) = match mention {
                     Mention::Plan(plan) => (Topic::Plan, &plan.0, 0),
@@ -74,7 +74,7 @@ impl Plan {
                     _ => return None,
                 };
                 let print = if matches!(topic, Topic::Order) { 0 } else { facts.keys.print(id) };
-                Some(Row::new(facts.keys.key(topic, id), number, *item, offset, 0, print))
+                Some(Row::new(facts.keys.key(topic, id), number, *item, place, 0, print))
             }));
         }
         if rows.len() > run_rows {

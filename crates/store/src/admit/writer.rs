@@ -1,8 +1,10 @@
 //! The commit lock, and the batch that its holder builds.
 
+use super::sampler::Sampler;
 use super::{Outcome, Plan};
-use crate::log::{Appender, Kind, Staged};
-use crate::{Error, LogPosition, Result, Snapshot, Store, Verified, limits};
+use crate::index::Topic;
+use crate::log::{Appender, Header, Kind, Staged};
+use crate::{Error, LogPosition, Options, Result, Snapshot, Store, Verified, limits};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::MutexGuard;
@@ -16,11 +18,12 @@ pub(crate) struct Committer {
     /// Where the last suffix with a seal or run by each writer ends. Only such a suffix can hold part of another by
     /// that writer, so a plan stays exact until one comes.
     touched: HashMap<WriterId, u64>,
+    sampler: Sampler,
 }
 
 impl Committer {
-    pub fn new(appender: Appender) -> Committer {
-        Committer { appender, touched: HashMap::default() }
+    pub fn new(appender: Appender, options: &Options) -> Committer {
+        Committer { appender, touched: HashMap::default(), sampler: Sampler::new(options.first_dictionary_packs) }
     }
 }
 
@@ -28,7 +31,21 @@ impl Committer {
 pub struct Prepared {
     suffix: Verified,
     as_of: LogPosition,
-    plan: Result<(Plan, Option<Staged>), Outcome>,
+    plan: Result<(Plan, Option<(Staged, Records)>), Outcome>,
+}
+
+/// The bytes that each of a plan's packs takes, counted from the first.
+type Records = Vec<Range<u64>>;
+
+fn write_packs(held: &Snapshot, plan: &Plan, mut write: impl FnMut(Kind, &[u8]) -> Result<()>) -> Result<Records> {
+    let (mut records, mut start) = (Vec::with_capacity(plan.packs.len()), 0);
+    for &pack in &plan.packs {
+        let (kind, payload) = held.shared.packs.record_for(plan.suffix.pack_bytes(pack)?);
+        write(kind, &payload)?;
+        let end = start + Header { kind, payload_bytes: payload.len() }.record_bytes();
+        records.push(std::mem::replace(&mut start, end)..end);
+    }
+    Ok(records)
 }
 
 impl Prepared {
@@ -37,8 +54,8 @@ impl Prepared {
         let plan = match Plan::checked(held, suffix, held.holding())? {
             Ok(plan) if plan.size_bytes > store.options().large_suffix_bytes => {
                 let mut staged = Staged::new(store.temporary()?);
-                plan.packs.iter().try_for_each(|&(pack, _)| staged.push(Kind::Data, &suffix.pack_bytes(pack)?))?;
-                Ok((plan, Some(staged.finish()?)))
+                let records = write_packs(held, &plan, |kind, payload| staged.push(kind, payload))?;
+                Ok((plan, Some((staged.finish()?, records))))
             }
             plan => plan.map(|plan| (plan, None)),
         };
@@ -129,19 +146,18 @@ impl<'a> Writer<'a> {
             Err(outcome) => return Ok(outcome),
         };
         self.open = true;
-        let Committer { appender, touched } = &mut *self.committer;
+        let Committer { appender, touched, sampler } = &mut *self.committer;
         let start = appender.position()?;
-        match staged {
-            Some(staged) => appender.adopt(staged)?,
-            None => plan
-                .packs
-                .iter()
-                .try_for_each(|&(pack, _)| appender.append(Kind::Data, &plan.suffix.pack_bytes(pack)?).map(drop))?,
-        }
-        let end = start + plan.size_bytes;
+        let mut records = match staged {
+            Some((staged, records)) => appender.adopt(staged).map(|()| records)?,
+            None => write_packs(&self.working, &plan, |kind, payload| appender.append(kind, payload).map(drop))?,
+        };
+        records.iter_mut().for_each(|record| *record = start + record.start..start + record.end);
+        let end = appender.position()?;
+        sampler.add(&plan)?;
         touched.extend(plan.suffix.facts().authors.iter().map(|&author| (author, end)));
         self.suffixes.push(Admitted { range: LogPosition(start)..LogPosition(end), new_entries: plan.new_entries });
-        self.moved.extend(plan.apply(&mut self.working, start)?);
+        self.moved.extend(plan.apply(&mut self.working, &records)?);
         Ok(Outcome::Ready)
     }
 
@@ -153,15 +169,28 @@ impl<'a> Writer<'a> {
             let appender = &mut writer.committer.appender;
             let start =
                 appender.append(Kind::Note, &(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)).to_cbor())?;
-            writer.working.apply_memo(key, start..appender.position()?);
+            writer.working.apply_record(Topic::Memo, key, start..appender.position()?);
             Ok(())
         })
+    }
+
+    /// Adds a dictionary if one is due, and returns it with its position.
+    fn append_dictionary(&mut self) -> Result<Option<(u64, Vec<u8>)>> {
+        let Committer { appender, sampler, .. } = &mut *self.committer;
+        let Some(bytes) = sampler.take() else { return Ok(None) };
+        let start = appender.append(Kind::Dictionary, &bytes.repeat(2))?;
+        self.working.apply_record(Topic::Dictionary, &[], start..appender.position()?);
+        Ok(Some((start, bytes)))
     }
 
     /// Makes the batch durable, and only then visible. An empty batch costs nothing. The lock stays held.
     pub fn commit(&mut self) -> Result<Commit> {
         if self.open {
+            let dictionary = self.or_undo(Writer::append_dictionary)?;
             let end = self.or_undo(|writer| writer.committer.appender.commit())?;
+            if let Some((position, bytes)) = dictionary {
+                self.working.shared.packs.use_dictionary(position, bytes);
+            }
             self.working.state_mut().committed(end);
             self.store.publish(self.working.clone());
             self.open = false;

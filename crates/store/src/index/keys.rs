@@ -8,11 +8,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// | topic | key from | number | item | count | print |
 /// | --- | --- | --- | --- | --- | --- |
 /// | run | part | last height | its index | entries | 48 bits of the last id, 16 of the header |
-/// | seal | writer | seal number | pack length, low bits | branch | the seal's id |
+/// | seal | writer | seal number | record size, low bits | branch | the seal's id |
 /// | witness | witnessed writer | witnessed number | its index | | |
 /// | plan, photo | its id | | its index | | the same id |
 /// | order | its key's id, in 48 bits | | its index | | |
 /// | memo | its key | | | | |
+/// | dictionary | nothing | | | | |
 /// | adoption | the adopted run's writer | | its index | | the writer |
 #[derive(Debug, Clone, Copy)]
 pub enum Topic {
@@ -24,6 +25,7 @@ pub enum Topic {
     Order,
     Memo,
     Adoption,
+    Dictionary,
 }
 
 const HEADER_PRINT: u64 = 0xffff;

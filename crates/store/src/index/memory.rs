@@ -1,8 +1,10 @@
 //! Rows that are not yet in a segment.
 
-use super::{Row, bucket_of};
+use super::{Keys, Row, bucket_of};
 
 const BUCKET_ROWS: usize = 4;
+/// A row's share of a segment's directory.
+const DIRECTORY_ROW_BYTES: usize = 2;
 
 pub struct MemoryLayer {
     pub rows: Vec<Row>,
@@ -21,6 +23,12 @@ impl MemoryLayer {
         rows.iter().for_each(|row| starts[bucket_of(row.key(), buckets) + 1] += 1);
         (1..=buckets).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
         MemoryLayer { rows, end, starts }
+    }
+
+    /// About what its rows will take in a segment.
+    pub(super) fn written_bytes(&self) -> usize {
+        let packed = self.rows.iter().filter(|row| Keys::is_packed(row.key())).count();
+        packed * super::packed::USUAL_ROW_BYTES + (self.rows.len() - packed) * (Row::BYTES + DIRECTORY_ROW_BYTES)
     }
 
     /// The rows with this key or a greater one.

@@ -97,12 +97,10 @@ impl Index {
         self.memory.push(Arc::new(MemoryLayer::new(rows, end)));
     }
 
-    pub fn memory_rows(&self) -> usize {
-        self.memory.iter().map(|layer| layer.rows.len()).sum()
-    }
-
+    /// With what is still in memory counted as it will be written.
     pub fn size_bytes(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.info.size_bytes() as u64).sum()
+        let written = self.segments.iter().map(|segment| segment.info.size_bytes());
+        written.chain(self.memory.iter().map(|layer| layer.written_bytes())).map(|bytes| bytes as u64).sum()
     }
 
     /// The rows of a key with these numbers, for records at or after `after`, in no stated order.

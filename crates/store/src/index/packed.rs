@@ -9,6 +9,7 @@ use crate::{Error, Result};
 use std::ops::RangeInclusive;
 
 pub(super) const BLOCK_BYTES: usize = 512;
+pub(super) const USUAL_ROW_BYTES: usize = 11;
 const BODY_BYTES: usize = BLOCK_BYTES - CHECKSUM_BYTES;
 /// Each step of a search misses the processor's cache. Orders' keys are uniform, so its first steps interpolate. A
 /// writer's seals all have one key, so the rest halve.

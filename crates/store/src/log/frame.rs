@@ -1,9 +1,12 @@
 //! The bytes of one record: a 4-byte header, then the payload in chunks, each followed by a checksum.
 
+use super::DICTIONARY_BYTES;
 use crate::checksum::checksum;
 
 pub const HEADER_BYTES: usize = 4;
-pub const CHECKSUM_BYTES: usize = 8;
+const CHECKSUM_BYTES: usize = 8;
+/// For a commit or a mark. They hold no history, all of their header is known, and a quiet plant writes both for each tick.
+const SHORT_CHECKSUM_BYTES: usize = 4;
 /// The unit of checking, so that reading one frame of a pack does not cost the whole pack.
 pub const CHUNK_BYTES: usize = 8 << 10;
 pub const STRIDE_BYTES: usize = CHUNK_BYTES + CHECKSUM_BYTES;
@@ -19,6 +22,16 @@ pub enum Kind {
     Commit = 3,
     /// Written only once everything before it is durable. It is empty, and valid at one position alone.
     Mark = 4,
+    /// A dictionary, twice.
+    Dictionary = 5,
+    /// A bare pack, told by what it shares with a dictionary. Readers of the log are given the pack.
+    Abridged = 6,
+}
+
+impl Kind {
+    pub fn is_data(self) -> bool {
+        matches!(self, Kind::Data | Kind::Abridged)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,11 +43,13 @@ pub struct Header {
 impl Header {
     pub const COMMIT: Header = Header { kind: Kind::Commit, payload_bytes: 8 };
     pub const MARK: Header = Header { kind: Kind::Mark, payload_bytes: 0 };
+    pub const DICTIONARY: Header = Header { kind: Kind::Dictionary, payload_bytes: 2 * DICTIONARY_BYTES };
 
     pub fn from_word(word: u32) -> Option<Header> {
-        let kind = [Kind::Data, Kind::Note, Kind::Commit, Kind::Mark].into_iter().find(|&k| k as u32 == word >> 28)?;
+        let kinds = [Kind::Data, Kind::Note, Kind::Commit, Kind::Mark, Kind::Dictionary, Kind::Abridged];
+        let kind = kinds.into_iter().find(|&k| k as u32 == word >> 28)?;
         let header = Header { kind, payload_bytes: word as usize & MAX_PAYLOAD_BYTES };
-        (matches!(kind, Kind::Data | Kind::Note) || header == Header::COMMIT || header == Header::MARK)
+        (kind.is_data() || kind == Kind::Note || [Header::COMMIT, Header::MARK, Header::DICTIONARY].contains(&header))
             .then_some(header)
     }
 
@@ -46,8 +61,12 @@ impl Header {
         self.payload_bytes.div_ceil(CHUNK_BYTES).max(1)
     }
 
+    pub fn checksum_bytes(self) -> usize {
+        if matches!(self.kind, Kind::Commit | Kind::Mark) { SHORT_CHECKSUM_BYTES } else { CHECKSUM_BYTES }
+    }
+
     pub fn record_bytes(self) -> u64 {
-        (HEADER_BYTES + self.payload_bytes + self.chunks() * CHECKSUM_BYTES) as u64
+        (HEADER_BYTES + self.payload_bytes + self.chunks() * self.checksum_bytes()) as u64
     }
 
     /// Where a chunk starts within the record; for the one after the last, where the record ends.
@@ -63,12 +82,12 @@ impl Header {
 
     /// Checks a chunk with its checksum, as stored.
     pub fn is_sound(self, position: u64, chunk: usize, stored: &[u8]) -> bool {
-        let (bytes, checksum) = stored.split_last_chunk().expect("a chunk ends in a checksum");
-        self.checksum(position, chunk, bytes) == u64::from_le_bytes(*checksum)
+        let (bytes, checksum) = stored.split_at(stored.len() - self.checksum_bytes());
+        self.checksum(position, chunk, bytes).to_le_bytes().starts_with(checksum)
     }
 
     /// Finds and undoes a single flipped bit by trying each, and returns the offset of its byte. A wrong repair needs
-    /// one of 2^16 tries to hit a 64-bit checksum.
+    /// one of 2^16 tries to hit a 64-bit checksum, or one of 96 a 32-bit one.
     pub fn repair(self, position: u64, chunk: usize, stored: &mut [u8]) -> Option<usize> {
         for bit in 0..stored.len() * 8 {
             stored[bit / 8] ^= 1 << (bit % 8);
@@ -90,7 +109,7 @@ pub fn encode(kind: Kind, position: u64, payload: &[u8], out: &mut Vec<u8>) {
     for chunk in 0..header.chunks() {
         let bytes = &payload[chunk * CHUNK_BYTES..payload.len().min((chunk + 1) * CHUNK_BYTES)];
         out.extend_from_slice(bytes);
-        out.extend(header.checksum(position, chunk, bytes).to_le_bytes());
+        out.extend(&header.checksum(position, chunk, bytes).to_le_bytes()[..header.checksum_bytes()]);
     }
 }
 

@@ -3,13 +3,16 @@
 //!
 //! A log is a row of files, each named for the position of its first byte. No record spans two files.
 
+mod abridged;
 mod append;
+mod dictionary;
 mod frame;
 mod read;
 mod record_file;
 mod scan;
 
 pub(crate) use append::{Appender, Staged};
+pub(crate) use dictionary::{DICTIONARY_BYTES, Dictionary, text_of};
 pub(crate) use frame::{Header, Kind};
 pub use record_file::{Gap, RecordFile};
 pub(crate) use scan::{Batch, Ending, Record, Scan};
@@ -50,6 +53,8 @@ pub(crate) struct Log {
     /// to the same file, and the appender's own sync would not say so.
     lost_writes: Mutex<bool>,
     pub repaired_bits: AtomicU64,
+    /// By position; none for one that is lost. Readers share the lock, so that none waits for one of low priority.
+    dictionaries: RwLock<BTreeMap<u64, Arc<Option<Vec<u8>>>>>,
 }
 
 impl Log {
@@ -72,6 +77,7 @@ impl Log {
             files: RwLock::new(files),
             lost_writes: Mutex::new(false),
             repaired_bits: AtomicU64::new(0),
+            dictionaries: RwLock::default(),
         });
         log.check_readable().map(|()| log)
     }

@@ -1,6 +1,6 @@
 //! Reading records by position. Every byte that is returned has passed its checksum.
 
-use super::frame::{self, CHECKSUM_BYTES, CHUNK_BYTES, HEADER_BYTES, STRIDE_BYTES};
+use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, STRIDE_BYTES};
 use super::{End, Header, Kind, Log};
 use crate::Result;
 use std::io::ErrorKind;
@@ -26,22 +26,22 @@ impl Log {
         Ok(file.sync().inspect_err(|_| *lost_writes = true)?)
     }
 
-    fn note_repair(&self, position: u64, bytes: &[u8]) {
+    pub(super) fn note_repair(&self, position: u64, bytes: &[u8]) {
         // Two readers may have found the same bit, and the other been first.
         let mut lost_writes = self.lost_writes.lock();
         if self.raw(position..position + bytes.len() as u64).is_ok_and(|stored| stored.as_deref() == Some(bytes)) {
             return;
         }
         self.repaired_bits.fetch_add(1, Ordering::Relaxed);
-        tracing::warn!(log = self.name, position, "repaired a flipped bit");
+        tracing::warn!(log = self.name, position, "repaired damaged bits");
         // The reader has its answer either way, and the next read would repair it again.
         let _ = self.overwrite(position, bytes, &mut lost_writes);
     }
 
     /// Puts a good copy of a damaged record in its place.
-    pub fn mend(&self, position: u64, payload: &[u8]) -> Result<()> {
+    pub fn mend(&self, position: u64, kind: Kind, payload: &[u8]) -> Result<()> {
         let mut record = Vec::new();
-        frame::encode(Kind::Data, position, payload, &mut record);
+        frame::encode(kind, position, payload, &mut record);
         self.overwrite(position, &record, &mut self.lost_writes.lock())
     }
 
@@ -62,20 +62,27 @@ impl Log {
                 let at = repair.then(|| header.repair(position, chunk, bytes))??;
                 self.note_repair(position + header.chunk_offset(chunk) + at as u64, &bytes[at..=at]);
             }
-            stored.copy_within(from..to - CHECKSUM_BYTES, filled);
-            filled += to - CHECKSUM_BYTES - from;
+            stored.copy_within(from..to - header.checksum_bytes(), filled);
+            filled += to - header.checksum_bytes() - from;
         }
         stored.truncate(filled);
         Some(stored)
     }
 
-    fn chunks(&self, position: u64, header: Header, chunks: Range<usize>, repair: bool) -> Result<Option<Vec<u8>>> {
+    pub(super) fn chunks(
+        &self,
+        position: u64,
+        header: Header,
+        chunks: Range<usize>,
+        repair: bool,
+    ) -> Result<Option<Vec<u8>>> {
         let stored =
             self.raw(position + header.chunk_offset(chunks.start)..position + header.chunk_offset(chunks.end))?;
         Ok(stored.and_then(|stored| self.unframe(position, header, chunks.start, stored, repair)))
     }
 
-    /// A record's header and the first chunk of its payload, or `None` if there is no sound record here.
+    /// A record's header and the first chunk of its payload, or `None` if there is no sound record here. An abridged
+    /// record gives its whole pack, and so more bytes than its header says.
     pub fn head(&self, position: u64) -> Result<Option<(Header, Vec<u8>)>> {
         let Some(word) = self.raw(position..position + HEADER_BYTES as u64)? else { return Ok(None) };
         let word = u32::from_le_bytes(word.try_into().expect("a header's size"));
@@ -87,7 +94,8 @@ impl Log {
                 if candidate != word {
                     self.note_repair(position, &candidate.to_le_bytes());
                 }
-                return Ok(Some((header, first)));
+                let first = if header.kind == Kind::Abridged { self.expand(&first)? } else { Some(first) };
+                return Ok(first.map(|first| (header, first)));
             }
         }
         Ok(None)
@@ -106,7 +114,11 @@ impl Log {
 
     /// A whole record, or `None` if there is no sound record here.
     pub fn record(&self, position: u64) -> Result<Option<(Header, Vec<u8>)>> {
+        let dictionary = |repair| Ok(self.heal(position, repair)?.map(|bytes| (Header::DICTIONARY, bytes)));
         match self.head(position)? {
+            Some((Header::DICTIONARY, _)) => dictionary(true),
+            // The damage may be to the first copy of a dictionary.
+            None => dictionary(false),
             Some((header, _)) if header.chunks() > 1 => {
                 Ok(self.range(position, header, 0..header.payload_bytes)?.map(|payload| (header, payload)))
             }

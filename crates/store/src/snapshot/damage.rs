@@ -1,8 +1,13 @@
 //! Naming a damaged pack, and mending it.
 
-use crate::index::{MAX_ITEM, MAX_NUMBER, Topic};
+use crate::index::{MAX_ITEM, MAX_NUMBER, Row, Topic};
+use crate::log::{Dictionary, Header, Kind};
 use crate::{Damage, Error, LogPosition, Result, Snapshot, Verified};
+use bytes::Bytes;
 use twinlaw_history::{SealNumber, Tip, WriterId};
+
+/// The last ones before a damaged record, one of which it named.
+const DICTIONARIES_TRIED: usize = 3;
 
 impl Snapshot {
     /// Records that the record at `position` cannot be read, and returns the error that says so.
@@ -48,10 +53,9 @@ impl Snapshot {
             };
             let mut damage = self.shared.damage.lock();
             let Some(found) = damage.get_mut(&row.position()) else { continue };
-            // Packs are forwarded as they are, so a copy has the same length. If its frames were made anew it cannot
-            // take the same place, and the next start deals with the damage.
-            if pack.len as u32 & MAX_ITEM == row.item() {
-                self.shared.packs.log.mend(row.position().0, &suffix.pack_bytes(index)?)?;
+            // If the copy's frames were made anew it cannot take the same place, and the next start deals with the damage.
+            if let Some((kind, payload)) = self.record_like(&row, suffix.pack_bytes(index)?)? {
+                self.shared.packs.log.mend(row.position().0, kind, &payload)?;
                 damage.remove(&row.position());
                 self.shared.packs.forget();
             } else {
@@ -59,5 +63,25 @@ impl Snapshot {
             }
         }
         Ok(())
+    }
+
+    /// A record for this pack that is as long as the one that a seal's row points to. Packs are forwarded as they are,
+    /// and a suffix is abridged with the dictionary of the moment when it is prepared.
+    fn record_like(&self, seal: &Row, pack: Bytes) -> Result<Option<(Kind, Bytes)>> {
+        let fits = |kind, payload: &[u8]| {
+            Header { kind, payload_bytes: payload.len() }.record_bytes() as u32 & MAX_ITEM == seal.item()
+        };
+        if fits(Kind::Data, &pack) {
+            return Ok(Some((Kind::Data, pack)));
+        }
+        let positions = self.rows(Topic::Dictionary, &[], 0..=0, LogPosition(0))?.into_iter().map(|row| row.position());
+        for position in positions.filter(|position| *position < seal.position()).rev().take(DICTIONARIES_TRIED) {
+            let Some(bytes) = &*self.shared.packs.log.dictionary(position.0)? else { continue };
+            let payload = Dictionary::new(position.0, bytes.clone()).abridge(&pack);
+            if let Some(payload) = payload.filter(|payload| fits(Kind::Abridged, payload)) {
+                return Ok(Some((Kind::Abridged, payload.into())));
+            }
+        }
+        Ok(None)
     }
 }

@@ -1,6 +1,6 @@
 //! Reading the log itself, in order and with no cache.
 
-use crate::log::{End, Header, Kind};
+use crate::log::{End, Header};
 use crate::{LogPosition, Result, Snapshot};
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -83,7 +83,7 @@ impl Snapshot {
                     Err(error) => return Some(Err(error)),
                 };
                 next = LogPosition(position.0 + header.record_bytes());
-                if header.kind == Kind::Data {
+                if header.kind.is_data() {
                     return Some(Ok((position, payload.into())));
                 }
             }

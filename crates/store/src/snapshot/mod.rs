@@ -101,7 +101,7 @@ impl Snapshot {
 
     /// The index's size on disk, with what is still in memory counted as it will be written.
     pub fn index_bytes(&self) -> u64 {
-        self.state.index.size_bytes() + (self.state.index.memory_rows() * Row::BYTES) as u64
+        self.state.index.size_bytes()
     }
 
     pub fn holds(&self, cause: &Missing) -> Result<bool> {

@@ -2,10 +2,12 @@
 
 use super::{Maintainer, is_due};
 use crate::admit::Plan;
+use crate::index::Topic;
 use crate::log::{Ending, Kind, Record, Scan};
 use crate::suffix::Facts;
 use crate::{Error, LogPosition, Options, Result, Snapshot, Spool, Verified};
 use bytes::Bytes;
+use std::ops::Range;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Hash, Pack};
 
@@ -44,7 +46,7 @@ pub(crate) fn replay(
 }
 
 struct Group {
-    start: u64,
+    records: Vec<Range<u64>>,
     facts: Facts,
     spool: Spool,
 }
@@ -52,7 +54,7 @@ struct Group {
 impl Group {
     fn apply(self, held: &mut Snapshot) -> Result<()> {
         let suffix = Verified::new(self.facts, self.spool.into(), Hash::default(), Vec::new());
-        Plan::replayed(held, &suffix)?.apply(held, self.start).map(drop)
+        Plan::replayed(held, &suffix)?.apply(held, &self.records).map(drop)
     }
 }
 
@@ -62,17 +64,22 @@ fn apply(held: &mut Snapshot, records: Vec<Record>) -> Result<()> {
         let (range, kind) = (record.position..record.end, record.kind);
         let unreadable = |held: &Snapshot| held.damaged(LogPosition(range.start));
         let payload = record.payload(&held.shared.packs.log)?.ok_or_else(|| unreadable(held))?;
-        if let Some(full) = group.take_if(|group| kind == Kind::Note || group.spool.len() >= GROUP_BYTES) {
+        if let Some(full) = group.take_if(|group| !kind.is_data() || group.spool.len() >= GROUP_BYTES) {
             full.apply(held)?;
         }
         if kind == Kind::Note {
             let (key, _) = <(Bytes, Bytes)>::from_cbor(&payload).map_err(|_| unreadable(held))?;
-            held.apply_memo(&key, range);
+            held.apply_record(Topic::Memo, &key, range);
+            continue;
+        }
+        if kind == Kind::Dictionary {
+            held.apply_record(Topic::Dictionary, &[], range);
             continue;
         }
         let new =
-            || Group { start: range.start, facts: Facts::new(held.keys(), held.fleet()), spool: Spool::in_memory() };
-        let Group { facts, spool, .. } = group.get_or_insert_with(new);
+            || Group { records: Vec::new(), facts: Facts::new(held.keys(), held.fleet()), spool: Spool::in_memory() };
+        let Group { facts, spool, records } = group.get_or_insert_with(new);
+        records.push(range);
         spool.append_pack(&payload)?;
         let pack = Pack::parse(payload.into(), held.fleet())?;
         facts.begin_pack(&pack)?;

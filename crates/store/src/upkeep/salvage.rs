@@ -36,12 +36,17 @@ impl Salvage {
         let (mut salvage, mut waiting) = (Salvage::default(), Vec::new());
         let mut scan = Scan::new(log, Default::default());
         let mut next = Err(Ending::Damage(damage));
+        // Batches in a row are set aside together. A lost dictionary takes thousands.
+        let mut unreadable: Option<Range<u64>> = None;
         loop {
+            if !matches!(next, Err(Ending::Damage(_))) {
+                unreadable.take().map(|range| log.set_aside(range)).transpose()?;
+            }
             // A whole batch was admitted once as it stands. What is left of a damaged one may be half a shift.
             let (records, source) = match next {
                 Ok(crate::log::Batch { records, .. }) => (records, Source::Own),
                 Err(Ending::Damage(range)) => {
-                    log.set_aside(range.clone())?;
+                    unreadable.get_or_insert(range.clone()).end = range.end;
                     scan.skip(&range);
                     (log.survivors(range)?, Source::Peer)
                 }
@@ -69,7 +74,7 @@ impl Salvage {
         for record in records {
             match (record.kind, record.payload(log)?) {
                 (Kind::Note, Some(memo)) => self.memos.extend(Codec::from_cbor(&memo)),
-                (Kind::Data, Some(pack)) => {
+                (Kind::Data | Kind::Abridged, Some(pack)) => {
                     // Nothing shows whether unsealed packs lack a part of their suffix, and a peer has those lanes.
                     if let Some(head) =
                         PackHead::parse(&pack, fleet).ok().filter(|head| source == Source::Own || head.seal().is_some())

@@ -219,7 +219,7 @@ fn what_looks_like_a_torn_tail_is_reported_and_kept() {
     let scene = scene(5, false);
     assert_eq!((open(&scene.disk).recovery().torn_bytes, names(&scene.disk, "torn-")), (0, vec![]));
     let size_bytes = scene.disk.map(&names(&scene.disk, "log.")[0]).unwrap().len() as u64;
-    scribble(&scene.disk, "log", size_bytes - 18);
+    scribble(&scene.disk, "log", size_bytes - 14);
     assert_eq!(open(&scene.disk).recovery().torn_bytes, size_bytes - scene.positions[4].0);
     let (kept, pack) = (scene.disk.map("torn-log").unwrap(), scene.packs[4].bytes());
     assert!(kept.windows(pack.len()).any(|window| window == pack));

@@ -1,3 +1,4 @@
+mod abridged;
 mod admission;
 mod crashes;
 mod damage;

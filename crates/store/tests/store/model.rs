@@ -189,6 +189,10 @@ fn batch(store: &Store, model: &Model, suffixes: &[&Vec<Pack>], rng: &mut Rng) -
 }
 
 fn run(seed: u64) -> Vec<bytes::Bytes> {
+    let first_dictionary_packs = if seed % 2 == 1 { 2 } else { options().first_dictionary_packs };
+    let open = |disk: &MemoryDisk| {
+        Store::open(Arc::new(disk.clone()), Options { first_dictionary_packs, ..options() }).unwrap()
+    };
     let (rng, disk) = (&mut Rng::with_seed(seed), MemoryDisk::new(seed));
     let suffixes = history(rng);
     let (mut store, mut model, mut flips) = (open(&disk), Model::default(), 0);
