@@ -29,7 +29,7 @@ impl Exchange {
             let since_ms = self.links.get(id).and_then(|link| link.behind.streaming_since_ms());
             since_ms.is_some_and(|since_ms| now_ms >= since_ms + LONG_STREAM_MS)
         };
-        let is_swamped = self.role == Role::Plant && self.waiting.unshelved_over(WAITING_MAX);
+        let is_swamped = self.role == Role::Plant && self.waiting.unshelved().len() > WAITING_MAX;
         if is_swamped && !self.is_lagging() {
             tracing::warn!("this plant is far behind the others' ticks, and fetches them as one stream");
         }

@@ -159,14 +159,7 @@ impl Exchange {
 
     /// Answers for each owed tip of `writer` that is now in the log or on the shelf.
     pub(crate) fn settle_owed(&mut self, writer: WriterId) {
-        let mut owed: Vec<_> = self.owed.of(writer).collect();
-        if owed.len() > 1 && self.is_whole() {
-            // After a split, thousands may wait behind one gap. Finding that out for each takes a walk along them all.
-            let gapless = self.waiting_tips(writer, true);
-            let waits = |tip: Tip| self.waiting.get(&(writer, tip)).is_some_and(|waiting| !waiting.is_adopted());
-            owed.retain(|(tip, _)| !waits(*tip) || gapless.binary_search(tip).is_ok() || self.holds(writer, *tip));
-        }
-        for (tip, link) in owed {
+        for (tip, link) in self.owed.of(writer).collect::<Vec<_>>() {
             if let Some(outcome) = self.outcome_for(link, writer, tip) {
                 self.conclude_owed(link, (writer, tip), outcome);
             }

@@ -2,6 +2,7 @@
 
 use crate::message::{ChainTip, Message, Offer, OfferKind, Outcome};
 use crate::{Class, Commit, Exchange, LinkId, Notice, Output, Problem};
+use std::collections::BTreeSet;
 use twinlaw_history::{Decree, Role, Tip, WriterId};
 use twinlaw_store::Missing;
 
@@ -23,12 +24,12 @@ impl Exchange {
             // A plant that lost its disk must learn of the ticks that were kept for it, admitted here or not.
             // Those after a gap were never acknowledged, and waiting for them could keep it from ever starting.
             (Role::Plant, Role::Plant) => {
-                let mut kept = self.waiting_tips(peer.id(), true);
+                let mut kept: Vec<_> = self.gapless(peer.id(), true).tips().collect();
                 // The runs of one that was adopted come with the rest of the history.
                 kept.retain(|tip| !self.waiting.is_adopted(peer.id(), *tip));
-                let is_followed =
-                    |tip: &Tip| kept.iter().any(|later| self.shelf.previous(peer.id(), *later) == Some(*tip));
-                kept.iter().filter(|tip| !is_followed(tip)).map(|tip| (peer.id(), *tip)).collect()
+                let followed: BTreeSet<_> =
+                    kept.iter().filter_map(|tip| self.shelf.previous(peer.id(), *tip)).collect();
+                kept.iter().filter(|tip| !followed.contains(tip)).map(|tip| (peer.id(), *tip)).collect()
             }
             (Role::Plant, _) => Vec::new(),
             (_, peer) => self.tablet_tips(peer),
@@ -86,7 +87,7 @@ impl Exchange {
             // Only a work-list tablet carries. Elsewhere, what does not wait under this tip may never be admitted.
             None => (!self.is_whole()).then_some(Outcome::Shelved(None)),
             Some(_) if self.waiting.is_adopted(writer, tip) => Some(Outcome::Shelved(None)),
-            Some(missing) if self.waiting_tips(writer, true).contains(&tip) => {
+            Some(missing) if self.gapless(writer, true).contains(tip) => {
                 Some(Outcome::Shelved(Some(Problem::missing(missing))))
             }
             // There is a gap before it, which the peer may be able to fill.

@@ -30,6 +30,8 @@ const PER_LINK_MAX: usize = 4;
 const SHUFFLE_MS: u64 = 2_000;
 /// Offers in the queue. Later ones are dropped, and found again by comparison.
 const QUEUE_MAX: usize = 100_000;
+/// The latest of the suffixes held unadmitted that a locator names.
+const UNADMITTED_MAX: usize = 8;
 const SMALL_BYTES: u64 = 64 << 10;
 
 /// Each kind has slots of its own, so that no kind starves another.
@@ -245,12 +247,12 @@ impl Exchange {
         // The root's chain is admitted and not carried, so a pack after a gap says nothing of those before it.
         let unadmitted = if self.is_whole() || self.roots.contains(&writer) || self.waiting.of(writer).next().is_some()
         {
-            self.waiting_tips(writer, durable)
+            self.gapless(writer, durable).tips().rev().take(UNADMITTED_MAX).collect()
         } else {
             let shelved = self.shelf.tips(Some(writer)).into_iter().map(|(_, tip)| tip);
-            self.shelf.released(writer).chain(shelved).collect()
+            self.shelf.released(writer).chain(shelved).rev().take(UNADMITTED_MAX).collect::<Vec<_>>()
         };
-        locator.extend(unadmitted.into_iter().rev().take(8));
+        locator.extend(unadmitted);
         locator
     }
 
@@ -265,7 +267,7 @@ impl Exchange {
         }
         for tip in tips {
             let waits = self.waiting.missing(writer, tip).map(Problem::missing);
-            if self.outcome_of(writer, tip).is_some() || self.waiting_tips(writer, false).contains(&tip) {
+            if self.outcome_of(writer, tip).is_some() || self.gapless(writer, false).contains(tip) {
                 self.pulls.forget(writer, |wanted| wanted == tip);
             }
             self.pulls.forget_holder((writer, tip), link);

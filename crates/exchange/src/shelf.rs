@@ -22,6 +22,8 @@ struct Shelved {
 pub(crate) struct Shelf {
     /// By the last seal of each branch in each suffix.
     ends: BTreeMap<ChainTip, Shelved>,
+    /// The same by suffix.
+    ends_of: BTreeMap<Hash, Vec<ChainTip>>,
     /// What this start has let go of. A tablet that has not met a plant goes on offering it.
     released: BTreeSet<ChainTip>,
     unloaded: Vec<Hash>,
@@ -31,7 +33,7 @@ pub(crate) struct Shelf {
     /// To be read again shortly. True for those that the scheduler knows nothing of until then.
     unread: BTreeMap<Hash, bool>,
     reread_ms: u64,
-    unwanted: Vec<Hash>,
+    unwanted: BTreeSet<Hash>,
     removing: bool,
 }
 
@@ -70,8 +72,9 @@ impl Shelf {
             let continued = seal.previous.and_then(|previous| ends.remove(&(seal.writer, previous)));
             ends.insert((seal.writer, seal.tip), continued.unwrap_or(seal.previous));
         }
+        self.ends_of.insert(suffix.id(), ends.keys().copied().collect());
         self.ends.extend(ends.into_iter().map(|(end, previous)| (end, Shelved { id: suffix.id(), previous })));
-        self.unwanted.retain(|id| *id != suffix.id());
+        self.unwanted.remove(&suffix.id());
     }
 
     fn of(&self, writer: WriterId) -> impl DoubleEndedIterator<Item = (Tip, &Shelved)> {
@@ -112,8 +115,23 @@ impl Shelf {
         self.released.extend(done.iter().map(|tip| (writer, *tip)).filter(|tip| self.ends.contains_key(tip)));
         let freed: BTreeSet<_> =
             done.iter().filter_map(|tip| self.ends.remove(&(writer, *tip))).map(|gone| gone.id).collect();
-        let kept: BTreeSet<_> = self.ends.values().map(|shelved| shelved.id).collect();
-        self.unwanted.extend(freed.difference(&kept));
+        for id in freed {
+            if self.ends_in(id).is_empty() {
+                self.remove(id);
+            }
+        }
+    }
+
+    /// The ends that are held as part of this suffix. Another copy of one may have taken its place.
+    fn ends_in(&self, id: Hash) -> Vec<ChainTip> {
+        let ends = self.ends_of.get(&id).into_iter().flatten().copied();
+        ends.filter(|end| self.ends.get(end).is_some_and(|shelved| shelved.id == id)).collect()
+    }
+
+    fn remove(&mut self, id: Hash) {
+        self.ends_in(id).iter().for_each(|end| _ = self.ends.remove(end));
+        self.ends_of.remove(&id);
+        self.unwanted.insert(id);
     }
 }
 
@@ -174,9 +192,8 @@ impl Exchange {
     }
 
     pub(crate) fn unshelve(&mut self, id: Hash) {
-        if self.host.store().shelf().contains(id) && !self.shelf.unwanted.contains(&id) {
-            self.shelf.ends.retain(|_, shelved| shelved.id != id);
-            self.shelf.unwanted.push(id);
+        if self.host.store().shelf().contains(id) {
+            self.shelf.remove(id);
         }
     }
 
@@ -199,7 +216,7 @@ impl Exchange {
             self.load_next_shelved();
         }
         if !self.shelf.unwanted.is_empty() && !std::mem::replace(&mut self.shelf.removing, true) {
-            let unwanted = std::mem::take(&mut self.shelf.unwanted);
+            let unwanted = Vec::from_iter(std::mem::take(&mut self.shelf.unwanted));
             let remove = move |host: &dyn Host| host.store().shelf().remove(&unwanted);
             self.job(Class::Bulk, remove, |exchange, removed| {
                 exchange.shelf.removing = false;

@@ -2,11 +2,11 @@
 
 use crate::intake::{self, Fate, Origin};
 use crate::message::{ChainTip, Message, Offer, OfferKind, Outcome};
-use crate::room::{Times, Waiting, is_compound, key_of};
+use crate::room::{Gapless, Times, Waiting, is_compound, key_of};
 use crate::{Class, Deferred, Exchange};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Hash, Tip, WriterId};
+use twinlaw_history::{Hash, WriterId};
 use twinlaw_store::{Missing, Verified};
 
 const EXPIRY_MS: u64 = 30_000;
@@ -78,7 +78,7 @@ impl Exchange {
 
     /// A suffix that only lacked a parent is admitted by itself after an adoption. One after a gap never will be.
     fn note_if_adopted(&mut self, key: ChainTip) {
-        let Some(waiting) = self.waiting.get(&key).filter(|it| it.shelved && !it.is_adopted()) else { return };
+        let Some(waiting) = self.waiting.get(&key).filter(|it| it.is_open()) else { return };
         let (snapshot, Missing::Seal { writer, .. }) = (self.host.store().snapshot(), waiting.missing()) else {
             return;
         };
@@ -102,19 +102,10 @@ impl Exchange {
         self.waiting.of(writer).any(|(_, waiting)| snapshot.holds(waiting.missing()).unwrap_or(false))
     }
 
-    /// The tips of the waiting suffixes that go on from this writer's chain in the log with no gap. With
-    /// `durable`, one that is only in memory is a gap.
-    pub(crate) fn waiting_tips(&self, writer: WriterId, durable: bool) -> Vec<Tip> {
-        let mut tips = Vec::new();
-        let logged = self.host.store().snapshot().tips(writer).into_iter().map(|tip| tip.number).max();
-        let is_logged = |tip: Tip| Some(tip.number) <= logged && self.holds(writer, tip);
-        for ((_, tip), waiting) in self.waiting.of(writer).filter(|(_, waiting)| waiting.shelved || !durable) {
-            let before = crate::shelf::previous_of(waiting.suffix(), writer);
-            if before.is_none_or(|before| tips.binary_search(&before).is_ok() || is_logged(before)) {
-                tips.push(*tip);
-            }
-        }
-        tips
+    /// The waiting suffixes that go on from this writer's chain in the log with no gap. With `durable`, one that is
+    /// only in memory is a gap.
+    pub(crate) fn gapless(&self, writer: WriterId, durable: bool) -> Gapless<'_> {
+        self.waiting.gapless(writer, durable, |tip| self.holds(writer, tip))
     }
 
     /// False if there is no room for it.
@@ -164,9 +155,7 @@ impl Exchange {
             starts.sort_by_key(|(writer, _)| *writer);
             starts.dedup_by_key(|(writer, _)| *writer);
             let depth = self.retries.depth.clamp(DEPTH_MIN, DEPTH_MAX);
-            let chains = starts
-                .iter()
-                .flat_map(|start| self.waiting.of(start.0).skip_while(move |(key, _)| *key < start).take(depth));
+            let chains = starts.iter().flat_map(|start| self.waiting.from(*start).take(depth));
             let mut batch: Vec<_> = chains.filter(|(_, waiting)| large == 1 || !is_large(waiting)).collect();
             batch.sort_by_key(|(_, waiting)| waiting.since_ms);
             let (keys, suffixes): (Vec<_>, Vec<_>) =
@@ -191,7 +180,7 @@ impl Exchange {
         let (origin, id) = (waiting.origin, waiting.suffix().id());
         match &fate {
             // Trouble of this node's own: the next sweep tries again.
-            Fate::Failed(crate::Problem::Deferred(_)) if waiting.shelved => return self.reread(id),
+            Fate::Failed(crate::Problem::Deferred(_)) if waiting.is_shelved() => return self.reread(id),
             Fate::Failed(crate::Problem::Deferred(_)) => return,
             Fate::Deferred { .. } => {}
             _ => {
@@ -228,7 +217,7 @@ impl Exchange {
 
     /// Of those that wait in memory only. Their senders still have them.
     pub(crate) fn drop_waiting(&mut self, goes: impl Fn(&Waiting) -> bool) {
-        let unshelved = self.waiting.all().filter(|(key, it)| !it.shelved && !self.retries.shelving.contains(key));
+        let unshelved = self.waiting.unshelved().filter(|(key, _)| !self.retries.shelving.contains(key));
         let gone: Vec<_> = unshelved.filter(|(_, waiting)| goes(waiting)).map(|(key, _)| *key).collect();
         gone.iter().for_each(|key| self.waiting.remove(key));
     }
@@ -263,18 +252,15 @@ impl Exchange {
             }
             for (key, suffix) in keys.iter().zip(suffixes.into_iter().flatten()) {
                 exchange.shelf.shelved(&suffix);
-                match exchange.waiting.get_mut(key) {
-                    Some(waiting) => {
-                        waiting.shelved = true;
-                        senders.extend(waiting.origin.link.map(|link| (key.0, link)));
-                        exchange.waiting.unkept.remove(key);
-                    }
+                match exchange.waiting.set_shelved(*key) {
+                    Some(waiting) => senders.extend(waiting.origin.link.map(|link| (key.0, link))),
                     None => exchange.unshelve(suffix.id()),
                 }
             }
             for (writer, link) in senders {
                 exchange.settle_owed(writer);
-                if let Some(tip) = exchange.waiting_tips(writer, true).pop() {
+                let last = exchange.gapless(writer, true).tips().next_back();
+                if let Some(tip) = last {
                     exchange.send(link, &Message::Outcome { writer, tip, outcome: Outcome::Shelved(None) });
                 }
             }

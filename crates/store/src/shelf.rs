@@ -30,8 +30,8 @@ pub struct Shelved {
     pub size_bytes: u64,
 }
 
+#[derive(Default)]
 struct Contents {
-    appender: Appender,
     /// Where each suffix's packs are.
     suffixes: BTreeMap<Hash, Range<u64>>,
     live_bytes: u64,
@@ -42,6 +42,10 @@ impl Contents {
         self.remove(id);
         self.live_bytes += packs.end - packs.start;
         self.suffixes.insert(id, packs);
+    }
+
+    fn extend(&mut self, placed: Vec<(Hash, Range<u64>)>) {
+        placed.into_iter().for_each(|(id, packs)| self.insert(id, packs));
     }
 
     fn remove(&mut self, id: Hash) {
@@ -59,6 +63,8 @@ impl Contents {
 /// [`limits::SHELF_SUFFIXES`]. It has a lock of its own, so it never waits for a commit.
 pub struct Shelf {
     log: Arc<Log>,
+    /// Held through each change, and taken before `contents`, which is never held while waiting for the disk.
+    appender: Mutex<Appender>,
     contents: Mutex<Contents>,
     temporaries: Arc<Temporaries>,
     options: Options,
@@ -109,8 +115,7 @@ impl Shelf {
             }
         }
         log.keep_tail(scan.end)?;
-        let mut contents =
-            Contents { appender: Appender::recover(log.clone(), &scan)?, suffixes: BTreeMap::new(), live_bytes: 0 };
+        let (appender, mut contents) = (Appender::recover(log.clone(), &scan)?, Contents::default());
         for (note, packs) in notes {
             match note {
                 Note::Put(id) => contents.insert(id, packs),
@@ -119,6 +124,7 @@ impl Shelf {
         }
         Ok(Shelf {
             log,
+            appender: Mutex::new(appender),
             contents: Mutex::new(contents),
             temporaries,
             options: options.clone(),
@@ -141,15 +147,12 @@ impl Shelf {
         if new.is_empty() {
             return Ok(());
         }
-        let mut contents = self.contents.lock();
+        let mut appender = self.appender.lock();
         let new_bytes: u64 = new.iter().map(|(suffix, _)| suffix.size_bytes()).sum();
-        Error::check_limit("bytes on the shelf", contents.live_bytes + new_bytes, self.options.shelf_bytes)?;
-        Error::check_limit(
-            "suffixes on the shelf",
-            (contents.suffixes.len() + new.len()) as u64,
-            limits::SHELF_SUFFIXES,
-        )?;
-        let placed: Vec<_> = contents.appender.batch(|appender| {
+        Error::check_limit("bytes on the shelf", self.size_bytes() + new_bytes, self.options.shelf_bytes)?;
+        let count = self.contents.lock().suffixes.len() + new.len();
+        Error::check_limit("suffixes on the shelf", count as u64, limits::SHELF_SUFFIXES)?;
+        let placed = appender.batch(|appender| {
             let place = |(suffix, staged): (&Verified, Option<Staged>)| {
                 let Some(staged) = staged else { return append(appender, suffix.id(), packs_of(suffix)) };
                 let start = appender.position()?;
@@ -158,17 +161,16 @@ impl Shelf {
             };
             new.into_iter().map(place).collect()
         })?;
-        placed.into_iter().for_each(|(id, packs)| contents.insert(id, packs));
+        self.contents.lock().extend(placed);
         Ok(())
     }
 
     /// Shelves what a recovery saves from the log, whatever the limits.
     pub(crate) fn put_salvaged(&self, suffixes: &[(Hash, Spool)]) -> Result<()> {
-        let mut contents = self.contents.lock();
-        let placed: Vec<_> = contents
-            .appender
+        let mut appender = self.appender.lock();
+        let placed = appender
             .batch(|appender| suffixes.iter().map(|(id, spool)| append(appender, *id, spool.packs())).collect())?;
-        placed.into_iter().for_each(|(id, packs)| contents.insert(id, packs));
+        self.contents.lock().extend(placed);
         Ok(())
     }
 
@@ -205,11 +207,11 @@ impl Shelf {
                 return Ok(Some(spool));
             };
             // The lock was not held while reading, so a compaction may have moved it.
-            let mut contents = self.contents.lock();
-            if contents.suffixes.get(&id) == Some(&range) {
+            let _no_change = self.appender.lock();
+            if self.contents.lock().suffixes.get(&id) == Some(&range) {
                 if matches!(error, Error::DamagedFile(_)) {
                     self.log.set_aside(range)?;
-                    contents.remove(id);
+                    self.contents.lock().remove(id);
                 }
                 return Err(error);
             }
@@ -218,12 +220,11 @@ impl Shelf {
 
     /// Durably removes those of the suffixes that are there, with one sync.
     pub fn remove(&self, ids: &[Hash]) -> Result<()> {
-        let mut contents = self.contents.lock();
-        let ids: Vec<Hash> = ids.iter().copied().filter(|id| contents.suffixes.contains_key(id)).collect();
+        let mut appender = self.appender.lock();
+        let ids: Vec<Hash> = ids.iter().copied().filter(|id| self.contains(*id)).collect();
         if !ids.is_empty() {
-            let end = contents
-                .appender
-                .batch(|appender| appender.append(Kind::Note, &Note::Remove(ids.clone()).to_cbor()))?;
+            let end = appender.batch(|appender| appender.append(Kind::Note, &Note::Remove(ids.clone()).to_cbor()))?;
+            let mut contents = self.contents.lock();
             ids.into_iter().for_each(|id| contents.remove(id));
             // A compaction copies at most a third of what it frees, and the log that a start reads stays short.
             if end - self.log.start() > 4 * contents.live_bytes + self.options.checkpoint_bytes / 2 {
@@ -239,9 +240,9 @@ impl Shelf {
 
     /// Copies what is still shelved to a new file, and drops the older ones.
     pub(crate) fn compact(&self) -> Result<()> {
-        let mut contents = self.contents.lock();
-        let (live, mut damaged) = (contents.oldest_first(), None);
-        let copied = contents.appender.batch(|appender| {
+        let mut appender = self.appender.lock();
+        let (live, mut damaged) = (self.contents.lock().oldest_first(), None);
+        let copied = appender.batch(|appender| {
             let start = appender.roll()?;
             let copy = |(id, packs): (Hash, Range<u64>)| {
                 damaged = Some((id, packs.clone()));
@@ -251,11 +252,11 @@ impl Shelf {
         });
         if let (Err(Error::DamagedFile(_)), Some((id, packs))) = (&copied, damaged) {
             self.log.set_aside(packs)?;
-            contents.remove(id);
+            self.contents.lock().remove(id);
         }
         let (start, placed) = copied?;
-        placed.into_iter().for_each(|(id, packs)| contents.insert(id, packs));
-        contents.appender.drop_before(start)?;
+        self.contents.lock().extend(placed);
+        appender.drop_before(start)?;
         self.wasteful.store(false, Ordering::Relaxed);
         Ok(())
     }

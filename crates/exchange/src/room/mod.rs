@@ -1,14 +1,19 @@
 //! The suffixes that wait for a cause, arranged so that no routine step has to look at all of them.
 
-use crate::LinkId;
+mod deferred;
+mod stretches;
+
+pub use deferred::Deferred;
+pub(crate) use stretches::Gapless;
+
 use crate::causes::Support;
 use crate::intake::Origin;
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
-use foldhash::HashMap;
+use crate::LinkId;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, RwLock};
-use twinlaw_history::{Hash, Tip, WriterId};
+use std::sync::Arc;
+use twinlaw_history::{Tip, WriterId};
 use twinlaw_store::{Missing, Verified};
 
 /// Limits on suffixes that wait in memory only. Their sender still has them.
@@ -17,49 +22,6 @@ const ROOM_SUFFIXES_MAX: usize = 20_000;
 /// Limits on all that waits, from one tablet and in all. Past either, a tablet's suffix waits in memory only.
 const TABLET_BYTES_MAX: u64 = 64 << 20;
 const ALL_BYTES_MAX: u64 = 1 << 30;
-
-/// The deferred suffixes by part, as they are now. Clones share them.
-#[derive(Debug, Clone, Default)]
-pub struct Deferred(Arc<RwLock<HashMap<String, Vec<Arc<Verified>>>>>, Arc<RwLock<BTreeSet<Hash>>>);
-
-impl Deferred {
-    pub fn touching(&self, part: &str) -> Vec<Arc<Verified>> {
-        self.0.read().expect("a panic ends the process").get(part).cloned().unwrap_or_default()
-    }
-
-    /// Whether a cause of this one is taken to be on no disk, so that waiting for it is of no use.
-    pub fn is_stranded(&self, suffix: &Verified) -> bool {
-        self.1.read().expect("a panic ends the process").contains(&suffix.id())
-    }
-
-    pub(crate) fn set_stranded(&self, ids: BTreeSet<Hash>) {
-        *self.1.write().expect("a panic ends the process") = ids;
-    }
-
-    pub(crate) fn add(&self, suffix: &Arc<Verified>) {
-        let mut by_part = self.0.write().expect("a panic ends the process");
-        suffix.parts().for_each(|part| by_part.entry(part.to_owned()).or_default().push(suffix.clone()));
-    }
-
-    pub(crate) fn remove(&self, suffix: &Arc<Verified>) {
-        let mut by_part = self.0.write().expect("a panic ends the process");
-        for part in suffix.parts() {
-            let suffixes = by_part.get_mut(part).expect("the suffix was added");
-            suffixes.remove(suffixes.iter().position(|it| Arc::ptr_eq(it, suffix)).expect("the suffix was added"));
-            if suffixes.is_empty() {
-                by_part.remove(part);
-            }
-        }
-    }
-}
-
-impl FromIterator<Arc<Verified>> for Deferred {
-    fn from_iter<I: IntoIterator<Item = Arc<Verified>>>(suffixes: I) -> Self {
-        let deferred = Deferred::default();
-        suffixes.into_iter().for_each(|suffix| deferred.add(&suffix));
-        deferred
-    }
-}
 
 pub(crate) struct Waiting {
     suffix: Arc<Verified>,
@@ -70,12 +32,10 @@ pub(crate) struct Waiting {
     /// The latest starts of tablets that were asked for the packs of that gap, and did not have them.
     pub unfilled_by: Vec<u64>,
     pub origin: Origin,
-    pub shelved: bool,
+    shelved: bool,
     pub since_ms: u64,
     /// When to ask for its cause.
     pub ask_ms: u64,
-    /// It counts against the room for suffixes in memory only: it was not on the shelf when it was put here.
-    came_unshelved: bool,
 }
 
 impl Waiting {
@@ -90,6 +50,10 @@ impl Waiting {
 
     pub fn missing(&self) -> &Missing {
         &self.missing
+    }
+
+    pub fn is_shelved(&self) -> bool {
+        self.shelved
     }
 
     pub fn is_adopted(&self) -> bool {
@@ -132,6 +96,10 @@ pub(crate) struct Room {
     /// Those whose senders want them kept, and that are not on the shelf or on their way there.
     pub unkept: BTreeSet<ChainTip>,
     pub by_part: Deferred,
+    /// The first suffix of each stretch: see [`stretches`].
+    starts: BTreeSet<ChainTip>,
+    /// Those that wait in memory only.
+    unshelved: BTreeSet<ChainTip>,
     bytes: u64,
     unshelved_bytes: u64,
     tablets_bytes: BTreeMap<WriterId, u64>,
@@ -145,14 +113,24 @@ impl Room {
     /// The totals that a suffix counts in.
     fn totals(&mut self, waiting: &Waiting) -> impl Iterator<Item = &mut u64> {
         let tablets = waiting.origin.tablet.map(|tablet| self.tablets_bytes.entry(tablet).or_default());
-        [Some(&mut self.bytes), waiting.came_unshelved.then_some(&mut self.unshelved_bytes), tablets]
-            .into_iter()
-            .flatten()
+        [Some(&mut self.bytes), (!waiting.shelved).then_some(&mut self.unshelved_bytes), tablets].into_iter().flatten()
     }
 
-    /// Whether more than this many wait in memory only.
-    pub fn unshelved_over(&self, count: usize) -> bool {
-        self.waiting.len() > count && self.waiting.values().filter(|waiting| !waiting.shelved).count() > count
+    /// Those that wait in memory only.
+    pub fn unshelved(&self) -> impl ExactSizeIterator<Item = (&ChainTip, &Waiting)> {
+        self.unshelved.iter().map(|key| (key, &self.waiting[key]))
+    }
+
+    /// Notes that a suffix is on the shelf now, and returns it if it still waits.
+    pub fn set_shelved(&mut self, key: ChainTip) -> Option<&Waiting> {
+        let waiting = self.waiting.get_mut(&key)?;
+        if !std::mem::replace(&mut waiting.shelved, true) {
+            self.unshelved_bytes -= waiting.size_bytes();
+            self.unshelved.remove(&key);
+            self.unkept.remove(&key);
+            self.mend_stretches(key);
+        }
+        self.get(&key)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -178,7 +156,7 @@ impl Room {
 
     /// Whether the suffix that ends with `tip` has been adopted, and so has each that it waits behind.
     pub fn is_adopted(&self, writer: WriterId, tip: Tip) -> bool {
-        self.line((writer, tip)).map(Waiting::is_adopted).reduce(|later, earlier| later && earlier).unwrap_or(false)
+        self.get(&(writer, tip)).is_some() && self.line((writer, tip)).all(Waiting::is_adopted)
     }
 
     /// Its runs are in the log now, so no tick need look at it.
@@ -194,7 +172,12 @@ impl Room {
     }
 
     pub fn of(&self, writer: WriterId) -> impl Iterator<Item = (&ChainTip, &Waiting)> {
-        self.waiting.range((writer, FIRST_TIP)..=(writer, LAST_TIP))
+        self.from((writer, FIRST_TIP))
+    }
+
+    /// This suffix and its writer's later ones.
+    pub fn from(&self, key: ChainTip) -> impl Iterator<Item = (&ChainTip, &Waiting)> {
+        self.waiting.range(key..=(key.0, LAST_TIP))
     }
 
     /// The suffixes that do not merely wait for another one here.
@@ -209,9 +192,10 @@ impl Room {
 
     /// The writer asks over `link` whether its chain is kept here, so those of its ticks that wait should be.
     pub fn keep_all(&mut self, writer: WriterId, link: LinkId) {
-        for (key, waiting) in self.waiting.range_mut((writer, FIRST_TIP)..=(writer, LAST_TIP)) {
-            (waiting.origin.keep, waiting.origin.link) = (true, Some(link));
-            self.unkept.extend((!waiting.shelved).then_some(*key));
+        for key in self.unshelved.range((writer, FIRST_TIP)..=(writer, LAST_TIP)) {
+            let origin = &mut self.waiting.get_mut(key).expect("the sets follow the map").origin;
+            (origin.keep, origin.link) = (true, Some(link));
+            self.unkept.insert(*key);
         }
     }
 
@@ -235,7 +219,6 @@ impl Room {
             shelved,
             since_ms: times.now_ms,
             ask_ms: times.ask_ms,
-            came_unshelved: false,
         };
         if let Some(old) = self.waiting.get(&key) {
             // Another copy may have other bytes. The one on the shelf counts.
@@ -256,13 +239,14 @@ impl Room {
         if let Some(old) = self.unlink(&key).filter(|old| !is_same && !old.adopted) {
             self.by_part.remove(&old.suffix);
         }
-        new.came_unshelved = !new.shelved;
         self.totals(&new).for_each(|total| *total += new.size_bytes());
         self.followers.extend(new.awaited().map(|awaited| (awaited, key)));
         self.heads.extend(new.awaited().is_none_or(|awaited| !self.waiting.contains_key(&awaited)).then_some(key));
         self.followers_of(key).iter().for_each(|follower| _ = self.heads.remove(follower));
         self.unkept.extend((new.origin.keep && !new.shelved).then_some(key));
+        self.unshelved.extend((!new.shelved).then_some(key));
         self.waiting.insert(key, new);
+        self.mend_stretches(key);
         true
     }
 
@@ -272,6 +256,8 @@ impl Room {
         old.awaited().map(|awaited| self.followers.remove(&(awaited, *key)));
         self.heads.remove(key);
         self.unkept.remove(key);
+        self.unshelved.remove(key);
+        self.mend_stretches(*key);
         self.heads.extend(self.followers_of(*key));
         Some(old)
     }
