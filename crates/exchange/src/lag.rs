@@ -1,43 +1,59 @@
 //! A plant that has fallen far behind the others' ticks.
 //!
 //! Plants' chains build on each other, so a long stretch of one cannot be admitted without the others. A pull of
-//! one chain is then verified only to be deferred, dropped for lack of room, and pulled again. So such a plant stops
-//! those, and follows one peer's log, which is in a causal order, until it is nearly level.
+//! one chain, or a push, is then verified only to be deferred, dropped for lack of room, and fetched again. So such a
+//! plant leaves those alone, and follows one peer's log, which is in a causal order, until it is nearly level.
 
 use crate::Exchange;
+use crate::message::ChainTip;
+use std::collections::BTreeMap;
 use twinlaw_history::{Role, WriterId};
 
 /// Some seconds of a large fleet's ticks.
-const WAITING_MAX: usize = 4_000;
-/// It is nearly level once no stream has taken this long for a while.
-const LONG_STREAM_MS: u64 = 1_000;
-const LAG_MS: u64 = 2_000;
+const LAG_TICKS: usize = 4_000;
+/// A plant's chain that is further behind than this is not pulled alone for a tick's sake.
+const PULL_SEALS_MAX: u64 = 200;
+/// Time for the next comparison to show whether the plant is still far behind.
+const LAG_MS: u64 = 700;
 
 impl Exchange {
     pub(crate) fn is_lagging(&self) -> bool {
         self.now.steady_ms < self.lagging_until_ms
     }
 
+    fn is_plant(&self, writer: WriterId) -> bool {
+        self.view.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Plant)
+    }
+
+    fn seals_behind(&self, (writer, tip): ChainTip) -> u64 {
+        tip.number.0.saturating_sub(self.view.tips(writer).last().map_or(0, |ours| ours.number.0))
+    }
+
     /// Whether this writer's chain is to come only in a stream for now.
     pub(crate) fn is_set_aside(&self, writer: WriterId) -> bool {
-        self.is_lagging() && self.view.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Plant)
+        self.is_lagging() && self.is_plant(writer)
+    }
+
+    pub(crate) fn is_too_far_to_pull(&self, tip: ChainTip) -> bool {
+        self.is_plant(tip.0) && self.seals_behind(tip) > PULL_SEALS_MAX
+    }
+
+    /// Whether reaching all these tips, which are in order, is a long catch-up.
+    pub(crate) fn are_far<'a>(&self, tips: impl IntoIterator<Item = &'a ChainTip>) -> bool {
+        let latest = BTreeMap::from_iter(tips.into_iter().copied());
+        latest.into_iter().fold(0, |sum, tip| self.seals_behind(tip).saturating_add(sum)) > LAG_TICKS as u64
     }
 
     pub(crate) fn sweep_lag(&mut self) {
-        let now_ms = self.now.steady_ms;
-        let is_long = |id| {
-            let since_ms = self.links.get(id).and_then(|link| link.behind.streaming_since_ms());
-            since_ms.is_some_and(|since_ms| now_ms >= since_ms + LONG_STREAM_MS)
-        };
-        let is_swamped = self.role == Role::Plant && self.waiting.unshelved().len() > WAITING_MAX;
-        if is_swamped && !self.is_lagging() {
+        let is_far = |id| self.links.get(id).is_some_and(|link| link.behind.is_streaming_far());
+        let is_swamped = self.role == Role::Plant && self.waiting.unshelved().len() > LAG_TICKS;
+        if !is_swamped && !self.spread.mesh.iter().any(is_far) {
+            return;
+        }
+        if is_swamped || !self.is_lagging() {
             tracing::warn!("this plant is far behind the others' ticks, and fetches them as one stream");
-        }
-        if is_swamped || (self.is_lagging() && self.spread.mesh.iter().any(is_long)) {
-            self.lagging_until_ms = now_ms + LAG_MS;
-        }
-        if is_swamped {
             self.drop_waiting(|waiting| waiting.origin.tablet.is_none());
         }
+        self.lagging_until_ms = self.now.steady_ms + LAG_MS;
     }
 }

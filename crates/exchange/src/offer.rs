@@ -183,6 +183,7 @@ impl Exchange {
             }
             (Some(_), _) => {}
             (None, OfferKind::Hand) if !self.owe(id, (writer, tip), true) => {}
+            (None, OfferKind::Hurry) if self.is_too_far_to_pull((writer, tip)) => {}
             (None, _) => self.pulls.want(id, offer, self.now.steady_ms, &mut self.rng),
         }
     }

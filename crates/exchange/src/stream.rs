@@ -15,8 +15,6 @@ const PROBE_MS: u64 = 300;
 const GRACE_MS: u64 = 250;
 const RECOMPARES_MAX: u32 = 3;
 const BACKOFF_MAX_MS: u64 = 30_000;
-/// A chain that is this many seals behind is part of a long catch-up, in which no writer can be left for later.
-const FAR_SEALS: u64 = 1_000;
 
 /// The tips that one peer has shown, and this node lacks.
 #[derive(Debug, Default)]
@@ -25,7 +23,8 @@ pub(crate) struct Behind {
     /// Tips from the opening that were not admitted. A plant has not caught up with this peer until they are.
     unadmitted: BTreeSet<ChainTip>,
     streaming: bool,
-    streamed_ms: u64,
+    /// The last stream was a long catch-up, in which no writer can be left for later.
+    is_far: bool,
     due_ms: u64,
     /// Streams in a row that did not bring all that they were for.
     failures: u32,
@@ -36,8 +35,8 @@ impl Behind {
         self.streaming || !self.tips.is_empty()
     }
 
-    pub fn streaming_since_ms(&self) -> Option<u64> {
-        self.streaming.then_some(self.streamed_ms)
+    pub fn is_streaming_far(&self) -> bool {
+        self.streaming && self.is_far
     }
 
     pub fn unadmitted(&mut self, writer: WriterId, tip: Tip, mesh: bool) {
@@ -93,7 +92,7 @@ impl Exchange {
     }
 
     pub(crate) fn start_stream(&mut self, id: LinkId) {
-        let (now_ms, lagging) = (self.now.steady_ms, self.is_lagging());
+        let now_ms = self.now.steady_ms;
         let Some(link) = self.links.get(&id) else { return };
         let behind = &link.behind;
         if link.opening.comparing || behind.streaming || behind.tips.is_empty() || now_ms < behind.due_ms {
@@ -106,6 +105,8 @@ impl Exchange {
         if behind.tips.iter().any(|(writer, _)| pulls.claims.get(writer).is_some_and(comes_first)) {
             return;
         }
+        let is_far = link.mesh && self.are_far(&behind.tips);
+        let lagging = is_far || self.is_lagging();
         let link = self.links.get_mut(&id).expect("it was just found");
         let behind = &mut link.behind;
         let snapshot = self.host.store().snapshot();
@@ -116,12 +117,8 @@ impl Exchange {
             held.into_iter().for_each(|(writer, _)| self.settle_owed(writer));
             return self.start_stream(id);
         }
-        let far = |(writer, tip): &ChainTip| {
-            tip.number.0 > snapshot.tips(*writer).iter().map(|ours| ours.number.0).max().unwrap_or(0) + FAR_SEALS
-        };
         // Suffixes that are in the queue are left to it, so that a few missing ticks do not wait behind them.
-        let everything =
-            !link.mesh || lagging || behind.failures > 0 || !self.host.is_ready() || behind.tips.iter().any(far);
+        let everything = !link.mesh || lagging || behind.failures > 0 || !self.host.is_ready();
         let tips: Vec<_> =
             behind.tips.iter().filter(|(writer, _)| everything || !pulls.is_coming(*writer)).copied().collect();
         self.pulls.due = true;
@@ -129,7 +126,7 @@ impl Exchange {
             behind.due_ms = now_ms + if behind.tips.is_empty() { 0 } else { GRACE_MS };
             return;
         }
-        (behind.streaming, behind.streamed_ms) = (true, now_ms);
+        (behind.streaming, behind.is_far) = (true, is_far);
         let shelve = link.peer.role() == Role::Tablet;
         let writers: BTreeSet<_> = tips.iter().map(|(writer, _)| *writer).collect();
         // What waits here is sent again to a plant that lags, or all that builds on it would wait too.

@@ -12,7 +12,6 @@ pub(crate) use import::admit;
 use crate::arrival::Arrival;
 use crate::download::Purpose;
 use crate::message::TransferId;
-use crate::pull::Haste;
 use crate::{Class, Exchange, Host, LinkId, Reply};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -144,6 +143,9 @@ impl Exchange {
     }
 
     pub(crate) fn on_push(&mut self, link: LinkId, suffix: &[u8], keep: bool) {
+        if !keep && self.is_lagging() {
+            return;
+        }
         // A writer needs only some of its keepers, so a busy one leaves it to the others.
         if keep && !self.intake.is_busy {
             self.intake.gathered_ms = 0;
@@ -172,11 +174,10 @@ impl Exchange {
             .queues
             .iter()
             .filter(|(source, queue)| !(queue.busy || (gathering && **source == Source::Pushed)));
-        // Only large suffixes from peers have a place in line.
+        // Only large suffixes that are pulled have a place in line. A stream has one batch under way at a time, and
+        // until it ends the plant may be missing holds.
         let place = |(source, queue): (&Source, &Queue)| match source {
-            Source::Transfer(transfer) if queue.bytes > URGENT_BYTES => {
-                (Some(self.pulls.haste_of(*transfer).unwrap_or(Haste::Awaited)), *source)
-            }
+            Source::Transfer(transfer) if queue.bytes > URGENT_BYTES => (self.pulls.haste_of(*transfer), *source),
             _ => (None, *source),
         };
         let now_ms = self.now.steady_ms;

@@ -17,7 +17,8 @@ use twinlaw_store::LogPosition;
 /// Imports wait for a tick.
 const TICK_ORDERS_MAX: usize = 128;
 const TICK_JOINS_MAX: usize = 1_000;
-/// Every plant checks a signature for every tick of every other, so ticks are spaced in proportion to the fleet.
+/// Every plant checks a signature for every tick of every other, so ticks are spaced in proportion to the fleet. Plants
+/// out of reach count too, since they check them all later.
 const TICK_GAP_US_PER_PLANT: u64 = 1_000;
 const TICK_GAP_MS_MAX: u64 = 40;
 /// This many orders are worth a signature, and do not wait out the gap.
@@ -173,7 +174,7 @@ impl Core {
             (self.plant.moved, self.plant.witnessed_ms) = (false, self.now.steady_ms);
             extras.push(Item::Witness(self.history_witness()));
         }
-        let gap_ms = (self.exchange.plants().count() as u64 * TICK_GAP_US_PER_PLANT / 1_000).min(TICK_GAP_MS_MAX);
+        let gap_ms = (self.exchange.fleet_size() as u64 * TICK_GAP_US_PER_PLANT / 1_000).min(TICK_GAP_MS_MAX);
         let plant = &mut self.plant;
         (plant.ticking, plant.next_tick_ms) = (true, self.now.steady_ms + gap_ms);
         let due: Vec<_> =
