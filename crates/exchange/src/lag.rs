@@ -50,9 +50,13 @@ impl Exchange {
         if !is_swamped && !self.spread.mesh.iter().any(is_far) {
             return;
         }
-        if is_swamped || !self.is_lagging() {
+        let is_new = !self.is_lagging();
+        if is_new {
             tracing::warn!("this plant is far behind the others' ticks, and fetches them as one stream");
-            self.drop_waiting(|waiting| waiting.origin.tablet.is_none());
+        }
+        if is_new || is_swamped {
+            // Without a tick that it is to keep, this plant could not answer for that writer's later ones either.
+            self.drop_waiting(|waiting| waiting.origin.tablet.is_none() && (is_swamped || !waiting.origin.keep));
         }
         self.lagging_until_ms = self.now.steady_ms + LAG_MS;
     }
