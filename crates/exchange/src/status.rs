@@ -107,7 +107,7 @@ impl Exchange {
             seal,
             entries: waiting.suffix().entries(),
             missing: waiting.missing().to_string(),
-            durable: waiting.shelved,
+            durable: waiting.is_shelved(),
             causes_held: waiting.support.is_held,
             waited_ms: self.now.steady_ms - waiting.since_ms,
         }

@@ -175,7 +175,7 @@ impl Exchange {
             self.start_stream(id);
         }
         for id in self.link_ids(|link| !link.behind.is_admitted()) {
-            let kept = self.waiting_tips(self.me, true);
+            let kept = Vec::from_iter(self.gapless(self.me, true).tips());
             let (view, link) = (&self.view, self.links.get_mut(&id).expect("the link was just listed"));
             // A start looks for its own ticks on the shelf too.
             let is_kept = |(writer, tip): ChainTip| writer == self.me && kept.binary_search(&tip).is_ok();
