@@ -6,11 +6,11 @@ mod stretches;
 pub use deferred::Deferred;
 pub(crate) use stretches::Gapless;
 
+use crate::LinkId;
 use crate::causes::Support;
 use crate::intake::Origin;
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
-use crate::LinkId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{Tip, WriterId};
