@@ -23,10 +23,10 @@ const STALLED_MS: u64 = 5_000;
 const LAGGING_MS: u64 = 10_000;
 /// A plant is slow if it takes longer than this over each large suffix.
 const SLOW_SUFFIX_MS: u64 = 200;
-/// With more suffixes than this spreading, a plant that drops out of reach is given this long to come back. If it is only
-/// overloaded, all ticks would otherwise wait there until it had every one of them.
-const FLOOD_SUFFIXES: usize = 100;
-const FLOOD_PATIENCE_MS: u64 = 10_000;
+/// Giving up on a plant that was only stalled keeps all ticks from it until it has every suffix that it lacked. So it is
+/// waited for about as long as importing them would take it: this much more for each that is spreading, up to a limit.
+const PATIENCE_MS_PER_SUFFIX: u64 = 20;
+const PATIENCE_MS_MAX: u64 = 60_000;
 /// After this long, a suffix is settled whoever lacks it.
 const SPREAD_MS: u64 = 300_000;
 /// Announcements gather for this long, so that a storm costs few messages.
@@ -265,12 +265,14 @@ impl Exchange {
         let in_reach = mesh.filter(|(_, link)| link.peer_ready && link.is_responsive(now_ms));
         let in_reach: Vec<_> = in_reach.map(|(id, link)| (id, link.pace)).collect();
         let (had, since_ms) = self.spread.reach;
-        if in_reach.len() < had && self.spread.len() > FLOOD_SUFFIXES && now_ms < since_ms + FLOOD_PATIENCE_MS {
+        let patience_ms = (self.spread.len() as u64 * PATIENCE_MS_PER_SUFFIX).min(PATIENCE_MS_MAX);
+        let (stalled_ms, lagging_ms) = (STALLED_MS + patience_ms, LAGGING_MS + patience_ms);
+        if in_reach.len() < had && now_ms < since_ms + patience_ms {
             return;
         }
         self.spread.reach = (in_reach.len(), now_ms);
         let (stalled, tenth) = (
-            in_reach.iter().filter(|(_, pace)| now_ms >= pace.announced_ms + STALLED_MS).count(),
+            in_reach.iter().filter(|(_, pace)| now_ms >= pace.announced_ms + stalled_ms).count(),
             in_reach.len().div_ceil(10),
         );
         let settled = self.spread.spreading.extract_if(.., |_, spreading| {
@@ -283,10 +285,10 @@ impl Exchange {
             }
             let mut lacking = in_reach.iter().filter(|(link, _)| !spreading.holders.contains(link));
             let Some(hurried_ms) = spreading.hurried_ms else { return lacking.next().is_none() };
-            let moving = lacking.filter(|(_, pace)| now_ms < hurried_ms.max(pace.announced_ms) + STALLED_MS);
+            let moving = lacking.filter(|(_, pace)| now_ms < hurried_ms.max(pace.announced_ms) + stalled_ms);
             let (moving, earned_ms) = moving.fold((0, 0), |(count, ms), (_, pace)| (count + 1, pace.earned_ms.max(ms)));
             let nearly_ms = (moving <= tenth).then(|| *spreading.nearly_ms.get_or_insert(now_ms));
-            moving == 0 || nearly_ms.is_some_and(|nearly_ms| now_ms >= nearly_ms.max(earned_ms) + LAGGING_MS)
+            moving == 0 || nearly_ms.is_some_and(|nearly_ms| now_ms >= nearly_ms.max(earned_ms) + lagging_ms)
         });
         for (tip, Spreading { range, parts, .. }) in settled {
             self.spread.places.remove(&(range.start, tip));

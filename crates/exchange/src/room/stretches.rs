@@ -67,3 +67,59 @@ impl Room {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::room::Times;
+    use std::sync::Arc;
+    use twinlaw_history::{Identity, Item, PlanId, Role, SecretKey, seal_suffix};
+    use twinlaw_store::{MemoryDisk, Missing, Options, Source, Store, Verified};
+
+    /// Forty ticks of a chain that forks now and then.
+    fn forked_chain(rng: &mut fastrand::Rng) -> (WriterId, Vec<(Tip, Arc<Verified>)>) {
+        let root = Identity::found(SecretKey::from_seed([1; 32]));
+        let plant = root.enrol_with_secret(SecretKey::from_seed([2; 32]), "plant", Role::Plant).unwrap();
+        let store = Store::open(Arc::new(MemoryDisk::new(0)), Options::plant(plant.fleet(), 0)).unwrap();
+        let mut ticks: Vec<(Tip, Arc<Verified>)> = Vec::new();
+        for index in 0..40 {
+            let previous = if rng.u8(..8) == 0 { rng.choice(&ticks) } else { ticks.last() }.map(|(tip, _)| *tip);
+            let packs = seal_suffix(&plant, previous, vec![Item::Keepers(vec![WriterId([index; 32])])], false).unwrap();
+            let suffix = store.verify_packs(&packs, Source::Own).unwrap();
+            store.admit(&suffix).unwrap();
+            ticks.push((packs[0].seal().unwrap().tip(), Arc::new(suffix)));
+        }
+        (plant.id(), ticks)
+    }
+
+    #[test]
+    fn stretches_give_what_a_walk_along_the_chain_does() {
+        let mut longest = 0;
+        for seed in 0..20 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let ((writer, ticks), mut room) = (forked_chain(&mut rng), Room::default());
+            for _ in 0..400 {
+                let (tip, suffix) = rng.choice(&ticks).unwrap().clone();
+                let (missing, times) = (Missing::Plan(PlanId([0; 32])), Times { now_ms: 0, ask_ms: 0 });
+                match rng.u8(..10) {
+                    0 => room.remove(&(writer, tip)),
+                    1..4 => _ = room.set_shelved((writer, tip)),
+                    _ => assert!(room.put(suffix, missing, Default::default(), rng.bool(), times)),
+                }
+                let (durable, logged) = (rng.bool(), rng.u64(..5));
+                let is_logged = |tip: Tip| tip.number.0 <= logged;
+                let mut walked = Vec::new();
+                for ((_, tip), waiting) in room.of(writer).filter(|(_, waiting)| waiting.shelved || !durable) {
+                    if previous_of(&waiting.suffix, writer).is_none_or(|it| walked.contains(&it) || is_logged(it)) {
+                        walked.push(*tip);
+                    }
+                }
+                let gapless = room.gapless(writer, durable, is_logged);
+                assert!(ticks.iter().all(|(tip, _)| gapless.contains(*tip) == walked.contains(tip)), "seed {seed}");
+                assert_eq!(Vec::from_iter(gapless.tips()), walked, "seed {seed}");
+                longest = longest.max(walked.len());
+            }
+        }
+        assert!(longest > 20, "the rooms were too sparse to show anything");
+    }
+}

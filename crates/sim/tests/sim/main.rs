@@ -1,3 +1,4 @@
+mod backlog;
 mod causes;
 mod connected;
 mod hard_cases;

@@ -1,0 +1,72 @@
+//! Plants that fall far behind, on ticks or on shifts. All times are virtual.
+
+use serde_json::json;
+use twinlaw_sim::{NodeId, World};
+
+fn fleet<const N: usize>() -> (World, [NodeId; N]) {
+    let mut world = World::new(1);
+    let first = world.add_plant("plant-0", &[]);
+    let plants = std::array::from_fn(|n| if n == 0 { first } else { world.add_plant(&format!("plant-{n}"), &[first]) });
+    world.run_until_quiet();
+    (world, plants)
+}
+
+fn hold(part: &str, key: usize) -> String {
+    let step = json!({"kind": "hold", "part": part, "ref": format!("H{key}"), "text": "check"});
+    json!({"key": key.to_string(), "by": "quality", "steps": [step]}).to_string()
+}
+
+#[test]
+fn after_a_long_split_each_missing_tick_is_sent_about_once() {
+    let (mut world, plants) = fleet::<4>();
+    let (mut key, mut orders) = (0, Vec::new());
+    // The plants take turns on each part, so that no chain can be admitted far without the others.
+    let mut take_orders = |world: &mut World, rounds| {
+        for plant in (0..rounds).flat_map(|_| &plants[..3]) {
+            key += 1;
+            orders.push(world.begin_order(*plant, &hold(&format!("P{}", key % 100), key)));
+            world.run_for(5);
+        }
+    };
+    take_orders(&mut world, 10);
+    world.isolate(&plants[3..]);
+    take_orders(&mut world, 2_000);
+    let entries = |world: &World, plant| world.replica(plant).store().snapshot().entries();
+    let (held_bytes, sent_bytes) = (world.replica(plants[0]).store().snapshot().position().0, world.bytes_sent());
+    let missed = entries(&world, plants[0]);
+    assert!(entries(&world, plants[3]) < missed / 10);
+
+    world.heal();
+    take_orders(&mut world, 100);
+    assert!(world.run_until(5_000, |world| entries(world, plants[3]) >= missed));
+    let sent_bytes = world.bytes_sent() - sent_bytes;
+    assert!(sent_bytes < held_bytes * 3 / 2, "{sent_bytes} bytes were sent for a log of {held_bytes}");
+    orders.into_iter().for_each(|order| assert!(world.wait(order).unwrap().decision.answer.is_accepted()));
+    world.run_until_quiet();
+    assert_eq!(world.replica(plants[3]).history_hash(), world.replica(plants[0]).history_hash());
+}
+
+#[test]
+fn a_plant_that_stalls_in_a_flood_of_shifts_gets_holds_before_the_shifts() {
+    const SHIFTS: usize = 600;
+    let ((mut world, plants), mut rng) = (fleet::<3>(), fastrand::Rng::with_seed(1));
+    let mut tablets = Vec::new();
+    for index in 0..SHIFTS {
+        tablets.push(world.add_tablet(&format!("tablet-{index}"), &[]));
+        // Large enough to be pulled, with no slot of the small ones.
+        let text = |_| String::from_iter((0..30_000).map(|_| rng.alphanumeric()));
+        let notes = (0..3).map(text).map(|text| json!({"kind": "note", "part": "A", "text": text}).to_string() + "\n");
+        world.record(tablets[index], &String::from_iter(notes)).unwrap();
+    }
+    let syncs: Vec<_> = tablets.iter().map(|tablet| world.begin_sync(*tablet, plants[0])).collect();
+    assert!(world.run_until(60_000, |world| world.read(plants[1], "A").is_ok()));
+    world.pause(plants[2], 12_000);
+    world.run_for(11_900);
+    syncs.into_iter().for_each(|sync| _ = world.wait(sync).unwrap());
+
+    world.order(plants[0], &hold("A", 0)).unwrap();
+    let is_held = |world: &World| world.read(plants[2], "A").is_ok_and(|reading| reading["status"] == "held");
+    assert!(world.run_until(60_000, is_held));
+    let entries = world.replica(plants[2]).store().snapshot().entries();
+    assert!(entries < 3 * SHIFTS as u64 / 2, "the hold came after {entries} entries");
+}
