@@ -59,7 +59,7 @@ const tile = (label, value, about, tone) =>
 function overview(status) {
   const level = status.peers.filter((peer) => peer.connected && peer.level).length;
   const notices = [
-    !status.ready && joined(": it waits for ", "This node is catching up", status.waiting_for),
+    !status.ready && joined(": ", "This node is catching up", status.waiting_for),
     status.releases_stopped && "Releases are stopped: this build cannot read the fleet's schema",
     status.start_alone && "This plant started without waiting for its keepers",
     status.problem && `The latest suffix was not admitted: ${status.problem}`,
@@ -168,6 +168,7 @@ export function fleetPage(main, page) {
   });
   const waiting = ["Writer", "Entries", "Waits for", "Waited", "Kept"];
   const deferred = table({ title: "Deferred suffixes", columns: waiting, size: 8, cells: deferredCells });
+  const stranded = table({ title: "Stranded suffixes", columns: waiting, size: 8, cells: deferredCells });
   const forks = table({
     title: "Forks",
     columns: ["Restored or cloned writer", "Tips of its chain"],
@@ -182,7 +183,7 @@ export function fleetPage(main, page) {
     "div",
     { className: "columns", hidden: true },
     column(peers, tablets),
-    column(refusals, deferred, forks),
+    column(refusals, deferred, stranded, forks),
   );
   tablets.element.hidden = true;
   const statusTrouble = polling(page, STATUS_EVERY_MS, async () => {
@@ -192,6 +193,7 @@ export function fleetPage(main, page) {
     peers.show(status.peers.toSorted((a, b) => health(a) - health(b)));
     refusals.show(status.refusals);
     deferred.show(status.deferred);
+    stranded.show(status.stranded);
     forks.show(status.forks);
     tablets.showStatus(status);
     columns.hidden = false;

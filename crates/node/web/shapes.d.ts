@@ -110,6 +110,7 @@ export type Status = {
   peers: Peer[];
   refusals: Refusal[];
   deferred: Deferred[];
+  stranded: Deferred[];
   forks: Fork[];
 };
 

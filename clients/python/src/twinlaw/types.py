@@ -196,4 +196,5 @@ class Status(TypedDict):
     peers: list[dict[str, Any]]
     refusals: list[dict[str, Any]]
     deferred: list[dict[str, Any]]
+    stranded: list[dict[str, Any]]
     forks: list[dict[str, Any]]

@@ -42,6 +42,7 @@ impl Metrics {
             ("index_bytes", "Size of the indexes", status.index_bytes),
             ("refusals", "Refused suffixes that the status lists", status.exchange.refusals.len() as u64),
             ("deferred", "Suffixes that wait for a cause", status.exchange.deferred.len() as u64),
+            ("stranded", "Suffixes with a cause that no node has given", status.exchange.stranded.len() as u64),
             ("forks", "Writers whose chain has forked", status.forks.len() as u64),
             ("damaged", "Stretches of the log that are damaged and not yet mended", status.damage.len() as u64),
             ("releases_stopped", "1 if this build cannot read the fleet's schema", status.releases_stopped.into()),
