@@ -8,17 +8,20 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tempfile::NamedTempFile;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
-/// A command that runs in `folder` and keeps its temporary files there. It is killed when dropped.
-struct Running(Child);
+/// A command that runs in `folder` and keeps its temporary files there. It is killed when dropped, and its standard
+/// error is shown only if the test fails.
+struct Running(Child, NamedTempFile);
 
 impl Running {
     fn start(folder: &Path, words: &str) -> Running {
         let mut command = Command::new(env!("CARGO_BIN_EXE_twinlaw"));
         command.args(words.split_whitespace()).current_dir(folder).env("TMPDIR", folder);
-        Running(command.stdout(Stdio::piped()).spawn().unwrap())
+        let log = NamedTempFile::new().unwrap();
+        Running(command.stdout(Stdio::piped()).stderr(log.reopen().unwrap()).spawn().unwrap(), log)
     }
 
     /// Whether it succeeded, and its standard output.
@@ -32,6 +35,7 @@ impl Drop for Running {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();
+        eprint!("{}", fs::read_to_string(&self.1).unwrap_or_default());
     }
 }
 
