@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod allocator;
+mod bad_sector;
 mod client;
 mod commands;
 mod output;

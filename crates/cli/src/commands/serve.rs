@@ -74,6 +74,9 @@ impl Serve {
             #[cfg(target_os = "linux")]
             crate::allocator::keep_freed_pages_longer();
         }
+        if let Ok(folder) = DataFolder::open(&data) {
+            crate::bad_sector::forget_indexes_on_bus_error(&folder.store_path())?;
+        }
         let runtime = Config { peers, keepers, start_alone, advertise };
         Ok(twinlaw_node::serve(Settings { data, api, api_security, listen, runtime })?)
     }

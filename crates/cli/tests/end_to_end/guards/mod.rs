@@ -2,6 +2,7 @@
 
 mod bad_peers;
 mod damage;
+mod disk_calls;
 mod failing_disk;
 mod greedy_peers;
 mod overload;
