@@ -55,6 +55,35 @@ fn a_folder_has_one_user_at_a_time() {
 }
 
 #[test]
+fn a_start_waits_for_the_lock_of_a_process_that_is_ending() {
+    let (scratch, fleet) = founded();
+    let data = fleet.enrol_node(&scratch.path().join("data"), key(1), "lyon", Role::Plant).unwrap();
+    let lock = data.lock().unwrap();
+    std::thread::scope(|scope| {
+        let next = scope.spawn(|| data.lock());
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        drop(lock);
+        assert!(next.join().unwrap().is_ok());
+    });
+}
+
+#[test]
+fn a_plants_folder_vouches_after_a_restart_or_a_move_and_a_copy_of_it_does_not() {
+    let (scratch, fleet) = founded();
+    let [data, moved, copy] = ["data", "moved", "copy"].map(|name| scratch.path().join(name));
+    let open = |path| DataFolder::open(path).unwrap().open_replica().unwrap();
+    fleet.enrol_node(&data, key(1), "lyon", Role::Plant).unwrap();
+    open(&data).set_note(twinlaw_exchange::STANDING_NOTE, Some(b"kept")).unwrap();
+    std::fs::rename(&data, &moved).unwrap();
+    // A file system's clock moves in steps.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    assert!(std::process::Command::new("cp").arg("-pR").args([&moved, &copy]).status().unwrap().success());
+    let has_standing = |path| open(path).note(twinlaw_exchange::STANDING_NOTE).is_some();
+    let has_births = copy.metadata().unwrap().created().is_ok();
+    assert_eq!((has_standing(&moved), has_standing(&copy)), (true, !has_births));
+}
+
+#[test]
 fn a_name_may_be_anything_and_may_be_enrolled_again() {
     let (_scratch, fleet) = founded();
     for byte in [1, 2, 2] {
