@@ -2,6 +2,9 @@
 
 use super::node::Task;
 use super::{Event, NodeId, World};
+use bytes::Bytes;
+use twinlaw_history::SCHEMA;
+use twinlaw_history::cbor::Codec;
 use twinlaw_store::MemoryDisk;
 
 impl World {
@@ -58,6 +61,22 @@ impl World {
         let running = self.nodes[node.0].running.as_mut().expect("it has a process");
         running.paused_until_ms = running.paused_until_ms.max(self.now_ms + duration_ms);
         self.schedule(duration_ms, Event::Task(process, Task::Resume));
+    }
+
+    /// There is only one schema, so a build that is too old is played by a node to which the runs of one part, if
+    /// they come uncompressed, seem to be of the next schema. With no part, it has been upgraded.
+    pub fn cannot_read(&mut self, node: NodeId, part: Option<&str>) {
+        let start = |schema: u64, part: &str| (schema, part.to_owned()).to_cbor().split_off(1);
+        self.nodes[node.0].misreads = part.map(|part| (start(SCHEMA, part), start(SCHEMA + 1, part)));
+    }
+
+    pub(super) fn as_read_by(&self, node: NodeId, message: Bytes) -> Bytes {
+        let Some((written, read)) = &self.nodes[node.0].misreads else { return message };
+        let mut bytes = message.to_vec();
+        for (at, _) in message.windows(written.len()).enumerate().filter(|(_, window)| window == written) {
+            bytes[at..at + read.len()].copy_from_slice(read);
+        }
+        bytes.into()
     }
 
     /// Moves the node's wall clock, either way.

@@ -245,6 +245,7 @@ impl World {
             self.link_up(socket, from);
         }
         for (_, message) in arrived {
+            let message = self.as_read_by(socket.0.node, message);
             self.input(socket.0, move |core| core.exchange().received(socket.1, &message));
         }
         if let Some((_, reason)) = end {

@@ -63,6 +63,8 @@ pub(super) struct Node {
     pub skew_ms: i64,
     /// The power fails once the disk has been asked for more operations than this.
     pub doomed_after: Option<u64>,
+    /// Bytes of its peers' messages that it takes for others.
+    pub misreads: Option<(Vec<u8>, Vec<u8>)>,
     life: u64,
     pub running: Option<Running>,
 }
@@ -101,6 +103,7 @@ impl World {
             identity,
             skew_ms: 0,
             doomed_after: None,
+            misreads: None,
             life: 0,
             running: None,
         });

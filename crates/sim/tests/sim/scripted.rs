@@ -58,3 +58,26 @@ fn a_cloned_tablet_counts_what_it_shares_once_and_the_rest_apart() {
     assert_eq!(world.read(north, "A").unwrap()["counters"]["cycles"], "3");
     assert_eq!(world.status(south).unwrap().forks.len(), 1);
 }
+
+#[test]
+fn a_plant_that_cannot_read_a_schema_refuses_it_and_catches_up_by_itself_once_upgraded() {
+    let (mut world, north, south) = two_plants();
+    world.cannot_read(south, Some("A"));
+    let tablet = world.add_tablet("tablet", &[]);
+    world.record(tablet, COUNT).unwrap();
+    world.sync(tablet, north).unwrap();
+    world.kill(tablet);
+    world.order(north, &HOLD.replace(r#""A""#, r#""B""#)).unwrap();
+    world.order(north, &HOLD.replace("h1", "h2")).unwrap();
+    world.run_for(600_000);
+    assert_eq!(world.read(south, "A").unwrap_err().kind(), Code::NoSuchPart);
+    assert_eq!(world.read(south, "B"), world.read(north, "B"), "what does not descend from it still comes");
+    let refusals = world.status(south).unwrap().exchange.refusals;
+    assert!(refusals[0].reason.contains("schema 2"), "{refusals:?}");
+
+    world.cannot_read(south, None);
+    world.restart(south);
+    world.run_until_quiet();
+    assert_eq!(world.read(south, "A").unwrap()["counters"]["cycles"], "1");
+    assert_eq!(world.replica(south).history_hash(), world.replica(north).history_hash());
+}
