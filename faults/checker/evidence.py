@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from .adoptions import Adoptions
 from .lanes import read_lanes
 from .record import Call, Record
 
@@ -73,6 +74,7 @@ class Evidence:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.lanes, self.parsed = read_lanes(record)
+        self.adoptions = Adoptions(record)
         self.shown = Ledger(record)
         """What a node acknowledged, or showed to a reader."""
         self.handed = Ledger(record)
@@ -88,23 +90,6 @@ class Evidence:
         for call in sorted(record.all_calls, key=lambda call: call.answered):
             self._learn(call)
         self.final_trails = {(call.node, call.part): mask for call, mask in self.reads if self._is_final_trail(call)}
-
-    def self_adoption(self) -> tuple[float, Call] | None:
-        """A time before any plant adopted by itself, as far as the statuses tell, and the status that says it did."""
-        calm: dict[str, float] = defaultdict(float)
-        found = []
-        for call in sorted(self.record.answered("status"), key=lambda call: call.sent):
-            if call.json.get("adopted"):
-                found.append((calm[call.node], call))
-            else:
-                calm[call.node] = call.sent
-        return min(found, key=lambda each: each[0], default=None)
-
-    def first_adoption(self) -> float:
-        """A time before any adoption, by a plant itself or for an operator."""
-        asked = [event["began"] for event in self.record.events["command"] if event["verb"] == "adopt"]
-        unasked, _ = self.self_adoption() or (math.inf, None)
-        return float(min([unasked, *asked]))
 
     def _is_final_trail(self, call: Call) -> bool:
         return call.final and call.verb == "trail" and call.node in self.record.plants

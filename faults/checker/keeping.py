@@ -1,6 +1,7 @@
 """The promises that nothing is lost: P1 and P8."""
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -69,10 +70,11 @@ def saved(evidence: Evidence, verdict: Verdict) -> None:
     verdict.notes["entries lost with every copy"] = excused
 
 
-def packless(evidence: Evidence, time: float) -> dict[str, int]:
+def packless(evidence: Evidence, adopted_at: Callable[[str], float], joins: bool = False) -> dict[str, int]:
     """By part, the patches and receipts of which no whole copy is proved to be on a disk that lasted.
 
-    What a node shows after `time` may have been adopted, and proves nothing. What its writer acknowledged still does.
+    What a node shows of a lane after its adoption proves nothing. What its writer acknowledged still does. A join
+    proves nothing either way, and is left out unless it is asked for.
     """
     record, counted, masks = evidence.record, counted_copies(evidence), evidence.shown.ever()
     last_loss: dict[str, float] = defaultdict(lambda: -math.inf)
@@ -84,7 +86,7 @@ def packless(evidence: Evidence, time: float) -> dict[str, int]:
     def needs_no_proof(entry: Json) -> bool:
         """It was written on its writer's last disk, or only ever travels with a patch or a receipt."""
         if entry["kind"] in ("join", "submission"):
-            return True
+            return entry["kind"] == "submission" or not joins
         sent = (
             recorded.get(entry["source"].split("#")[0]) if "source" in entry else evidence.first_sent.get(entry["key"])
         )
@@ -95,28 +97,47 @@ def packless(evidence: Evidence, time: float) -> dict[str, int]:
         masks[part] &= ~lane.exactly(id for id, entry in lane.entries.items() if needs_no_proof(entry))
         for node, lives in record.rebirths.items():
             masks[part] &= ~evidence.written.before(node, len(lives), part)
-        for mask, _ in [*surviving(evidence, part, True, time), *counted[part]]:
+        for mask, _ in [*surviving(evidence, part, True, adopted_at(part)), *counted[part]]:
             masks[part] &= ~mask
     return masks
 
 
 def unaided(evidence: Evidence, verdict: Verdict) -> None:
     """P8: a plant adopts, by itself or for an operator, only if every whole copy of something was destroyed."""
-    record = evidence.record
-
-    def is_needed(time: float, before: dict[str, int]) -> bool:
-        return any(mask & ~before.get(part, 0) for part, mask in packless(evidence, time).items())
-
+    record, adoptions = evidence.record, evidence.adoptions
+    verdict.notes["adoptions by an operator"] = len(adoptions.asked)
+    verdict.notes["runs in which a plant adopted by itself"] = bool(adoptions.unasked)
     listings = [call for call in record.answered("changes") if call.event.get("unaided")]
     before = {part: mask for call in listings for part, mask in evidence.shows(call).items()}
-    asked = [event for event in record.events["command"] if event["verb"] == "adopt"]
-    unasked = evidence.self_adoption()
-    verdict.notes["adoptions by an operator"] = len(asked)
-    verdict.notes["runs in which a plant adopted by itself"] = bool(unasked)
-    if not verdict.holds(not asked or is_needed(min(event["began"] for event in asked), before)):
-        verdict.broken(f"{asked[0]['node']} had to adopt at {asked[0]['t']:.3f}, though no entry lost every pack")
-    if unasked and not verdict.holds(is_needed(unasked[0], {})):
-        verdict.broken(f"{unasked[1]} says that the plant adopted, though no entry lost every pack")
+
+    def lacking(joins: bool) -> set[str]:
+        lost = packless(evidence, adoptions.asked_at, joins) if adoptions.asked else {}
+        return {part for part, mask in lost.items() if mask & ~before.get(part, 0)}
+
+    needy = lacking(joins=True) if lacking(joins=False) else set()
+    verdict.cases += 1
+    for event in adoptions.asked:
+        if not verdict.holds(event["part"] in needy):
+            verdict.broken(f"{event['node']} had to adopt {event['part']}, though no entry of it lost every pack")
+    if adoptions.unasked and not verdict.holds(any(packless(evidence, adoptions.at).values())):
+        verdict.broken(f"{adoptions.unasked} says that the plant adopted, though no entry lost every pack")
+
+
+def stranded(evidence: Evidence, verdict: Verdict) -> None:
+    """P1: a suffix ends stranded only if its writer lost a disk, and no disk that lasted had the entry that it lacks."""
+    record = evidence.record
+    losers = {record.members[node]["identity"] for node, lives in record.rebirths.items() if lives}
+    for call in record.last("status").values():
+        verdict.cases += 1
+        for suffix in call.json.get("stranded", []):
+            verdict.notes["suffixes that end stranded"] = verdict.notes.get("suffixes that end stranded", 0) + 1
+            named = re.fullmatch(r'entry (\w+) at height \d+ of part "(.*)"', suffix["missing"])
+            cause = evidence.lanes[named[2]].starting(named[1]) if named else 0
+            copies = surviving(evidence, named[2], False) if named else ()
+            if suffix["writer"] not in losers:
+                verdict.broken(f"{call} has given up a suffix of {suffix['writer']}, which never lost a disk")
+            elif proof := next((prove(cause) for mask, prove in copies if mask & cause), None):
+                verdict.broken(f"{call} has given up {suffix['missing']}, though a copy outlived {proof}")
 
 
 def durable(evidence: Evidence, verdict: Verdict) -> None:

@@ -72,6 +72,9 @@ class Lane:
     def exactly(self, ids: Iterable[str]) -> int:
         return sum(map(self.bit, set(ids)))
 
+    def starting(self, prefix: str) -> int:
+        return self.exactly(id for id in self._ids if id.startswith(prefix))
+
     def ids(self, mask: int) -> list[str]:
         return [id for id, digit in zip(self._ids, reversed(bin(mask)), strict=False) if digit == "1"]
 

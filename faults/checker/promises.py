@@ -11,6 +11,7 @@ CHECKS: list[Callable[[Evidence, Verdict], None]] = [
     keeping.durable,
     keeping.catch_up,
     keeping.unaided,
+    keeping.stranded,
     keeping.synced,
     keeping.changes,
     reading.identical,

@@ -4,6 +4,7 @@ import hashlib
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from functools import cache
 
 from .evidence import Evidence, Verdict
 from .keeping import packless
@@ -52,9 +53,14 @@ def whole(evidence: Evidence, verdict: Verdict) -> None:
         for part, basis in call.json["bases"].items():
             units[f"{call.body['key']} in {call.json['tick']}"][part] |= evidence.lanes[part].exactly(basis_ids(basis))
     # An adoption may have a piece of a shift or an order, but only of one that has lost its every pack.
-    adopted_at = evidence.first_adoption()
-    lost = packless(evidence, adopted_at) if adopted_at < math.inf else {}
-    orphans = {name for name, masks in units.items() if any(mask & lost.get(part, 0) for part, mask in masks.items())}
+    adopted_at = cache(evidence.adoptions.at)
+    touched = {name for name, masks in units.items() if min(map(adopted_at, masks), default=math.inf) < math.inf}
+    lost = packless(evidence, adopted_at) if touched else {}
+    orphans = {name for name in touched if any(mask & lost.get(part, 0) for part, mask in units[name].items())}
+
+    def proves_pack(call: Call, name: str, part: str) -> bool:
+        return name not in orphans or call.answered <= adopted_at(part)
+
     by_part: dict[str, list[tuple[str, int]]] = defaultdict(list)
     for name, masks in units.items():
         for part, mask in masks.items() if len(masks) > 1 or sum(masks.values()).bit_count() > 1 else ():
@@ -64,13 +70,16 @@ def whole(evidence: Evidence, verdict: Verdict) -> None:
         if record.holds_everything(call.node) and "basis" not in call.query:
             for part, shown in evidence.shows(call).items():
                 for name, mask in by_part[part]:
-                    if mask & shown:
+                    if mask & shown and proves_pack(call, name, part):
                         begun.setdefault((call.node, call.life, name), call)
     for call, shown in evidence.reads:
         for name, mask in by_part[call.part]:
-            first = None if name in orphans and call.answered > adopted_at else begun.get((call.node, call.life, name))
+            first, shows_pack = (
+                begun.get((call.node, call.life, name)),
+                mask & shown and proves_pack(call, name, call.part),
+            )
             gone = evidence.lacks(call, shown, mask) if first else 0
-            if first and (first.answered < call.sent or mask & shown) and not verdict.holds(not gone):
+            if first and (first.answered < call.sent or shows_pack) and not verdict.holds(not gone):
                 lacks = evidence.lanes[call.part].name(gone)
                 verdict.broken(f"{first} shows some of {name}, but {call} lacks {lacks}")
     for call in {call.lines: call for call in record.answered("trail")}.values():

@@ -186,9 +186,9 @@ def once(evidence: Evidence, verdict: Verdict) -> None:
             verdict.broken(f"{status} counts {status.json['entries']} entries, and its trails have {totals[plant]}")
 
 
-def with_seals(evidence: Evidence, adopted_at: float, part: str) -> int:
+def with_seals(evidence: Evidence, part: str) -> int:
     """The entries that the plants surely end with under their writers' own seals. An adopted run comes without."""
-    record = evidence.record
+    record, adopted_at = evidence.record, evidence.adoptions.at(part)
     mask = -1 if adopted_at == math.inf else 0
     for node in record.members:
         life = len(record.rebirths[node])
@@ -212,7 +212,7 @@ def certain_forks(evidence: Evidence) -> dict[str, str]:
         for end in [(sync.node, sync.life), *((peer, life) for life in lives)]:
             contact[end] = min(contact[end], sync.sent - record.skew_s)
     kept: dict[str, list[Call]] = defaultdict(list)
-    sealed = cache(partial(with_seals, evidence, evidence.first_adoption()))
+    sealed = cache(partial(with_seals, evidence))
     for call in record.answered("patches"):
         if all(not mask & ~sealed(part) for part, mask in evidence.shows(call).items()):
             kept[record.members[call.node]["writer"]].append(call)

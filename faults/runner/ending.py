@@ -11,6 +11,7 @@ from .plants import Feed
 from .tablets import follow, sync
 
 PHOTOS_S = 35
+WITNESS_S = 60
 WITNESS_SPREADS_S = 5
 
 
@@ -56,7 +57,7 @@ class Ending:
         file = self._host.places.data / "rescued"
         file.unlink(missing_ok=True)
         if tablet.command("export", part, "--output", str(file)):
-            self._host.plants[0].command("adopt", str(file))
+            self._host.plants[0].command("adopt", str(file), part=part)
 
     def _sync_with_nothing_deferred(self) -> bool:
         """No operator helps with this, even where a cause is gone for good."""
@@ -156,6 +157,7 @@ class Ending:
             and self._sync_all(final=True)
         )
         host.record.write("reading back")
+        quiet_at = time.time()
         self._photos_due = time.time() + PHOTOS_S
         for feed in self._feeds:
             feed.drain(final=True)
@@ -165,7 +167,9 @@ class Ending:
             host.spawn(self._read_back, tablet, list(tablet.member.follows or host.shape.shared_parts))
         host.join()
         # Each plant seals a witness up to a minute after the last entry. Hashes differ while it spreads, but no count.
-        deadline = time.time() + WITNESS_SPREADS_S
+        # A host cannot ask the others' plants, so it waits until all have done so, and then asks its own only once.
+        time.sleep(0 if self._alone else max(0.0, quiet_at + WITNESS_S + WITNESS_SPREADS_S - time.time()))
+        deadline = time.time() + (WITNESS_SPREADS_S if self._alone else 0)
         while len(self._hashes(final=True)) > 1 and time.time() < deadline:
             time.sleep(0.2)
         for node in host.tablets:

@@ -149,13 +149,15 @@ class Node:
         if process := self.process:
             process.send_signal(number)
 
-    def command(self, verb: str, *arguments: str) -> bool:
+    def command(self, verb: str, *arguments: str, **notes: object) -> bool:
         """Runs a `twinlaw` command on this node's folder, and tells whether it succeeded."""
         began = time.time()
         if not (done := self._run(verb, "--data", str(self.folder), *arguments)):
             return False
         output = done.stdout + done.stderr
-        self._record.write("command", node=self.name, verb=verb, began=began, code=done.returncode, output=output)
+        self._record.write(
+            "command", node=self.name, verb=verb, began=began, code=done.returncode, output=output, **notes
+        )
         return done.returncode == 0
 
     def replay(self, part: str) -> None:

@@ -92,7 +92,7 @@ def an_adoption_covers_for_a_tablet_that_does_not_resend(story: Story, wrong: bo
     story.read("t1")
     story.destroy("p2" if wrong else "t0")
     story.changes("p0", listing=True, unaided=True)
-    story.event("command", node="p0", verb="adopt", began=story.now, code=0)
+    story.event("command", node="p0", verb="adopt", part="A", began=story.now, code=0)
 
 
 @breaks("unaided")
@@ -102,7 +102,7 @@ def a_plant_adopts_by_itself_though_the_pack_survives(story: Story, wrong: bool)
     story.read("t1")
     story.destroy("p2" if wrong else "t0")
     story.status("p0")
-    story.status("p0", adopted=1)
+    story.status("p0", adopted=1, adopted_parts=["A"])
 
 
 @breaks("unaided")
@@ -110,9 +110,42 @@ def later_patches_are_no_reason_to_have_adopted(story: Story, wrong: bool) -> No
     story.record("t0", "s")
     story.destroy("p2" if wrong else "t0")
     story.status("p0")
-    story.status("p0", adopted=1)
+    story.status("p0", adopted=1, adopted_parts=["A"])
     story.record("t1", "later")
     story.order("p1", "later")
+
+
+@breaks("unaided")
+def a_loss_in_one_lane_is_no_reason_to_adopt_another(story: Story, wrong: bool) -> None:
+    story.record("t0", "s")
+    story.record("t1", "kept", "B")
+    story.destroy("t0")
+    story.event("command", node="p0", verb="adopt", part="B" if wrong else "A", began=story.now, code=0)
+
+
+@breaks("unaided")
+def a_lane_that_was_not_adopted_still_proves_its_pack(story: Story, wrong: bool) -> None:
+    story.record("t0", "s", "B")
+    story.give("t0", "p1")
+    story.destroy("t0")
+    story.status("p0", adopted=1, adopted_parts=["A" if wrong else "B"])
+    story.read("p1", "B")
+
+
+@breaks("stranded")
+def a_suffix_is_given_up_though_a_tablet_has_its_cause(story: Story, wrong: bool) -> None:
+    (cause,) = story.record("t0", "s")
+    story.give("t0", "t1")
+    story.read("t1" if wrong else "t0")
+    story.destroy("t0")
+    story.held["t1"] = story.held["t1"] if wrong else set()
+    story.stranded = [{"writer": "t0", "missing": f'entry {cause[:12]} at height 1 of part "A"'}]
+
+
+@breaks("stranded")
+def a_suffix_is_given_up_though_its_writer_has_its_disk(story: Story, wrong: bool) -> None:
+    story.destroy("t1" if wrong else "t0")
+    story.stranded = [{"writer": "t0", "missing": "plan 0123456789ab"}]
 
 
 @breaks("synced")

@@ -27,7 +27,17 @@ def a_plant_adopts_half_of_a_shift_whose_pack_survives(story: Story, wrong: bool
     story.status("p0")
     story.held["p0"] |= set(ids[:1])
     story.destroy("p2" if wrong else "t0")
-    story.status("p0", adopted=1)
+    story.status("p0", adopted=1, adopted_parts=["A"])
+    story.read("p0", "A")
+    story.read("p0", "B")
+
+
+@breaks("whole")
+def an_adoption_excuses_no_piece_in_another_lane(story: Story, wrong: bool) -> None:
+    ids = story.record("t0", "s", "AB")
+    story.destroy("t0", keeping=frozenset(ids))
+    story.held["p0"] |= set(ids[:1])
+    story.status("p0", adopted=1, adopted_parts=["B" if wrong else "A"])
     story.read("p0", "A")
     story.read("p0", "B")
 
@@ -36,8 +46,8 @@ def a_plant_adopts_half_of_a_shift_whose_pack_survives(story: Story, wrong: bool
 def an_adoption_excuses_no_later_shift(story: Story, wrong: bool) -> None:
     story.record("t1", "lost")
     story.destroy("t1")
-    story.status("p0", adopted=1)
-    story.event("command", node="p0", verb="adopt", began=story.now, code=0)
+    story.status("p0", adopted=1, adopted_parts=["A"])
+    story.event("command", node="p0", verb="adopt", part="A", began=story.now, code=0)
     a_plant_shows_half_a_shift(story, wrong)
 
 

@@ -51,8 +51,15 @@ class Story:
         self.held: dict[str, set[str]] = {name: set() for name in [*PLANTS, "t0", "t1"]}
         self.lives: Counter[str] = Counter()
         self.forks: list[Json] = []
+        self.stranded: list[Json] = []
         members: list[Json] = [
-            {"name": name, "role": "plant" if name in PLANTS else "tablet", "writer": name, "peers": []}
+            {
+                "name": name,
+                "role": "plant" if name in PLANTS else "tablet",
+                "identity": name,
+                "writer": name,
+                "peers": [],
+            }
             | {"follows": None if name in PLANTS else PARTS, "courier": name == "c0"}
             for name in [*self.held, "c0"]
         ]
@@ -128,7 +135,12 @@ class Story:
     def status(self, plant: str, final: bool = False, **wrong: object) -> None:
         held = sorted(self.held[plant])
         answer = {"ready": True, "entries": len(held), "history_hash": digest(str(held))}
-        self.call(plant, "status", answer | {"forks": self.forks, "refusals": []} | wrong, final=final)
+        self.call(
+            plant,
+            "status",
+            answer | {"forks": self.forks, "stranded": self.stranded, "refusals": []} | wrong,
+            final=final,
+        )
 
     def changes(self, plant: str, **notes: bool) -> None:
         lanes = {part: lane for part in PARTS if (lane := self.lane(plant, part))}

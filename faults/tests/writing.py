@@ -86,7 +86,7 @@ def an_adoption_excuses_no_fork_whose_packs_survive(story: Story, wrong: bool) -
     story.read("p0")
     a_fork_goes_unreported(story, wrong)
     story.status("p0")
-    story.status("p0", adopted=1)
+    story.status("p0", adopted=1, adopted_parts=["A"])
 
 
 @breaks("forks")

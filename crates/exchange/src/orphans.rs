@@ -23,6 +23,8 @@ const AGAIN_MS: u64 = 100;
 /// The suffixes that one adoption is for. They may rest on younger ones, so it doubles while nothing comes of it.
 const BATCH_BYTES: u64 = 8 << 20;
 const BATCH_DOUBLINGS_MAX: u32 = 3;
+/// The most adopted parts that the status names.
+const NAMED_PARTS_MAX: usize = 1_000;
 
 /// What a plant holds unadmitted, when some of it has waited too long.
 pub struct Orphans {
@@ -40,7 +42,7 @@ pub struct Orphans {
 
 /// What came of some [`Orphans`].
 pub enum Adopted {
-    Entries(u64),
+    Entries { count: u64, parts: BTreeSet<String> },
     Nothing,
     Failed,
 }
@@ -59,6 +61,7 @@ pub(crate) struct Vigil {
     /// Tries since the last adoption.
     fruitless: u32,
     pub adopted_entries: u64,
+    pub adopted_parts: BTreeSet<String>,
 }
 
 impl Exchange {
@@ -73,10 +76,15 @@ impl Exchange {
         (vigil.busy, vigil.fruitless, vigil.look_ms) =
             (false, vigil.fruitless.saturating_add(1), self.now.steady_ms + LOOK_MS);
         match adopted {
-            Adopted::Entries(entries) => {
-                tracing::warn!(entries, "adopted entries whose packs did not come");
+            Adopted::Entries { count, parts } => {
+                tracing::warn!(entries = count, parts = parts.len(), "adopted entries whose packs did not come");
                 (vigil.fruitless, vigil.look_ms) = (0, self.now.steady_ms + AGAIN_MS);
-                vigil.adopted_entries += entries;
+                vigil.adopted_entries += count;
+                for part in parts {
+                    if vigil.adopted_parts.len() < NAMED_PARTS_MAX {
+                        vigil.adopted_parts.insert(part);
+                    }
+                }
             }
             Adopted::Nothing => {
                 for key in giving_up {

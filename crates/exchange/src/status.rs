@@ -23,6 +23,8 @@ pub struct Status {
     pub stranded: Vec<DeferredStatus>,
     /// Entries that this plant has adopted by itself since it started.
     pub adopted: u64,
+    /// Their parts, up to 1,000. Each may show a piece of a shift or an order.
+    pub adopted_parts: Vec<String>,
     /// Suffixes on the shelf: carried for others, or deferred.
     pub shelved: usize,
     /// Suffixes that peers have offered and this node has yet to fetch.
@@ -154,6 +156,7 @@ impl Exchange {
             deferred: list(&|waiting| is_awaited(waiting) && !is_behind(waiting)),
             stranded: list(&|waiting| !waiting.is_adopted() && waiting.support.is_stranded()),
             adopted: self.vigil.adopted_entries,
+            adopted_parts: self.vigil.adopted_parts.iter().cloned().collect(),
             shelved: self.shelf.len(),
             queued: self.pulls.len(),
             spreading: self.spread.len(),

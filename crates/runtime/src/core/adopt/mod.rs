@@ -79,6 +79,7 @@ impl Core {
 
     pub(super) fn commit_adoption(&mut self, Prepared { items, reply }: Prepared) {
         let entries = items.iter().filter_map(Item::run).map(|run| u64::from(run.count())).sum();
+        let parts = items.iter().filter_map(Item::run).map(|run| run.part().to_owned()).collect();
         let input = TickInput { extras: items, now_ms: self.now.wall_ms, ..TickInput::default() };
         self.job(
             Class::Bulk,
@@ -88,7 +89,9 @@ impl Core {
                 let outcome = if entries > 0 { "admitted" } else { "known" };
                 match reply {
                     Some(reply) => reply(output.map(|_| Imported { outcome, entries })),
-                    None => core.exchange.orphans_done(output.map_or(Adopted::Failed, |_| Adopted::Entries(entries))),
+                    None => core
+                        .exchange
+                        .orphans_done(output.map_or(Adopted::Failed, |_| Adopted::Entries { count: entries, parts })),
                 }
             },
         );

@@ -7,7 +7,7 @@
 use super::Core;
 use std::collections::BTreeSet;
 use twinlaw_exchange::{KnownPlant, PlantLink};
-use twinlaw_history::{Item, Tip, WriterId};
+use twinlaw_history::{Item, Role, Tip, WriterId};
 use twinlaw_store::limits::KEEPER_LISTS_MAX;
 
 /// Two of so many can be lost at once, and the other two still hand over to a new list.
@@ -86,6 +86,13 @@ impl Core {
             keepers.lists.now = Declaration { outgoing: outgoing.to_vec(), keepers: latest.clone() };
         }
         self.count_fleet();
+        let is_plant = |name: &&String| {
+            let mut known = snapshot.enrolments().chain(self.exchange.plants().map(|plant| plant.enrolment));
+            known.any(|it| it.role() == Role::Plant && it.name() == *name)
+        };
+        for name in self.config.keepers.iter().filter(|name| !is_plant(name)) {
+            tracing::warn!(name, "--keeper names no plant that this one knows of, so orders may say copies: 1");
+        }
     }
 
     pub(super) fn count_fleet(&mut self) {
