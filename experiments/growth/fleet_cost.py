@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from pathlib import Path
 
 FIGURES = ("catch_up", "spread_p99", "saved_p99", "receipt_p", "hold_p99", "replay_p99", "plant_memory", "waited_max")
@@ -23,6 +24,15 @@ def cpu_s(node: Path) -> float:
     pid = json.loads((node / "node.json").read_text())["pid"]
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def received(node: Path) -> list[int]:
+    """The messages and the bytes that the node in this folder has had from peers so far."""
+    url = f"http://{json.loads((node / 'node.json').read_text())['api']}/metrics"
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {(node / 'api-token').read_text().strip()}"})
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as answer:
+        metrics = dict(line.rsplit(" ", 1) for line in answer.read().decode().splitlines() if line[0] != "#")
+    return [int(metrics.get(f"twinlaw_peer_received_{what}_total", 0)) for what in ("messages", "bytes")]
 
 
 def machine_ticks() -> tuple[int, int]:
@@ -77,11 +87,14 @@ def main() -> None:
         for shift in range(flag(flags, "--shifts", 1)):
             sleep_until(start_s + shift * period_s)
             before, (idle, ticks) = [cpu_s(plant) for plant in plants], machine_ticks()
+            had = received(plants[-1])
             sleep_until(start_s + shift * period_s + duration_s)
             used = [cpu_s(plant) - earlier for plant, earlier in zip(plants, before)]
             idle_after, ticks_after = machine_ticks()
+            messages, size_bytes = (now - then for now, then in zip(received(plants[-1]), had))
             costs.append(
                 f"cpu_s_largest={used[0]:.2f} cpu_s_median={statistics.median(used):.2f}"
+                f" last_plant_messages={messages} last_plant_bytes={size_bytes}"
                 f" machine_idle={(idle_after - idle) / (ticks_after - ticks):.0%} load={os.getloadavg()[0]:.0f}"
             )
         report, errors = fleet.communicate()

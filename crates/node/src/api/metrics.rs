@@ -56,10 +56,11 @@ impl Metrics {
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }
-        let Traffic { links, sent_bytes, received_bytes, failed_handshakes } = self.traffic.clone();
+        let Traffic { links, sent_bytes, received_bytes, received_messages, failed_handshakes } = self.traffic.clone();
         registry.register("links", "Links to peers that are up", links);
         registry.register("peer_sent_bytes", "Bytes of messages sent to peers", sent_bytes);
         registry.register("peer_received_bytes", "Bytes of messages received from peers", received_bytes);
+        registry.register("peer_received_messages", "Messages received from peers", received_messages);
         registry.register("failed_handshakes", "Connections that did not become links", failed_handshakes);
         registry.register("http_request_duration_seconds", "Time to answer a call", self.requests.clone());
         let mut rendered = String::new();

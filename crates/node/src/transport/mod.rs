@@ -63,6 +63,7 @@ pub struct Traffic {
     pub links: Gauge,
     pub sent_bytes: Counter,
     pub received_bytes: Counter,
+    pub received_messages: Counter,
     pub failed_handshakes: Counter,
 }
 

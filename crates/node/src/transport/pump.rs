@@ -88,6 +88,7 @@ async fn receive(
         let own = charge(unhandled, len).await;
         let message = read_message(&mut reader, len).await?;
         context.traffic.received_bytes.inc_by(message.len() as u64 + 4);
+        context.traffic.received_messages.inc();
         // Charged only when whole, so that a peer that stalls inside a message holds nobody else's share.
         let shared = if carries == Carries::Urgent { None } else { Some(charge(&context.unhandled, len).await) };
         context.events.received(link, message, Box::new((own, shared)));
