@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use std::sync::Arc;
 use twinlaw_history::merkle::TREE_NODE_BYTES;
-use twinlaw_history::{FleetId, Frame, PackHead};
+use twinlaw_history::{BARE_MARK, FleetId, Frame, PackHead};
 
 /// Holds the packs of a few hundred runs, and a few frames of each of a dozen shifts.
 const APART_BYTES: usize = 2 << 20;
@@ -70,7 +70,10 @@ impl Packs {
         if let Some(opened) = self.heads.get(position) {
             return Ok(Some(opened));
         }
-        let Some((header, mut start)) = self.log.head(position.0)? else { return Ok(None) };
+        self.log.head(position.0)?.map_or(Ok(None), |(header, start)| self.parse(position, header, start))
+    }
+
+    fn parse(&self, position: LogPosition, header: Header, mut start: Vec<u8>) -> Result<Option<Arc<Opened>>> {
         let pack_len = if header.kind == Kind::Abridged { start.len() } else { header.payload_bytes };
         let head_len =
             PackHead::len_from(&start, pack_len).ok().filter(|&len| header.kind.is_data() && len <= pack_len);
@@ -90,7 +93,7 @@ impl Packs {
         if let Some(frame) = self.frames.get((pack.position, index)) {
             return Ok(Some(frame));
         }
-        let span = &pack.head.spans()[index];
+        let Some(span) = pack.head.spans().get(index) else { return Ok(None) };
         let frame = match &pack.whole {
             Some(bytes) => Some(pack.head.frame(index, &bytes[span.bytes.clone()])),
             None => self
@@ -101,5 +104,21 @@ impl Packs {
         let Some(Ok(frame)) = frame else { return Ok(None) };
         let size_bytes = frame.size_bytes();
         Ok(Some(self.frames.put((pack.position, index), Arc::new(frame), size_bytes)))
+    }
+
+    /// The frame that should have an item, or else the first. No proof can be made from it. A bare pack is neither
+    /// hashed nor kept, since reading it again costs less than either.
+    pub fn frame_with(&self, position: LogPosition, item: u32) -> Result<Option<Arc<Frame>>> {
+        let pack = match self.heads.get(position) {
+            None => match self.log.head(position.0)? {
+                Some((header, start)) if header.kind.is_data() && start.first() == Some(&BARE_MARK) => {
+                    return Ok(Frame::of_bare(start, self.fleet).ok().map(Arc::new));
+                }
+                Some((header, start)) => self.parse(position, header, start)?,
+                None => None,
+            },
+            cached => cached,
+        };
+        pack.map_or(Ok(None), |pack| self.frame(&pack, pack.head.frame_of(item).unwrap_or(0)))
     }
 }

@@ -25,8 +25,8 @@ pub(super) fn check_len(pack_len: usize) -> Result<usize, Invalid> {
     Invalid::unless_within("a bare pack's size", pack_len, BARE_PACK_BYTES).map(|()| pack_len)
 }
 
-/// The seal of a whole bare pack, which still lacks its count and root, and its items as one frame.
-pub(super) fn parse(pack: &[u8], fleet: FleetId) -> Result<(Seal, FrameSpan), Invalid> {
+/// The seal of a whole bare pack, which still lacks its count and root, and a reader at its first item.
+pub(super) fn split(pack: &[u8], fleet: FleetId) -> Result<(Seal, Reader<'_>), Invalid> {
     check_len(pack.len())?;
     let fixed = || {
         let (writer, rest) = pack[1..].split_first_chunk()?;
@@ -36,6 +36,12 @@ pub(super) fn parse(pack: &[u8], fleet: FleetId) -> Result<(Seal, FrameSpan), In
     };
     let (writer, previous, signature, mut r) = fixed().ok_or(Invalid::Broken("the pack ends inside its seal"))?;
     let number = Codec::decode(&mut r)?;
+    Ok((Seal { fleet, writer, number, previous, more: false, count: 0, root: Hash::default(), signature }, r))
+}
+
+/// As [`split`], with its items as one frame.
+pub(super) fn parse(pack: &[u8], fleet: FleetId) -> Result<(Seal, FrameSpan), Invalid> {
+    let (seal, mut r) = split(pack, fleet)?;
     let (raw_len, mut leaves) = (r.rest().len(), Vec::new());
     if r.is_done() {
         return Err(Invalid::Broken("the bare pack has no items"));
@@ -43,9 +49,8 @@ pub(super) fn parse(pack: &[u8], fleet: FleetId) -> Result<(Seal, FrameSpan), In
     while !r.is_done() {
         let rest = r.rest();
         r.skip()?;
-        leaves.push(Item::leaf_of(&rest[..rest.len() - r.rest().len()], writer));
+        leaves.push(Item::leaf_of(&rest[..rest.len() - r.rest().len()], seal.writer));
     }
     let node = Node { leaves: 0..leaves.len() as u32, hash: merkle::root(&merkle::nodes(leaves)) };
-    let seal = Seal { fleet, writer, number, previous, more: false, count: 0, root: Hash::default(), signature };
     Ok((seal, FrameSpan { node, bytes: pack.len() - raw_len..pack.len(), raw_len }))
 }

@@ -1,6 +1,6 @@
 use crate::cbor::Reader;
 use crate::merkle::{Node, TREE_NODE_BYTES, Tree};
-use crate::{Invalid, Item, WriterId};
+use crate::{FleetId, Invalid, Item, WriterId};
 use std::sync::OnceLock;
 
 /// One decompressed frame, from which single items are taken. Only those are decoded, and nothing is checked against
@@ -18,13 +18,31 @@ pub struct Frame {
 
 impl Frame {
     pub(super) fn new(index: usize, node: &Node, sealer: Option<WriterId>, raw: Vec<u8>) -> Result<Frame, Invalid> {
-        let (mut r, mut starts) = (Reader::new(&raw), vec![0]);
+        let (mut r, mut starts) = (Reader::new(&raw), Vec::with_capacity(node.leaves.len() + 1));
+        starts.push(0);
         for _ in node.leaves.clone() {
             r.skip()?;
             starts.push(r.offset() as u32);
         }
         r.finish()?;
         Ok(Frame { index, first_item: node.leaves.start, sealer, raw, starts, tree: OnceLock::new() })
+    }
+
+    /// The one frame of a whole bare pack. Parsing its head would hash every item.
+    pub fn of_bare(pack: Vec<u8>, fleet: FleetId) -> Result<Frame, Invalid> {
+        let (seal, mut r) = super::bare::split(&pack, fleet)?;
+        let mut starts = Vec::with_capacity(8);
+        while !r.is_done() {
+            starts.push((pack.len() - r.rest().len()) as u32);
+            r.skip()?;
+        }
+        starts.push(pack.len() as u32);
+        Ok(Frame { index: 0, first_item: 0, sealer: Some(seal.writer), raw: pack, starts, tree: OnceLock::new() })
+    }
+
+    /// Whether the item with this index in the pack is in this frame.
+    pub fn has(&self, index: u32) -> bool {
+        index.checked_sub(self.first_item).is_some_and(|place| (place as usize) < self.starts.len() - 1)
     }
 
     pub(super) fn encoded(&self, index: u32) -> &[u8] {

@@ -7,6 +7,9 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
+/// Holds a tick of a few orders, and costs little more to copy than a header alone.
+const SMALL_RECORD_BYTES: u64 = 1536;
+
 impl Log {
     /// `None` if the log does not have all of these bytes in one file.
     pub(super) fn raw(&self, range: Range<u64>) -> Result<Option<Vec<u8>>> {
@@ -84,6 +87,25 @@ impl Log {
     /// A record's header and the first chunk of its payload, or `None` if there is no sound record here. An abridged
     /// record gives its whole pack, and so more bytes than its header says.
     pub fn head(&self, position: u64) -> Result<Option<(Header, Vec<u8>)>> {
+        let found = match self.small_record(position) {
+            None => self.first_chunk(position)?,
+            small => small,
+        };
+        let Some((header, first)) = found else { return Ok(None) };
+        let first = if header.kind == Kind::Abridged { self.expand(&first)? } else { Some(first) };
+        Ok(first.map(|first| (header, first)))
+    }
+
+    /// A sound record that one short read gives whole, as most ticks are. That read may fail on what lies after it.
+    fn small_record(&self, position: u64) -> Option<(Header, Vec<u8>)> {
+        let mut stored = self.raw(position..position + SMALL_RECORD_BYTES).ok()??;
+        let header = Header::from_word(u32::from_le_bytes(*stored.first_chunk()?))?;
+        stored.truncate(Some(header.record_bytes()).filter(|size| *size <= SMALL_RECORD_BYTES)? as usize);
+        stored.drain(..HEADER_BYTES);
+        Some((header, self.unframe(position, header, 0, stored, false)?))
+    }
+
+    fn first_chunk(&self, position: u64) -> Result<Option<(Header, Vec<u8>)>> {
         let Some(word) = self.raw(position..position + HEADER_BYTES as u64)? else { return Ok(None) };
         let word = u32::from_le_bytes(word.try_into().expect("a header's size"));
         let flips = (0..32).map(|bit| (word ^ 1 << bit, false));
@@ -94,8 +116,7 @@ impl Log {
                 if candidate != word {
                     self.note_repair(position, &candidate.to_le_bytes());
                 }
-                let first = if header.kind == Kind::Abridged { self.expand(&first)? } else { Some(first) };
-                return Ok(first.map(|first| (header, first)));
+                return Ok(Some((header, first)));
             }
         }
         Ok(None)

@@ -1,10 +1,10 @@
 //! Finding and loading runs.
 
 use crate::index::{ALL_NUMBERS, Keys, Row, Topic};
-use crate::packs::Opened;
 use crate::{Error, LogPosition, Result, Snapshot};
 use foldhash::HashSet;
-use twinlaw_history::{Frame, Height, Item, Position, Proof, Run, limits};
+use std::sync::Arc;
+use twinlaw_history::{Frame, Height, Position, Proof, Run, limits};
 
 const MAX_ABSENT_ENTRIES: usize = 4096;
 /// How far from its claimed height a missing entry is looked for, to tell a false height from a late cause.
@@ -70,36 +70,33 @@ impl Snapshot {
     /// The part's runs at these places, in their order.
     pub fn load(&self, part: &str, places: &[RunPlace]) -> Result<Vec<Run>> {
         let mut runs = Vec::with_capacity(places.len());
-        self.visit(part, places, |run, _, _, _| runs.push(run))?;
+        for places in places.chunk_by(|a, b| a.position == b.position) {
+            let mut last: Option<Arc<Frame>> = None;
+            for place @ &RunPlace { position, item, .. } in places {
+                let frame = match last.take().filter(|frame| frame.has(item)) {
+                    Some(frame) => frame,
+                    None => self.packs().frame_with(position, item)?.ok_or_else(|| self.damaged(position))?,
+                };
+                runs.extend(Some(self.run_in(last.insert(frame), place)?).filter(|run| run.part() == part));
+            }
+        }
         Ok(runs)
+    }
+
+    fn run_in(&self, frame: &Frame, place: &RunPlace) -> Result<Run> {
+        let run = frame.has(place.item).then(|| frame.item(place.item).ok()?.into_run()).flatten();
+        self.watch(run.filter(|run| run.last().height == place.last_height).ok_or(Error::IndexDamaged))
     }
 
     /// As [`Snapshot::load`], each with its [`Snapshot::proof`].
     pub fn load_proven(&self, part: &str, places: &[RunPlace]) -> Result<Vec<(Run, Option<Proof>)>> {
         let mut runs = Vec::with_capacity(places.len());
-        self.visit(part, places, |run, pack, frame, item| runs.push((run, pack.head.proof(frame, item))))?;
-        Ok(runs)
-    }
-
-    fn visit(&self, part: &str, places: &[RunPlace], mut visit: impl FnMut(Run, &Opened, &Frame, u32)) -> Result<()> {
-        for places in places.chunk_by(|a, b| a.position == b.position) {
-            let pack = self.open(places[0].position)?;
-            for places in places.chunk_by(|a, b| pack.head.frame_of(a.item) == pack.head.frame_of(b.item)) {
-                let frame = self.frame_in(&pack, places[0].item)?;
-                for place in places {
-                    let run = frame
-                        .item(place.item)
-                        .ok()
-                        .and_then(Item::into_run)
-                        .filter(|run| run.last().height == place.last_height);
-                    let run = self.watch(run.ok_or(Error::IndexDamaged))?;
-                    if run.part() == part {
-                        visit(run, &pack, &frame, place.item);
-                    }
-                }
-            }
+        for place in places {
+            // In this order the pack is read once.
+            let proof = self.proof(place)?;
+            runs.extend(self.load(part, &[*place])?.pop().map(|run| (run, proof)));
         }
-        Ok(())
+        Ok(runs)
     }
 
     /// A run's proof, with its writer's seal: made from its pack or, for a run that came without its pack, the one
