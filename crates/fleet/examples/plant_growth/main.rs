@@ -30,6 +30,9 @@ struct Args {
     /// Stop playing after this second
     #[arg(long)]
     until_s: Option<u32>,
+    /// After playing, time one hold on this many ordinary parts
+    #[arg(long)]
+    hold_parts: Option<u32>,
     #[command(flatten)]
     shape: Shape,
 }
@@ -79,7 +82,7 @@ fn record(workload: &Workload, earlier: &Path, tape: &Path) -> Result<()> {
 }
 
 fn main() -> Result<()> {
-    let Args { data, until_s, shape } = Args::parse();
+    let Args { data, until_s, hold_parts, shape } = Args::parse();
     shape.check()?;
     let (workload, earlier, tape) = (Workload::new(shape), data.join("earlier"), data.join("tape"));
     if !earlier.exists() {
@@ -96,5 +99,5 @@ fn main() -> Result<()> {
         plant.tick(step * STEP_US)?;
         plant.hear(step * STEP_US, &read_step(&mut tape)?)?;
     }
-    Ok(())
+    hold_parts.map_or(Ok(()), |parts| plant.wide_hold(parts))
 }

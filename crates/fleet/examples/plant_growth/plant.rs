@@ -2,15 +2,16 @@
 
 use super::STEP_US;
 use super::node::Node;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use twinlaw_fleet::keys::Keys;
-use twinlaw_fleet::workload::{self, Workload};
+use twinlaw_fleet::workload::orders::{Action, Order, Step};
+use twinlaw_fleet::workload::{self, Part, Workload};
 use twinlaw_history::WriterId;
-use twinlaw_runtime::{At, LaneRequest};
+use twinlaw_runtime::{Answer, At, LaneRequest, WaitingOrder};
 use twinlaw_store::Verified;
 
 const READING_US: i64 = 100_000;
@@ -84,6 +85,27 @@ impl<'a> Plant<'a> {
         if (now_us + STEP_US) % REPORT_US == 0 {
             self.report((now_us + STEP_US) / 1_000_000)?;
         }
+        Ok(())
+    }
+
+    /// Other orders wait only for its tick.
+    pub fn wide_hold(&mut self, parts: u32) -> Result<()> {
+        let action = || Action::Hold { reference: "H-wide".into() };
+        let steps = (0..parts).map(|serial| Step { part: Part::Serial(serial), action: action() }).collect();
+        let (body, node) = (self.workload.order_json(&Order { key: "wide".into(), due_us: 0, steps }), &mut self.node);
+        let start_ms = cpu_ms();
+        let mut input = node.input(0, vec![WaitingOrder::parse(body.as_bytes(), "owner")?]);
+        let warmed = Arc::new(node.replica.warm(&input));
+        input.warmed = vec![warmed.clone()];
+        let warm_ms = cpu_ms();
+        let answers = node.replica.tick(input)?.answers;
+        let tick_ms = cpu_ms();
+        drop(warmed);
+        let [warm, tick, free] = [warm_ms - start_ms, tick_ms - warm_ms, cpu_ms() - tick_ms];
+        ensure!(
+            matches!(&answers[..], [Answer::Decided(it)] if it.answer.is_accepted() && it.bases.len() == parts as usize)
+        );
+        println!("a hold on {parts} parts, ms: warm {warm:.0}, tick {tick:.0}, free {free:.0}");
         Ok(())
     }
 

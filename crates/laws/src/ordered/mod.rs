@@ -27,7 +27,7 @@ impl Progress {
     fn before(&mut self, part: &str, index: u32) -> State {
         while let Some((_, effect)) = self.effects.pop_front_if(|(earlier, _)| *earlier < index) {
             // Worked out while it is still shared with the caller's state, so that the next order finds it there.
-            if effect.bears_on_evidence() {
+            if effect.bears_on_evidence() && self.state.evidence.is_folded() {
                 self.state.assessment();
             }
             self.state.apply(part, &effect);

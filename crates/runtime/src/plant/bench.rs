@@ -54,6 +54,17 @@ struct OpenLane {
     is_changed: bool,
     /// All that the plant holds beyond the settled lane is stranded.
     is_stranded: bool,
+    /// This tick's runs that are not yet in the standings. Most lanes are not opened again, and never fold them.
+    unfolded: Vec<(Arc<Run>, Option<Arc<Order>>)>,
+}
+
+impl OpenLane {
+    fn catch_up(&mut self) -> &OpenLane {
+        for (run, order) in self.unfolded.drain(..) {
+            [&mut self.settled].into_iter().chain(&mut self.widest).for_each(|it| it.add_own(&run, order.as_deref()));
+        }
+        self
+    }
 }
 
 impl<'a> Bench<'a> {
@@ -95,15 +106,16 @@ impl<'a> Bench<'a> {
                     deferred: suffixes.iter().map(|suffix| suffix.id()).collect(),
                     is_stranded: is_stranded && !is_spreading,
                     is_changed: false,
+                    unfolded: Vec::new(),
                 })
             })?;
             self.lanes.insert(part.to_owned(), lane);
-            while self.lanes[part].settled.head_count() > limits::RUN_PARENTS {
+            while self.open(part)?.settled.head_count() > limits::RUN_PARENTS {
                 let heads = self.lanes[part].settled.heads();
                 self.write_join(part, heads.positions()[..limits::RUN_PARENTS].iter().copied().collect())?;
             }
         }
-        Ok(&self.lanes[part])
+        Ok(self.lanes.get_mut(part).expect("it is open").catch_up())
     }
 
     /// Judges an order on the settled lanes, unless all that the plant holds would judge it otherwise.
@@ -143,7 +155,7 @@ impl<'a> Bench<'a> {
     }
 
     /// Adds a judged order's runs to the tick: all, or on an error none.
-    pub fn write(&mut self, order: &Order, judgement: Judgement) -> Result<Vec<Arc<Run>>> {
+    pub fn write(&mut self, order: &Arc<Order>, judgement: Judgement) -> Result<Vec<Arc<Run>>> {
         let (writer, nonce) = (self.moment.replica.identity.id(), self.moment.replica.nonce);
         let runs = judgement.writes.into_iter().map(|write| write.into_run(writer, nonce).map(Arc::new));
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
@@ -184,9 +196,9 @@ impl<'a> Bench<'a> {
         Ok(())
     }
 
-    fn add(&mut self, run: Arc<Run>, order: Option<&Order>, has_effect: bool) {
+    fn add(&mut self, run: Arc<Run>, order: Option<&Arc<Order>>, has_effect: bool) {
         if let Some(lane) = self.lanes.get_mut(run.part()) {
-            [&mut lane.settled].into_iter().chain(&mut lane.widest).for_each(|standing| standing.add_own(&run, order));
+            lane.unfolded.push((run.clone(), order.cloned()));
             lane.is_changed |= has_effect;
         }
         self.runs.push(run);

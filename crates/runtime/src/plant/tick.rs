@@ -15,6 +15,8 @@ use twinlaw_store::{LogPosition, Missing, Snapshot};
 
 /// A tick takes no further orders once its runs and plans have this many bytes.
 const TICK_TARGET_BYTES: usize = 2 << 20;
+/// The most cached lanes that are given a tick's runs before the next tick can start. The rest load them if they are used.
+const HANDED_LANES_MAX: usize = 512;
 
 #[derive(Default)]
 pub struct TickInput {
@@ -200,7 +202,7 @@ impl Replica {
 fn hand_over(runs: Vec<Arc<Run>>, handles: &Handles, before: LogPosition, after: &Moment<'_>) {
     let mut by_part = BTreeMap::<_, Vec<_>>::new();
     runs.iter().for_each(|run| by_part.entry(run.part()).or_default().push(run.clone()));
-    for (part, runs) in by_part {
+    for (part, runs) in by_part.into_iter().take(HANDED_LANES_MAX) {
         // A lane that is busy, or that this fails for, loads them when it is next used.
         if let Some(mut lane) = handles[part].try_lock() {
             drop(lane.refresh(part, after, Some((before, &runs))));
