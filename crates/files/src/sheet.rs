@@ -14,7 +14,7 @@ use crate::{Error, MAX_FILE_BYTES, Options, time};
 
 /// The codes of the flags that a file can give rise to.
 pub(crate) const PART_FAILED: &str = "part-failed";
-pub(crate) const UNREADABLE_VALUE: &str = "unreadable-value";
+const UNREADABLE_VALUE: &str = "unreadable-value";
 pub(crate) const UNCLEAR_STATUS: &str = "unclear-status";
 
 pub(crate) fn verdict(word: &str) -> Option<Verdict> {
