@@ -11,6 +11,8 @@ use crate::records::{Histogram, Record};
 use crate::workload::{Node, Shape};
 
 const MIB: f64 = 1_048_576.0;
+/// A run does not know its tablets' links, so each is held to the fastest in the reference fleet.
+const FASTEST_LINK_BITS_S: f64 = 200e6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -100,12 +102,18 @@ fn tablets(figures: &mut Figures, shape: &Shape, timings: &Timings) {
     figures.add("heavy_share", &label, Some(heavy.len() as f64 / all.len() as f64), Unit::Share, &[]);
     let delays: Histogram = heavy.iter().map(|catch_up| catch_up.delay_us()).collect();
     figures.time("heavy_catch_up_p99", "  their catch-up time, p99", delays.percentile_s(99), &[]);
-    let slowest = |amount: fn(&CatchUp) -> u64| {
-        heavy.iter().map(|c| amount(c) as f64 / (c.sync.readable_us as f64 / 1e6)).min_by(f64::total_cmp)
-    };
-    let (entries, bits) = (slowest(|c| c.sync.received), slowest(|c| 8 * c.sync.bytes_received));
-    figures.add("heavy_entries_rate", "  the slowest one's entries", entries, Unit::EntriesPerSecond, calm(&[1e6]));
+    let rate = |amount: u64, c: &CatchUp| amount as f64 / (c.sync.readable_us as f64 / 1e6);
+    let rates = || heavy.iter().map(|c| (rate(c.sync.received, c), rate(8 * c.sync.bytes_received, c)));
+    let mut entries: Vec<f64> = rates().map(|(entries, _)| entries).collect();
+    entries.sort_by(f64::total_cmp);
+    let (median, slowest) = (entries.get(entries.len() / 2).copied(), entries.first().copied());
+    let bits = rates().map(|(_, bits)| bits).min_by(f64::total_cmp);
+    figures.add("heavy_entries_rate", "  the slowest one's entries", slowest, Unit::EntriesPerSecond, calm(&[1e6]));
     figures.add("heavy_link_rate", "  the slowest one's use of its link", bits, Unit::BitsPerSecond, &[]);
+    figures.add("heavy_entries_median", "  the median one's entries", median, Unit::EntriesPerSecond, &[]);
+    let quick = rates().filter(|(entries, bits)| *entries >= 1e6 || *bits >= 0.8 * FASTEST_LINK_BITS_S).count();
+    let label = "  those with 1 M/s, or 80% of 200 Mbit/s";
+    figures.add("heavy_on_target", label, Some(quick as f64 / heavy.len() as f64), Unit::Share, calm(&[1.0]));
     let trickles = timings.trickles.percentile_s(99);
     figures.time("trickle_p99", "connected tablet's patch at every plant, p99", trickles, &[]);
 }

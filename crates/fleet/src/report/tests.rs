@@ -68,6 +68,22 @@ fn a_right_run_passes_and_catch_up_counts_until_the_slowest_plant() {
 }
 
 #[test]
+fn a_tablet_with_much_to_fetch_is_on_target_by_its_entries_or_by_its_link() {
+    let (plan, mut records) = right_run();
+    // Each sync took a fifth of a second.
+    for (received, bytes_received, share) in [(150_000, 3_900_000, 0.0), (150_000, 4_100_000, 1.0), (210_000, 99, 1.0)]
+    {
+        for record in &mut records {
+            if let Record::Synced(sync) = record {
+                (sync.received, sync.bytes_received) = (received, bytes_received);
+            }
+        }
+        let figures = Report::new(&plan, &records, &Faults::default()).figures;
+        assert_eq!(figures.iter().find(|figure| figure.key == "heavy_on_target").unwrap().value, share);
+    }
+}
+
+#[test]
 fn faults_change_what_is_timed_and_not_what_is_checked() {
     let (plan, mut records) = right_run();
     let figure = |records: &[Record], faults: &Faults, key: &str| {
