@@ -75,7 +75,9 @@ impl<'a> Plant<'a> {
         for shift in self.timed(Work::Import, |node| node.import(now_us, suffixes))? {
             if let Some(tablet) = self.tablets.get(&shift.seals()[0].writer) {
                 let requests = self.requests(*tablet, &shift)?;
-                self.timed(Work::Serve, |node| node.replica.excerpt(&node.replica.store().snapshot(), &requests))?;
+                self.timed(Work::Serve, |node| {
+                    node.replica.excerpt(&node.replica.store().snapshot().for_one_pass(), &requests)
+                })?;
             }
         }
         if now_us % READING_US == 0 {

@@ -5,7 +5,7 @@ mod proving;
 
 pub(super) use blocks::Blocks;
 
-use super::{BUSY_RUNS, Replica};
+use super::Replica;
 use crate::{Error, LaneRequest, Result};
 use blocks::{BLOCK_BYTES_MAX, BLOCK_RUNS, Block, Stretch};
 use proving::Proving;
@@ -133,7 +133,7 @@ impl Output<'_> {
         };
         let top = theirs.iter().map(|held| held.height).max();
         let may_be_held = places.iter().filter(|place| Some(place.last_height) <= top).count();
-        if places.len() < BUSY_RUNS || may_be_held <= places.len() / 4 {
+        if places.len() < 2 * BLOCK_RUNS || may_be_held <= places.len() / 4 {
             return Ok(places);
         }
         self.replica.with_lane(part, self.snapshot, |lane| {
