@@ -5,9 +5,9 @@ use serde_json::Value;
 use std::sync::atomic::{AtomicU32, Ordering};
 use twinlaw_fleet::Api;
 use twinlaw_fleet::keys::Keys;
-use twinlaw_fleet::workload::inspection::{Inspector, Measurement, UNIT};
+use twinlaw_fleet::workload::inspection::{Inspector, Measurement};
 use twinlaw_fleet::workload::{EPOCH_MS, Node, Part, Workload};
-use twinlaw_history::entry::{Body, Decimal, Entry, Measure, Patch, Time};
+use twinlaw_history::entry::{Entry, Patch, Time};
 use twinlaw_history::{Header, Identity, Item, Pack, Role, Run, RunBuilder, seal_suffix};
 
 pub const SHIFT_PATCHES: u32 = 50_000;
@@ -50,15 +50,8 @@ impl Shifts<'_> {
             let header = Header { part: part.to_string(), nonce: [1; 8], parents, seen: Vec::new() };
             let mut run = RunBuilder::new(tablet.id(), &header);
             for taken in self.measure(&mut inspector, part, if is_earlier { 1 } else { self.patches }) {
-                let body = Body::Measure(Measure {
-                    characteristic: &taken.characteristic.name,
-                    value: Decimal::new(taken.value.0.into(), 4),
-                    gauge: Some(taken.gauge),
-                    unit: Some(UNIT),
-                    ..Measure::default()
-                });
                 let at = Time::saturating_from_unix_ms(taken.at_ms);
-                run.push(&Entry::Patch(Patch { at, by: Some(&inspector.name), source: None, body }));
+                run.push(&Entry::Patch(Patch { at, by: Some(&inspector.name), source: None, body: taken.body() }));
             }
             Ok(run.finish()?)
         };

@@ -4,14 +4,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use twinlaw_history::entry::{Action, Body, Decimal, Disposition, Entry, Flag, Measure, Patch, Plan, Step, Time};
+use twinlaw_history::entry::{Action, Body, Disposition, Entry, Flag, Patch, Plan, Step, Time};
 use twinlaw_history::{
     Basis, EntryId, Header, Item, Nonce, Pack, PlanId, Role, Run, RunBuilder, Tip, WriterId, seal_suffix,
 };
 use twinlaw_laws::{Lanes, Order, Since, Stamp, State, judge};
 
 use super::Earlier;
-use crate::workload::inspection::{Inspector, UNIT};
+use crate::workload::inspection::Inspector;
 use crate::workload::orders::{OPEN_FLAG, REVISIONS};
 use crate::workload::{EPOCH_MS, Part};
 
@@ -133,14 +133,7 @@ impl Earlier<'_> {
         let patches = self.workload.shape.earlier_patches;
         for index in 0..(patches - 1).max(1) {
             let taken = inspector.measure(self.workload.drawing(part), index);
-            let measure = Measure {
-                characteristic: &taken.characteristic.name,
-                value: Decimal::new(taken.value.0.into(), 4),
-                gauge: Some(taken.gauge),
-                unit: Some(UNIT),
-                ..Measure::default()
-            };
-            let id = push(taken.at_ms, Body::Measure(measure));
+            let id = push(taken.at_ms, taken.body());
             failures.extend((!taken.characteristic.admits(taken.value)).then_some(id));
         }
         if patches > 1 {

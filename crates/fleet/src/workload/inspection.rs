@@ -4,6 +4,7 @@ use std::fmt;
 
 use fastrand::Rng;
 use serde_json::{Value, json};
+use twinlaw_history::entry::{Body, Decimal, Measure};
 
 use super::random::{noise, pick, stream};
 use super::shape::CHARACTERISTICS;
@@ -90,6 +91,19 @@ pub struct Measurement<'a> {
     pub value: Length,
     pub gauge: &'static str,
     pub at_ms: i64,
+}
+
+impl<'a> Measurement<'a> {
+    /// As a tablet would store it.
+    pub fn body(&self) -> Body<'a> {
+        Body::Measure(Measure {
+            characteristic: &self.characteristic.name,
+            value: Decimal::new(self.value.0.into(), 4),
+            gauge: Some(self.gauge),
+            unit: Some(UNIT),
+            ..Measure::default()
+        })
+    }
 }
 
 /// One person working through a shift, a little over half a second a measurement.
