@@ -6,6 +6,11 @@ use crate::disk::{self, COPY_BYTES, File, Temporary};
 use crate::{Error, Result};
 use std::sync::Arc;
 
+/// The most zeros that are written ahead of a log's end. A short log gets a quarter of its length.
+pub(super) const ROOM_BYTES_MAX: u64 = 128 << 10;
+/// Room is made only for batches of which this many would fit in it.
+const ROOM_BATCHES_MIN: u64 = 4;
+
 /// Records that were framed, written and synced in a file of their own, before they have a position.
 pub(crate) struct Staged {
     temporary: Temporary,
@@ -49,6 +54,8 @@ pub(crate) struct Appender {
     /// Bytes that are not this batch's may lie past the last commit. They must be gone for good before it starts:
     /// else a power loss could mix two batches' records into one that looks whole.
     littered: bool,
+    /// The last file may reach this far, with zeros after the records.
+    room_end: u64,
     buffer: Vec<u8>,
 }
 
@@ -63,7 +70,8 @@ impl Appender {
                 file.sync()?;
             }
         }
-        let mut appender = Appender { log, committed: scan.end, end: scan.end, littered: true, buffer: Vec::new() };
+        let mut appender =
+            Appender { log, committed: scan.end, end: scan.end, littered: true, room_end: 0, buffer: Vec::new() };
         match appender.clear_litter() {
             // The first batch will try again.
             Ok(()) | Err(Error::Full(_)) => Ok(appender),
@@ -93,7 +101,7 @@ impl Appender {
         let (start, file) = self.last_file()?;
         file.truncate(end - start)?;
         file.sync()?;
-        self.end = self.committed;
+        (self.end, self.room_end) = (self.committed, 0);
         if end == 0 {
             // A later recovery counts on this one: see `Log::check_readable`.
             self.write(Kind::Mark, &[])?;
@@ -147,6 +155,10 @@ impl Appender {
     /// acknowledged before its name is durable.
     fn continue_in(&mut self, name_it: impl FnOnce(&str) -> std::io::Result<Arc<dyn File>>) -> Result<()> {
         let position = self.position()?;
+        if std::mem::take(&mut self.room_end) > position {
+            let (start, file) = self.last_file()?;
+            file.truncate(position - start)?;
+        }
         self.sync()?;
         self.log.remember(position, name_it(&self.log.file_name(position))?);
         Ok(self.log.disk.sync_folder()?)
@@ -177,10 +189,24 @@ impl Appender {
         Ok(())
     }
 
+    /// A sync that lengthens a file must also wait for the file system's journal, which costs about three times as much.
+    /// So small batches overwrite zeros. Like a mark, those are not required.
+    fn make_room(&mut self) -> Result<()> {
+        let end = self.end.position;
+        let room_bytes = ROOM_BYTES_MAX.min((end - self.log.start()) / 4);
+        if end >= self.room_end && (end - self.committed.position) * ROOM_BATCHES_MIN <= room_bytes {
+            let (start, file) = self.last_file()?;
+            self.room_end = end + room_bytes;
+            let _ = file.write_at(end - start, &vec![0; room_bytes as usize]);
+        }
+        Ok(())
+    }
+
     /// Makes the open batch durable.
     pub fn commit(&mut self) -> Result<End> {
         self.position()?;
         self.write(Kind::Commit, &self.end.digest.to_le_bytes())?;
+        self.make_room()?;
         self.sync()?;
         self.committed = self.end;
         self.mark();

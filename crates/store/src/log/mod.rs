@@ -158,7 +158,8 @@ impl Log {
     /// the copy may fail.
     pub fn keep_tail(&self, last: End) -> Result<u64> {
         let (name, tail) = (format!("torn-{}", self.name), last.position..u64::MAX);
-        let size_bytes = self.size_of(tail.clone())?.saturating_sub(Header::MARK.record_bytes());
+        let written_bytes = self.size_of(tail.clone())? - self.room_bytes(tail.clone())?;
+        let size_bytes = written_bytes.saturating_sub(Header::MARK.record_bytes());
         if size_bytes > 0 {
             tracing::warn!(log = self.name, size_bytes, copy = name, "dropping bytes after the last readable commit");
             if self.copy_out(&name, tail).is_err() {
@@ -166,6 +167,14 @@ impl Log {
             }
         }
         Ok(size_bytes)
+    }
+
+    /// How many zeros end this range, of those that an appender may have written ahead.
+    fn room_bytes(&self, range: Range<u64>) -> Result<u64> {
+        let Some((file, piece)) = self.pieces(range)?.pop() else { return Ok(0) };
+        let mut last = vec![0; (piece.end - piece.start).min(append::ROOM_BYTES_MAX) as usize];
+        file.read_at(piece.end - last.len() as u64, &mut last)?;
+        Ok(last.iter().rev().take_while(|byte| **byte == 0).count() as u64)
     }
 
     fn size_of(&self, range: Range<u64>) -> Result<u64> {

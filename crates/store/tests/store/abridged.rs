@@ -83,13 +83,16 @@ fn so_do_those_of_a_suffix_that_is_staged() {
 fn a_lost_sector_of_a_dictionary_is_written_again_from_its_twin() {
     let scene = scene();
     let (name, start) = (&names(&scene.disk, "log.")[0], scene.records[5].end);
+    // Any start cuts off the zeros after the last record.
+    let undamaged = scene.disk.snapshot();
+    open(&undamaged).unwrap();
     for offset in [0, 4100, 7000, 15_000, 20_000, DICTIONARY_RECORD_BYTES - 4096] {
         for disk in [without_index(&scene.disk), scene.disk.snapshot()] {
             disk.open(name).unwrap().write_at(start + offset, &[0x5a; 4096]).unwrap();
             let store = open(&disk).unwrap();
             assert_eq!(store.recovery().cut_at, None);
             check(&store, &scene.ticks).unwrap();
-            assert!(disk.map(name).unwrap() == scene.disk.map(name).unwrap());
+            assert!(disk.map(name).unwrap() == undamaged.map(name).unwrap());
         }
     }
 }

@@ -124,3 +124,19 @@ fn each_single_bit_of_short_records_is_repaired_exactly() {
         assert!(disk.map(name).unwrap() == good, "bit {bit}");
     }
 }
+
+#[test]
+fn small_batches_mostly_overwrite_zeros_that_are_no_torn_tail() {
+    let disk = MemoryDisk::new(1);
+    let (mut file, _) = journal(&disk).unwrap();
+    let mut sizes = std::collections::BTreeSet::new();
+    for _ in 0..1_000 {
+        file.append(&[[7; 500]]).unwrap();
+        sizes.insert(disk.used_bytes());
+    }
+    assert!(sizes.len() < 100, "{} syncs lengthened the file", sizes.len());
+    assert!(disk.used_bytes() > 1_000 * 536 + 100, "there are no zeros to mistake");
+    disk.power_loss();
+    assert_eq!(journal(&disk).unwrap().1, vec![[7; 500]; 1_000]);
+    assert!(names(&disk, "torn").is_empty());
+}
