@@ -110,12 +110,13 @@ impl Checker {
             let (tick, left): (_, Vec<_>) = (copied.tick, copied.holders.iter().filter(|it| !has_lost(it)).collect());
             copied.was_destroyed.set(copied.was_destroyed.get() || left.is_empty());
             let is_lost = |(cause, holders): &(Thing, Vec<(NodeId, u32)>)| {
-                !held.things.contains(cause) && holders.iter().all(|(it, losses)| self.machines[it].losses > *losses)
+                let is_unheard = |(it, losses): &(NodeId, u32)| self.machines[it].losses > *losses || is_cloned(it);
+                !held.things.contains(cause) && holders.iter().all(is_unheard)
             };
             excuses.insert(if copied.was_destroyed.get() && left.len() < copied.holders.len() {
                 "excused: starts without an order, since every copy was destroyed"
             } else if copied.causes.iter().any(is_lost) {
-                "excused: starts without an order, since every plant with one of its causes has lost a disk"
+                "excused: starts without an order, since every plant with one of its causes lost a disk or has a clone"
             } else if copied.lacked_unawares_ms >= since_ms {
                 "excused: starts without an order, since a keeper's disk was rolled back unawares"
             } else if was_split && !names_keepers && !left.iter().any(|holder| world.knows_of(node, **holder)) {

@@ -77,6 +77,10 @@ impl Checker {
     }
 
     pub(super) fn note_losses(&mut self) {
+        self.note_losses_of(|_| true, |_| true);
+    }
+
+    fn note_losses_of(&mut self, may_go: impl Fn(&Thing) -> bool, pack_may_go: impl Fn(&SealId) -> bool) {
         let (mut packs, mut things) = (BTreeSet::new(), HashSet::default());
         for machine in self.machines.values() {
             things.extend(machine.saved.iter().flat_map(|saved| saved.things()));
@@ -87,8 +91,8 @@ impl Checker {
             }
         }
         let Ledger { saved, destroyed, destroyed_packs, .. } = &mut self.ledger;
-        destroyed.extend(saved.iter().flat_map(|saved| saved.things()).filter(|thing| !things.contains(thing)));
-        destroyed_packs.extend(self.catalogue.sealed.keys().filter(|id| !packs.contains(id)));
+        destroyed.extend(saved.iter().flat_map(|saved| saved.things()).filter(|it| !things.contains(it) && may_go(it)));
+        destroyed_packs.extend(self.catalogue.sealed.keys().filter(|id| !packs.contains(id) && pack_may_go(id)));
     }
 
     /// A node that starts has all that it ever showed or acknowledged.
@@ -108,12 +112,17 @@ impl Checker {
     }
 
     /// A pack leaves a shelf only for the log, by adoption, or on a tablet once two plants have had it.
-    pub(super) fn check_unshelved(&self, node: NodeId, packs: &[Rc<PackFacts>]) {
+    pub(super) fn check_unshelved(&mut self, node: NodeId, packs: &[Rc<PackFacts>]) {
         let Machine { holdings, role, .. } = &self.machines[&node];
         for (id, pack) in packs.iter().filter_map(|pack| Some((pack.id()?, pack))) {
             let is_safe = || *role == Role::Tablet && self.copied_to.get(&id).is_some_and(|plants| plants.len() >= 2);
             let is_adopted = || *role == Role::Plant && pack.things().all(|thing| holdings.things.contains(&thing));
             demand!("P1", holdings.has_on_disk(id) || is_safe() || is_adopted(), "{node} let go of the pack {id:?}");
+        }
+        // Both of those plants may have lost their disks since a carrier was told.
+        if *role == Role::Tablet && !packs.is_empty() && self.plants().filter(|(_, it)| it.losses > 0).count() >= 2 {
+            let things: HashSet<_> = packs.iter().flat_map(|pack| pack.things()).collect();
+            self.note_losses_of(|it| things.contains(it), |id| packs.iter().any(|pack| pack.id() == Some(*id)));
         }
     }
 
