@@ -113,7 +113,9 @@ impl Checker {
                 let is_unheard = |(it, losses): &(NodeId, u32)| self.machines[it].losses > *losses || is_cloned(it);
                 !held.things.contains(cause) && holders.iter().all(is_unheard)
             };
-            excuses.insert(if copied.was_destroyed.get() && left.len() < copied.holders.len() {
+            // What a carrier brings back to a shelf may lie behind a gap.
+            let regained = left.iter().filter(|holder| self.machines[holder].holdings.seals.contains(&tick)).count();
+            excuses.insert(if copied.was_destroyed.get() && regained < copied.holders.len() {
                 "excused: starts without an order, since every copy was destroyed"
             } else if copied.causes.iter().any(is_lost) {
                 "excused: starts without an order, since every plant with one of its causes lost a disk or has a clone"

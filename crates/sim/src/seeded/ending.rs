@@ -8,7 +8,7 @@ use crate::{NodeId, Pending};
 use std::cell::RefCell;
 use std::rc::Rc;
 use twinlaw_runtime::core::Core;
-use twinlaw_runtime::{Adoption, Code, Contents, Result, WorkList};
+use twinlaw_runtime::{Adoption, Code, Contents, Result, Status, WorkList};
 
 /// Several times the longest back-off.
 const CONVERGE_MS_MAX: u64 = 150_000;
@@ -16,6 +16,8 @@ const POLL_MS: u64 = 250;
 /// Longer than a dead link lasts unnoticed, so that dialling is over too.
 const DRAIN_MS: u64 = 25_000;
 const ADOPT_MS_MAX: u64 = 60_000;
+/// A plant waits ten minutes at most for a cause, and a carrier may have to do so before it.
+const GIVE_UP_MS_MAX: u64 = 1_380_000;
 const REBUILD_MS: u64 = 3_000;
 const IDLE_MS: u64 = 4_000;
 /// A plant witnesses its history once more, up to a minute after it last moved.
@@ -41,6 +43,7 @@ impl Run {
         self.check.check_calls_whole();
         if self.check.has_orphans() {
             self.check.tally.add("seeds that end with orphans", 1);
+            self.give_up_orphans();
         } else {
             self.go_quiet();
             self.measure_syncs();
@@ -52,14 +55,42 @@ impl Run {
             if node == plant || node == other {
                 self.check.check_log(&self.world, node);
             }
-            let pending = self.world.begin(node, Core::status);
-            let status = self.wait(node, pending).expect("a healthy node gives its status");
+            let status = self.status(node);
             self.check.check_refusals(node, &status);
             self.check.tally.add("suffixes that end stranded", status.exchange.stranded.len());
         }
         if self.one_in(16) && !self.check.has_orphans() {
             self.damage_and_mend();
         }
+    }
+
+    /// Each suffix that a plant holds is read or stranded in the end, and no tablet's syncs go on failing.
+    fn give_up_orphans(&mut self) {
+        let deadline_ms = self.world.now_ms() + GIVE_UP_MS_MAX;
+        while let Some(reason) = self.still_deferred() {
+            demand!("convergence", self.world.now_ms() < deadline_ms, "{reason}");
+            self.run_for(ADOPT_MS_MAX);
+        }
+        self.converge();
+    }
+
+    fn still_deferred(&mut self) -> Option<String> {
+        let plant = self.plants[0];
+        let failed = self.offline_tablets().into_iter().filter_map(|tablet| {
+            let pending = self.world.begin_sync(tablet, plant);
+            self.wait(tablet, pending).err().map(|error| format!("{tablet} cannot sync with {plant}: {error}"))
+        });
+        let failed = failed.last();
+        let deferred = self.plants.clone().into_iter().find_map(|plant| {
+            let deferred = self.status(plant).exchange.deferred;
+            deferred.first().map(|suffix| format!("{plant} still defers {suffix:?}"))
+        });
+        deferred.or(failed)
+    }
+
+    fn status(&mut self, node: NodeId) -> Status {
+        let pending = self.world.begin(node, Core::status);
+        self.wait(node, pending).expect("a healthy node gives its status")
     }
 
     /// The read that finds a damaged index fails, and the index is then rebuilt. None may fail after that.
