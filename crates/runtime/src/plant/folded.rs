@@ -90,7 +90,7 @@ impl Cached for FoldedLane {
         states + self.repeats.size_bytes() + self.tablets_bytes.min(UNFOLDED_BYTES_MAX)
     }
 
-    fn is_short(&self) -> bool {
+    fn is_short(&self, _: usize) -> bool {
         self.repeats.runs() < LONG_RUNS
     }
 }

@@ -18,7 +18,7 @@ pub(crate) trait Cached: Default {
     fn size_bytes(&self) -> usize;
 
     /// Short lanes are many, and cheap to load again. They have a bound of their own, so they push out no long one.
-    fn is_short(&self) -> bool {
+    fn is_short(&self, _bound_bytes: usize) -> bool {
         false
     }
 }
@@ -113,7 +113,7 @@ impl<T: Cached> LaneCache<T> {
         let mut lane = handle.lock();
         let result = work(&mut lane);
         let size_bytes = lane.size_bytes() + size_of::<T>() + SLOT_BYTES + part.len();
-        let ordinary = if lane.is_short() { Kind::Short } else { Kind::Long };
+        let ordinary = if lane.is_short(self.bound_bytes) { Kind::Short } else { Kind::Long };
         drop(lane);
         // Freeing a large lane takes a while, so it happens after the lock is released.
         let mut dropped = Vec::new();
@@ -152,7 +152,7 @@ mod tests {
             *self
         }
 
-        fn is_short(&self) -> bool {
+        fn is_short(&self, _: usize) -> bool {
             *self < 5_000
         }
     }

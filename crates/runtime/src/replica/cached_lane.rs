@@ -50,6 +50,11 @@ impl Cached for CachedLane {
     fn size_bytes(&self) -> usize {
         self.all.size_bytes() + self.places.capacity() * size_of::<RunPlace>()
     }
+
+    /// On a plant that is an ordinary part, which is seldom read twice. A tablet's bound is so low that few are short.
+    fn is_short(&self, bound_bytes: usize) -> bool {
+        self.size_bytes() < bound_bytes / 1024
+    }
 }
 
 /// Hands a lane's runs to `take` in order. A long lane's are decoded on a second thread meanwhile.
