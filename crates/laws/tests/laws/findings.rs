@@ -1,6 +1,7 @@
 //! What is a finding, and what closes it.
 
 use crate::*;
+use twinlaw_laws::{Archive, State};
 
 fn correct(target: EntryId) -> Value {
     json!({"kind": "correct", "target": target, "text": "typo"})
@@ -181,4 +182,23 @@ fn differing_verdicts_are_a_contest_that_scrap_wins() {
     assert_eq!((a.status(P), &a.reading(P)["contests"]), (Status::Scrapped, &json!([])));
     a.reject(dispose(failure, "no-defect"), Reason::Scrapped);
     a.reject(release(), Reason::Scrapped);
+}
+
+#[test]
+fn a_late_rework_of_a_measurement_that_passes_again_reopens_it() {
+    let mut here = revised();
+    let measurement = here.patch(measure("1.5"));
+    here.accept(revise("1.2"));
+    let mut there = peer(&here, 2);
+    there.accept(dispose(measurement, "rework"));
+    here.accept(revise("3"));
+    here.learn(&there);
+
+    // Each status leaves a sifted state, and the last but one has sifted the measurement out.
+    let (mut state, mut statuses) = (State::default(), Vec::new());
+    for held in here.lane(P).unwrap().runs() {
+        state.fold_next(held, &|id: &_| here.plan(id)).unwrap();
+        statuses.push(state.status());
+    }
+    assert_eq!(statuses[2..], [Status::Nonconforming, Status::InWork, Status::Nonconforming]);
 }

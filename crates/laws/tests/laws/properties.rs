@@ -133,8 +133,10 @@ fn a_sifting_that_is_kept_up_agrees_with_the_full_fold_after_every_run() {
         let (whole, mut rng) = (History::random(seed, 100).whole, Rng::with_seed(seed));
         let plans = |id: &_| whole.plan(id);
         for (part, lane) in lanes(&whole) {
+            let lane = if seed % 5 < 2 { Arc::new(with_lies(&lane, &mut rng)) } else { lane };
             let mut runs: Vec<_> =
                 lane.runs().iter().filter(|held| seed % 4 == 0 || !stops_sifting(&held.run)).collect();
+            runs.sort_by_key(|held| held.run.first_height());
             if seed % 3 == 0 {
                 runs.chunks_mut(6).for_each(|nearby| rng.shuffle(nearby));
             }
@@ -234,15 +236,7 @@ fn false_references_change_nothing_about_the_order_of_folding() {
     for seed in seeds(150) {
         let (whole, mut rng) = (History::random(seed, 100).whole, Rng::with_seed(seed));
         for (part, lane) in lanes(&whole) {
-            let mut lane = (*lane).clone();
-            let orders: Vec<_> = lane.runs().iter().filter_map(|held| Some(Answer::of(&held.run)?.order)).collect();
-            for held in lane.runs().to_vec() {
-                if let Some(lie) =
-                    (!orders.is_empty() && rng.bool()).then(|| lie(&held.run, &orders, &lane, &mut rng)).flatten()
-                {
-                    lane.add(Arc::new(lie));
-                }
-            }
+            let lane = with_lies(&lane, &mut rng);
             let expected = text(reading(&replay(&lane, &|id: &_| whole.plan(id)).unwrap(), part, &lane.heads()));
             assert_eq!(
                 text(reading(&fold_anyhow(&lane, &whole, &mut rng), part, &lane.heads())),
@@ -251,6 +245,17 @@ fn false_references_change_nothing_about_the_order_of_folding() {
             );
         }
     }
+}
+
+fn with_lies(lane: &Lane, rng: &mut Rng) -> Lane {
+    let mut lane = lane.clone();
+    let orders: Vec<_> = lane.runs().iter().filter_map(|held| Some(Answer::of(&held.run)?.order)).collect();
+    for held in lane.runs().to_vec() {
+        if let Some(lie) = (!orders.is_empty() && rng.bool()).then(|| lie(&held.run, &orders, &lane, rng)).flatten() {
+            lane.add(Arc::new(lie));
+        }
+    }
+    lane
 }
 
 /// A run like `run` that claims to have seen or replaced anything at all, and to be part of any order.
