@@ -21,6 +21,8 @@ const TICK_JOINS_MAX: usize = 1_000;
 /// out of reach count too, since they check them all later.
 const TICK_GAP_US_PER_PLANT: u64 = 1_000;
 const TICK_GAP_MS_MAX: u64 = 40;
+/// With no tick to make, keepers are chosen again at most this often. That sorts all plants, and every message wakes the core.
+const KEEPERS_LOOK_MS: u64 = 20;
 /// This many orders are worth a signature, and do not wait out the gap.
 const TICK_WORTHY_ORDERS: usize = 16;
 /// In a fleet too small for this gap, a plant's keepers may all be busy, and none may put it off.
@@ -59,6 +61,7 @@ pub(super) struct Plant {
     ticking: bool,
     wake_ms: Option<u64>,
     next_tick_ms: u64,
+    next_keepers_look_ms: u64,
     pub rest_until_ms: u64,
     witnessed_ms: u64,
     /// Entries have come since the last witness of the whole history.
@@ -161,6 +164,11 @@ impl Core {
             plant.wake_ms = Some(plant.next_tick_ms);
             return;
         }
+        if !wanted && now_ms < plant.next_keepers_look_ms {
+            plant.wake_ms = plant.blocked.due_ms();
+            return;
+        }
+        plant.next_keepers_look_ms = now_ms + KEEPERS_LOOK_MS;
         match self.keepers_to_declare(has_orders) {
             None if !wanted => self.plant.wake_ms = self.plant.blocked.due_ms(),
             keepers => self.start_tick(witness_due, keepers),

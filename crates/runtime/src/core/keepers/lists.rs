@@ -113,9 +113,11 @@ impl Core {
             .filter(|plant| plant.responsive && !keepers.failed.contains(&plant.enrolment.id()))
             .filter(|plant| plant.standing.vouches && self.may_keep(plant.enrolment.name()))
             .collect();
+        // Among equals each plant takes those after its own id, or a whole site would have the same keepers and replace them at once.
+        let own = self.replica.identity().id();
         candidates.sort_by_key(|plant| {
             let id = plant.enrolment.id();
-            (keepers.late.contains(&id), !plant.ready, plant.round_trip_ms.unwrap_or(u64::MAX), id)
+            (keepers.late.contains(&id), !plant.ready, plant.round_trip_ms.unwrap_or(u64::MAX), id < own, id)
         });
         // A plant may have two links, and so may a clone of it.
         let mut listed = BTreeSet::new();
