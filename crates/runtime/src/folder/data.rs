@@ -1,11 +1,11 @@
 use super::FolderError;
+use super::copied::Births;
 use super::files::{self, ENROLMENT, KEY};
 use crate::{Options, Replica};
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
-use twinlaw_exchange::STANDING_NOTE;
+use std::time::Duration;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Enrolment, Identity, Invalid, PublicKey, Role, SecretKey};
 use twinlaw_store::RealDisk;
@@ -14,7 +14,6 @@ use twinlaw_store::RealDisk;
 const LOCK_TRIES: u32 = 200;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
-const BIRTH_NOTE: &str = "born";
 const API_TOKEN: &str = "api-token";
 const STORE: &str = "store";
 
@@ -104,24 +103,11 @@ impl DataFolder {
         let identity = self.identity()?;
         let seed = u64::from_le_bytes(*files::random_bytes().first_chunk().expect("8 of 32 bytes"));
         let options = Options::new(&identity, seed);
-        let replica = Replica::open(Arc::new(RealDisk::open(&self.store_path())?), identity, seed, options)?;
-        if replica.role() == Role::Plant {
-            self.distrust_if_copied(&replica)?;
-        }
+        let disk = Arc::new(RealDisk::open(&self.store_path())?);
+        let births = Births::of(&self.store_path()).filter(|_| identity.role() == Role::Plant);
+        let replica = Replica::open(disk, identity, seed, options)?;
+        births.map_or(Ok(()), |births| births.distrust_if_new(&replica))?;
         Ok(replica)
-    }
-
-    /// A copy of a folder may be old, so it must not vouch for other plants as the original did. No copying tool keeps
-    /// a folder's time of birth, though some file systems have none.
-    fn distrust_if_copied(&self, replica: &Replica) -> crate::Result<()> {
-        let born = self.store_path().metadata().and_then(|folder| folder.created()).ok();
-        let Some(born) = born.and_then(|born| born.duration_since(UNIX_EPOCH).ok()) else { return Ok(()) };
-        let born = born.as_nanos().to_be_bytes();
-        if replica.note(BIRTH_NOTE).is_none_or(|noted| noted != born[..]) {
-            replica.set_note(STANDING_NOTE, None)?;
-            replica.set_note(BIRTH_NOTE, Some(&born))?;
-        }
-        Ok(())
     }
 
     /// The owner's token, which may do everything.

@@ -1,6 +1,7 @@
 //! The two folders that hold keys: a fleet's, which stays with its operator, and each node's data folder.
 
 mod backup;
+mod copied;
 mod data;
 mod files;
 mod fleet;

@@ -81,6 +81,12 @@ fn a_plants_folder_vouches_after_a_restart_or_a_move_and_a_copy_of_it_does_not()
     let has_standing = |path| open(path).note(twinlaw_exchange::STANDING_NOTE).is_some();
     let has_births = copy.metadata().unwrap().created().is_ok();
     assert_eq!((has_standing(&moved), has_standing(&copy)), (true, !has_births));
+
+    // As `rsync -a` puts a file back.
+    let (notes, new) = (moved.join("store/notes"), moved.join("new"));
+    assert!(std::process::Command::new("cp").arg("-p").args([&notes, &new]).status().unwrap().success());
+    std::fs::rename(new, notes).unwrap();
+    assert_eq!(has_standing(&moved), !has_births);
 }
 
 #[test]

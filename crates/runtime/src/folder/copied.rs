@@ -1,0 +1,45 @@
+//! Noticing that a plant's store was put back from a copy. It may be old, so it must not vouch as the original did.
+//!
+//! Copying cannot set a time of birth. This misses a snapshot, a copy that is written over the same files, and any file
+//! system that keeps no such time.
+
+use super::files::list_folder;
+use crate::{Replica, Result};
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+use twinlaw_exchange::STANDING_NOTE;
+use twinlaw_history::cbor::Codec;
+
+const NOTE: &str = "births";
+
+pub(super) struct Births {
+    folder_ns: u64,
+    /// The latest of a file that was changed before it was born, as one is that `rsync -a` has replaced.
+    copied_file_ns: u64,
+}
+
+fn since_1970_ns(time: SystemTime) -> Option<u64> {
+    time.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok()
+}
+
+impl Births {
+    /// Call this before anything is written to the store.
+    pub fn of(store: &Path) -> Option<Births> {
+        let if_copied = |path: &Path| {
+            let file = path.metadata().ok()?;
+            let born = file.created().ok()?;
+            since_1970_ns(born).filter(|_| file.modified().is_ok_and(|changed| changed < born))
+        };
+        let copied_file_ns = list_folder(store).ok()?.iter().filter_map(|path| if_copied(path)).max().unwrap_or(0);
+        Some(Births { folder_ns: since_1970_ns(store.metadata().ok()?.created().ok()?)?, copied_file_ns })
+    }
+
+    pub fn distrust_if_new(self, replica: &Replica) -> Result<()> {
+        let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
+        if noted.is_none_or(|(folder_ns, file_ns)| folder_ns != self.folder_ns || file_ns < self.copied_file_ns) {
+            replica.set_note(STANDING_NOTE, None)?;
+            replica.set_note(NOTE, Some(&(self.folder_ns, self.copied_file_ns).to_cbor()))?;
+        }
+        Ok(())
+    }
+}
