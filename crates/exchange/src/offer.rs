@@ -99,6 +99,7 @@ impl Exchange {
     pub(crate) fn outcome_for(&self, id: LinkId, writer: WriterId, tip: Tip) -> Option<Outcome> {
         match self.outcome_of(writer, tip)? {
             Outcome::Shelved(None) if self.may_fill_gap(id, (writer, tip)) => None,
+            Outcome::Shelved(Some(_)) if self.is_given_up_for_plant(id, (writer, tip)) => Some(Outcome::Shelved(None)),
             Outcome::Shelved(Some(problem)) if self.was_left_unsupported(id, writer, tip) => {
                 // A tablet that carries a suffix without its causes must not have every sync fail for ever.
                 Some(if self.is_beyond_help(id, (writer, tip)) {
@@ -201,6 +202,9 @@ impl Exchange {
         let admitted = matches!(outcome, Outcome::Held { .. });
         if mesh && (admitted || (durable && writer == self.me)) && peer != self.me {
             self.out.push_back(Output::Notice(Notice::Kept { plant: peer, writer, tip, admitted }));
+        }
+        if mesh && peer == writer && matches!(outcome, Outcome::Shelved(_)) {
+            self.on_shelved_by_writer((writer, tip));
         }
         if let Outcome::Problem(Problem::Refused(reason)) = &outcome {
             self.note_refusal(Some(id), true, reason);

@@ -152,11 +152,10 @@ impl Exchange {
 
     /// Whether an overdue suffix's writer will not bring the causes that it lacks.
     fn is_hopeless(&self, waiting: &Waiting) -> bool {
-        let is_tick = waiting.suffix().seals().iter().all(|seal| seal.role == Role::Plant);
+        let is_own = self.role == Role::Plant && waiting.suffix().seals().iter().all(|seal| seal.writer == self.me);
         let ahead = waiting.awaited().and_then(|key| self.waiting.get(&key));
-        // Before the longest wait, a suffix is overdue only if all plants have been heard.
         waiting.support.writer_lacks
-            || is_tick
+            || is_own
             || ahead.is_some_and(|ahead| ahead.support.is_stranded())
             || self.now.steady_ms >= waiting.since_ms + PATIENCE_MS
     }

@@ -56,6 +56,7 @@ fn a_kept_tick_whose_cause_is_on_no_plant_keeps_none_from_starting_and_is_read_w
         assert_eq!((status.deferred.len(), status.stranded[0].writer.as_str()), (0, "west"));
     }
     assert_eq!(world.read(north, "C").unwrap()["status"], "held", "what does not build on the lost cause is adopted");
+    world.sync(south, west).unwrap();
 
     world.kill(north);
     world.run_for(3_000);
@@ -70,22 +71,40 @@ fn a_kept_tick_whose_cause_is_on_no_plant_keeps_none_from_starting_and_is_read_w
     assert_eq!(world.status(west).unwrap().exchange.stranded.len(), 0);
 }
 
-#[test]
-fn a_tick_has_one_copy_while_only_its_plant_has_a_cause() {
-    let Fleet { mut world, north, tablet, .. } = split_fleet();
+/// North has built its view on a shift of A, which now takes the other plants over 20 s to fetch.
+fn with_slow_cause() -> Fleet {
+    let mut fleet = split_fleet();
+    let Fleet { ref mut world, north, tablet, .. } = fleet;
     world.heal();
     world.run_until_quiet();
     world.isolate(&[north, tablet]);
     let mut rng = fastrand::Rng::with_seed(1);
-    for _ in 0..40 {
+    for _ in 0..350 {
         let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(1_000).collect();
         world.record(tablet, &json!({"kind": "note", "part": "A", "text": text}).to_string()).unwrap();
     }
     world.sync(tablet, north).unwrap();
     world.run_for(3_000);
-    world.timing.bytes_per_ms = 3;
+    world.timing.bytes_per_ms = 10;
     world.heal();
     world.run_for(500);
+    fleet
+}
+
+#[test]
+fn no_piece_of_a_tick_is_adopted_while_its_writer_has_the_cause() {
+    let mut fleet = with_slow_cause();
+    fleet.world.order(fleet.north, &holds_of_a_and_c()).unwrap();
+    fleet.world.run_for(20_000);
+    assert!(fleet.world.status(fleet.south).unwrap().exchange.deferred[0].durable);
+    fleet.world.run_for(60_000);
+    assert_eq!(fleet.world.read(fleet.south, "A").unwrap()["status"], "held");
+    assert_eq!(fleet.adopted(), 0);
+}
+
+#[test]
+fn a_tick_has_one_copy_while_only_its_plant_has_a_cause() {
+    let Fleet { mut world, north, .. } = with_slow_cause();
     assert!(world.order(north, &hold("C")).unwrap().copies >= 2, "it does not build on the shift");
     assert_eq!(world.order(north, &hold("A")).unwrap().copies, 1);
     world.run_for(60_000);
