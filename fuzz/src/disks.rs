@@ -24,6 +24,10 @@ fn sum(bytes: &[u8], a: u64, b: u64) -> u64 {
     xxh3_64([xxh3_64(bytes), a, b].map(u64::to_le_bytes).as_flattened())
 }
 
+fn sum_bytes(kind: u8) -> usize {
+    if [COMMIT, MARK].contains(&kind) { 4 } else { 8 }
+}
+
 fn write(disk: &MemoryDisk, name: &str, bytes: &[u8]) {
     disk.create(name).unwrap().write_at(0, bytes).unwrap();
 }
@@ -52,7 +56,8 @@ pub fn records(input: &[u8]) -> Option<()> {
         log.extend(header.to_le_bytes());
         for (index, chunk) in (0..).zip(payload.chunks(CHUNK_BYTES).chain(payload.is_empty().then_some(payload))) {
             log.extend(chunk);
-            log.extend(sum(chunk, header.into(), if kind == MARK { position } else { index }).to_le_bytes());
+            let sum = sum(chunk, header.into(), if kind == MARK { position } else { index });
+            log.extend(&sum.to_le_bytes()[..sum_bytes(kind)]);
         }
     }
     LOGS.iter().zip(logs).for_each(|(name, log)| write(&disk, &format!("{name}.v1.{:012x}", 0), &log));
@@ -68,11 +73,12 @@ pub fn record_seeds() -> Vec<Vec<u8>> {
             let bytes: Vec<u8> =
                 names(disk, &format!("{log}.")).iter().flat_map(|name| disk.map(name).unwrap()).collect();
             let mut rest = &bytes[..];
-            while let Some((header, after)) = rest.split_first_chunk() {
+            // A log may end in zeros.
+            while let Some((header, after)) = rest.split_first_chunk().filter(|(header, _)| **header != [0; 4]) {
                 let (kind, len) = (header[3] >> 4, u32::from_le_bytes(*header) as usize & ((1 << 28) - 1));
                 assert!(len <= CHUNK_BYTES && (kind != COMMIT || len == 8), "the fixtures' records are small");
                 pieces.push((file << 4 | kind, after[..len].to_vec()));
-                rest = &after[len + 8..];
+                rest = &after[len + sum_bytes(kind)..];
             }
         }
         for (file, name) in (LOGS.len() as u8..).zip(SMALL_FILES) {
