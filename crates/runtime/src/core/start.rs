@@ -131,12 +131,15 @@ impl Core {
                 .partition(|name| heard.contains_key(*name));
             // A revoked keeper can never be heard. It may have been one of a tick's two, so the others must be.
             let spare = (quorum(list.len()) - 1).saturating_sub(list.len() - keepers.len());
+            let why = match emptied.is_empty() {
+                true => String::new(),
+                false => format!(", since the disk of {} may have lost what it kept", listed(emptied.clone())),
+            };
             if emptied.len() > spare {
-                let (unheard, emptied) = (listed(unheard), listed(emptied));
-                return Some(format!("waiting for {unheard}, since the disk of {emptied} may have lost what it kept"));
+                return Some(format!("waiting for {}{why}", listed(unheard)));
             }
             if let needed @ 1.. = (emptied.len() + absent.len()).saturating_sub(spare) {
-                return Some(format!("waiting for {needed} of its keepers {}", listed(absent)));
+                return Some(format!("waiting for {needed} of its keepers {}{why}", listed(absent)));
             }
         }
         // A first list counts only once a majority has it. A disk that was empty also needs the other plants' first
