@@ -15,6 +15,7 @@
 //! | `causes`, `support`, `orphans` | holding a deferred suffix's causes, and when to adopt them |
 //! | `sealing`, `carry` | a tablet's own packs, and those that it carries |
 //! | `lag` | catching up on ticks from far behind |
+//! | `spacing` | holding back a flood of bulk work |
 //! | `push` | sending ticks to every plant |
 //! | `spread` | which plants have a large suffix, so that ticks do not build on it too early |
 //! | `lone` | whether a tick's causes are on another plant |
@@ -49,6 +50,7 @@ mod sealing;
 mod seam;
 mod shelf;
 mod source;
+mod spacing;
 mod spread;
 mod status;
 mod stream;
@@ -124,6 +126,7 @@ pub struct Exchange {
     downloads: download::Downloads,
     uploads: upload::Uploads,
     intake: intake::Intake,
+    spacing: spacing::Spacing,
     waiting: room::Room,
     retries: waiting::Retries,
     shelf: shelf::Shelf,
@@ -170,6 +173,7 @@ impl Exchange {
             downloads: Default::default(),
             uploads: Default::default(),
             intake: Default::default(),
+            spacing: Default::default(),
             waiting: Default::default(),
             retries: Default::default(),
             shelf: Default::default(),
@@ -242,7 +246,10 @@ impl Exchange {
     pub fn wake_ms(&self) -> u64 {
         let idle = self.links.is_empty() && self.dialler.is_idle() && self.waiting.is_empty();
         let sweep_ms = self.swept_ms + if idle { 20 * SWEEP_MS } else { self.sweep_ms() };
-        [self.intake.wake_ms(), self.bundles.wake_ms()].into_iter().flatten().fold(sweep_ms, u64::min)
+        [self.intake.wake_ms(), self.spacing.wake_ms(), self.bundles.wake_ms()]
+            .into_iter()
+            .flatten()
+            .fold(sweep_ms, u64::min)
     }
 
     fn sweep_ms(&self) -> u64 {

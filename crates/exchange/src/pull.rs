@@ -47,6 +47,11 @@ pub(crate) enum Haste {
 }
 
 impl Haste {
+    /// For suffixes that have come. A tablet's goes before what orders wait for, since no plant has saved it yet.
+    pub fn place_in_line(self) -> (bool, Haste) {
+        (!matches!(self, Haste::Cause | Haste::Handed), self)
+    }
+
     /// Whether such pulls are spread over the holders.
     fn is_shared_out(self) -> bool {
         matches!(self, Haste::Awaited | Haste::Announced)

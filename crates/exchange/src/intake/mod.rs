@@ -12,6 +12,8 @@ pub(crate) use import::admit;
 use crate::arrival::Arrival;
 use crate::download::Purpose;
 use crate::message::TransferId;
+use crate::pull::Haste;
+use crate::spacing::Work;
 use crate::{Class, Exchange, Host, LinkId, Reply};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -34,10 +36,6 @@ const GIANT_BYTES: u64 = 8 << 20;
 const USUAL_COMPRESSION: u64 = 16;
 /// Pushes that nobody waits for share an fsync with all that come within this long.
 const GATHER_MS: u64 = 20;
-/// A reference shift, which is the unit for spacing imports.
-const SHIFT_BYTES: u64 = 400 << 10;
-/// Spacing that was not used is saved up for this long, so that only a flood feels it.
-const BURST_MS: u64 = 500;
 
 /// The outcome of a suffix from a file.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
@@ -92,11 +90,6 @@ pub(crate) struct Intake {
     files_started: u64,
     /// The earliest time for the next batch of pushes.
     gathered_ms: u64,
-    /// The time that a shift's worth of large suffixes is given, and when the next may start.
-    gap_ms: u64,
-    spaced_ms: u64,
-    is_held_back: bool,
-    pub is_busy: bool,
     /// A job is importing a group.
     is_grouping: bool,
     /// The earliest time for the next, and whether any suffix waits for that.
@@ -117,11 +110,11 @@ impl Intake {
         queue.spools.push_back((Arc::new(Arrival::new(spool)), origin));
     }
 
-    /// When small suffixes that are gathering, or a large suffix that is held back, should be imported.
+    /// When small suffixes that are gathering should be imported.
     pub fn wake_ms(&self) -> Option<u64> {
         let gathered_ms = self.queues.get(&Source::Pushed).filter(|queue| !queue.busy).map(|_| self.gathered_ms);
         let grouped_ms = (self.awaits_group && !self.is_grouping).then_some(self.grouped_ms);
-        [gathered_ms, grouped_ms, self.is_held_back.then_some(self.spaced_ms)].into_iter().flatten().min()
+        gathered_ms.into_iter().chain(grouped_ms).min()
     }
 
     /// None once everything from this source has been dealt with.
@@ -147,7 +140,7 @@ impl Exchange {
             return;
         }
         // A writer needs only some of its keepers, so a busy one leaves it to the others.
-        if keep && !self.intake.is_busy {
+        if keep && !self.spacing.is_busy {
             self.intake.gathered_ms = 0;
         }
         let mut spool = self.host.store().spool();
@@ -158,12 +151,6 @@ impl Exchange {
                 Some(Origin { link: Some(link), tablet: None, keep, handed: false, single: true }),
             );
         }
-    }
-
-    /// Spaces the imports of large suffixes from peers: this long for each reference shift's worth of bytes. A plant that
-    /// `is_busy` with its own orders also commits others' ticks less often.
-    pub fn set_pace(&mut self, gap_ms: u64, is_busy: bool) {
-        (self.intake.gap_ms, self.intake.is_busy) = (gap_ms, is_busy);
     }
 
     pub(crate) fn start_imports(&mut self) {
@@ -177,15 +164,17 @@ impl Exchange {
         // Only large suffixes that are pulled have a place in line. A stream has one batch under way at a time, and
         // until it ends the plant may be missing holds.
         let place = |(source, queue): (&Source, &Queue)| match source {
-            Source::Transfer(transfer) if queue.bytes > URGENT_BYTES => (self.pulls.haste_of(*transfer), *source),
+            Source::Transfer(transfer) if queue.bytes > URGENT_BYTES => {
+                (self.pulls.haste_of(*transfer).map(Haste::place_in_line), *source)
+            }
             _ => (None, *source),
         };
         let now_ms = self.now.steady_ms;
-        (self.intake.is_held_back, self.intake.awaits_group) = (false, false);
+        self.spacing.begin(Work::Import);
+        self.intake.awaits_group = false;
         let mut group = Vec::new();
-        for (haste, source) in BTreeSet::from_iter(idle.map(place)) {
-            if haste.is_some() && now_ms < self.intake.spaced_ms {
-                self.intake.is_held_back = true;
+        for (place, source) in BTreeSet::from_iter(idle.map(place)) {
+            if place.is_some() && !self.spacing.may_start(Work::Import, now_ms) {
                 break;
             }
             let may_group = self.is_small_from_tablet(source);
@@ -196,9 +185,8 @@ impl Exchange {
                 continue;
             }
             let bytes = self.start_import(source, may_group.then_some(&mut group));
-            if haste.is_some() {
-                let cost_ms = (self.intake.gap_ms * bytes.min(BATCH_BYTES)).div_ceil(SHIFT_BYTES);
-                self.intake.spaced_ms = self.intake.spaced_ms.max(now_ms.saturating_sub(BURST_MS)) + cost_ms;
+            if place.is_some() {
+                self.spacing.started(Work::Import, bytes, now_ms);
             }
         }
         if !group.is_empty() {

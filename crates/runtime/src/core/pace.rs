@@ -1,16 +1,16 @@
-//! How fast a plant that is taking orders may import large suffixes.
+//! How fast a plant that is taking orders may import large suffixes and answer long work lists.
 //!
 //! A low priority is not enough. Each import also brings work that has none: its packets, its write, its turn at the
 //! commit lock. So imports are spaced, further while ticks are slow and less far while they are quick.
 
 /// A tick is slow if it takes this much longer than twice the quickest of late.
 const SLOW_MS: f64 = 10.0;
-/// The least and the most time for a reference shift's worth of bytes.
+/// The least and the most time for a reference shift's worth of work. At the most, the reference storm takes 150 s.
 const GAP_MS_MIN: f64 = 8.0;
-const GAP_MS_MAX: f64 = 50.0;
-/// These balance when about one tick in ten is slow.
+const GAP_MS_MAX: f64 = 40.0;
+/// These balance when about one tick in twenty is slow.
 const AFTER_SLOW: f64 = 1.25;
-const AFTER_QUICK: f64 = 0.975;
+const AFTER_QUICK: f64 = 0.988;
 /// With no orders for this long, nothing is held back.
 const IDLE_MS: u64 = 2_000;
 
@@ -58,6 +58,6 @@ mod tests {
     fn only_ticks_that_became_slow_hold_imports_back() {
         assert_eq!(gap_after([3].into_iter().chain([40; 20])), GAP_MS_MAX as u64);
         assert_eq!(gap_after([40; 20]), GAP_MS_MIN as u64);
-        assert_eq!(gap_after([3].into_iter().chain([40; 20]).chain([3; 100])), GAP_MS_MIN as u64);
+        assert_eq!(gap_after([3].into_iter().chain([40; 20]).chain([3; 200])), GAP_MS_MIN as u64);
     }
 }
