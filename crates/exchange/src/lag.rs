@@ -21,7 +21,7 @@ impl Exchange {
         self.now.steady_ms < self.lagging_until_ms
     }
 
-    fn is_plant(&self, writer: WriterId) -> bool {
+    pub(crate) fn is_plant(&self, writer: WriterId) -> bool {
         self.view.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Plant)
     }
 

@@ -66,7 +66,7 @@ impl Exchange {
     pub(crate) fn on_shown(&mut self, id: LinkId, tips: Vec<ChainTip>, opening: bool) {
         let (snapshot, lagging) = (self.host.store().snapshot(), self.is_lagging());
         for (writer, tip) in tips {
-            if (!opening && !lagging && self.pulls.is_coming(writer))
+            if (!opening && self.is_left_to_queue(id, writer, lagging))
                 || snapshot.holds_seal(writer, tip).unwrap_or(false)
             {
                 continue;
@@ -82,6 +82,16 @@ impl Exchange {
                 link.behind.tips.insert((writer, tip));
             }
         }
+    }
+
+    /// Suffixes that are in the queue are left to it, so that missing ticks do not wait behind them. A plant that lags
+    /// leaves only the shifts that this peer says are spreading, until a stream shows that ticks build on those.
+    fn is_left_to_queue(&self, id: LinkId, writer: WriterId, lagging: bool) -> bool {
+        if !lagging {
+            return self.pulls.is_coming(writer);
+        }
+        let has_failed = self.links.get(&id).is_none_or(|link| link.behind.failures > 0);
+        !has_failed && !self.is_plant(writer) && self.pulls.offerers(writer).any(|offerer| offerer == id)
     }
 
     pub(crate) fn on_compared(&mut self, id: LinkId, opening: bool) {
@@ -117,10 +127,11 @@ impl Exchange {
             held.into_iter().for_each(|(writer, _)| self.settle_owed(writer));
             return self.start_stream(id);
         }
-        // Suffixes that are in the queue are left to it, so that a few missing ticks do not wait behind them.
-        let everything = !link.mesh || lagging || behind.failures > 0 || !self.host.is_ready();
-        let tips: Vec<_> =
-            behind.tips.iter().filter(|(writer, _)| everything || !pulls.is_coming(*writer)).copied().collect();
+        let everything = !link.mesh || behind.failures > 0 || !self.host.is_ready();
+        let mut tips = Vec::from_iter(behind.tips.iter().copied());
+        tips.retain(|(writer, _)| everything || !self.is_left_to_queue(id, *writer, lagging));
+        let link = self.links.get_mut(&id).expect("it was just found");
+        let behind = &mut link.behind;
         self.pulls.due = true;
         if tips.is_empty() {
             behind.due_ms = now_ms + if behind.tips.is_empty() { 0 } else { GRACE_MS };

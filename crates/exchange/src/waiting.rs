@@ -18,9 +18,11 @@ const ASK_AGAIN_MS: u64 = 2_000;
 /// With more chains than this waiting, their causes are looked for at each sweep and not at each commit.
 const EAGER_CHAINS_MAX: usize = 64;
 
-/// How many of a chain's suffixes are tried again at once: more while most get in, and fewer while most do not.
+/// How many of a chain's suffixes are tried again at once: more while some chain's all get in, and otherwise fewer. Ticks
+/// wait for a batch, so the more chains it has, the fewer of each it takes.
 const DEPTH_MIN: usize = 8;
 const DEPTH_MAX: usize = 256;
+const BATCH_SUFFIXES: usize = 1_024;
 
 /// When to try waiting suffixes again.
 #[derive(Debug, Default)]
@@ -133,18 +135,19 @@ impl Exchange {
         }
         let snapshot = self.host.store().snapshot();
         let is_large = |waiting: &Waiting| waiting.suffix().size_bytes() > crate::spread::PUSH_BYTES_MAX;
-        let (mut ready, mut young) = ([Vec::new(), Vec::new()], Vec::new());
+        let (mut ready, mut hopeful) = ([Vec::new(), Vec::new()], Vec::new());
         for ((writer, tip), waiting) in room.heads() {
             let moot = snapshot.holds_seal(*writer, *tip).unwrap_or(false);
             if moot || snapshot.holds(waiting.missing()).unwrap_or(false) {
                 ready[usize::from(is_large(waiting))].push((*writer, *tip));
-            } else if !is_large(waiting) && now_ms < waiting.since_ms + 1_000 {
-                young.push((*writer, *tip));
+            } else if !is_large(waiting) && (now_ms < waiting.since_ms + 1_000 || waiting.is_tick_lacking_entry()) {
+                hopeful.push((*writer, *tip));
             }
         }
-        // Ticks of different plants wait for each other, and one batch lets them all through with one fsync.
+        // Ticks of different plants wait for each other, and one batch lets them all through with one fsync. A batch for
+        // each step of that would be slower than they were written.
         if !ready[0].is_empty() {
-            ready[0].append(&mut young);
+            ready[0].append(&mut hopeful);
         }
         (self.retries.looked_ms, self.retries.due) = (now_ms, false);
         for (large, mut starts) in ready.into_iter().enumerate() {
@@ -154,7 +157,7 @@ impl Exchange {
             // From each chain's first that can get in. Any number before it, as on a fork's other branch, may never.
             starts.sort_by_key(|(writer, _)| *writer);
             starts.dedup_by_key(|(writer, _)| *writer);
-            let depth = self.retries.depth.clamp(DEPTH_MIN, DEPTH_MAX);
+            let depth = self.retries.depth.min(BATCH_SUFFIXES / starts.len()).clamp(DEPTH_MIN, DEPTH_MAX);
             let chains = starts.iter().flat_map(|start| self.waiting.from(*start).take(depth));
             let mut batch: Vec<_> = chains.filter(|(_, waiting)| large == 1 || !is_large(waiting)).collect();
             batch.sort_by_key(|(_, waiting)| waiting.since_ms);
@@ -167,8 +170,11 @@ impl Exchange {
                 |host| intake::admit(host, suffixes, false),
                 move |exchange, fates| {
                     exchange.retries.running[large] = false;
-                    let again = fates.iter().filter(|fate| matches!(fate, Fate::Deferred { .. })).count();
-                    exchange.retries.depth = if 2 * again < fates.len() { 2 * depth } else { depth / 2 };
+                    let mut gone = BTreeMap::<WriterId, usize>::new();
+                    for ((writer, _), fate) in keys.iter().zip(&fates) {
+                        *gone.entry(*writer).or_default() += usize::from(!matches!(fate, Fate::Deferred { .. }));
+                    }
+                    exchange.retries.depth = if gone.values().any(|n| *n == depth) { 2 * depth } else { depth / 2 };
                     keys.into_iter().zip(fates).for_each(|(key, fate)| exchange.on_retried(key, fate));
                 },
             );

@@ -13,7 +13,7 @@ use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Tip, WriterId};
+use twinlaw_history::{Role, Tip, WriterId};
 use twinlaw_store::{Missing, Verified};
 
 /// Limits on suffixes that wait in memory only. Their sender still has them.
@@ -63,6 +63,11 @@ impl Waiting {
     /// It is durable, and has yet to be read.
     pub fn is_open(&self) -> bool {
         self.shelved && !self.adopted
+    }
+
+    /// Another waiting tick may have what such a one lacks.
+    pub fn is_tick_lacking_entry(&self) -> bool {
+        !self.adopted && self.awaited().is_none() && self.suffix.seals().iter().all(|seal| seal.role == Role::Plant)
     }
 
     /// The seal that it waits for, if that is what it lacks.

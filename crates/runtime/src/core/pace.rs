@@ -5,9 +5,12 @@
 
 /// A tick is slow if it takes this much longer than twice the quickest of late.
 const SLOW_MS: f64 = 10.0;
-/// The least and the most time for a reference shift's worth of work. At the most, the reference storm takes 150 s.
+/// The least and the most time for a reference shift's worth of work. At the most, the reference storm takes 160 s.
 const GAP_MS_MIN: f64 = 8.0;
-const GAP_MS_MAX: f64 = 40.0;
+const GAP_MS_MAX: f64 = 42.0;
+/// A plant whose orders take this much longer than its quickest tick is about to fall behind for good, and goes further.
+const LATE_MS: f64 = 150.0;
+const LATE_GAP_MS_MAX: f64 = 150.0;
 /// These balance when about one tick in twenty is slow.
 const AFTER_SLOW: f64 = 1.25;
 const AFTER_QUICK: f64 = 0.988;
@@ -24,13 +27,19 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    /// A tick with orders has ended.
-    pub fn on_tick(&mut self, took_ms: u64, is_busy: bool, now_ms: u64) {
+    /// A tick with orders has ended. Half of them had been in the plant for `waited_ms`.
+    pub fn on_tick(&mut self, took_ms: u64, waited_ms: u64, is_busy: bool, now_ms: u64) {
         self.is_busy = is_busy;
         let took_ms = took_ms as f64;
         let quickest_ms = self.quickest_ms.map_or(took_ms, |quickest_ms| took_ms.min(quickest_ms + 0.005));
-        let factor = if took_ms > 2.0 * quickest_ms + SLOW_MS { AFTER_SLOW } else { AFTER_QUICK };
-        self.gap_ms = (self.gap_ms * factor).clamp(GAP_MS_MIN, GAP_MS_MAX);
+        let most_ms = if waited_ms as f64 > 2.0 * quickest_ms + LATE_MS {
+            LATE_GAP_MS_MAX
+        } else if took_ms > 2.0 * quickest_ms + SLOW_MS {
+            GAP_MS_MAX
+        } else {
+            GAP_MS_MIN
+        };
+        self.gap_ms = most_ms.clamp(self.gap_ms * AFTER_QUICK, self.gap_ms * AFTER_SLOW).max(GAP_MS_MIN);
         (self.quickest_ms, self.until_ms) = (Some(quickest_ms), now_ms + IDLE_MS);
     }
 
@@ -49,7 +58,7 @@ mod tests {
 
     fn gap_after(ticks_ms: impl IntoIterator<Item = u64>) -> u64 {
         let mut pace = Pace::default();
-        ticks_ms.into_iter().for_each(|took_ms| pace.on_tick(took_ms, false, 0));
+        ticks_ms.into_iter().for_each(|took_ms| pace.on_tick(took_ms, took_ms, false, 0));
         assert_eq!(pace.gap_ms(IDLE_MS), 0);
         pace.gap_ms(0)
     }
@@ -57,6 +66,7 @@ mod tests {
     #[test]
     fn only_ticks_that_became_slow_hold_imports_back() {
         assert_eq!(gap_after([3].into_iter().chain([40; 20])), GAP_MS_MAX as u64);
+        assert_eq!(gap_after([3].into_iter().chain([200; 20])), LATE_GAP_MS_MAX as u64);
         assert_eq!(gap_after([40; 20]), GAP_MS_MIN as u64);
         assert_eq!(gap_after([3].into_iter().chain([40; 20]).chain([3; 200])), GAP_MS_MIN as u64);
     }

@@ -100,6 +100,12 @@ struct Given {
 }
 
 impl Given {
+    /// When the middle one came, of the orders that have not had to wait for patches.
+    fn median_since_ms(&self) -> u64 {
+        let prompt: Vec<_> = self.orders.iter().filter(|submitted| !submitted.waited).collect();
+        prompt.get(prompt.len() / 2).map_or(self.started_ms, |submitted| submitted.since_ms)
+    }
+
     fn warmed(&self) -> Vec<Arc<Warmed>> {
         let mut warmed: Vec<_> = self.orders.iter().filter_map(|submitted| submitted.warmed.clone()).collect();
         warmed.dedup_by(|a, b| Arc::ptr_eq(a, b));
@@ -243,11 +249,12 @@ impl Core {
     }
 
     fn on_tick(&mut self, given: Given, output: Result<TickOutput>) {
+        if !given.orders.is_empty() {
+            let now_ms = self.now.steady_ms;
+            self.plant.pace.on_tick(now_ms - given.started_ms, now_ms - given.median_since_ms(), given.is_busy, now_ms);
+        }
         self.end_tick(&output, given.keepers);
         self.exchange.witnesses_sealed();
-        if !given.orders.is_empty() {
-            self.plant.pace.on_tick(self.now.steady_ms - given.started_ms, given.is_busy, self.now.steady_ms);
-        }
         let answers = match output {
             Ok(output) => output.answers,
             Err(error) => return given.orders.into_iter().for_each(|submitted| submitted.answer(Err(error.clone()))),
