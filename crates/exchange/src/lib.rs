@@ -246,7 +246,7 @@ impl Exchange {
     pub fn wake_ms(&self) -> u64 {
         let idle = self.links.is_empty() && self.dialler.is_idle() && self.waiting.is_empty();
         let sweep_ms = self.swept_ms + if idle { 20 * SWEEP_MS } else { self.sweep_ms() };
-        [self.intake.wake_ms(), self.spacing.wake_ms(), self.bundles.wake_ms()]
+        [self.intake.wake_ms(), self.spacing.wake_ms(), self.spread.wake_ms(), self.bundles.wake_ms()]
             .into_iter()
             .flatten()
             .fold(sweep_ms, u64::min)

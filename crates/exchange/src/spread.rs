@@ -6,9 +6,10 @@
 
 use crate::intake::Origin;
 use crate::level::{FIRST_TIP, LAST_TIP};
+use crate::link::encode;
 use crate::message::{ChainTip, Message, Offer, OfferKind};
 use crate::offer::hand;
-use crate::{Commit, Exchange, LinkId, Notice, Output};
+use crate::{Channel, Commit, Exchange, LinkId, Notice, Output};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use twinlaw_history::{Role, Tip, WriterId};
@@ -29,8 +30,10 @@ const PATIENCE_MS_PER_SUFFIX: u64 = 20;
 const PATIENCE_MS_MAX: u64 = 60_000;
 /// After this long, a suffix is settled whoever lacks it.
 const SPREAD_MS: u64 = 300_000;
-/// Announcements gather for this long, so that a storm costs few messages.
-const ANNOUNCE_MS: u64 = 5;
+/// Announcements gather for a millisecond for each suffix that is spreading, within these bounds, so that a storm costs few
+/// packets.
+const ANNOUNCE_MS_MIN: u64 = 5;
+const ANNOUNCE_MS_MAX: u64 = 150;
 /// In a fleet of more than twice this many plants, a suffix is first announced to this many near ones, and to the rest
 /// this much later. By then they are fetching it from those, so the plant with the most tablets does not send each
 /// shift to everyone.
@@ -75,7 +78,7 @@ pub(crate) struct Spread {
     /// How many plants were in reach when suffixes were last let settle, and when that was.
     reach: (usize, u64),
     unannounced: Vec<Offer>,
-    announced_ms: u64,
+    announce_ms: u64,
     /// Those that only the relays have been told of, with when the others are to be.
     relayed: VecDeque<(u64, Offer)>,
     /// The latest seals of each writer that this plant and another are known to hold.
@@ -94,6 +97,17 @@ impl Spread {
     fn at(&self, start: LogPosition) -> impl Iterator<Item = ChainTip> {
         let from = self.places.range((start, (WriterId([0; 32]), FIRST_TIP))..);
         from.map_while(move |((place, tip), _)| (*place == start).then_some(*tip))
+    }
+
+    pub fn wake_ms(&self) -> Option<u64> {
+        let relayed_ms = self.relayed.front().map(|(due_ms, _)| *due_ms);
+        relayed_ms.into_iter().chain((!self.unannounced.is_empty()).then_some(self.announce_ms)).min()
+    }
+
+    /// A plant that holds a suffix need not be told to hurry.
+    fn concerns(&self, offer: &Offer, link: LinkId) -> bool {
+        let lacks = |spreading: &Spreading| !spreading.holders.contains(&link);
+        offer.kind != OfferKind::Hurry || self.spreading.get(&(offer.writer, offer.tip)).is_some_and(lacks)
     }
 
     fn has_writer(&self, writer: WriterId) -> bool {
@@ -122,16 +136,12 @@ impl Exchange {
 
     /// An order waits for the suffixes that start at these places: they jump the queue at the plants that lack them.
     pub fn hurry(&mut self, starts: &[LogPosition]) {
-        let mut offers = Vec::new();
         for tip in starts.iter().flat_map(|start| self.spread.at(*start)).collect::<Vec<_>>() {
             let spreading = self.spread.spreading.get_mut(&tip).expect("its place goes with it");
             if spreading.hurried_ms.is_none() {
                 spreading.hurried_ms = Some(self.now.steady_ms);
-                offers.push(announcement(&tip, spreading, OfferKind::Hurry));
+                self.spread.unannounced.push(announcement(&tip, spreading, OfferKind::Hurry));
             }
-        }
-        if !offers.is_empty() {
-            self.send_to_plants(&Message::Offers(offers));
         }
     }
 
@@ -169,7 +179,7 @@ impl Exchange {
         let parts = suffix.parts().map(str::to_owned).collect();
         if let Some(spreading) = self.spread.spreading.get_mut(&(seal.writer, seal.tip)) {
             spreading.parts = parts;
-            self.spread.announced_ms = 0;
+            self.spread.announce_ms = self.spread.announce_ms.saturating_sub(ANNOUNCE_MS_MIN);
             self.relay((seal.writer, seal.tip));
         } else if seal.role == Role::Tablet && suffix.size_bytes() <= PUSH_BYTES_MAX {
             // The nearest plant's answer tells the tablet that two plants have it.
@@ -182,7 +192,7 @@ impl Exchange {
 
     fn relay(&mut self, tip: ChainTip) {
         let near = self.nearest_plants();
-        let is_it = |offer: &Offer| (offer.writer, offer.tip) == tip;
+        let is_it = |offer: &Offer| (offer.writer, offer.tip) == tip && offer.kind == OfferKind::Announce;
         let Some(index) = self.spread.unannounced.iter().position(is_it).filter(|_| near.len() > 2 * RELAYS) else {
             return;
         };
@@ -252,10 +262,17 @@ impl Exchange {
         while let Some((_, offer)) = self.spread.relayed.pop_front_if(|(due_ms, _)| *due_ms <= self.now.steady_ms) {
             self.spread.unannounced.push(offer);
         }
-        if !self.spread.unannounced.is_empty() && self.now.steady_ms >= self.spread.announced_ms + ANNOUNCE_MS {
-            self.spread.announced_ms = self.now.steady_ms;
-            let offers = std::mem::take(&mut self.spread.unannounced);
-            self.send_to_plants(&Message::Offers(offers));
+        if self.spread.unannounced.is_empty() || self.now.steady_ms < self.spread.announce_ms {
+            return;
+        }
+        self.spread.announce_ms =
+            self.now.steady_ms + (self.spread.len() as u64).clamp(ANNOUNCE_MS_MIN, ANNOUNCE_MS_MAX);
+        let all = std::mem::take(&mut self.spread.unannounced);
+        for link in self.spread.mesh.clone() {
+            let offers: Vec<_> = all.iter().filter(|offer| self.spread.concerns(offer, link)).copied().collect();
+            if !offers.is_empty() {
+                self.send_bytes(link, Channel::Urgent, encode(0, &Message::Offers(offers)));
+            }
         }
     }
 
