@@ -10,7 +10,7 @@
 //! | `offer`, `pull` | suffixes that are offered one at a time, and the queue for fetching them |
 //! | `follow`, `token`, `watch` | a work list, on the tablet and on the node that serves it |
 //! | `download`, `upload`, `source` | moving bytes, with flow control and resumption |
-//! | `order` | the order of packs in a tablet's file |
+//! | `causal` | the order of packs in a tablet's file |
 //! | `intake`, `waiting`, `room`, `shelf`, `parcel` | admitting suffixes, and holding those that are not admitted |
 //! | `causes`, `support`, `orphans` | holding a deferred suffix's causes, and when to adopt them |
 //! | `sealing`, `carry` | a tablet's own packs, and those that it carries |
@@ -25,6 +25,7 @@
 
 mod arrival;
 mod carry;
+mod causal;
 mod causes;
 mod compare;
 mod dial;
@@ -38,7 +39,6 @@ mod link;
 mod lone;
 mod message;
 mod offer;
-mod order;
 mod orphans;
 mod parcel;
 mod photo;

@@ -4,7 +4,7 @@ use super::Core;
 use super::blocked::Blocked;
 use super::keepers::{Declaration, Keepers};
 use super::pace::Pace;
-use super::queue::{ORDER_BYTES_MAX, ORDERS_MAX, Queue, Submitted};
+use super::queue::{ORDERS_MAX, QUEUED_BYTES_MAX, Queue, Submitted};
 use super::start::Start;
 use crate::{Answer, Code, Decision, Error, Result, TickInput, TickOutput, WaitingOrder, Warmed};
 use std::collections::{BTreeSet, VecDeque};
@@ -116,7 +116,7 @@ impl Given {
 impl Core {
     pub(super) fn check_room(&self, order: &WaitingOrder) -> Result<()> {
         let size_bytes = self.plant.queue.size_bytes() + self.plant.blocked.size_bytes();
-        if self.plant.unanswered() >= ORDERS_MAX || size_bytes > ORDER_BYTES_MAX {
+        if self.plant.unanswered() >= ORDERS_MAX || size_bytes > QUEUED_BYTES_MAX {
             return Err(Error::new(Code::Busy, "too many orders are waiting at this plant"));
         }
         self.check_copies_in_reach(order)

@@ -11,7 +11,7 @@ use twinlaw_exchange::Class;
 
 /// Orders that may be in the plant unanswered. Past either limit the answer is "retry later".
 pub(super) const ORDERS_MAX: usize = 20_000;
-pub(super) const ORDER_BYTES_MAX: usize = 256 << 20;
+pub(super) const QUEUED_BYTES_MAX: usize = 256 << 20;
 /// Jobs that load orders' lanes at once, and the orders that one takes.
 const WARMING_MAX: usize = 5;
 const WARM_ORDERS_MAX: usize = 16;

@@ -42,7 +42,7 @@ fn outline(pack: &Pack) -> Result<(Vec<Name>, Vec<Name>), Error> {
 
 /// Where each pack is in `spool`, with its length before it, in an order in which each follows the causes that the
 /// spool has. A pack is only ever moved later, so it still follows its writer's enrolment.
-pub(crate) fn causal(spool: &Spool, fleet: FleetId) -> Result<Vec<(u64, usize)>, Error> {
+pub(crate) fn sort(spool: &Spool, fleet: FleetId) -> Result<Vec<(u64, usize)>, Error> {
     let (mut packs, mut seals, mut offset) = (Vec::new(), HashSet::default(), 0);
     for bytes in spool.packs() {
         let pack = Pack::parse(bytes?, fleet)?;
