@@ -79,6 +79,18 @@ fn gallop<T>(sorted: &[T], is_before: impl Fn(&T) -> bool) -> usize {
     low + sorted[low..sorted.len().min(low + step - 1)].partition_point(is_before)
 }
 
+fn merged(mut a: &[Row], mut b: &[Row]) -> Vec<Row> {
+    let mut rows = Vec::with_capacity(a.len() + b.len());
+    while let ([x, ..], [y, ..]) = (a, b) {
+        // Either may come next, so this is written to need no branch.
+        let takes_a = x <= y;
+        rows.push(*std::hint::select_unpredictable(takes_a, x, y));
+        (a, b) = (&a[usize::from(takes_a)..], &b[usize::from(!takes_a)..]);
+    }
+    rows.extend(a.iter().chain(b));
+    rows
+}
+
 impl Index {
     /// Adds sorted rows, for records before `end`.
     pub fn push(&mut self, mut rows: Vec<Row>, end: u64) {
@@ -90,8 +102,7 @@ impl Index {
             && older.rows.len() <= 2 * rows.len()
             && older.rows.len() + rows.len() <= MAX_MERGED_ROWS
         {
-            rows = [&older.rows[..], &rows].concat();
-            rows.sort();
+            rows = merged(&older.rows, &rows);
             self.memory.pop();
         }
         self.memory.push(Arc::new(MemoryLayer::new(rows, end)));
@@ -117,7 +128,7 @@ impl Index {
                     .for_each(|row| keep(*row));
             }
         }
-        for layer in self.memory.iter().filter(|layer| layer.end > after.0) {
+        for layer in self.memory.iter().filter(|layer| layer.end > after.0 && layer.may_have(key)) {
             Bucket { key, rows: layer.rows_from(key), source: None }
                 .rows(numbers.clone())?
                 .iter()
@@ -162,6 +173,8 @@ impl Index {
             while let (Some(&key), Some(row)) = (keys.get(index), rows.first()) {
                 match key.cmp(&row.key()) {
                     std::cmp::Ordering::Less => index += gallop(&keys[index..], |&key| key < row.key()),
+                    // With more keys than rows, moving on in the rows skips more.
+                    std::cmp::Ordering::Greater if keys.len() < rows.len() && !layer.may_have(key) => index += 1,
                     std::cmp::Ordering::Greater => rows = layer.rows_from(key),
                     std::cmp::Ordering::Equal => {
                         visit(index, &Bucket { key, rows, source: None })?;

@@ -45,6 +45,18 @@ pub fn text_of(pack: &[u8]) -> Option<Vec<u8>> {
     is_bare.then(|| [&pack[..BARE_UNIQUE.start], &pack[BARE_UNIQUE.end..]].concat())
 }
 
+fn common_len(a: &[u8], b: &[u8]) -> usize {
+    let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
+    for (word, (a, b)) in words.enumerate() {
+        let difference = u64::from_le_bytes(*a) ^ u64::from_le_bytes(*b);
+        if difference != 0 {
+            return 8 * word + difference.trailing_zeros() as usize / 8;
+        }
+    }
+    let whole = a.len().min(b.len()) / 8 * 8;
+    whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()
+}
+
 impl Dictionary {
     pub fn new(position: u64, bytes: Vec<u8>) -> Dictionary {
         assert_eq!(bytes.len(), DICTIONARY_BYTES, "a dictionary is padded to its size");
@@ -61,14 +73,14 @@ impl Dictionary {
     pub fn abridge(&self, pack: &[u8]) -> Option<Vec<u8>> {
         let text = text_of(pack)?;
         let mut out = Vec::with_capacity(pack.len());
-        out.extend(self.position.to_le_bytes()[..POSITION_BYTES].iter().chain(&pack[BARE_UNIQUE]));
+        out.extend_from_slice(&self.position.to_le_bytes()[..POSITION_BYTES]);
+        out.extend_from_slice(&pack[BARE_UNIQUE]);
         let mut own_places = [0_u16; 1 << OWN_BITS];
         // The last copy ended at `written` in the text, and at `copied` in its source.
         let (mut written, mut copied, mut at) = (0, 0, 0);
         while at < text.len() {
             let (earlier, rest) = text.split_at(at);
-            let len_from =
-                |from| source(&self.bytes, earlier, from).iter().zip(rest).take_while(|(a, b)| a == b).count();
+            let len_from = |from| common_len(source(&self.bytes, earlier, from), rest);
             let in_step = copied + at - written;
             let (mut from, mut len) = (in_step, len_from(in_step));
             if rest.len() >= HASHED_BYTES {
