@@ -36,6 +36,11 @@ record "$scratch/lost" '{"kind":"measure","part":"blade","characteristic":"bore"
 "$twinlaw" sync --data "$scratch/lost" "$address"
 "$twinlaw" revoke "$scratch/fleet" --name lost --data plant
 "$twinlaw" sync --data tablet "$address"
+# This suffix stays on the tablet's shelf.
+start tablet "$scratch/far"
+record "$scratch/far" '{"kind":"tag","part":"casing","tag":"carried"}'
+"$twinlaw" send --data "$scratch/far" --output "$scratch/far.suffix"
+"$twinlaw" receive --data tablet "$scratch/far.suffix"
 # This one stays in the tablet's journal.
 record tablet '{"kind":"tag","part":"rotor","tag":"unsealed"}'
 

@@ -40,8 +40,11 @@ fn folders_and_an_export_of_format_version_1_still_open_and_go_on() {
     plant.call("POST", "/v1/orders", order("plan", hold("blade", "H-1"))).is_problem(409, "key-reused", &[]);
 
     assert_eq!(plant.reading("rotor")["tags"], json!([]));
+    plant.call("GET", "/v1/reading?part=casing", "").is_problem(404, "no-such-part", &[]);
+    assert_eq!(tablet.call("GET", "/v1/worklist", "").json()["parts"], json!(["blade", "rotor"]));
     plant.accept("later", hold("rotor", "H-1"));
     tablet.sync(&plant).json();
     assert_eq!(plant.reading("rotor")["tags"], json!(["unsealed"]));
+    assert_eq!(plant.reading("casing")["tags"], json!(["carried"]));
     assert_eq!(plant.reading("rotor"), tablet.reading("rotor"));
 }
