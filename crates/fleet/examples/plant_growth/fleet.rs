@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::sync::mpsc::{IntoIter, sync_channel};
 use std::thread::Scope;
 use twinlaw_fleet::keys::Keys;
-use twinlaw_fleet::workload::inspection::{Inspector, UNIT};
+use twinlaw_fleet::workload::inspection::Inspector;
 use twinlaw_fleet::workload::{self, EPOCH_MS, Workload};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::entry::{Body, Decimal, Entry, Measure, Patch, Plan, Time};
+use twinlaw_history::entry::{Entry, Patch, Plan, Time};
 use twinlaw_history::{Header, Item, Lane, PlanId, RunBuilder, seal_suffix};
 use twinlaw_store::{LogPosition, Snapshot};
 
@@ -84,15 +84,8 @@ fn shift(
         let mut run = RunBuilder::new(identity.id(), &Header { part, nonce: [1; 8], parents: lane.heads(), seen });
         for index in 0..visit.measurements {
             let taken = inspector.measure(workload.drawing(visit.part), index);
-            let body = Body::Measure(Measure {
-                characteristic: &taken.characteristic.name,
-                value: Decimal::new(taken.value.0.into(), 4),
-                gauge: Some(taken.gauge),
-                unit: Some(UNIT),
-                ..Measure::default()
-            });
             let at = Time::saturating_from_unix_ms(taken.at_ms);
-            run.push(&Entry::Patch(Patch { at, by: Some(&inspector.name), source: None, body }));
+            run.push(&Entry::Patch(Patch { at, by: Some(&inspector.name), source: None, body: taken.body() }));
         }
         items.push(Item::Run(run.finish()?));
     }
