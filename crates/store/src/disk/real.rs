@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const LOCK_FILE: &str = "lock";
+const UNMAPPED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 
 /// A folder of the operating system's, locked against other processes for as long as this value lives.
 pub struct RealDisk {
@@ -87,7 +88,26 @@ impl Disk for RealDisk {
         // SAFETY: a mapped file must not change. The caller promises never to write it, `create` unlinks and never
         // truncates, and the folder's lock keeps other stores out.
         let map = unsafe { memmap2::Mmap::map(&file) }?;
-        Ok(Bytes::from_owner(map))
+        Ok(Bytes::from_owner(Mapped(Some(map))))
+    }
+}
+
+/// A removed file's space is freed by whoever unmaps it, at about a millisecond for 4 MB. That is the last holder of a
+/// snapshot, which may be a tick with the commit lock. So a large file is unmapped on a thread of its own.
+struct Mapped(Option<memmap2::Mmap>);
+
+impl AsRef<[u8]> for Mapped {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_ref().expect("only dropping takes it")
+    }
+}
+
+impl Drop for Mapped {
+    fn drop(&mut self) {
+        if let Some(map) = self.0.take_if(|map| map.len() > UNMAPPED_IN_PLACE_BYTES_MAX) {
+            // If there is no room for a thread, the closure is dropped here.
+            let _ = std::thread::Builder::new().name("unmap".into()).spawn(move || drop(map));
+        }
     }
 }
 
