@@ -5,8 +5,8 @@ answering work lists was the largest plant's largest cost. None of it had been p
 
 **The rig.** A run with the reference's ranking but a fraction of its length has no busy lanes: after 30 s, no tablet had
 100,000 entries to fetch. So the ranking was made steeper, until a tablet's shared parts had about 27,000 runs, as a busy
-tablet's would at the end of ten minutes. A program that became `lane_cost` then served that plant's lanes to new tablets.
-[The manual](../docs/performance-shapes.md) has the commands. All times are processor time on a machine with a load of 20 to 90
+tablet's would at the end of ten minutes. A program, `lane_cost` at `7383e43`, then served that plant's lanes to new tablets.
+All times are processor time on a machine with a load of 20 to 90
 on 32 cores, so builds ran in turn.
 
 ## 1. Proofs that were thrown away
@@ -89,10 +89,51 @@ from one place.
 order showed a second request after the fetch. It had just been added, so that the sync after an early fetch has nothing to state. Its
 locators loaded every busy lane that had come, and the cache kept them. It now repeats the locators of the first.
 
-## What is left
+## 7. At the reference size, the profile is flat
 
-With no limit on the link, busy lanes are bound by the tablet, at about 3 µs for an order's run, spread over parsing, two hashes
-and the index. That is under a million entries a second.
+`lane_cost` misled twice: it ran on the C library's allocator, where the product has jemalloc, and its tablets held nothing. It is gone.
+`plant_growth` plays the whole reference shift change into the largest plant, with tablets that hold what real ones do.
+
+| serving, % of a core; two pairs of runs, side by side | mean | minute 1 | minute 10 |
+| --- | --- | --- | --- |
+| `297e3bf` | 6.5, 6.7 | 3.2, 3.0 | 11.4, 11.3 |
+| with the changes below | 5.4, 5.5 | 2.6, 2.7 | 9.0, 8.9 |
+
+- **Lanes of 64 to 511 runs were loaded twice.** A tablet's own run is 125 entries high, so such a lane looked mostly held, and was put
+  in the lane cache to find out.
+- **A lane's first block was never used**, since a tablet has a few of its runs. A block that is seven eighths wanted now goes whole.
+- **zstd at level 1.** With `slow_link.py`, the median answer took 95, 89 and 88 ms at levels 3, 1 and -1, for 3,844, 3,891 and 3,890 kB.
+
+*Wrong guess: caches of its own would make serving cheaper.* With them and the finer steps of section 8, the median answer went from 87 to
+95 ms, as that rig's small log had mostly hit the shared caches. They stay for another reason: a thread of low priority held locks that ticks
+need, and pushed ticks' packs out. A busy plant also makes one step at a time, not two. And a commit used to mark each list that follows
+its part, where it now marks only those that have not been marked since they last asked. **What these three do for receipts was not measured.**
+
+What remains: finding and reading runs 49%, of which parsing is 14 and decompressing 12; compressing 15%; proofs 12%; encoding and hashing items 8%.
+
+| design that would avoid more | why it was not built |
+| --- | --- |
+| Keep the encoded tails of busy lanes | Orders and shared parts come from one ranking. So between two requests at the largest plant, any lane gains about 4,000 / 20 = 200 runs, half a tail |
+| Send stored frames as they are | A tablet would have to hold part of a sealed pack, with runs whose parents it lacks. That is a new format |
+| Fewer proofs | One for each writer's last run in a lane is the least that shows who wrote it |
+| Fetch from a quieter plant | A token is good at one plant only, so each sync would be a first contact |
+
+## 8. A fast link ran dry
+
+Cold lanes are made at about the speed of a 200 Mbit/s link, and steps that doubled from 64 lanes left it idle for each. They now start at 32 and
+grow by an eighth. `slow_link.py` became stricter at the same time: 20 different lists, each with a shift to seal and upload.
+
+| share of 200 Mbit/s, the median tablet | before | after |
+| --- | --- | --- |
+| One pair of runs with 12 tablets, at a load of 25 | 67% | 81% |
+| Three pairs with 20, at a load of 45 to 63 | 53, 35, 58% | 62, 36, 65% |
+
+That is still a miss. [The manual](../docs/performance-shapes.md#tablets-with-much-to-fetch) has the three gaps that are left. Asking while the
+shift is being sealed would close one, but needs a hello that promises more offers. With no shift at all the median sync took 201 ms in place of
+212, so it was not built. The reference fleet's slowest tablet took 2.4 s, ten times any of this. We think that it waited for a plant whose cores
+were full, where serving has the lowest priority, but did not confirm it.
+
+## Whole fleets
 
 As `experiments/growth/shapes.py` runs them, catch-up with 50,000 patches on as many parts went from 4.6 s at `e377cf2` to 0.57 s, and
 with a list of 20,000 parts from 3.6 s to 1.2 s. The first figure of each pair is one run, on a busier machine.

@@ -15,11 +15,10 @@ SHAPES = {
     "notes": lambda n: f"--tablets 4 --patches 500 --note-bytes 4000 --notes {40 * n} --photos {5 * n}",
     "assembly": lambda n: f"--patches 250 --tablets {30 * n} --assembly-tablets {30 * n}",
     "list": lambda n: f"--tablets 2 --patches 500 --worklist-parts {2000 * n} --parts {8000 * n}",
-    "connected": lambda n: f"--tablets 0 --trickle-tablets {50 * n}",
 }
 # A column is the worst of its figures that a run has, in this unit.
 COLUMNS = [
-    (["catch_up_p99", "heavy_catch_up_p99", "trickle_p99"], 1e-3),
+    (["catch_up_p99", "heavy_catch_up_p99"], 1e-3),
     (["saved_p99"], 1e-3),
     (["receipt_p99"], 1e-3),
     (["plant_memory"], 2**20),
