@@ -13,7 +13,15 @@ const NOTES_BYTES_MAX: usize = 4 << 20;
 pub(super) type Notes = BTreeMap<String, Bytes>;
 
 pub(super) fn read(disk: &dyn Disk) -> Result<Notes> {
-    let Some(bytes) = read_file(disk, FILE)? else { return Ok(Notes::new()) };
+    let bytes = match read_file(disk, FILE) {
+        // A node can do without each of them, as it does after a wipe.
+        Err(error @ twinlaw_store::Error::DamagedFile(_)) => {
+            tracing::warn!(%error, "starting without the notes");
+            None
+        }
+        read => read?,
+    };
+    let Some(bytes) = bytes else { return Ok(Notes::new()) };
     Ok(Vec::from_cbor(&bytes).map_err(|cause| Error::unreadable("the notes", cause))?.into_iter().collect())
 }
 

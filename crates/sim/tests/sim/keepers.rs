@@ -213,3 +213,19 @@ fn a_plant_that_loses_two_keepers_at_once_goes_on_with_others() {
     world.restart(plant);
     assert!(world.run_until(10_000, |world| is_ready(world, plant)));
 }
+
+#[test]
+fn a_plant_starts_with_damaged_notes_and_keeps_them_if_one_copy_was_sound_each_time() {
+    use twinlaw_store::Disk;
+    let (mut world, plant, [_, _]) = fleet();
+    let has_notes_after_flips = |world: &mut World, halves: &[u64]| {
+        world.kill(plant);
+        let size_bytes = world.disk(plant).open("notes").unwrap().size_bytes().unwrap();
+        halves.iter().for_each(|half| world.disk(plant).flip_bit("notes", 4 * size_bytes * half));
+        world.start(plant).unwrap();
+        world.replica(plant).note("plants").is_some()
+    };
+    assert!(has_notes_after_flips(&mut world, &[0]) && has_notes_after_flips(&mut world, &[1]));
+    assert!(!has_notes_after_flips(&mut world, &[0, 1]));
+    assert!(world.run_until(10_000, |world| is_ready(world, plant)));
+}

@@ -18,6 +18,7 @@ pub fn replace_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
 }
 
 /// Reads what [`replace_file`] wrote, if it ever did. Fails with [`Error::DamagedFile`] if both copies have changed.
+/// If one has, it is mended, so that damage does not add up.
 pub fn read_file(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
     let file = match disk.open(name) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -26,7 +27,13 @@ pub fn read_file(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
     let mut bytes = vec![0; file.size_bytes()? as usize];
     file.read_at(0, &mut bytes)?;
     let (first, second) = bytes.split_at(bytes.len() / 2);
-    let mut copies = [first, second].into_iter().filter_map(<[u8]>::split_last_chunk);
-    let sound = copies.find(|(body, checksum)| xxh3_64(body) == u64::from_le_bytes(**checksum));
-    sound.map(|(body, _)| Some(body.to_vec())).ok_or_else(|| Error::DamagedFile(name.to_owned()))
+    let is_sound =
+        |copy: &&[u8]| copy.split_last_chunk().is_some_and(|(body, sum)| xxh3_64(body).to_le_bytes() == *sum);
+    let sound = [first, second].into_iter().find(is_sound).ok_or_else(|| Error::DamagedFile(name.to_owned()))?;
+    if first != second {
+        // The sound copy gets the bytes that it has, so a torn write cannot harm it.
+        let mended = file.write_at(0, &sound.repeat(2)).and_then(|()| file.sync());
+        tracing::warn!(name, mended = mended.is_ok(), "one copy in a small file was damaged");
+    }
+    Ok(Some(sound[..sound.len() - size_of::<u64>()].to_vec()))
 }

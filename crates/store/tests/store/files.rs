@@ -59,7 +59,10 @@ fn a_small_file_is_old_or_new() {
         assert!(bytes == [9; 2000] || (bytes == b"old" && !replaced));
         disk.flip_bit("list", seed);
         assert_eq!(read_file(&disk, "list").unwrap().unwrap(), bytes);
-        disk.flip_bit("list", 8 * (bytes.len() as u64 + 8) + seed);
+        let twin = 8 * (bytes.len() as u64 + 8) + seed;
+        disk.flip_bit("list", twin);
+        assert_eq!(read_file(&disk, "list").unwrap().unwrap(), bytes, "the first read has mended its copy");
+        [seed, twin].into_iter().for_each(|bit| disk.flip_bit("list", bit));
         assert!(matches!(read_file(&disk, "list"), Err(Error::DamagedFile(_))));
     }
 }
