@@ -87,6 +87,13 @@ impl Holdings {
         self.seals.contains(&seal) || self.shelved().any(|pack| pack.id() == Some(seal))
     }
 
+    /// The same, and so is each pack before it in its chain.
+    pub fn has_without_gap(&self, seal: SealId) -> bool {
+        self.seals.contains(&seal)
+            || (self.shelved().filter_map(|pack| pack.seal.as_ref()).find(|it| it.id == seal))
+                .is_some_and(|seal| seal.previous.is_none_or(|previous| self.has_without_gap(previous)))
+    }
+
     pub fn runs(&self) -> impl Iterator<Item = &RunFacts> {
         self.log.iter().flat_map(|pack| &pack.runs)
     }

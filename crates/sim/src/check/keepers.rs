@@ -54,6 +54,16 @@ impl Checker {
         let (tick, copies) = (answer.decision.tip.id, answer.copies as usize);
         let holders = &self.copied_to[&tick];
         demand!("keepers", holders.len() >= copies, "{plant} said {copies} copies, and only {holders:?} have had one");
+        let may_count = |holder: &&NodeId| {
+            let machine = &self.machines[*holder];
+            machine.losses > 0 || machine.holdings.has_without_gap(tick)
+        };
+        let whole = holders.iter().filter(may_count).count();
+        demand!(
+            "keepers",
+            whole >= copies,
+            "{plant} said {copies} copies, and some of {holders:?} have a gap before it"
+        );
         if copies >= 2 && answer.decision.writer == self.machines[&plant].writer {
             let holders = holders.iter().copied().filter(|holder| *holder != plant).collect();
             let mut causes = Vec::new();
@@ -90,7 +100,7 @@ impl Checker {
     pub(super) fn note_lacking(&mut self, node: NodeId, now_ms: u64) {
         let (held, copied) = (&self.machines[&node].holdings, self.keepers.copied.iter_mut());
         let unawares = self.keepers.rolled_back.get(&node) == Some(&true);
-        for copied in copied.filter(|copied| copied.holders.contains(&node) && !held.has_on_disk(copied.tick)) {
+        for copied in copied.filter(|copied| copied.holders.contains(&node) && !held.has_without_gap(copied.tick)) {
             copied.lacked_ms.insert(node, now_ms);
             copied.lacked_unawares_ms = copied.lacked_unawares_ms.max(unawares.then_some(now_ms));
         }
