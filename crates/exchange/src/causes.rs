@@ -39,7 +39,7 @@ pub(crate) struct Support {
     pub is_held: bool,
     /// The tablets that were asked, and when.
     asked_ms: BTreeMap<WriterId, u64>,
-    /// Its own writer has answered without them, and so has lost its disk.
+    /// Its own writer has answered without them, or has gone on in another branch, and so has lost its disk.
     pub writer_lacks: bool,
     /// Some cause is taken to be on no disk, and all else in the suffix has been adopted.
     pub is_given_up: bool,

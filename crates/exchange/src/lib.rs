@@ -307,6 +307,7 @@ impl Exchange {
             self.mark_followed(&commit);
             self.begin_spread(&commit);
             self.note_lone(&commit);
+            self.note_other_life(&commit);
             for writer in commit.suffix.seals().iter().map(|seal| seal.writer) {
                 if last_commits.get(&writer) != Some(&index) {
                     continue;

@@ -5,7 +5,7 @@
 
 use crate::message::ChainTip;
 use crate::room::Waiting;
-use crate::{Class, Exchange, Host};
+use crate::{Class, Commit, Exchange, Host};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{Role, WriterId};
@@ -93,6 +93,16 @@ impl Exchange {
                 self.note_stranded();
             }
             Adopted::Failed => {}
+        }
+    }
+
+    /// A tablet whose chain grows on another branch while its suffix waits has lost its disk, and may never come here again.
+    pub(crate) fn note_other_life(&mut self, Commit { suffix, .. }: &Commit) {
+        let Some(seal) = suffix.seals().last().filter(|seal| seal.role == Role::Tablet) else { return };
+        // One that waits for an entry or a plan is next in its own branch, so that is not the one that grew.
+        let passed = self.waiting.of(seal.writer).filter(|(_, it)| it.is_open() && it.awaited().is_none());
+        for key in passed.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.waiting.get_mut(&key).into_iter().for_each(|waiting| waiting.support.writer_lacks = true);
         }
     }
 

@@ -134,3 +134,17 @@ fn a_stranded_suffix_stops_only_a_release_that_it_speaks_against() {
         assert_eq!(world.read(south, "A").unwrap()["status"] == "released", !fails);
     }
 }
+
+#[test]
+fn a_suffix_is_soon_stranded_once_its_writer_has_begun_again_at_another_plant() {
+    let (mut fleet, mut file) = (with_orphans(), Vec::new());
+    fleet.world.replica(fleet.tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+    fleet.world.import(fleet.south, &file).unwrap_err();
+    lose_disk(&mut fleet.world, fleet.tablet);
+    fleet.destroy_north();
+    count(&mut fleet.world, fleet.tablet, "C");
+    fleet.world.sync(fleet.tablet, fleet.west).unwrap();
+    fleet.world.run_for(ADOPTED_MS);
+    assert_eq!(cycles(&fleet.world, fleet.west, "B"), "1");
+    assert_eq!(fleet.world.status(fleet.south).unwrap().exchange.stranded.len(), 1);
+}
