@@ -21,7 +21,7 @@ are those of `experiments/recalls/measure.py`.
 
 Sifting is sound only while nothing can name a passing measurement. So a lane with a correction, a rework, a void by id, or a
 disposition of something that was sifted out is folded in full. A property test compares statuses and receipts with those of
-the full fold, and passed on 3,000 seeds.
+the full fold, and passed on 3,000 seeds. Reworks are [now sifted too](orders-as-history-grows.md).
 
 | build | CPU for one change | the feed's share of the plant | longest until an escape was heard |
 | --- | --- | --- | --- |

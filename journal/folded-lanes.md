@@ -40,7 +40,8 @@ the present heads still needs the lane, and gets it from the readers' cache.
   tablet's 400 had been loaded only to find one head.
 
 **What is left.** A state still grows with its lane: about 100 bytes a measurement and 330 an order. When the busy lanes outgrow
-1.1 GB, misses come back as in the table. States on disk are the way on from there.
+1.1 GB, misses come back as in the table. States on disk are the way on from there. Most measurements have since lost their rows:
+see [orders-as-history-grows.md](orders-as-history-grows.md).
 
 **Checked afterwards.** `plant/tests.rs` holds a folded lane to a plain replay, through twins, prefixes, copies, parents in the
 middle of runs, unsettled ranges, deferred runs and evictions. It passed 5,000 seeds, and caught each of five planted faults.
