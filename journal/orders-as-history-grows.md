@@ -64,6 +64,9 @@ In three pairs of runs side by side, from `ae78556` to `414845e`, which has othe
 Over three shift changes in a row, the third's memory went from 701 to 432 MiB. Its processor time is still 1.35 times the first's. In
 one profile of each, serving work lists was 22% of the first and 34% of the third, while orders went from 30% to 27%.
 
+A profile of the real largest plant at its 500th second, in a fleet of 17 plants and with most of these changes, had the rig's shape at
+twice its cost. Orders took 38% of a core, importing ticks 21% and serving work lists 8%, and half a core was idle.
+
 ## What is left
 
 An order's cost is not yet independent of its lane.
