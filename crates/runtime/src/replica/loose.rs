@@ -13,7 +13,7 @@ use twinlaw_store::{Cursor, LogPosition, Snapshot};
 
 /// Empty while the log may have loose heads, and then a cursor at which it had none. So later starts need not read the
 /// log for them, unless damage has cut it short of that cursor.
-const NOTE: &str = "loose heads";
+pub(super) const NOTE: &str = "loose heads";
 
 #[derive(Default)]
 pub(super) struct LooseHeads {

@@ -14,10 +14,10 @@ pub(super) type Notes = BTreeMap<String, Bytes>;
 
 pub(super) fn read(disk: &dyn Disk) -> Result<Notes> {
     let bytes = match read_file(disk, FILE) {
-        // A node can do without each of them, as it does after a wipe.
+        // A node can do without the others, as it does after a wipe. But its log may still have loose heads.
         Err(error @ twinlaw_store::Error::DamagedFile(_)) => {
             tracing::warn!(%error, "starting without the notes");
-            None
+            return Ok(Notes::from([(super::loose::NOTE.to_owned(), Bytes::new())]));
         }
         read => read?,
     };
