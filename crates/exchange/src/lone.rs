@@ -10,7 +10,7 @@ use crate::{Commit, Exchange, LinkId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::{Role, SealNumber, Tip, WriterId};
-use twinlaw_store::Verified;
+use twinlaw_store::{SealFacts, Verified};
 
 /// Past this many, and for a large suffix, every later tick is taken to build on it.
 const REMEMBERED_MAX: usize = 256;
@@ -47,22 +47,27 @@ impl Exchange {
         if self.role != Role::Plant || suffix.parts().next().is_none() {
             return;
         }
-        let lone = &mut self.lone.suffixes;
+        // A tick from an earlier life may come from a keeper's shelf, and any later one may follow it.
+        let is_fetched = |tip: Tip| self.waiting.get(&(self.me, tip)).is_some() || self.pulls.is_coming(self.me);
+        let is_new_tick = |seal: &&SealFacts| seal.writer == self.me && self.host.is_ready() && !is_fetched(seal.tip);
+        let (own, lone) = (suffix.seals().first().filter(is_new_tick), &mut self.lone.suffixes);
         let is_remembered = lone.len() < REMEMBERED_MAX && suffix.size_bytes() <= crate::spread::PUSH_BYTES_MAX;
-        for seal in suffix.seals().iter().filter(|seal| seal.writer != self.me) {
+        for seal in suffix.seals().iter().filter(|seal| own.is_none() || seal.writer != self.me) {
             let earlier = seal.previous.filter(|_| lone.len() >= SEPARATE_MAX);
             let earlier = earlier.and_then(|previous| lone.remove(&(seal.writer, previous)));
             let contents = (is_remembered && earlier.is_none()).then(|| suffix.clone());
-            let needed_from = earlier.map_or(UNNEEDED, |earlier| earlier.needed_from);
+            let needed_from =
+                if seal.writer == self.me { SealNumber(0) } else { earlier.map_or(UNNEEDED, |it| it.needed_from) };
             if !seal.more || needed_from != UNNEEDED || lone.len() >= SEPARATE_MAX {
-                lone.insert((seal.writer, seal.tip), Suffix { contents, needed_from, since_ms: self.now.steady_ms });
+                // A file may repeat a suffix that is here already.
+                let new = Suffix { contents, needed_from, since_ms: self.now.steady_ms };
+                let known = lone.entry((seal.writer, seal.tip)).or_insert(new);
+                known.needed_from = known.needed_from.min(needed_from);
             }
         }
-        let Some(own) = suffix.seals().iter().find(|seal| seal.writer == self.me).filter(|_| !lone.is_empty()) else {
-            return;
-        };
-        // An adoption, or a tick of an earlier life, was not made on the settled lanes.
-        let avoids_spreading = self.host.is_ready() && !suffix.has_adoptions();
+        let Some(own) = own.filter(|_| !lone.is_empty()) else { return };
+        // An adoption is not made on the settled lanes.
+        let avoids_spreading = !suffix.has_adoptions();
         for ((writer, tip), earlier) in lone.iter_mut().filter(|(_, it)| it.needed_from > own.tip.number) {
             let is_avoided = avoids_spreading && self.spread.has(*writer, *tip);
             if !is_avoided && earlier.contents.as_ref().is_none_or(|contents| suffix.may_build_on(contents)) {

@@ -73,7 +73,8 @@ impl Exchange {
         link.opening.entries += new_entries;
         let mesh = link.mesh;
         let Some(seal) = suffix.seals().last() else { return };
-        if mesh {
+        // This plant's own ticks may have come from the sender's shelf.
+        if mesh && seal.writer != self.me {
             self.on_held_by_plant(id, seal.writer, seal.tip);
         }
         if origin.keep {
