@@ -113,3 +113,10 @@ and their neighbours, on a machine at loads of 40 to 80. *Cold* is `--faults nei
 `catch-up` held in all 51. Each `progress` was a tablet whose suffix stayed deferred. In the first, its cause was on no disk; I did not
 look into the other two. The `restart`s that I read, one of 2100 and that of 2110, are the second and third rows of what cannot be had, so
 finding 2 stands for three plants.
+
+## In a fleet of 80
+
+A profile of 80 idle plants had about a tenth of their time in choosing keepers: every message woke the core, which sorted all plants to
+see whether it had the best. Messages grow with the fleet too, so that cost grew with its square. An idle core now looks at most every 20 ms.
+Ties in distance went to the lowest ids, so a whole site chose the same four and would replace one all at once. Each plant now takes
+those after its own id. With both changes the median plant took 0.90 and 0.92 s in 15 s, against 0.98 and 1.04, on a loaded machine.
