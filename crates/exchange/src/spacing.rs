@@ -6,9 +6,9 @@ use crate::Exchange;
 
 const SHIFT_BYTES: u64 = 400 << 10;
 /// Serving this many lanes costs about as much.
-const SHIFT_LANES: u64 = 250;
+const SHIFT_LANES: u64 = 72;
 /// No one piece of work puts the next off by more than this many units.
-const UNITS_MAX: u64 = 5;
+const UNITS_MAX: u64 = 6;
 /// Time that was not used is saved up for this long, so that only a flood is held back.
 const BURST_MS: u64 = 500;
 
@@ -41,14 +41,14 @@ impl Spacing {
         !self.is_held_back[work as usize]
     }
 
-    /// While both kinds wait, each gets half of the time.
+    /// While both kinds wait, answers get four fifths of the time, since each import lengthens the lanes of later ones.
     pub fn started(&mut self, work: Work, amount: u64, now_ms: u64) {
-        let (unit, other) = match work {
-            Work::Import => (SHIFT_BYTES, Work::Answer),
-            Work::Answer => (SHIFT_LANES, Work::Import),
+        let (unit, fifths, other) = match work {
+            Work::Import => (SHIFT_BYTES, 1, Work::Answer),
+            Work::Answer => (SHIFT_LANES, 4, Work::Import),
         };
-        let sharers = 1 + u64::from(self.is_held_back[other as usize]);
-        let cost_ms = (sharers * self.gap_ms * amount.min(UNITS_MAX * unit)).div_ceil(unit);
+        let fifths = if self.is_held_back[other as usize] { fifths } else { 5 };
+        let cost_ms = (5 * self.gap_ms * amount.min(UNITS_MAX * unit)).div_ceil(fifths * unit);
         let next_ms = &mut self.next_ms[work as usize];
         *next_ms = now_ms.saturating_sub(BURST_MS).max(*next_ms) + cost_ms;
     }
@@ -86,6 +86,6 @@ mod tests {
     #[test]
     fn two_floods_share_the_time_that_one_would_have() {
         assert_eq!(started(&[(Work::Import, SHIFT_BYTES)]), [500, 0]);
-        assert_eq!(started(&[(Work::Import, SHIFT_BYTES), (Work::Answer, SHIFT_LANES)]), [251, 250]);
+        assert_eq!(started(&[(Work::Import, SHIFT_BYTES), (Work::Answer, SHIFT_LANES)]), [101, 400]);
     }
 }
