@@ -124,7 +124,8 @@ impl Exchange {
     pub(crate) fn sweep_orphans(&mut self) {
         self.sweep_askings();
         let now_ms = self.now.steady_ms;
-        if now_ms < self.vigil.look_ms || self.vigil.busy {
+        // What a lagging plant lacks is in the stream that it is fetching.
+        if now_ms < self.vigil.look_ms || self.vigil.busy || self.is_lagging() {
             return;
         }
         self.vigil.look_ms = now_ms + LOOK_MS;

@@ -5,10 +5,10 @@
 use crate::Exchange;
 
 const SHIFT_BYTES: u64 = 400 << 10;
-/// Serving this many lanes costs about as much.
-const SHIFT_LANES: u64 = 72;
+/// An answer is charged as much for this many lanes. It costs more, but charging that would make a storm too long.
+const SHIFT_LANES: u64 = 200;
 /// No one piece of work puts the next off by more than this many units.
-const UNITS_MAX: u64 = 6;
+const UNITS_MAX: u64 = 5;
 /// Time that was not used is saved up for this long, so that only a flood is held back.
 const BURST_MS: u64 = 500;
 

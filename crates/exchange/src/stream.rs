@@ -4,6 +4,7 @@
 //! those miss (a broken link, a dead writer, a dropped message) is found and fetched from any node that has it.
 
 use crate::download::Purpose;
+use crate::link::Link;
 use crate::message::{ChainTip, Message, TransferId, Want};
 use crate::{Exchange, LinkId, Problem};
 use std::collections::BTreeSet;
@@ -11,6 +12,12 @@ use twinlaw_history::{Role, Tip, WriterId};
 
 /// The gap between comparisons.
 const PROBE_MS: u64 = 300;
+/// A comparison costs both ends about 200 bytes for each suffix that is still on its way, ahead of their ticks. So the
+/// gap is at least this for each of those.
+const PROBE_MS_PER_SUFFIX: u64 = 4;
+const PROBE_MS_MAX: u64 = 15_000;
+/// More than a split of some minutes leaves in the queue.
+const FLOOD_SUFFIXES: usize = 500;
 /// How long a tip that a later comparison found is given to arrive by itself, as a tick that is on its way will.
 const GRACE_MS: u64 = 250;
 const RECOMPARES_MAX: u32 = 3;
@@ -56,6 +63,7 @@ impl Behind {
 
 #[derive(Debug, Default)]
 pub(crate) struct Repair {
+    looked_ms: u64,
     probed_ms: u64,
     probes: u64,
     /// The peer whose last stream brought something. It may be the only way to the rest of the fleet.
@@ -66,8 +74,7 @@ impl Exchange {
     pub(crate) fn on_shown(&mut self, id: LinkId, tips: Vec<ChainTip>, opening: bool) {
         let (snapshot, lagging) = (self.host.store().snapshot(), self.is_lagging());
         for (writer, tip) in tips {
-            if (!opening && self.is_left_to_queue(id, writer, lagging))
-                || snapshot.holds_seal(writer, tip).unwrap_or(false)
+            if (!opening && self.is_left_to_queue(writer, lagging)) || snapshot.holds_seal(writer, tip).unwrap_or(false)
             {
                 continue;
             }
@@ -84,14 +91,14 @@ impl Exchange {
         }
     }
 
-    /// Suffixes that are in the queue are left to it, so that missing ticks do not wait behind them. A plant that lags
-    /// leaves only the shifts that this peer says are spreading, until a stream shows that ticks build on those.
-    fn is_left_to_queue(&self, id: LinkId, writer: WriterId, lagging: bool) -> bool {
-        if !lagging {
-            return self.pulls.is_coming(writer);
-        }
-        let has_failed = self.links.get(&id).is_none_or(|link| link.behind.failures > 0);
-        !has_failed && !self.is_plant(writer) && self.pulls.offerers(writer).any(|offerer| offerer == id)
+    /// Suffixes that are in the queue are left to it, so that missing ticks do not wait behind them. If a stream is to
+    /// be `thorough`, that goes only for a flood of shifts.
+    fn is_left_to_queue(&self, writer: WriterId, thorough: bool) -> bool {
+        (!thorough || (self.is_flooded() && !self.is_plant(writer))) && self.pulls.is_coming(writer)
+    }
+
+    fn is_flooded(&self) -> bool {
+        self.pulls.len() > FLOOD_SUFFIXES
     }
 
     pub(crate) fn on_compared(&mut self, id: LinkId, opening: bool) {
@@ -127,9 +134,11 @@ impl Exchange {
             held.into_iter().for_each(|(writer, _)| self.settle_owed(writer));
             return self.start_stream(id);
         }
-        let everything = !link.mesh || behind.failures > 0 || !self.host.is_ready();
+        let Link { behind, mesh, .. } = &self.links[&id];
+        let thorough = lagging || behind.failures > 0;
+        let everything = !mesh || !self.host.is_ready() || (thorough && !self.is_flooded());
         let mut tips = Vec::from_iter(behind.tips.iter().copied());
-        tips.retain(|(writer, _)| everything || !self.is_left_to_queue(id, *writer, lagging));
+        tips.retain(|(writer, _)| everything || !self.is_left_to_queue(*writer, thorough));
         let link = self.links.get_mut(&id).expect("it was just found");
         let behind = &mut link.behind;
         self.pulls.due = true;
@@ -194,11 +203,17 @@ impl Exchange {
             self.owed.stir(id);
         }
         let now_ms = self.now.steady_ms;
-        if !self.is_whole() || now_ms < self.repair.probed_ms + PROBE_MS {
+        if !self.is_whole() || now_ms < self.repair.looked_ms + PROBE_MS {
+            return;
+        }
+        self.repair.looked_ms = now_ms;
+        self.pulls.due = true;
+        // A plant that lags gets ticks in no other way.
+        let under_way = if self.is_lagging() { 0 } else { (self.pulls.len() + self.spread.len()) as u64 };
+        if now_ms < self.repair.probed_ms + PROBE_MS_MAX.min(under_way * PROBE_MS_PER_SUFFIX) {
             return;
         }
         self.repair.probed_ms = now_ms;
-        self.pulls.due = true;
         // A plant leaves it to a tablet to keep asking, since it may have thousands of them.
         let tablet = self.role == Role::Tablet;
         let peers = self.link_ids(|link| {

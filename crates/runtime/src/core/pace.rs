@@ -7,7 +7,7 @@
 const SLOW_MS: f64 = 10.0;
 /// The least and the most time for a reference shift's worth of work. At the most, the reference storm takes 150 s.
 const GAP_MS_MIN: f64 = 8.0;
-const GAP_MS_MAX: f64 = 25.0;
+const GAP_MS_MAX: f64 = 38.0;
 /// A plant whose orders take this much longer than its quickest tick is about to fall behind for good, and goes further.
 const LATE_MS: f64 = 150.0;
 const LATE_GAP_MS_MAX: f64 = 100.0;
