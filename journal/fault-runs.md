@@ -139,9 +139,11 @@ that it is gone.
 | | check | fault | state |
 | --- | --- | --- | --- |
 | 10 | `restart` | Of a plant's three keepers, one was dead and one had been wiped, and had not met it ready since. It waited until the dead one came back. | A stated limit |
-| 11 | `progress` | A suffix's cause was on no disk: each node that had shown it had lost its own, and no tablet's last folder had it. Three times the suffix was a tablet's. Once it was a wiped plant's own kept tick, and that plant never became ready. | A stated limit. The runs of these two seeds that [keepers.md](keepers.md#runs) left unexplained were most likely this, but their records are gone. |
+| 11 | `progress` | A suffix's cause was on no disk: each node that had shown it had lost its own, and no tablet's last folder had it. Three times the suffix was a tablet's. Once it was a wiped plant's own kept tick, and that plant never became ready. | [Mended](lost-causes.md#a-cause-on-no-disk). The runs of these two seeds that [keepers.md](keepers.md#runs) left unexplained were most likely this, but their records are gone. |
 | 12 | `replayed` | A work-list tablet's export had one run twice, and was refused. It needed no lost disk. On the same folder, the build of 0f0855c made a sound one. | Fixed in 761505b |
 | 13 | `progress`, `restart` | Catching up stalled with nothing missing: a whole-history tablet for the rest of its run (9816), a wiped plant for 60 s (9812), and three plants that held every cause and adopted none (9614). A retry took only a writer's first eight waiting suffixes, and those of a fork's other branch starved the rest. | Fixed in aefc01b |
+| 14 | `progress` | Later, at b282ac2, in seed 3209 with 6 plants: a plant never started again. A small file has two copies, and a read did not mend the damaged one, so a second flipped bit finished its notes. | Fixed by 4535e33 |
+| 15 | `identical` | At 0bb4674, in 9608 and 9609: after two plants had adopted, a plant could not prove a lane's news, and left it out until it next moved. The tablet's sync still succeeded. A first contact between copies of the same folders brought it. | 1ce4c8f tries again from the lane's start. Why the proof was lacking is inferred, and no test fails without this. |
 
 My guess at 13 was a cycle between suffixes that are admitted only whole. It was wrong: restarted from a copy of its folder,
 the tablet caught up at once.
@@ -154,3 +156,10 @@ node loses its disk. They held 6 times of 6 at 0f0855c, and 14 of 14 at 4bdd80d,
 
 Another model then compared the two, and found the new runs narrower: no fleet of three, no two lost disks, and no restore across a
 split, which is how the old run had found a bug. So CI runs all three. If the first meets finding 11, the product is what needs mending.
+
+## Adoptions, lane by lane
+
+After the first adoption anywhere, no reading proved a pack, so a piece of any shift from a lost disk was excused in every lane. The record could not say what was adopted.
+The status now names the parts, and the runner notes those that it adopts. A piece is excused only in such a lane, and an operator only for a lane that lost something.
+
+Stranded suffixes have left the list that the runner waits on, which by itself would be a loosening. So `stranded` demands a lost disk for each, and that no lasting disk had its cause.

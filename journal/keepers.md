@@ -58,6 +58,7 @@ the other it must not.
 | Three plants. P is empty, A knows no list of P's, and B is silent | P is new | P met only B, answered with `copies: 2`, and was wiped | P starts, and a first list needs both others |
 | Four plants start cold, and one is silent | It is dead | It is P's only keeper in a list that had shrunk | P starts, and no list shrinks below three. So two plants left of four say `copies: 1`. |
 | The same | It is dead | P and its keeper were both rolled back by snapshots, and the silent one has the tick | P starts. This wrong answer is the price of "one dead plant blocks no start". |
+| Any fleet. Keeper A has been wiped, and keeper B is silent | P restarted | P, A and B went on by themselves, and then P was rolled back | P waits |
 | P and Q are empty, and name only each other | A new fleet | Both were wiped, and the rest is cut off | They start |
 
 Ways round the second and third rows, none built:
@@ -66,6 +67,13 @@ Ways round the second and third rows, none built:
   then trust A. But every receipt would stall that long whenever A was paused, and a slower restart would still wait.
 - **Telling a restart from a restore** by the folder's inode and the machine's boot id. A file system that is rolled back keeps both.
 - **Telling death from a cut** by a refused connection. A firewall or a proxy refuses in the same way.
+
+The wiped keeper is the row that fault runs meet most: 4 of 18 runs of seed 3201, which kills plants for 14 s between wipes. Three more ways round it were weighed:
+
+- **Start if P's own disk is established.** Only a snapshot of P could then give a wrong answer, with a split, a wipe and a death besides. But any rollback of a plant's own disk is
+  promised to be safe, and waiting is the lesser harm.
+- **Let A vouch once it has caught up with B.** That is sound, but helps only if B outlived A's wipe. In the three runs that I read, B had been up for about half a second since then.
+- **Three answers of four.** It would put a third round trip into every receipt, and four plants could not go on beside a dead one.
 
 ## Wrong guesses, in order
 
@@ -88,10 +96,16 @@ everyone before it counts would let two new plants and a dead one block each oth
 established, and then told a third that it had never declared, while its own `--peer` for the holder was silent. A scripted test then
 found the converse: an empty plant took its empty peer's word that there was nobody else, while that peer was still dialling.
 
+That fix had a hole. An empty plant learns who is at an address from the handshake, but passes it on only after the hello. In between it said that it had
+named all its peers. A scripted test of something else met that moment.
+
 **Keep the handover in memory.** A plant that restarted between declaring a list and the old quorum's answer forgot the old list. No
 seed showed it. A declaration now repeats the lists that it follows, and one more tick drops them.
 
 ## What is left
+
+A keeper that is put back from a copied folder used to vouch as if nothing had happened. Times of birth now give away a new folder, and files that `rsync -a` has replaced.
+A file's change time would catch more, but `chown` moves it too. A snapshot still passes.
 
 A start believes the declaration with the highest seal. After a restore that can be on an abandoned branch. A plant that sees such a
 branch repeats its own declaration until it has passed it, but a second lost disk before then can send the start to the wrong keepers.

@@ -59,7 +59,7 @@ gave it. So each sync asked, got the same suffix again, and failed. Now each sta
 | --- | --- | --- | --- | --- | --- |
 | 12067ca, before | from 1300 | harsh, 3 plants | 12 | 8 | A suffix deferred for good, four times |
 | the first version | from 1300 | harsh, 3 plants | 12 | 11 | The retry above |
-| 2589b2f | from 5000 | harsh, 3 plants | 40 | 38 | 5039 and 5032, the first two cases below |
+| 2589b2f | from 5000 | harsh, 3 plants | 40 | 38 | 5039, a suffix, and 5032, a kept tick, with [a cause on no disk](#a-cause-on-no-disk) |
 | e8f54ca | from 1300, and 3303 | harsh, 3 plants | 13 | 13 | |
 | e8f54ca | 305, 311; 1000, 3006 | harsh; default | 4 | 4 | |
 | e8f54ca | from 6000 | harsh, 3 plants | 24 | 24 | |
@@ -67,22 +67,68 @@ gave it. So each sync asked, got the same suffix again, and failed. Now each sta
 | e8f54ca | from 6200 | default | 6 | 6 | |
 
 In 45 of the 67 runs at e8f54ca a plant adopted by itself. The runner also gave 1065 `adopt` commands there, for
-the third case below. A seed does not fix timing, and nothing since 2589b2f rules out the first two.
+entries that nothing builds on.
 
 In seed 6105 the last statuses were taken after each plant's own read-back, and a plant's witness of the minute fell
 between two of them. They are now taken together. That narrows the race, and does not end it.
 
+## A cause on no disk
+
+With two disks lost, 4 of 30 runs of seeds 3201 and 301 never came to rest (26d33d1). A tablet's suffix had been shelved without its causes, and stayed
+deferred. Or a keeper had shelved a tick, and its wiped writer waited for the tick's cause until it was given `--start-alone`.
+
+| option for the tick | why or why not |
+| --- | --- |
+| Start without it after a while | The cause may be on a tablet that is offline. Then one lost disk gives a wrong answer. |
+| A keeper answers only once it has admitted the tick | Sound, but every receipt would wait for whatever the keepers are still fetching. |
+| Start, and refuse reads of the tick's parts | Never wrong, but those parts would be refused for good. |
+| The starting plant first adopts what it can | With one lost disk and a tablet that is a few seconds late, it would show pieces of orders for nothing. |
+| **A copy counts only if its causes are in another plant's log too** | Then a tick whose cause no plant has was never answered with copies, or two disks are gone. |
+
+Only the last was built. A keeper that has admitted the tick proves it at no cost. Otherwise the writer must know that the tick builds on nothing that it alone
+has, so it lists its commits until another plant is known to have each. What comes from a plant leaves the list at once. In three runs of
+`twinlaw fleet --plants 5 --tablets 30 --patches 50000 --order-rate 500 --duration-s 10`, with a probe, all 5,105 receipts of each had a keeper that had admitted the
+tick, so the list held up none. That fleet has no delay between plants. **It was not measured in a storm.**
+
+The same reasoning lowered `copies`. Two keepers that had only shelved a tick used to make it 3, though two lost disks could leave it unreadable.
+
+A suffix that is given up is now *stranded*. It stays, since a tablet may yet bring its cause. It used to hold up every order that it would have changed, such as any
+with `expect`. Now it stops only a release. Dropping it would release a part that is known to have failed.
+
+Single faults seldom meet in the 100 ms that this takes: one start in 100,000 seeds had. So the simulator aims a wipe there. Of 2,000 seeds, 17 fail if
+causes are not counted, and 5 if a start waits for ever.
+
+Wrong guesses:
+
+- **"A tick that has waited 15 s, with every plant in reach, has lost its cause."** It may only be behind a slow suffix, as in a storm. For half an hour of commits, keepers adopted pieces of
+  such ticks. No seed or fault run showed it, and reading the code again did. Now the writer must have said that it cannot admit the tick either.
+- **"A wiped tablet soon tells the plant that has its suffix."** In one run of 301 it synced only with others. Growth of its chain on another branch now says the same.
+- **"A plant's own ticks never build on what is still spreading."** One from an earlier life may, and a later tick may follow it (seed 37180). And a file that repeated a suffix cleared its mark (37772).
+- **"Once started, always started."** The tick stays on the plant's own shelf, so each later start would have had to hear every plant. A note says which ticks it has gone on without.
+
+Fault runs, at loads of 40 to 140. *Three* is as in [fault-runs.md](fault-runs.md#a-third-pass).
+
+| commit | seeds | options | runs | held | what broke |
+| --- | --- | --- | --- | --- | --- |
+| ae78556, before | 301; 3201 | harsh; 6 plants | 6; 6 | 6; 4 | `restart`, for [a wiped keeper beside a dead one](keepers.md#what-cannot-be-had) |
+| 0445963 | from 3300; from 301 | harsh, 3 plants; harsh | 12; 10 | 12; 10 | |
+| b282ac2 | from 3201 | 6 plants | 10 | 9 | Finding 14 |
+| 103d8c0 | 301; 3201 | harsh; 6 plants | 12; 10 | 11; 8 | The wiped tablet above; `restart`, as before |
+| 0bb4674 | from 9600 | three | 12 | 10 | Finding 15 |
+| 4535e33 | 301; from 301; from 3201 | harsh; harsh; 6 plants | 10; 10; 10 | 10; 10; 10 | |
+| 2c6f971 | from 301 | harsh | 4 | 4 | |
+| 1ce4c8f | 9608 and 9609, twice | three | 4 | 4 | |
+
+No run ended with a stranded suffix, and those before the change did not show the fault either. So the evidence for the cure is the simulator's.
+
 ## What is left
 
-- **A suffix can still be shelved without its causes**, if the link or the plant dies in the round trip between the two,
-  or a backup is taken then. Nobody was told that it was saved. If the tablet then loses its disk too, the plant adopts
-  the runs that it can, and lists the suffix as deferred for good. The fault runs count that as broken. Dropping or hiding
-  the rest would satisfy them, but it may hold a failure, and its cause may yet come from another tablet.
-- **A kept tick whose cause is on no disk keeps its plant from starting** (seed 5032). Any tablet with the lane ends the
-  wait. Starting without the tick after a while was rejected: the cause may be on a tablet that is offline, and then one
-  lost disk would give a wrong answer. The whole cure is for a keeper to answer only once it has a tick's causes, which
-  puts their delay into every such receipt.
-- **Entries that nothing builds on** still need an operator, if they survive only in a tablet's lane. To notice them, a
+- A tablet that is wiped, and then neither writes nor meets the plant with its suffix, leaves that suffix deferred for 10 minutes. So may a restart of that plant. The fault runs wait 60 s.
+- Causes are dropped once no suffix waits for them. If they had a later failure that its tablet had not handed over yet, the plant forgets it, and may release the part. That seems to be what
+  seed 35904 shows at 2c6f971. **It is not fixed.**
+- Nothing lets an operator release a part whose failure or hold is stranded, at a plant that has it.
+- A plant takes another's word that it has a cause. If that one has lost its disk since, unknown to it, one more lost disk is enough.
+- Entries that nothing builds on still need an operator, if they survive only in a tablet's lane. To notice them, a
   plant would have to look up every position that a work list states, on the busiest path of a shift change.
 
 ## Eight waiting suffixes starved a ninth

@@ -74,3 +74,6 @@ scheduled. They were run again with a timeout of 300 s, and the table has those 
 The fuzzer found nothing in the first table, and could not have: its inputs are a few KiB and it has no notion of a
 starved peer. `history` and `peer` were still finding new edges when they stopped. The rows of an index segment were
 fuzzed only with their checksums left wrong, and the TLS handshake itself was not fuzzed.
+
+Eight targets ran again for 600 s each at a0dc682, after the log's layout had changed, and found nothing: `log` 2,279,581 runs, `index` 409,100, `damage` 59,112, `suffix` 1,391,090,
+`peer` 333,142, `history` 22,233, `export` 115,975 and `run` 10,424,908.

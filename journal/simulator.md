@@ -110,6 +110,8 @@ Each was on 16 threads of a 32-core machine that was busy with other work.
 | `8e65502` | 0 to 99,999 | 2: seeds 9598 and 15499, in which a plant that found no list of its keepers started without an order | 309 s, on 20 threads |
 | `c04cb24`, with vouching and narrower excuses | 0 to 99,999 | 1: seed 85942 | 522 s |
 | `311de04` | 0 to 99,999 | **none** | 328 s |
+| `4535e33`, on 5 threads | 0 to 39,999 | 3: seeds 37180 and 37772, which were fixed, and 35904 | 436 s |
+| `2c6f971`, on 8 threads | 0 to 39,999 | 1: [seed 35904](lost-causes.md#what-is-left) | 334 s |
 
 Runs between `8e65502` and `c04cb24` were stopped early, once they had found these:
 
@@ -121,6 +123,14 @@ Runs between `8e65502` and `c04cb24` were stopped early, once they had found the
 | 56618 | A carrier had the last copy of the pack before an adopted suffix, and only the writer was ever asked |
 | 8492 and six more | After a work list was fetched early, the next sync stated its lanes again |
 | 6273, 30012, 49775 | The checkers were wrong. They did not wait for an adoption to spread, took a right refusal of an operator for a fault, and demanded an order that only a backup had brought back |
+
+With [wipes aimed at lost causes](lost-causes.md#a-cause-on-no-disk), four more seeds failed, and each time a checker changed:
+
+| seed | what happened |
+| --- | --- |
+| 6093 | Only a plant's running clone had a tick's cause. That is now a stated limit. |
+| 5320 | A carrier was told that two plants had a pack, and let go of it just after both were wiped |
+| 15689, 9484 | Every copy that had counted was wiped. A plant had the tick only on its shelf, where it could not offer it. |
 
 New causes still turn up about once in 50,000 seeds, and any change to the product deals the seeds anew.
 
