@@ -7,13 +7,15 @@
 const SLOW_MS: f64 = 10.0;
 /// The least and the most time for a reference shift's worth of work. At the most, the reference storm takes 150 s.
 const GAP_MS_MIN: f64 = 8.0;
-const GAP_MS_MAX: f64 = 38.0;
+const GAP_MS_MAX: f64 = 52.0;
+/// A plant that is busy with orders has more tablets to answer in that time too.
+const BUSY_GAP_MS_MAX: f64 = 38.0;
 /// A plant whose orders take this much longer than its quickest tick is about to fall behind for good, and goes further.
 const LATE_MS: f64 = 150.0;
 const LATE_GAP_MS_MAX: f64 = 100.0;
-/// These balance when about one tick in twenty is slow.
+/// These balance when about one tick in thirty is slow.
 const AFTER_SLOW: f64 = 1.25;
-const AFTER_QUICK: f64 = 0.988;
+const AFTER_QUICK: f64 = 0.992;
 /// With no orders for this long, nothing is held back.
 const IDLE_MS: u64 = 2_000;
 
@@ -35,7 +37,7 @@ impl Pace {
         let most_ms = if waited_ms as f64 > 2.0 * quickest_ms + LATE_MS {
             LATE_GAP_MS_MAX
         } else if took_ms > 2.0 * quickest_ms + SLOW_MS {
-            GAP_MS_MAX
+            if is_busy { BUSY_GAP_MS_MAX } else { GAP_MS_MAX }
         } else {
             GAP_MS_MIN
         };
@@ -68,6 +70,6 @@ mod tests {
         assert_eq!(gap_after([3].into_iter().chain([40; 20])), GAP_MS_MAX as u64);
         assert_eq!(gap_after([3].into_iter().chain([200; 20])), LATE_GAP_MS_MAX as u64);
         assert_eq!(gap_after([40; 20]), GAP_MS_MIN as u64);
-        assert_eq!(gap_after([3].into_iter().chain([40; 20]).chain([3; 200])), GAP_MS_MIN as u64);
+        assert_eq!(gap_after([3].into_iter().chain([40; 20]).chain([3; 300])), GAP_MS_MIN as u64);
     }
 }
