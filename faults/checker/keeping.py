@@ -124,9 +124,13 @@ def unaided(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def stranded(evidence: Evidence, verdict: Verdict) -> None:
-    """P1: a suffix ends stranded only if its writer lost a disk, and no disk that lasted had the entry that it lacks."""
+    """P1: a suffix is stranded only if its writer has lost a disk, and ends so only if no lasting disk had its cause."""
     record = evidence.record
-    losers = {record.members[node]["identity"] for node, lives in record.rebirths.items() if lives}
+    for call in record.answered("status"):
+        for suffix in call.json.get("stranded", []):
+            losses = (event for event in record.events["life"] if event["t"] < call.answered + record.skew_s)
+            if not verdict.holds(any(record.members[it["node"]]["identity"] == suffix["writer"] for it in losses)):
+                verdict.broken(f"{call} has given up a suffix of {suffix['writer']}, which had lost no disk")
     for call in record.last("status").values():
         verdict.cases += 1
         for suffix in call.json.get("stranded", []):
@@ -134,9 +138,7 @@ def stranded(evidence: Evidence, verdict: Verdict) -> None:
             named = re.fullmatch(r'entry (\w+) at height \d+ of part "(.*)"', suffix["missing"])
             cause = evidence.lanes[named[2]].starting(named[1]) if named else 0
             copies = surviving(evidence, named[2], False) if named else ()
-            if suffix["writer"] not in losers:
-                verdict.broken(f"{call} has given up a suffix of {suffix['writer']}, which never lost a disk")
-            elif proof := next((prove(cause) for mask, prove in copies if mask & cause), None):
+            if proof := next((prove(cause) for mask, prove in copies if mask & cause), None):
                 verdict.broken(f"{call} has given up {suffix['missing']}, though a copy outlived {proof}")
 
 
@@ -228,3 +230,20 @@ def changes(evidence: Evidence, verdict: Verdict) -> None:
         last = call.final and call.node in record.plants
         if last and not verdict.holds(learnt.get((call.node, call.part)) == call.json["basis"]):
             verdict.broken(f"the feed never gave the basis of {call}")
+
+
+def unsent(evidence: Evidence, verdict: Verdict) -> None:
+    """P1: once a tablet says that nothing is unsent, its patches last as long as the plants' disks."""
+    record = evidence.record
+    losses = (event["t"] + record.skew_s for event in record.events["life"] if event["node"] in record.plants)
+    last_loss = max(losses, default=-math.inf)
+    said = {(call.node, call.life): call for call in record.answered("status") if call.json.get("unsent") == 0}
+    first_sent = {call.event["key"]: call.sent for call in reversed(list(record.calls("patches")))}
+    for call in record.answered("patches"):
+        status = said.get((call.node, call.life))
+        if status and last_loss < first_sent[call.event["key"]] and call.answered < status.sent:
+            masks = evidence.shows(call).items()
+            if not verdict.holds(
+                all(not mask & ~evidence.final_trails.get((record.plants[0], part), 0) for part, mask in masks)
+            ):
+                verdict.broken(f"{status} has nothing unsent, but {call} is lost, and no plant has lost a disk since")

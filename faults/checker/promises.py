@@ -2,13 +2,14 @@
 
 from collections.abc import Callable
 
-from . import auditing, keeping, reading, serving, writing
+from . import auditing, keeping, reading, searching, serving, writing
 from .evidence import Evidence, Verdict
 from .record import Record
 
 CHECKS: list[Callable[[Evidence, Verdict], None]] = [
     keeping.saved,
     keeping.durable,
+    keeping.unsent,
     keeping.catch_up,
     keeping.unaided,
     keeping.stranded,
@@ -22,6 +23,8 @@ CHECKS: list[Callable[[Evidence, Verdict], None]] = [
     auditing.deep,
     auditing.listed,
     auditing.photos,
+    searching.framed,
+    searching.searched,
     writing.receipts,
     writing.expect,
     writing.keys,

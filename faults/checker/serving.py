@@ -17,6 +17,8 @@ EXPECTED_CODES = {
     "trail": {"no-such-part", "basis-not-held"} | BUSY,
     "deep": {"no-such-part"} | BUSY,
     "export": {"no-such-part"} | BUSY,
+    "frontier": BUSY,
+    "framed": {"no-such-part", "basis-not-held"} | BUSY,
     "photo": {"no-such-photo"},
     "parts": {"stale-cursor"} | BUSY,
     "changes": {"stale-cursor"} | BUSY,

@@ -93,18 +93,33 @@ def expect(evidence: Evidence, verdict: Verdict) -> None:
                     )
 
 
-def cut_off(record: Record, plant: str, since: float, until: float) -> bool:
-    """Whether nothing that the plant sent could reach another plant in all that time."""
-    unreached = {plant}
-    for fault, began, ended in record.windows():
-        if fault["kind"] in SILENCING_CUTS and began < since and until < ended:
-            unreached.update(fault["others"] if plant in fault["nodes"] else ())
-            unreached.update(fault["nodes"] if plant in fault["others"] and fault["kind"] != "one-way" else ())
-    return unreached.issuperset(record.plants)
+def in_reach(record: Record, plant: str, since: float, until: float) -> set[str]:
+    """The plants that anything which this one sent in that time could have got to, also by way of others."""
+    cuts = [
+        it for it, began, ended in record.windows() if it["kind"] in SILENCING_CUTS and began < since < until < ended
+    ]
+
+    def is_cut(sender: str, receiver: str) -> bool:
+        forth = any(sender in cut["nodes"] and receiver in cut["others"] for cut in cuts)
+        return forth or any(
+            receiver in it["nodes"] and sender in it["others"] for it in cuts if it["kind"] != "one-way"
+        )
+
+    def is_dead(name: str) -> bool:
+        kills = (event["t"] for event in record.events["killed"] if event["node"] == name and event["t"] < since)
+        killed = max(kills, default=math.inf)
+        return killed < since and not any(
+            it["node"] == name and killed < it["t"] < until for it in record.events["start"]
+        )
+
+    alive, reached = {name for name in record.plants if not (record.begin["proxied"] and is_dead(name))}, {plant}
+    while more := {name for name in alive - reached if not all(is_cut(sender, name) for sender in reached)}:
+        reached |= more
+    return reached
 
 
 def copies(evidence: Evidence, verdict: Verdict) -> None:
-    """`copies` meets `min_copies`. A plant that is cut off carries on, and says 1."""
+    """`copies` meets `min_copies`, and counts no plant that is dead or cut off. One that is alone carries on, and says 1."""
     record = evidence.record
     asked: dict[str, set[str]] = defaultdict(set)
     for call in record.calls("orders"):
@@ -115,9 +130,9 @@ def copies(evidence: Evidence, verdict: Verdict) -> None:
         if call.code == "too-few-copies" and not verdict.holds(least > 1):
             verdict.broken(f"{call} was refused for too few copies, and asked for none")
         if call.ok:
-            isolated = len(asked[key]) == 1 and cut_off(record, call.node, evidence.first_sent[key], call.answered)
-            alone += isolated
-            most = 1 if isolated else len(record.plants)
+            reach = in_reach(record, call.node, evidence.first_sent[key], call.answered)
+            most = len(reach if len(asked[key]) == 1 else record.plants)
+            alone += most == 1
             if not verdict.holds(least <= call.json["copies"] <= most):
                 verdict.broken(f"{call} says {call.json['copies']} copies, where {least} to {most} is possible")
     verdict.notes["orders at a plant that was cut off"] = alone

@@ -6,10 +6,11 @@ import signal
 import sys
 from pathlib import Path
 
-from .faults import CUTS, KINDS
+from .faults import CUTS, KINDS, draw_faults
 from .host import Host, Places, make_keys
 from .plan import Shape
 from .play import play
+from .themes import THEMES, theme_faults
 
 
 def fault_kinds(text: str) -> list[str]:
@@ -40,6 +41,7 @@ def parse() -> argparse.Namespace:
         command.add_argument("--gap-s", type=float, help="the mean time between faults")
         command.add_argument("--patience-s", type=float, default=60, help="for each step of converging")
     local.add_argument("--without", type=fault_kinds, default=[], help="kinds of fault to leave out of the draw")
+    local.add_argument("--theme", choices=THEMES, help="it sets the fleet and the load, and adds faults of its own")
     local.add_argument("--output", type=Path, required=True, help="a new folder for keys/, data/ and record/")
     keys.add_argument("--hosts", required=True, help="the hosts' names, with commas")
     keys.add_argument("--output", type=Path, required=True, help="a new folder, to be copied to every host")
@@ -74,22 +76,33 @@ def draw_shape(arguments: argparse.Namespace, hosts: tuple[str, ...]) -> Shape:
 def main() -> None:
     arguments = parse()
     signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(1))
+    # Each thread that waits for the interpreter wakes this often. At the default, a thousand of them bring it to a halt.
+    sys.setswitchinterval(0.05)
     binary = arguments.binary.resolve()
     if arguments.command == "keys":
         make_keys(draw_shape(arguments, tuple(arguments.hosts.split(","))), binary, arguments.output)
     elif arguments.command == "host":
         places = Places(binary, arguments.keys, arguments.data, arguments.record)
         host = Host(places, arguments.index, arguments.first_port)
-        play(host, arguments.start, arguments.faults or [], arguments.gap_s or 10, arguments.patience_s)
+        play(
+            host,
+            arguments.start,
+            draw_faults(host, arguments.faults or [], arguments.gap_s or 10),
+            arguments.patience_s,
+        )
     else:
         places = Places(binary, arguments.output / "keys", arguments.output / "data", arguments.output / "record")
-        make_keys(draw_shape(arguments, ("127.0.0.1",)), binary, places.keys)
+        shape, theme = draw_shape(arguments, ("127.0.0.1",)), THEMES.get(arguments.theme)
+        make_keys(theme.reshape(shape, shape.random("reshape")) if theme else shape, binary, places.keys)
         # A few kinds at a time reach states that all kinds together would keep interrupting.
         draw = random.Random(f"{arguments.seed}/mix")
         kinds, gap_s = draw.sample(KINDS, draw.choice([2, 4, 7, len(KINDS)])), draw.choice([0.5, 1.2, 3])
+        kinds, gap_s = (list(theme.kinds), theme.gap_s) if theme else (kinds, gap_s)
         kinds = kinds if arguments.faults is None else arguments.faults
         kinds = [kind for kind in kinds if kind not in arguments.without]
-        play(Host(places, 0, None), None, kinds, arguments.gap_s or gap_s, arguments.patience_s)
+        host = Host(places, 0, None)
+        faults = theme_faults(host, theme) if theme else []
+        play(host, None, faults + draw_faults(host, kinds, arguments.gap_s or gap_s), arguments.patience_s)
 
 
 main()

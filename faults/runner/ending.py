@@ -4,13 +4,14 @@ import json
 import time
 from collections.abc import Callable
 
-from .auditors import list_parts
-from .host import Host
+from .auditors import list_parts, search
+from .host import WATCHED_TABLETS_MAX, Host
 from .node import Node
 from .plants import Feed
 from .tablets import follow, sync
 
 PHOTOS_S = 35
+STREAMED_PARTS = 4
 WITNESS_S = 60
 WITNESS_SPREADS_S = 5
 
@@ -24,6 +25,7 @@ class Ending:
         self._help_after_s = 8 if self._alone else 30
         self._stuck_since: float | None = None
         self._helped = False
+        self._behind = [tablet for tablet in host.tablets if tablet.member.peers]
         self._photos_due = 0.0
 
     def _wait(self, what: str, done: Callable[[], bool]) -> bool:
@@ -40,6 +42,22 @@ class Ending:
         pairs = [(tablet, plants[number % len(plants)]) for number, tablet in enumerate(self._host.tablets)]
         replies = [sync(self._host, tablet, plant.name, final=final) for tablet, plant in pairs]
         return all(reply.ok for reply in replies)
+
+    def _streams(self, tablet: Node) -> bool:
+        """With no sync, a connected tablet hands over its patches or says why not, and reads what its plant has."""
+        status, plant = tablet.call("status"), self._host.nodes.get(tablet.member.peers[0])
+        if not status.ok or (status.json["unsent"] and not status.json["problem"]):
+            return False
+        for part in (tablet.member.follows or self._host.shape.shared_parts)[:STREAMED_PARTS]:
+            if plant and (reading := plant.call("reading", {"part": part})).ok:
+                query = {"part": part, "basis": reading.json["basis"]}
+                if not tablet.call("reading", query).ok:
+                    return False
+        return True
+
+    def _all_stream(self) -> bool:
+        self._behind = [tablet for tablet in self._behind if not self._streams(tablet)]
+        return not self._behind
 
     def _is_stuck(self, going_well: bool) -> bool:
         """Before the first help, it lists what the fleet came to by itself."""
@@ -126,7 +144,12 @@ class Ending:
             node.replay(part)
         if node in self._host.plants:
             list_parts(node, {}, final=True)
+            search(node, [part for part in parts if part in shared][:3], node.name)
         node.call("verify", final=True)
+
+    def _read_tablets_back(self, tablets: list[Node]) -> None:
+        for tablet in tablets:
+            self._read_back(tablet, list(tablet.member.follows or self._host.shape.shared_parts))
 
     def _parts(self, plant: Node, unaided: bool = False) -> list[str]:
         parts: set[str] = set()
@@ -146,6 +169,7 @@ class Ending:
         # Each step is tried only if the one before it came about. What is there is read back in any case.
         _ = (
             self._wait("every plant is ready", lambda: None not in self._hashes())
+            and self._wait("the connected tablets are level", self._all_stream)
             and self._wait("every tablet syncs, with nothing deferred", self._sync_with_nothing_deferred)
             and self._meet("SYNCED")
             and self._wait("the plants show one history hash", self._quiet)
@@ -163,8 +187,8 @@ class Ending:
             feed.drain(final=True)
         for plant in host.plants:
             host.spawn(self._read_back, plant, self._parts(plant))
-        for tablet in host.tablets:
-            host.spawn(self._read_back, tablet, list(tablet.member.follows or host.shape.shared_parts))
+        for first in range(WATCHED_TABLETS_MAX):
+            host.spawn(self._read_tablets_back, host.tablets[first::WATCHED_TABLETS_MAX])
         host.join()
         # Each plant seals a witness up to a minute after the last entry. Hashes differ while it spreads, but no count.
         # A host cannot ask the others' plants, so it waits until all have done so, and then asks its own only once.

@@ -29,12 +29,14 @@ class Fault:
 
 def draw_faults(host: Host, kinds: list[str], gap_s: float) -> list[Fault]:
     """One fault every `gap_s` or so, and one at each end of about half the big shifts' syncs. They overlap."""
+    if not kinds:
+        return []
     draw = host.shape.random(f"faults/{host.index}")
     plants, tablets = [node.name for node in host.plants], [node.name for node in host.tablets]
     moments = [
         (shift.due_s + draw.uniform(0, 0.25), draw.choice([shift.tablet, shift.peer, shift.peer]))
         for shift in host.shifts
-        if shift.patches == host.shape.big_shift and draw.random() < 0.6
+        if shift.patches == host.shape.big_shift and draw.random() < 0.6 and host.shape.storm_s is None
     ]
     due_s = 1.0
     while (due_s := due_s + draw.expovariate(1 / gap_s)) < host.shape.seconds:

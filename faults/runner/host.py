@@ -10,13 +10,15 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import ParamSpec
 
-from .network import Network
+from .network import Network, reserve_port
 from .node import Node
 from .plan import Shape, draw_members, draw_shifts
 from .record import Record
 
 Arguments = ParamSpec("Arguments")
 STALL_S = 5
+WATCHED_TABLETS_MAX = 16
+"""Tablets that have readers and auditors. A host with more has a *crowd*."""
 
 
 @dataclass(frozen=True)
@@ -64,15 +66,24 @@ class Host:
         if first_port:
             for port, member in enumerate(self.members, first_port):
                 self.addresses[member.name] = f"{self.shape.hosts[member.host]}:{port}"
+        crowded = self.network and len(self.tablets) > WATCHED_TABLETS_MAX
+        self._ports = {plant.name: reserve_port() for plant in self.plants if crowded}
         for node in self.nodes.values():
             address = self.addresses[node.name]
-            node.flags = ["--listen", "127.0.0.1:0" if self.network else f"0.0.0.0:{address.split(':')[1]}"]
-            node.flags += ["--advertise", address] if node in self.plants else []
-            node.flags += [f"--peer={self.addresses[peer]}" for peer in node.member.peers]
+            listen = self._direct(node.name) or "127.0.0.1:0" if self.network else f"0.0.0.0:{address.split(':')[1]}"
+            node.flags = ["--listen", listen, *(["--advertise", address] if node in self.plants else [])]
+            node.flags += [f"--peer={self.address(peer, node)}" for peer in node.member.peers]
         self._threads: list[threading.Thread] = []
         threading.Thread(target=self.watch_for_stalls, daemon=True).start()
         members = [asdict(member) | {"writer": fleet["writers"][member.identity]} for member in self.members]
         self.record.write("begin", host=index, shape=asdict(self.shape), members=members, proxied=not first_port)
+
+    def _direct(self, name: str) -> str | None:
+        return f"127.0.0.1:{self._ports[name].getsockname()[1]}" if name in self._ports else None
+
+    def address(self, name: str, dialler: Node) -> str:
+        """A crowd of tablets would swamp the proxies, so it dials the plants directly, and no cut touches it."""
+        return (None if dialler in self.plants else self._direct(name)) or self.addresses[name]
 
     @property
     def loaded(self) -> bool:

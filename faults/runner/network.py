@@ -56,6 +56,14 @@ def has_socket(pid: int, inode: int) -> bool:
     return False
 
 
+def reserve_port() -> socket.socket:
+    """While this is open, the kernel gives its port to nobody unasked, and a node may listen there."""
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    return holder
+
+
 def hang_up(*ends: socket.socket) -> None:
     for end in ends:
         with contextlib.suppress(OSError):

@@ -22,8 +22,8 @@ CALL_TIMEOUT_S = 60
 """Longer than any wait that the documents allow."""
 START_TIMEOUT_S = 30
 CONNECTION_IDLE_S = 2
-METHODS = {"patches": "POST", "orders": "POST", "sync": "POST", "verify": "POST", "receive": "POST", "worklist": "PUT"}
-PATHS = {"deep": "reading"}
+METHODS = dict.fromkeys(["patches", "orders", "sync", "verify", "receive", "framed"], "POST") | {"worklist": "PUT"}
+PATHS = {"deep": "reading", "framed": "reading", "page": "trail", "search": "parts"}
 """The record has a verb of its own for each form of answer."""
 call_numbers = itertools.count()
 

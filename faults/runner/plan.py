@@ -24,6 +24,16 @@ class Shape:
     orders_a_second: int
     big_shift: int
     busy_parts: int
+    work_list: int | None = None
+    """Shared parts that a tablet follows, if not half of them."""
+    connected_every: int = 3
+    storm_s: float | None = None
+    """If set, the only shifts are big ones, of `storm_share` of the tablets, within a second of this."""
+    storm_share: float = 1
+    notes: int = 0
+    """Long notes in each shift."""
+    pace: float = 1
+    """How many times longer tablets rest between single patches, so that the runner keeps up with a crowd."""
 
     @property
     def shared_parts(self) -> list[str]:
@@ -82,9 +92,9 @@ def draw_members(shape: Shape) -> list[Member]:
     for number in range(tablets):
         name = f"t{number}"
         identity = "t0" if number == tablets - 1 and draw.random() < 0.5 else name
-        whole, listed = number == 2 and draw.random() < 0.4, max(3, shape.busy_parts // 2)
+        whole, listed = number == 2 and draw.random() < 0.4, shape.work_list or max(3, shape.busy_parts // 2)
         follows = None if whole else tuple(sorted(draw.sample(shape.shared_parts, listed)))
-        peers = (draw.choice(plants),) if number % 3 == 1 else ()
+        peers = (draw.choice(plants),) if (number - 1) % shape.connected_every == 0 else ()
         members.append(Member(name, identity, "tablet", number % hosts, follows, peers))
     members += [Member(f"c{host}", f"c{host}", "tablet", host, (), courier=True) for host in range(hosts)]
     return members
@@ -94,6 +104,11 @@ def draw_shifts(shape: Shape, members: list[Member]) -> list[Shift]:
     draw = shape.random("shifts")
     plants = [member.name for member in members if member.role == "plant"]
     tablets = [member.name for member in members if member.role == "tablet" and not member.courier]
+    if (storm_s := shape.storm_s) is not None:
+        back = draw.sample(tablets, round(len(tablets) * shape.storm_share))
+        return [
+            Shift(f"{name}-s", name, storm_s + draw.random(), shape.big_shift, draw.choice(plants)) for name in back
+        ]
     times = []
     for tablet in tablets:
         due_s = draw.uniform(1, 3)

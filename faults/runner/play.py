@@ -2,11 +2,11 @@
 
 import time
 
-from .auditors import audit
+from .auditors import audit, read_at_frontiers
 from .courier import deliver
 from .ending import Ending
-from .faults import Injector, draw_faults
-from .host import Host
+from .faults import Fault, Injector
+from .host import WATCHED_TABLETS_MAX, Host
 from .node import Node
 from .plan import Json
 from .plants import Clerks, Feed, watch_shift
@@ -14,6 +14,7 @@ from .readers import read
 from .tablets import follow, record, trickle, work_shifts
 
 REPEATED_CALLS = 40
+WATCHED_SHIFTS_MAX = 30
 
 
 def find_folders(host: Host, earlier: list[Json]) -> None:
@@ -38,10 +39,10 @@ def repeat_last_calls(host: Host, clerks: Clerks, earlier: list[Json]) -> None:
             host.spawn(record, node, call["key"], call["body"], False)
 
 
-def play(host: Host, start: float | None, kinds: list[str], gap_s: float, patience_s: float) -> None:
+def play(host: Host, start: float | None, faults: list[Fault], patience_s: float) -> None:
     earlier = host.record.earlier_events()
     clerks = Clerks(host)
-    host.start = start or time.time() + 1
+    host.start = start or time.time() + max(1, len(host.nodes) // 10)
 
     def on_start(node: Node) -> None:
         if node in host.plants:
@@ -56,22 +57,23 @@ def play(host: Host, start: float | None, kinds: list[str], gap_s: float, patien
             node.start()
         host.wait_until(0)
         repeat_last_calls(host, clerks, earlier)
-        if kinds:
-            Injector(host, draw_faults(host, kinds, gap_s))
+        Injector(host, faults)
         host.spawn(clerks.on_schedule)
         feeds = [Feed(plant) for plant in host.plants]
+        big = [shift for shift in host.shifts if shift.patches == host.shape.big_shift]
         for plant, feed in zip(host.plants, feeds, strict=True):
             host.spawn(feed.follow, host)
             host.spawn(clerks.review, plant)
             host.spawn(clerks.contend, plant)
-            for shift in host.shifts:
-                if shift.patches == host.shape.big_shift and not host.is_past(shift.due_s):
+            host.spawn(read_at_frontiers, host, plant)
+            for shift in host.shape.random(f"watched/{plant.name}").sample(big, min(len(big), WATCHED_SHIFTS_MAX)):
+                if not host.is_past(shift.due_s):
                     host.spawn(watch_shift, host, clerks, plant, shift)
         for tablet in host.tablets:
             host.spawn(work_shifts, host, clerks, tablet)
             host.spawn(trickle, host, tablet)
         bases: list[tuple[str, str]] = []
-        for node in host.plants + host.tablets:
+        for node in host.plants + host.tablets[:WATCHED_TABLETS_MAX]:
             host.spawn(read, host, node, bases)
             host.spawn(audit, host, node)
         host.spawn(deliver, host, host.nodes[f"c{host.index}"])

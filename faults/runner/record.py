@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-import threading
 import time
 from pathlib import Path
 
@@ -14,15 +13,13 @@ class Record:
         folder.mkdir(parents=True, exist_ok=True)
         self._earlier = sorted(folder.glob(f"record-{host}-*.jsonl"))
         self.session = f"{host}-{len(self._earlier):03}"
-        self._file = (folder / f"record-{self.session}.jsonl").open("xb")
-        self._lock = threading.Lock()
+        self._file = (folder / f"record-{self.session}.jsonl").open("ab", buffering=0)
         self._known: set[str] = set()
 
     def write(self, event: str, **fields: object) -> None:
         line = json.dumps({"event": event, "t": time.time(), **fields}, separators=(",", ":"))
-        with self._lock:
-            self._file.write(line.encode() + b"\n")
-            self._file.flush()
+        # One appending write, which the kernel keeps whole. Behind a lock, a crowd's threads would queue for seconds.
+        self._file.write(line.encode() + b"\n")
 
     def intern(self, text: str) -> list[str]:
         """Names each line of an answer by its hash, and writes the lines that are new. Trails repeat themselves."""

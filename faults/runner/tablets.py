@@ -12,6 +12,7 @@ from .plants import Clerks
 
 RECORD_AHEAD_S = 1.0
 RETRY_S = 10
+NOTE_BYTES = 2000
 PHOTO_EVERY = 12
 PHOTO_HALF_BYTES = (20, 2000, 60_000)
 """A photo is these random bytes in hexadecimal, so that the record can hold it as a line of text."""
@@ -47,7 +48,7 @@ def follow(tablet: Node, extra: list[str]) -> None:
 
 def sync(host: Host, tablet: Node, peer: str, **notes: bool) -> Reply:
     return tablet.call(
-        "sync", None, {"peer": host.addresses[peer]}, key=None, life=None, save_to=None, peer=peer, **notes
+        "sync", None, {"peer": host.address(peer, tablet)}, key=None, life=None, save_to=None, peer=peer, **notes
     )
 
 
@@ -68,6 +69,8 @@ def work_shift(host: Host, clerks: Clerks, shift: Shift) -> None:
         measure(draw, parts[number * len(parts) // shift.patches], number == 0) for number in range(shift.patches)
     ]
     patches += [any_patch(draw, draw.choice(tablet.member.follows or host.shape.shared_parts)) for _ in range(6)]
+    for _ in range(host.shape.notes):
+        patches.append({"kind": "note", "part": draw.choice(parts), "text": draw.randbytes(NOTE_BYTES // 2).hex()})
     record(tablet, shift.name, sourced(shift.name, patches), again=shift.patches < 100 and draw.random() < 0.3)
     earlier = [other for other in host.shifts if other.due_s < shift.due_s]
     follow(tablet, [other.parts[-1] for other in draw.sample(earlier, min(4, len(earlier)))])
@@ -96,10 +99,13 @@ def work_shifts(host: Host, clerks: Clerks, tablet: Node) -> None:
 def trickle(host: Host, tablet: Node) -> None:
     """Reads a part and writes to it, a few times a second."""
     draw = host.shape.random(f"trickle/{tablet.name}/{host.record.session}")
+    time.sleep(draw.uniform(0, host.shape.pace - 1) if host.shape.pace > 1 else 0)
     for number in itertools.count():
         if not host.loaded:
             return
         part = draw.choice(tablet.member.follows or host.shape.shared_parts)
+        if tablet.member.peers:
+            tablet.call("status")
         reading = tablet.call("reading", {"part": part})
         patch = any_patch(draw, part)
         if reading.ok and reading.json["measurements"] and draw.random() < 0.1:
@@ -111,4 +117,4 @@ def trickle(host: Host, tablet: Node) -> None:
             patch = {"kind": "note", "part": part, "text": "see the photo", "attachment": attachment}
         key = f"{tablet.name}-{host.record.session}-{number}"
         record(tablet, key, sourced(key, [patch]), again=False)
-        time.sleep(draw.uniform(0.1, 0.6))
+        time.sleep(draw.uniform(0.1, 0.6) * host.shape.pace)

@@ -161,3 +161,16 @@ def a_sync_returns_before_the_work_list_is_there(story: Story, wrong: bool) -> N
 def the_feed_skips_a_part(story: Story, wrong: bool) -> Record:
     story.record("t0", "s")
     return story.finish(feed=not wrong)
+
+
+@breaks("unsent")
+def a_tablet_says_that_a_plant_has_what_none_has(story: Story, wrong: bool) -> None:
+    story.record("t0", "s")
+    story.status("t0", unsent=0 if wrong else 1)
+    story.destroy("t0")
+
+
+@breaks("stranded")
+def a_suffix_is_given_up_for_a_while_before_any_loss(story: Story, wrong: bool) -> None:
+    story.status("p0", stranded=[{"writer": "t0", "missing": "plan 0123456789ab"}] if wrong else [])
+    story.destroy("t0")

@@ -39,6 +39,7 @@ def reading_of(entries: list[Json]) -> Json:
         "status": "nonconforming" if flags else "in-work",
         "tags": [],
         "holds": [],
+        "installed_in": [],
         "measurements": {},
     }
 

@@ -130,3 +130,9 @@ def one_dead_neighbour_keeps_a_plant_waiting(story: Story, wrong: bool) -> None:
     story.event("fault", id="f", kind="kill", nodes=["p1"] if wrong else ["p1", "p2"], others=[])
     story.now += 11
     story.status("p0", ready=False)
+
+
+@breaks("copies")
+def a_plant_counts_a_keeper_that_is_dead(story: Story, wrong: bool) -> None:
+    story.event("killed", node="p2")
+    story.order("p0", "o", copies=3 if wrong else 2)
