@@ -123,19 +123,22 @@ impl Checker {
                 let is_unheard = |(it, losses): &(NodeId, u32)| self.machines[it].losses > *losses || is_cloned(it);
                 !held.things.contains(cause) && holders.iter().all(is_unheard)
             };
-            // What a carrier brings back to a shelf may lie behind a gap.
-            let regained = left.iter().filter(|holder| self.machines[holder].holdings.seals.contains(&tick)).count();
-            excuses.insert(if copied.was_destroyed.get() && regained < copied.holders.len() {
+            let known: Vec<_> = left.iter().filter(|holder| world.knows_of(node, ***holder)).collect();
+            excuses.insert(if copied.was_destroyed.get() && left.len() < copied.holders.len() {
                 "excused: starts without an order, since every copy was destroyed"
             } else if copied.causes.iter().any(is_lost) {
                 "excused: starts without an order, since every plant with one of its causes lost a disk or has a clone"
             } else if copied.lacked_unawares_ms >= since_ms {
                 "excused: starts without an order, since a keeper's disk was rolled back unawares"
-            } else if was_split && !names_keepers && !left.iter().any(|holder| world.knows_of(node, **holder)) {
+            } else if was_split && !names_keepers && known.is_empty() {
                 "excused: starts without an order, since no plant in reach knew that its holders exist"
             } else {
                 let (now_ms, cloned) = (world.now_ms(), is_cloned(&node) || copied.holders.iter().any(is_cloned));
-                demand!("keepers", cloned, "{node} is ready at {now_ms} ms without {tick:?}, which {left:?} keep");
+                demand!(
+                    "keepers",
+                    cloned,
+                    "{node} is ready at {now_ms} ms without {tick:?}, which {left:?} keep. It knows of {known:?}"
+                );
                 "excused: starts without an order, since the plant or a keeper has a clone"
             });
         }
