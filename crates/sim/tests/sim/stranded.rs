@@ -67,7 +67,9 @@ fn a_kept_tick_whose_cause_is_on_no_plant_keeps_none_from_starting_and_is_read_w
 
     world.sync(tablet, south).unwrap();
     world.run_for(2 * ADOPTED_MS);
-    assert_eq!(world.order(west, &holds_of_a_and_c()).unwrap().decision.bases, answer.decision.bases);
+    let (again, first) = (world.order(west, &holds_of_a_and_c()).unwrap().decision, answer.decision);
+    // Only the tip differs: it is that of the adoption.
+    assert_eq!((again.answer, again.tick, again.bases), (first.answer, first.tick, first.bases));
     assert_eq!(world.status(west).unwrap().exchange.stranded.len(), 0);
 }
 
@@ -147,4 +149,30 @@ fn a_suffix_is_soon_stranded_once_its_writer_has_begun_again_at_another_plant() 
     fleet.world.run_for(ADOPTED_MS);
     assert_eq!(cycles(&fleet.world, fleet.west, "B"), "1");
     assert_eq!(fleet.world.status(fleet.south).unwrap().exchange.stranded.len(), 1);
+}
+
+/// No link opens after south has the ticks, so it never offers them to their writer.
+#[test]
+fn ticks_are_soon_stranded_once_their_plant_has_gone_on_in_another_branch() {
+    let mut fleet = split_fleet();
+    let Fleet { ref mut world, north, south, .. } = fleet;
+    world.order(north, &hold("A")).unwrap();
+    let mut files = Vec::new();
+    for order in [holds_of_a_and_c(), hold("D"), order("third", json!([{"kind": "release", "part": "A"}]))] {
+        let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
+        world.order(north, &order).unwrap();
+        world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+        files.push(file);
+    }
+    fleet.destroy_north();
+    let world = &mut fleet.world;
+    world.run_for(10_000);
+    files.iter().for_each(|file| assert_eq!(world.import(south, file).unwrap_err().kind(), Code::Deferred));
+    for part in ["E", "F"] {
+        world.order(north, &hold(part)).unwrap();
+    }
+    world.run_for(ADOPTED_MS);
+    let status = world.status(south).unwrap().exchange;
+    assert_eq!((status.deferred.len(), status.stranded.len()), (0, 2));
+    assert_eq!(world.read(north, "D").unwrap()["status"], "held");
 }
