@@ -138,3 +138,11 @@ fault runs (seeds 9614, 9812 and 9816) then stalled with every cause on disk. We
 suffixes. But copies of the same folders caught up when restarted, which put the fault in memory. A forked tablet's two branches
 share one queue, so eight that waited on one branch hid the other's. A retry now starts at the first suffix whose cause has come.
 100,000 simulated seeds had not found it, and a scripted test now fails without the fix.
+
+## Dropping causes dropped a failure
+
+A tablet that is asked for causes gives whole lanes. In simulator seed 35904 one of them had a failure that the tablet had
+sealed after its hand-over. The plant rightly held back a release, adopted the ancestors, dropped the lanes as no longer needed, and
+then released the part. Asking only for ancestors would not do, since a later run may be what vouches for one. So lanes now stay until the log
+has all their entries, and count as stranded. The price is that such a part cannot be released at that plant until the pack comes, or
+an operator adopts the lane.

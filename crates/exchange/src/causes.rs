@@ -5,6 +5,7 @@
 //! admitted: nearly always their packs come, and they are dropped. If not, see [`crate::orphans`].
 
 use crate::download::Purpose;
+use crate::leftovers::Leftovers;
 use crate::message::{ChainTip, Want};
 use crate::room::Waiting;
 use crate::support::{Lanes, survey};
@@ -76,7 +77,8 @@ pub(crate) struct Causes {
     /// Jobs that rely on `held`. Nothing is dropped from it meanwhile.
     jobs: usize,
     /// Dropped causes are leaving the shelf. A job that put the same ones meanwhile would lose them.
-    dropping: bool,
+    pub dropping: bool,
+    pub leftovers: Leftovers,
 }
 
 /// Whether a suffix from the shelf is causes, and not packs.
@@ -280,36 +282,12 @@ impl Exchange {
             support.survey_ms = if is_due { now_ms + (now_ms - *since_ms) / 4 } else { support.survey_ms };
             is_due
         });
-        self.drop_causes();
+        if self.causes.links.values().all(|asking| asking.batch.is_empty()) {
+            self.drop_causes();
+        }
         if !due.is_empty() {
             self.survey(due, Vec::new(), |_, _| {});
         }
-    }
-
-    fn drop_causes(&mut self) {
-        if self.causes.held.is_empty() || self.causes.links.values().any(|asking| !asking.batch.is_empty()) {
-            return;
-        }
-        let is_needed = |causes: &Verified| {
-            causes.parts().any(|part| self.waiting.by_part.touching(part).iter().any(|it| !it.seals().is_empty()))
-        };
-        let unneeded: Vec<_> = self.causes.held.extract_if(.., |_, causes| !is_needed(causes)).collect();
-        if unneeded.is_empty() {
-            return;
-        }
-        self.causes.dropping = true;
-        unneeded.iter().for_each(|(_, causes)| self.waiting.by_part.remove(causes));
-        let ids: Vec<_> = unneeded.iter().map(|(id, _)| *id).collect();
-        self.job(
-            Class::Bulk,
-            move |host| host.store().shelf().remove(&ids),
-            |exchange, removed| {
-                exchange.causes.dropping = false;
-                if removed.is_err() {
-                    unneeded.into_iter().for_each(|(_, causes)| exchange.hold_causes(causes));
-                }
-            },
-        );
     }
 
     /// The answer to a want of causes: the lanes in the log, and any that a whole-history tablet holds as causes itself.

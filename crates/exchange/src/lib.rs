@@ -12,7 +12,7 @@
 //! | `download`, `upload`, `source` | moving bytes, with flow control and resumption |
 //! | `causal` | the order of packs in a tablet's file |
 //! | `intake`, `waiting`, `room`, `shelf`, `parcel` | admitting suffixes, and holding those that are not admitted |
-//! | `causes`, `support`, `orphans` | holding a deferred suffix's causes, and when to adopt them |
+//! | `causes`, `support`, `orphans`, `leftovers` | holding a deferred suffix's causes, and when to adopt or drop them |
 //! | `sealing`, `carry` | a tablet's own packs, and those that it carries |
 //! | `lag` | catching up on ticks from far behind |
 //! | `spacing` | holding back a flood of bulk work |
@@ -34,6 +34,7 @@ mod follow;
 mod intake;
 mod kept;
 mod lag;
+mod leftovers;
 mod level;
 mod link;
 mod lone;

@@ -129,7 +129,8 @@ impl Exchange {
 
     fn note_stranded(&self) {
         let stranded = self.waiting.all().filter(|(_, waiting)| waiting.support.is_stranded());
-        self.waiting.by_part.set_stranded(stranded.map(|(_, waiting)| waiting.suffix().id()).collect());
+        let ids = stranded.map(|(_, waiting)| waiting.suffix().id()).chain(self.causes.leftovers.ids());
+        self.waiting.by_part.set_stranded(ids.collect());
     }
 
     /// Whether each plant that could have the packs has shown what it holds. By name, since one may have been replaced.

@@ -38,6 +38,12 @@ fn the_second_hundred_seeds_keep_every_promise() {
     run_from(SEEDS_PER_HALF);
 }
 
+/// A plant dropped held causes that had a later failure in them, and then released the part.
+#[test]
+fn seed_35904_keeps_every_promise() {
+    twinlaw_sim::run(35904);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 200..215 {
