@@ -6,7 +6,7 @@
 
 use super::WaitingOrder;
 use crate::replica::possible_twins;
-use crate::{Replica, Result};
+use crate::{Code, Error, Replica, Result};
 use serde_json::json;
 use std::collections::BTreeMap;
 use twinlaw_history::entry::{Body, Entry, Patch};
@@ -15,6 +15,18 @@ use twinlaw_store::Snapshot;
 
 /// Stands for the person and the token in these orders.
 const AUTHORITY: &str = "revocation";
+
+impl WaitingOrder {
+    /// For a client's order. With the key of one of these orders, it would take that one's place.
+    pub(crate) fn check_key(&self) -> Result<()> {
+        if self.order.key().split_once('/').is_some_and(|(first, _)| first == AUTHORITY) {
+            let detail =
+                format!("keys that start with \"{AUTHORITY}/\" are for the orders that plants write themselves");
+            return Err(Error::new(Code::BadInput, detail));
+        }
+        Ok(())
+    }
+}
 
 impl Replica {
     /// The orders that void a revoked writer's measurements after seal `last`, and hold the parts on which it

@@ -270,6 +270,15 @@ fn a_tablet_that_knows_of_a_revocation_can_use_a_plant_that_does_not() {
     assert_eq!(world.sync(lost, behind).unwrap_err().kind(), Code::Unreachable);
 }
 
+#[test]
+fn a_client_cannot_take_the_key_of_a_revocations_order() {
+    let (mut world, [plant, _]) = apart();
+    let hold =
+        |key| format!(r#"{{"key":"{key}","by":"q","steps":[{{"kind":"hold","part":"A","ref":"H","text":"t"}}]}}"#);
+    assert_eq!(world.order(plant, &hold("revocation/void/1")).unwrap_err().kind(), Code::BadInput);
+    assert!(world.order(plant, &hold("revocation-1")).unwrap().decision.answer.is_accepted());
+}
+
 /// Has `node` hold a pack of its own with a false signature, as a faulty build might.
 fn plant_forgery(world: &mut World, node: NodeId) {
     let writer = world.identity(node).clone();
