@@ -8,7 +8,7 @@ use crate::room::Waiting;
 use crate::{Class, Commit, Exchange, Host};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Role, SealNumber, WriterId};
+use twinlaw_history::{Role, WriterId};
 use twinlaw_store::Verified;
 
 /// How long a suffix waits while every plant is in reach, and how long at most. One that lacks a cause waits the longest,
@@ -58,8 +58,6 @@ pub(crate) struct Vigil {
     due: Option<Orphans>,
     /// The suffixes that are being adopted in pieces.
     giving_up: Vec<ChainTip>,
-    /// The number of each plant's tick that was admitted last.
-    latest_ticks: BTreeMap<WriterId, SealNumber>,
     /// Tries since the last adoption.
     fruitless: u32,
     pub adopted_entries: u64,
@@ -100,29 +98,10 @@ impl Exchange {
 
     /// A tablet whose chain grows on another branch while its suffix waits has lost its disk, and may never come here again.
     pub(crate) fn note_other_life(&mut self, Commit { suffix, .. }: &Commit) {
-        let Some(seal) = suffix.seals().last() else { return };
-        if seal.role != Role::Tablet {
-            self.vigil.latest_ticks.insert(seal.writer, seal.tip.number);
-            return;
-        }
+        let Some(seal) = suffix.seals().last().filter(|seal| seal.role == Role::Tablet) else { return };
         // One that waits for an entry or a plan is next in its own branch, so that is not the one that grew.
         let passed = self.waiting.of(seal.writer).filter(|(_, it)| it.is_open() && it.awaited().is_none());
         for key in passed.map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.waiting.get_mut(&key).into_iter().for_each(|waiting| waiting.support.writer_lacks = true);
-        }
-    }
-
-    /// A plant whose latest tick is as far along as one that still waits has gone on without that one, and those after it.
-    /// It says so only of ticks that it is offered as a link opens, which leaves out any behind a gap just then.
-    fn note_forsaken_ticks(&mut self) {
-        let mut forsaken = BTreeSet::new();
-        for (key @ (writer, tip), waiting) in self.waiting.all() {
-            let is_passed = self.vigil.latest_ticks.get(writer).is_some_and(|latest| *latest >= tip.number);
-            if (is_passed && !self.holds(*writer, *tip)) || waiting.awaited().is_some_and(|it| forsaken.contains(&it)) {
-                forsaken.insert(*key);
-            }
-        }
-        for key in forsaken {
             self.waiting.get_mut(&key).into_iter().for_each(|waiting| waiting.support.writer_lacks = true);
         }
     }
@@ -189,13 +168,26 @@ impl Exchange {
         let ahead = waiting.awaited().and_then(|key| self.waiting.get(&key));
         waiting.support.writer_lacks
             || is_own
+            || self.is_back_without(waiting)
             || ahead.is_some_and(|ahead| ahead.support.is_stranded())
             || self.now.steady_ms >= waiting.since_ms + PATIENCE_MS
     }
 
+    /// Whether this tick came before a link to its plant opened, and was not among all that the plant held then. Ticks
+    /// behind a gap are not offered to their writer, so it never says that it lacks them.
+    fn is_back_without(&self, waiting: &Waiting) -> bool {
+        let mut later = self
+            .spread
+            .mesh
+            .iter()
+            .filter_map(|id| self.links.get(id))
+            .filter(|link| link.opened_ms > waiting.since_ms);
+        let is_writer = |writer| waiting.suffix().seals().iter().all(|seal| seal.writer == writer);
+        later.any(|link| is_writer(link.peer.id()) && link.peer_ready && link.opening.caught_up)
+    }
+
     /// `overdue` is oldest first.
     fn gather_orphans(&mut self, overdue: Vec<ChainTip>) {
-        self.note_forsaken_ticks();
         let is_supported = |waiting: &Waiting| waiting.is_open() && waiting.support.is_held;
         let is_lost = |it: &Waiting| !it.support.is_held && !it.support.is_given_up && self.is_hopeless(it);
         let overdue = overdue.iter().filter_map(|key| Some((*key, self.waiting.get(key)?)));

@@ -151,26 +151,20 @@ fn a_suffix_is_soon_stranded_once_its_writer_has_begun_again_at_another_plant() 
     assert_eq!(fleet.world.status(fleet.south).unwrap().exchange.stranded.len(), 1);
 }
 
-/// No link opens after south has the ticks, so it never offers them to their writer.
+/// A keeper offers their writer no ticks that are behind a gap, and this one writes nothing more.
 #[test]
-fn ticks_are_soon_stranded_once_their_plant_has_gone_on_in_another_branch() {
+fn ticks_behind_a_gap_are_soon_stranded_once_their_plant_is_back_without_them() {
     let mut fleet = split_fleet();
     let Fleet { ref mut world, north, south, .. } = fleet;
     world.order(north, &hold("A")).unwrap();
-    let mut files = Vec::new();
     for order in [holds_of_a_and_c(), hold("D"), order("third", json!([{"kind": "release", "part": "A"}]))] {
         let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
         world.order(north, &order).unwrap();
         world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
-        files.push(file);
+        world.import(south, &file).unwrap_err();
     }
     fleet.destroy_north();
     let world = &mut fleet.world;
-    world.run_for(10_000);
-    files.iter().for_each(|file| assert_eq!(world.import(south, file).unwrap_err().kind(), Code::Deferred));
-    for part in ["E", "F"] {
-        world.order(north, &hold(part)).unwrap();
-    }
     world.run_for(ADOPTED_MS);
     let status = world.status(south).unwrap().exchange;
     assert_eq!((status.deferred.len(), status.stranded.len()), (0, 2));
