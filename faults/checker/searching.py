@@ -69,7 +69,9 @@ def searched(evidence: Evidence, verdict: Verdict) -> None:
         above, stack = {}, [call.part]
         while stack:
             if (part := stack.pop()) not in above:
-                reading = last["reading", call.node, part].json
+                # An adoption may have only the component's side of an installation.
+                read = last.get(("reading", call.node, part))
+                reading = read.json if read else {"status": None, "installed_in": []}
                 above[part] = reading["status"], reading["installed_in"]
                 stack += reading["installed_in"]
         if not verdict.holds(
