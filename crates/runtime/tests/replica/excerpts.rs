@@ -196,3 +196,32 @@ fn a_revoked_writers_runs_travel_with_all_the_proofs_that_are_held() {
     assert_eq!(shape(&site, &from_plant), "eRR");
     assert_eq!(shape(&site, &from_relay), "erR");
 }
+
+/// The news has the middle run first, so it is not in causal order, and the last run no longer vouches for the first.
+#[test]
+fn news_of_runs_that_were_adopted_twice_is_served() {
+    let site = Site::new();
+    let (plant, other, lost, middle, reader) =
+        (site.plant(), site.plant(), site.tablet(), site.tablet(), site.tablet());
+    for (writer, next) in [(&lost, &middle), (&middle, &lost), (&lost, &reader)] {
+        record(writer, &[count("A")]);
+        writer.seal(Vec::new()).unwrap();
+        fetch(next, writer, &["A"]);
+    }
+    let lane = reader.excerpt(&reader.store().snapshot(), &[all_of("A")]).unwrap();
+    assert_eq!(shape(&site, &lane), "eerRR");
+    for adopter in [&plant, &other] {
+        let packs = lane.spool.packs().map(|pack| Pack::parse(pack.unwrap(), site.root.fleet()).unwrap());
+        let extras = packs.flat_map(|pack| pack.items().unwrap()).collect();
+        adopter.tick(TickInput { extras, ..TickInput::default() }).unwrap();
+    }
+    let after = plant.store().snapshot().position();
+    send(&middle, &plant);
+    send(&other, &plant);
+    site.accept(&plant, &[hold("A", "H")]);
+
+    let news = plant.excerpt(&plant.store().snapshot(), &[LaneRequest { after, ..all_of("A") }]).unwrap();
+    assert_eq!(news.unproven, [""; 0]);
+    admit(&reader, verified(&reader, news.spool));
+    assert_eq!(read(&reader, "A"), read(&plant, "A"));
+}

@@ -49,7 +49,7 @@ impl Replica {
         let proving = Proving { proven, revoked: snapshot.revoked().collect() };
         let mut out = Output { replica: self, snapshot, proving, introduced, pack: None, pack_bytes: 0, excerpt };
         for request in requests {
-            // A run that was adopted twice may have its proof, or the run that vouches for it, only before `after`.
+            // Runs that lie in the log twice can put the news out of causal order, and then they vouch for too few.
             let from_start = || LaneRequest { after: LogPosition::default(), ..request.clone() };
             if !(out.lane(request)? || (request.after != LogPosition::default() && out.lane(&from_start())?)) {
                 out.excerpt.unproven.push(request.part.clone());
