@@ -25,6 +25,8 @@ struct Suffix {
     contents: Option<Arc<Verified>>,
     /// This plant's first tick that builds on it.
     needed_from: SealNumber,
+    /// It was committed again. Only the last commit counts as spreading, so ticks may build on the first.
+    is_repeated: bool,
     since_ms: u64,
 }
 
@@ -60,8 +62,8 @@ impl Exchange {
                 if seal.writer == self.me { SealNumber(0) } else { earlier.map_or(UNNEEDED, |it| it.needed_from) };
             if !seal.more || needed_from != UNNEEDED || lone.len() >= SEPARATE_MAX {
                 // A file may repeat a suffix that is here already.
-                let new = Suffix { contents, needed_from, since_ms: self.now.steady_ms };
-                let known = lone.entry((seal.writer, seal.tip)).or_insert(new);
+                let new = Suffix { contents, needed_from, is_repeated: false, since_ms: self.now.steady_ms };
+                let known = lone.entry((seal.writer, seal.tip)).and_modify(|it| it.is_repeated = true).or_insert(new);
                 known.needed_from = known.needed_from.min(needed_from);
             }
         }
@@ -69,7 +71,7 @@ impl Exchange {
         // An adoption is not made on the settled lanes.
         let avoids_spreading = !suffix.has_adoptions();
         for ((writer, tip), earlier) in lone.iter_mut().filter(|(_, it)| it.needed_from > own.tip.number) {
-            let is_avoided = avoids_spreading && self.spread.has(*writer, *tip);
+            let is_avoided = avoids_spreading && !earlier.is_repeated && self.spread.has(*writer, *tip);
             if !is_avoided && earlier.contents.as_ref().is_none_or(|contents| suffix.may_build_on(contents)) {
                 earlier.needed_from = own.tip.number;
             }

@@ -44,6 +44,13 @@ fn seed_35904_keeps_every_promise() {
     twinlaw_sim::run(35904);
 }
 
+/// A suffix was committed twice. A tick built on the first copy while the second was spreading, and said two copies.
+#[test]
+fn seeds_316099_and_325937_keep_every_promise() {
+    twinlaw_sim::run(316099);
+    twinlaw_sim::run(325937);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 200..215 {
