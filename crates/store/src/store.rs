@@ -34,7 +34,10 @@ impl Store {
     /// Opens the store in a folder, or makes one there, and recovers from any crash.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Store> {
         match Store::recover(disk.clone(), options.clone()) {
-            Err(Error::IndexDamaged) => Checkpoint::remove(&*disk).and_then(|()| Store::recover(disk, options)),
+            // Indexing the tail may need a damaged pack from before the checkpoint. Reading the whole log salvages the rest.
+            Err(Error::IndexDamaged | Error::Damaged(_)) => {
+                Checkpoint::remove(&*disk).and_then(|()| Store::recover(disk, options))
+            }
             store => store,
         }
     }

@@ -51,6 +51,12 @@ fn seeds_316099_and_325937_keep_every_promise() {
     twinlaw_sim::run(325937);
 }
 
+/// A plant never started again, since indexing its log's tail needed a damaged pack from before the checkpoint.
+#[test]
+fn seed_330920_keeps_every_promise() {
+    twinlaw_sim::run(330920);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 200..215 {
