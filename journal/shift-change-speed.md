@@ -122,9 +122,8 @@ These are with 40 plants on machines of their own and 3,000 shifts, one run each
 - **It was also a keeper**, and committed at once for others. A busy keeper now lets pushes gather, since a writer needs only some of
   its four.
 
-**Still open: holds in a storm**, at 117 s. Ticks stop waiting for a plant that stalls, and build on shifts that it lacks. Waiting
-without end would let one slow plant delay every order that depends on a patch. A tick that names no tablet's run unless its verdict
-needs one might avoid both, and was not tried.
+Holds in that storm took 117 s. We put that down to ticks that had stopped waiting for a stalled plant. That can happen, but
+[overload.md](overload.md) found another cause.
 
 ## 9. After a split, a backlog cost its square
 
@@ -141,3 +140,5 @@ Keepers had shelved up to 17,000 ticks each. Profiles of two plants showed almos
 With all three, at `3e17bd6`, the same faults gave 72 s to converge, and the plant was ready in 3 s. Their shares in that are not
 known. The sample is random because a fixed first few can starve the rest, as in [lost-causes.md](lost-causes.md). With both of its
 limits lowered to one, the simulator passed 5,000 seeds. No test in CI builds a backlog of this size.
+
+[overload.md](overload.md) goes on from here, and [zeros-ahead.md](zeros-ahead.md) has the cost of a sync.
