@@ -58,6 +58,8 @@ pub(crate) struct Vigil {
     due: Option<Orphans>,
     /// The suffixes that are being adopted in pieces.
     giving_up: Vec<ChainTip>,
+    /// An adoption has come since the stranded suffixes were tried. More of their runs may have their causes now.
+    pub has_news: bool,
     /// Tries since the last adoption.
     fruitless: u32,
     pub adopted_entries: u64,
@@ -189,7 +191,9 @@ impl Exchange {
     /// `overdue` is oldest first.
     fn gather_orphans(&mut self, overdue: Vec<ChainTip>) {
         let is_supported = |waiting: &Waiting| waiting.is_open() && waiting.support.is_held;
-        let is_lost = |it: &Waiting| !it.support.is_held && !it.support.is_given_up && self.is_hopeless(it);
+        let has_news = std::mem::take(&mut self.vigil.has_news);
+        let is_lost =
+            |it: &Waiting| !it.support.is_held && if it.support.is_given_up { has_news } else { self.is_hopeless(it) };
         let overdue = overdue.iter().filter_map(|key| Some((*key, self.waiting.get(key)?)));
         let in_pieces = overdue.clone().any(|(_, waiting)| is_lost(waiting));
         let (mut batch, mut size_bytes) = (BTreeMap::new(), 0);

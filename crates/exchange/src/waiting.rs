@@ -90,6 +90,7 @@ impl Exchange {
     }
 
     pub(crate) fn on_adoption(&mut self) {
+        self.vigil.has_news = true;
         self.waiting
             .all()
             .map(|(key, _)| *key)

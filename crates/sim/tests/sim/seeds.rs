@@ -57,6 +57,12 @@ fn seed_330920_keeps_every_promise() {
     twinlaw_sim::run(330920);
 }
 
+/// A tick was stranded before the parent of one of its runs was adopted. A later tick waited on that run for ever.
+#[test]
+fn seed_388565_keeps_every_promise() {
+    twinlaw_sim::run(388565);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 200..215 {
