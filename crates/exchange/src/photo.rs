@@ -14,6 +14,9 @@ const MESH_BATCH_PHOTOS: usize = 256;
 const MESH_FETCHES_MAX: usize = 2;
 /// How often some plant is asked for whatever is still missing or damaged.
 const ASK_MS: u64 = 500;
+/// Photos may be gone for good. So each question in a row that brings none puts the next off by a millisecond more for
+/// each photo in it, up to this many.
+const FRUITLESS_MAX: u64 = 50;
 /// How often a connected tablet is asked for its own. They may be gone for good.
 const ASK_WRITER_MS: u64 = 30_000;
 
@@ -33,6 +36,8 @@ pub(crate) struct Photos {
     /// The tips that each peer will be told it may let go of, once it has been asked for their photos.
     withheld: BTreeMap<LinkId, BTreeSet<ChainTip>>,
     asked_ms: u64,
+    fruitless: u64,
+    rest_until_ms: u64,
     /// The links on which the photos' writer was asked lately, and when.
     writers_asked_ms: BTreeMap<LinkId, u64>,
     pub mending: bool,
@@ -119,7 +124,14 @@ impl Exchange {
                 self.note_problem(link, &problem);
             }
             (None, None, Some(writer)) if fruitful => self.photos.expect(link, writer),
-            (None, None, None) if fruitful => self.ask_for_any_photos(link),
+            (None, None, None) if fruitful => {
+                (self.photos.fruitless, self.photos.rest_until_ms) = (0, 0);
+                self.ask_for_any_photos(link);
+            }
+            (None, None, None) => {
+                self.photos.fruitless = FRUITLESS_MAX.min(self.photos.fruitless + 1);
+                self.photos.rest_until_ms = self.now.steady_ms + self.photos.fruitless * fetch.ids.len() as u64;
+            }
             _ => {}
         }
     }
@@ -165,7 +177,7 @@ impl Exchange {
         self.ask_a_writer_for_photos();
         let holders = self.link_ids(|link| link.greeted && link.peer_whole && link.is_responsive(now_ms));
         let Some(link) = self.rng.choice(holders) else { return };
-        if self.role == Role::Plant {
+        if self.role == Role::Plant && now_ms >= self.photos.rest_until_ms {
             self.ask_for_any_photos(link);
         }
         let damaged: Vec<_> = self.host.store().damage().into_iter().filter_map(|damage| damage.pack).collect();

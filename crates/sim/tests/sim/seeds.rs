@@ -63,6 +63,12 @@ fn seed_388565_keeps_every_promise() {
     twinlaw_sim::run(388565);
 }
 
+/// Plants asked each other twice a second, for ever, for hundreds of photos that were lost.
+#[test]
+fn seed_345999_keeps_every_promise() {
+    twinlaw_sim::run(345999);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 200..215 {
