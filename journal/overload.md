@@ -2,7 +2,7 @@
 
 At `ae78556` a storm delayed holds by 117 s, and a split took 72 s to converge. We had explained the first by reasoning, and the second as
 "no one cause". Both explanations were wrong or partial. This time each plant logged percentiles of every queue, lock and sync each
-5 s, and we profiled it while it was failing. Every figure is of one run, and those before the last table were stopped unchecked.
+5 s, and we profiled it while it was failing. Every figure is of one run, and only the runs that the manual reports were checked to their end.
 
 ## After a split
 
@@ -17,6 +17,11 @@ Eight plants on one machine, two cores each, were split in halves for 60 s under
 | The gap between ticks followed the plants *in reach*, so a split made more ticks to catch up on | It follows the plants known |
 
 Catching up went from about 19 s to about 7 s, and the worst 5 s of receipts from 2,057 ms to 66 ms. The changes went in together.
+
+With 40 plants and a split of 120 s, converging went from 72 s to 44 s, which still misses 22 s. The ten plants that were cut off took 20 to 54 s
+to show every hold. In a further run, five of them had under a fifth of a core idle, and admitted 3,000 to 7,000 ticks a second. One profile gave verifying 38% of a
+core, committing 27%, HTTP and TLS 25%, the tunnel 20% and the state machine 16%. Of the committing, a third checks ticks a second time, since each was prepared
+before the earlier ones of its batch were added.
 
 ## In a storm
 
