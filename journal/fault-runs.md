@@ -143,7 +143,7 @@ that it is gone.
 | 12 | `replayed` | A work-list tablet's export had one run twice, and was refused. It needed no lost disk. On the same folder, the build of 0f0855c made a sound one. | Fixed in 761505b |
 | 13 | `progress`, `restart` | Catching up stalled with nothing missing: a whole-history tablet for the rest of its run (9816), a wiped plant for 60 s (9812), and three plants that held every cause and adopted none (9614). A retry took only a writer's first eight waiting suffixes, and those of a fork's other branch starved the rest. | Fixed in aefc01b |
 | 14 | `progress` | Later, at b282ac2, in seed 3209 with 6 plants: a plant never started again. A small file has two copies, and a read did not mend the damaged one, so a second flipped bit finished its notes. | Fixed by 4535e33 |
-| 15 | `identical` | At 0bb4674, in 9608 and 9609: after two plants had adopted, a plant could not prove a lane's news, and left it out until it next moved. The tablet's sync still succeeded. A first contact between copies of the same folders brought it. | 1ce4c8f tries again from the lane's start. Why the proof was lacking is inferred, and no test fails without this. |
+| 15 | `identical` | At 0bb4674, in 9608 and 9609: after two plants had adopted, a plant could not prove a lane's news, and left it out until it next moved. The tablet's sync still succeeded. A first contact between copies of the same folders brought it. | 1ce4c8f tries again from the lane's start. The folders later showed why: a run's own pack came between two adoptions, so the news was out of causal order. b40c140 has a test that fails without it. |
 
 My guess at 13 was a cycle between suffixes that are admitted only whole. It was wrong: restarted from a copy of its folder,
 the tablet caught up at once.
@@ -163,3 +163,56 @@ After the first adoption anywhere, no reading proved a pack, so a piece of any s
 The status now names the parts, and the runner notes those that it adopts. A piece is excused only in such a lane, and an operator only for a lane that lost something.
 
 Stranded suffixes have left the list that the runner waits on, which by itself would be a loosening. So `stranded` demands a lost disk for each, and that no lasting disk had its cause.
+
+## The last pass
+
+The promises were listed once more. A client could see these broken with no check noticing: reads at a frontier, pages of a trail, filtered listings, `uses`,
+`unsent: 0`, and `copies` that count a dead plant. The explicit syncs at the end would also have hidden a connected tablet that had stopped streaming. Each now has a
+check. Four [themes](../docs/faults.md#a-run) reach what no draw did. One `backlog` run that was counted left a plant 5,664 ticks behind.
+
+The first `flood` and `crowd` runs froze the runner, which had 2,500 threads. It now has fewer, and a crowd dials past the proxies.
+
+| commit | seeds | runs | held | findings |
+| --- | --- | --- | --- | --- |
+| d14220b | from 20000, 20100, ... 20400 | 26 | 25 | 16 |
+| 4a6198a | the next ones | 22 | 21 | 16. The checker crashed on 20402, and judged that record sound once it was mended. |
+| 9256f17 | 20306; from 20204 and 20324 | 35 | 35 | |
+| dfe19d8 | from 20008, 20108, 20420, 20500, 20600 and 20700; five earlier ones | 90 | 88 | 10 (20428), 17 (20704) |
+| 9c354e7 | 20306, 20323; from 21200, 21300 and 21400 | 6 | 6 | |
+| 6a0edef | from 22000, 22100, ... 22500; seven earlier ones | 61 | 58 | 10 (20428), 17 (9609), 18 (22306) |
+| 2e831ba | from 23000, 23100, ... 23500; seven earlier ones | 32 | 32 | |
+
+Hundreds 0 to 3 are `backlog`, `flood`, `crowd` and `two-disks`, as is 6. Then 4 is the default (but 20402 and 20403), 5 is harsh and 7 is *three*. Runs that were under way
+when a build was replaced are not counted. A seed does not fix timing: 10, 17 and 18 are still there, though the last row does not show them.
+
+| | check | fault | state |
+| --- | --- | --- | --- |
+| 16 | `progress` | After two lost disks, one keeper deferred a wiped plant's ticks for longer than the runner waits, though others had given them up. It learnt that only by offering them, and it offers none behind a gap (20306, 20323). | Fixed in dfe19d8. The first fix waited for the new branch to pass them, which needs a busy plant. |
+| 17 | `progress` | A wiped tablet's suffix lacked a cause, and was still deferred at one plant after 105 s. In 9609 the runner therefore never played the operator, and `saved` and `identical` failed for entries that only a tablet had. | The stated ten minutes |
+| 18 | `restart` | Of three plants, one took 12 s to start while another was killed three times. The load average was up to 80. | Taken to be the stated limit of three plants |
+
+### The simulator, on new seeds
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| about d14220b, with one excuse narrowed | 20,000 from 200300 | 2 |
+| 9256f17 | 12,000 from 230000 | 0 |
+| dfe19d8 | 100,000 from 300000 | 8 |
+| 6a0edef | 100,000 from 400000 | 9 |
+| 2e831ba | 100,000 from 500000 | 10 |
+
+All nine planted bugs were caught at 6a0edef, the rarest in 4 seeds of 2,000.
+
+| seeds | fault | state |
+| --- | --- | --- |
+| 316099, 325937 | A suffix was committed twice. A tick built on the first copy, and said `copies: 2` while no other plant had that cause. | Fixed in bdf7040 |
+| 330920 | A plant could not start, since indexing its log's tail needed a damaged pack from before the checkpoint. | Fixed in 9c354e7 |
+| 388565 | A stranded tick's run was never tried again once its parent had been adopted. A later tick stayed deferred for good. | Fixed in a12259e |
+| 345999 | Plants asked for lost photos twice a second for ever. | Fixed in 6405f41 |
+| 15, such as 213966 and 510123 | A plant became ready without a copied order, and knew of no plant that had it. In the two that were traced, two wiped plants named only each other. | The third [assumption of keepers](../docs/guarantees.md#keepers). The simulator excuses less than that, and was left so. Waiting for each plant in the history would stop a site with no link. |
+| 395874, 475678 | The index and a pack were both damaged, and each repair needed the other. | Open, and [stated](../docs/storage.md#recovery-and-damage) |
+| 443810, 572194 | A photo never reached a plant, after a plant and a tablet were wiped. In the first, a carrier seems to have let go when two plants had the pack and one had the photo. | Open |
+| 409031 | After 14 lost disks, a carrier's syncs were still deferred after 23 minutes. | Open |
+| 523229 | A connected tablet with two running clones never got one entry of a part on its list. No disk was lost. | Open, and not understood |
+| 522009 | A plant refused a file that a tablet wrote just after it had changed from everything to a work list. | Open |
+| 482716, 561255 | A sync with nothing missing took 528 and 534 bytes, where the checker allows 500. | Open |
