@@ -213,6 +213,6 @@ All nine planted bugs were caught at 6a0edef, the rarest in 4 seeds of 2,000.
 | 395874, 475678 | The index and a pack were both damaged, and each repair needed the other. | Open, and [stated](../docs/storage.md#recovery-and-damage) |
 | 443810, 572194 | A photo never reached a plant, after a plant and a tablet were wiped. In the first, a carrier seems to have let go when two plants had the pack and one had the photo. | Open |
 | 409031 | After 14 lost disks, a carrier's syncs were still deferred after 23 minutes. | Open |
-| 523229 | A connected tablet with two running clones never got one entry of a part on its list. No disk was lost. | Open, and not understood |
-| 522009 | A plant refused a file that a tablet wrote just after it had changed from everything to a work list. | Open |
-| 482716, 561255 | A sync with nothing missing took 528 and 534 bytes, where the checker allows 500. | Open |
+| 523229 | A connected tablet with two running clones never got one entry of a part on its list. No disk was lost. It had carried a clone's pack there, and the plant took a writer to have read what it offers. | Fixed: the tablet asks again |
+| 522009 | A plant refused a file that a tablet wrote just after it had changed from everything to a work list. The file had held causes in it. | Fixed |
+| 482716, 561255 | A sync with nothing missing took 528 and 534 bytes, where the checker allows 500. In the first, the tablet also offered a pack that it carried. | Open |

@@ -194,7 +194,7 @@ impl Exchange {
         link.opening.unanswered.remove(&(writer, tip));
         self.owed.stir(id);
         let (peer, mesh, from_plant) = (link.peer.id(), link.mesh, link.peer.role() == Role::Plant);
-        let durable = !matches!(outcome, Outcome::Problem(_));
+        let (durable, is_standing) = (!matches!(outcome, Outcome::Problem(_)), !link.once);
         if let Some(sync) = link.opening.sync.as_mut().filter(|_| durable && writer == self.me) {
             sync.saved_ms = Some(self.now.steady_ms);
         }
@@ -212,6 +212,11 @@ impl Exchange {
         if mesh && admitted {
             self.on_held_by_plant(id, writer, tip);
             self.note_safe(id, writer, tip);
+        }
+        // A peer sends no notice of a pack that its writer offered, but a tablet may only carry a clone's.
+        let is_carried = self.role == Role::Tablet && writer == self.me && !self.holds(writer, tip);
+        if is_carried && is_standing && matches!(outcome, Outcome::Held { .. }) {
+            self.on_changed(id);
         }
         if !durable {
             self.carrier.idle_offers = 0;

@@ -1,6 +1,7 @@
 //! The bytes that answer each kind of want, produced lazily.
 
 use crate::Host;
+use crate::causes::is_causes;
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -140,7 +141,9 @@ pub(crate) fn shelf(host: Arc<dyn Host>, ids: Vec<Hash>) -> Pieces {
 /// What a whole-history node has on its shelf lacks a cause, and would hold up the rest. Returns its size in bytes.
 pub fn write_suffix(host: Arc<dyn Host>, wanted: &[(WriterId, Vec<Tip>)], out: &mut dyn Write) -> Result<u64, Error> {
     let carries = *host.work_list() != crate::WorkList::All;
-    let shelved = host.store().shelf().list().iter().filter(|_| carries).map(|shelved| shelved.id).collect();
+    // A tablet that has just stopped following everything may still hold causes, which no node takes from a file.
+    let is_packs = |id: &Hash| !matches!(host.store().shelf().load(*id), Ok(Some(spool)) if is_causes(&*host, &spool));
+    let shelved = host.store().shelf().list().iter().map(|it| it.id).filter(|id| carries && is_packs(id)).collect();
     let logged = chains(host.store().snapshot(), host.identity().fleet(), wanted, true);
     if host.identity().role() == Role::Plant {
         return write(logged, out);

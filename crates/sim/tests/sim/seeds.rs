@@ -69,6 +69,18 @@ fn seed_345999_keeps_every_promise() {
     twinlaw_sim::run(345999);
 }
 
+/// A connected tablet handed over its clone's pack, and was never told that those lanes had moved.
+#[test]
+fn seed_523229_keeps_every_promise() {
+    twinlaw_sim::run(523229);
+}
+
+/// A tablet put held causes in a file, which a plant then refused.
+#[test]
+fn seed_522009_keeps_every_promise() {
+    twinlaw_sim::run(522009);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 200..215 {
