@@ -200,6 +200,11 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 | dfe19d8 | 100,000 from 300000 | 8 |
 | 6a0edef | 100,000 from 400000 | 9 |
 | 2e831ba | 100,000 from 500000 | 10 |
+| d40880f | the same | 7: six under the third assumption of keepers, and 572194 |
+
+At d40880f, 11 of 12 fault runs held: ten from seed 30000, and two from 30100 with `--theme crowd`. In 30009 one of three plants waited for a
+keeper that was in trouble, which looks like [the limit for three plants](../docs/guarantees.md#a-dead-neighbour). Seed 561255 stopped failing at that commit
+with no fix aimed at it, so its cause is probably still there.
 
 All nine planted bugs were caught at 6a0edef, the rarest in 4 seeds of 2,000.
 
