@@ -214,8 +214,7 @@ impl Exchange {
             self.note_safe(id, writer, tip);
         }
         // A peer sends no notice of a pack that its writer offered, but a tablet may only carry a clone's.
-        let is_carried = self.role == Role::Tablet && writer == self.me && !self.holds(writer, tip);
-        if is_carried && is_standing && matches!(outcome, Outcome::Held { .. }) {
+        if admitted && is_standing && self.role == Role::Tablet && writer == self.me && !self.holds(writer, tip) {
             self.on_changed(id);
         }
         if !durable {

@@ -30,7 +30,7 @@ pub(crate) struct Behind {
     /// Tips from the opening that were not admitted. A plant has not caught up with this peer until they are.
     unadmitted: BTreeSet<ChainTip>,
     streaming: bool,
-    /// The last stream was a long catch-up, in which no writer can be left for later.
+    /// The last stream was a long catch-up, which makes this plant lag while it runs.
     is_far: bool,
     due_ms: u64,
     /// Streams in a row that did not bring all that they were for.
@@ -122,8 +122,6 @@ impl Exchange {
         if behind.tips.iter().any(|(writer, _)| pulls.claims.get(writer).is_some_and(comes_first)) {
             return;
         }
-        let is_far = link.mesh && self.are_far(&behind.tips);
-        let lagging = is_far || self.is_lagging();
         let link = self.links.get_mut(&id).expect("it was just found");
         let behind = &mut link.behind;
         let snapshot = self.host.store().snapshot();
@@ -135,6 +133,8 @@ impl Exchange {
             return self.start_stream(id);
         }
         let Link { behind, mesh, .. } = &self.links[&id];
+        let is_far = *mesh && self.are_far(&behind.tips);
+        let lagging = is_far || self.is_lagging();
         let thorough = lagging || behind.failures > 0;
         let everything = !mesh || !self.host.is_ready() || (thorough && !self.is_flooded());
         let mut tips = Vec::from_iter(behind.tips.iter().copied());
