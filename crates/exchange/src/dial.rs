@@ -9,8 +9,6 @@ use twinlaw_history::{Role, WriterId};
 
 const NOTE: &str = "plants";
 pub(crate) const OWN_ADDRESS: &str = "this address is the node's own";
-const BACKOFF_FIRST_MS: u64 = 100;
-const BACKOFF_MAX_MS: u64 = 2_000;
 /// After this many failures in a row, an address that another plant has for the same writer replaces ours.
 const DOUBT_FAILURES: u32 = 3;
 const PLANTS_MAX: usize = 4_096;
@@ -188,7 +186,8 @@ impl Exchange {
         let Some(target) = self.dialler.targets.values_mut().find(|target| target.link == Some(link)) else { return };
         target.is_own = target.writer == Some(self.me) && reason.ends_with(OWN_ADDRESS);
         target.failures = if was_level { 0 } else { target.failures.saturating_add(1) };
-        let backoff_ms = (BACKOFF_FIRST_MS << target.failures.min(10)).min(BACKOFF_MAX_MS);
+        let tuning = &self.config.tuning;
+        let backoff_ms = (tuning.redial_first_ms << target.failures.min(10)).min(tuning.redial_max_ms);
         target.due_ms = self.now.steady_ms + self.rng.u64(backoff_ms / 2..=backoff_ms);
         (target.link, target.error) = (None, Some(reason.to_owned()));
     }

@@ -22,6 +22,7 @@
 //! | `vouch` | whether a plant's disk still has what it kept for another |
 //! | `kept` | a plant's own ticks from before it lost its disk, while their causes are missing |
 //! | `level` | the end of an exchange, and its outcome |
+//! | `tuning` | every timer |
 
 mod arrival;
 mod carry;
@@ -57,6 +58,7 @@ mod status;
 mod stream;
 mod support;
 mod token;
+mod tuning;
 mod upload;
 mod vouch;
 mod waiting;
@@ -73,6 +75,7 @@ pub use room::Deferred;
 pub use seam::*;
 pub use source::{write_spool, write_suffix};
 pub use status::{DeferredStatus, PeerStatus, RefusalStatus, Status};
+pub use tuning::{Timer, Tuning};
 pub use vouch::{STANDING_NOTE, Standing};
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -80,10 +83,6 @@ use std::sync::Arc;
 use twinlaw_history::{Role, Tip, Witness, WriterId};
 use twinlaw_store::Snapshot;
 
-/// How often timeouts are looked at.
-const SWEEP_MS: u64 = 50;
-/// How often they are looked at while a deferred suffix or a queued pull may need quicker action.
-const BUSY_SWEEP_MS: u64 = 10;
 /// A longer gap between calls means that this process was paused, and its peers were not silent.
 const PAUSE_MS: u64 = 1_000;
 
@@ -93,6 +92,7 @@ pub struct Config {
     pub peers: Vec<String>,
     /// Where other plants can reach this one.
     pub advertise: Option<String>,
+    pub tuning: Tuning,
 }
 
 /// The time, as the driver tells it.
@@ -246,7 +246,7 @@ impl Exchange {
     /// When to call [`Exchange::advance`] if nothing else happens.
     pub fn wake_ms(&self) -> u64 {
         let idle = self.links.is_empty() && self.dialler.is_idle() && self.waiting.is_empty();
-        let sweep_ms = self.swept_ms + if idle { 20 * SWEEP_MS } else { self.sweep_ms() };
+        let sweep_ms = self.swept_ms + if idle { PAUSE_MS } else { self.sweep_ms() };
         [self.intake.wake_ms(), self.spacing.wake_ms(), self.spread.wake_ms(), self.bundles.wake_ms()]
             .into_iter()
             .flatten()
@@ -254,7 +254,7 @@ impl Exchange {
     }
 
     fn sweep_ms(&self) -> u64 {
-        if self.has_just_deferred() { BUSY_SWEEP_MS } else { SWEEP_MS }
+        if self.has_just_deferred() { self.config.tuning.busy_sweep_ms } else { self.config.tuning.sweep_ms }
     }
 
     pub fn poll(&mut self) -> Option<Output> {

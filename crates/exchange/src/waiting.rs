@@ -130,7 +130,8 @@ impl Exchange {
 
     pub(crate) fn retry_waiting(&mut self) {
         let (now_ms, room) = (self.now.steady_ms, &self.waiting);
-        let patient = room.heads().len() > EAGER_CHAINS_MAX && now_ms < self.retries.looked_ms + crate::SWEEP_MS;
+        let patient =
+            room.heads().len() > EAGER_CHAINS_MAX && now_ms < self.retries.looked_ms + self.config.tuning.sweep_ms;
         if !self.retries.due || room.is_empty() || patient || self.retries.running == [true; 2] {
             return;
         }

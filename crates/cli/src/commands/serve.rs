@@ -77,7 +77,7 @@ impl Serve {
         if let Ok(folder) = DataFolder::open(&data) {
             crate::bad_sector::forget_indexes_on_bus_error(&folder.store_path())?;
         }
-        let runtime = Config { peers, keepers, start_alone, advertise };
+        let runtime = Config { peers, keepers, start_alone, advertise, ..Config::default() };
         Ok(twinlaw_node::serve(Settings { data, api, api_security, listen, runtime })?)
     }
 }

@@ -28,9 +28,6 @@ use twinlaw_exchange::{
 use twinlaw_history::{PhotoId, Role};
 use twinlaw_store::Spool;
 
-/// How long the store's upkeep rests after an error.
-const UPKEEP_RETRY_MS: u64 = 1_000;
-
 /// Answers one call, once.
 pub type Reply<T> = Box<dyn FnOnce(Result<T>) + Send>;
 
@@ -44,6 +41,7 @@ pub struct Config {
     pub start_alone: bool,
     /// Where other plants can reach this one.
     pub advertise: Option<String>,
+    pub tuning: exchange::Tuning,
 }
 
 pub enum Output {
@@ -83,7 +81,11 @@ impl Core {
     /// `seed` must be fresh at each start.
     pub fn new(replica: Arc<Replica>, config: Config, seed: u64, now: Now) -> Core {
         replica.keep_commits();
-        let peers = exchange::Config { peers: config.peers.clone(), advertise: config.advertise.clone() };
+        let peers = exchange::Config {
+            peers: config.peers.clone(),
+            advertise: config.advertise.clone(),
+            tuning: config.tuning,
+        };
         let exchange = Exchange::new(Arc::new(host::Host(replica.clone())), peers, seed, now);
         let plant = plant::Plant::new(now);
         Core { replica, config, exchange, plant, now, out: VecDeque::new(), upkeep_due_ms: Some(0) }
@@ -203,7 +205,7 @@ impl Core {
                 let rest_ms = result.map_or_else(
                     |error| {
                         tracing::warn!(%error, "the store's upkeep failed");
-                        UPKEEP_RETRY_MS
+                        core.config.tuning.upkeep_retry_ms
                     },
                     |()| 0,
                 );

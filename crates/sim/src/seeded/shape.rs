@@ -2,9 +2,15 @@
 //! seldom lets any one get far.
 
 use super::{Run, faults, work};
-use crate::{NodeId, Timing};
+use crate::{NodeId, Site, Timing};
 use fastrand::Rng;
+use twinlaw_exchange::Tuning;
 use twinlaw_history::Role;
+
+/// One seed in this many has a large fleet, which costs several times as much to run.
+const LARGE_ODDS: u8 = 8;
+/// The longest delay between two sites, one way.
+const SITES_SPAN_MS: u64 = 105;
 
 /// Its name in the tally. It returns `None` if there was no node to do it to.
 pub(super) type Action = (&'static str, fn(&mut Run) -> Option<()>);
@@ -27,6 +33,16 @@ pub(super) struct Shape {
 
 fn among<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
+}
+
+/// A quarter have the defaults. In the others, a timer is as often at an end of its range as within it.
+fn draw_tuning(rng: &mut Rng) -> Tuning {
+    let kept_of_four = among(rng, &[0, 2, 3, 4]);
+    Tuning::choose(|timer| {
+        let within = rng.u64(timer.sound.clone());
+        let drawn = among(rng, &[*timer.sound.start(), within, within, *timer.sound.end()]);
+        if rng.u8(..4) < kept_of_four { timer.default } else { drawn }
+    })
 }
 
 impl Shape {
@@ -74,9 +90,13 @@ impl Run {
             stall_ms: among(rng, &[20, 100, 600]),
         };
         tracing::info!("{:?}", self.world.timing);
-        let (plants, tablets) = (among(rng, &[1, 2, 2, 3, 3, 3, 4, 5]), rng.usize(1..=5));
+        let plants = if rng.u8(..LARGE_ODDS) == 0 { rng.usize(6..=12) } else { among(rng, &[1, 2, 2, 3, 3, 3, 4, 5]) };
+        let tablets = rng.usize(1..=5);
+        self.world.tuning = draw_tuning(rng);
+        tracing::info!("{:?}", self.world.tuning);
         self.plants = (0..plants).map(|index| self.enrol(&format!("plant-{index}"), Role::Plant)).collect();
         self.tablets = (0..tablets).map(|index| self.enrol(&format!("tablet-{index}"), Role::Tablet)).collect();
+        self.draw_sites();
         let is_mesh = self.rng.bool();
         for (index, plant) in self.plants.clone().into_iter().enumerate().filter(|_| plants > 1) {
             // Each is given a peer, as a plant that may lose its disk must be, and together they form a tree.
@@ -99,9 +119,31 @@ impl Run {
         self.run_for(warm_up_ms);
     }
 
+    /// Most large fleets stand at sites, and some small ones. The distances in the others are drawn pair by pair.
+    fn draw_sites(&mut self) {
+        let is_large = self.plants.len() > 5;
+        self.check.tally.add("seeds with over five plants", is_large.into());
+        if is_large == self.one_in(6) {
+            return;
+        }
+        self.check.tally.add("seeds with sites", 1);
+        let (count, span_ms) = (self.rng.usize(1..=4), among(&mut self.rng, &[20, SITES_SPAN_MS, SITES_SPAN_MS]));
+        let sites: Vec<_> = (0..count).map(|_| Site(self.rng.u64(..=span_ms))).collect();
+        self.world.timing.latency_ms = self.world.timing.latency_ms.max(span_ms);
+        for plant in self.plants.clone() {
+            let site = among(&mut self.rng, &sites);
+            tracing::info!("{plant} is at {site:?}");
+            self.world.place(&[plant], site);
+        }
+    }
+
     /// Small limits bring on what real ones do only at size: checkpoints, spills to disk, shifts of several packs.
     fn enrol(&mut self, name: &str, role: Role) -> NodeId {
         let node = self.world.enrol(name, role);
+        if self.one_in(8) {
+            self.world.config(node).tuning = draw_tuning(&mut self.rng);
+            tracing::info!("{node} has {:?}", self.world.config(node).tuning);
+        }
         let (options, rng) = (self.world.options(node), &mut self.rng);
         options.cache_bytes = among(rng, &[0, 20_000, options.cache_bytes, options.cache_bytes]);
         options.journal_bytes = among(rng, &[200, 3_000, options.journal_bytes]);

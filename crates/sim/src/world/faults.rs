@@ -115,6 +115,8 @@ impl World {
         let clone = self.add_machine(self.identity(node).clone());
         self.disk(clone).restore(&self.backup(node));
         self.config(clone).peers = self.config(node).peers.clone();
+        self.config(clone).tuning = self.config(node).tuning;
+        self.site(node).inspect(|site| self.place(&[clone], *site));
         *self.options(clone) = self.options(node).clone();
         clone
     }

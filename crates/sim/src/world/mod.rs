@@ -6,6 +6,7 @@ mod network;
 mod node;
 
 pub use calls::Pending;
+pub use network::Site;
 pub use node::NodeId;
 
 use fastrand::Rng;
@@ -13,6 +14,7 @@ use network::Network;
 use node::{Node, Process, Task};
 use std::collections::BTreeMap;
 use std::hash::Hash;
+use twinlaw_exchange::Tuning;
 use twinlaw_history::{Identity, SecretKey};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -55,6 +57,8 @@ enum Event {
 /// can overlap. A call on a node that is down gets the error `stopping`.
 pub struct World {
     pub timing: Timing,
+    /// For the nodes that are added from now on.
+    pub tuning: Tuning,
     rng: Rng,
     now_ms: u64,
     /// By time, and then in the order of scheduling.
@@ -73,6 +77,7 @@ impl World {
         let mut rng = Rng::with_seed(seed);
         World {
             timing: Timing::default(),
+            tuning: Tuning::default(),
             root: Identity::found(random_key(&mut rng)),
             network: Network::new(rng.u64(..)),
             rng,

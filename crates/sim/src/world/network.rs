@@ -10,6 +10,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const DIAL_TIMEOUT_MS: u64 = 3_000;
 
+/// A place with no delay within it. Sites stand in a row, and this is the delay, one way, from the start of the row.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Site(pub u64);
+
 /// One end of a connection.
 type Socket = (Process, LinkId);
 
@@ -40,7 +44,9 @@ pub(super) struct Network {
     held_up: BTreeSet<Socket>,
     /// One way, for the pairs whose distance is not left to chance. The lower node comes first.
     distances_ms: BTreeMap<(NodeId, NodeId), u64>,
+    sites: BTreeMap<NodeId, Site>,
     bytes_sent: u64,
+    bytes_between: foldhash::HashMap<(NodeId, NodeId), u64>,
 }
 
 impl Network {
@@ -66,6 +72,11 @@ impl World {
     /// By all nodes so far.
     pub fn bytes_sent(&self) -> u64 {
         self.network.bytes_sent
+    }
+
+    /// By one node to another so far.
+    pub fn bytes_sent_between(&self, from: NodeId, to: NodeId) -> u64 {
+        self.network.bytes_between.get(&(from, to)).copied().unwrap_or(0)
     }
 
     /// Holds up all that the two send each other, until it is healed.
@@ -100,6 +111,15 @@ impl World {
     /// Fixes the delay between two nodes, each way.
     pub fn set_distance(&mut self, a: NodeId, b: NodeId, one_way_ms: u64) {
         self.network.distances_ms.insert((a.min(b), a.max(b)), one_way_ms);
+    }
+
+    /// Puts nodes at a site. [`World::set_distance`] overrides this, and the delays of a node at no site are drawn.
+    pub fn place(&mut self, nodes: &[NodeId], site: Site) {
+        self.network.sites.extend(nodes.iter().map(|node| (*node, site)));
+    }
+
+    pub fn site(&self, node: NodeId) -> Option<Site> {
+        self.network.sites.get(&node).copied()
     }
 
     /// Ends every cut.
@@ -146,8 +166,13 @@ impl World {
 
     fn delay_ms(&mut self, from: NodeId, to: NodeId) -> u64 {
         let pair = (from.min(to).0 as u64) << 32 | from.max(to).0 as u64;
-        let distance_ms = xxh3_64_with_seed(&pair.to_be_bytes(), self.network.seed) % (self.timing.latency_ms + 1);
-        let distance_ms = self.network.distances_ms.get(&(from.min(to), from.max(to))).map_or(distance_ms, |set| *set);
+        let set_ms = self.network.distances_ms.get(&(from.min(to), from.max(to)));
+        let distance_ms = match (set_ms, self.site(from).zip(self.site(to))) {
+            (Some(set_ms), _) => *set_ms,
+            (None, Some((here, there))) if here == there => return 0,
+            (None, Some((here, there))) => here.0.abs_diff(there.0),
+            (None, None) => xxh3_64_with_seed(&pair.to_be_bytes(), self.network.seed) % (self.timing.latency_ms + 1),
+        };
         distance_ms + self.rng.u64(..=self.timing.jitter_ms)
     }
 
@@ -183,6 +208,7 @@ impl World {
         self.digest.update(&message);
         self.network.bytes_sent += message.len() as u64;
         let Some(to) = self.network.open.get(&from).map(|inbox| inbox.peer) else { return };
+        *self.network.bytes_between.entry((from.0.node, to.0.node)).or_default() += message.len() as u64;
         let earliest_ms = self.now_ms + self.delay_ms(from.0.node, to.0.node);
         let restarted = !self.is_alive(to.0) && self.is_running(to.0.node);
         match self.network.open.get_mut(&to) {

@@ -1,6 +1,6 @@
 //! One machine: its disk, and the process that drives a [`Core`] as the threaded runtime would.
 
-use super::{Event, World, random_key};
+use super::{Event, Site, World, random_key};
 use std::sync::Arc;
 use twinlaw_exchange::{Done, Job, KnownPlant, LinkId, Now};
 use twinlaw_history::{Identity, Role};
@@ -11,7 +11,7 @@ use twinlaw_store::MemoryDisk;
 /// Every clock starts at 2027-01-01.
 const EPOCH_MS: i64 = 1_798_761_600_000;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId(pub(crate) usize);
 
 impl std::fmt::Display for NodeId {
@@ -75,6 +75,21 @@ impl World {
         self.add_started(name, Role::Plant, peers)
     }
 
+    /// Enrols and starts so many plants at each site. They are named `plant-0` and so on, and each is given the first
+    /// as its peer, which is given the second.
+    pub fn add_sites(&mut self, sites: &[(Site, usize)]) -> Vec<NodeId> {
+        let mut plants = Vec::new();
+        for site in sites.iter().flat_map(|(site, count)| std::iter::repeat_n(*site, *count)) {
+            let plant = self.add_plant(&format!("plant-{}", plants.len()), &plants[..plants.len().min(1)]);
+            self.place(&[plant], site);
+            plants.push(plant);
+        }
+        if let [first, second, ..] = plants[..] {
+            self.set_peers(first, &[second]);
+        }
+        plants
+    }
+
     /// Enrols and starts a tablet. With no peers it is offline, and exchanges only in [`World::sync`].
     pub fn add_tablet(&mut self, name: &str, peers: &[NodeId]) -> NodeId {
         self.add_started(name, Role::Tablet, peers)
@@ -97,7 +112,7 @@ impl World {
     pub fn add_machine(&mut self, identity: Identity) -> NodeId {
         let node = NodeId(self.nodes.len());
         self.nodes.push(Node {
-            config: Config { advertise: Some(self.address(node)), ..Config::default() },
+            config: Config { advertise: Some(self.address(node)), tuning: self.tuning, ..Config::default() },
             options: Options::new(&identity, self.rng.u64(..)),
             disk: MemoryDisk::new(self.rng.u64(..)),
             identity,

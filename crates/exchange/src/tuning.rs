@@ -1,0 +1,90 @@
+//! Every timer of the exchange and the core, in one block.
+//!
+//! A timer decides only how soon something happens, never whether an answer is right. So each has a range, and the
+//! simulator checks every promise with values drawn from all of the ranges, each without regard to the others. A time
+//! that must follow from another is therefore computed from it, and a time that users are promised is a constant.
+
+use std::ops::RangeInclusive;
+
+/// Declares [`Tuning`] from lines of the form `name: default, lowest..=highest;`.
+macro_rules! tuning {
+    ($($(#[doc = $doc:literal])+ $name:ident: $default:literal, $sound:expr;)+) => {
+        /// The timers of one node. Nodes of one fleet need not agree on them.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        pub struct Tuning {
+            $($(#[doc = $doc])+ pub $name: u64,)+
+        }
+
+        impl Default for Tuning {
+            fn default() -> Self {
+                Tuning { $($name: $default,)+ }
+            }
+        }
+
+        impl Tuning {
+            /// Asks `choose` for the value of each timer.
+            pub fn choose(mut choose: impl FnMut(Timer) -> u64) -> Self {
+                Tuning {
+                    $($name: choose(Timer {
+                        name: stringify!($name),
+                        meaning: concat!($($doc),+).trim_start(),
+                        default: $default,
+                        sound: $sound,
+                    }),)+
+                }
+            }
+        }
+    };
+}
+
+/// Describes one field of [`Tuning`].
+#[derive(Debug, Clone)]
+pub struct Timer {
+    pub name: &'static str,
+    pub meaning: &'static str,
+    pub default: u64,
+    /// The values with which every promise is kept.
+    pub sound: RangeInclusive<u64>,
+}
+
+tuning! {
+    // The state machine.
+    /// How often timeouts are looked at.
+    sweep_ms: 50, 20..=150;
+    /// How often timeouts are looked at just after a suffix was deferred.
+    busy_sweep_ms: 10, 2..=20;
+    /// How long the store's upkeep rests after an error.
+    upkeep_retry_ms: 1_000, 100..=2_000;
+
+    // Links.
+    /// The wait before a peer is dialled again. It doubles with each failure.
+    redial_first_ms: 100, 20..=400;
+    /// The longest wait before a peer is dialled again.
+    redial_max_ms: 2_000, 500..=3_000;
+
+    // Fetching and relaying.
+
+    // History that is held but not admitted.
+
+    // Starting, keepers and being in touch.
+
+    // Ticks and orders.
+
+    // Tablets and photos.
+
+    // Work lists.
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_default_is_within_its_range() {
+        let tuning = Tuning::choose(|timer| {
+            assert!(timer.sound.contains(&timer.default), "{timer:?}");
+            timer.default
+        });
+        assert_eq!(tuning, Tuning::default());
+    }
+}
