@@ -77,7 +77,7 @@ impl Exchange {
         let unsafe_or_own = |(writer, tip): &ChainTip| {
             self.carrier.safe(*writer) != Some(*tip) || (*writer == self.me && peer == Role::Plant)
         };
-        logged.filter(unsafe_or_own).chain(self.shelf.tips(None)).collect()
+        logged.filter(unsafe_or_own).chain(self.held.shelf().tips(None)).collect()
     }
 
     pub(crate) fn on_plant_outcome(&mut self, writer: WriterId, tip: Tip, outcome: Outcome) {
@@ -97,7 +97,7 @@ impl Exchange {
             carrier.unsaved |= carrier.marks.safe.extract_if(.., |safe| *safe == (writer, tip)).count() > 0;
         }
         let Outcome::Held { safe: Some(safe) } = outcome else { return };
-        self.shelf.release(writer, safe);
+        self.held.release(writer, safe);
         let marks = &mut carrier.marks;
         let passing = marks.passing.contains(&writer);
         if (writer == self.me || passing) && !marks.safe.contains(&(writer, safe)) {

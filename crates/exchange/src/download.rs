@@ -160,7 +160,7 @@ impl Exchange {
                 return Ok(());
             }
             if last && matches!(download.purpose, Purpose::Causes) {
-                download.problem = self.causes.add_answer(link, partial.spool).err().or(download.problem.take());
+                download.problem = self.held.add_causes(link, partial.spool).err().or(download.problem.take());
             } else if last {
                 self.intake.push(Source::Transfer(transfer), partial.spool, None);
             } else {

@@ -205,7 +205,7 @@ impl Exchange {
                 continue;
             }
             for ((writer, tip), asked) in postponed.tips {
-                let gone = match (self.waiting.missing(writer, tip), self.refusal_of(id)) {
+                let gone = match (self.held.missing(writer, tip), self.refusal_of(id)) {
                     (Some(missing), _) => Problem::missing(missing),
                     (None, Some(reason)) => Problem::Refused(reason.to_owned()),
                     (None, None) => Problem::deferred("the suffix is no longer held here: offer it again"),

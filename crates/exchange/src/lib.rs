@@ -11,8 +11,8 @@
 //! | `follow`, `token`, `watch` | a work list, on the tablet and on the node that serves it |
 //! | `download`, `upload`, `source` | moving bytes, with flow control and resumption |
 //! | `causal` | the order of packs in a tablet's file |
-//! | `intake`, `waiting`, `room`, `shelf`, `parcel` | admitting suffixes, and holding those that are not admitted |
-//! | `causes`, `support`, `orphans`, `leftovers` | holding a deferred suffix's causes, and when to adopt or drop them |
+//! | `intake`, `parcel` | admitting suffixes, or shelving them to be carried |
+//! | `held` | all history that is held and not admitted |
 //! | `sealing`, `carry` | a tablet's own packs, and those that it carries |
 //! | `lag` | catching up on ticks from far behind |
 //! | `spacing` | holding back a flood of bulk work |
@@ -20,61 +20,52 @@
 //! | `spread` | which plants have a large suffix, so that ticks do not build on it too early |
 //! | `lone` | whether a tick's causes are on another plant |
 //! | `vouch` | whether a plant's disk still has what it kept for another |
-//! | `kept` | a plant's own ticks from before it lost its disk, while their causes are missing |
 //! | `level` | the end of an exchange, and its outcome |
 //! | `tuning` | every timer |
 
 mod arrival;
 mod carry;
 mod causal;
-mod causes;
 mod compare;
 mod dial;
 mod download;
 mod follow;
+mod held;
 mod intake;
-mod kept;
 mod lag;
-mod leftovers;
 mod level;
 mod link;
 mod lone;
 mod message;
 mod offer;
-mod orphans;
 mod parcel;
 mod photo;
 mod problem;
 mod pull;
 mod push;
-mod room;
 mod sealing;
 mod seam;
-mod shelf;
 mod source;
 mod spacing;
 mod spread;
 mod status;
 mod stream;
-mod support;
 mod token;
 mod tuning;
 mod upload;
 mod vouch;
-mod waiting;
 mod watch;
 
 pub use compare::converse;
 pub use dial::KnownPlant;
+pub use held::{Adopted, Deferred, DeferredStatus, Orphans};
 pub use intake::Imported;
 pub use level::Synced;
 pub use link::PlantLink;
-pub use orphans::{Adopted, Orphans};
 pub use problem::{Deferral, Delay, Problem};
-pub use room::Deferred;
 pub use seam::*;
 pub use source::{write_spool, write_suffix};
-pub use status::{DeferredStatus, PeerStatus, RefusalStatus, Status};
+pub use status::{PeerStatus, RefusalStatus, Status};
 pub use tuning::{Timer, Tuning};
 pub use vouch::{STANDING_NOTE, Standing};
 
@@ -128,18 +119,13 @@ pub struct Exchange {
     uploads: upload::Uploads,
     intake: intake::Intake,
     spacing: spacing::Spacing,
-    waiting: room::Room,
-    retries: waiting::Retries,
-    shelf: shelf::Shelf,
-    causes: causes::Causes,
-    vigil: orphans::Vigil,
+    held: held::Held,
     sealer: sealing::Sealer,
     carrier: carry::Carrier,
     spread: spread::Spread,
     lone: lone::Lone,
     bundles: push::Bundles,
     vouching: vouch::Vouching,
-    forgone: kept::Forgone,
     watches: watch::Watches,
     follower: follow::Follower,
     photos: photo::Photos,
@@ -175,18 +161,13 @@ impl Exchange {
             uploads: Default::default(),
             intake: Default::default(),
             spacing: Default::default(),
-            waiting: Default::default(),
-            retries: Default::default(),
-            shelf: Default::default(),
-            causes: Default::default(),
-            vigil: Default::default(),
+            held: held::Held::new(&*host),
             sealer: Default::default(),
             carrier: carry::Carrier::new(&*host),
             spread: Default::default(),
             lone: Default::default(),
             bundles: Default::default(),
             vouching: vouch::Vouching::new(&*host),
-            forgone: kept::Forgone::new(&*host),
             watches: Default::default(),
             follower: Default::default(),
             photos: Default::default(),
@@ -221,15 +202,12 @@ impl Exchange {
             self.sweep_links();
             self.sweep_dials();
             self.sweep_lag();
-            self.sweep_waiting();
+            self.sweep_held();
             self.sweep_streams();
             self.sweep_spread();
             self.sweep_lone();
             self.sweep_watches();
             self.sweep_downloads();
-            self.sweep_shelf();
-            self.sweep_kept();
-            self.sweep_orphans();
             self.sweep_carried();
             self.sweep_photos();
         }
@@ -245,7 +223,7 @@ impl Exchange {
 
     /// When to call [`Exchange::advance`] if nothing else happens.
     pub fn wake_ms(&self) -> u64 {
-        let idle = self.links.is_empty() && self.dialler.is_idle() && self.waiting.is_empty();
+        let idle = self.links.is_empty() && self.dialler.is_idle() && self.held.is_idle();
         let sweep_ms = self.swept_ms + if idle { PAUSE_MS } else { self.sweep_ms() };
         [self.intake.wake_ms(), self.spacing.wake_ms(), self.spread.wake_ms(), self.bundles.wake_ms()]
             .into_iter()
@@ -291,8 +269,7 @@ impl Exchange {
         } else {
             self.restart_links("the tablet's work list changed its kind");
             self.follower = Default::default();
-            self.waiting = Default::default();
-            self.load_shelf();
+            self.reload_held();
         }
     }
 
@@ -308,7 +285,6 @@ impl Exchange {
             self.mark_followed(&commit);
             self.begin_spread(&commit);
             self.note_lone(&commit);
-            self.note_other_life(&commit);
             for writer in commit.suffix.seals().iter().map(|seal| seal.writer) {
                 if last_commits.get(&writer) != Some(&index) {
                     continue;
@@ -318,10 +294,7 @@ impl Exchange {
                 self.settle_owed(writer);
             }
             self.offer_commit(&commit);
-            if commit.suffix.has_adoptions() {
-                self.on_adoption();
-            }
-            self.retries.due = true;
+            self.tell_held(&commit);
             self.out.push_back(Output::Notice(Notice::Committed(commit)));
         }
     }

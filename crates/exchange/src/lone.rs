@@ -50,7 +50,7 @@ impl Exchange {
             return;
         }
         // A tick from an earlier life may come from a keeper's shelf, and any later one may follow it.
-        let is_fetched = |tip: Tip| self.waiting.get(&(self.me, tip)).is_some() || self.pulls.is_coming(self.me);
+        let is_fetched = |tip: Tip| self.held.missing(self.me, tip).is_some() || self.pulls.is_coming(self.me);
         let is_new_tick = |seal: &&SealFacts| seal.writer == self.me && self.host.is_ready() && !is_fetched(seal.tip);
         let (own, lone) = (suffix.seals().first().filter(is_new_tick), &mut self.lone.suffixes);
         let is_remembered = lone.len() < REMEMBERED_MAX && suffix.size_bytes() <= crate::spread::PUSH_BYTES_MAX;

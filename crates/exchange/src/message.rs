@@ -205,7 +205,7 @@ pub(crate) enum Want {
     },
     Photos(Vec<PhotoId>),
     /// These lanes beyond their locators, with proofs, for a suffix that the asker has had to defer.
-    Causes(crate::support::Lanes),
+    Causes(crate::held::Lanes),
     /// One pack, to mend a damaged copy.
     Pack {
         writer: WriterId,

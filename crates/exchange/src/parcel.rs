@@ -2,7 +2,7 @@
 //! cause is gone cannot keep the others out of a plant.
 
 use crate::Host;
-use crate::room::is_compound;
+use crate::held::is_compound;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{Item, Pack, PackBuilder, Role};

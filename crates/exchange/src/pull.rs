@@ -250,12 +250,11 @@ impl Exchange {
     pub(crate) fn locator(&self, writer: WriterId, durable: bool) -> Vec<Tip> {
         let mut locator = self.host.store().snapshot().locator(writer).unwrap_or_default();
         // The root's chain is admitted and not carried, so a pack after a gap says nothing of those before it.
-        let unadmitted = if self.is_whole() || self.roots.contains(&writer) || self.waiting.of(writer).next().is_some()
-        {
+        let unadmitted = if self.is_whole() || self.roots.contains(&writer) || self.held.has_writer(writer) {
             self.gapless(writer, durable).tips().rev().take(UNADMITTED_MAX).collect()
         } else {
-            let shelved = self.shelf.tips(Some(writer)).into_iter().map(|(_, tip)| tip);
-            self.shelf.released(writer).chain(shelved).rev().take(UNADMITTED_MAX).collect::<Vec<_>>()
+            let shelved = self.held.shelf().tips(Some(writer)).into_iter().map(|(_, tip)| tip);
+            self.held.shelf().released(writer).chain(shelved).rev().take(UNADMITTED_MAX).collect::<Vec<_>>()
         };
         locator.extend(unadmitted);
         locator
@@ -271,7 +270,7 @@ impl Exchange {
             return;
         }
         for tip in tips {
-            let waits = self.waiting.missing(writer, tip).map(Problem::missing);
+            let waits = self.held.missing(writer, tip).map(Problem::missing);
             if self.outcome_of(writer, tip).is_some() || self.gapless(writer, false).contains(tip) {
                 self.pulls.forget(writer, |wanted| wanted == tip);
             }

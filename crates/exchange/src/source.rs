@@ -1,7 +1,7 @@
 //! The bytes that answer each kind of want, produced lazily.
 
 use crate::Host;
-use crate::causes::is_causes;
+use crate::held::is_causes;
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::io::Write;

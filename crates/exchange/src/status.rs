@@ -1,13 +1,11 @@
 //! What the exchange shows of itself.
 
-use crate::message::ChainTip;
-use crate::room::Waiting;
+use crate::held::{DeferredStatus, HeldStatus};
 use crate::{Exchange, LinkId};
 use serde::Serialize;
 use twinlaw_history::{Role, Tip, WriterId};
 
 const REFUSALS_MAX: usize = 32;
-const SUFFIXES_MAX: usize = 100;
 const PEERS_MAX: usize = 1_000;
 const REASON_CHARS_MAX: usize = 500;
 
@@ -62,18 +60,6 @@ pub struct RefusalStatus {
     pub last_at_ms: i64,
 }
 
-#[derive(Debug, Clone, Serialize)]
-pub struct DeferredStatus {
-    pub writer: String,
-    pub seal: Tip,
-    pub entries: u64,
-    pub missing: String,
-    pub durable: bool,
-    /// Its causes are on the shelf too, so a plant can adopt them without any other node.
-    pub causes_held: bool,
-    pub waited_ms: u64,
-}
-
 /// Bounds text that a peer sent.
 pub(crate) fn shorten(reason: &str) -> String {
     reason.chars().take(REASON_CHARS_MAX).collect()
@@ -99,20 +85,6 @@ impl Exchange {
         let name = self.links.get(&link)?.peer.name();
         let refusal = self.refusals.iter().find(|it| !it.by_peer && it.peer.as_deref() == Some(name))?;
         Some(&refusal.reason)
-    }
-
-    fn describe(&self, (writer, seal): ChainTip, waiting: &Waiting) -> DeferredStatus {
-        let writer = waiting.suffix().seals().last().map_or(writer, |seal| seal.writer);
-        let enrolment = waiting.suffix().enrolment(writer).or_else(|| self.view.enrolment(writer));
-        DeferredStatus {
-            writer: enrolment.map_or_else(|| writer.to_string(), |it| it.name().to_owned()),
-            seal,
-            entries: waiting.suffix().entries(),
-            missing: waiting.missing().to_string(),
-            durable: waiting.is_shelved(),
-            causes_held: waiting.support.is_held,
-            waited_ms: self.now.steady_ms - waiting.since_ms,
-        }
     }
 
     pub fn status(&self) -> Status {
@@ -144,20 +116,15 @@ impl Exchange {
                 problem: target.error.clone(),
             }
         });
-        let is_awaited = |waiting: &Waiting| !waiting.is_adopted() && !waiting.support.is_stranded();
-        let is_behind = |it: &Waiting| it.awaited().and_then(|key| self.waiting.get(&key)).is_some_and(is_awaited);
-        let list = |wanted: &dyn Fn(&Waiting) -> bool| {
-            let listed = self.waiting.all().filter(|(_, waiting)| wanted(waiting)).take(SUFFIXES_MAX);
-            listed.map(|(key, waiting)| self.describe(*key, waiting)).collect()
-        };
+        let HeldStatus { deferred, stranded, adopted, adopted_parts, shelved } = self.held_status();
         Status {
             peers: linked.chain(silent).collect(),
             refusals: self.refusals.iter().cloned().collect(),
-            deferred: list(&|waiting| is_awaited(waiting) && !is_behind(waiting)),
-            stranded: list(&|waiting| !waiting.is_adopted() && waiting.support.is_stranded()),
-            adopted: self.vigil.adopted_entries,
-            adopted_parts: self.vigil.adopted_parts.iter().cloned().collect(),
-            shelved: self.shelf.len(),
+            deferred,
+            stranded,
+            adopted,
+            adopted_parts,
+            shelved,
             queued: self.pulls.len(),
             spreading: self.spread.len(),
             at_plant: self.carrier.saved(),

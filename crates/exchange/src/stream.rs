@@ -184,7 +184,7 @@ impl Exchange {
             let lacking = std::mem::take(&mut behind.tips);
             let unsent = || Problem::deferred("the peer did not send what it showed");
             for (writer, tip) in lacking {
-                let waits = self.waiting.missing(writer, tip).map(Problem::missing);
+                let waits = self.held.missing(writer, tip).map(Problem::missing);
                 self.fail_owed(id, (writer, tip), &problem.clone().or(waits).unwrap_or_else(unsent));
             }
         }

@@ -178,7 +178,7 @@ impl Exchange {
                 for (writer, locator) in &mut chains {
                     // A tablet need not carry what two plants have.
                     locator.extend(self.carrier.safe(*writer).filter(|_| carrier));
-                    shelved.extend(self.shelf.shelved_beyond(*writer, locator).filter(|_| shelf));
+                    shelved.extend(self.held.shelf().shelved_beyond(*writer, locator).filter(|_| shelf));
                 }
                 Box::new(move || {
                     let logged = source::chains(snapshot.clone(), fleet, &chains, carrier);

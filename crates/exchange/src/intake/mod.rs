@@ -216,7 +216,7 @@ impl Exchange {
         }
         let (tablet, fleet) = (origin.link.and_then(|link| self.tablet_at(link)), self.host.identity().fleet());
         origin.tablet = tablet;
-        shelve &= tablet.is_none_or(|tablet| self.waiting.can_shelve_for(tablet));
+        shelve &= tablet.is_none_or(|tablet| self.held.can_shelve_for(tablet));
         let queue = self.intake.queues.get_mut(&source).expect("the caller found it");
         let (mut spools, mut origins, mut bytes, mut work_bytes) = (Vec::new(), Vec::new(), 0, 0);
         while work_bytes < BATCH_BYTES && spools.len() < BATCH_SUFFIXES {

@@ -32,15 +32,16 @@ impl Exchange {
     pub(crate) fn drop_causes(&mut self) {
         let now_ms = self.now.steady_ms;
         let is_needed = |causes: &Verified| {
-            causes.parts().any(|part| self.waiting.by_part.touching(part).iter().any(|it| !it.seals().is_empty()))
+            causes.parts().any(|part| self.held.room.by_part.touching(part).iter().any(|it| !it.seals().is_empty()))
         };
         let is_due = |it: &Leftover| now_ms >= it.looked_ms + (it.looked_ms - it.since_ms) / 4;
-        let due = self.causes.held.iter().filter(|(id, _)| self.causes.leftovers.0.get(id).is_none_or(is_due));
+        let due =
+            self.held.causes.held.iter().filter(|(id, _)| self.held.causes.leftovers.0.get(id).is_none_or(is_due));
         let unneeded: Vec<_> = due.map(|(_, causes)| causes).filter(|causes| !is_needed(causes)).cloned().collect();
         if unneeded.is_empty() {
             return;
         }
-        self.causes.dropping = true;
+        self.held.causes.dropping = true;
         let remove_logged = move |host: &dyn Host| {
             let snapshot = host.store().snapshot();
             let (logged, left): (Vec<_>, _) =
@@ -49,10 +50,10 @@ impl Exchange {
             (if removed.is_ok() { logged } else { Vec::new() }, left)
         };
         self.job(Class::Bulk, remove_logged, |exchange, (removed, left)| {
-            exchange.causes.dropping = false;
+            exchange.held.causes.dropping = false;
             for id in removed.iter().map(|causes| causes.id()) {
-                exchange.causes.leftovers.0.remove(&id);
-                exchange.causes.held.remove(&id).inspect(|causes| exchange.waiting.by_part.remove(causes));
+                exchange.held.causes.leftovers.0.remove(&id);
+                exchange.held.causes.held.remove(&id).inspect(|causes| exchange.held.room.by_part.remove(causes));
             }
             left.iter().for_each(|causes| exchange.note_leftover(causes));
         });
@@ -61,7 +62,7 @@ impl Exchange {
     fn note_leftover(&mut self, causes: &Arc<Verified>) {
         let now_ms = self.now.steady_ms;
         let new = Leftover { since_ms: now_ms, looked_ms: now_ms };
-        let Leftover { since_ms, looked_ms } = self.causes.leftovers.0.entry(causes.id()).or_insert(new);
+        let Leftover { since_ms, looked_ms } = self.held.causes.leftovers.0.entry(causes.id()).or_insert(new);
         if (*looked_ms..now_ms).contains(&(*since_ms + WARN_MS)) {
             let parts = Vec::from_iter(causes.parts().take(WARNED_PARTS_MAX));
             tracing::warn!(?parts, "a tablet showed entries whose packs have not come: sync it, or adopt these lanes");

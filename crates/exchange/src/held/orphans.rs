@@ -3,8 +3,8 @@
 //! An adoption does no harm if the packs come later, but until then it shows only some lanes of their shifts and
 //! orders. So a plant waits until every other plant has had time to send them, or long for one that is out of reach.
 
+use crate::held::room::Waiting;
 use crate::message::ChainTip;
-use crate::room::Waiting;
 use crate::{Class, Commit, Exchange, Host};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -69,11 +69,11 @@ pub(crate) struct Vigil {
 impl Exchange {
     /// The caller adopts what it can of them, and then calls [`Exchange::orphans_done`].
     pub fn take_orphans(&mut self) -> Option<Orphans> {
-        self.vigil.due.take()
+        self.held.vigil.due.take()
     }
 
     pub fn orphans_done(&mut self, adopted: Adopted) {
-        let vigil = &mut self.vigil;
+        let vigil = &mut self.held.vigil;
         let giving_up = std::mem::take(&mut vigil.giving_up);
         (vigil.busy, vigil.fruitless, vigil.look_ms) =
             (false, vigil.fruitless.saturating_add(1), self.now.steady_ms + LOOK_MS);
@@ -90,7 +90,7 @@ impl Exchange {
             }
             Adopted::Nothing => {
                 for key in giving_up {
-                    self.waiting.get_mut(&key).into_iter().for_each(|waiting| waiting.support.is_given_up = true);
+                    self.held.room.get_mut(&key).into_iter().for_each(|waiting| waiting.support.is_given_up = true);
                 }
                 self.note_stranded();
             }
@@ -102,16 +102,16 @@ impl Exchange {
     pub(crate) fn note_other_life(&mut self, Commit { suffix, .. }: &Commit) {
         let Some(seal) = suffix.seals().last().filter(|seal| seal.role == Role::Tablet) else { return };
         // One that waits for an entry or a plan is next in its own branch, so that is not the one that grew.
-        let passed = self.waiting.of(seal.writer).filter(|(_, it)| it.is_open() && it.awaited().is_none());
+        let passed = self.held.room.of(seal.writer).filter(|(_, it)| it.is_open() && it.awaited().is_none());
         for key in passed.map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.waiting.get_mut(&key).into_iter().for_each(|waiting| waiting.support.writer_lacks = true);
+            self.held.room.get_mut(&key).into_iter().for_each(|waiting| waiting.support.writer_lacks = true);
         }
     }
 
     fn note_stranded(&self) {
-        let stranded = self.waiting.all().filter(|(_, waiting)| waiting.support.is_stranded());
-        let ids = stranded.map(|(_, waiting)| waiting.suffix().id()).chain(self.causes.leftovers.ids());
-        self.waiting.by_part.set_stranded(ids.collect());
+        let stranded = self.held.room.all().filter(|(_, waiting)| waiting.support.is_stranded());
+        let ids = stranded.map(|(_, waiting)| waiting.suffix().id()).chain(self.held.causes.leftovers.ids());
+        self.held.room.by_part.set_stranded(ids.collect());
     }
 
     /// Whether each plant that could have the packs has shown what it holds. By name, since one may have been replaced.
@@ -119,7 +119,7 @@ impl Exchange {
         let heard = self.links.values().filter(|link| link.mesh && link.opening.level_sent);
         let heard: BTreeSet<_> =
             heard.filter(|link| link.is_responsive(self.now.steady_ms)).map(|link| link.peer.name()).collect();
-        let known = self.view.enrolments().chain(self.causes.held.values().flat_map(|causes| causes.enrolments()));
+        let known = self.view.enrolments().chain(self.held.causes.held.values().flat_map(|causes| causes.enrolments()));
         let mut plants = known.filter(|it| it.role() == Role::Plant && !self.view.is_revoked(it.id()));
         plants.all(|plant| plant.name() == self.host.identity().enrolment().name() || heard.contains(plant.name()))
     }
@@ -128,24 +128,25 @@ impl Exchange {
         self.sweep_askings();
         let now_ms = self.now.steady_ms;
         // What a lagging plant lacks is in the stream that it is fetching.
-        if now_ms < self.vigil.look_ms || self.vigil.busy || self.is_lagging() {
+        if now_ms < self.held.vigil.look_ms || self.held.vigil.busy || self.is_lagging() {
             return;
         }
-        self.vigil.look_ms = now_ms + LOOK_MS;
+        self.held.vigil.look_ms = now_ms + LOOK_MS;
         self.tend_causes();
         self.note_stranded();
-        let is_waiting = self.waiting.all().any(|(_, waiting)| waiting.is_open());
+        let is_waiting = self.held.room.all().any(|(_, waiting)| waiting.is_open());
         // A tablet adopts nothing. It only has to notice when a plant has.
         if !is_waiting || (self.role == Role::Plant && !self.has_heard_all_plants()) {
-            self.vigil.in_reach_ms = None;
-        } else if self.vigil.in_reach_ms.is_none() {
-            (self.vigil.in_reach_ms, self.vigil.stagger_ms) = (Some(now_ms), self.rng.u64(..STAGGER_MS));
+            self.held.vigil.in_reach_ms = None;
+        } else if self.held.vigil.in_reach_ms.is_none() {
+            (self.held.vigil.in_reach_ms, self.held.vigil.stagger_ms) = (Some(now_ms), self.rng.u64(..STAGGER_MS));
         }
         let is_overdue = |waiting: &Waiting| {
-            let soonest_ms = self.vigil.in_reach_ms.map_or(u64::MAX, |ms| ms.max(waiting.since_ms) + ALL_IN_REACH_MS);
-            now_ms >= soonest_ms.min(waiting.since_ms + PATIENCE_MS) + self.vigil.stagger_ms
+            let soonest_ms =
+                self.held.vigil.in_reach_ms.map_or(u64::MAX, |ms| ms.max(waiting.since_ms) + ALL_IN_REACH_MS);
+            now_ms >= soonest_ms.min(waiting.since_ms + PATIENCE_MS) + self.held.vigil.stagger_ms
         };
-        let mut overdue: Vec<_> = self.waiting.all().filter(|(_, it)| it.is_open() && is_overdue(it)).collect();
+        let mut overdue: Vec<_> = self.held.room.all().filter(|(_, it)| it.is_open() && is_overdue(it)).collect();
         overdue.sort_by_key(|(_, waiting)| waiting.since_ms);
         // One whose cause has just come is about to be admitted, and need not be adopted as well.
         if overdue.is_empty() || overdue.iter().any(|(_, it)| self.view.holds(it.missing()).unwrap_or(false)) {
@@ -157,9 +158,9 @@ impl Exchange {
             let is_held = |(key, suffix): (_, Arc<Verified>)| (key, snapshot.holds_entries(&suffix).unwrap_or(false));
             overdue.into_iter().map(is_held).partition::<Vec<_>, _>(|(_, is_held)| *is_held)
         };
-        self.vigil.busy = true;
+        self.held.vigil.busy = true;
         self.job(Class::Bulk, find_held, |exchange, (held, unheld)| {
-            held.into_iter().for_each(|(key, _)| exchange.waiting.set_adopted(&key));
+            held.into_iter().for_each(|(key, _)| exchange.held.room.set_adopted(&key));
             exchange.gather_orphans(unheld.into_iter().map(|(key, _)| key).collect());
         });
     }
@@ -167,7 +168,7 @@ impl Exchange {
     /// Whether an overdue suffix's writer will not bring the causes that it lacks.
     fn is_hopeless(&self, waiting: &Waiting) -> bool {
         let is_own = self.role == Role::Plant && waiting.suffix().seals().iter().all(|seal| seal.writer == self.me);
-        let ahead = waiting.awaited().and_then(|key| self.waiting.get(&key));
+        let ahead = waiting.awaited().and_then(|key| self.held.room.get(&key));
         waiting.support.writer_lacks
             || is_own
             || self.is_back_without(waiting)
@@ -191,30 +192,30 @@ impl Exchange {
     /// `overdue` is oldest first.
     fn gather_orphans(&mut self, overdue: Vec<ChainTip>) {
         let is_supported = |waiting: &Waiting| waiting.is_open() && waiting.support.is_held;
-        let has_news = std::mem::take(&mut self.vigil.has_news);
+        let has_news = std::mem::take(&mut self.held.vigil.has_news);
         let is_lost =
             |it: &Waiting| !it.support.is_held && if it.support.is_given_up { has_news } else { self.is_hopeless(it) };
-        let overdue = overdue.iter().filter_map(|key| Some((*key, self.waiting.get(key)?)));
+        let overdue = overdue.iter().filter_map(|key| Some((*key, self.held.room.get(key)?)));
         let in_pieces = overdue.clone().any(|(_, waiting)| is_lost(waiting));
         let (mut batch, mut size_bytes) = (BTreeMap::new(), 0);
         for (key, waiting) in overdue.filter(|(_, it)| if in_pieces { is_lost(it) } else { is_supported(it) }) {
-            if size_bytes < BATCH_BYTES << self.vigil.fruitless.min(BATCH_DOUBLINGS_MAX) {
+            if size_bytes < BATCH_BYTES << self.held.vigil.fruitless.min(BATCH_DOUBLINGS_MAX) {
                 size_bytes += waiting.suffix().size_bytes();
                 batch.insert(key, waiting.suffix().clone());
             }
         }
         if batch.is_empty() || !self.host.is_ready() {
-            self.vigil.busy = false;
+            self.held.vigil.busy = false;
             return;
         }
-        self.vigil.giving_up = batch.keys().copied().filter(|_| in_pieces).collect();
+        self.held.vigil.giving_up = batch.keys().copied().filter(|_| in_pieces).collect();
         if self.role != Role::Plant {
             return self.orphans_done(Adopted::Nothing);
         }
-        let later = self.waiting.all().filter(|(key, waiting)| is_supported(waiting) && !batch.contains_key(key));
-        let causes: Vec<_> = self.causes.held.values().cloned().collect();
+        let later = self.held.room.all().filter(|(key, waiting)| is_supported(waiting) && !batch.contains_key(key));
+        let causes: Vec<_> = self.held.causes.held.values().cloned().collect();
         let writers = self.view.enrolments().chain(causes.iter().flat_map(|it| it.enrolments())).map(|it| it.id());
-        self.vigil.due = Some(Orphans {
+        self.held.vigil.due = Some(Orphans {
             later: later.map(|(_, waiting)| waiting.suffix().clone()).collect(),
             coming: writers.filter(|writer| !in_pieces && self.pulls.is_coming(*writer)).collect(),
             overdue: batch.into_values().collect(),

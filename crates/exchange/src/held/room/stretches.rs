@@ -4,9 +4,9 @@
 //! or all off it. After a split, a chain may have thousands of waiting ticks, in two or three stretches.
 
 use super::{Room, Waiting};
+use crate::held::shelf::previous_of;
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
-use crate::shelf::previous_of;
 use std::ops::Bound::{Excluded, Included};
 use twinlaw_history::{Tip, WriterId};
 
@@ -71,7 +71,7 @@ impl Room {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::room::Times;
+    use crate::held::room::Times;
     use std::sync::Arc;
     use twinlaw_history::{Identity, Item, PlanId, Role, SecretKey, seal_suffix};
     use twinlaw_store::{MemoryDisk, Missing, Options, Source, Store, Verified};

@@ -1,6 +1,6 @@
 //! What the shelf holds of each chain: reading it at a start, and letting suffixes go.
 
-use crate::causes::is_causes;
+use crate::held::causes::is_causes;
 use crate::intake::{Origin, Source};
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
@@ -138,31 +138,31 @@ impl Shelf {
 impl Exchange {
     /// Takes each suffix on the shelf through the intake again, one at a time. Peers are not greeted until then.
     pub(crate) fn load_shelf(&mut self) {
-        self.shelf.unloaded = self.host.store().shelf().list().iter().rev().map(|shelved| shelved.id).collect();
-        self.shelf.loading = true;
-        self.causes.held.clear();
-        if self.shelf.current.is_none() {
+        self.held.shelf.unloaded = self.host.store().shelf().list().iter().rev().map(|shelved| shelved.id).collect();
+        self.held.shelf.loading = true;
+        self.held.causes.held.clear();
+        if self.held.shelf.current.is_none() {
             self.load_next_shelved();
         }
     }
 
     /// Reads a waiting suffix from the shelf again, in case it is the staged copy that is damaged.
     pub(crate) fn reread(&mut self, id: Hash) {
-        self.shelf.unread.entry(id).or_insert(false);
+        self.held.shelf.unread.entry(id).or_insert(false);
     }
 
     pub(crate) fn on_shelved_read(&mut self, problem: Option<&Problem>) {
-        let id = self.shelf.current.expect("a suffix was being read");
-        self.shelf.unread.remove(&id);
+        let id = self.held.shelf.current.expect("a suffix was being read");
+        self.held.shelf.unread.remove(&id);
         if let Some(problem @ Problem::Deferred(_)) = problem {
-            self.shelf.unread.insert(id, problem.delay() != Some(crate::Delay::MissingCause));
+            self.held.shelf.unread.insert(id, problem.delay() != Some(crate::Delay::MissingCause));
         }
     }
 
     pub(crate) fn load_next_shelved(&mut self) {
-        self.shelf.current = self.shelf.unloaded.pop();
-        let Some(id) = self.shelf.current else {
-            self.shelf.loading = false;
+        self.held.shelf.current = self.held.shelf.unloaded.pop();
+        let Some(id) = self.held.shelf.current else {
+            self.held.shelf.loading = false;
             return self.stir_silent_links();
         };
         let is_whole = self.is_whole();
@@ -188,17 +188,17 @@ impl Exchange {
 
     /// Whether the shelf has been read, so that [`Exchange::deferred`] is complete.
     pub fn has_started(&self) -> bool {
-        !self.shelf.loading && !self.shelf.unread.values().any(|unknown| *unknown)
+        !self.held.shelf.loading && !self.held.shelf.unread.values().any(|unknown| *unknown)
     }
 
     pub(crate) fn unshelve(&mut self, id: Hash) {
         if self.host.store().shelf().contains(id) {
-            self.shelf.remove(id);
+            self.held.shelf.remove(id);
         }
     }
 
     pub(crate) fn on_carried(&mut self, suffix: &Verified, origin: Origin) {
-        self.shelf.shelved(suffix);
+        self.held.shelf.shelved(suffix);
         let writers: BTreeSet<_> = suffix.seals().iter().map(|seal| seal.writer).collect();
         writers.into_iter().for_each(|writer| self.settle_owed(writer));
         self.follow_carried(suffix, origin.link);
@@ -209,17 +209,17 @@ impl Exchange {
     }
 
     pub(crate) fn sweep_shelf(&mut self) {
-        let shelf = &mut self.shelf;
+        let shelf = &mut self.held.shelf;
         if shelf.current.is_none() && !shelf.unread.is_empty() && self.now.steady_ms >= shelf.reread_ms {
             shelf.reread_ms = self.now.steady_ms + REREAD_MS;
             shelf.unloaded = shelf.unread.keys().copied().collect();
             self.load_next_shelved();
         }
-        if !self.shelf.unwanted.is_empty() && !std::mem::replace(&mut self.shelf.removing, true) {
-            let unwanted = Vec::from_iter(std::mem::take(&mut self.shelf.unwanted));
+        if !self.held.shelf.unwanted.is_empty() && !std::mem::replace(&mut self.held.shelf.removing, true) {
+            let unwanted = Vec::from_iter(std::mem::take(&mut self.held.shelf.unwanted));
             let remove = move |host: &dyn Host| host.store().shelf().remove(&unwanted);
             self.job(Class::Bulk, remove, |exchange, removed| {
-                exchange.shelf.removing = false;
+                exchange.held.shelf.removing = false;
                 removed.err().inspect(|error| tracing::warn!(%error, "could not tidy the shelf"));
             });
         }

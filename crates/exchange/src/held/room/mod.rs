@@ -7,7 +7,7 @@ pub use deferred::Deferred;
 pub(crate) use stretches::Gapless;
 
 use crate::LinkId;
-use crate::causes::Support;
+use crate::held::causes::Support;
 use crate::intake::Origin;
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;

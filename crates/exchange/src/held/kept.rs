@@ -33,13 +33,13 @@ impl Forgone {
 impl Exchange {
     /// The first tick of each line on the shelf that goes on from this plant's chain, and what it lacks.
     fn own_waiting_ticks(&self) -> impl Iterator<Item = (Tip, &Missing)> {
-        let ticks = self.waiting.of(self.me).filter(|(_, it)| it.is_open() && it.awaited().is_none());
+        let ticks = self.held.room.of(self.me).filter(|(_, it)| it.is_open() && it.awaited().is_none());
         ticks.map(|((_, tip), waiting)| (*tip, waiting.missing()))
     }
 
     /// A cause that one of this plant's own ticks lacks, unless the plant has been ready without that tick.
     pub fn own_missing_cause(&self) -> Option<&Missing> {
-        self.own_waiting_ticks().find(|(tip, _)| !self.forgone.tips.contains(tip)).map(|(_, missing)| missing)
+        self.own_waiting_ticks().find(|(tip, _)| !self.held.forgone.tips.contains(tip)).map(|(_, missing)| missing)
     }
 
     /// Whether what one of its own waiting ticks lacked has just come.
@@ -50,14 +50,14 @@ impl Exchange {
     /// A plant has answered that it could only shelve these ticks of its own, so it will not bring their causes.
     pub(crate) fn on_shelved_by_writer(&mut self, end: ChainTip) {
         let mut next = Some(end);
-        while let Some(waiting) = next.and_then(|key| self.waiting.get_mut(&key)) {
+        while let Some(waiting) = next.and_then(|key| self.held.room.get_mut(&key)) {
             (waiting.support.writer_lacks, next) = (true, waiting.awaited());
         }
     }
 
     /// Whether a plant that offers this chain can do no more for it.
     pub(crate) fn is_given_up_for_plant(&self, link: LinkId, end: ChainTip) -> bool {
-        self.tablet_at(link).is_none() && self.waiting.line(end).all(|it| it.is_adopted() || it.support.is_stranded())
+        self.tablet_at(link).is_none() && self.held.room.line(end).all(|it| it.is_adopted() || it.support.is_stranded())
     }
 
     pub(crate) fn sweep_kept(&mut self) {
@@ -76,19 +76,19 @@ impl Exchange {
     }
 
     fn note_forgone(&mut self) {
-        if self.forgone.save_ms.is_none_or(|due_ms| self.now.steady_ms < due_ms) {
+        if self.held.forgone.save_ms.is_none_or(|due_ms| self.now.steady_ms < due_ms) {
             return;
         }
         let tips: Vec<_> = self.own_waiting_ticks().map(|(tip, _)| tip).take(FORGONE_MAX).collect();
-        if tips.iter().all(|tip| self.forgone.tips.contains(tip)) {
+        if tips.iter().all(|tip| self.held.forgone.tips.contains(tip)) {
             return;
         }
-        self.forgone.save_ms = None;
+        self.held.forgone.save_ms = None;
         let save = move |host: &dyn Host| host.set_note(NOTE, &tips.to_cbor()).map(|()| tips);
         self.job(Class::Bulk, save, |exchange, saved| {
-            exchange.forgone.save_ms = Some(exchange.now.steady_ms + SAVE_MS);
+            exchange.held.forgone.save_ms = Some(exchange.now.steady_ms + SAVE_MS);
             match saved {
-                Ok(tips) => exchange.forgone.tips = tips.into_iter().collect(),
+                Ok(tips) => exchange.held.forgone.tips = tips.into_iter().collect(),
                 Err(error) => tracing::warn!(%error, "could not save which of its ticks this plant goes on without"),
             }
         });

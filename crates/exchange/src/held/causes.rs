@@ -2,13 +2,13 @@
 //!
 //! A tablet has the ancestors of its runs, with proofs. A whole-history node that must defer a suffix asks for the
 //! lanes in which it lacks something, and shelves them before it says that the suffix is saved. They are never
-//! admitted: nearly always their packs come, and they are dropped. If not, see [`crate::orphans`].
+//! admitted: nearly always their packs come, and they are dropped. If not, see [`crate::held::orphans`].
 
 use crate::download::Purpose;
-use crate::leftovers::Leftovers;
+use crate::held::leftovers::Leftovers;
+use crate::held::room::Waiting;
+use crate::held::support::{Lanes, survey};
 use crate::message::{ChainTip, Want};
-use crate::room::Waiting;
-use crate::support::{Lanes, survey};
 use crate::upload::Recipe;
 use crate::{Class, Exchange, Host, LaneRequest, LinkId, Problem, source};
 use std::collections::{BTreeMap, BTreeSet};
@@ -119,7 +119,7 @@ impl Exchange {
     /// A tablet has handed over a tip of this chain that is not in the log.
     pub(crate) fn expect_causes(&mut self, id: LinkId, writer: WriterId) {
         if self.is_whole() && self.tablet_at(id).is_some() {
-            self.causes.links.entry(id).or_default().writers.insert(writer);
+            self.held.causes.links.entry(id).or_default().writers.insert(writer);
         }
     }
 
@@ -127,20 +127,20 @@ impl Exchange {
     pub(crate) fn was_left_unsupported(&self, id: LinkId, writer: WriterId, tip: Tip) -> bool {
         let Some(link) = self.links.get(&id) else { return false };
         let was_asked = |it: &Waiting| it.support.asked_ms.get(&link.peer.id()).is_some_and(|ms| *ms >= link.opened_ms);
-        let mut lacking = self.waiting.line((writer, tip)).filter(|waiting| lacks_support(waiting)).peekable();
+        let mut lacking = self.held.room.line((writer, tip)).filter(|waiting| lacks_support(waiting)).peekable();
         lacking.peek().is_some() && lacking.all(was_asked)
     }
 
     /// Whether this node has all of the suffix that it can get from the tablet on this link, and that will not do.
     pub(crate) fn is_beyond_help(&self, id: LinkId, tip: ChainTip) -> bool {
-        let has_answered = self.causes.links.get(&id).is_some_and(|asking| !asking.failed);
-        has_answered && self.waiting.line(tip).all(|waiting| !waiting.is_open() || waiting.support.is_given_up)
+        let has_answered = self.held.causes.links.get(&id).is_some_and(|asking| !asking.failed);
+        has_answered && self.held.room.line(tip).all(|waiting| !waiting.is_open() || waiting.support.is_given_up)
     }
 
     /// Asks the tablet on this link for causes, if there are any to ask for. True until they are on the shelf.
     pub(crate) fn awaits_causes(&mut self, id: LinkId) -> bool {
-        let (Some(tablet), false) = (self.tablet_at(id), self.waiting.is_empty()) else { return false };
-        let (link, now_ms, asking) = (&self.links[&id], self.now.steady_ms, self.causes.links.get(&id));
+        let (Some(tablet), false) = (self.tablet_at(id), self.held.room.is_empty()) else { return false };
+        let (link, now_ms, asking) = (&self.links[&id], self.now.steady_ms, self.held.causes.links.get(&id));
         if asking.is_some_and(|asking| !asking.batch.is_empty()) {
             return true;
         }
@@ -151,21 +151,22 @@ impl Exchange {
         let asked_ms = |waiting: &Waiting| waiting.support.asked_ms.get(&tablet).copied();
         let is_due =
             |waiting: &Waiting| asked_ms(waiting).is_none_or(|ms| ms < link.opened_ms || ms + ASK_AGAIN_MS < now_ms);
-        let handed = asking.into_iter().flat_map(|asking| &asking.writers).flat_map(|writer| self.waiting.of(*writer));
+        let handed =
+            asking.into_iter().flat_map(|asking| &asking.writers).flat_map(|writer| self.held.room.of(*writer));
         let mut batch: BTreeMap<_, _> = handed.filter(|(_, it)| lacks_support(it) && is_due(it)).collect();
-        let under_way = || self.causes.links.values().filter(|asking| !asking.batch.is_empty()).count();
-        if !self.causes.lacking.is_empty() && under_way() < ASKING_ALL_MAX {
-            let lacking = self.causes.lacking.iter().filter_map(|key| Some((key, self.waiting.get(key)?)));
+        let under_way = || self.held.causes.links.values().filter(|asking| !asking.batch.is_empty()).count();
+        if !self.held.causes.lacking.is_empty() && under_way() < ASKING_ALL_MAX {
+            let lacking = self.held.causes.lacking.iter().filter_map(|key| Some((key, self.held.room.get(key)?)));
             batch.extend(lacking.filter(|(_, it)| lacks_support(it) && asked_ms(it).is_none()));
         }
         let is_early = |it: &&Waiting| now_ms < it.since_ms + GRACE_MS && it.suffix().parts().nth(FEW_LANES).is_some();
-        if batch.is_empty() || batch.values().any(is_early) || self.causes.dropping {
+        if batch.is_empty() || batch.values().any(is_early) || self.held.causes.dropping {
             return !batch.is_empty();
         }
         let batch: Vec<_> = batch.into_keys().copied().collect();
-        self.causes.links.entry(id).or_default().batch = batch.clone();
+        self.held.causes.links.entry(id).or_default().batch = batch.clone();
         self.survey(batch, Vec::new(), move |exchange, pages| {
-            let Some(asking) = exchange.causes.links.get_mut(&id) else { return };
+            let Some(asking) = exchange.held.causes.links.get_mut(&id) else { return };
             (asking.failed, asking.pages) = (pages.is_none(), pages.unwrap_or_default());
             exchange.on_causes_fetched(id, None);
         });
@@ -180,11 +181,11 @@ impl Exchange {
         answers: Vec<Spool>,
         then: impl FnOnce(&mut Exchange, Option<Vec<Lanes>>) + Send + 'static,
     ) {
-        let suffix = |key: ChainTip| Some((key, self.waiting.get(&key)?.suffix().clone()));
+        let suffix = |key: ChainTip| Some((key, self.held.room.get(&key)?.suffix().clone()));
         let (keys, suffixes): (Vec<_>, Vec<_>) = batch.into_iter().filter_map(suffix).unzip();
-        let supported = self.waiting.all().filter(|(_, waiting)| waiting.is_open() && waiting.support.is_held);
+        let supported = self.held.room.all().filter(|(_, waiting)| waiting.is_open() && waiting.support.is_held);
         let mut holders: Vec<_> =
-            self.causes.held.values().chain(supported.map(|(_, it)| it.suffix())).cloned().collect();
+            self.held.causes.held.values().chain(supported.map(|(_, it)| it.suffix())).cloned().collect();
         let work = move |host: &dyn Host| match shelve(host, answers) {
             Ok(new) => {
                 holders.extend(new.iter().cloned());
@@ -192,13 +193,13 @@ impl Exchange {
             }
             Err(error) => (Vec::new(), Err(error)),
         };
-        self.causes.jobs += 1;
+        self.held.causes.jobs += 1;
         self.job(Class::Heavy, work, move |exchange, (new, survey)| {
-            exchange.causes.jobs -= 1;
+            exchange.held.causes.jobs -= 1;
             new.into_iter().for_each(|causes| exchange.hold_causes(causes));
             let survey = survey.inspect_err(|error| tracing::warn!(%error, "a suffix's causes cannot be held")).ok();
             for (key, is_held) in keys.iter().zip(survey.iter().flat_map(|survey| &survey.supported)) {
-                exchange.waiting.get_mut(key).into_iter().for_each(|waiting| waiting.support.is_held |= is_held);
+                exchange.held.room.get_mut(key).into_iter().for_each(|waiting| waiting.support.is_held |= is_held);
             }
             then(exchange, survey.map(|survey| survey.lacking));
         });
@@ -209,15 +210,15 @@ impl Exchange {
         if !self.is_whole() {
             // The work list changed meanwhile, and a work-list tablet admits lanes.
             self.reread(causes.id());
-        } else if !self.causes.held.contains_key(&causes.id()) {
-            self.waiting.by_part.add(&causes);
-            self.causes.held.insert(causes.id(), causes);
+        } else if !self.held.causes.held.contains_key(&causes.id()) {
+            self.held.room.by_part.add(&causes);
+            self.held.causes.held.insert(causes.id(), causes);
         }
     }
 
     /// Asks for the next page of lanes, or shelves what has come.
     pub(crate) fn on_causes_fetched(&mut self, id: LinkId, problem: Option<Problem>) {
-        let Some(asking) = self.causes.links.get_mut(&id) else { return };
+        let Some(asking) = self.held.causes.links.get_mut(&id) else { return };
         problem
             .iter()
             .for_each(|problem| tracing::warn!(%problem, "a tablet did not give the causes it was asked for"));
@@ -230,7 +231,7 @@ impl Exchange {
         match answers.is_empty() {
             true => self.end_asking(id),
             false => self.survey(batch, answers, move |exchange, lacking| {
-                exchange.causes.links.entry(id).and_modify(|asking| asking.failed |= lacking.is_none());
+                exchange.held.causes.links.entry(id).and_modify(|asking| asking.failed |= lacking.is_none());
                 exchange.end_asking(id);
             }),
         }
@@ -238,9 +239,9 @@ impl Exchange {
 
     fn end_asking(&mut self, id: LinkId) {
         let tablet = self.tablet_at(id);
-        let Some(asking) = self.causes.links.get_mut(&id) else { return };
+        let Some(asking) = self.held.causes.links.get_mut(&id) else { return };
         for key in std::mem::take(&mut asking.batch) {
-            let Some((tablet, Waiting { support, .. })) = tablet.zip(self.waiting.get_mut(&key)) else { continue };
+            let Some((tablet, Waiting { support, .. })) = tablet.zip(self.held.room.get_mut(&key)) else { continue };
             support.asked_ms.insert(tablet, self.now.steady_ms);
             support.writer_lacks |= tablet == key.0 && !asking.failed && !support.is_held;
         }
@@ -249,8 +250,8 @@ impl Exchange {
 
     /// Lets links go on that were held up by a grace, or whose suffixes have been admitted meanwhile.
     pub(crate) fn sweep_askings(&mut self) {
-        self.causes.links.retain(|id, asking| {
-            let waits = |writer: &WriterId| self.waiting.of(*writer).next().is_some();
+        self.held.causes.links.retain(|id, asking| {
+            let waits = |writer: &WriterId| self.held.room.of(*writer).next().is_some();
             if !asking.batch.is_empty() || asking.writers.iter().any(waits) {
                 self.owed.stir(*id);
             }
@@ -265,24 +266,24 @@ impl Exchange {
         let if_old = |(key, it): (&ChainTip, &Waiting)| {
             (lacks_support(it) && now_ms >= it.since_ms + ASK_ALL_MS).then_some(*key)
         };
-        self.causes.lacking = self.waiting.all().filter_map(if_old).collect();
-        if self.causes.lacking.len() > LACKING_MAX {
-            self.causes.lacking = self.rng.choose_multiple(self.waiting.heads().filter_map(if_old), SAMPLE);
+        self.held.causes.lacking = self.held.room.all().filter_map(if_old).collect();
+        if self.held.causes.lacking.len() > LACKING_MAX {
+            self.held.causes.lacking = self.rng.choose_multiple(self.held.room.heads().filter_map(if_old), SAMPLE);
         }
-        if !self.causes.lacking.is_empty() {
+        if !self.held.causes.lacking.is_empty() {
             self.link_ids(|link| !link.mesh).into_iter().for_each(|id| self.owed.stir(id));
         }
-        if self.causes.jobs > 0 || self.causes.dropping || !self.has_started() {
+        if self.held.causes.jobs > 0 || self.held.causes.dropping || !self.has_started() {
             return;
         }
-        let mut due = self.causes.lacking.clone();
+        let mut due = self.held.causes.lacking.clone();
         due.retain(|key| {
-            let Waiting { support, since_ms, .. } = self.waiting.get_mut(key).expect("it was just listed");
+            let Waiting { support, since_ms, .. } = self.held.room.get_mut(key).expect("it was just listed");
             let is_due = now_ms >= support.survey_ms;
             support.survey_ms = if is_due { now_ms + (now_ms - *since_ms) / 4 } else { support.survey_ms };
             is_due
         });
-        if self.causes.links.values().all(|asking| asking.batch.is_empty()) {
+        if self.held.causes.links.values().all(|asking| asking.batch.is_empty()) {
             self.drop_causes();
         }
         if !due.is_empty() {
@@ -293,7 +294,7 @@ impl Exchange {
     /// The answer to a want of causes: the lanes in the log, and any that a whole-history tablet holds as causes itself.
     pub(crate) fn causes_for(&self, lanes: Lanes) -> Recipe {
         let lanes: BTreeMap<_, _> = lanes.into_iter().filter(|_| self.role == Role::Tablet).collect();
-        let held = self.causes.held.values().filter(|causes| lanes.keys().any(|part| causes.touches(part)));
+        let held = self.held.causes.held.values().filter(|causes| lanes.keys().any(|part| causes.touches(part)));
         let (host, held): (_, Vec<_>) = (self.host.clone(), held.map(|causes| causes.id()).collect());
         let request = |(part, theirs)| LaneRequest { part, theirs, ..LaneRequest::default() };
         let requests: Vec<_> = lanes.into_iter().map(request).collect();

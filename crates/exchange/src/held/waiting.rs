@@ -1,8 +1,8 @@
 //! Verified suffixes that lack a cause. Each is admitted by itself when its cause comes.
 
+use crate::held::room::{Gapless, Times, Waiting, is_compound, key_of};
 use crate::intake::{self, Fate, Origin};
 use crate::message::{ChainTip, Message, Offer, OfferKind, Outcome};
-use crate::room::{Gapless, Times, Waiting, is_compound, key_of};
 use crate::{Class, Deferred, Exchange};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -41,7 +41,8 @@ pub(crate) struct Retries {
 impl Exchange {
     /// All that this node holds and has not admitted for lack of a cause.
     pub fn deferred(&self) -> Vec<Arc<Verified>> {
-        self.waiting
+        self.held
+            .room
             .all()
             .filter(|(_, waiting)| !waiting.is_adopted())
             .map(|(_, waiting)| waiting.suffix().clone())
@@ -50,12 +51,12 @@ impl Exchange {
 
     /// The same by part, for the scheduler.
     pub fn deferred_by_part(&self) -> Deferred {
-        self.waiting.by_part.clone()
+        self.held.room.by_part.clone()
     }
 
     /// Whether a suffix was deferred so lately that it may soon have to be shelved or asked about.
     pub(crate) fn has_just_deferred(&self) -> bool {
-        !self.waiting.is_empty() && self.now.steady_ms <= self.retries.deferred_ms + 2 * ASK_MS
+        !self.held.room.is_empty() && self.now.steady_ms <= self.held.retries.deferred_ms + 2 * ASK_MS
     }
 
     /// An order waits for these deferred suffixes: ask every plant for their causes, not only their senders.
@@ -64,9 +65,10 @@ impl Exchange {
         let unasked = |waiting: &Waiting| {
             waiting.origin.handed && waiting.ask_ms <= now_ms && ids.contains(&waiting.suffix().id())
         };
-        for key in self.waiting.heads().filter(|(_, waiting)| unasked(waiting)).map(|(key, _)| *key).collect::<Vec<_>>()
+        for key in
+            self.held.room.heads().filter(|(_, waiting)| unasked(waiting)).map(|(key, _)| *key).collect::<Vec<_>>()
         {
-            let waiting = self.waiting.get_mut(&key).expect("it was just listed");
+            let waiting = self.held.room.get_mut(&key).expect("it was just listed");
             waiting.ask_ms = now_ms + ASK_AGAIN_MS;
             let need = Message::Need(waiting.missing().clone());
             self.send_to_plants(&need);
@@ -80,18 +82,19 @@ impl Exchange {
 
     /// A suffix that only lacked a parent is admitted by itself after an adoption. One after a gap never will be.
     fn note_if_adopted(&mut self, key: ChainTip) {
-        let Some(waiting) = self.waiting.get(&key).filter(|it| it.is_open()) else { return };
+        let Some(waiting) = self.held.room.get(&key).filter(|it| it.is_open()) else { return };
         let (snapshot, Missing::Seal { writer, .. }) = (self.host.store().snapshot(), waiting.missing()) else {
             return;
         };
         if snapshot.has_adopted(*writer).unwrap_or(false) && snapshot.holds_entries(waiting.suffix()).unwrap_or(false) {
-            self.waiting.set_adopted(&key);
+            self.held.room.set_adopted(&key);
         }
     }
 
     pub(crate) fn on_adoption(&mut self) {
-        self.vigil.has_news = true;
-        self.waiting
+        self.held.vigil.has_news = true;
+        self.held
+            .room
             .all()
             .map(|(key, _)| *key)
             .collect::<Vec<_>>()
@@ -102,37 +105,37 @@ impl Exchange {
     /// Whether the cause of one of this writer's waiting suffixes has come.
     pub(crate) fn awaits_retry(&self, writer: WriterId) -> bool {
         let snapshot = self.host.store().snapshot();
-        self.waiting.of(writer).any(|(_, waiting)| snapshot.holds(waiting.missing()).unwrap_or(false))
+        self.held.room.of(writer).any(|(_, waiting)| snapshot.holds(waiting.missing()).unwrap_or(false))
     }
 
     /// The waiting suffixes that go on from this writer's chain in the log with no gap. With `durable`, one that is
     /// only in memory is a gap.
     pub(crate) fn gapless(&self, writer: WriterId, durable: bool) -> Gapless<'_> {
-        self.waiting.gapless(writer, durable, |tip| self.holds(writer, tip))
+        self.held.room.gapless(writer, durable, |tip| self.holds(writer, tip))
     }
 
     /// False if there is no room for it.
     pub(crate) fn defer(&mut self, suffix: Arc<Verified>, missing: Missing, origin: Origin, shelved: bool) -> bool {
         let key = key_of(&suffix).expect("only sealed suffixes are deferred");
         let now_ms = self.now.steady_ms;
-        if !self.waiting.put(suffix.clone(), missing, origin, shelved, Times { now_ms, ask_ms: now_ms + ASK_MS }) {
+        if !self.held.room.put(suffix.clone(), missing, origin, shelved, Times { now_ms, ask_ms: now_ms + ASK_MS }) {
             return false;
         }
         // The cause may have been committed since the job looked.
-        (self.retries.due, self.retries.deferred_ms) = (true, now_ms);
+        (self.held.retries.due, self.held.retries.deferred_ms) = (true, now_ms);
         self.note_if_adopted(key);
         if shelved && !is_compound(&suffix) {
-            self.shelf.shelved(&suffix);
+            self.held.shelf.shelved(&suffix);
             self.settle_owed(key.0);
         }
         true
     }
 
     pub(crate) fn retry_waiting(&mut self) {
-        let (now_ms, room) = (self.now.steady_ms, &self.waiting);
+        let (now_ms, room) = (self.now.steady_ms, &self.held.room);
         let patient =
-            room.heads().len() > EAGER_CHAINS_MAX && now_ms < self.retries.looked_ms + self.config.tuning.sweep_ms;
-        if !self.retries.due || room.is_empty() || patient || self.retries.running == [true; 2] {
+            room.heads().len() > EAGER_CHAINS_MAX && now_ms < self.held.retries.looked_ms + self.config.tuning.sweep_ms;
+        if !self.held.retries.due || room.is_empty() || patient || self.held.retries.running == [true; 2] {
             return;
         }
         let snapshot = self.host.store().snapshot();
@@ -151,32 +154,33 @@ impl Exchange {
         if !ready[0].is_empty() {
             ready[0].append(&mut hopeful);
         }
-        (self.retries.looked_ms, self.retries.due) = (now_ms, false);
+        (self.held.retries.looked_ms, self.held.retries.due) = (now_ms, false);
         for (large, mut starts) in ready.into_iter().enumerate() {
-            if starts.is_empty() || self.retries.running[large] {
+            if starts.is_empty() || self.held.retries.running[large] {
                 continue;
             }
             // From each chain's first that can get in. Any number before it, as on a fork's other branch, may never.
             starts.sort_by_key(|(writer, _)| *writer);
             starts.dedup_by_key(|(writer, _)| *writer);
-            let depth = self.retries.depth.min(BATCH_SUFFIXES / starts.len()).clamp(DEPTH_MIN, DEPTH_MAX);
-            let chains = starts.iter().flat_map(|start| self.waiting.from(*start).take(depth));
+            let depth = self.held.retries.depth.min(BATCH_SUFFIXES / starts.len()).clamp(DEPTH_MIN, DEPTH_MAX);
+            let chains = starts.iter().flat_map(|start| self.held.room.from(*start).take(depth));
             let mut batch: Vec<_> = chains.filter(|(_, waiting)| large == 1 || !is_large(waiting)).collect();
             batch.sort_by_key(|(_, waiting)| waiting.since_ms);
             let (keys, suffixes): (Vec<_>, Vec<_>) =
                 batch.iter().map(|(key, waiting)| (**key, waiting.suffix().clone())).unzip();
-            self.retries.running[large] = true;
+            self.held.retries.running[large] = true;
             let class = if large == 1 { Class::Commit } else { Class::Urgent };
             self.job(
                 class,
                 |host| intake::admit(host, suffixes, false),
                 move |exchange, fates| {
-                    exchange.retries.running[large] = false;
+                    exchange.held.retries.running[large] = false;
                     let mut gone = BTreeMap::<WriterId, usize>::new();
                     for ((writer, _), fate) in keys.iter().zip(&fates) {
                         *gone.entry(*writer).or_default() += usize::from(!matches!(fate, Fate::Deferred { .. }));
                     }
-                    exchange.retries.depth = if gone.values().any(|n| *n == depth) { 2 * depth } else { depth / 2 };
+                    exchange.held.retries.depth =
+                        if gone.values().any(|n| *n == depth) { 2 * depth } else { depth / 2 };
                     keys.into_iter().zip(fates).for_each(|(key, fate)| exchange.on_retried(key, fate));
                 },
             );
@@ -184,7 +188,7 @@ impl Exchange {
     }
 
     fn on_retried(&mut self, key: ChainTip, fate: Fate) {
-        let Some(waiting) = self.waiting.get(&key) else { return };
+        let Some(waiting) = self.held.room.get(&key) else { return };
         let (origin, id) = (waiting.origin, waiting.suffix().id());
         match &fate {
             // Trouble of this node's own: the next sweep tries again.
@@ -192,8 +196,8 @@ impl Exchange {
             Fate::Failed(crate::Problem::Deferred(_)) => return,
             Fate::Deferred { .. } => {}
             _ => {
-                self.waiting.remove(&key);
-                self.retries.due = true;
+                self.held.room.remove(&key);
+                self.held.retries.due = true;
                 self.unshelve(id);
             }
         }
@@ -201,22 +205,22 @@ impl Exchange {
     }
 
     pub(crate) fn sweep_waiting(&mut self) {
-        if self.waiting.is_empty() {
+        if self.held.room.is_empty() {
             return;
         }
         let now_ms = self.now.steady_ms;
-        self.retries.due = true;
-        if now_ms >= self.retries.expired_ms + 1_000 {
-            self.retries.expired_ms = now_ms;
+        self.held.retries.due = true;
+        if now_ms >= self.held.retries.expired_ms + 1_000 {
+            self.held.retries.expired_ms = now_ms;
             self.drop_waiting(|waiting| now_ms > waiting.since_ms + EXPIRY_MS);
         }
-        let unasked = self.waiting.heads().filter(|(_, waiting)| waiting.origin.single && waiting.ask_ms <= now_ms);
+        let unasked = self.held.room.heads().filter(|(_, waiting)| waiting.origin.single && waiting.ask_ms <= now_ms);
         for key in unasked.map(|(key, _)| *key).collect::<Vec<_>>() {
             self.ask_for_cause(key);
         }
         let is_due =
-            |key: &&ChainTip| self.waiting.get(key).is_some_and(|waiting| now_ms >= waiting.since_ms + SHELVE_MS);
-        let unkept = self.waiting.unkept.difference(&self.retries.shelving);
+            |key: &&ChainTip| self.held.room.get(key).is_some_and(|waiting| now_ms >= waiting.since_ms + SHELVE_MS);
+        let unkept = self.held.room.unkept.difference(&self.held.retries.shelving);
         let keys: Vec<_> = unkept.filter(is_due).copied().collect();
         if !keys.is_empty() && self.host.is_ready() {
             self.keep(keys);
@@ -225,13 +229,13 @@ impl Exchange {
 
     /// Of those that wait in memory only. Their senders still have them.
     pub(crate) fn drop_waiting(&mut self, goes: impl Fn(&Waiting) -> bool) {
-        let unshelved = self.waiting.unshelved().filter(|(key, _)| !self.retries.shelving.contains(key));
+        let unshelved = self.held.room.unshelved().filter(|(key, _)| !self.held.retries.shelving.contains(key));
         let gone: Vec<_> = unshelved.filter(|(_, waiting)| goes(waiting)).map(|(key, _)| *key).collect();
-        gone.iter().for_each(|key| self.waiting.remove(key));
+        gone.iter().for_each(|key| self.held.room.remove(key));
     }
 
     fn ask_for_cause(&mut self, key: ChainTip) {
-        let waiting = self.waiting.get_mut(&key).expect("the caller found it");
+        let waiting = self.held.room.get_mut(&key).expect("the caller found it");
         let Some(link) = waiting.origin.link.filter(|id| self.links.get(id).is_some_and(|link| link.mesh)) else {
             return;
         };
@@ -246,9 +250,9 @@ impl Exchange {
 
     /// Makes ticks durable without admitting them, and tells their writers of those that leave no gap.
     fn keep(&mut self, keys: Vec<ChainTip>) {
-        self.retries.shelving.extend(&keys);
+        self.held.retries.shelving.extend(&keys);
         let suffixes: Vec<_> =
-            keys.iter().filter_map(|key| self.waiting.get(key)).map(|it| it.suffix().clone()).collect();
+            keys.iter().filter_map(|key| self.held.room.get(key)).map(|it| it.suffix().clone()).collect();
         let shelve = |host: &dyn crate::Host| {
             let put = host.store().shelf().put(&suffixes.iter().map(|suffix| &**suffix).collect::<Vec<_>>());
             put.ok().map(|()| suffixes)
@@ -256,11 +260,11 @@ impl Exchange {
         self.job(Class::Urgent, shelve, move |exchange, suffixes| {
             let mut senders = BTreeMap::new();
             for key in &keys {
-                exchange.retries.shelving.remove(key);
+                exchange.held.retries.shelving.remove(key);
             }
             for (key, suffix) in keys.iter().zip(suffixes.into_iter().flatten()) {
-                exchange.shelf.shelved(&suffix);
-                match exchange.waiting.set_shelved(*key) {
+                exchange.held.shelf.shelved(&suffix);
+                match exchange.held.room.set_shelved(*key) {
                     Some(waiting) => senders.extend(waiting.origin.link.map(|link| (key.0, link))),
                     None => exchange.unshelve(suffix.id()),
                 }
