@@ -10,4 +10,4 @@ mod world;
 
 pub use seeded::{Report, run};
 pub use tally::Tally;
-pub use world::{NodeId, Pending, Site, Timing, World};
+pub use world::{NodeId, Pending, Site, Timing, World, draw_tuning};

@@ -2,7 +2,7 @@
 //! seldom lets any one get far.
 
 use super::{Run, faults, work};
-use crate::{NodeId, Site, Timing};
+use crate::{NodeId, Site, Timing, draw_tuning};
 use fastrand::Rng;
 use twinlaw_exchange::Tuning;
 use twinlaw_history::Role;
@@ -35,14 +35,10 @@ fn among<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
 }
 
-/// A quarter have the defaults. In the others, a timer is as often at an end of its range as within it.
-fn draw_tuning(rng: &mut Rng) -> Tuning {
-    let kept_of_four = among(rng, &[0, 2, 3, 4]);
-    Tuning::choose(|timer| {
-        let within = rng.u64(timer.sound.clone());
-        let drawn = among(rng, &[*timer.sound.start(), within, within, *timer.sound.end()]);
-        if rng.u8(..4) < kept_of_four { timer.default } else { drawn }
-    })
+/// A quarter have the defaults, and a quarter have none of them.
+fn draw_timers(rng: &mut Rng) -> Tuning {
+    let kept_percent = among(rng, &[0, 50, 75, 100]);
+    draw_tuning(rng, kept_percent)
 }
 
 impl Shape {
@@ -92,7 +88,7 @@ impl Run {
         tracing::info!("{:?}", self.world.timing);
         let plants = if rng.u8(..LARGE_ODDS) == 0 { rng.usize(6..=12) } else { among(rng, &[1, 2, 2, 3, 3, 3, 4, 5]) };
         let tablets = rng.usize(1..=5);
-        self.world.tuning = draw_tuning(rng);
+        self.world.tuning = draw_timers(rng);
         tracing::info!("{:?}", self.world.tuning);
         self.plants = (0..plants).map(|index| self.enrol(&format!("plant-{index}"), Role::Plant)).collect();
         self.tablets = (0..tablets).map(|index| self.enrol(&format!("tablet-{index}"), Role::Tablet)).collect();
@@ -141,7 +137,7 @@ impl Run {
     fn enrol(&mut self, name: &str, role: Role) -> NodeId {
         let node = self.world.enrol(name, role);
         if self.one_in(8) {
-            self.world.config(node).tuning = draw_tuning(&mut self.rng);
+            self.world.config(node).tuning = draw_timers(&mut self.rng);
             tracing::info!("{node} has {:?}", self.world.config(node).tuning);
         }
         let (options, rng) = (self.world.options(node), &mut self.rng);

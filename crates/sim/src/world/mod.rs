@@ -158,6 +158,15 @@ impl World {
     }
 }
 
+/// Leaves about this share of the timers at their defaults. The others are as often at an end of their range as within it.
+pub fn draw_tuning(rng: &mut Rng, kept_percent: u8) -> Tuning {
+    Tuning::choose(|timer| {
+        let within = rng.u64(timer.sound.clone());
+        let drawn = [*timer.sound.start(), within, within, *timer.sound.end()][rng.usize(..4)];
+        if rng.u8(..100) < kept_percent { timer.default } else { drawn }
+    })
+}
+
 fn random_key(rng: &mut Rng) -> SecretKey {
     SecretKey::from_seed(std::array::from_fn(|_| rng.u8(..)))
 }

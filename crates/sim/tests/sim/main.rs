@@ -3,6 +3,7 @@ mod causes;
 mod connected;
 mod hard_cases;
 mod keepers;
+mod regressions;
 mod scripted;
 mod seeds;
 mod split_fleet;

@@ -34,7 +34,11 @@ pub struct Fleet {
 
 /// Three plants that know each other, of which north is then cut off.
 pub fn split_fleet() -> Fleet {
-    let mut world = World::new(1);
+    split(World::new(1))
+}
+
+/// The same, in a world that has no nodes yet.
+pub fn split(mut world: World) -> Fleet {
     let north = world.add_plant("north", &[]);
     let (south, west) = (world.add_plant("south", &[north]), world.add_plant("west", &[north]));
     world.set_peers(north, &[south]);

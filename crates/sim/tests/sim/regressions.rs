@@ -1,0 +1,215 @@
+//! Faults that seeds once found. Each is scripted, and runs under many timers, so that it does not depend on any.
+
+use crate::split_fleet::*;
+use serde_json::{Value, json};
+use twinlaw_history::Role;
+use twinlaw_runtime::{At, Code, Contents, WorkList};
+use twinlaw_sim::{NodeId, Site, World, draw_tuning};
+use twinlaw_store::Disk;
+
+/// Longer than any wait for a cause.
+const SETTLED_MS: u64 = 700_000;
+
+fn under_many_timers(test: impl Fn(World)) {
+    for seed in 0..6 {
+        println!("the timers of seed {seed}");
+        let mut world = World::new(seed);
+        if seed > 0 {
+            world.tuning = draw_tuning(&mut fastrand::Rng::with_seed(seed), 0);
+        }
+        test(world);
+    }
+}
+
+fn order(key: &str, steps: &[Value]) -> String {
+    json!({"key": key, "by": "quality", "steps": steps}).to_string()
+}
+
+fn hold_step(part: &str, reference: &str) -> Value {
+    json!({"kind": "hold", "part": part, "ref": reference, "text": "check"})
+}
+
+fn file_of(world: &World, node: NodeId, contents: &Contents) -> Vec<u8> {
+    let mut file = Vec::new();
+    world.replica(node).write_suffix(contents, &mut file).unwrap();
+    file
+}
+
+/// A file with only the tick of this order.
+fn tick_of(world: &mut World, plant: NodeId, order: &str) -> Vec<u8> {
+    let before = world.replica(plant).frontier().unwrap();
+    world.order(plant, order).unwrap();
+    file_of(world, plant, &Contents::Beyond(before))
+}
+
+/// Notes on the part that do not compress, of about this size.
+fn record_bulk(world: &mut World, tablet: NodeId, part: &str, kilobytes: usize) {
+    let mut rng = fastrand::Rng::with_seed(world.now_ms());
+    for _ in 0..kilobytes {
+        let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(1_000).collect();
+        world.record(tablet, &json!({"kind": "note", "part": part, "text": text}).to_string()).unwrap();
+    }
+}
+
+#[test]
+fn a_failure_that_came_with_a_cause_still_stops_a_release_once_that_cause_has_come() {
+    under_many_timers(|world| {
+        let Fleet { mut world, north, south, tablet, .. } = split(world);
+        let revise = json!({"kind": "revise", "part": "A", "revision": "1", "characteristics": []});
+        world.order(north, &order("plan", &[revise])).unwrap();
+        let cause = file_of(&world, north, &Contents::Everything);
+        world.sync(tablet, north).unwrap();
+        count(&mut world, tablet, "A");
+        let other = world.add_tablet("other", &[]);
+        world.record(other, r#"{"kind":"flag","part":"A","code":"crack","text":"crack"}"#).unwrap();
+        world.sync(other, north).unwrap();
+        world.sync(tablet, north).unwrap();
+
+        drop(world.sync(tablet, south));
+        world.import(south, &cause).unwrap();
+        world.run_for(10_000);
+        assert_eq!(cycles(&world, south, "A"), "1");
+        let answer = world.order(south, &order("release", &[json!({"kind": "release", "part": "A"})]));
+        match answer {
+            Ok(answer) => assert!(!answer.decision.answer.is_accepted()),
+            Err(error) => assert_eq!(error.kind(), Code::Deferred),
+        }
+    });
+}
+
+#[test]
+fn a_tick_that_builds_on_a_suffix_that_was_committed_twice_has_one_copy_until_that_has_spread() {
+    under_many_timers(|world| {
+        let Fleet { mut world, north, south, west, tablet } = split(world);
+        world.heal();
+        world.run_until_quiet();
+        record_bulk(&mut world, tablet, "A", 350);
+        let first = file_of(&world, tablet, &Contents::Everything);
+        let carrier = world.add_tablet("carrier", &[]);
+        world.import(carrier, &first).unwrap();
+        count(&mut world, carrier, "B");
+        let both = file_of(&world, carrier, &Contents::Everything);
+        world.timing.bytes_per_ms = 10;
+        world.import(north, &first).unwrap();
+        world.import(north, &both).unwrap();
+
+        let answer = world.order(north, &hold("A")).unwrap();
+        let basis = At::Basis(answer.decision.bases["A"].parse().unwrap());
+        let reading: Value = serde_json::from_slice(&world.replica(north).reading("A", &basis).unwrap()).unwrap();
+        let builds_on_it = reading["entries"].as_u64().unwrap() > 350;
+        let has_spread = [south, west].iter().any(|plant| world.replica(*plant).entries() > 350);
+        assert!(answer.copies == 1 || !builds_on_it || has_spread, "{answer:?}");
+    });
+}
+
+/// A restored tablet seals a shorter copy of a run, and counting its new entries needs the pack with the first copy.
+#[test]
+fn a_plant_starts_though_a_pack_after_its_checkpoint_needs_a_damaged_one_before_it() {
+    let mut world = World::new(1);
+    let (plant, tablet) = (world.enrol("plant", Role::Plant), world.add_tablet("tablet", &[]));
+    world.options(plant).store.checkpoint_bytes = 20_000;
+    world.start(plant).unwrap();
+    count(&mut world, tablet, "A");
+    let image = world.backup(tablet);
+    record_bulk(&mut world, tablet, "A", 40);
+    world.sync(tablet, plant).unwrap();
+    world.run_until_quiet();
+    world.restore(tablet, &image);
+    world.start(tablet).unwrap();
+    world.sync(tablet, plant).unwrap();
+
+    world.crash(plant);
+    let log = world.disk(plant).list().unwrap().into_iter().find(|name| name.starts_with("log.")).unwrap();
+    (10_000..10_016).for_each(|byte| world.disk(plant).flip_bit(&log, 8 * byte));
+    world.start(plant).unwrap();
+    assert!(world.replica(plant).store().recovery().cut_at.is_some(), "the damage was met");
+}
+
+#[test]
+fn the_runs_of_a_stranded_tick_are_read_once_their_own_causes_are() {
+    under_many_timers(|world| {
+        let mut fleet = split(world);
+        let Fleet { ref mut world, north, south, tablet, .. } = fleet;
+        world.follow(tablet, &["C"]).unwrap();
+        world.order(north, &hold("A")).unwrap();
+        world.order(north, &hold("C")).unwrap();
+        world.sync(tablet, north).unwrap();
+        count(world, tablet, "C");
+        let both = tick_of(world, north, &order("both", &[hold_step("A", "H2"), hold_step("C", "H2")]));
+        let last = tick_of(world, north, &order("last", &[hold_step("C", "H3")]));
+        [both, last].iter().for_each(|tick| drop(world.import(south, tick).unwrap_err()));
+        fleet.destroy_north();
+        let world = &mut fleet.world;
+        world.run_for(SETTLED_MS);
+        assert!(!world.status(south).unwrap().exchange.stranded.is_empty());
+
+        drop(world.sync(tablet, south));
+        world.run_for(SETTLED_MS);
+        assert_eq!(world.read(south, "C").unwrap()["holds"].as_array().unwrap().len(), 3);
+        assert_eq!(world.status(south).unwrap().exchange.deferred.len(), 0);
+    });
+}
+
+#[test]
+fn plants_seldom_ask_each_other_for_photos_that_are_lost() {
+    const PHOTOS: u64 = 200;
+    under_many_timers(|mut world| {
+        let plants = world.add_sites(&[(Site(0), 2)]);
+        let (tablet, mut rng) = (world.add_tablet("tablet", &[]), fastrand::Rng::with_seed(1));
+        let bytes_in_a_minute = |world: &mut World| {
+            world.run_for(300_000);
+            let before = world.bytes_sent();
+            world.run_for(60_000);
+            world.bytes_sent() - before
+        };
+        let idle_bytes = bytes_in_a_minute(&mut world);
+        for _ in 0..PHOTOS {
+            let base64: String = std::iter::repeat_with(|| rng.alphanumeric()).take(400).collect();
+            let attachment = json!({"name": "view.jpg", "type": "image/jpeg", "base64": base64});
+            let note = json!({"kind": "note", "part": "A", "text": "see", "attachment": attachment});
+            world.record(tablet, &note.to_string()).unwrap();
+        }
+        drop(world.begin_sync(tablet, plants[0]));
+        assert!(world.run_until(10_000, |world| world.replica(plants[0]).entries() == PHOTOS));
+        world.wipe(tablet);
+
+        let asking_bytes = bytes_in_a_minute(&mut world) - idle_bytes;
+        let snapshot = world.replica(plants[1]).store().snapshot();
+        assert_eq!(snapshot.wanted_photos(Default::default()).count() as u64, PHOTOS);
+        // Each of the two may name each photo, in about 34 bytes, once in 5 s.
+        assert!(asking_bytes < 2 * 12 * PHOTOS * 34, "{asking_bytes} bytes a minute");
+    });
+}
+
+#[test]
+fn a_connected_tablet_reads_the_pack_of_its_clone_that_it_handed_over() {
+    under_many_timers(|mut world| {
+        let plant = world.add_plant("plant", &[]);
+        let tablet = world.add_tablet("tablet", &[plant]);
+        world.follow(tablet, &["A"]).unwrap();
+        world.run_until_quiet();
+        let clone = world.clone_node(tablet);
+        world.set_peers(clone, &[]);
+        world.start(clone).unwrap();
+        count(&mut world, clone, "A");
+        world.import(tablet, &file_of(&world, clone, &Contents::Everything)).unwrap();
+        world.run_for(30_000);
+        assert_eq!([cycles(&world, plant, "A"), cycles(&world, tablet, "A")], ["1", "1"]);
+    });
+}
+
+#[test]
+fn the_file_of_a_tablet_that_has_just_stopped_following_everything_is_valid() {
+    under_many_timers(|world| {
+        let Fleet { mut world, north, tablet, .. } = split(world);
+        let carrier = world.add_tablet("carrier", &[]);
+        world.set_work_list(carrier, WorkList::All).unwrap();
+        world.order(north, &hold("A")).unwrap();
+        world.sync(tablet, north).unwrap();
+        count(&mut world, tablet, "A");
+        drop(world.sync(tablet, carrier));
+        world.follow(carrier, &["B"]).unwrap();
+        world.import(north, &file_of(&world, carrier, &Contents::Everything)).unwrap();
+        assert_eq!(cycles(&world, north, "A"), "1");
+    });
+}
