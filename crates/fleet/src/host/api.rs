@@ -17,12 +17,21 @@ use crate::workload::{Node, Part};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
+/// A request that is refused again and again waits twice as long each time, up to this many times the advice.
+const REFUSAL_FACTOR_MAX: u32 = 16;
+/// Requests in flight to one node. One that has to wait for room is late, and that counts in its delay. Probes have room
+/// of their own, as another user would. Together they stay below a node's limit of connections.
+const IN_FLIGHT_MAX: usize = 3_500;
 const KNOWN: &str = "/v1/known";
+const ORDERS: &str = "/v1/orders";
+const SYNC: &str = "/v1/sync";
 
 #[derive(Clone)]
 pub struct Api {
     pub node: Node,
     client: Arc<Client>,
+    /// What [`Api::for_probes`] uses.
+    spare: Arc<Client>,
     authorization: String,
     patience: Duration,
 }
@@ -43,6 +52,9 @@ pub struct Receipt {
     pub reason: Option<String>,
     pub copies: u32,
     pub waited: bool,
+    /// A release that waited until its plant had heard from enough others.
+    #[serde(default)]
+    pub waited_for_touch: bool,
 }
 
 #[derive(Debug, Deserialize)]
@@ -61,18 +73,47 @@ pub struct Reading {
     pub revisions: Vec<serde::de::IgnoredAny>,
 }
 
+#[derive(Deserialize)]
+struct Problem {
+    code: String,
+}
+
 /// The answer to the last try of a request.
 pub struct Answer {
     found: bool,
     pub body: Bytes,
     pub sent_at: Instant,
     pub retries: u32,
+    /// An earlier try was refused, with a time to retry.
+    pub refused: bool,
+    /// An earlier try was a release that ended its wait for other plants in vain. That does not count as refused.
+    pub out_of_touch: bool,
 }
 
 impl Api {
     pub fn new(node: Node, address: String, token: &str, patience: Duration) -> Api {
         let authorization = format!("authorization: Bearer {}\r\n", token.trim());
-        Api { node, client: Arc::new(Client::new(address)), authorization, patience }
+        let client = || Arc::new(Client::new(address.clone(), IN_FLIGHT_MAX));
+        Api { node, client: client(), spare: client(), authorization, patience }
+    }
+
+    /// The same node, over connections that a backlog of other requests cannot use up.
+    pub fn for_probes(&self) -> Api {
+        Api { client: self.spare.clone(), ..self.clone() }
+    }
+
+    /// Sends this client and its clones to the node's new process, or has them wait for one.
+    pub fn move_to(&self, restarted: Option<&Api>) {
+        for client in [&self.client, &self.spare] {
+            client.move_to(restarted.and_then(|api| api.client.address()));
+        }
+    }
+
+    /// The bytes of messages that the node has sent to peers since it started.
+    pub async fn sent_bytes(&self) -> Result<u64> {
+        let body = self.call("GET", "/metrics", None, Bytes::new()).await?.body;
+        let value = std::str::from_utf8(&body)?.lines().find_map(|l| l.strip_prefix("twinlaw_peer_sent_bytes_total "));
+        Ok(value.with_context(|| format!("{} does not count the bytes that it sends", self.node))?.parse()?)
     }
 
     pub async fn status(&self) -> Result<Status> {
@@ -89,7 +130,12 @@ impl Api {
     }
 
     pub async fn order(&self, body: String) -> Result<Receipt> {
-        self.parse(&self.call("POST", "/v1/orders", None, body.into()).await?.body)
+        Ok(self.order_with_tries(body).await?.0)
+    }
+
+    pub async fn order_with_tries(&self, body: String) -> Result<(Receipt, Answer)> {
+        let answer = self.call("POST", ORDERS, None, body.into()).await?;
+        Ok((self.parse(&answer.body)?, answer))
     }
 
     pub async fn follow(&self, parts: &[impl ToString]) -> Result<()> {
@@ -109,7 +155,7 @@ impl Api {
     /// Tries the peers in turn until a sync succeeds.
     pub async fn sync_any(&self, peers: &[&str]) -> Result<(Exchange, Answer)> {
         let body = |retries: u32| json!({"peer": peers[retries as usize % peers.len()]}).to_string().into();
-        let answer = self.call_with("POST", "/v1/sync", None, body).await?;
+        let answer = self.call_with("POST", SYNC, None, body).await?;
         Ok((self.parse(&answer.body)?, answer))
     }
 
@@ -156,23 +202,34 @@ impl Api {
         };
         let mut last = Cow::Borrowed("no answer");
         let tries = async {
-            let (mut pause, mut retries) = (RETRY_PAUSE_MIN, 0);
+            let (mut pause, mut retries, mut factor) = (RETRY_PAUSE_MIN, 0, 1);
+            let (mut refused, mut out_of_touch) = (false, false);
             loop {
-                let sent_at = Instant::now();
-                match self.client.send(method, path, &headers, &body(retries)).await {
-                    Ok(Response { status, body }) => {
+                let (sent_at, mut advised) = (Instant::now(), Duration::ZERO);
+                let sent = body(retries);
+                match self.client.send(method, path, &headers, &sent).await {
+                    Ok(Response { status, body: answer, retry_after }) => {
                         if (200..300).contains(&status) || (status == 404 && (method == "GET" || path == KNOWN)) {
-                            return Ok(Answer { found: status != 404, body: body.into(), sent_at, retries });
+                            let (found, body) = (status != 404, answer.into());
+                            return Ok(Answer { found, body, sent_at, retries, refused, out_of_touch });
                         }
-                        let problem = format!("{status}: {}", String::from_utf8_lossy(&body));
+                        let problem = format!("{status}: {}", String::from_utf8_lossy(&answer));
                         if !matches!(status, 502..=504) {
                             bail!(problem);
                         }
                         last = problem.into();
+                        // Reads are the run's instruments, and are soon repeated. So is a sync with another plant.
+                        let is_load = path == ORDERS || (path == SYNC && (retries > 0 || body(1) == sent));
+                        if let Some(retry_after) = retry_after.filter(|_| is_load) {
+                            let is_touch = self.parse::<Problem>(&answer)?.code == "out-of-touch";
+                            (refused, out_of_touch) = (refused || !is_touch, out_of_touch || is_touch);
+                            advised = (retry_after * factor).mul_f64(1.0 + fastrand::f64() / 2.0);
+                            factor = REFUSAL_FACTOR_MAX.min(factor * 2);
+                        }
                     }
                     Err(error) => last = format!("{error:#}").into(),
                 }
-                sleep(pause).await;
+                sleep(pause.max(advised)).await;
                 (pause, retries) = (RETRY_PAUSE_MAX.min(pause * 2), retries + 1);
             }
         };
@@ -184,4 +241,37 @@ impl Api {
 
 fn list_of(parts: &[impl ToString]) -> Bytes {
     json!({"parts": parts.iter().map(ToString::to_string).collect::<Vec<_>>()}).to_string().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_refused_order_is_sent_again_no_sooner_than_advised() {
+        for (code, expected) in [("busy", (true, false)), ("out-of-touch", (false, true))] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let api =
+                Api::new(Node::Plant(0), listener.local_addr().unwrap().to_string(), "t", Duration::from_secs(60));
+            let node = async {
+                let (mut socket, _) = listener.accept().await.unwrap();
+                let receipt = json!({"order": "1", "verdict": "accepted", "copies": 2, "waited": false});
+                let mut asked_at = Vec::new();
+                for (status, body) in [(503, json!({"code": code}).to_string()), (200, receipt.to_string())] {
+                    assert!(socket.read(&mut [0; 1_000]).await.unwrap() > 0);
+                    asked_at.push(Instant::now());
+                    let head =
+                        format!("HTTP/1.1 {status} X\r\nretry-after: 1\r\ncontent-length: {}\r\n\r\n", body.len());
+                    socket.write_all((head + &body).as_bytes()).await.unwrap();
+                }
+                asked_at[1] - asked_at[0]
+            };
+            let (answered, pause) = tokio::join!(api.order_with_tries("{}".into()), node);
+            let (_, answer) = answered.unwrap();
+            assert_eq!((answer.refused, answer.out_of_touch), expected);
+            assert!(pause >= Duration::from_secs(1));
+        }
+    }
 }

@@ -3,11 +3,14 @@
 //! The load generator shares its plant's cores. A general client hands each request to a task that owns the connection,
 //! and each answer back. Here the caller holds the connection, so a request is one write and nearly always one read.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use httparse::Status::Complete;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 
 /// Connections kept open between requests. A slow plant answers hundreds of orders at once, and should not then have to
 /// accept as many connections again.
@@ -18,32 +21,46 @@ const LINE_BYTES_MAX: u64 = 8 << 10;
 type Connection = BufReader<TcpStream>;
 
 pub struct Client {
-    address: String,
+    /// None while the node is down, when its port may be anyone's.
+    address: Mutex<Option<String>>,
     idle: Mutex<Vec<Connection>>,
+    room: Semaphore,
 }
 
 pub struct Response {
     pub status: u16,
     pub body: Vec<u8>,
+    pub retry_after: Option<Duration>,
 }
 
 impl Client {
-    pub fn new(address: String) -> Client {
-        Client { address, idle: Mutex::default() }
+    pub fn new(address: String, in_flight_max: usize) -> Client {
+        Client { address: Mutex::new(Some(address)), idle: Mutex::default(), room: Semaphore::new(in_flight_max) }
+    }
+
+    pub fn address(&self) -> Option<String> {
+        self.address.lock().clone()
+    }
+
+    pub fn move_to(&self, address: Option<String>) {
+        *self.address.lock() = address;
+        self.idle.lock().clear();
     }
 
     /// Each line of `headers` ends in CRLF. A call that fails, or is dropped, closes its connection.
     pub async fn send(&self, method: &str, path: &str, headers: &str, body: &[u8]) -> Result<Response> {
+        let _room = self.room.acquire().await?;
+        let host = self.address().context("the node is down")?;
         let idle = self.idle.lock().pop();
         let mut connection = match idle {
             Some(connection) => connection,
             None => {
-                let stream = TcpStream::connect(&self.address).await?;
+                let stream = TcpStream::connect(&host).await?;
                 stream.set_nodelay(true)?;
                 BufReader::new(stream)
             }
         };
-        let (host, length) = (&self.address, body.len());
+        let length = body.len();
         let head = format!("{method} {path} HTTP/1.1\r\nhost: {host}\r\ncontent-length: {length}\r\n{headers}\r\n");
         connection.write_all(&[head.as_bytes(), body].concat()).await?;
         let (response, stays_open) = read_response(&mut connection).await?;
@@ -75,7 +92,9 @@ async fn read_response(from: &mut (impl AsyncBufReadExt + Unpin)) -> Result<(Res
         _ => bail!("the answer has neither a length nor chunks"),
     }
     let stays_open = header("connection") != Some(b"close");
-    Ok((Response { status: parsed.code.context("the answer has no status")?, body }, stays_open))
+    let seconds = header("retry-after").and_then(|value| std::str::from_utf8(value).ok()?.parse().ok());
+    let retry_after = seconds.map(Duration::from_secs);
+    Ok((Response { status: parsed.code.context("the answer has no status")?, body, retry_after }, stays_open))
 }
 
 /// Says whether more follow.

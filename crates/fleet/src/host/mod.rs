@@ -13,6 +13,7 @@ mod plants;
 pub mod process;
 mod restart;
 mod tablets;
+mod usage;
 mod wind_down;
 
 use std::collections::HashMap;
@@ -31,6 +32,7 @@ use tokio::time::{Instant, sleep};
 use self::api::Api;
 use self::clock::Clock;
 use self::nodes::Nodes;
+use self::usage::Meter;
 use crate::keys::Keys;
 use crate::plan::{Host, Plan};
 use crate::records::{Journal, Record};
@@ -134,10 +136,14 @@ impl Share {
                 Node::Tablet(tablet) => tablets::play(&share, clock, tablet).await,
             }
         });
+        clock.until(-300_000).await;
+        let before = Meter::of_process(std::process::id(), clock);
         tokio::select! {
             outcome = nodes => outcome?,
             () = self.show_progress(clock) => {}
         }
+        let usage = Meter::of_process(std::process::id(), clock).since(&before);
+        self.journal.add(Record::Generated { host: self.host.name.clone(), usage });
         wind_down::wind_down(self).await?;
         self.journal.add(Record::Finished { host: self.host.name.clone() });
         Ok(())
@@ -231,13 +237,12 @@ impl Share {
 
     async fn show_progress(&self, clock: Clock) {
         let period_us = PROGRESS_PERIOD_US.max(self.workload.shift_end_us(0) / 30);
+        let (mut orders, mut synced, mut counted) = (0, 0, 0);
         for tick in (clock.now_us().max(0) / period_us + 1).. {
             clock.until(tick * period_us).await;
-            let (mut orders, mut synced) = (0, 0);
-            self.journal.collect::<(), ()>(|record| {
+            counted = self.journal.visit_from(counted, |record| {
                 orders += u64::from(matches!(record, Record::Answered(_)));
                 synced += u64::from(matches!(record, Record::Synced(_)));
-                None
             });
             self.say(format_args!("{synced} tablets have reconnected, {orders} orders have their receipts"));
         }

@@ -10,13 +10,12 @@ use tokio::time::{Instant, sleep};
 
 use super::api::Api;
 use super::clock::{Clock, elapsed_us, micros};
+use super::usage::Meter;
 use super::{Share, inspect};
 use crate::records::{Answered, Histogram, Record, Tally};
 use crate::workload::orders::Order;
 use crate::workload::{Node, Part};
 
-/// Orders in flight at one plant. One that has to wait for room is late, and that counts in its delay.
-const ORDERS_IN_FLIGHT_MAX: usize = 8_000;
 /// Reads that wait at one plant for tablets' shifts, and as many for holds. The rest take turns, which in a storm
 /// can only make a delay look longer than it was.
 const WAITS_MAX: usize = 128;
@@ -40,14 +39,17 @@ pub async fn play(share: &Share, clock: Clock, plant: u32) -> Result<()> {
         Record::Seen { plant: at, part, .. } if *at == plant => Some(*part),
         _ => None,
     });
-    let plant = Plant { share, api, clock, number: plant, answered, seen };
+    let plant = Plant { share, probes: api.for_probes(), api, clock, number: plant, answered, seen };
     clock.until(-200_000).await;
     if !share.has_record(|record| matches!(record, Record::Sized { plant: at, .. } if *at == plant.number)) {
         record_size(share, plant.number, false).await?;
     }
+    let before = Meter::of_plant(share, plant.number, clock).await?;
     for shift in 0..share.plan.shape.shifts {
         plant.play_shift(shift).await?;
     }
+    let usage = Meter::of_plant(share, plant.number, clock).await?.since(&before);
+    share.journal.add(Record::Used { plant: plant.number, usage });
     mark(share, plant.number, Part::End(plant.number)).await
 }
 
@@ -69,6 +71,7 @@ pub async fn record_size(share: &Share, plant: u32, at_end: bool) -> Result<()> 
 struct Plant<'a> {
     share: &'a Share,
     api: Api,
+    probes: Api,
     clock: Clock,
     number: u32,
     /// The keys of the orders, and the watched parts, that an earlier try of this run has recorded.
@@ -102,14 +105,20 @@ impl Plant<'_> {
             self.clock.until(order.due_us).await;
             Ok(order)
         });
-        due.try_for_each_concurrent(ORDERS_IN_FLIGHT_MAX, |order| self.submit(order)).await
+        due.try_for_each_concurrent(None, |order| self.submit(order)).await
     }
 
     async fn submit(&self, order: Order) -> Result<()> {
-        let receipt = self.api.order(self.share.workload.order_json(&order)).await?;
+        let (part, late_us) = (order.steps[0].part, self.clock.now_us() - order.due_us);
+        let is_probe = matches!(part, Part::HoldProbe { .. });
+        let api = if is_probe { &self.probes } else { &self.api };
+        let (receipt, answer) = api.order_with_tries(self.share.workload.order_json(&order)).await?;
         let delay_us = self.clock.now_us() - order.due_us;
         let (kind, accepted) = (order.steps[0].action.kind(), receipt.verdict == "accepted");
-        if !accepted && matches!(order.steps[0].part, Part::HoldProbe { .. }) {
+        if answer.refused && is_probe {
+            self.share.journal.add(Record::RefusedProbe { part });
+        }
+        if !accepted && is_probe {
             self.share.wrong(format!("{} rejected the plain hold {}: {:?}", self.api.node, order.key, receipt.reason));
         }
         let tally = |part: Part| {
@@ -126,6 +135,9 @@ impl Plant<'_> {
             accepted,
             copies: receipt.copies,
             waited: receipt.waited,
+            waited_for_touch: receipt.waited_for_touch || answer.out_of_touch,
+            refused: answer.refused,
+            late_us,
         }));
         Ok(())
     }
@@ -150,7 +162,7 @@ impl Plant<'_> {
         let (bytes, _turn) = loop {
             let turn = waits.acquire().await?;
             let asked_at = Instant::now();
-            if let Some(bytes) = self.api.reading(part, WAIT_QUERY).await? {
+            if let Some(bytes) = self.probes.reading(part, WAIT_QUERY).await? {
                 break (bytes, turn);
             }
             drop(turn);
@@ -160,7 +172,7 @@ impl Plant<'_> {
         };
         let delay_us = self.clock.now_us() - due_us;
         self.share.journal.add(Record::Seen { plant: self.number, part, delay_us });
-        inspect::check_probe(self.share, &self.api, part, &bytes).await
+        inspect::check_probe(self.share, &self.probes, part, &bytes).await
     }
 
     /// Runs until it is dropped, or fails.
@@ -171,7 +183,7 @@ impl Plant<'_> {
             let bytes = self.share.nodes.with(self.api.node, |process| process.rss_anon_bytes());
             *peak_bytes = bytes.unwrap_or(0).max(*peak_bytes);
             let asked_at = Instant::now();
-            if self.api.reading(self.share.workload.ordinary_part(&mut rng), "").await?.is_some() {
+            if self.probes.reading(self.share.workload.ordinary_part(&mut rng), "").await?.is_some() {
                 times.add(elapsed_us(asked_at));
             }
             sleep(micros(SAMPLE_PERIOD_US - elapsed_us(asked_at))).await;

@@ -51,6 +51,13 @@ impl Journal {
         Ok(())
     }
 
+    /// Visits the records after the first `skipped`, and returns how many there are in all.
+    pub fn visit_from(&self, skipped: usize, visit: impl FnMut(&Record)) -> usize {
+        let records = self.records.lock();
+        records[skipped..].iter().for_each(visit);
+        records.len()
+    }
+
     pub fn collect<T, C: FromIterator<T>>(&self, pick: impl FnMut(&Record) -> Option<T>) -> C {
         self.records.lock().iter().filter_map(pick).collect()
     }

@@ -1,5 +1,6 @@
 //! What hosts write down during a run, and what the report reads: zstd-compressed JSON Lines, one file a host.
 
+mod answers;
 mod histogram;
 mod journal;
 mod tally;
@@ -12,6 +13,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+pub use self::answers::{Answered, Answers, IN_TIME_US};
 pub use self::histogram::Histogram;
 pub use self::journal::Journal;
 pub use self::tally::{PatchFields, Tally};
@@ -52,6 +54,20 @@ pub enum Record {
         plant: u32,
         part: Part,
         delay_us: i64,
+    },
+    /// A hold that every plant was watched for was refused before it was taken.
+    RefusedProbe {
+        part: Part,
+    },
+    /// What a plant's process cost during the shift changes.
+    Used {
+        plant: u32,
+        usage: Usage,
+    },
+    /// What a host's `twinlaw fleet` process itself cost meanwhile.
+    Generated {
+        host: String,
+        usage: Usage,
     },
     /// How long a plant took over readings of ordinary parts during a shift change.
     Replayed {
@@ -111,40 +127,13 @@ pub enum PartSet {
     WorklistOf(u32),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Answered {
-    pub plant: u32,
-    pub key: String,
-    pub kind: String,
-    pub due_us: i64,
-    pub delay_us: i64,
-    pub accepted: bool,
-    pub copies: u32,
-    pub waited: bool,
-    /// The slice and tally of each lane.
-    pub lanes: Vec<(u32, Tally)>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Answers {
-    pub prompt: Histogram,
-    /// Orders that the plant says had to wait for patches that were still spreading.
-    pub waited: Histogram,
-    pub two_copies: u64,
-    /// For each kind, how many were accepted and how many rejected.
-    pub kinds: BTreeMap<String, [u64; 2]>,
-}
-
-impl Answers {
-    pub fn merge(&mut self, other: &Answers) {
-        self.prompt.merge(&other.prompt);
-        self.waited.merge(&other.waited);
-        self.two_copies += other.two_copies;
-        for (kind, [accepted, rejected]) in &other.kinds {
-            let sum = self.kinds.entry(kind.clone()).or_default();
-            *sum = [sum[0] + accepted, sum[1] + rejected];
-        }
-    }
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub wall_us: i64,
+    pub cpu_us: u64,
+    pub switches: u64,
+    /// In messages to peers.
+    pub sent_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,10 +159,7 @@ fn condense(records: Vec<Record>) -> Vec<Record> {
         };
         let slices = acknowledged.entry(order.plant).or_default();
         order.lanes.iter().for_each(|(slice, tally)| *slices.entry(*slice).or_default() += *tally);
-        let answers = seconds.entry((order.plant, (order.due_us / 1_000_000) as u32)).or_default();
-        if order.waited { &mut answers.waited } else { &mut answers.prompt }.add(order.delay_us);
-        answers.two_copies += u64::from(order.copies >= 2);
-        answers.kinds.entry(order.kind).or_default()[usize::from(!order.accepted)] += 1;
+        seconds.entry((order.plant, (order.due_us / 1_000_000) as u32)).or_default().add(order);
     }
     kept.extend(seconds.into_iter().map(|((plant, second), answers)| Record::Orders { plant, second, answers }));
     let total = |(plant, slices)| Record::Acknowledged { node: Node::Plant(plant), shift: 0, slices };

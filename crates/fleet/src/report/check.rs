@@ -53,7 +53,7 @@ fn load_was_played(workload: &Workload, records: &[Record]) -> Vec<String> {
             Record::Acknowledged { node: Node::Tablet(_), slices, .. } => {
                 patches += slices.values().copied().sum::<Tally>().count();
             }
-            Record::Orders { answers, .. } => orders += answers.prompt.count() + answers.waited.count(),
+            Record::Orders { answers, .. } => orders += answers.count(),
             Record::Synced(sync) => drop(synced.insert((sync.tablet, sync.shift))),
             Record::Seen { plant, part, .. } => drop(seen.insert((*plant, *part))),
             _ => {}

@@ -1,6 +1,6 @@
 //! Faults that were caused from outside during a run. They change what is timed, and never what is checked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::records::Record;
 use crate::workload::{Part, Workload};
@@ -23,10 +23,18 @@ impl Faults {
         Some((i64::from(from_s) * 1_000_000, i64::from(to_s) * 1_000_000))
     }
 
+    pub fn any(&self) -> bool {
+        self.lost_plant.is_some() || self.split_s.is_some()
+    }
+
     /// The records to time, and how long after the split's end every plant showed all that was due before it.
     pub fn sift(&self, workload: &Workload, records: &[Record]) -> (Vec<Record>, Option<i64>) {
-        let probes = (0..workload.shape.shifts).flat_map(|shift| workload.probes(shift));
+        let shifts = || 0..workload.shape.shifts;
+        let probes = shifts().flat_map(|shift| workload.probes(shift));
         let due_us: BTreeMap<Part, i64> = probes.map(|(due_us, part)| (part, due_us)).collect();
+        let holds = shifts().flat_map(|shift| workload.hold_probes(shift));
+        let lost_holds: BTreeSet<Part> =
+            holds.filter(|(plant, _)| Some(*plant) == self.lost_plant).map(|(_, order)| order.steps[0].part).collect();
         let mut converged_us = None;
         let is_timed = |record: &&Record| match (record, self.split_us()) {
             (Record::Seen { plant, .. } | Record::Orders { plant, .. } | Record::Replayed { plant, .. }, _)
@@ -34,6 +42,7 @@ impl Faults {
             {
                 false
             }
+            (Record::Seen { part, .. }, _) if lost_holds.contains(part) => false,
             (Record::Seen { part, delay_us, .. }, Some((_, to_us))) => {
                 let held_up = due_us.get(part).filter(|due_us| (**due_us..*due_us + delay_us).contains(&to_us));
                 converged_us = converged_us.max(held_up.map(|due_us| due_us + delay_us - to_us));

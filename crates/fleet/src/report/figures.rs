@@ -6,13 +6,12 @@ use serde::Serialize;
 
 use super::Faults;
 use super::check::pick;
+use super::targets::{self, NONE, Service, Target, limit};
 use super::timings::{CatchUp, HEAVY_ENTRIES, Timings};
-use crate::records::{Histogram, Record};
+use crate::records::{Histogram, IN_TIME_US, Record};
 use crate::workload::{Node, Shape};
 
 const MIB: f64 = 1_048_576.0;
-/// A run does not know its tablets' links, so each is held to the fastest in the reference fleet.
-const FASTEST_LINK_BITS_S: f64 = 200e6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -20,8 +19,8 @@ pub enum Unit {
     Seconds,
     Bytes,
     Share,
-    EntriesPerSecond,
-    BitsPerSecond,
+    Count,
+    PerSecond,
 }
 
 #[derive(Debug, Serialize)]
@@ -31,15 +30,15 @@ pub struct Figure {
     pub label: String,
     pub value: f64,
     pub unit: Unit,
-    pub must: Option<f64>,
-    pub goal: Option<f64>,
+    #[serde(flatten)]
+    pub target: Target,
 }
 
 impl Figure {
     pub fn reaches(&self, target: f64) -> bool {
         match self.unit {
-            Unit::Seconds | Unit::Bytes => self.value <= target,
-            Unit::Share | Unit::EntriesPerSecond | Unit::BitsPerSecond => self.value >= target,
+            Unit::Seconds | Unit::Bytes | Unit::Count => self.value <= target,
+            Unit::Share | Unit::PerSecond => self.value >= target,
         }
     }
 }
@@ -48,22 +47,30 @@ impl Figure {
 struct Figures(Vec<Figure>);
 
 impl Figures {
-    /// `targets` is what must be reached and then the goal, as far as there are any. No value gives no figure.
-    fn add(&mut self, key: &str, label: &str, value: Option<f64>, unit: Unit, targets: &[f64]) {
-        let (must, goal) = (targets.first().copied(), targets.get(1).copied());
-        let figure = |value| Figure { key: key.into(), label: label.into(), value, unit, must, goal };
+    /// No value gives no figure.
+    fn add(&mut self, key: &str, label: &str, value: Option<f64>, unit: Unit, target: Target) {
+        let figure = |value| Figure { key: key.into(), label: label.into(), value, unit, target };
         self.0.extend(value.filter(|value| value.is_finite()).map(figure));
     }
 
-    fn time(&mut self, key: &str, label: &str, seconds: Option<f64>, targets: &[f64]) {
-        self.add(key, label, seconds, Unit::Seconds, targets);
+    fn time(&mut self, key: &str, label: &str, seconds: Option<f64>, target: Target) {
+        self.add(key, label, seconds, Unit::Seconds, target);
+    }
+
+    fn share(&mut self, key: &str, label: &str, count: u64, of: u64, target: Target) {
+        self.add(key, label, Some(count as f64 / of as f64), Unit::Share, target);
     }
 }
 
 pub fn figures(shape: &Shape, faults: &Faults, timings: &Timings, all_orders: u64, records: &[Record]) -> Vec<Figure> {
+    let service = match (faults.any(), shape.storm) {
+        (true, _) => &targets::UNDER_FAULTS,
+        (false, true) => &targets::IN_A_STORM,
+        (false, false) => &targets::STEADY,
+    };
     let mut figures = Figures::default();
-    tablets(&mut figures, shape, timings);
-    orders(&mut figures, timings);
+    tablets(&mut figures, shape, service, timings);
+    orders(&mut figures, shape, service, timings);
     under_faults(&mut figures, faults, timings);
     replays(&mut figures, timings, records);
     disk(&mut figures, shape, all_orders as f64, records);
@@ -71,81 +78,85 @@ pub fn figures(shape: &Shape, faults: &Faults, timings: &Timings, all_orders: u6
     figures.0
 }
 
-fn tablets(figures: &mut Figures, shape: &Shape, timings: &Timings) {
-    let all = &timings.catch_ups;
-    let (heavy, usual): (Vec<&CatchUp>, Vec<&CatchUp>) = all.iter().partition(|catch_up| catch_up.is_heavy());
-    // In a storm only the time until all have caught up has a target.
-    let calm = |targets: &'static [f64]| if shape.storm { &[] } else { targets };
+/// The keys of the figures by which service was not sound.
+pub fn unsound(figures: &[Figure]) -> Vec<String> {
+    // Holds that are not watched are refused too, and each is a miss.
+    let limits = || targets::SOUND.into_iter().chain([("refused_holds_share", 0.01)]);
+    let is_over = |figure: &&Figure| limits().any(|(key, most)| figure.key == key && figure.value > most);
+    figures.iter().filter(is_over).map(|figure| figure.key.clone()).collect()
+}
 
-    let delays: Histogram = usual.iter().map(|catch_up| catch_up.delay_us()).collect();
-    figures.time("catch_up_p99", "catch-up time, p99", delays.percentile_s(99), calm(&[3.0, 1.5]));
-    figures.time("catch_up_max", "  maximum", delays.percentile_s(100), calm(&[30.0, 5.0]));
-    figures.time("catch_up_p50", "  median", delays.percentile_s(50), &[]);
-    let spread: Histogram = all.iter().map(|catch_up| catch_up.spread_us).collect();
-    figures.time("spread_p99", "  until every plant shows the shift, p99", spread.percentile_s(99), &[]);
-    let readable: Histogram = usual.iter().map(|catch_up| catch_up.sync.readable_us).collect();
-    figures.time("worklist_p99", "  until the tablet reads its work list, p99", readable.percentile_s(99), &[]);
+fn tablets(figures: &mut Figures, shape: &Shape, service: &Service, timings: &Timings) {
+    let all = &timings.catch_ups;
+    let times = |of: fn(&CatchUp) -> i64| all.iter().map(of).collect::<Histogram>();
+    let delays = times(CatchUp::delay_us);
+    figures.time("catch_up_p99", "catch-up time, p99", delays.percentile_s(99), service.catch_up);
+    figures.time("catch_up_max", "  maximum", delays.percentile_s(100), NONE);
+    figures.time("catch_up_p50", "  median", delays.percentile_s(50), NONE);
+    let (spread, readable) = (times(|c| c.spread_us), times(|c| c.sync.readable_us));
+    figures.time("spread_p99", "  until every plant shows the shift, p99", spread.percentile_s(99), NONE);
+    figures.time("worklist_p99", "  until the tablet reads its work list, p99", readable.percentile_s(99), NONE);
+    let heavy: Histogram = all.iter().filter(|c| c.is_heavy()).map(CatchUp::delay_us).collect();
+    let label = format!("  tablets with over {HEAVY_ENTRIES} entries to fetch");
+    figures.share("heavy_share", &label, heavy.count(), delays.count(), NONE);
+    figures.time("heavy_catch_up_p99", "  among those alone, p99", heavy.percentile_s(99), NONE);
     for shift in (0..shape.shifts).filter(|_| shape.shifts > 1) {
-        let delays: Histogram = usual.iter().filter(|c| c.sync.shift == shift).map(|c| c.delay_us()).collect();
+        let delays: Histogram = all.iter().filter(|c| c.sync.shift == shift).map(CatchUp::delay_us).collect();
         let label = format!("  in shift change {}, p99", shift + 1);
-        figures.time(&format!("catch_up_p99_shift_{}", shift + 1), &label, delays.percentile_s(99), &[]);
+        figures.time(&format!("catch_up_p99_shift_{}", shift + 1), &label, delays.percentile_s(99), NONE);
     }
     if shape.storm {
         let shift_us = i64::from(shape.duration_s + shape.gap_s) * 1_000_000;
         let last_us = all.iter().map(|catch_up| catch_up.due_us % shift_us + catch_up.delay_us()).max();
-        figures.time("storm", "storm, until all are caught up", last_us.map(|us| us as f64 / 1e6), &[180.0, 60.0]);
+        figures.time("storm", "storm, until all are caught up", last_us.map(|us| us as f64 / 1e6), targets::STORM);
     }
-    let saved: Histogram = all.iter().map(|catch_up| catch_up.sync.saved_us).collect();
-    figures.time("saved_p99", "reconnect until a plant has saved, p99", saved.percentile_s(99), calm(&[1.0, 0.5]));
-
-    let label = format!("apart: tablets with over {HEAVY_ENTRIES} entries to fetch");
-    figures.add("heavy_share", &label, Some(heavy.len() as f64 / all.len() as f64), Unit::Share, &[]);
-    let delays: Histogram = heavy.iter().map(|catch_up| catch_up.delay_us()).collect();
-    figures.time("heavy_catch_up_p99", "  their catch-up time, p99", delays.percentile_s(99), &[]);
-    let rate = |amount: u64, c: &CatchUp| amount as f64 / (c.sync.readable_us as f64 / 1e6);
-    let rates = || heavy.iter().map(|c| (rate(c.sync.received, c), rate(8 * c.sync.bytes_received, c)));
-    let mut entries: Vec<f64> = rates().map(|(entries, _)| entries).collect();
-    entries.sort_by(f64::total_cmp);
-    let (median, slowest) = (entries.get(entries.len() / 2).copied(), entries.first().copied());
-    let bits = rates().map(|(_, bits)| bits).min_by(f64::total_cmp);
-    figures.add("heavy_entries_rate", "  the slowest one's entries", slowest, Unit::EntriesPerSecond, calm(&[1e6]));
-    figures.add("heavy_link_rate", "  the slowest one's use of its link", bits, Unit::BitsPerSecond, &[]);
-    figures.add("heavy_entries_median", "  the median one's entries", median, Unit::EntriesPerSecond, &[]);
-    let quick = rates().filter(|(entries, bits)| *entries >= 1e6 || *bits >= 0.8 * FASTEST_LINK_BITS_S).count();
-    let label = "  those with 1 M/s, or 80% of 200 Mbit/s";
-    figures.add("heavy_on_target", label, Some(quick as f64 / heavy.len() as f64), Unit::Share, calm(&[1.0]));
+    let saved = times(|catch_up| catch_up.sync.saved_us);
+    figures.time("saved_p99", "reconnect until a plant has saved, p99", saved.percentile_s(99), service.saved);
     let trickles = timings.trickles.percentile_s(99);
-    figures.time("trickle_p99", "connected tablet's patch at every plant, p99", trickles, &[]);
+    figures.time("trickle_p99", "connected tablet's patch at every plant, p99", trickles, NONE);
 }
 
-fn orders(figures: &mut Figures, timings: &Timings) {
-    let answers = &timings.answers;
-    let share = |count: u64| Some(count as f64 / (answers.prompt.count() + answers.waited.count()) as f64);
-    figures.time("receipt_p99", "order to receipt, p99", answers.prompt.percentile_s(99), &[0.1, 0.05]);
-    figures.time("receipt_max", "  maximum", answers.prompt.percentile_s(100), &[]);
-    figures.time("receipt_p50", "  median", answers.prompt.percentile_s(50), &[]);
-    figures.add("two_copies", "  receipts on two plants", share(answers.two_copies), Unit::Share, &[0.999]);
+fn orders(figures: &mut Figures, shape: &Shape, service: &Service, timings: &Timings) {
+    let (answers, all) = (&timings.answers, timings.answers.count());
+    figures.time("receipt_p99", "order to receipt, p99", answers.prompt.percentile_s(99), service.receipt);
+    figures.time("receipt_max", "  maximum", answers.prompt.percentile_s(100), NONE);
+    figures.time("receipt_p50", "  median", answers.prompt.percentile_s(50), NONE);
+    figures.time("sent_late_p99", "  lost in the generator, p99", answers.sent_late.percentile_s(99), NONE);
+    figures.share("two_copies", "  receipts on two plants", answers.two_copies, all, targets::TWO_COPIES);
     let accepted = answers.kinds.values().map(|[accepted, _]| accepted).sum();
-    figures.add("accepted", "  orders accepted", share(accepted), Unit::Share, &[]);
-    let label = "apart: orders that waited for spreading patches";
-    figures.add("waited_share", label, share(answers.waited.count()), Unit::Share, &[]);
-    figures.time("waited_max", "  their longest time to a receipt", answers.waited.percentile_s(100), &[]);
+    figures.share("accepted", "  orders accepted", accepted, all, NONE);
+    figures.share("refused_share", "  orders refused, and sent again", answers.refused, all, NONE);
+    let goodput = answers.in_time as f64 / f64::from(shape.duration_s * shape.shifts);
+    let label = format!("  goodput: orders answered within {} s", IN_TIME_US / 1_000_000);
+    figures.add("goodput", &label, Some(goodput), Unit::PerSecond, NONE);
+
+    let (waited, for_touch) = (&answers.waited, &answers.waited_for_touch);
+    figures.share("waited_share", "apart: orders that waited for spreading patches", waited.count(), all, NONE);
+    figures.time("waited_max", "  their longest time to a receipt", waited.percentile_s(100), service.waited);
+    let label = "apart: releases that waited to hear from plants";
+    figures.share("touch_share", label, for_touch.count(), answers.count_of("release"), NONE);
+    figures.time("touch_max", "  their longest time to a receipt", for_touch.percentile_s(100), NONE);
+
     let label = format!("hold readable at every plant, p99 of {} probes", timings.holds.count());
-    figures.time("hold_p99", &label, timings.holds.percentile_s(99), &[1.0, 0.3]);
+    figures.time("hold_p99", &label, timings.holds.percentile_s(99), service.hold);
+    figures.time("hold_p50", "  median", timings.holds.percentile_s(50), NONE);
+    let refused = answers.refused_holds;
+    figures.add("refused_holds", "  holds refused, probes or not", Some(refused as f64), Unit::Count, limit(0.0));
+    if refused > 0 {
+        figures.share("refused_holds_share", "  their share of all holds", refused, answers.count_of("hold"), NONE);
+    }
 }
 
 fn under_faults(figures: &mut Figures, faults: &Faults, timings: &Timings) {
     let seconds = |us: i64| us as f64 / 1e6;
     let longest_us = timings.catch_ups.iter().map(CatchUp::delay_us).max().filter(|_| faults.lost_plant.is_some());
-    figures.time("lost_catch_up_max", "with a plant lost, the longest catch-up", longest_us.map(seconds), &[30.0, 5.0]);
-    if let Some((from_us, to_us)) = faults.split_us() {
-        let targets = [10.0, 50.0].map(|share| 10.0 + seconds(to_us - from_us) / share);
-        figures.time("converged", "converging after the split", timings.converged_us.map(seconds), &targets);
-    }
+    let label = "with a plant lost, the longest catch-up";
+    figures.time("lost_catch_up_max", label, longest_us.map(seconds), targets::LOST_CATCH_UP);
+    figures.time("converged", "converging after the split", timings.converged_us.map(seconds), targets::CONVERGED);
 }
 
 fn replays(figures: &mut Figures, timings: &Timings, records: &[Record]) {
-    figures.time("replay_p99", "reading of an ordinary part, p99", timings.replays.percentile_s(99), &[0.05, 0.005]);
+    figures.time("replay_p99", "reading of an ordinary part, p99", timings.replays.percentile_s(99), limit(0.05));
     let restarts: Vec<_> = pick(records, |record| match *record {
         Record::Restarted { recovery_us, cold_entries, cold_read_us, .. } => {
             Some((cold_read_us, cold_entries, recovery_us))
@@ -154,12 +165,12 @@ fn replays(figures: &mut Figures, timings: &Timings, records: &[Record]) {
     });
     if let Some(&(cold_read_us, entries, _)) = restarts.iter().max() {
         // The target is for a million entries, and says nothing of a part with fewer.
-        let targets: &[f64] = if entries >= 1_000_000 { &[2.0, 0.3] } else { &[] };
+        let target = if entries >= 1_000_000 { limit(2.0) } else { NONE };
         let label = format!("first reading of {entries} entries after a restart");
-        figures.time("cold_replay", &label, Some(cold_read_us as f64 / 1e6), targets);
+        figures.time("cold_replay", &label, Some(cold_read_us as f64 / 1e6), target);
     }
     let recovery_s = restarts.iter().map(|restart| restart.2).max().map(|us| us as f64 / 1e6);
-    figures.time("recovery", "recovery after SIGKILL, slowest plant", recovery_s, &[10.0, 1.0]);
+    figures.time("recovery", "recovery after SIGKILL, slowest plant", recovery_s, limit(1.0));
 }
 
 /// Patches and orders share a log, so the two targets are summed over what the run added. With `--order-rate 0
@@ -177,11 +188,11 @@ fn disk(figures: &mut Figures, shape: &Shape, orders: f64, records: &[Record]) {
     let growth = after.iter().filter_map(|(plant, size)| Some(size.0.saturating_sub(before.get(plant)?.0))).max();
     let patches = (shape.shift_patches() * u64::from(shape.shifts)) as f64;
     let each = |bytes: f64| bytes / (patches + orders);
-    let targets = [each(16.0 * patches + 350.0 * orders), each(10.0 * patches + 200.0 * orders)];
+    let target = limit(each(10.0 * patches + 350.0 * orders));
     let label = "disk for a patch or an order, in this run's mix";
-    figures.add("disk_each", label, growth.map(|bytes| each(bytes as f64)), Unit::Bytes, &targets);
+    figures.add("disk_each", label, growth.map(|bytes| each(bytes as f64)), Unit::Bytes, target);
     if let Some(&(bytes, entries)) = after.values().max() {
-        figures.add("disk", &format!("  a plant's disk at {entries} entries"), Some(bytes as f64), Unit::Bytes, &[]);
+        figures.add("disk", &format!("  a plant's disk at {entries} entries"), Some(bytes as f64), Unit::Bytes, NONE);
     }
 }
 
@@ -195,18 +206,12 @@ fn memory(figures: &mut Figures, shape: &Shape, records: &[Record]) {
     };
     let plants = most(&|node, _| matches!(node, Node::Plant(_)));
     let label = "memory apart from page cache, a plant's peak";
-    figures.add("plant_memory", label, plants, Unit::Bytes, &[2048.0 * MIB, 1024.0 * MIB]);
+    figures.add("plant_memory", label, plants, Unit::Bytes, limit(2048.0 * MIB));
     for number in (0..shape.shifts).filter(|_| shape.shifts > 1) {
         let plants = most(&|node, shift| matches!(node, Node::Plant(_)) && shift == number);
         let label = format!("  in shift change {}", number + 1);
-        figures.add(&format!("plant_memory_shift_{}", number + 1), &label, plants, Unit::Bytes, &[]);
+        figures.add(&format!("plant_memory_shift_{}", number + 1), &label, plants, Unit::Bytes, NONE);
     }
     let tablets = most(&|node, _| matches!(node, Node::Tablet(_)));
-    figures.add(
-        "tablet_memory",
-        "  the largest tablet, idle afterwards",
-        tablets,
-        Unit::Bytes,
-        &[30.0 * MIB, 15.0 * MIB],
-    );
+    figures.add("tablet_memory", "  the largest tablet, idle afterwards", tablets, Unit::Bytes, limit(30.0 * MIB));
 }

@@ -1,9 +1,11 @@
 //! Merging the hosts' records into a verdict and a table of figures.
 
+mod breakdown;
 mod check;
 mod faults;
 mod figures;
 mod plot;
+mod targets;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -15,6 +17,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
+use self::breakdown::Breakdown;
 use self::check::pick;
 pub use self::faults::Faults;
 use self::figures::Figure;
@@ -41,6 +44,12 @@ pub struct Report {
     /// The cores of each host.
     hosts: BTreeMap<String, usize>,
     figures: Vec<Figure>,
+    /// Every answer was right, and `unsound` is empty.
+    pub sound: bool,
+    /// The keys of the figures that are too long for sound service.
+    unsound: Vec<String>,
+    #[serde(flatten)]
+    breakdown: Breakdown,
     /// For each kind of order, how many were accepted and how many rejected.
     orders: BTreeMap<String, [u64; 2]>,
     history_hash: Option<String>,
@@ -55,7 +64,7 @@ impl Report {
     pub fn new(plan: &Plan, records: &[Record], faults: &Faults) -> Report {
         let workload = Workload::new(plan.shape.clone());
         let (timed, converged_us) = faults.sift(&workload, records);
-        let timings = Timings { converged_us, ..Timings::join(&workload, &timed) };
+        let timings = Timings { converged_us, ..Timings::join(&workload, &timed, plan.patience_us()) };
         // Those of a lost plant too, which are not timed.
         let mut answers = Answers::default();
         for record in records {
@@ -63,18 +72,22 @@ impl Report {
                 answers.merge(more);
             }
         }
-        let orders = answers.kinds.values().flatten().sum();
+        let figures = figures::figures(&plan.shape, faults, &timings, answers.count(), records);
+        let (unsound, wrong) = (figures::unsound(&figures), check::check(plan, &workload, records));
         Report {
             shape: plan.shape.clone(),
             hosts: pick(records, |record| match record {
                 Record::Started { host, cores, .. } => Some((host.clone(), *cores)),
                 _ => None,
             }),
-            figures: figures::figures(&plan.shape, faults, &timings, orders, records),
+            figures,
+            sound: unsound.is_empty() && wrong.is_empty(),
+            unsound,
+            breakdown: Breakdown::new(&timings, records),
             orders: answers.kinds,
             history_hash: check::common_hash(plan, records),
             notes: notes(plan, faults, &timings, records),
-            wrong: check::check(plan, &workload, records),
+            wrong,
             timings,
         }
     }
@@ -112,7 +125,9 @@ fn notes(plan: &Plan, faults: &Faults, timings: &Timings, records: &[Record]) ->
         None => "Each tablet's readings were compared with its plant's on its whole work list.".to_owned(),
         Some(parts) => format!("Each tablet's readings were compared with its plant's on up to {parts} parts."),
     });
-    notes.extend(faults.lost_plant.map(|plant| format!("Times leave out plant {plant}, but not its tablets.")));
+    notes.extend(
+        faults.lost_plant.map(|plant| format!("Times leave out plant {plant} and its holds, but not its tablets.")),
+    );
     let retried = timings.catch_ups.iter().filter(|catch_up| catch_up.sync.retries > 0).count();
     if retried > 0 {
         notes.push(format!("{retried} reconnects took more than one try."));

@@ -1,6 +1,7 @@
 //! Catch-up and receipt times through a run, as one SVG with a logarithmic axis.
 
 use super::figures::Unit;
+use super::targets::STEADY;
 use super::text::quantity;
 use super::timings::Timings;
 
@@ -75,7 +76,10 @@ pub fn svg(timings: &Timings) -> String {
             format!(r#"<path d="{dots}" stroke="{colour}" stroke-width="4" stroke-linecap="round" opacity="0.7"/>"#)
         });
     }
-    for (target_s, colour, name) in [(3.0, series[0].colour, "catch-up"), (0.1, series[2].colour, "receipt")] {
+    for (target, colour, name) in
+        [(STEADY.catch_up, series[0].colour, "catch-up"), (STEADY.receipt, series[2].colour, "receipt")]
+    {
+        let Some(target_s) = target.must else { continue };
         lines.push(rule(y(target_s), &format!(r#"stroke="{colour}" stroke-dasharray="6 4""#)));
         lines.push(text(LEFT + WIDTH, y(target_s) - 5.0, "end", colour, &format!("{name} target, p99")));
     }

@@ -39,8 +39,8 @@ fn right_run() -> (Plan, Vec<Record>) {
             delay_us: 4_000,
             accepted: true,
             copies: 2,
-            waited: false,
             lanes: vec![(2, tally)],
+            ..Answered::default()
         }));
     }
     for plant in 0..3 {
@@ -67,20 +67,58 @@ fn a_right_run_passes_and_catch_up_counts_until_the_slowest_plant() {
     assert_eq!(plot::svg(&report.timings).matches("h0").count(), 2);
 }
 
-#[test]
-fn a_tablet_with_much_to_fetch_is_on_target_by_its_entries_or_by_its_link() {
+fn value(report: &Report, key: &str) -> f64 {
+    report.figures.iter().find(|figure| figure.key == key).unwrap().value
+}
+
+/// A right run in which every plant shows everything after 0.13 s.
+fn quick_run() -> (Plan, Vec<Record>) {
     let (plan, mut records) = right_run();
-    // Each sync took a fifth of a second.
-    for (received, bytes_received, share) in [(150_000, 3_900_000, 0.0), (150_000, 4_100_000, 1.0), (210_000, 99, 1.0)]
-    {
-        for record in &mut records {
-            if let Record::Synced(sync) = record {
-                (sync.received, sync.bytes_received) = (received, bytes_received);
-            }
+    for record in &mut records {
+        if let Record::Seen { delay_us, .. } = record {
+            *delay_us = 130_000;
         }
-        let figures = Report::new(&plan, &records, &Faults::default()).figures;
-        assert_eq!(figures.iter().find(|figure| figure.key == "heavy_on_target").unwrap().value, share);
     }
+    assert!(Report::new(&plan, &records, &Faults::default()).sound);
+    (plan, records)
+}
+
+#[test]
+fn a_tablet_with_much_to_fetch_counts_in_catch_up_time() {
+    let (plan, mut records) = quick_run();
+    for record in &mut records {
+        if let Record::Synced(sync @ Synced { tablet: 1, .. }) = record {
+            (sync.received, sync.readable_us) = (500_000, 4_000_000);
+        }
+    }
+    let report = Report::new(&plan, &records, &Faults::default());
+    assert!(value(&report, "catch_up_p99") >= 4.0);
+    assert_eq!((report.sound, &report.unsound[..]), (false, &["catch_up_p99".to_owned()][..]));
+    let whole_run = &serde_json::to_value(&report).unwrap()["whole_run"];
+    assert!((3.9..4.0).contains(&whole_run["then_worklist"][1].as_f64().unwrap()), "{whole_run}");
+    assert!((0.03..0.031).contains(&whole_run["then_spread"][1].as_f64().unwrap()), "{whole_run}");
+}
+
+#[test]
+fn a_refused_hold_is_a_miss_however_soon_it_is_readable() {
+    let (plan, mut records) = quick_run();
+    records.push(Record::RefusedProbe { part: Part::HoldProbe { shift: 0, number: 3 } });
+    assert_eq!(Report::new(&plan, &records, &Faults::default()).unsound, ["hold_p99"]);
+}
+
+#[test]
+fn orders_that_waited_are_apart_and_refused_ones_are_not() {
+    let mut answers = Answers::default();
+    let order = |delay_us| Answered { kind: "release".into(), delay_us, ..Answered::default() };
+    answers.add(order(1_000));
+    answers.add(Answered { waited: true, ..order(5_000_000) });
+    answers.add(Answered { waited_for_touch: true, ..order(9_000_000) });
+    answers.add(Answered { waited: true, refused: true, ..order(2_000_000) });
+    let report = Report::new(&right_run().0, &[Record::Orders { plant: 0, second: 0, answers }], &Faults::default());
+    for (key, expected) in [("receipt_p99", 2.0), ("waited_max", 5.0), ("touch_max", 9.0), ("goodput", 0.5)] {
+        assert!((expected..expected * 1.032).contains(&value(&report, key)), "{key}");
+    }
+    assert_eq!(["refused_share", "waited_share", "touch_share"].map(|key| value(&report, key)), [0.25; 3]);
 }
 
 #[test]

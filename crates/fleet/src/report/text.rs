@@ -4,6 +4,7 @@ use std::fmt;
 
 use super::Report;
 use super::figures::Unit;
+use super::targets::Target;
 
 const WRONG_LINES_MAX: usize = 20;
 const NOTE_LINES_MAX: usize = 12;
@@ -23,14 +24,20 @@ impl fmt::Display for Report {
         let cores: usize = self.hosts.values().sum();
         writeln!(f, "seed {}; hosts: {}; cores in all: {cores}\n", shape.seed, self.hosts.len())?;
 
-        writeln!(f, "{:<54}{:>12}{:>12}{:>12}", "", "measured", "must reach", "goal")?;
+        writeln!(f, "{:<54}{:>12}{:>12}{:>12}{:>12}", "", "measured", "floor", "must reach", "goal")?;
         for figure in &self.figures {
             let show = |value: Option<f64>| value.map(|value| quantity(value, figure.unit)).unwrap_or_default();
-            let mark = if figure.must.is_some_and(|must| !figure.reaches(must)) { "  missed" } else { "" };
-            let (value, must, goal) = (show(Some(figure.value)), show(figure.must), show(figure.goal));
-            writeln!(f, "{}", format!("{:<54}{value:>12}{must:>12}{goal:>12}{mark}", figure.label).trim_end())?;
+            let Target { floor, must, goal } = figure.target;
+            let mark = if must.is_some_and(|must| !figure.reaches(must)) { "  missed" } else { "" };
+            let cells = [Some(figure.value), floor, must, goal].map(|cell| format!("{:>12}", show(cell))).concat();
+            writeln!(f, "{}", format!("{:<54}{cells}{mark}", figure.label).trim_end())?;
         }
-        writeln!(f)?;
+        writeln!(f, "\n{}", self.breakdown)?;
+        if self.sound {
+            writeln!(f, "Service was sound.")?;
+        } else if !self.unsound.is_empty() {
+            writeln!(f, "Service was not sound, by {}.", self.unsound.join(" and "))?;
+        }
         list(f, "", &self.notes, NOTE_LINES_MAX)?;
         list(f, "WRONG: ", &self.wrong, WRONG_LINES_MAX)?;
         if let Some(hash) = self.history_hash.as_ref().filter(|_| self.wrong.is_empty()) {
@@ -61,8 +68,8 @@ pub fn quantity(value: f64, unit: Unit) -> String {
         Unit::Share => return format!("{}%", (value * 10_000.0 + 1e-6).floor() / 100.0),
         Unit::Seconds => &[(1e-3, "ms"), (1.0, "s")],
         Unit::Bytes => &[(1.0, "B"), (1_048_576.0, "MiB"), (1_073_741_824.0, "GiB")],
-        Unit::EntriesPerSecond => &[(1e3, "k/s"), (1e6, "M/s")],
-        Unit::BitsPerSecond => &[(1e6, "Mbit/s")],
+        Unit::Count => return format!("{value:.0}"),
+        Unit::PerSecond => return format!("{value:.0} /s"),
     };
     let (size, name) = multiples.iter().rfind(|(size, _)| value >= *size).unwrap_or(&multiples[0]);
     let scaled = value / size;

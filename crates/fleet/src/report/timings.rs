@@ -1,11 +1,11 @@
 //! The hosts' timings, joined: a tablet has caught up when the slowest plant and the tablet itself have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::records::{Answers, Histogram, Record, Synced};
 use crate::workload::{Part, Workload};
 
-/// A tablet with more entries than this to fetch is reported apart.
+/// A tablet with more entries than this to fetch has much to fetch.
 pub const HEAVY_ENTRIES: u64 = 100_000;
 
 pub struct CatchUp {
@@ -31,6 +31,8 @@ pub struct Timings {
     /// Until the slowest plant showed a probe hold, or a connected tablet's last patch.
     pub holds: Histogram,
     pub trickles: Histogram,
+    /// The same holds, by the second in which they were due.
+    pub hold_seconds: BTreeMap<u32, Histogram>,
     /// The answers to orders, by the second in which they were due, and all together.
     pub seconds: BTreeMap<u32, Answers>,
     pub answers: Answers,
@@ -40,15 +42,18 @@ pub struct Timings {
 }
 
 impl Timings {
-    pub fn join(workload: &Workload, records: &[Record]) -> Timings {
+    /// A refused hold is a miss: it counts as taking at least `miss_us`.
+    pub fn join(workload: &Workload, records: &[Record], miss_us: i64) -> Timings {
         let mut timings = Timings::default();
         let (mut slowest_us, mut syncs) = (BTreeMap::<Part, i64>::new(), Vec::new());
+        let mut refused = BTreeSet::new();
         for record in records {
             match record {
                 Record::Seen { part, delay_us, .. } => {
                     let slowest_us = slowest_us.entry(*part).or_default();
                     *slowest_us = *delay_us.max(slowest_us);
                 }
+                Record::RefusedProbe { part } => drop(refused.insert(*part)),
                 Record::Synced(sync) => syncs.push(sync.clone()),
                 Record::Orders { second, answers, .. } => {
                     timings.seconds.entry(*second).or_default().merge(answers);
@@ -64,9 +69,14 @@ impl Timings {
             let Some(&spread_us) = slowest_us.get(&Part::FirstArticle { shift, tablet }) else { continue };
             timings.catch_ups.push(CatchUp { sync, due_us: workload.reconnect_due_us(shift, tablet), spread_us });
         }
-        for (part, delay_us) in slowest_us {
+        for (due_us, part) in (0..workload.shape.shifts).flat_map(|shift| workload.probes(shift)) {
+            let Some(&delay_us) = slowest_us.get(&part) else { continue };
             match part {
-                Part::HoldProbe { .. } => timings.holds.add(delay_us),
+                Part::HoldProbe { .. } => {
+                    let delay_us = if refused.contains(&part) { delay_us.max(miss_us) } else { delay_us };
+                    timings.holds.add(delay_us);
+                    timings.hold_seconds.entry((due_us / 1_000_000) as u32).or_default().add(delay_us);
+                }
                 Part::FirstArticle { tablet, .. } if tablet >= workload.shape.tablets => timings.trickles.add(delay_us),
                 _ => {}
             }

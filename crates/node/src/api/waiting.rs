@@ -1,30 +1,43 @@
 //! Requests that wait for history to arrive.
 //!
-//! One job looks at all of them after a commit, and then rests for many times as long as it took. So they cost nothing
-//! while nothing is committed, and no more when commits come faster.
+//! While any request waits, one thread looks at all of them as soon as something is committed. With many waiters it
+//! rests between looks, so that its cost does not grow with the rate of commits.
 
 use super::limits::{WAIT_MS, WAITING_REQUESTS};
 use super::problem::{Answer, Problem};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{Notify, Semaphore, SetOnce, oneshot};
+use tokio::sync::{Semaphore, SetOnce, oneshot};
 use twinlaw_runtime::{Code, Replica, Runtime};
 
-const REST_FACTOR: u32 = 20;
-const REST_MIN: Duration = Duration::from_millis(2);
+/// About twenty times what a look at one waiter costs. The look is not timed, since on a busy machine its time is
+/// mostly a wait for a core, and would be multiplied into every answer's delay.
+const REST_FOR_EACH_WAITER: Duration = Duration::from_micros(20);
+/// A shorter rest would cost more in waking than it saves.
+const REST_MIN: Duration = Duration::from_millis(1);
 const REST_MAX: Duration = Duration::from_millis(50);
+/// With no commit for this long, the thread looks anyway, to drop those who gave up.
+const IDLE_MAX: Duration = Duration::from_secs(1);
 
 struct Waiter {
     arrived: Box<dyn Fn(&Replica) -> bool + Send>,
     wake: oneshot::Sender<()>,
 }
 
+#[derive(Default)]
+struct News {
+    /// Those that the thread has not taken over yet.
+    newcomers: Vec<Waiter>,
+    worth_a_look: bool,
+    has_thread: bool,
+}
+
 pub(crate) struct Waiting {
-    /// Those that the job has not taken over yet.
-    newcomers: Mutex<Vec<Waiter>>,
+    replica: Arc<Replica>,
+    news: Mutex<News>,
+    look: Condvar,
     slots: Semaphore,
-    look: Notify,
     stopped: SetOnce<()>,
 }
 
@@ -39,27 +52,40 @@ pub(crate) fn deadline(wait_ms: u64) -> Answer<Instant> {
 impl Waiting {
     pub fn start(runtime: &Runtime) -> Arc<Waiting> {
         let waiting = Arc::new(Waiting {
-            newcomers: Mutex::default(),
+            replica: runtime.replica().clone(),
+            news: Mutex::default(),
+            look: Condvar::new(),
             slots: Semaphore::new(WAITING_REQUESTS),
-            look: Notify::new(),
             stopped: SetOnce::new(),
         });
         let watched = waiting.clone();
-        runtime.on_commit(Box::new(move || watched.look.notify_one()));
-        tokio::spawn(waiting.clone().watch(runtime.replica().clone()));
+        runtime.on_commit(Box::new(move || watched.ask_for_a_look()));
         waiting
     }
 
     /// Returns once `arrived` holds, or at the deadline. `arrived` must be quick.
-    pub async fn until(&self, deadline: Instant, arrived: impl Fn(&Replica) -> bool + Send + 'static) -> Answer<()> {
+    pub async fn until(
+        self: &Arc<Self>,
+        deadline: Instant,
+        arrived: impl Fn(&Replica) -> bool + Send + 'static,
+    ) -> Answer<()> {
         let _slot = self.slots.try_acquire().map_err(|_| Problem::new(Code::Busy, "too many requests are waiting"))?;
         let (wake, woken) = oneshot::channel();
-        self.newcomers.lock().push(Waiter { arrived: Box::new(arrived), wake });
+        let had_thread = {
+            let mut news = self.news.lock();
+            news.newcomers.push(Waiter { arrived: Box::new(arrived), wake });
+            std::mem::replace(&mut news.has_thread, true)
+        };
         // The commit may have come between the caller's own look and now.
-        self.look.notify_one();
+        self.ask_for_a_look();
+        if !had_thread {
+            let waiting = self.clone();
+            tokio::task::spawn_blocking(move || waiting.watch());
+        }
         tokio::select! {
-            _ = tokio::time::timeout_at(deadline.into(), woken) => Ok(()),
+            biased;
             () = self.stopped.wait() => Err(Problem::stopping()),
+            _ = tokio::time::timeout_at(deadline.into(), woken) => Ok(()),
         }
     }
 
@@ -70,30 +96,33 @@ impl Waiting {
     /// Ends every wait, now and later.
     pub fn stop(&self) {
         let _ = self.stopped.set(());
+        self.ask_for_a_look();
     }
 
-    async fn watch(self: Arc<Self>, replica: Arc<Replica>) {
+    fn ask_for_a_look(&self) {
+        self.news.lock().worth_a_look = true;
+        self.look.notify_one();
+    }
+
+    /// Runs until nobody waits.
+    fn watch(&self) {
         let mut waiters = Vec::new();
         loop {
-            tokio::select! {
-                () = self.look.notified() => {}
-                () = self.stopped.wait() => return,
+            let mut news = self.news.lock();
+            if self.stopped.initialized() || (waiters.is_empty() && news.newcomers.is_empty()) {
+                news.has_thread = false;
+                return;
             }
-            waiters.append(&mut self.newcomers.lock());
-            if waiters.is_empty() {
-                tokio::time::sleep(REST_MIN).await;
-                continue;
+            self.look.wait_while_for(&mut news, |news| !news.worth_a_look, IDLE_MAX);
+            news.worth_a_look = false;
+            waiters.append(&mut news.newcomers);
+            drop(news);
+            // Dropping a waiter wakes its request.
+            waiters.retain(|waiter: &Waiter| !waiter.wake.is_closed() && !(waiter.arrived)(&self.replica));
+            let rest = REST_FOR_EACH_WAITER * waiters.len() as u32;
+            if rest >= REST_MIN {
+                std::thread::sleep(rest.min(REST_MAX));
             }
-            let replica = replica.clone();
-            let look = tokio::task::spawn_blocking(move || {
-                let started = Instant::now();
-                // Dropping a waiter wakes its request.
-                waiters.retain(|waiter| !waiter.wake.is_closed() && !(waiter.arrived)(&replica));
-                (waiters, started.elapsed())
-            });
-            let Ok((left, took)) = look.await else { return };
-            waiters = left;
-            tokio::time::sleep((took * REST_FACTOR).clamp(REST_MIN, REST_MAX)).await;
         }
     }
 }

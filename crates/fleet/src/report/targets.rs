@@ -1,0 +1,59 @@
+//! What the reference fleet is held to. Times are in seconds.
+
+use serde::Serialize;
+
+/// The floor is what the machines and links allow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Target {
+    pub floor: Option<f64>,
+    pub must: Option<f64>,
+    pub goal: Option<f64>,
+}
+
+pub const NONE: Target = Target { floor: None, must: None, goal: None };
+
+pub const fn limit(must: f64) -> Target {
+    Target { must: Some(must), ..NONE }
+}
+
+const fn aim(must: f64, goal: f64) -> Target {
+    Target { goal: Some(goal), ..limit(must) }
+}
+
+const fn above(floor: f64, must: f64, goal: f64) -> Target {
+    Target { floor: Some(floor), ..aim(must, goal) }
+}
+
+/// The targets that depend on the kind of run.
+pub struct Service {
+    pub catch_up: Target,
+    pub saved: Target,
+    pub receipt: Target,
+    pub hold: Target,
+    pub waited: Target,
+}
+
+pub const STEADY: Service = Service {
+    catch_up: above(0.2, 0.6, 0.35),
+    saved: above(0.045, 0.17, 0.08),
+    receipt: aim(0.035, 0.015),
+    hold: above(0.106, 0.2, 0.14),
+    waited: NONE,
+};
+pub const IN_A_STORM: Service = Service {
+    catch_up: NONE,
+    saved: aim(10.0, 5.0),
+    receipt: aim(0.1, 0.05),
+    hold: aim(0.5, 0.25),
+    waited: aim(10.0, 2.0),
+};
+pub const UNDER_FAULTS: Service =
+    Service { catch_up: NONE, saved: NONE, receipt: aim(0.1, 0.05), hold: NONE, waited: NONE };
+
+pub const STORM: Target = above(11.0, 45.0, 20.0);
+pub const CONVERGED: Target = above(3.0, 15.0, 6.0);
+pub const LOST_CATCH_UP: Target = aim(5.0, 2.0);
+pub const TWO_COPIES: Target = limit(0.999);
+
+/// Service is sound while these p99s hold.
+pub const SOUND: [(&str, f64); 3] = [("catch_up_p99", 3.0), ("receipt_p99", 0.1), ("hold_p99", 1.0)];
