@@ -6,8 +6,8 @@ use crate::{Basis, Domain, EffectId, EntryId, Height, Invalid, Position, WriterI
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
-/// The only schema of entries that this build reads.
-pub const SCHEMA: u64 = 1;
+/// The newest schema of entries. Schema 2 is for orders alone, so patches and joins are still written in schema 1.
+pub const SCHEMA: u64 = 2;
 
 /// Drawn at each start of a node, so that a clone's entries get ids of their own.
 pub type Nonce = [u8; 8];
@@ -23,13 +23,16 @@ pub struct Header {
 }
 
 impl Header {
-    fn encode(&self, w: &mut Writer<'_>) {
-        w.array(5).uint(SCHEMA).put(&self.part).put(&self.nonce).put(&self.parents).put(&self.seen);
+    fn encode(&self, schema: u64, w: &mut Writer<'_>) {
+        w.array(5).uint(schema).put(&self.part).put(&self.nonce).put(&self.parents).put(&self.seen);
     }
 
     pub(crate) fn decode(r: &mut Reader<'_>) -> Result<Self, Invalid> {
         let fields = r.array()?;
-        Invalid::unless_version_1("schema", r.uint()?)?;
+        let schema = r.uint()?;
+        if !(1..=SCHEMA).contains(&schema) {
+            return Err(Invalid::UnknownSchema(schema));
+        }
         if fields != 5 {
             return Err(r.expected("a header of 5 fields").into());
         }
@@ -42,6 +45,9 @@ impl Header {
         }
         if !header.seen.is_sorted_by(|a, b| a < b) {
             return Err(r.expected("ascending effects").into());
+        }
+        if !entry::is_order(r.rest()) {
+            Invalid::unless_version_1("schema", schema)?;
         }
         Ok(header)
     }
@@ -67,14 +73,20 @@ pub(crate) fn last_id(writer: WriterId, bytes: &[u8]) -> EntryId {
     EntryId(hasher(writer).chain_update(bytes).finalize().into())
 }
 
+/// The schema of a well-formed header, which is its second byte.
+fn schema_of(bytes: &[u8]) -> u64 {
+    bytes[1].into()
+}
+
 impl Run {
     /// Checks and hashes `bytes`, which are a header and then entries.
     pub fn parse(writer: WriterId, bytes: Bytes) -> Result<Run, Invalid> {
-        Invalid::unless_within("a run's size", bytes.len(), limits::RUN_BYTES)?;
+        let limit = if bytes.get(1) == Some(&2) { limits::ORDER_RUN_BYTES } else { limits::RUN_BYTES };
+        Invalid::unless_within("a run's size", bytes.len(), limit)?;
         let mut r = Reader::new(&bytes);
         let header = Header::decode(&mut r)?;
         let header_len = r.offset();
-        let summary = entry::scan(r.rest())?;
+        let summary = entry::scan_in(schema_of(&bytes), r.rest())?;
         Invalid::unless_within("the number of entries in a run", summary.count as usize, limits::RUN_ENTRIES)?;
         let height = Height(header.parents.next_height().0 + u64::from(summary.count) - 1);
         Invalid::unless_within("a height, in units of 2^20,", (height.0 >> 20) as usize, (1 << 20) - 1)?;
@@ -84,6 +96,11 @@ impl Run {
 
     pub fn writer(&self) -> WriterId {
         self.writer
+    }
+
+    /// For an order, it is also the number of the laws that its receipt was made under.
+    pub fn schema(&self) -> u64 {
+        schema_of(&self.bytes)
     }
 
     pub fn header(&self) -> &Header {
@@ -221,9 +238,14 @@ pub struct RunBuilder {
 }
 
 impl RunBuilder {
+    /// Begins a run of schema 1.
     pub fn new(writer: WriterId, header: &Header) -> Self {
+        RunBuilder::in_schema(1, writer, header)
+    }
+
+    pub fn in_schema(schema: u64, writer: WriterId, header: &Header) -> Self {
         let mut bytes = Vec::new();
-        header.encode(&mut Writer::new(&mut bytes));
+        header.encode(schema, &mut Writer::new(&mut bytes));
         let hasher = hasher(writer).chain_update(&bytes);
         RunBuilder { writer, bytes, hasher, first_height: header.parents.next_height(), count: 0 }
     }

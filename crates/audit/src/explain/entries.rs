@@ -55,6 +55,16 @@ fn step(step: &Step) -> String {
         Action::Release { certificate } => optional(" with certificate ", certificate.as_ref()),
         Action::Install { assembly } => format!(" in {}", quote(assembly)),
         Action::Remove { assembly } => format!(" from {}", quote(assembly)),
+        Action::Piece { writer, runs, text } => {
+            format!(" of what writer {writer:.12} wrote, in {} runs; the rest is lost: {}", runs.len(), quote(text))
+        }
+        Action::Clear { suffix, text } => format!(" unreadable suffix {suffix:.12}: {}", quote(text)),
+        Action::Recall { gauge, text } | Action::EndRecall { gauge, text } => {
+            format!(" of gauge {}: {}", gauge.escape_debug(), quote(text))
+        }
+        Action::Void { what: Voided::Recalled { gauge, recall, .. }, text } => {
+            format!(" gauge {} for recall {recall:.12}: {}", gauge.escape_debug(), quote(text))
+        }
     };
     format!("{}{}{asked}", step.action.kind(), optional(" ", step.part.as_ref()))
 }

@@ -1,8 +1,8 @@
-use super::Disposition;
 use super::limits::{MAX_IDS, MAX_STEPS};
 use super::record::{self, Field, Fields, Maybe, maybe, owned_name, owned_text, set};
+use super::{Disposition, Time};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
-use crate::{Basis, Domain, EffectId, EntryId, KeyId, OrderId, PlanId};
+use crate::{Basis, Domain, EffectId, EntryId, Hash, KeyId, OrderId, PlanId, WriterId};
 use sha2::Digest;
 
 /// An order as one lane holds it.
@@ -35,14 +35,57 @@ pub struct Step {
 /// What a step asks for. `hold` and `finding` are as typed: an id in hexadecimal, or a `ref`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Action {
-    Revise { revision: String, plan: PlanId },
-    Hold { reference: String, text: String },
-    Lift { hold: String },
-    Dispose { finding: String, verdict: Disposition, text: Option<String> },
-    Void { what: Voided, text: String },
-    Release { certificate: Option<String> },
-    Install { assembly: String },
-    Remove { assembly: String },
+    Revise {
+        revision: String,
+        plan: PlanId,
+    },
+    Hold {
+        reference: String,
+        text: String,
+    },
+    Lift {
+        hold: String,
+    },
+    Dispose {
+        finding: String,
+        verdict: Disposition,
+        text: Option<String>,
+    },
+    Void {
+        what: Voided,
+        text: String,
+    },
+    Release {
+        certificate: Option<String>,
+    },
+    Install {
+        assembly: String,
+    },
+    Remove {
+        assembly: String,
+    },
+    /// Says that these adopted runs, by their last ids, are what survives of a shift or order of `writer`. Only a
+    /// plant's own orders have it. There is at least one run, and they ascend.
+    Piece {
+        writer: WriterId,
+        runs: Vec<EntryId>,
+        text: String,
+    },
+    /// Says that a suffix which cannot be admitted no longer stops this part's release.
+    Clear {
+        suffix: Hash,
+        text: String,
+    },
+    /// Begins a recall of a gauge on every part.
+    Recall {
+        gauge: String,
+        text: String,
+    },
+    /// Ends each open recall of a gauge.
+    EndRecall {
+        gauge: String,
+        text: String,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -50,6 +93,12 @@ pub enum Voided {
     /// At least one, ascending.
     Measurements(Vec<EntryId>),
     Gauge(String),
+    /// Carries a recall into one lane. `before` is when the recall ended, if it has. Only a plant's own orders have it.
+    Recalled {
+        gauge: String,
+        recall: EffectId,
+        before: Option<Time>,
+    },
 }
 
 /// The hash of an order's key and content. Each step comes with its part.
@@ -121,7 +170,27 @@ impl Submission {
 impl Action {
     /// The `kind` that users type.
     pub fn kind(&self) -> &'static str {
-        ["revise", "hold", "lift", "dispose", "void", "release", "install", "remove"][self.number() as usize]
+        const KINDS: [&str; 13] = [
+            "revise",
+            "hold",
+            "lift",
+            "dispose",
+            "void",
+            "release",
+            "install",
+            "remove",
+            "piece",
+            "clear",
+            "recall",
+            "end-recall",
+            "void",
+        ];
+        KINDS[self.number() as usize]
+    }
+
+    /// The first schema that has it.
+    pub fn schema(&self) -> u64 {
+        if self.number() < 8 { 1 } else { 2 }
     }
 
     /// The assembly of an `install` or a `remove`.
@@ -138,10 +207,15 @@ impl Action {
             Action::Hold { .. } => 1,
             Action::Lift { .. } => 2,
             Action::Dispose { .. } => 3,
+            Action::Void { what: Voided::Recalled { .. }, .. } => 12,
             Action::Void { .. } => 4,
             Action::Release { .. } => 5,
             Action::Install { .. } => 6,
             Action::Remove { .. } => 7,
+            Action::Piece { .. } => 8,
+            Action::Clear { .. } => 9,
+            Action::Recall { .. } => 10,
+            Action::EndRecall { .. } => 11,
         }
     }
 }
@@ -165,6 +239,12 @@ impl Step {
             Action::Void { what: Voided::Gauge(gauge), text } => write(&[text, &Maybe::<String>(None), gauge]),
             Action::Release { certificate } => write(&[&maybe(certificate)]),
             Action::Install { assembly } | Action::Remove { assembly } => write(&[assembly]),
+            Action::Piece { writer, runs, text } => write(&[writer, runs, text]),
+            Action::Clear { suffix, text } => write(&[suffix, text]),
+            Action::Recall { gauge, text } | Action::EndRecall { gauge, text } => write(&[gauge, text]),
+            Action::Void { what: Voided::Recalled { gauge, recall, before }, text } => {
+                write(&[text, gauge, recall, &maybe(before)]);
+            }
         }
     }
 }
@@ -196,6 +276,25 @@ impl Codec for Step {
             5 => Action::Release { certificate: f.optional(owned_name)? },
             6 => Action::Install { assembly: f.required(owned_name)? },
             7 => Action::Remove { assembly: f.required(owned_name)? },
+            8 => Action::Piece {
+                writer: f.required(WriterId::decode)?,
+                runs: f.required(|r| match set(r, MAX_IDS)? {
+                    runs if runs.is_empty() => Err(r.expected("at least one run")),
+                    runs => Ok(runs),
+                })?,
+                text: f.required(owned_text)?,
+            },
+            9 => Action::Clear { suffix: f.required(Hash::decode)?, text: f.required(owned_text)? },
+            10 => Action::Recall { gauge: f.required(owned_name)?, text: f.required(owned_text)? },
+            11 => Action::EndRecall { gauge: f.required(owned_name)?, text: f.required(owned_text)? },
+            12 => Action::Void {
+                text: f.required(owned_text)?,
+                what: Voided::Recalled {
+                    gauge: f.required(owned_name)?,
+                    recall: f.required(EffectId::decode)?,
+                    before: f.optional(Time::decode)?,
+                },
+            },
             _ => return Err(f.expected("a known kind of step")),
         };
         let step = Step { action, part: f.optional(owned_name)?, expect: f.optional(Basis::decode)? };

@@ -4,8 +4,8 @@ use super::{Decimal, Verdict};
 use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::{EntryId, PhotoId};
 
-/// A claimed time, in milliseconds since 1970 began in UTC. It is shown, and never compared.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Default)]
+/// A claimed time, in milliseconds since 1970 began in UTC. It never orders entries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default)]
 pub struct Time(i64);
 
 impl Time {

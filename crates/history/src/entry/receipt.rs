@@ -19,6 +19,8 @@ pub struct Receipt {
     pub named: Vec<Named>,
     /// `None` if the order was accepted.
     pub rejection: Option<Rejection>,
+    /// The order let the plant judge a release although it might be out of touch with the fleet.
+    pub allow_stale: bool,
 }
 
 /// The ids that one step resolved in one lane. Every list ascends.
@@ -56,6 +58,12 @@ pub enum Outcome {
         replaces: Vec<EffectId>,
         ends: Vec<EffectId>,
     },
+    /// Of a step that resolves nothing and is no void: a `piece`, `clear` or `recall`.
+    Noted,
+    /// `recalls` are those of the gauge that were open.
+    RecallEnded {
+        recalls: Vec<EffectId>,
+    },
 }
 cbor_enum!(Outcome, "a known outcome" {
     0 => Revised { replaces, ends },
@@ -65,6 +73,8 @@ cbor_enum!(Outcome, "a known outcome" {
     4 => Voided,
     5 => Released { replaces, revisions, covers, changes },
     6 => Moved { replaces, ends },
+    7 => Noted,
+    8 => RecallEnded { recalls },
 });
 
 /// Another lane that a step read.
@@ -110,6 +120,8 @@ impl Outcome {
             (Outcome::Released { replaces, revisions, covers, .. }, Action::Release { .. }) => {
                 ascends(replaces) && ascends(revisions) && ascends(covers)
             }
+            (Outcome::Noted, Action::Piece { .. } | Action::Clear { .. } | Action::Recall { .. }) => true,
+            (Outcome::RecallEnded { recalls }, Action::EndRecall { .. }) => ascends(recalls),
             _ => false,
         }
     }
@@ -125,12 +137,28 @@ impl Receipt {
             && outcomes.next().is_none()
     }
 
+    /// The first schema that has all that it says.
+    pub(super) fn schema(&self) -> u64 {
+        let has_new_reason = self.rejection.as_ref().is_some_and(|it| it.reason > Reason::Cycle);
+        if self.allow_stale || has_new_reason { 2 } else { 1 }
+    }
+
     /// Writes the receipt as an entry.
     pub fn encode(&self, w: &mut Writer<'_>) {
-        let Receipt { at, token, root, outcomes, named, rejection } = self;
+        let Receipt { at, token, root, outcomes, named, rejection, allow_stale } = self;
+        let allow_stale = allow_stale.then_some(true);
         record::write(
             w,
-            &[&super::RECEIPT, at, token, outcomes, &maybe(root), &unless_empty(named), &maybe(rejection)],
+            &[
+                &super::RECEIPT,
+                at,
+                token,
+                outcomes,
+                &maybe(root),
+                &unless_empty(named),
+                &maybe(rejection),
+                &maybe(&allow_stale),
+            ],
         );
     }
 
@@ -145,7 +173,10 @@ impl Receipt {
         let sorted = |named: &Vec<Named>| !named.is_empty() && named.is_sorted_by(|a, b| a.part < b.part);
         f.check(named.as_ref().is_none_or(sorted), "one or more lanes in ascending order")?;
         let rejection = f.optional(Rejection::decode)?;
-        Ok(Receipt { at, token, root, outcomes, named: named.unwrap_or_default(), rejection })
+        let allow_stale = f.optional(Reader::bool)?;
+        f.check(allow_stale != Some(false), "true or nothing for allow_stale")?;
+        let (named, allow_stale) = (named.unwrap_or_default(), allow_stale.is_some());
+        Ok(Receipt { at, token, root, outcomes, named, rejection, allow_stale })
     }
 }
 

@@ -1,7 +1,7 @@
 use super::record::Fields;
 use super::{Action, Entry, Submission, key_id, skim};
 use crate::cbor::{Malformed, Reader};
-use crate::{Basis, KeyId, PhotoId, PlanId};
+use crate::{Basis, KeyId, PhotoId, PlanId, SCHEMA};
 
 /// Which kind of writer may write a run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -29,6 +29,17 @@ pub struct Summary {
 
 /// Checks the bytes after a run's header: one or more patches, or a submission and its receipt, or a join.
 pub fn scan(entries: &[u8]) -> Result<Summary, Malformed> {
+    scan_in(SCHEMA, entries)
+}
+
+/// Whether the bytes after a run's header start with a submission.
+pub(crate) fn is_order(entries: &[u8]) -> bool {
+    let mut r = Reader::new(entries);
+    r.array().and_then(|_| r.uint()) == Ok(super::SUBMISSION)
+}
+
+/// As [`scan`], for a run whose header has `schema`.
+pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed> {
     let mut summary =
         Summary { count: 0, law: Law::Ordered, plans: Vec::new(), photos: Vec::new(), named: Vec::new(), key: None };
     let mut r = Reader::new(entries);
@@ -37,7 +48,7 @@ pub fn scan(entries: &[u8]) -> Result<Summary, Malformed> {
         return Ok(summary);
     }
     match Entry::decode(&mut r)? {
-        Entry::Submission(submission) => scan_order(&submission, &mut r, &mut summary)?,
+        Entry::Submission(submission) => scan_order(schema, &submission, &mut r, &mut summary)?,
         Entry::Join => summary.count = 1,
         _ => return Err(r.expected("a submission before a receipt")),
     }
@@ -68,11 +79,19 @@ fn scan_patch<'a>(bytes: &'a [u8], summary: &mut Summary) -> Result<&'a [u8], Ma
     Ok(r.rest())
 }
 
-fn scan_order(submission: &Submission, r: &mut Reader<'_>, summary: &mut Summary) -> Result<(), Malformed> {
+fn scan_order(
+    schema: u64,
+    submission: &Submission,
+    r: &mut Reader<'_>,
+    summary: &mut Summary,
+) -> Result<(), Malformed> {
     let receipt = match Entry::decode(r)? {
         Entry::Receipt(receipt) if receipt.answers(submission) => receipt,
         _ => return Err(r.expected("a receipt that answers the submission")),
     };
+    if receipt.schema() > schema || submission.steps.iter().any(|step| step.action.schema() > schema) {
+        return Err(r.expected("only the steps, fields and reasons of the run's schema"));
+    }
     for step in &submission.steps {
         if let Action::Revise { plan, .. } = step.action {
             summary.plans.push(plan);

@@ -20,7 +20,15 @@ fn order(steps: Vec<(Action, Outcome)>) -> (Submission, Receipt) {
     let at = Time::from_unix_ms(1_800_000_000_000).unwrap();
     (
         Submission { key: "co-7731".into(), by: "quality-4".into(), steps, share: None },
-        Receipt { at, token: "default".into(), root: None, outcomes, named: Vec::new(), rejection: None },
+        Receipt {
+            at,
+            token: "default".into(),
+            root: None,
+            outcomes,
+            named: Vec::new(),
+            rejection: None,
+            allow_stale: false,
+        },
     )
 }
 

@@ -80,6 +80,7 @@ words! {
         13 AlreadyInstalled "already-installed",
         14 NotInstalled "not-installed",
         15 Cycle "cycle",
+        16 NoSuchRecall "no-such-recall",
     }
 }
 

@@ -1,6 +1,6 @@
 use super::object::Value;
 use super::{BadInput, Fault, Place, without_byte_order_mark};
-use crate::state::ascending;
+use crate::state::{RECALLS, ascending};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
@@ -20,6 +20,9 @@ const KINDS: &[(&str, &[&str])] = &[
     ("release", &["certificate"]),
     ("install", &["assembly"]),
     ("remove", &["assembly"]),
+    ("clear", &["suffix", "text"]),
+    ("recall", &["gauge", "text"]),
+    ("end-recall", &["gauge", "text"]),
 ];
 
 /// A well-formed order that is not yet judged.
@@ -31,6 +34,7 @@ pub struct Order {
     steps: Vec<(String, Step)>,
     plans: BTreeMap<PlanId, Arc<Plan>>,
     min_copies: Option<u32>,
+    allow_stale: bool,
 }
 
 impl Order {
@@ -55,10 +59,10 @@ impl Order {
         plans: impl IntoIterator<Item = (PlanId, Arc<Plan>)>,
     ) -> Order {
         let id = order_id(&key, &by, steps.iter().map(|(part, step)| (part.as_str(), step)));
-        Order { id, key, by, steps, plans: plans.into_iter().collect(), min_copies: None }
+        Order { id, key, by, steps, plans: plans.into_iter().collect(), min_copies: None, allow_stale: false }
     }
 
-    /// The hash of its key, `by` and steps. How the JSON was laid out, and `min_copies`, make no difference.
+    /// The hash of its key, `by` and steps. How the JSON was laid out, `min_copies` and `allow_stale` make no difference.
     pub fn id(&self) -> OrderId {
         self.id
     }
@@ -77,6 +81,11 @@ impl Order {
 
     pub fn min_copies(&self) -> Option<u32> {
         self.min_copies
+    }
+
+    /// Whether a plant that is out of touch with the fleet may judge its releases all the same.
+    pub fn allow_stale(&self) -> bool {
+        self.allow_stale
     }
 
     /// Each step with its part. There is at least one.
@@ -105,7 +114,7 @@ impl Order {
 
     fn without_steps<'a>(value: &'a Value<'a>) -> Result<(Order, &'a [Value<'a>]), Fault> {
         let o = value.object()?;
-        o.allow(&["key", "by", "steps", "min_copies"], &[])?;
+        o.allow(&["key", "by", "steps", "min_copies", "allow_stale"], &[])?;
         let copies = |value: &Value<'_>| {
             let copies = value.integer().ok().and_then(|copies| u32::try_from(copies).ok());
             copies.filter(|copies| *copies > 0).ok_or_else(|| "expected a whole number, 1 or more".into())
@@ -117,6 +126,7 @@ impl Order {
             steps: Vec::new(),
             plans: BTreeMap::new(),
             min_copies: o.optional("min_copies", copies)?,
+            allow_stale: o.optional("allow_stale", Value::bool)?.unwrap_or(false),
         };
         Ok((order, o.required("steps", filled_list)?))
     }
@@ -153,10 +163,20 @@ impl Order {
             },
             "release" => Action::Release { certificate: o.optional("certificate", Value::label)?.map(str::to_owned) },
             "install" => Action::Install { assembly: name("assembly")? },
-            _ => Action::Remove { assembly: name("assembly")? },
+            "remove" => Action::Remove { assembly: name("assembly")? },
+            "clear" => Action::Clear { suffix: o.required("suffix", |it| it.parsed("id", str::parse))?, text: text()? },
+            "recall" => Action::Recall { gauge: name("gauge")?, text: text()? },
+            _ => Action::EndRecall { gauge: name("gauge")?, text: text()? },
+        };
+        let part = match action {
+            Action::Recall { .. } | Action::EndRecall { .. } => match o.optional("part", Value::name)? {
+                None | Some(RECALLS) => RECALLS.to_owned(),
+                Some(_) => return Err("a recall covers every part, so it takes no \"part\"".into()),
+            },
+            _ => name("part")?,
         };
         let expect = o.optional("expect", |value| value.parsed("basis", str::parse))?;
-        self.steps.push((name("part")?, Step { action, part: None, expect }));
+        self.steps.push((part, Step { action, part: None, expect }));
         Ok(())
     }
 }

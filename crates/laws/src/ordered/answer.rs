@@ -56,6 +56,7 @@ impl Answer {
             Reason::AlreadyInstalled => "the part is already installed: remove it first",
             Reason::NotInstalled => "the part is not installed in this assembly",
             Reason::Cycle => "the install would make a cycle: the part would contain itself",
+            Reason::NoSuchRecall => "this gauge has no open recall",
         })
     }
 }

@@ -3,7 +3,7 @@
 use super::steps::{World, decide, moved_in};
 use super::{Answer, Progress};
 use crate::state::Effect;
-use crate::{Order, Since, State};
+use crate::{Laws, Order, Since, State};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Action, Entry, Named, Outcome, Receipt, Share, Step, Submission, Time, effect_id};
 use twinlaw_history::{Basis, Header, Invalid, Nonce, Run, RunBuilder, SealNumber, WriterId};
@@ -53,6 +53,8 @@ pub struct LaneWrite {
     pub parents: Basis,
     pub submission: Submission,
     pub receipt: Receipt,
+    /// What it was judged by.
+    pub laws: Laws,
 }
 
 impl Judgement {
@@ -73,8 +75,11 @@ impl Judgement {
 impl LaneWrite {
     /// Fails only past a limit on runs, such as their size.
     pub fn into_run(self, writer: WriterId, nonce: Nonce) -> Result<Run, Invalid> {
-        let mut run =
-            RunBuilder::new(writer, &Header { part: self.part, nonce, parents: self.parents, seen: Vec::new() });
+        let mut run = RunBuilder::in_schema(
+            self.laws.number(),
+            writer,
+            &Header { part: self.part, nonce, parents: self.parents, seen: Vec::new() },
+        );
         run.push(&Entry::Submission(Box::new(self.submission)));
         run.push(&Entry::Receipt(Box::new(self.receipt)));
         run.finish()
@@ -111,7 +116,7 @@ pub fn judge<L: Lanes>(order: &Order, stamp: &Stamp<'_>, lanes: &mut L) -> Resul
                 let plan = if let Action::Revise { plan, .. } = &step.action { order.plan(plan) } else { None };
                 progress.effects.push_back((
                     index,
-                    Effect { id: effect_id(&order.id(), index), step: step.clone(), outcome, plan },
+                    Effect { id: effect_id(&order.id(), index), step: step.clone(), outcome, plan, at: stamp.at },
                 ));
             }
             let share = shares.entry(lane).or_default();
@@ -133,6 +138,7 @@ pub fn judge<L: Lanes>(order: &Order, stamp: &Stamp<'_>, lanes: &mut L) -> Resul
         LaneWrite {
             parents: heads(&part),
             part,
+            laws: Laws::NEWEST,
             submission: Submission {
                 key: order.key().to_owned(),
                 by: order.by().to_owned(),
@@ -146,6 +152,7 @@ pub fn judge<L: Lanes>(order: &Order, stamp: &Stamp<'_>, lanes: &mut L) -> Resul
                 outcomes: share.outcomes,
                 named: named.collect(),
                 rejection: rejection.as_ref().map(|(_, rejection)| rejection.clone()),
+                allow_stale: order.allow_stale(),
             },
         }
     });

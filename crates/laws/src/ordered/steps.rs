@@ -81,6 +81,8 @@ pub(super) fn decide<W: World>(world: &mut W, part: &str, step: &Step) -> Result
         Action::Release { .. } => release(world, part, &state)?,
         Action::Install { assembly } => return install(world, part, &state, assembly),
         Action::Remove { assembly } => return Ok(remove(&state, assembly)),
+        Action::Piece { .. } | Action::Clear { .. } | Action::Recall { .. } => Ok(Outcome::Noted),
+        Action::EndRecall { gauge, .. } => end_recall(&state, gauge),
     };
     Ok(outcome.map(|outcome| Passed { outcome, assemblies: Vec::new() }))
 }
@@ -130,6 +132,14 @@ fn void(state: &State, what: &Voided) -> Result<Outcome, Blocked> {
         unless_any(Reason::NoSuchMeasurement, ascending(unknown.map(entry)))?;
     }
     Ok(Outcome::Voided)
+}
+
+fn end_recall(state: &State, gauge: &str) -> Result<Outcome, Blocked> {
+    let open = state.recalls().filter(|recall| recall.gauge == gauge && recall.ended.is_none());
+    match Vec::from_iter(open.map(|recall| recall.id)) {
+        recalls if recalls.is_empty() => Err(blocked(Reason::NoSuchRecall, names([gauge]))),
+        recalls => Ok(Outcome::RecallEnded { recalls }),
+    }
 }
 
 fn release<W: World>(world: &mut W, part: &str, state: &State) -> Result<Result<Outcome, Blocked>, W::Error> {

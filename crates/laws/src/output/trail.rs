@@ -1,4 +1,5 @@
 use super::json::{Fields, Json, fields, list, sparse};
+use crate::Laws;
 use crate::state::order_of;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -66,7 +67,7 @@ pub(super) fn line<'a>(run: &'a Run, position: Position, previous: Option<EntryI
     let mut line = match (entry, &submission) {
         (Entry::Patch(patch), _) => patch_fields(patch),
         (Entry::Submission(submission), _) => submission_fields(run.part(), submission),
-        (Entry::Receipt(receipt), Some(submission)) => receipt_fields(run.part(), submission, receipt),
+        (Entry::Receipt(receipt), Some(submission)) => receipt_fields(run, submission, receipt),
         _ => fields! { "kind": "join" },
     };
     line.extend(fields! {
@@ -136,20 +137,28 @@ fn step_fields(step: &Step) -> Fields<'_> {
         Action::Void { what: Voided::Gauge(gauge), text } => fields! { "gauge": gauge, "text": text },
         Action::Release { certificate } => fields! { "certificate": certificate.as_ref() },
         Action::Install { assembly } | Action::Remove { assembly } => fields! { "assembly": assembly },
+        Action::Piece { writer, runs, text } => fields! { "runs": runs, "text": text, "writer": *writer },
+        Action::Clear { suffix, text } => fields! { "suffix": *suffix, "text": text },
+        Action::Recall { gauge, text } | Action::EndRecall { gauge, text } => fields! { "gauge": gauge, "text": text },
+        Action::Void { what: Voided::Recalled { gauge, recall, before }, text } => {
+            fields! { "before": *before, "gauge": gauge, "recall": *recall, "text": text }
+        }
     }
 }
 
-fn receipt_fields<'a>(lane: &str, submission: &Submission, receipt: &'a Receipt) -> Fields<'a> {
+fn receipt_fields<'a>(run: &Run, submission: &Submission, receipt: &'a Receipt) -> Fields<'a> {
     let named = receipt
         .named
         .iter()
         .map(|named| fields! { "basis": &named.basis, "part": &named.part, "written": named.written });
     let mut line = fields! {
+        "allow_stale": receipt.allow_stale.then_some(true),
         "at": receipt.at,
         "key": submission.key.clone(),
         "kind": "receipt",
+        "laws": Some(Laws::of(run)).filter(|laws| *laws != Laws::One).map(Laws::number),
         "named": list(named),
-        "order": submission.order_id(lane),
+        "order": submission.order_id(run.part()),
         "outcomes": list(receipt.outcomes.iter().map(outcome)),
         "root": receipt.root.map(|number| number.0),
         "token": &receipt.token,
@@ -177,7 +186,8 @@ fn outcome(outcome: &Outcome) -> Json<'_> {
         Outcome::Disposed { finding, replaces, ends } => {
             fields! { "ends": ends, "finding": *finding, "replaces": replaces }
         }
-        Outcome::Voided => Vec::new(),
+        Outcome::Voided | Outcome::Noted => Vec::new(),
+        Outcome::RecallEnded { recalls } => fields! { "recalls": recalls },
         Outcome::Released { replaces, revisions, covers, changes } => {
             fields! { "changes": *changes, "covers": covers, "replaces": replaces, "revisions": revisions }
         }

@@ -2,10 +2,12 @@
 //!
 //! Every collection is persistent, so a clone costs nothing and an order's later steps can be judged on one.
 
+use super::notices::Notices;
+use super::recalls::Recalls;
 use super::register::{Merge, Register, differ, unite};
 use super::{Map, Set, SortedMap, SortedSet, adjust};
 use std::sync::Arc;
-use twinlaw_history::entry::{Action, Disposition, Outcome, Plan, Step, Voided};
+use twinlaw_history::entry::{Action, Disposition, Outcome, Plan, Step, Time, Voided};
 use twinlaw_history::{EffectId, EntryId, PlanId};
 
 /// One step that passed, as one lane holds it.
@@ -17,6 +19,8 @@ pub(crate) struct Effect {
     pub outcome: Outcome,
     /// The plan of a `revise`.
     pub plan: Option<Arc<Plan>>,
+    /// Its receipt's time.
+    pub at: Time,
 }
 
 impl Effect {
@@ -81,6 +85,9 @@ pub(crate) struct Decisions {
     /// The moves of each part that was ever a component: into this part, or not.
     pub moves: Map<String, Register<bool>>,
     pub components: SortedSet<String>,
+
+    pub notices: Notices,
+    pub recalls: Recalls,
 }
 
 impl Decisions {
@@ -111,7 +118,12 @@ impl Decisions {
             (Action::Void { what: Voided::Measurements(ids), .. }, _) => {
                 ids.iter().for_each(|measurement| self.voided.insert_mut(*measurement));
             }
-            (Action::Void { what: Voided::Gauge(gauge), .. }, _) => self.void_gauge(id, gauge),
+            (Action::Void { what: Voided::Gauge(gauge) | Voided::Recalled { gauge, .. }, .. }, _) => {
+                self.void_gauge(id, gauge)
+            }
+            (Action::Recall { gauge, text }, _) => self.recalls.begin(id, gauge, text),
+            (_, Outcome::RecallEnded { recalls }) => recalls.iter().for_each(|id| self.recalls.end(*id, effect.at)),
+            (action, Outcome::Noted) => self.notices.apply(action),
             (Action::Release { certificate }, Outcome::Released { replaces, revisions, covers, changes }) => {
                 let release =
                     Release { certificate: certificate.clone(), revisions: revisions.clone(), changes: *changes };

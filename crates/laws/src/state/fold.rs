@@ -73,7 +73,7 @@ pub(crate) fn effects_of(
         };
         let mut step = step.clone();
         step.part.take_if(|part| part == lane);
-        Ok((index, Effect { id: effect_id(&order, index), step, outcome: outcome.clone(), plan }))
+        Ok((index, Effect { id: effect_id(&order, index), step, outcome: outcome.clone(), plan, at: receipt.at }))
     });
     effects.collect()
 }
@@ -213,7 +213,7 @@ impl State {
             Action::Void { what: Voided::Measurements(ids), .. } => {
                 ids.iter().filter_map(|id| evidence.row_of(id)).collect()
             }
-            Action::Void { what: Voided::Gauge(name), .. } => {
+            Action::Void { what: Voided::Gauge(name) | Voided::Recalled { gauge: name, .. }, .. } => {
                 let mark = &after.gauge_marks[name];
                 let gauge = evidence.gauges.get_index_of(name.as_str());
                 let Some(gauge) = gauge.filter(|_| before.gauge_marks.get(name) != Some(mark)) else {

@@ -9,7 +9,9 @@ mod decisions;
 mod evidence;
 mod examiner;
 mod fold;
+mod notices;
 mod patches;
+mod recalls;
 mod register;
 mod sieve;
 mod status;
@@ -18,6 +20,7 @@ pub(crate) use decisions::{Effect, Release};
 pub(crate) use evidence::{Evidence, Subject};
 pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
+pub use recalls::{RECALLS, Recall};
 pub use status::Status;
 
 use assessment::Assessment;

@@ -218,7 +218,7 @@ fn the_kernel_agrees_with_the_model() {
             }
         }
     }
-    assert_eq!((statuses.len(), reasons.len(), contests.len()), (Status::ALL.len(), Reason::ALL.len(), 4));
+    assert_eq!((statuses.len(), reasons.len(), contests.len()), (Status::ALL.len(), Reason::ALL.len() - 1, 4));
 }
 
 /// The parents and reason of an order that is one release with no `expect`.
@@ -265,7 +265,8 @@ fn lie(run: &Run, orders: &[OrderId], lane: &Lane, rng: &mut Rng) -> Option<Run>
         (0..4).map(any).collect::<BTreeSet<_>>().into_iter().collect()
     };
     if run.summary().law == Law::Merge {
-        let mut lie = RunBuilder::new(run.writer(), &Header { seen: effects(rng), ..run.header().clone() });
+        let mut lie =
+            RunBuilder::in_schema(run.schema(), run.writer(), &Header { seen: effects(rng), ..run.header().clone() });
         run.decoded().for_each(|(entry, _)| _ = lie.push(&entry));
         return lie.finish().ok();
     }
@@ -285,7 +286,8 @@ fn lie(run: &Run, orders: &[OrderId], lane: &Lane, rng: &mut Rng) -> Option<Run>
                 }
                 Outcome::Held { ended } => *ended = effects(rng),
                 Outcome::Lifted { hold } => *hold = effects(rng)[0],
-                Outcome::Voided => {}
+                Outcome::RecallEnded { recalls } => *recalls = effects(rng),
+                Outcome::Voided | Outcome::Noted => {}
             }
         }
     })

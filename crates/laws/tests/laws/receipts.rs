@@ -12,7 +12,13 @@ pub fn forge(run: &Run, change: impl FnOnce(&mut LaneWrite)) -> Option<Run> {
     let entries: Vec<_> = run.decoded().map(|(entry, _)| entry).collect();
     let [Entry::Submission(submission), Entry::Receipt(receipt)] = &entries[..] else { return None };
     let (part, parents) = (run.part().to_owned(), run.header().parents.clone());
-    let mut write = LaneWrite { part, parents, submission: (**submission).clone(), receipt: (**receipt).clone() };
+    let mut write = LaneWrite {
+        part,
+        parents,
+        laws: twinlaw_laws::Laws::of(run),
+        submission: (**submission).clone(),
+        receipt: (**receipt).clone(),
+    };
     change(&mut write);
     write.into_run(run.writer(), run.header().nonce).ok()
 }

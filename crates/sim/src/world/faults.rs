@@ -63,11 +63,11 @@ impl World {
         self.schedule(duration_ms, Event::Task(process, Task::Resume));
     }
 
-    /// There is only one schema, so a build that is too old is played by a node to which the runs of one part, if
+    /// A build that is too old is played by a node to which the patches of one part, if
     /// they come uncompressed, seem to be of the next schema. With no part, it has been upgraded.
     pub fn cannot_read(&mut self, node: NodeId, part: Option<&str>) {
         let start = |schema: u64, part: &str| (schema, part.to_owned()).to_cbor().split_off(1);
-        self.nodes[node.0].misreads = part.map(|part| (start(SCHEMA, part), start(SCHEMA + 1, part)));
+        self.nodes[node.0].misreads = part.map(|part| (start(1, part), start(SCHEMA + 1, part)));
     }
 
     pub(super) fn as_read_by(&self, node: NodeId, message: Bytes) -> Bytes {

@@ -66,7 +66,15 @@ impl Author {
         };
         let steps = vec![Step { action, part: None, expect: None }];
         let at = Time::saturating_from_unix_ms(1_800_000_000_000);
-        let receipt = Receipt { at, token: "api".into(), root: None, outcomes: vec![outcome], named, rejection: None };
+        let receipt = Receipt {
+            at,
+            token: "api".into(),
+            root: None,
+            outcomes: vec![outcome],
+            named,
+            rejection: None,
+            allow_stale: false,
+        };
         let mut run = self.begin(part, parents);
         run.push(&Entry::Submission(Submission { key: key.into(), by: "quality-4".into(), steps, share: None }.into()));
         run.push(&Entry::Receipt(receipt.into()));

@@ -1,0 +1,46 @@
+use twinlaw_history::Run;
+
+/// A number of the laws. Within one, the reading at a basis never changes by a byte.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Laws {
+    One = 1,
+    #[default]
+    Two = 2,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("this build knows laws 1 and 2")]
+pub struct UnknownLaws;
+
+impl Laws {
+    pub const ALL: [Laws; 2] = [Laws::One, Laws::Two];
+    /// What nodes read and judge by.
+    pub const NEWEST: Laws = Laws::Two;
+
+    pub fn number(self) -> u64 {
+        self as u64
+    }
+
+    pub fn from_number(number: u64) -> Result<Laws, UnknownLaws> {
+        Laws::ALL.into_iter().find(|laws| laws.number() == number).ok_or(UnknownLaws)
+    }
+
+    /// The laws that the receipt in an order's run was made under.
+    pub fn of(run: &Run) -> Laws {
+        Laws::from_number(run.schema()).expect("each schema that parses has its laws")
+    }
+}
+
+impl std::str::FromStr for Laws {
+    type Err = UnknownLaws;
+
+    fn from_str(text: &str) -> Result<Laws, UnknownLaws> {
+        Laws::from_number(text.parse().map_err(|_| UnknownLaws)?)
+    }
+}
+
+impl std::fmt::Display for Laws {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.number().fmt(f)
+    }
+}
