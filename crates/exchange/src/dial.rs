@@ -93,7 +93,7 @@ fn reachable(listen: String, remote_ip: Option<&str>) -> Option<String> {
 }
 
 impl Exchange {
-    /// The other plants that this one was given, has met or has been told of, and that are not revoked.
+    /// The other plants that this one was given, has met or has been told of, and that are not revoked or retired.
     pub fn known_plants(&self) -> BTreeSet<KnownPlant<'_>> {
         let dialled = self.dialler.targets.iter().map(|(address, target)| match target.writer {
             Some(writer) => KnownPlant::Writer(writer),
@@ -102,11 +102,11 @@ impl Exchange {
         let linked = self.plants().map(|plant| KnownPlant::Writer(plant.enrolment.id()));
         let is_tablet = |id| self.links.values().any(|link| link.peer.id() == id && link.peer.role() != Role::Plant);
         let counts = |known: &KnownPlant<'_>| match *known {
-            KnownPlant::Writer(id) if id == self.me || self.view.is_revoked(id) => false,
+            KnownPlant::Writer(id) if id == self.me || self.is_gone(id) => false,
             KnownPlant::Writer(id) => self.dialler.plants.contains_key(&id) || !is_tablet(id),
             KnownPlant::Address(_) => true,
         };
-        dialled.chain(linked).filter(counts).collect()
+        dialled.chain(linked).filter(counts).chain(self.counted_plants().keys().copied().map(KnownPlant::Writer)).collect()
     }
 
     /// How many other plants this one has an address for, in reach or not.

@@ -19,6 +19,7 @@
 //! | `push` | sending ticks to every plant |
 //! | `spread` | which plants have a large suffix, so that ticks do not build on it too early |
 //! | `lone` | whether a tick's causes are on another plant |
+//! | `roster` | the plants that count |
 //! | `vouch` | whether a plant's disk still has what it kept for another |
 //! | `level` | the end of an exchange, and its outcome |
 //! | `tuning` | every timer |
@@ -43,6 +44,7 @@ mod photo;
 mod problem;
 mod pull;
 mod push;
+mod roster;
 mod sealing;
 mod seam;
 mod source;
@@ -125,6 +127,7 @@ pub struct Exchange {
     spread: spread::Spread,
     lone: lone::Lone,
     bundles: push::Bundles,
+    roster: roster::Roster,
     vouching: vouch::Vouching,
     watches: watch::Watches,
     follower: follow::Follower,
@@ -167,6 +170,7 @@ impl Exchange {
             spread: Default::default(),
             lone: Default::default(),
             bundles: Default::default(),
+            roster: Exchange::load_roster(&*host),
             vouching: vouch::Vouching::new(&*host),
             watches: Default::default(),
             follower: Default::default(),
@@ -179,6 +183,7 @@ impl Exchange {
         };
         exchange.load_shelf();
         exchange.load_tokens();
+        exchange.start_roster();
         exchange
     }
 
@@ -213,6 +218,7 @@ impl Exchange {
         }
         self.seal_if_due();
         self.advance_openings();
+        self.advance_roster();
         self.advance_vouching();
         self.announce();
         self.send_bundles();
@@ -281,6 +287,7 @@ impl Exchange {
             last_commits.extend(commit.suffix.seals().iter().map(|seal| (seal.writer, index)));
         }
         for (index, commit) in commits.into_iter().enumerate() {
+            self.mark_roster(&commit);
             self.mark_watches(&commit);
             self.mark_followed(&commit);
             self.begin_spread(&commit);

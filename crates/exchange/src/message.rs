@@ -88,6 +88,8 @@ pub(crate) enum Message {
     Vouches,
     /// The sender has named every plant that it knows of.
     Introduced,
+    /// Plants that have been linked to the fleet: all of them as a link opens, and later those that change.
+    Roster(Vec<crate::roster::Member>),
 }
 cbor_enum!(Message, "a kind of message" {
     0 => Hello { version, hello },
@@ -113,6 +115,7 @@ cbor_enum!(Message, "a kind of message" {
     20 => Ready(tips),
     21 => Vouches,
     22 => Introduced,
+    40 => Roster(members),
 });
 
 #[derive(Debug, Clone)]

@@ -150,6 +150,7 @@ impl Exchange {
         }
         if say_introduced {
             self.send(id, &Message::Plants(self.dialler.addresses()));
+            self.send_roster(id);
             self.send(id, &Message::Introduced);
         }
         if say_ready {

@@ -53,6 +53,7 @@ impl Exchange {
                 return;
             }
             self.ping(id);
+            self.enter_in_roster(id);
             self.introduce(id, hello.listen);
             self.join_mesh(id);
             self.begin_vouching(id);

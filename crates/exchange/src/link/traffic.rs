@@ -110,7 +110,9 @@ impl Exchange {
             Message::Introduced if link.mesh => link.vouch.introduced = true,
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
             Message::Ready(tips) if link.mesh => self.on_peer_ready(id, tips)?,
+            Message::Roster(members) if link.mesh => self.on_roster(members),
             Message::Probe(_)
+            | Message::Roster(_)
             | Message::Compare { .. }
             | Message::Push { .. }
             | Message::Ready(_)

@@ -73,8 +73,8 @@ impl Core {
     /// The name of another plant, or the start of its id.
     pub(super) fn plant_name(&self, id: WriterId) -> String {
         let snapshot = self.replica.store().snapshot();
-        let linked = || self.exchange.plants().map(|plant| plant.enrolment).find(|plant| plant.id() == id);
-        snapshot.enrolment(id).or_else(linked).map_or_else(|| format!("{id:.12}"), |it| it.name().to_owned())
+        let name = self.exchange.plant_name(id).or_else(|| snapshot.enrolment(id).map(Enrolment::name));
+        name.map_or_else(|| format!("{id:.12}"), str::to_owned)
     }
 
     fn reason_to_wait(&self) -> Option<String> {
@@ -113,7 +113,7 @@ impl Core {
         }
         let heard = &self.plant.start.heard;
         let unrevoked = |list: &[WriterId]| -> Vec<_> {
-            list.iter().filter(|id| !snapshot.is_revoked(**id)).map(|id| self.plant_name(*id)).collect()
+            list.iter().filter(|id| !self.exchange.is_gone(**id)).map(|id| self.plant_name(*id)).collect()
         };
         plants.extend(lists.iter().flat_map(|list| unrevoked(list)).chain(heard.keys().cloned()));
         plants.remove(me.name());
