@@ -106,7 +106,11 @@ impl Exchange {
             KnownPlant::Writer(id) => self.dialler.plants.contains_key(&id) || !is_tablet(id),
             KnownPlant::Address(_) => true,
         };
-        dialled.chain(linked).filter(counts).chain(self.counted_plants().keys().copied().map(KnownPlant::Writer)).collect()
+        dialled
+            .chain(linked)
+            .filter(counts)
+            .chain(self.counted_plants().keys().copied().map(KnownPlant::Writer))
+            .collect()
     }
 
     /// How many other plants this one has an address for, in reach or not.

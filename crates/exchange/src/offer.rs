@@ -131,6 +131,9 @@ impl Exchange {
         if mesh && (admitted || (durable && writer == self.me)) && peer != self.me {
             self.out.push_back(Output::Notice(Notice::Kept { plant: peer, writer, tip, admitted }));
         }
+        if mesh && matches!(&outcome, Outcome::Problem(problem) if problem.is_lasting()) {
+            self.out.push_back(Output::Notice(Notice::CannotKeep(peer)));
+        }
         if mesh && peer == writer && matches!(outcome, Outcome::Shelved(_)) {
             self.on_shelved_by_writer((writer, tip));
         }

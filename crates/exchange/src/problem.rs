@@ -52,6 +52,11 @@ impl Problem {
         Problem::Deferred(Deferral { delay, reason: error.to_string() })
     }
 
+    /// Whether it stays until somebody mends a disk or upgrades a node.
+    pub(crate) fn is_lasting(&self) -> bool {
+        matches!(self, Problem::Refused(_)) || matches!(self.delay(), Some(Delay::DiskFull | Delay::DiskFailed))
+    }
+
     /// None unless it is a deferral.
     pub(crate) fn delay(&self) -> Option<Delay> {
         if let Problem::Deferred(deferral) = self { Some(deferral.delay) } else { None }

@@ -160,6 +160,8 @@ pub enum Notice {
     /// A plant has a chain on its disk through `tip`, and would give it to this node at a start. If it has
     /// `admitted` it, it has its causes too.
     Kept { plant: WriterId, writer: WriterId, tip: Tip, admitted: bool },
+    /// A plant that was asked to keep a tick has refused it, or cannot write.
+    CannotKeep(WriterId),
     /// Ticks may now build on a suffix. It has a `start` in the log if it was spreading, and `parts` if a tablet handed
     /// it to this plant.
     Settled { start: Option<LogPosition>, parts: Vec<String> },

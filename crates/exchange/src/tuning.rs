@@ -67,6 +67,12 @@ tuning! {
     // History that is held but not admitted.
 
     // Starting, keepers and being in touch.
+    /// How often a plant looks at which plants could keep its ticks.
+    keepers_look_ms: 40, 10..=80;
+    /// How often a keeper that has not answered is asked again, in case it missed the tick.
+    keepers_ask_ms: 100, 40..=300;
+    /// A keeper that has not answered for this long, beyond its round trip, is passed over if there are others.
+    keeper_late_ms: 250, 100..=1_000;
 
     // Ticks and orders.
 

@@ -38,8 +38,6 @@ pub(crate) struct Roster {
     revoked: BTreeSet<WriterId>,
     /// The other plants that count, with their names. A replacement has the name of the plant that it replaces.
     counted: BTreeMap<WriterId, String>,
-    /// Goes up whenever `counted` may have changed.
-    version: u64,
     untold: BTreeSet<WriterId>,
     tell_ms: u64,
     is_saved: bool,
@@ -54,7 +52,6 @@ impl Roster {
             members: BTreeMap::new(),
             revoked: BTreeSet::new(),
             counted: BTreeMap::new(),
-            version: 0,
             untold: BTreeSet::new(),
             tell_ms: 0,
             is_saved: true,
@@ -67,10 +64,6 @@ impl Roster {
 
     pub fn counted(&self) -> &BTreeMap<WriterId, String> {
         &self.counted
-    }
-
-    pub fn version(&self) -> u64 {
-        self.version
     }
 
     pub fn name(&self, id: WriterId) -> Option<&str> {
@@ -116,7 +109,7 @@ impl Roster {
     }
 
     pub fn on_revoked(&mut self, id: WriterId) {
-        self.version += u64::from(self.revoked.insert(id));
+        self.revoked.insert(id);
         self.counted.remove(&id);
     }
 
@@ -129,7 +122,7 @@ impl Roster {
         }
         self.members.insert(id, member);
         self.untold.insert(id);
-        (self.is_saved, self.version) = (false, self.version + 1);
+        self.is_saved = false;
     }
 
     /// The changes that the other plants should be told of now.

@@ -21,8 +21,6 @@ const TICK_JOINS_MAX: usize = 1_000;
 /// out of reach count too, since they check them all later.
 const TICK_GAP_US_PER_PLANT: u64 = 1_000;
 const TICK_GAP_MS_MAX: u64 = 40;
-/// With no tick to make, keepers are chosen again at most this often. That sorts all plants, and every message wakes the core.
-const KEEPERS_LOOK_MS: u64 = 20;
 /// This many orders are worth a signature, and do not wait out the gap.
 const TICK_WORTHY_ORDERS: usize = 16;
 /// In a fleet too small for this gap, a plant's keepers may all be busy, and none may put it off.
@@ -61,7 +59,6 @@ pub(super) struct Plant {
     ticking: bool,
     wake_ms: Option<u64>,
     next_tick_ms: u64,
-    next_keepers_look_ms: u64,
     pub rest_until_ms: u64,
     witnessed_ms: u64,
     /// Entries have come since the last witness of the whole history.
@@ -82,7 +79,7 @@ impl Plant {
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
-        self.wake_ms
+        [self.wake_ms, self.keepers.wake_ms(), self.queue.wake_ms()].into_iter().flatten().min()
     }
 
     pub fn unanswered(&self) -> usize {
@@ -114,7 +111,7 @@ impl Given {
 }
 
 impl Core {
-    pub(super) fn check_room(&self, order: &WaitingOrder) -> Result<()> {
+    pub(super) fn check_room(&mut self, order: &WaitingOrder) -> Result<()> {
         let size_bytes = self.plant.queue.size_bytes() + self.plant.blocked.size_bytes();
         if self.plant.unanswered() >= ORDERS_MAX || size_bytes > QUEUED_BYTES_MAX {
             return Err(Error::new(Code::Busy, "too many orders are waiting at this plant"));
@@ -130,6 +127,7 @@ impl Core {
                     plant.keepers.kept(keeper, (writer, tip), admitted);
                 }
             }
+            Notice::CannotKeep(keeper) => plant.keepers.cannot_keep(keeper),
             Notice::Settled { start, parts } => {
                 start.into_iter().for_each(|start| plant.blocked.settled(start));
                 plant.queue.consider_joins(parts);
@@ -147,10 +145,10 @@ impl Core {
     pub(super) fn advance_plant(&mut self) {
         let now_ms = self.now.steady_ms;
         self.plant.wake_ms = None;
+        self.advance_keepers();
         if !self.replica.is_ready() {
             return;
         }
-        self.answer_copied();
         self.look_for_revoked_entries();
         self.warm_queue();
         let plant = &mut self.plant;
@@ -170,11 +168,6 @@ impl Core {
             plant.wake_ms = Some(plant.next_tick_ms);
             return;
         }
-        if !wanted && now_ms < plant.next_keepers_look_ms {
-            plant.wake_ms = plant.blocked.due_ms();
-            return;
-        }
-        plant.next_keepers_look_ms = now_ms + KEEPERS_LOOK_MS;
         match self.keepers_to_declare(has_orders) {
             None if !wanted => self.plant.wake_ms = self.plant.blocked.due_ms(),
             keepers => self.start_tick(witness_due, keepers),
@@ -194,7 +187,7 @@ impl Core {
         let due: Vec<_> =
             std::iter::from_fn(|| plant.blocked.take_due(self.now.steady_ms)).take(TICK_REJUDGED_MAX).collect();
         due.into_iter().rev().for_each(|blocked| plant.queue.put_back(blocked));
-        let (orders, joins) = plant.queue.take(TICK_ORDERS_MAX, TICK_JOINS_MAX);
+        let (orders, joins) = plant.queue.take(TICK_ORDERS_MAX, TICK_JOINS_MAX, self.now.steady_ms);
         let is_busy = orders.len() >= TICK_WORTHY_ORDERS && gap_ms >= BUSY_GAP_MS_MIN;
         let given =
             Given { started_ms: self.now.steady_ms, is_busy, orders, unsettled: self.exchange.unsettled(), keepers };

@@ -20,6 +20,8 @@ const LARGE_ORDER_BYTES: usize = 32 << 10;
 /// Lanes that one job considers for a join, and that may wait for that.
 const WARM_JOINS_MAX: usize = 50;
 const JOINS_MAX: usize = 500_000;
+/// Each plant may leave a busy lane with a few heads that the others have yet to see, so it is looked at again.
+const REJOIN_MS: u64 = 100;
 
 pub(super) struct Submitted {
     pub order: WaitingOrder,
@@ -50,6 +52,9 @@ pub(super) struct Queue {
     suspects: BTreeSet<String>,
     joins: BTreeSet<String>,
     sifting: bool,
+    /// Lanes that were joined lately, and when to look at them again.
+    joined: BTreeSet<String>,
+    rejoin_ms: u64,
 }
 
 impl Queue {
@@ -89,11 +94,21 @@ impl Queue {
         self.suspects.extend(parts.into_iter().take(JOINS_MAX.saturating_sub(self.suspects.len() + self.joins.len())));
     }
 
-    pub fn take(&mut self, orders_max: usize, joins_max: usize) -> (Vec<Submitted>, Vec<String>) {
+    /// When lanes that were joined should be looked at again.
+    pub fn wake_ms(&self) -> Option<u64> {
+        (!self.joined.is_empty()).then_some(self.rejoin_ms)
+    }
+
+    pub fn take(&mut self, orders_max: usize, joins_max: usize, now_ms: u64) -> (Vec<Submitted>, Vec<String>) {
         let orders: Vec<_> = self.warm.drain(..self.warm.len().min(orders_max)).collect();
         self.orders -= orders.len();
         self.size_bytes -= orders.iter().map(|submitted| submitted.order.size_bytes()).sum::<usize>();
-        (orders, std::iter::from_fn(|| self.joins.pop_first()).take(joins_max).collect())
+        let joins: Vec<_> = std::iter::from_fn(|| self.joins.pop_first()).take(joins_max).collect();
+        if !joins.is_empty() {
+            self.joined.extend(joins.iter().cloned());
+            self.rejoin_ms = now_ms + REJOIN_MS;
+        }
+        (orders, joins)
     }
 }
 
@@ -124,6 +139,9 @@ impl Core {
             );
         }
         let queue = &mut self.plant.queue;
+        if self.now.steady_ms >= queue.rejoin_ms {
+            queue.suspects.extend(std::mem::take(&mut queue.joined));
+        }
         if !queue.suspects.is_empty() && !std::mem::replace(&mut queue.sifting, true) {
             let suspects = std::iter::from_fn(|| queue.suspects.pop_first()).take(WARM_JOINS_MAX).collect();
             let trial = self.trial(Vec::new(), suspects);

@@ -4,12 +4,12 @@ use twinlaw_history::Role;
 use twinlaw_runtime::Code;
 use twinlaw_sim::{NodeId, World};
 
-fn hold(key: &str) -> String {
+pub fn hold(key: &str) -> String {
     format!(r#"{{"key":"{key}","by":"quality","steps":[{{"kind":"hold","part":"{key}","ref":"H","text":"check"}}]}}"#)
 }
 
 /// A plant that has declared keepers, and the others.
-fn fleet<const N: usize>() -> (World, NodeId, [NodeId; N]) {
+pub fn fleet<const N: usize>() -> (World, NodeId, [NodeId; N]) {
     let mut world = World::new(1);
     let plant = world.add_plant("plant", &[]);
     let others = std::array::from_fn(|index| world.add_plant(&format!("other-{index}"), &[plant]));
@@ -20,7 +20,7 @@ fn fleet<const N: usize>() -> (World, NodeId, [NodeId; N]) {
     (world, plant, others)
 }
 
-fn is_ready(world: &World, plant: NodeId) -> bool {
+pub fn is_ready(world: &World, plant: NodeId) -> bool {
     world.replica(plant).is_ready()
 }
 

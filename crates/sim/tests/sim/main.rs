@@ -6,6 +6,7 @@ mod keepers;
 mod regressions;
 mod scripted;
 mod seeds;
+mod slow_keepers;
 mod split_fleet;
 mod spreading;
 mod storm;

@@ -96,7 +96,7 @@ fn with_slow_cause() -> Fleet {
 #[test]
 fn no_piece_of_a_tick_is_adopted_while_its_writer_has_the_cause() {
     let mut fleet = with_slow_cause();
-    fleet.world.order(fleet.north, &holds_of_a_and_c()).unwrap();
+    fleet.world.begin_order(fleet.north, &holds_of_a_and_c());
     fleet.world.run_for(20_000);
     assert!(fleet.world.status(fleet.south).unwrap().exchange.deferred[0].durable);
     fleet.world.run_for(60_000);
@@ -105,12 +105,13 @@ fn no_piece_of_a_tick_is_adopted_while_its_writer_has_the_cause() {
 }
 
 #[test]
-fn a_tick_has_one_copy_while_only_its_plant_has_a_cause() {
+fn a_tick_is_not_called_copied_while_only_its_plant_has_a_cause() {
     let Fleet { mut world, north, .. } = with_slow_cause();
     assert!(world.order(north, &hold("C")).unwrap().copies >= 2, "it does not build on the shift");
-    assert_eq!(world.order(north, &hold("A")).unwrap().copies, 1);
-    world.run_for(60_000);
-    assert!(world.order(north, &hold("A")).unwrap().copies >= 2);
+    let pending = world.begin_order(north, &hold("A"));
+    world.run_for(15_000);
+    assert!(pending.poll().is_none());
+    assert!(world.wait(pending).unwrap().copies >= 2);
 }
 
 #[test]

@@ -5,8 +5,8 @@
 //! list follows the *empty list*, which stands for the whole fleet and whose quorum is a majority.
 
 use super::Core;
-use std::collections::BTreeSet;
-use twinlaw_exchange::{KnownPlant, PlantLink};
+use super::reach::Neighbour;
+use twinlaw_exchange::KnownPlant;
 use twinlaw_history::{Item, Role, Tip, WriterId};
 use twinlaw_store::limits::KEEPER_LISTS_MAX;
 
@@ -14,8 +14,9 @@ use twinlaw_store::limits::KEEPER_LISTS_MAX;
 pub(super) const KEEPERS_MAX: usize = 4;
 /// A start can do without one keeper of a list this long. No list shrinks below it for want of plants in reach.
 const KEEPERS_WITH_SPARE: usize = 3;
-/// The least time between declarations that only bring better keepers.
-const IMPROVE_MS: u64 = 1_000;
+/// The least time between declarations that only bring better keepers. It doubles while they follow each other closely.
+const IMPROVE_MS_MIN: u64 = 500;
+const IMPROVE_MS_MAX: u64 = 16_000;
 
 type List = Vec<WriterId>;
 
@@ -27,6 +28,11 @@ pub(in crate::core) fn quorum(keepers: usize) -> usize {
 /// How many of this many other plants must have a first list.
 pub(in crate::core) fn majority(plants: usize) -> usize {
     plants / 2 + 1
+}
+
+/// Whether `--keeper` allows the plant of this name.
+pub(super) fn may_keep(allowed: &[String], name: &str) -> bool {
+    allowed.is_empty() || allowed.iter().any(|named| named == name)
 }
 
 /// What one tick declares. It repeats the lists that have yet to give way, so that a restart does not forget them.
@@ -49,6 +55,8 @@ pub(super) struct Lists {
     /// The tick in which this start of the plant declared that list, if it has.
     pub declared_in: Option<Tip>,
     pub declared_ms: u64,
+    /// How long after that a list may be declared that is only better.
+    rest_ms: u64,
     /// This start's latest declaration, and whether it names outgoing lists.
     repeated_in: Option<Tip>,
     names_outgoing: bool,
@@ -68,9 +76,19 @@ impl Lists {
         self.now.outgoing.iter().chain([&self.now.keepers]).filter(|_| !self.waived)
     }
 
+    pub fn may_improve(&self, now_ms: u64) -> bool {
+        self.now.outgoing.is_empty() && now_ms >= self.declared_ms + self.rest_ms
+    }
+
     pub fn on_declared(&mut self, declared: Declaration, tip: Tip, now_ms: u64) {
         (self.repeated_in, self.names_outgoing, self.waived) = (Some(tip), !declared.outgoing.is_empty(), false);
         if self.declared_in.is_none() || declared.keepers != self.now.keepers {
+            let rest_ms = match now_ms - self.declared_ms {
+                since_ms if since_ms < self.rest_ms => self.rest_ms,
+                since_ms if since_ms < 4 * self.rest_ms => 2 * self.rest_ms,
+                _ => 0,
+            };
+            self.rest_ms = rest_ms.clamp(IMPROVE_MS_MIN, IMPROVE_MS_MAX);
             (self.now, self.declared_in, self.declared_ms) = (declared, Some(tip), now_ms);
         }
     }
@@ -80,7 +98,7 @@ impl Core {
     /// Takes over the lists that the chain has, as this plant becomes ready.
     pub(in crate::core) fn inherit_keepers(&mut self) {
         let (snapshot, keepers) = (self.replica.store().snapshot(), &mut self.plant.keepers);
-        (keepers.lists.waived, keepers.ready_ms) = (self.config.start_alone, self.now.steady_ms);
+        keepers.lists.waived = self.config.start_alone;
         let declared = snapshot.declaration(self.replica.identity().id()).filter(|_| !self.config.start_alone);
         if let Some((latest, outgoing)) = declared.and_then(|(_, lists)| lists.split_last()) {
             keepers.lists.now = Declaration { outgoing: outgoing.to_vec(), keepers: latest.clone() };
@@ -102,71 +120,72 @@ impl Core {
         }
     }
 
-    pub(super) fn may_keep(&self, name: &str) -> bool {
-        self.config.keepers.is_empty() || self.config.keepers.iter().any(|named| named == name)
-    }
-
-    /// The plants that could keep a tick now, best first.
-    pub(super) fn candidates(&self) -> Vec<PlantLink<'_>> {
+    /// The best plants that could keep a tick now, and those of the latest list that could. Each has the best first.
+    fn candidates(&self) -> (Vec<&Neighbour>, Vec<&Neighbour>) {
         let keepers = &self.plant.keepers;
-        let mut candidates: Vec<_> = (self.exchange.plants())
-            .filter(|plant| plant.responsive && !keepers.failed.contains(&plant.enrolment.id()))
-            .filter(|plant| plant.standing.vouches && self.may_keep(plant.enrolment.name()))
-            .collect();
+        let is_able = |it: &&Neighbour| it.responsive && it.vouches && it.may_keep && !keepers.failed.contains(&it.id);
+        let mut able: Vec<_> = keepers.reach.all().filter(is_able).collect();
+        // Plants that are all slow must not keep passing their keepers on to each other.
+        let minds_lateness = keepers.lists.may_improve(self.now.steady_ms);
+        if minds_lateness && able.iter().any(|plant| !keepers.late.contains(&plant.id)) {
+            able.retain(|plant| !keepers.late.contains(&plant.id));
+        }
         // Among equals each plant takes those after its own id, or a whole site would have the same keepers and replace them at once.
         let own = self.replica.identity().id();
-        candidates.sort_by_key(|plant| {
-            let id = plant.enrolment.id();
-            (keepers.late.contains(&id), !plant.ready, plant.round_trip_ms.unwrap_or(u64::MAX), id < own, id)
-        });
-        // A plant may have two links, and so may a clone of it.
-        let mut listed = BTreeSet::new();
-        candidates.retain(|plant| listed.insert(plant.enrolment.id()));
-        candidates
+        let rank = |it: &&Neighbour| {
+            (keepers.late.contains(&it.id), !it.ready, it.round_trip_ms.unwrap_or(u64::MAX), it.id < own, it.id)
+        };
+        let mut current: Vec<_> =
+            able.iter().copied().filter(|it| keepers.lists.now.keepers.contains(&it.id)).collect();
+        if able.len() > KEEPERS_MAX {
+            able.select_nth_unstable_by_key(KEEPERS_MAX, rank);
+            able.truncate(KEEPERS_MAX);
+        }
+        [&mut able, &mut current].into_iter().for_each(|plants| plants.sort_by_key(rank));
+        (able, current)
     }
 
-    /// A plant that is revoked, or replaced by a new enrolment of its name, will never be heard again.
+    /// A plant that is revoked, retired, or replaced by a new enrolment of its name, will never be heard again.
     fn is_gone(&self, id: WriterId) -> bool {
-        let snapshot = self.replica.store().snapshot();
-        let name = snapshot.enrolment(id).map(|enrolment| enrolment.name());
-        let mut namesakes = self.exchange.plants().filter(|plant| Some(plant.enrolment.name()) == name).peekable();
-        snapshot.is_revoked(id) || (namesakes.peek().is_some() && namesakes.all(|plant| plant.enrolment.id() != id))
+        self.exchange.is_gone(id) || self.plant.keepers.reach.is_replaced(id)
     }
 
     /// Whether a quorum of `list` passes `test`. Nothing waits for a plant that is gone.
     pub(super) fn has_quorum(&self, list: &[WriterId], test: impl Fn(WriterId) -> bool) -> bool {
         let members = self.plant.keepers.lists.members(list);
         let needed = if list.is_empty() { majority(members.len()) } else { quorum(members.len()) };
-        let (passed, others): (Vec<WriterId>, Vec<_>) = members.iter().partition(|id| test(**id));
-        passed.len() >= needed || passed.len() + others.into_iter().filter(|id| self.is_gone(*id)).count() >= needed
+        members.iter().filter(|id| test(**id) || self.is_gone(**id)).nth(needed - 1).is_some()
     }
 
-    /// Whether a tick could count as copied now, under the latest list or a new one.
-    pub(super) fn quorums_in_reach(&self) -> bool {
+    /// Whether a tick could count as copied now, under the latest list or a new one, with the plants that pass `test`.
+    pub(super) fn quorum_in_reach(&self, test: fn(&Neighbour) -> bool) -> bool {
         let keepers = &self.plant.keepers;
-        let in_reach = |id| {
-            !keepers.failed.contains(&id) && self.exchange.plants().any(|it| it.responsive && it.enrolment.id() == id)
-        };
+        let in_reach = |id| !keepers.failed.contains(&id) && keepers.reach.get(id).is_some_and(test);
         keepers.lists.in_force().all(|list| self.has_quorum(list, in_reach))
     }
 
     /// What the next tick should declare, if anything. An idle plant declares too: a list is made while the fleet is in
     /// reach, and a keeper that has gone is replaced so that the plant can start again without it.
-    pub(in crate::core) fn keepers_to_declare(&self, orders_queued: bool) -> Option<Declaration> {
-        let (keepers, lists) = (&self.plant.keepers, &self.plant.keepers.lists);
-        let busy = orders_queued || !keepers.uncopied.is_empty();
-        if !busy && self.now.steady_ms < self.plant.rest_until_ms {
+    pub(in crate::core) fn keepers_to_declare(&mut self, orders_queued: bool) -> Option<Declaration> {
+        let (now_ms, keepers) = (self.now.steady_ms, &mut self.plant.keepers);
+        let busy = orders_queued || keepers.uncopied() > 0;
+        if !busy && now_ms < self.plant.rest_until_ms {
             return None;
         }
+        let may_choose = std::mem::take(&mut keepers.has_looked);
+        let lists = &self.plant.keepers.lists;
         let Declaration { outgoing, keepers: latest } = &lists.now;
-        let has_room = outgoing.len() + 2 <= KEEPER_LISTS_MAX;
-        if let Some(next) = self.better_list(busy).filter(|_| has_room && self.quorums_in_reach()) {
+        let can_hand_over = || self.quorum_in_reach(|plant| plant.responsive);
+        if may_choose
+            && outgoing.len() + 2 <= KEEPER_LISTS_MAX
+            && let Some(next) = self.better_list(busy).filter(|_| can_hand_over())
+        {
             let outgoing = lists.in_force().filter(|list| **list != next).cloned().collect();
             return Some(Declaration { outgoing, keepers: next });
         }
         let due = match lists.declared_in {
             // Each start declares anew, since only a tick of its own shows what a keeper has of this branch.
-            None => !latest.is_empty() && (busy || !outgoing.is_empty()) && self.quorums_in_reach(),
+            None => !latest.is_empty() && (busy || !outgoing.is_empty()) && can_hand_over(),
             Some(_) => (lists.names_outgoing && outgoing.is_empty()) || (orders_queued && self.is_outranked()),
         };
         due.then(|| lists.now.clone())
@@ -181,27 +200,23 @@ impl Core {
 
     fn better_list(&self, busy: bool) -> Option<List> {
         let (keepers, latest) = (&self.plant.keepers, &self.plant.keepers.lists.now.keepers);
-        let mut candidates = self.candidates();
-        let prompt = candidates.iter().filter(|plant| !keepers.late.contains(&plant.enrolment.id())).count();
-        if prompt > 0 {
-            candidates.truncate(prompt);
-        }
-        let best = candidates.get(..candidates.len().clamp(1, KEEPERS_MAX))?;
-        let current: Vec<_> = candidates.iter().filter(|plant| latest.contains(&plant.enrolment.id())).collect();
+        let (best, current) = self.candidates();
+        best.first()?;
         let broken = current.len() < latest.len().max(1);
         let short = latest.len() < best.len().min(KEEPERS_WITH_SPARE);
-        let wants_more =
-            keepers.uncopied.iter().any(|it| it.submitted.order.min_copies() > Some(1 + current.len() as u32));
         // The slowest of the quorum sets the time to a receipt.
-        let cost_ms = |plant: &PlantLink<'_>| if plant.ready { plant.round_trip_ms.unwrap_or(1_000) } else { 1_000 };
+        let cost_ms = |plant: &Neighbour| if plant.ready { plant.round_trip_ms.unwrap_or(1_000) } else { 1_000 };
         let slowest = quorum(latest.len()) - 1;
-        let nearer = || busy && 2 * cost_ms(&best[slowest]) + 10 < cost_ms(current[slowest]);
-        let rested = wants_more || self.now.steady_ms >= keepers.lists.declared_ms + IMPROVE_MS;
-        if !(broken || short || (rested && (best.len() > current.len() || nearer()))) {
+        let nearer = || busy && 2 * cost_ms(best[slowest]) + 10 < cost_ms(current[slowest]);
+        let rested = keepers.lists.may_improve(self.now.steady_ms);
+        let longer =
+            || best.len() > current.len() && (rested || keepers.uncopied.most_copies_wanted() > 1 + current.len());
+        if !(broken || short || longer() || (rested && nearer())) {
             return None;
         }
-        let mut next: List = best.iter().map(|plant| plant.enrolment.id()).collect();
-        let stays = |id: &WriterId| !next.contains(id) && !self.is_gone(*id) && self.may_keep(&self.plant_name(*id));
+        let mut next: List = best.iter().map(|plant| plant.id).collect();
+        let may_stay = |id: WriterId| may_keep(&self.config.keepers, &self.plant_name(id));
+        let stays = |id: &WriterId| !next.contains(id) && !self.is_gone(*id) && may_stay(*id);
         let absent: List = latest.iter().copied().filter(stays).collect();
         if next.len() + absent.len() >= KEEPERS_WITH_SPARE {
             // With one plant in reach no list of this length can count a tick, so the present one may as well stay.

@@ -4,25 +4,19 @@
 //! of fewer than three, and a plant that starts hears from enough of them to meet any such quorum. A keeper may have only
 //! shelved the tick, so its causes must be in some other plant's log as well.
 
+mod answers;
 mod lists;
+mod reach;
 
 pub(super) use lists::{Declaration, majority, quorum};
 
-use super::queue::Submitted;
-use super::{Core, OrderAnswer};
-use crate::{Code, Decision, Error, Result, WaitingOrder};
-use lists::{KEEPERS_MAX, Lists};
+use super::Core;
+use answers::Uncopied;
+use lists::Lists;
+use reach::Reach;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_history::{Tip, WriterId};
 
-/// A keeper that has not answered for this long, beyond its round trip, is passed over if there are others.
-const LATE_MS: u64 = 250;
-/// The longest that an answer waits for copies.
-const COPY_MS_MAX: u64 = 2_000;
-/// How often a keeper that has not answered is asked again, in case it missed the tick.
-const ASK_MS: u64 = 100;
-/// How often answers that wait are looked at while no keeper says anything.
-const LOOK_MS: u64 = 10;
 const KEPT_TIPS_MAX: usize = 4;
 
 /// A plant, and the seal of one of its ticks.
@@ -39,46 +33,57 @@ enum Depth {
 /// What the declared keepers have of one tick.
 struct Holders {
     on_disk: Vec<WriterId>,
+    /// They are a quorum, of a list that has taken effect.
+    quorate: bool,
     /// How many plants are known to have both it and its causes. They need not be the same plants.
     copies: usize,
-}
-
-struct Uncopied {
-    submitted: Submitted,
-    decision: Decision,
-    since_ms: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Keepers {
     lists: Lists,
-    /// When this plant became ready.
-    ready_ms: u64,
+    reach: Reach,
     /// The latest tips that each plant has said it has, by keeper and writer.
     kept: BTreeMap<(WriterId, WriterId, Depth), VecDeque<Tip>>,
-    /// Keepers that were late, and those that never answered, until they next do.
+    /// Some plant has said that, or some answer has begun to wait, since the answers were last looked at.
+    has_news: bool,
+    /// Keepers that were late, and plants that cannot take ticks, until they next say that they have one.
     late: BTreeSet<WriterId>,
     failed: BTreeSet<WriterId>,
-    uncopied: VecDeque<Uncopied>,
+    /// The plants that are asked for a copy while no quorum is in reach.
+    stand_ins: Vec<WriterId>,
+    uncopied: Uncopied,
     latest: Option<Tip>,
-    asked_ms: u64,
+    ask_ms: u64,
     look_ms: u64,
+    /// The plants have been looked at since keepers were last chosen.
+    has_looked: bool,
 }
 
 impl Keepers {
     /// The plants that should say when they have a tick.
     pub fn answering(&self) -> Vec<WriterId> {
         let Declaration { outgoing, keepers } = &self.lists.now;
-        outgoing.iter().flat_map(|list| self.lists.members(list)).chain(keepers).copied().collect()
+        outgoing
+            .iter()
+            .flat_map(|list| self.lists.members(list))
+            .chain(keepers)
+            .chain(&self.stand_ins)
+            .copied()
+            .collect()
     }
 
     pub fn uncopied(&self) -> usize {
-        self.uncopied.len()
+        self.uncopied.orders()
+    }
+
+    pub fn wake_ms(&self) -> Option<u64> {
+        (self.uncopied() > 0).then_some(self.look_ms)
     }
 
     /// Whether an answer waits for a tick by this writer.
     pub fn awaits(&self, writer: WriterId) -> bool {
-        self.uncopied.iter().any(|uncopied| uncopied.decision.writer == writer)
+        self.uncopied.ticks().any(|(of, _)| of == writer)
     }
 
     pub fn kept(&mut self, keeper: WriterId, (writer, tip): Tick, admitted: bool) {
@@ -87,9 +92,14 @@ impl Keepers {
             tips.push_front(tip);
             tips.truncate(KEPT_TIPS_MAX);
         }
-        self.look_ms = 0;
+        self.has_news = true;
         self.late.remove(&keeper);
         self.failed.remove(&keeper);
+    }
+
+    /// A plant has said that it cannot take a tick, as when its disk is full.
+    pub fn cannot_keep(&mut self, keeper: WriterId) {
+        self.failed.insert(keeper);
     }
 
     pub fn on_tick(&mut self, tip: Tip, declared: Option<Declaration>, now_ms: u64) {
@@ -99,38 +109,40 @@ impl Keepers {
 }
 
 impl Core {
-    /// How many plants could keep a tick now, or are about to vouch for this one, as after a first meeting.
-    fn possible_keepers(&self) -> usize {
-        if !self.quorums_in_reach() {
-            return 0;
+    pub(super) fn advance_keepers(&mut self) {
+        let is_due = self.now.steady_ms >= self.plant.keepers.look_ms;
+        if is_due {
+            self.plant.keepers.look_ms = self.now.steady_ms + self.config.tuning.keepers_look_ms;
+            self.look_at_plants();
         }
-        let keepers = &self.plant.keepers;
-        let is_new = |greeted_ms: u64| self.now.steady_ms < greeted_ms.max(keepers.ready_ms) + COPY_MS_MAX;
-        let possible = (self.exchange.plants())
-            .filter(|plant| plant.responsive && !keepers.failed.contains(&plant.enrolment.id()))
-            .filter(|plant| self.may_keep(plant.enrolment.name()))
-            .filter(|plant| plant.standing.vouches || is_new(plant.greeted_ms));
-        possible.map(|plant| plant.enrolment.id()).collect::<BTreeSet<_>>().len().min(KEEPERS_MAX)
+        if std::mem::take(&mut self.plant.keepers.has_news) || is_due {
+            self.retire_outgoing();
+            self.answer_copied();
+        }
+        // A plant with no quorum must not make each order wait for the next look.
+        if is_due || (self.plant.keepers.uncopied.has_unseen() && self.possible_copies(|_| true) < 2) {
+            if !is_due {
+                self.look_at_plants();
+            }
+            self.answer_uncopied();
+        }
+        if is_due && self.now.steady_ms >= self.plant.keepers.ask_ms {
+            self.ask_silent_keepers();
+        }
     }
 
-    pub(super) fn check_copies_in_reach(&self, order: &WaitingOrder) -> Result<()> {
-        let Some(wanted) = order.min_copies().filter(|wanted| *wanted > 1) else { return Ok(()) };
-        let possible = 1 + self.possible_keepers();
-        if wanted as usize <= possible {
-            return Ok(());
-        }
-        let detail =
-            format!("{wanted} copies were asked for, and only {possible} can be made now; the order was not taken");
-        Err(Error::new(Code::TooFewCopies, detail))
-    }
-
-    pub(super) fn await_copies(&mut self, submitted: Submitted, decision: Decision) {
-        if submitted.reply.is_none() {
-            return;
-        }
-        self.plant.keepers.look_ms = 0;
-        // A retry may have its receipt in another plant's tick. This plant must not start without that one either.
-        self.plant.keepers.uncopied.push_back(Uncopied { submitted, decision, since_ms: self.now.steady_ms });
+    fn look_at_plants(&mut self) {
+        let (keepers, allowed) = (&mut self.plant.keepers, &self.config.keepers);
+        let may_keep = |name: &str| lists::may_keep(allowed, name);
+        let (links, counted) = (self.exchange.plants(), self.exchange.counted_plants());
+        let relinked = keepers.reach.look(links, counted, may_keep, self.now.steady_ms);
+        // A keeper that comes back may have lost its disk, so what it said before no longer counts.
+        let stays = |keeper: &WriterId| !relinked.contains(keeper) && keepers.reach.get(*keeper).is_some();
+        keepers.kept.retain(|(keeper, ..), _| stays(keeper));
+        keepers.late.retain(stays);
+        keepers.failed.retain(stays);
+        keepers.has_looked = true;
+        self.count_fleet();
     }
 
     fn own(&self, tip: Tip) -> Tick {
@@ -142,100 +154,47 @@ impl Core {
     }
 
     fn has_at(&self, depth: Depth, keeper: WriterId, (writer, wanted): Tick) -> bool {
-        let descends = |kept: Tip| self.replica.store().snapshot().descends(writer, kept, wanted);
-        let covers = |kept: &Tip| *kept == wanted || (kept.number > wanted.number && descends(*kept).unwrap_or(false));
-        self.plant.keepers.kept.get(&(keeper, writer, depth)).is_some_and(|kept| kept.iter().any(covers))
+        let Some(kept) = self.plant.keepers.kept.get(&(keeper, writer, depth)) else { return false };
+        let descends = |kept: Tip| self.replica.store().snapshot().descends(writer, kept, wanted).unwrap_or(false);
+        kept.contains(&wanted) || kept.iter().any(|kept| kept.number > wanted.number && descends(*kept))
     }
 
     /// A keeper counts only if it also has the tick that declared it.
     fn holders(&self, tick: Tick) -> Holders {
         let lists = &self.plant.keepers.lists;
         let is_declared = |keeper: WriterId| lists.declared_in.is_some_and(|tip| self.has(keeper, self.own(tip)));
-        let on_disk: Vec<_> = lists
-            .now
-            .keepers
-            .iter()
-            .copied()
-            .filter(|keeper| self.has(*keeper, tick) && is_declared(*keeper))
-            .collect();
+        let keepers = lists.now.keepers.iter().copied();
+        let on_disk: Vec<_> = keepers.filter(|keeper| self.has(*keeper, tick) && is_declared(*keeper)).collect();
         let copies = match on_disk.iter().filter(|keeper| self.has_at(Depth::Admitted, **keeper, tick)).count() {
             0 => 1 + usize::from(!on_disk.is_empty() && self.exchange.has_shared_causes(tick.1)),
             admitted => 1 + admitted,
         };
-        Holders { on_disk, copies }
+        let quorate = lists.now.outgoing.is_empty() && on_disk.len() >= quorum(lists.now.keepers.len());
+        Holders { on_disk, quorate, copies }
     }
 
     fn retire_outgoing(&mut self) {
         let lists = &self.plant.keepers.lists;
         let Some(declared_in) = lists.declared_in.filter(|_| !lists.now.outgoing.is_empty()) else { return };
-        let mut outgoing = lists.now.outgoing.clone();
+        // A first list must not take effect on a majority of a fleet that has grown since the last look.
+        self.count_fleet();
+        let mut outgoing = self.plant.keepers.lists.now.outgoing.clone();
         outgoing.retain(|list| !self.has_quorum(list, |keeper| self.has(keeper, self.own(declared_in))));
         self.plant.keepers.lists.now.outgoing = outgoing;
     }
 
-    pub(super) fn answer_copied(&mut self) {
-        let now_ms = self.now.steady_ms;
-        self.count_fleet();
-        self.retire_outgoing();
-        if now_ms >= self.plant.keepers.asked_ms + ASK_MS {
-            self.plant.keepers.asked_ms = now_ms;
-            self.ask_silent_keepers();
-        }
-        if self.plant.keepers.uncopied.is_empty() || now_ms < self.plant.keepers.look_ms {
-            return;
-        }
-        self.plant.keepers.look_ms = now_ms + LOOK_MS;
-        let candidates: BTreeMap<_, _> =
-            self.candidates().iter().map(|it| (it.enrolment.id(), it.round_trip_ms.unwrap_or(0))).collect();
-        let hopeless = self.possible_keepers() == 0;
-        let mut known: Option<(Tick, Holders)> = None;
-        for uncopied in std::mem::take(&mut self.plant.keepers.uncopied) {
-            let tip = (uncopied.decision.writer, uncopied.decision.tip);
-            let holders =
-                known.take().filter(|(of, _)| *of == tip).map_or_else(|| self.holders(tip), |(_, holders)| holders);
-            let keepers = &mut self.plant.keepers;
-            let asked = uncopied.submitted.order.min_copies().unwrap_or(0) as usize;
-            let Holders { on_disk, copies } = &holders;
-            let quorate =
-                keepers.lists.now.outgoing.is_empty() && on_disk.len() >= quorum(keepers.lists.now.keepers.len());
-            let copied = quorate && *copies >= asked.max(2);
-            let timed_out = now_ms >= uncopied.since_ms + COPY_MS_MAX;
-            let waited_ms = now_ms - uncopied.since_ms.max(keepers.lists.declared_ms);
-            for keeper in keepers.lists.now.keepers.iter().filter(|keeper| !copied && !on_disk.contains(keeper)) {
-                if waited_ms >= LATE_MS + candidates.get(keeper).unwrap_or(&0) {
-                    keepers.late.insert(*keeper);
-                }
-                if timed_out && keepers.late.contains(keeper) {
-                    keepers.failed.insert(*keeper);
-                }
-            }
-            if copied || timed_out || hopeless {
-                // A start without its disk might miss a tick that fewer than a quorum have, so theirs do not count.
-                finish(uncopied.submitted, uncopied.decision, if quorate { *copies as u32 } else { 1 });
-            } else {
-                keepers.uncopied.push_back(uncopied);
-            }
-            known = Some((tip, holders));
-        }
-    }
-
+    /// A keeper may have missed a push, or its answer may have been lost with a link.
     fn ask_silent_keepers(&mut self) {
-        let (now_ms, linked) =
-            (self.now.steady_ms, self.exchange.plants().map(|it| it.enrolment.id()).collect::<BTreeSet<_>>());
-        let keepers = &mut self.plant.keepers;
-        // A keeper that comes back may have lost its disk, so what it said before no longer counts.
-        keepers.kept.retain(|(keeper, ..), _| linked.contains(keeper));
-        keepers.late.retain(|keeper| linked.contains(keeper));
-        keepers.failed.retain(|keeper| linked.contains(keeper));
-        let keepers = &self.plant.keepers;
+        let (now_ms, keepers) = (self.now.steady_ms, &self.plant.keepers);
         let (latest, declared_in) =
             (keepers.latest.map(|tip| self.own(tip)), keepers.lists.declared_in.map(|tip| self.own(tip)));
-        let mut asks: BTreeSet<_> = keepers.late.iter().filter_map(|keeper| Some((*keeper, latest?))).collect();
+        let passed_over = keepers.late.union(&keepers.failed);
+        let mut asks: BTreeSet<_> = passed_over.filter_map(|keeper| Some((*keeper, latest?))).collect();
         let outgoing = keepers.lists.now.outgoing.iter().flat_map(|list| keepers.lists.members(list));
         let unanswered = |(keeper, tick): &(WriterId, Tick)| !self.has(*keeper, *tick);
         asks.extend(outgoing.filter_map(|keeper| Some((*keeper, declared_in?))).filter(unanswered));
-        let overdue = keepers.uncopied.iter().filter(|uncopied| now_ms >= uncopied.since_ms + ASK_MS / 2);
-        let ticks: BTreeSet<_> = overdue.map(|uncopied| (uncopied.decision.writer, uncopied.decision.tip)).collect();
+        let ask_ms = self.config.tuning.keepers_ask_ms;
+        let ticks: BTreeSet<_> = keepers.uncopied.waiting_since(now_ms.saturating_sub(ask_ms / 2)).collect();
         // A chain's last tick answers for those before it, unless it has forked.
         for chain in Vec::from_iter(ticks).chunk_by(|a, b| a.0 == b.0) {
             for tick in [chain[0], chain[chain.len() - 1]] {
@@ -245,21 +204,11 @@ impl Core {
                 for keeper in keepers.lists.now.keepers.iter().filter(|keeper| !is_done(keeper)) {
                     asks.extend([Some(tick), declared_in].into_iter().flatten().map(|tick| (*keeper, tick)));
                 }
+                asks.extend(keepers.stand_ins.iter().map(|plant| (*plant, tick)).filter(unanswered));
             }
         }
+        // Keepers that are slow are not helped by being asked often.
+        self.plant.keepers.ask_ms = now_ms + ask_ms.max(keepers.uncopied.longest_wait_ms(now_ms) / 8).min(10 * ask_ms);
         asks.into_iter().for_each(|(keeper, tip)| self.exchange.ask_keeper(keeper, tip));
     }
-}
-
-fn finish(submitted: Submitted, decision: Decision, copies: u32) {
-    let result = match submitted.order.min_copies() {
-        Some(wanted) if copies < wanted => Err(Error::new(
-            Code::TooFewCopies,
-            format!(
-                "the order has a receipt, but on {copies} of the {wanted} plants asked for; retry it with the same key"
-            ),
-        )),
-        _ => Ok(OrderAnswer { decision, copies, waited: submitted.waited }),
-    };
-    submitted.answer(result);
 }

@@ -1,0 +1,214 @@
+//! Orders that have a receipt, and how long each waits for its copies.
+//!
+//! Slow keepers cost time and not copies: while a quorum is in reach and can write, the answer waits for it. With no
+//! such quorum it waits for any one plant, and says `copies: 1` all the same, since a start could miss that plant.
+
+use super::lists::KEEPERS_MAX;
+use super::reach::Neighbour;
+use super::{Holders, Tick};
+use crate::core::queue::Submitted;
+use crate::core::{Core, OrderAnswer};
+use crate::{Code, Decision, Error, Result, WaitingOrder};
+use std::collections::{BTreeMap, VecDeque};
+
+/// The longest that an answer waits for copies.
+const COPY_MS_MAX: u64 = 30_000;
+/// The longest that it waits for a plant that is still catching up, which may take that plant minutes.
+const STARTING_MS_MAX: u64 = 2_000;
+/// How many plants are asked for a copy while no quorum is in reach.
+const STAND_INS: usize = 2;
+
+/// The answers that wait for one tick.
+struct Group {
+    tick: Tick,
+    since_ms: u64,
+    orders: Vec<(Submitted, Decision)>,
+}
+
+#[derive(Default)]
+pub(super) struct Uncopied {
+    /// The oldest first.
+    groups: VecDeque<Group>,
+    orders: usize,
+    /// A group has come since it was last asked whether waiting is of any use.
+    has_unseen: bool,
+}
+
+impl Uncopied {
+    pub fn orders(&self) -> usize {
+        self.orders
+    }
+
+    pub fn has_unseen(&self) -> bool {
+        self.has_unseen && self.orders > 0
+    }
+
+    pub fn ticks(&self) -> impl Iterator<Item = Tick> {
+        self.waiting_since(u64::MAX)
+    }
+
+    pub fn waiting_since(&self, since_ms: u64) -> impl Iterator<Item = Tick> {
+        self.groups.iter().take_while(move |group| group.since_ms <= since_ms).map(|group| group.tick)
+    }
+
+    pub fn longest_wait_ms(&self, now_ms: u64) -> u64 {
+        self.groups.front().map_or(0, |group| now_ms - group.since_ms)
+    }
+
+    pub fn most_copies_wanted(&self) -> usize {
+        self.groups.iter().flat_map(|group| &group.orders).map(|(submitted, _)| wanted(submitted)).max().unwrap_or(0)
+    }
+}
+
+fn wanted(submitted: &Submitted) -> usize {
+    submitted.order.min_copies().unwrap_or(0) as usize
+}
+
+impl Core {
+    pub(in crate::core) fn check_copies_in_reach(&mut self, order: &WaitingOrder) -> Result<()> {
+        let Some(wanted) = order.min_copies().filter(|wanted| *wanted > 1) else { return Ok(()) };
+        if wanted as usize > self.possible_copies(|_| true) {
+            self.look_at_plants();
+        }
+        let possible = self.possible_copies(|_| true);
+        if wanted as usize <= possible {
+            return Ok(());
+        }
+        let detail =
+            format!("{wanted} copies were asked for, and only {possible} can be made now; the order was not taken");
+        Err(Error::new(Code::TooFewCopies, detail))
+    }
+
+    /// How many copies could count, with only the plants that pass `test`.
+    pub(super) fn possible_copies(&self, test: fn(&Neighbour) -> bool) -> usize {
+        let keepers = &self.plant.keepers;
+        let possible = keepers.reach.all().filter(|it| it.may_keep && test(it) && !keepers.failed.contains(&it.id));
+        1 + if self.quorum_in_reach(test) { possible.take(KEEPERS_MAX).count() } else { 0 }
+    }
+
+    pub(in crate::core) fn await_copies(&mut self, submitted: Submitted, decision: Decision) {
+        if submitted.reply.is_none() {
+            return;
+        }
+        // A retry may have its receipt in another plant's tick. This plant must not start without that one either.
+        let (tick, since_ms) = ((decision.writer, decision.tip), self.now.steady_ms);
+        let (keepers, order) = (&mut self.plant.keepers, (submitted, decision));
+        match keepers.uncopied.groups.back_mut().filter(|group| (group.tick, group.since_ms) == (tick, since_ms)) {
+            Some(group) => group.orders.push(order),
+            None => keepers.uncopied.groups.push_back(Group { tick, since_ms, orders: vec![order] }),
+        }
+        (keepers.has_news, keepers.uncopied.has_unseen) = (true, true);
+        keepers.uncopied.orders += 1;
+    }
+
+    /// Lets `settle` take orders out of each group in turn.
+    fn settle_groups(&mut self, mut settle: impl FnMut(&mut Core, &mut Group)) {
+        let mut groups = std::mem::take(&mut self.plant.keepers.uncopied.groups);
+        groups.retain_mut(|group| {
+            let before = group.orders.len();
+            settle(self, group);
+            self.plant.keepers.uncopied.orders -= before - group.orders.len();
+            !group.orders.is_empty()
+        });
+        self.plant.keepers.uncopied.groups = groups;
+    }
+
+    /// Answers the orders that have all the copies that they can expect.
+    pub(super) fn answer_copied(&mut self) {
+        // Thousands of ticks may wait, and none is likely to have a quorum while an earlier one of its chain has not.
+        let mut first_lacking = BTreeMap::new();
+        self.settle_groups(|core, group| {
+            let (writer, tip) = group.tick;
+            if first_lacking.get(&writer).is_some_and(|number| *number < tip.number) {
+                return;
+            }
+            let Holders { quorate, copies, .. } = core.holders(group.tick);
+            if !quorate {
+                first_lacking.insert(writer, tip.number);
+            }
+            let copied = group.orders.extract_if(.., |(submitted, _)| quorate && copies >= wanted(submitted).max(2));
+            copied.for_each(|order| finish(order, copies));
+        });
+        let has_stand_ins = !self.plant.keepers.stand_ins.is_empty();
+        self.plant.keepers.uncopied.has_unseen |= has_stand_ins;
+    }
+
+    /// Answers the orders for which waiting is of no more use, and notes which keepers are late.
+    pub(super) fn answer_uncopied(&mut self) {
+        let now_ms = self.now.steady_ms;
+        self.plant.keepers.uncopied.has_unseen = false;
+        self.note_late_keepers();
+        self.choose_stand_ins();
+        let possible = [self.possible_copies(|_| true), self.possible_copies(|plant| plant.ready)];
+        self.settle_groups(|core, group| {
+            let waited_ms = now_ms - group.since_ms;
+            let (is_patient, timed_out) = (waited_ms < STARTING_MS_MAX, waited_ms >= COPY_MS_MAX);
+            let possible = possible[usize::from(!is_patient)];
+            let is_hopeless = |submitted: &Submitted| possible < wanted(submitted).max(2);
+            if !timed_out && !group.orders.iter().any(|(submitted, _)| is_hopeless(submitted)) {
+                return;
+            }
+            let (holders, keepers) = (core.holders(group.tick), &core.plant.keepers);
+            let may_take = |id: &_| keepers.reach.get(*id).is_some_and(|plant| is_patient || plant.ready);
+            let asked = || keepers.stand_ins.iter().chain(&keepers.lists.now.keepers);
+            let is_coming = keepers.stand_ins.iter().any(may_take) && !asked().any(|id| core.has(*id, group.tick));
+            // A start without its disk might miss a tick that fewer than a quorum have, so theirs do not count.
+            let copies = if holders.quorate { holders.copies } else { 1 };
+            for order in
+                group.orders.extract_if(.., |(submitted, _)| timed_out || (is_hopeless(submitted) && !is_coming))
+            {
+                if holders.quorate || possible < 2 || wanted(&order.0) > 1 {
+                    finish(order, copies);
+                } else {
+                    let detail = "the order has a receipt, but this plant's keepers have not saved it within 30 s; \
+                        retry it with the same key";
+                    order.0.answer(Err(Error::new(Code::TooFewCopies, detail)));
+                }
+            }
+        });
+    }
+
+    fn note_late_keepers(&mut self) {
+        let (now_ms, keepers) = (self.now.steady_ms, &self.plant.keepers);
+        let Some(oldest) = keepers.uncopied.groups.front() else { return };
+        let waited_ms = now_ms - oldest.since_ms.max(keepers.lists.declared_ms);
+        let is_late = |plant: &&Neighbour| {
+            waited_ms >= self.config.tuning.keeper_late_ms + plant.round_trip_ms.unwrap_or(0)
+                && !self.has(plant.id, oldest.tick)
+        };
+        let in_reach = keepers.lists.now.keepers.iter().filter_map(|id| keepers.reach.get(*id));
+        let late: Vec<_> = in_reach.filter(is_late).map(|plant| plant.id).collect();
+        // No later order waits for a plant that has shown that it is far behind.
+        let is_behind = |plant: &&Neighbour| {
+            !plant.ready && now_ms >= oldest.since_ms + STARTING_MS_MAX && !self.has(plant.id, oldest.tick)
+        };
+        let behind: Vec<_> = keepers.reach.all().filter(is_behind).map(|plant| plant.id).collect();
+        self.plant.keepers.late.extend(late);
+        self.plant.keepers.failed.extend(behind);
+    }
+
+    /// While no list is working, the nearest plants are asked for each tick. They take it, or say that they cannot.
+    fn choose_stand_ins(&mut self) {
+        let keepers = &self.plant.keepers;
+        let is_working = self.quorum_in_reach(|plant| plant.ready && plant.responsive && plant.vouches);
+        let mut able = Vec::<&Neighbour>::new();
+        if !is_working || keepers.lists.now.keepers.is_empty() || keepers.lists.declared_in.is_none() {
+            able.extend(keepers.reach.all().filter(|plant| !keepers.failed.contains(&plant.id)));
+            able.sort_by_key(|plant| (!plant.responsive, !plant.ready, plant.round_trip_ms.unwrap_or(u64::MAX)));
+        }
+        self.plant.keepers.stand_ins = able.iter().take(STAND_INS).map(|plant| plant.id).collect();
+    }
+}
+
+fn finish((submitted, decision): (Submitted, Decision), copies: usize) {
+    let result = match wanted(&submitted) {
+        wanted if copies < wanted => Err(Error::new(
+            Code::TooFewCopies,
+            format!(
+                "the order has a receipt, but on {copies} of the {wanted} plants asked for; retry it with the same key"
+            ),
+        )),
+        _ => Ok(OrderAnswer { decision, copies: copies as u32, waited: submitted.waited }),
+    };
+    submitted.answer(result);
+}

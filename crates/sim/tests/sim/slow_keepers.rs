@@ -1,0 +1,56 @@
+//! Slow keepers cost time and not copies.
+
+use crate::keepers::{fleet, hold};
+use twinlaw_runtime::Code;
+
+#[test]
+fn an_order_waits_for_keepers_that_stall() {
+    let (mut world, plant, others) = fleet::<4>();
+    others.iter().for_each(|other| world.pause(*other, 4_000));
+    world.run_for(2_000);
+    assert!(world.order(plant, &hold("second")).unwrap().copies >= 3);
+}
+
+#[test]
+fn keepers_that_answer_but_do_not_save_in_thirty_seconds_give_an_error_and_the_retry_has_its_copies() {
+    let (mut world, plant, _) = fleet::<3>();
+    // The tick is too large to be pushed, and takes minutes to fetch.
+    let mut rng = fastrand::Rng::with_seed(1);
+    let step = |index| {
+        let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(1_000).collect();
+        serde_json::json!({"kind": "hold", "part": format!("P{index}"), "ref": "H", "text": text})
+    };
+    let order = serde_json::json!({"key": "large", "by": "quality", "steps": Vec::from_iter((0..2_000).map(step))});
+    world.timing.bytes_per_ms = 20;
+    let began_ms = world.now_ms();
+    assert_eq!(world.order(plant, &order.to_string()).unwrap_err().kind(), Code::TooFewCopies);
+    assert!((30_000..31_000).contains(&(world.now_ms() - began_ms)));
+    world.run_for(200_000);
+    assert!(world.order(plant, &order.to_string()).unwrap().copies >= 3);
+}
+
+#[test]
+fn keepers_that_cannot_write_hold_up_no_order() {
+    let (mut world, plant, others) = fleet::<3>();
+    others.iter().for_each(|other| world.disk(*other).fail_after(0));
+    for key in ["second", "third"] {
+        let began_ms = world.now_ms();
+        assert_eq!(world.order(plant, &hold(key)).unwrap().copies, 1);
+        assert!(world.now_ms() - began_ms < 1_000);
+    }
+    others.iter().for_each(|other| world.heal_disk(*other));
+    world.run_for(5_000);
+    assert!(world.order(plant, &hold("fourth")).unwrap().copies >= 3);
+}
+
+#[test]
+fn with_no_quorum_an_order_is_on_some_other_plant_before_its_answer() {
+    let (mut world, plant, others) = fleet::<7>();
+    let keepers = world.replica(plant).store().snapshot().keepers(world.identity(plant).id()).unwrap().to_vec();
+    let spare = others.into_iter().find(|other| !keepers.contains(&world.identity(*other).id())).unwrap();
+    world.isolate(&[plant, spare]);
+    world.run_for(10_000);
+    world.pause(spare, 1_000);
+    assert_eq!(world.order(plant, &hold("second")).unwrap().copies, 1);
+    assert_eq!(world.read(spare, "second").unwrap()["status"], "held");
+}
