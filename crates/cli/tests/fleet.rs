@@ -129,3 +129,40 @@ fn three_hosts_pass_though_one_is_killed_and_started_again() {
     let (passed, output) = start(report).finish();
     assert!(!passed && output.contains("127.0.0.2 did not finish"), "{output}");
 }
+
+fn figure(report: &Value, key: &str) -> f64 {
+    report["figures"].as_array().unwrap().iter().find(|figure| figure["key"] == key).unwrap()["value"].as_f64().unwrap()
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_run_on_one_machine_imitates_distance_a_split_and_a_lost_plant() {
+    let folder = tempfile::tempdir().unwrap();
+    let shape = "--plants 6 --tablets 6 --patches 1000 --order-rate 50 --duration-s 8";
+    let words = format!("fleet {shape} --sites 3 --split-s 1 3 --kill-s 5 6 --json");
+    let (passed, output) = Running::start(folder.path(), &words).finish();
+    assert!(passed, "{output}");
+    let report: Value = serde_json::from_str(&output).unwrap();
+    // Only lower bounds, which no slow machine can break: each hold has a plant that is 105 ms away.
+    assert!(figure(&report, "hold_p50") >= 0.105, "{output}");
+    assert!(figure(&report, "converged") > 0.0 && figure(&report, "lost_catch_up_max") >= 0.105, "{output}");
+}
+
+#[test]
+fn runs_with_other_rates_start_from_one_prepared_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |more: &str| {
+        let words = format!("fleet --plants 2 --patches 500 --order-rate 20 --duration-s 2 {more}");
+        let running = Running::start(folder.path(), &words);
+        let log = running.1.reopen().unwrap();
+        (running.finish().0, std::io::read_to_string(log).unwrap())
+    };
+    let (passed, log) = run("--tablets 2 --prepared kept --data played");
+    assert!(passed && log.contains("of earlier history"), "{log}");
+    let (passed, log) = run("--tablets 2 --prepared kept --rate-factor 2 --storm");
+    assert!(passed && !log.contains("of earlier history"), "{log}");
+    for (more, cause) in [("--tablets 3 --prepared kept", "differs"), ("--tablets 2 --prepared played", "was played")] {
+        let (passed, log) = run(more);
+        assert!(!passed && log.contains(cause), "{log}");
+    }
+}

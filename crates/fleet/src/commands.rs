@@ -4,13 +4,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 
+use crate::capacity;
 use crate::host::{Interrupted, Share};
 use crate::plan::{Checking, Plan};
 use crate::records;
 use crate::report::{Faults, Output, Report};
+use crate::rig::Rig;
 use crate::scratch::Scratch;
 use crate::workload::Shape;
 
@@ -28,8 +29,16 @@ pub struct FleetArgs {
     /// Keep the nodes' folders and logs in this new folder [default: a temporary one, removed at the end]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Start from a copy of this folder, which is prepared first if it is new
+    #[arg(long, value_name = "DIR")]
+    prepared: Option<PathBuf>,
+    /// Play the run again and again, to find the greatest --rate-factor at which service stays sound
+    #[arg(long, conflicts_with_all = ["rate_factor", "storm", "split_s", "kill_s", "data", "records", "plot"])]
+    find_capacity: bool,
     #[command(flatten)]
     shape: Shape,
+    #[command(flatten)]
+    rig: Rig,
     #[command(flatten)]
     checking: Checking,
     #[command(flatten)]
@@ -96,11 +105,14 @@ struct ShareArgs {
     /// The folder for this host's nodes and their logs; it is kept
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// Fill a new --data with a copy of this folder, which `prepare` made for a plan of the same size and hosts
+    #[arg(long, value_name = "DIR")]
+    prepared: Option<PathBuf>,
 }
 
 impl ShareArgs {
     fn open(&self, binary: &Path) -> Result<Arc<Share>> {
-        Share::open(Plan::read(&self.plan)?, &self.host, binary, &self.data)
+        Share::open(Plan::read(&self.plan)?, &self.host, binary, &self.data, self.prepared.as_deref())
     }
 }
 
@@ -108,9 +120,12 @@ impl ShareArgs {
 pub fn fleet(args: FleetArgs, binary: &Path) -> Result<()> {
     match args.command {
         None => {
-            let plan = Plan::on_this_machine(args.shape, args.checking)?;
-            let folders = Folders { data: args.data, records: args.records };
-            on_this_machine(plan, binary, folders, &args.output, async |_| Ok(()))
+            let plan = Plan::on_this_machine(args.shape, args.checking)?.with_rig(args.rig)?;
+            if args.find_capacity {
+                return capacity::find(&plan, binary, args.prepared, args.output.json);
+            }
+            let folders = Folders { data: args.data, records: args.records, prepared: args.prepared };
+            on_this_machine(plan, binary, folders, async |_, report| report.give(&args.output))
         }
         Some(Command::Plan { hosts, output, first_port, shape, checking }) => {
             let hosts = std::fs::read_to_string(&hosts).with_context(|| format!("cannot read {}", hosts.display()))?;
@@ -140,18 +155,18 @@ pub fn fleet(args: FleetArgs, binary: &Path) -> Result<()> {
 /// Folders to keep. Any other is temporary.
 #[derive(Default)]
 pub struct Folders {
-    data: Option<PathBuf>,
-    records: Option<PathBuf>,
+    pub data: Option<PathBuf>,
+    pub records: Option<PathBuf>,
+    pub prepared: Option<PathBuf>,
 }
 
-/// Plays a plan with one host and gives the report. If all is right, `finale` then has the running nodes.
-pub fn on_this_machine(
+/// Plays a plan with one host. `finale` then has the report and the running nodes.
+pub fn on_this_machine<T>(
     plan: Plan,
     binary: &Path,
     folders: Folders,
-    output: &Output,
-    finale: impl AsyncFnOnce(&Share) -> Result<()>,
-) -> Result<()> {
+    finale: impl AsyncFnOnce(&Share, Report) -> Result<T>,
+) -> Result<T> {
     let scratch = Scratch::new()?;
     let data = folders.data.unwrap_or_else(|| scratch.path().join("data"));
     let records = folders.records.unwrap_or_else(|| scratch.path().join("records"));
@@ -160,12 +175,16 @@ pub fn on_this_machine(
         std::fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         anyhow::ensure!(folder.read_dir()?.next().is_none(), "{} is not empty", folder.display());
     }
-    let share = Share::open(plan.clone(), &plan.hosts[0].name, binary, &data)?;
+    let (host, prepared) = (&plan.hosts[0].name, folders.prepared.as_deref());
+    if let Some(new) = prepared.filter(|folder| !folder.read_dir().is_ok_and(|mut files| files.next().is_some())) {
+        prepare(&Share::open(plan.clone().with_rig(Rig::default())?, host, binary, new, None)?)?;
+    }
+    let share = Share::open(plan.clone(), host, binary, &data, prepared)?;
     plan.write(&records.join("plan.json"))?;
     with_nodes(&share, async {
         play(&share, None, &records).await?;
-        Report::new(&plan, &records::read(&records)?, &Faults::default()).give(output)?;
-        share.supervise(finale(&share)).await
+        let report = Report::new(&plan, &records::read(&records)?, &Faults::default());
+        share.supervise(finale(&share, report)).await
     })
 }
 
@@ -194,11 +213,7 @@ async fn play(share: &Arc<Share>, start_unix_ms: Option<i64>, records: &Path) ->
 }
 
 /// Drives `work` on this thread, and then stops the nodes.
-fn with_nodes(share: &Share, work: impl Future<Output = Result<()>>) -> Result<()> {
-    // Hundreds of requests may be in flight at each plant, each on a connection of its own. A system that refuses
-    // keeps its lower limit, which is enough for a small run.
-    let files = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+fn with_nodes<T>(share: &Share, work: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = match share.threads() {
         1 => Builder::new_current_thread().enable_all().build()?,
         threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build()?,

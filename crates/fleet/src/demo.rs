@@ -35,7 +35,10 @@ pub fn demo(DemoArgs { plants, tablets, patches }: DemoArgs, binary: &Path) -> R
     let duration_s = tablets.div_ceil(5).max(4);
     let shape = Shape { plants, tablets, patches, duration_s, order_rate: 200, ..Shape::from_flags("")? };
     let plan = Plan::on_this_machine(shape, Checking::default())?;
-    on_this_machine(plan, binary, Folders::default(), &Output::default(), late_failure)
+    on_this_machine(plan, binary, Folders::default(), async |share, report| {
+        report.give(&Output::default())?;
+        late_failure(share).await
+    })
 }
 
 async fn late_failure(share: &Share) -> Result<()> {

@@ -4,6 +4,7 @@
 //! and writes [`records`]; the report merges them, checks them and gives the figures. One machine is a plan with
 //! one host.
 
+mod capacity;
 mod commands;
 mod demo;
 pub mod earlier;
@@ -12,6 +13,7 @@ pub mod keys;
 pub mod plan;
 pub mod records;
 mod report;
+mod rig;
 mod scratch;
 pub mod workload;
 

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::rig::Rig;
 use crate::workload::{Node, Shape, Workload};
 
 /// Up to this many trail lines over all plants, every plant checks every part.
@@ -52,6 +53,8 @@ pub struct Plan {
     /// Plant `n` listens on this port plus `n`. With none, the one host takes any free ports.
     pub first_port: Option<u16>,
     pub hosts: Vec<Host>,
+    #[serde(default, skip_serializing_if = "Rig::is_plain")]
+    pub rig: Rig,
 }
 
 impl Plan {
@@ -59,9 +62,16 @@ impl Plan {
         Plan::new(shape, checking, "127.0.0.1 local both", None)
     }
 
+    /// Only for a plan on this machine.
+    pub(crate) fn with_rig(self, rig: Rig) -> Result<Plan> {
+        rig.check(&self.shape)?;
+        Ok(Plan { rig, ..self })
+    }
+
     /// `hosts` has a line `NAME SITE plants|tablets|both` for each host. Plants are dealt out in turn. A tablet goes
     /// to the emptiest host at its plant's site, or anywhere if that site has no host for tablets.
     pub fn new(shape: Shape, checking: Checking, hosts: &str, first_port: Option<u16>) -> Result<Plan> {
+        let shape = shape.scaled()?;
         shape.check()?;
         let last_port = u32::from(first_port.unwrap_or(0)) + shape.plants - 1;
         ensure!(last_port < PORT_LIMIT, "the last plant would listen on port {last_port}; stay below {PORT_LIMIT}");
@@ -81,13 +91,14 @@ impl Plan {
             let emptiest = *near.iter().min_by_key(|&&host| hosts[host].tablets.len()).expect("a host takes tablets");
             hosts[emptiest].tablets.push(tablet);
         }
-        Ok(Plan { shape, checking, first_port, hosts })
+        Ok(Plan { shape, checking, first_port, hosts, rig: Rig::default() })
     }
 
     pub fn read(path: &Path) -> Result<Plan> {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read the plan {}", path.display()))?;
         let plan: Plan = serde_json::from_slice(&bytes).with_context(|| format!("{} is no plan", path.display()))?;
         plan.shape.check()?;
+        plan.rig.check(&plan.shape)?;
         let mut placed: Vec<Node> = plan.hosts.iter().flat_map(Host::nodes).collect();
         placed.sort_unstable();
         let all = (0..plan.shape.plants).map(Node::Plant).chain((0..plan.shape.all_tablets()).map(Node::Tablet));
@@ -105,6 +116,20 @@ impl Plan {
         xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(self).expect("a plan is JSON"))
     }
 
+    /// Two plans with the same digest here prepare the same folders. They may differ in what happens from the start on.
+    pub fn preparation_digest(&self) -> u64 {
+        let shape = Shape {
+            order_rate: 0,
+            hold_probe_rate: 0,
+            duration_s: 0,
+            storm: false,
+            shifts: 0,
+            gap_s: 0,
+            ..self.shape.clone()
+        };
+        Plan { shape, checking: Checking::default(), rig: Rig::default(), ..self.clone() }.digest()
+    }
+
     pub fn host(&self, name: &str) -> Result<&Host> {
         self.hosts.iter().find(|host| host.name == name).with_context(|| format!("the plan has no host {name:?}"))
     }
@@ -117,7 +142,9 @@ impl Plan {
     pub fn stand_in(&self, home: u32, tablet: u32) -> u32 {
         let site = &self.host_of_plant(home).site;
         let near = self.hosts.iter().filter(|host| host.site == *site);
-        let near: Vec<_> = near.flat_map(|host| &host.plants).filter(|plant| **plant != home).collect();
+        let imitated_site = |plant: u32| self.rig.site(plant, self.shape.plants);
+        let is_other = |plant: &&u32| **plant != home && imitated_site(**plant) == imitated_site(home);
+        let near: Vec<_> = near.flat_map(|host| &host.plants).filter(is_other).collect();
         near.get(tablet as usize % near.len().max(1)).map_or(home, |plant| **plant)
     }
 
@@ -126,7 +153,9 @@ impl Plan {
     }
 
     pub fn patience_us(&self) -> i64 {
+        let faults_us: i64 = self.rig.faults_us().map(|(from_us, to_us)| to_us - from_us).sum();
         i64::from(self.checking.patience_s.unwrap_or(if self.is_one_host() { 120 } else { 900 })) * 1_000_000
+            + faults_us
     }
 
     fn is_small(&self) -> bool {
@@ -195,6 +224,15 @@ mod tests {
         let plan = plan("--reference", "a x both").unwrap();
         assert_eq!((plan.slices(0).len(), plan.slices(39).len()), (2, 40));
         assert!((0..40).all(|slice| (0..40).filter(|&plant| plan.slices(plant).contains(&slice)).count() >= 2));
+    }
+
+    #[test]
+    fn a_rate_factor_gives_the_plan_of_those_rates_and_needs_no_other_preparation() {
+        let of = |flags| plan(flags, "a x both").unwrap();
+        let (reference, tripled) = (of("--reference"), of("--reference --rate-factor 3"));
+        assert_eq!(tripled, of("--reference --order-rate 12000 --duration-s 200"));
+        assert_eq!(tripled.preparation_digest(), reference.preparation_digest());
+        assert_ne!(of("--reference --tablets 1500").preparation_digest(), reference.preparation_digest());
     }
 
     #[test]

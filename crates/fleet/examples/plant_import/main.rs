@@ -134,8 +134,17 @@ impl Bench<'_> {
         let (data, log) = (scratch.join(node.to_string()), scratch.join(format!("{node}.log")));
         let listen = matches!(node, Node::Plant(_)).then(|| "127.0.0.1:0".to_owned());
         let (binary, peers) = (self.args.binary.clone(), peer.into_iter().collect());
-        let started =
-            Process::start(Launch { node, binary, data, log, listen, advertise: None, peers, patience: PATIENCE });
+        let started = Process::start(Launch {
+            node,
+            binary,
+            data,
+            log,
+            listen,
+            advertise: None,
+            peers,
+            cores: Vec::new(),
+            patience: PATIENCE,
+        });
         let process = started.await;
         pin(&self.args.other_cores)?;
         process

@@ -173,6 +173,7 @@ async fn inspect_part(share: &Arc<Share>, api: &Api, part: Part) -> Result<(Part
 async fn inspect_tablet(share: &Share, tablet: u32) -> Result<()> {
     let _turn = share.cores.acquire().await?;
     let api = share.api(Node::Tablet(tablet));
+    share.expect_call(api.node);
     api.sync(&tablets::home_address(share, tablet)).await?;
     read_worklist(share, &api, tablet).await
 }

@@ -9,12 +9,14 @@ pub mod folders;
 mod http;
 mod inspect;
 mod nodes;
+mod pinning;
 mod plants;
 pub mod process;
 mod restart;
 mod tablets;
 mod usage;
 mod wind_down;
+mod wires;
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -24,6 +26,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures_util::future::try_join;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -33,6 +37,7 @@ use self::api::Api;
 use self::clock::Clock;
 use self::nodes::Nodes;
 use self::usage::Meter;
+use self::wires::Wires;
 use crate::keys::Keys;
 use crate::plan::{Host, Plan};
 use crate::records::{Journal, Record};
@@ -55,6 +60,9 @@ pub struct Share {
     _lock: File,
     journal: Journal,
     nodes: Nodes,
+    /// The cores that each plant is pinned to, if any are.
+    plant_cores: Vec<Vec<usize>>,
+    wires: Option<Wires>,
     /// One permit for each core, for work that would otherwise start on all nodes at once.
     cores: Semaphore,
     began: Instant,
@@ -63,14 +71,24 @@ pub struct Share {
 
 impl Share {
     /// `data` holds the nodes' folders and the journal. If it is from an earlier try, the run goes on from there.
-    pub fn open(plan: Plan, host: &str, binary: &Path, data: &Path) -> Result<Arc<Share>> {
+    /// Otherwise it begins as a copy of `prepared`, if that is given.
+    pub fn open(plan: Plan, host: &str, binary: &Path, data: &Path, prepared: Option<&Path>) -> Result<Arc<Share>> {
+        // Hundreds of requests may be in flight at each plant, each on a connection of its own. A system that refuses
+        // keeps its lower limit, which is enough for a small run.
+        let files = getrlimit(Resource::Nofile);
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
         let host = plan.host(host)?.clone();
         let workload = Workload::new(plan.shape.clone());
+        let lock = folders::claim(data, &plan, &host.name)?;
+        prepared.map(|prepared| folders::copy_prepared(prepared, data, &plan, &host.name)).transpose()?;
         Ok(Arc::new(Share {
             writers: if host.plants.is_empty() { HashMap::new() } else { Keys::new(&workload).writers()? },
-            _lock: folders::claim(data, &plan, &host.name)?,
+            _lock: lock,
             journal: Journal::open(&data.join("journal.jsonl"))?,
             nodes: Nodes::default(),
+            // First, so that the threads of the wires stay off the plants' cores.
+            plant_cores: pinning::deal(&plan)?,
+            wires: plan.rig.has_wires().then(|| Wires::lay(&plan, &workload)).transpose()?,
             cores: Semaphore::new(cores()),
             began: Instant::now(),
             cancelled: AtomicBool::new(false),
@@ -118,13 +136,16 @@ impl Share {
 
     /// Plays every shift change from `start_unix_ms`, or at once, and checks the outcome.
     pub async fn play(self: &Arc<Self>, start_unix_ms: Option<i64>) -> Result<()> {
+        folders::mark_played(&self.data)?;
         if start_unix_ms.is_none() {
             self.each(self.host.plants.clone(), async |share, plant| plants::await_ready(&share, plant).await).await?;
         }
         let start_unix_ms = start_unix_ms.unwrap_or_else(|| jiff::Timestamp::now().as_millisecond() + 300);
         let clock = Clock::starting_at(start_unix_ms);
+        self.wires.iter().for_each(|wires| wires.start(clock));
+        let cores = cores() + self.plant_cores.iter().flatten().count();
         let (host, late_us) = (self.host.name.clone(), clock.now_us().max(0));
-        self.journal.add(Record::Started { host, plan: self.plan.digest(), start_unix_ms, late_us, cores: cores() });
+        self.journal.add(Record::Started { host, plan: self.plan.digest(), start_unix_ms, late_us, cores });
         match late_us {
             0 => self.say(format_args!("the shift change starts in {:.1} s", -clock.now_us() as f64 / 1e6)),
             _ => self.say(format_args!("the shift change started {:.1} s ago", late_us as f64 / 1e6)),
@@ -139,7 +160,7 @@ impl Share {
         clock.until(-300_000).await;
         let before = Meter::of_process(std::process::id(), clock);
         tokio::select! {
-            outcome = nodes => outcome?,
+            outcome = try_join(nodes, restart::lose_largest_plant(self, clock)) => drop(outcome?),
             () = self.show_progress(clock) => {}
         }
         let usage = Meter::of_process(std::process::id(), clock).since(&before);

@@ -19,15 +19,13 @@ impl Nodes {
         look(self.0.lock().get(&node).unwrap_or_else(|| panic!("{node} is not running on this host")))
     }
 
-    pub fn check_alive(&self) -> Result<()> {
-        self.0.lock().values().try_for_each(Process::check_alive)
+    /// `None` while the node is down.
+    pub fn rss_anon_bytes(&self, node: Node) -> Option<u64> {
+        self.0.lock().get(&node)?.rss_anon_bytes()
     }
 
-    /// Call it from the main thread only, since a node dies with the thread that started it.
-    pub async fn start(&self, launch: Launch) -> Result<()> {
-        let process = Process::start(launch).await?;
-        self.0.lock().insert(process.launch.node, process);
-        Ok(())
+    pub fn check_alive(&self) -> Result<()> {
+        self.0.lock().values().try_for_each(Process::check_alive)
     }
 
     /// Ends a node with SIGKILL, and says how to start it again.
@@ -43,9 +41,37 @@ impl Nodes {
 impl Share {
     /// Where tablets and other plants reach a plant.
     pub fn plant_address(&self, plant: u32) -> String {
+        if let Some(wires) = &self.wires {
+            return wires.door(plant);
+        }
         match self.plan.first_port {
             Some(first) => format!("{}:{}", self.plan.host_of_plant(plant).name, u32::from(first) + plant),
             None => self.nodes.with(Node::Plant(plant), |p| p.launch.listen.clone()).expect("a plant listens"),
+        }
+    }
+
+    /// Call it from the main thread only, since a node dies with the thread that started it.
+    pub(super) async fn start_node(&self, mut launch: Launch) -> Result<()> {
+        let node = launch.node;
+        if self.wires.is_some() && launch.listen.is_some() {
+            // Peers know only its door, and the port that it had may have been taken since.
+            launch.listen = Some("127.0.0.1:0".into());
+        }
+        let spawned = |pid| self.wires.iter().for_each(|wires| wires.expect(node, pid, None));
+        let process = Process::start_and_tell(launch, spawned).await?;
+        self.nodes.0.lock().insert(node, process);
+        self.expect_call(node);
+        Ok(())
+    }
+
+    pub(super) async fn await_running(&self, node: Node) -> Result<()> {
+        self.poll_until(format!("{node} runs"), || async { Ok(self.nodes.0.lock().contains_key(&node)) }).await
+    }
+
+    /// Makes it quick for a door to tell that it is this node which calls.
+    pub(super) fn expect_call(&self, node: Node) {
+        if let Some(wires) = &self.wires {
+            self.nodes.with(node, |process| wires.expect(node, process.pid(), process.launch.listen.as_deref()));
         }
     }
 
@@ -60,16 +86,18 @@ impl Share {
             };
             let port = self.plan.first_port.map_or(0, |first| u32::from(first) + plant);
             launch.listen = Some(format!("{interface}:{port}"));
-            launch.advertise = self.plan.first_port.map(|_| self.plant_address(plant));
+            launch.advertise =
+                (self.plan.first_port.is_some() || self.wires.is_some()).then(|| self.plant_address(plant));
+            launch.cores = self.plant_cores.get(plant as usize).cloned().unwrap_or_default();
             launch.peers = self.first_peers(plant).map(|peer| self.plant_address(peer)).collect();
-            self.nodes.start(launch).await?;
+            self.start_node(launch).await?;
         }
         let start_tablet = |&tablet: &u32| {
             let mut launch = self.launch(Node::Tablet(tablet));
             if self.plan.shape.tricklers().contains(&tablet) {
                 launch.peers.push(self.plant_address(self.workload.home(tablet)));
             }
-            self.nodes.start(launch)
+            self.start_node(launch)
         };
         stream::iter(&self.host.tablets).map(start_tablet).buffer_unordered(2 * cores()).try_collect().await
     }
@@ -89,6 +117,7 @@ impl Share {
             listen: None,
             advertise: None,
             peers: Vec::new(),
+            cores: Vec::new(),
             patience: self.patience(),
         }
     }

@@ -48,6 +48,7 @@ pub async fn play(share: &Share, clock: Clock, plant: u32) -> Result<()> {
     for shift in 0..share.plan.shape.shifts {
         plant.play_shift(shift).await?;
     }
+    share.await_running(plant.api.node).await?;
     let usage = Meter::of_plant(share, plant.number, clock).await?.since(&before);
     share.journal.add(Record::Used { plant: plant.number, usage });
     mark(share, plant.number, Part::End(plant.number)).await
@@ -180,7 +181,7 @@ impl Plant<'_> {
         let mut rng = self.share.workload.stream("ordinary parts", &[shift, self.number]);
         self.clock.until(self.share.workload.shift_start_us(shift)).await;
         loop {
-            let bytes = self.share.nodes.with(self.api.node, |process| process.rss_anon_bytes());
+            let bytes = self.share.nodes.rss_anon_bytes(self.api.node);
             *peak_bytes = bytes.unwrap_or(0).max(*peak_bytes);
             let asked_at = Instant::now();
             if self.probes.reading(self.share.workload.ordinary_part(&mut rng), "").await?.is_some() {

@@ -27,6 +27,8 @@ pub struct Launch {
     pub listen: Option<String>,
     pub advertise: Option<String>,
     pub peers: Vec<String>,
+    /// The cores that it is pinned to, if any.
+    pub cores: Vec<usize>,
     pub patience: Duration,
 }
 
@@ -57,8 +59,13 @@ impl Drop for Supervised {
 }
 
 impl Process {
-    /// Returns once the node listens. Call it from a thread that lives as long as the run: see `die_with_parent`.
-    pub async fn start(mut launch: Launch) -> Result<Process> {
+    /// Returns once the node listens. Call it from a thread that lives as long as the run: see `before_exec`.
+    pub async fn start(launch: Launch) -> Result<Process> {
+        Process::start_and_tell(launch, |_| {}).await
+    }
+
+    /// `spawned` is told the process's id at once, since a node may call others before it listens.
+    pub(super) async fn start_and_tell(mut launch: Launch, spawned: impl FnOnce(u32)) -> Result<Process> {
         let log = OpenOptions::new().create(true).append(true).open(&launch.log);
         let log = log.with_context(|| format!("cannot open {}", launch.log.display()))?;
         let mut command = Command::new(&launch.binary);
@@ -68,9 +75,10 @@ impl Process {
         command.args(launch.peers.iter().flat_map(|address| ["--peer", address]));
         // In a group of its own, a node does not see Ctrl-C and so is not mistaken for one that crashed.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
-        die_with_parent(&mut command);
+        before_exec(&mut command, launch.cores.clone());
         let child = command.spawn().with_context(|| format!("cannot start {}", launch.binary.display()))?;
         let (pid, child, began) = (child.id(), Supervised(Mutex::new(child)), Instant::now());
+        spawned(pid);
 
         let listening = loop {
             let file = std::fs::read(launch.data.join("node.json")).unwrap_or_default();
@@ -117,15 +125,16 @@ fn tail(log: &Path) -> String {
     lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
 }
 
-/// Has the kernel kill the child when the thread that spawns it ends, even by SIGKILL.
+/// Pins the child, and has the kernel kill it when the thread that spawns it ends, even by SIGKILL.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn die_with_parent(command: &mut Command) {
+fn before_exec(command: &mut Command, cores: Vec<usize>) {
     use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
     let parent = getpid();
-    // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor takes a lock.
+    // SAFETY: between fork and exec the closure makes three system calls, and neither allocates nor takes a lock.
     unsafe {
         command.pre_exec(move || {
+            super::pinning::pin(&cores)?;
             set_parent_process_death_signal(Some(Signal::KILL))?;
             // The parent may have died before the signal was asked for.
             if getppid() == Some(parent) { Ok(()) } else { Err(std::io::ErrorKind::Interrupted.into()) }
@@ -134,4 +143,4 @@ fn die_with_parent(command: &mut Command) {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn die_with_parent(_: &mut Command) {}
+fn before_exec(_: &mut Command, _: Vec<usize>) {}

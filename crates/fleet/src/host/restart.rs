@@ -1,13 +1,30 @@
-//! Timing a plant's recovery, and its first reading afterwards.
+//! Killing plants: as a fault during the run, and after it to time their recovery.
 
 use anyhow::{Context, Result};
 use tokio::time::Instant;
 
 use super::api::Reading;
-use super::clock::elapsed_us;
+use super::clock::{Clock, elapsed_us};
 use super::{Share, plants};
 use crate::records::Record;
+use crate::rig::span_us;
 use crate::workload::{Node, Part};
+
+/// Keeps the largest plant down for as long as the plan says, if it does. Its clients wait, and find it again.
+pub async fn lose_largest_plant(share: &Share, clock: Clock) -> Result<()> {
+    let Some((from_us, to_us)) = span_us(&share.plan.rig.kill_s) else { return Ok(()) };
+    let (node, clients) = (Node::Plant(0), share.api(Node::Plant(0)));
+    // Until the wires are dark, its peers would hear its connections close.
+    clock.until(from_us + 1_000).await;
+    clients.move_to(None);
+    let launch = share.nodes.kill(node);
+    share.say(format_args!("{node} is killed"));
+    clock.until(to_us).await;
+    share.start_node(launch).await?;
+    clients.move_to(Some(&share.api(node)));
+    share.say(format_args!("{node} runs again"));
+    Ok(())
+}
 
 /// Kills a plant, times it until its API answers, and checks that it lost nothing and reads its busiest part alike.
 pub async fn restart(share: &Share, plant: u32) -> Result<()> {
@@ -25,7 +42,7 @@ pub async fn restart(share: &Share, plant: u32) -> Result<()> {
 
     let launch = share.nodes.kill(node);
     let killed_at = Instant::now();
-    share.nodes.start(launch).await?;
+    share.start_node(launch).await?;
     let api = share.api(node);
     let recovered = api.status().await?.entries;
     let recovery_us = elapsed_us(killed_at);

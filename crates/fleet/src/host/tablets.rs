@@ -53,6 +53,7 @@ pub async fn prepare(share: &Arc<Share>, tablet: u32) -> Result<()> {
     if tablet < share.plan.shape.tablets && !has_recorded(share, tablet, 0) {
         let turn = share.cores.acquire().await?;
         api.follow(&share.workload.worklist(0, tablet)).await?;
+        share.expect_call(api.node);
         api.sync(&home_address(share, tablet)).await?;
         drop(turn);
         record_shift(share, tablet, 0).await?;
@@ -114,6 +115,7 @@ async fn reconnect(share: &Share, clock: Clock, tablet: u32, shift: u32) -> Resu
     let swapped_in = share.workload.worklist(shift + 1, tablet).first().copied();
     let due_us = share.workload.reconnect_due_us(shift, tablet);
     clock.until(due_us).await;
+    share.expect_call(api.node);
 
     let plants =
         [home_address(share, tablet), share.plant_address(share.plan.stand_in(share.workload.home(tablet), tablet))];

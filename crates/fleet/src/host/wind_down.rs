@@ -46,7 +46,7 @@ pub async fn wind_down(share: &Arc<Share>) -> Result<()> {
     }
     for &tablet in &share.host.tablets {
         let (node, shift) = (Node::Tablet(tablet), share.plan.shape.shifts - 1);
-        let bytes = share.nodes.with(node, |process| process.rss_anon_bytes()).unwrap_or(0);
+        let bytes = share.nodes.rss_anon_bytes(node).unwrap_or(0);
         share.journal.add(Record::Memory { node, shift, bytes });
     }
 

@@ -1,8 +1,9 @@
-//! Faults that were caused from outside during a run. They change what is timed, and never what is checked.
+//! Faults during a run. They change what is timed, and never what is checked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::records::Record;
+use crate::rig::{Rig, span_us};
 use crate::workload::{Part, Workload};
 
 #[derive(clap::Args, Clone, Debug, Default)]
@@ -17,10 +18,15 @@ pub struct Faults {
 }
 
 impl Faults {
+    /// These faults, and those that the run caused itself.
+    pub fn with(&self, rig: &Rig) -> Faults {
+        let lost_plant = self.lost_plant.or(rig.kill_s.as_ref().map(|_| 0));
+        Faults { lost_plant, split_s: self.split_s.clone().or(rig.split_s.clone()) }
+    }
+
     /// The split's start and end.
     pub fn split_us(&self) -> Option<(i64, i64)> {
-        let &[from_s, to_s] = self.split_s.as_deref()? else { return None };
-        Some((i64::from(from_s) * 1_000_000, i64::from(to_s) * 1_000_000))
+        span_us(&self.split_s)
     }
 
     pub fn any(&self) -> bool {

@@ -5,7 +5,7 @@ mod check;
 mod faults;
 mod figures;
 mod plot;
-mod targets;
+pub mod targets;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -21,6 +21,8 @@ use self::breakdown::Breakdown;
 use self::check::pick;
 pub use self::faults::Faults;
 use self::figures::Figure;
+pub use self::figures::Unit;
+pub use self::text::quantity;
 use self::timings::Timings;
 use crate::plan::Plan;
 use crate::records::{Answers, Record};
@@ -55,14 +57,14 @@ pub struct Report {
     history_hash: Option<String>,
     /// What the checks covered, and whatever else bears on the figures.
     notes: Vec<String>,
-    wrong: Vec<String>,
+    pub wrong: Vec<String>,
     #[serde(skip)]
     timings: Timings,
 }
 
 impl Report {
     pub fn new(plan: &Plan, records: &[Record], faults: &Faults) -> Report {
-        let workload = Workload::new(plan.shape.clone());
+        let (workload, faults) = (Workload::new(plan.shape.clone()), &faults.with(&plan.rig));
         let (timed, converged_us) = faults.sift(&workload, records);
         let timings = Timings { converged_us, ..Timings::join(&workload, &timed, plan.patience_us()) };
         // Those of a lost plant too, which are not timed.
@@ -90,6 +92,10 @@ impl Report {
             wrong,
             timings,
         }
+    }
+
+    pub fn value(&self, key: &str) -> Option<f64> {
+        self.figures.iter().find(|figure| figure.key == key).map(|figure| figure.value)
     }
 
     /// Prints and draws the report. A wrong answer is an error; a missed target is not.
@@ -128,6 +134,7 @@ fn notes(plan: &Plan, faults: &Faults, timings: &Timings, records: &[Record]) ->
     notes.extend(
         faults.lost_plant.map(|plant| format!("Times leave out plant {plant} and its holds, but not its tablets.")),
     );
+    notes.extend(plan.rig.notes());
     let retried = timings.catch_ups.iter().filter(|catch_up| catch_up.sync.retries > 0).count();
     if retried > 0 {
         notes.push(format!("{retried} reconnects took more than one try."));

@@ -53,6 +53,9 @@ pub const UNDER_FAULTS: Service =
 pub const STORM: Target = above(11.0, 45.0, 20.0);
 pub const CONVERGED: Target = above(3.0, 15.0, 6.0);
 pub const LOST_CATCH_UP: Target = aim(5.0, 2.0);
+pub const CAPACITY: Target = aim(3.0, 6.0);
+/// At twice the capacity.
+pub const OVERLOADED_HOLD: Target = aim(2.0, 0.5);
 pub const TWO_COPIES: Target = limit(0.999);
 
 /// Service is sound while these p99s hold.

@@ -68,7 +68,7 @@ fn a_right_run_passes_and_catch_up_counts_until_the_slowest_plant() {
 }
 
 fn value(report: &Report, key: &str) -> f64 {
-    report.figures.iter().find(|figure| figure.key == key).unwrap().value
+    report.value(key).unwrap()
 }
 
 /// A right run in which every plant shows everything after 0.13 s.

@@ -79,6 +79,10 @@ pub struct Shape {
     /// How long orders arrive and tablets reconnect
     #[arg(long, default_value = "10", default_value_if("reference", "true", "600"))]
     pub duration_s: u32,
+    /// Multiply the rates of orders and of reconnects: the same tablets reconnect in that much less time
+    #[arg(long, value_name = "FACTOR")]
+    #[serde(skip)]
+    pub rate_factor: Option<f64>,
     /// All tablets reconnect in the first second
     #[arg(long)]
     pub storm: bool,
@@ -103,6 +107,17 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// This shape with its `rate_factor` worked in. The duration is rounded down, so the load is never lighter.
+    pub fn scaled(mut self) -> Result<Shape> {
+        if let Some(factor) = self.rate_factor.take() {
+            ensure!((0.01..=1_000.0).contains(&factor), "--rate-factor must be from 0.01 to 1000");
+            self.order_rate = (f64::from(self.order_rate) * factor).ceil() as u32;
+            self.duration_s = (f64::from(self.duration_s) / factor) as u32;
+            ensure!(self.duration_s > 0, "--rate-factor must not exceed --duration-s");
+        }
+        Ok(self)
+    }
+
     pub fn check(&self) -> Result<()> {
         ensure!((1..=PLANTS_MAX).contains(&self.plants), "--plants must be from 1 to {PLANTS_MAX}");
         ensure!(self.patches > 0 && self.duration_s > 0, "--patches and --duration-s must be at least 1");
@@ -166,7 +181,7 @@ impl Shape {
             #[command(flatten)]
             shape: Shape,
         }
-        let shape = <Flags as clap::Parser>::try_parse_from(flags.split_whitespace())?.shape;
+        let shape = <Flags as clap::Parser>::try_parse_from(flags.split_whitespace())?.shape.scaled()?;
         shape.check()?;
         Ok(shape)
     }
