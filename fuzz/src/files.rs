@@ -12,7 +12,8 @@ pub fn convert(name: &str, input: &[u8]) -> Option<()> {
         lower_tolerance: chosen(3).then_some(if chosen(4) { LowerTolerance::Signed } else { LowerTolerance::Unsigned }),
         encoding: chosen(5).then(|| "windows-1252".to_owned()),
         utc_offset: chosen(6).then(|| "-05:00".parse().unwrap()),
-        columns: Vec::new(),
+        same_piece: chosen(7),
+        ..Options::default()
     };
     // A file that refers to another finds itself.
     let beside = |_: &str| Ok(file.to_vec());

@@ -3,7 +3,9 @@
 //! Nothing here does I/O or reads a clock, so a result depends only on the bytes and the [`Options`].
 //! A file is converted whole or refused whole. `docs/files.md` says how each format is read.
 
+mod callout;
 mod dfq;
+mod fits;
 mod form3;
 mod json_lines;
 mod number;
@@ -16,11 +18,12 @@ mod sheet;
 mod table;
 mod text;
 mod time;
+mod words;
 
 use sha2::{Digest, Sha256};
 
 pub use form3::form3;
-pub use options::{Column, DecimalMark, LowerTolerance, Options, UtcOffset};
+pub use options::{BlankTolerance, Column, DecimalMark, LowerTolerance, Options, UtcOffset};
 pub use plan::{Characteristic, Plan};
 pub use report::Error;
 use report::Warnings;
@@ -71,7 +74,7 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
             Format::JsonLines => Some(json_lines::read(&text, options, &mut key)?),
             Format::Csv => table::results(&text, options, &mut sheet).map(|()| None)?,
             Format::Qif => qif::results(&text, options, beside, &mut sheet).map(|()| None)?,
-            Format::Dfq => dfq::results(&text, &mut sheet).map(|()| None)?,
+            Format::Dfq => dfq::results(&text, options, &mut sheet).map(|()| None)?,
         };
         let is_converted = json_lines.is_none();
         let json_lines = json_lines.map_or_else(|| sheet.into_json_lines(name, &mut key), Ok)?;

@@ -56,6 +56,19 @@ pub(crate) fn half(number: Decimal) -> Result<Decimal, String> {
     half.ok_or_else(|| format!("half of {number} has too many digits"))
 }
 
+/// That many hundredths of the size of `whole`, with no more places than it or the result needs.
+pub(crate) fn percent(share: Decimal, whole: Decimal) -> Result<Decimal, String> {
+    let product = || {
+        let mut integer = share.integer().checked_mul(whole.integer().abs())?;
+        let mut scale = share.scale().checked_add(whole.scale())?.checked_add(2)?;
+        while scale > whole.scale() && integer % 10 == 0 {
+            (integer, scale) = (integer / 10, scale - 1);
+        }
+        Decimal::new(integer, scale)
+    };
+    product().ok_or_else(|| format!("{share}% of {whole} has too many digits"))
+}
+
 /// Serializes a decimal or a verdict as a string.
 pub(crate) fn as_text<S: Serializer>(value: &Option<impl Display>, serializer: S) -> Result<S::Ok, S::Error> {
     value.as_ref().map(ToString::to_string).serialize(serializer)
@@ -70,6 +83,36 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
+    pub fn either_way(offset: Decimal) -> Self {
+        Self { lower: Some(negate(offset)), upper: Some(offset) }
+    }
+
+    /// From the lesser to the greater.
+    pub fn between(a: Decimal, b: Decimal) -> Self {
+        let (lower, upper) = if less(b, a) { (b, a) } else { (a, b) };
+        Self { lower: Some(lower), upper: Some(upper) }
+    }
+
+    pub fn is_open(self) -> bool {
+        self == Self::default()
+    }
+
+    pub fn exclude(self, value: Decimal) -> bool {
+        value.is_outside((self.lower, self.upper))
+    }
+
+    /// Turns offsets in percent into offsets in the nominal's unit.
+    pub fn percent_of(self, nominal: Decimal) -> Result<Self, String> {
+        let share = |offset: Option<Decimal>| offset.map(|offset| percent(offset, nominal)).transpose();
+        Ok(Self { lower: share(self.lower)?, upper: share(self.upper)? })
+    }
+
+    /// Fills in the sides that are open. `None` if both have a side, and differ on it.
+    pub fn agreed(self, other: Self) -> Option<Self> {
+        let side = |a: Option<Decimal>, b| a.zip(b).is_none_or(|(a, b)| a.compare(b).is_eq()).then(|| a.or(b));
+        Some(Self { lower: side(self.lower, other.lower)?, upper: side(self.upper, other.upper)? })
+    }
+
     /// Turns signed offsets into limits.
     pub fn around(self, nominal: Decimal) -> Result<Self, String> {
         let limit = |offset: Option<Decimal>| offset.map(|offset| add(nominal, offset)).transpose();

@@ -21,6 +21,40 @@ pub struct Options {
     pub encoding: Option<String>,
     /// `--utc-offset`, for times that the file gives without one.
     pub utc_offset: Option<UtcOffset>,
+    /// `--blank-tolerance`, for CSV that gives a size a tolerance on one side and an empty cell on the other.
+    pub blank_tolerance: Option<BlankTolerance>,
+    /// `--ignore`: the columns, labels, QIF elements and K-fields that the user knows not to matter.
+    pub ignore: Vec<String>,
+    /// `--same-piece`: results that have the same serial number, or none, are of one piece.
+    pub same_piece: bool,
+    /// `--rename`: `--part` is right, although the file gives another serial number.
+    pub rename: bool,
+}
+
+impl Options {
+    pub(crate) fn ignores(&self, name: &str) -> bool {
+        self.ignore.iter().any(|ignored| ignored.trim().to_lowercase() == name.trim().to_lowercase())
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BlankTolerance {
+    /// The nominal is the limit on that side.
+    Zero,
+    /// That side has no limit.
+    Open,
+}
+
+impl FromStr for BlankTolerance {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "zero" => Ok(Self::Zero),
+            "open" => Ok(Self::Open),
+            _ => Err("expected zero or open"),
+        }
+    }
 }
 
 /// `FIELD=HEADING`: read a field from the column with that heading. `FIELD=` reads it from none.

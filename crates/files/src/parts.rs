@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 
-use crate::Error;
 use crate::report::{Warnings, quoted};
+use crate::{Error, Options};
 
 const SERIAL: &str = "{serial}";
 const NUMBER: &str = "{number}";
@@ -29,6 +29,13 @@ impl Part {
     }
 }
 
+/// `PN-7/SN-12` ends with the serial `12` or `SN-12`, but not with `2`.
+fn ends_with_serial(name: &str, serial: &str) -> bool {
+    let runs_on = |before: &str, class: fn(char) -> bool| before.ends_with(class) && serial.starts_with(class);
+    name.strip_suffix(serial)
+        .is_some_and(|rest| !runs_on(rest, char::is_numeric) && !runs_on(rest, char::is_alphabetic))
+}
+
 #[derive(Default)]
 pub(crate) struct Parts {
     /// Each part with the line where it first stands, in the file's order.
@@ -46,7 +53,8 @@ impl Parts {
     }
 
     /// The names, by index. Two parts never share one, or one part's passes would count for the other.
-    pub fn names(&self, given: Option<&str>, warnings: &mut Warnings) -> Result<Vec<String>, Error> {
+    pub fn names(&self, options: &Options, warnings: &mut Warnings) -> Result<Vec<String>, Error> {
+        let given = options.part.as_deref();
         let has_serials = self.listed.iter().any(|(part, _)| part.serial.is_some());
         let pattern = given.unwrap_or(if has_serials { SERIAL } else { NUMBER });
         let mut first_lines = HashMap::new();
@@ -64,7 +72,15 @@ impl Parts {
             }
             match (given, &part.serial) {
                 (None, None) => warnings.at(line, format_args!("no serial number, so the part is {shown}")),
-                (Some(_), Some(serial)) if !name.contains(serial) => {
+                (Some(pattern), Some(serial)) if !pattern.contains(SERIAL) && !ends_with_serial(&name, serial) => {
+                    if !options.rename {
+                        let serial = quoted(serial);
+                        let fix = "if they are the same part, give --rename";
+                        return Err(Error::at(
+                            line,
+                            format_args!("the serial is {serial}, but --part is {shown}; {fix}"),
+                        ));
+                    }
                     warnings.at(line, format_args!("serial {} is recorded as {shown}", quoted(serial)));
                 }
                 _ => {}

@@ -45,6 +45,11 @@ pub(crate) fn quoted(text: &str) -> String {
     }
 }
 
+/// The end of a refusal that `--ignore` settles.
+pub(crate) fn or_ignore(name: &str) -> String {
+    format!("if it does not matter, give --ignore {}", quoted(name.trim()))
+}
+
 #[derive(Default)]
 pub(crate) struct Warnings {
     kept: Vec<(usize, String)>,

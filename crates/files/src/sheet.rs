@@ -1,30 +1,23 @@
 //! Where each format's reader puts its results, and how they become patches.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use serde::Serialize;
 use sha2::{Digest, Sha256};
-pub(crate) use twinlaw_history::entry::Verdict;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 
 use crate::number::{Decimal, Limits, as_text};
 use crate::parts::Parts;
 use crate::report::{Warnings, quoted};
+use crate::words::{self, Verdict};
 use crate::{Error, MAX_FILE_BYTES, Options, time};
 
 /// The codes of the flags that a file can give rise to.
 pub(crate) const PART_FAILED: &str = "part-failed";
 const UNREADABLE_VALUE: &str = "unreadable-value";
 pub(crate) const UNCLEAR_STATUS: &str = "unclear-status";
-
-pub(crate) fn verdict(word: &str) -> Option<Verdict> {
-    match word.to_lowercase().replace(['.', ' ', '-', '_'], "").as_str() {
-        "pass" | "passed" | "ok" | "accept" | "accepted" | "go" | "conforming" | "intol" | "io" => Some(Verdict::Pass),
-        "fail" | "failed" | "nok" | "notok" | "ng" | "reject" | "rejected" | "nogo" | "nonconforming" | "oot"
-        | "outtol" | "outoftol" | "nio" => Some(Verdict::Fail),
-        _ => None,
-    }
-}
+pub(crate) const NOT_MEASURED: &str = "not-measured";
+const ADVERSE_REMARK: &str = "adverse-remark";
 
 /// Where a result stands in the file, and what the file says it is about.
 #[derive(Default, Clone, Copy)]
@@ -39,6 +32,9 @@ pub(crate) struct Origin<'a> {
 #[derive(Default, Clone, Copy, Serialize)]
 pub(crate) struct Measure<'a> {
     pub characteristic: &'a str,
+    /// Which of the features that share the characteristic this is. It becomes part of the sample.
+    #[serde(skip)]
+    pub feature: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sample: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none", serialize_with = "as_text")]
@@ -70,50 +66,93 @@ pub(crate) struct Sheet<'a> {
     pub warnings: &'a mut Warnings,
     rows: Vec<Row>,
     parts: Parts,
-    repeats: HashMap<(usize, String), usize>,
+    /// How many results each part, characteristic and feature has had.
+    repeats: HashMap<(usize, String, Option<String>), usize>,
+    measured: HashSet<(usize, String)>,
+    /// The line, part and characteristic of each row that has no result.
+    blanks: Vec<(usize, usize, String)>,
     size_bytes: usize,
 }
 
 impl<'a> Sheet<'a> {
     pub fn new(options: &'a Options, warnings: &'a mut Warnings) -> Self {
-        let (rows, parts, repeats) = Default::default();
-        Self { options, warnings, rows, parts, repeats, size_bytes: 0 }
+        let (rows, parts, repeats, measured, blanks) = Default::default();
+        Self { options, warnings, rows, parts, repeats, measured, blanks, size_bytes: 0 }
     }
 
     /// Adds a measurement whose value is `text`, which reads as `measure.value`. If it does not, that is flagged.
     ///
-    /// Repeats that name no sample are numbered from 2, so the first matches a file that has only one.
-    pub fn measure(&mut self, origin: Origin, text: Option<&str>, measure: Measure) -> Result<(), Error> {
-        let names = [Some(measure.characteristic), measure.sample, measure.unit, measure.gauge];
-        check_names(origin.line, names)?;
+    /// Returns its sample, which starts with the feature. Repeats that name no sample are numbered from 2, so the
+    /// first matches a file that has only one.
+    pub fn measure(&mut self, origin: Origin, text: Option<&str>, measure: Measure) -> Result<Option<String>, Error> {
         let part = self.part_index(origin)?;
         let mut numbered = None;
         if measure.sample.is_none() {
-            let count = self.repeats.entry((part, measure.characteristic.to_owned())).or_default();
+            let key = (part, measure.characteristic.to_owned(), measure.feature.map(str::to_owned));
+            let count = self.repeats.entry(key).or_default();
             *count += 1;
             numbered = (*count > 1).then(|| count.to_string());
         }
-        let mut measure = Measure { sample: measure.sample.or(numbered.as_deref()), ..measure };
+        let sample = joined([measure.feature, measure.sample.or(numbered.as_deref())]);
+        let mut measure = Measure { sample: sample.as_deref(), ..measure };
+        check_names(origin.line, [Some(measure.characteristic), measure.sample, measure.unit, measure.gauge])?;
         match (text, measure.value, measure.verdict) {
             (Some(text), None, verdict) => {
                 let text = format!("{} is not a valid measured value", quoted(text));
                 self.flag(origin, UNREADABLE_VALUE, Some(measure.characteristic), &text)?;
                 // A pass that rests on a value that nobody can read is no evidence.
                 if verdict != Some(Verdict::Fail) {
-                    return Ok(());
+                    return Ok(sample);
                 }
             }
             (None, None, None) => {
-                let name = quoted(measure.characteristic);
-                self.warnings.at(origin.line, format_args!("{name} has no value or verdict, and is not recorded"));
-                return Ok(());
+                self.blanks.push((origin.line, part, measure.characteristic.to_owned()));
+                return Ok(sample);
             }
             _ => {}
         }
         if measure.value.is_none() {
             measure.limits = Limits::default();
         }
-        self.push(origin, "measure", &measure)
+        self.measured.insert((part, measure.characteristic.to_owned()));
+        self.push(origin, "measure", &measure)?;
+        Ok(sample)
+    }
+
+    /// Adds a further value of a measurement, such as its `max`, as a sample of its own under the same limits.
+    pub fn extreme(
+        &mut self,
+        origin: Origin,
+        of: Measure,
+        which: &str,
+        text: &str,
+        value: Option<Decimal>,
+    ) -> Result<(), Error> {
+        let measure = Measure { feature: of.sample, sample: Some(which), value, verdict: None, ..of };
+        self.measure(origin, Some(text), measure).map(drop)
+    }
+
+    /// Flags free text that tells of trouble, which no value or verdict may show.
+    pub fn remark(&mut self, origin: Origin, characteristic: Option<&str>, text: &str) -> Result<(), Error> {
+        if !words::tells_of_trouble(text) {
+            return Ok(());
+        }
+        self.flag(origin, ADVERSE_REMARK, characteristic, &format!("the file remarks {}", quoted(text)))
+    }
+
+    /// A plan notices a characteristic with no result. It cannot notice that one of several results is missing.
+    fn settle_blanks(&mut self) {
+        for (line, part, characteristic) in std::mem::take(&mut self.blanks) {
+            let text = format!("{} has no value or verdict", quoted(&characteristic));
+            let key = (part, characteristic);
+            if self.measured.contains(&key) {
+                self.warnings.at(line, format_args!("flagged as {NOT_MEASURED}: {text}"));
+                let fields = fields(&serde_json::json!({"code": NOT_MEASURED, "text": text, "characteristic": key.1}));
+                self.rows.push(Row { line, kind: "flag", part, fields, time: None });
+            } else {
+                self.warnings.at(line, format_args!("{text}, and is not recorded"));
+            }
+        }
     }
 
     pub fn flag(&mut self, origin: Origin, code: &str, characteristic: Option<&str>, text: &str) -> Result<(), Error> {
@@ -142,8 +181,7 @@ impl<'a> Sheet<'a> {
     }
 
     fn push(&mut self, origin: Origin, kind: &'static str, body: &impl Serialize) -> Result<(), Error> {
-        let object = json(body);
-        let mut fields = object[1..object.len() - 1].to_owned();
+        let mut fields = fields(body);
         let at = origin.time.and_then(|text| time::rfc3339(text, self.options.utc_offset));
         for (name, text) in [("by", origin.by), ("at", at.as_deref())] {
             if let Some(text) = text {
@@ -161,9 +199,9 @@ impl<'a> Sheet<'a> {
     }
 
     /// Writes the patches, and adds to `key` all of each but the file's name.
-    pub fn into_json_lines(self, file: &str, key: &mut Sha256) -> Result<String, Error> {
-        let parts: Vec<String> =
-            self.parts.names(self.options.part.as_deref(), self.warnings)?.iter().map(json).collect();
+    pub fn into_json_lines(mut self, file: &str, key: &mut Sha256) -> Result<String, Error> {
+        self.settle_blanks();
+        let parts: Vec<String> = self.parts.names(self.options, self.warnings)?.iter().map(json).collect();
         let mut out = String::new();
         for Row { line, kind, part, fields, time } in self.rows {
             let start = out.len();
@@ -185,6 +223,17 @@ fn check_names(line: usize, names: [Option<&str>; 4]) -> Result<(), Error> {
         Some(name) => Err(Error::at(line, format_args!("{} is longer than {MAX_NAME_BYTES} bytes", quoted(name)))),
         None => Ok(()),
     }
+}
+
+/// The names that are there, with `/` between them.
+pub(crate) fn joined<'a>(names: impl IntoIterator<Item = Option<&'a str>>) -> Option<String> {
+    Some(names.into_iter().flatten().collect::<Vec<_>>().join("/")).filter(|text| !text.is_empty())
+}
+
+/// An object's JSON without its braces.
+fn fields(body: &impl Serialize) -> String {
+    let object = json(body);
+    object[1..object.len() - 1].to_owned()
 }
 
 fn json(value: &impl Serialize) -> String {

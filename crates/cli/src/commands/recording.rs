@@ -7,7 +7,7 @@ use crate::progress;
 use anyhow::{Result, anyhow};
 use serde_json::json;
 use std::path::PathBuf;
-use twinlaw_files::{Beside, Column, DecimalMark, LowerTolerance, Options, UtcOffset};
+use twinlaw_files::{Beside, BlankTolerance, Column, DecimalMark, LowerTolerance, Options, UtcOffset};
 use ureq::http::Method;
 
 /// A file, and what it may leave open about its own layout.
@@ -24,6 +24,12 @@ struct Source {
     /// Whether a lower tolerance carries its sign, where the file leaves it in doubt
     #[arg(long, value_name = "signed|unsigned")]
     lower_tolerance: Option<LowerTolerance>,
+    /// What an empty tolerance beside a filled one means: the nominal is the limit, or there is none
+    #[arg(long, value_name = "zero|open")]
+    blank_tolerance: Option<BlankTolerance>,
+    /// A column, label, QIF element or K-field that does not matter. Give it once for each
+    #[arg(long, value_name = "NAME", allow_hyphen_values = true)]
+    ignore: Vec<String>,
     /// The file's text encoding, if it is not UTF-8
     #[arg(long, value_name = "LABEL")]
     encoding: Option<String>,
@@ -35,11 +41,12 @@ struct Source {
 impl Source {
     fn convert<T>(
         self,
-        part: Option<String>,
+        of_part: Options,
         convert: fn(&str, &[u8], &Options, Beside) -> Result<T, twinlaw_files::Error>,
     ) -> Result<T> {
-        let Source { file, columns, decimal, lower_tolerance, encoding, utc_offset } = self;
-        let options = Options { part, columns, decimal, lower_tolerance, encoding, utc_offset };
+        let Source { file, columns, decimal, lower_tolerance, blank_tolerance, ignore, encoding, utc_offset } = self;
+        let options =
+            Options { columns, decimal, lower_tolerance, blank_tolerance, ignore, encoding, utc_offset, ..of_part };
         let name = if file == *"-" { "stdin".into() } else { file.file_name().unwrap_or_default().to_string_lossy() };
         let beside = |name: &str| read_input(&file.with_file_name(name)).map_err(std::io::Error::other);
         let bytes = read_input(&file)?;
@@ -53,9 +60,15 @@ pub struct Record {
     /// The tablet's data folder
     #[arg(long, value_name = "DIR", required_unless_present = "dry_run")]
     data: Option<PathBuf>,
-    /// The part, in place of the file's own serial number
+    /// The part's name. {serial} and {number} stand for the file's serial number and part number
     #[arg(long)]
     part: Option<String>,
+    /// Record under --part although the file gives another serial number
+    #[arg(long, requires = "part")]
+    rename: bool,
+    /// Results with the same serial number, or with none, are of one piece, where the file leaves it in doubt
+    #[arg(long)]
+    same_piece: bool,
     /// Check the patches and print them as JSON Lines, and record nothing
     #[arg(long)]
     dry_run: bool,
@@ -74,7 +87,9 @@ impl Record {
     pub fn run(self) -> Result<()> {
         // Only a file is the same when it comes twice. Two equal lines from a script are two events.
         let once = !self.again && self.source.file != *"-";
-        let patches = self.source.convert(self.part, twinlaw_files::patches)?;
+        let of_part =
+            Options { part: self.part, rename: self.rename, same_piece: self.same_piece, ..Options::default() };
+        let patches = self.source.convert(of_part, twinlaw_files::patches)?;
         output::warn(&patches.warnings);
         let Some(data) = self.data.filter(|_| !self.dry_run) else {
             let checked = twinlaw_laws::parse_patches(patches.json_lines.as_bytes());
@@ -123,7 +138,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn run(self) -> Result<()> {
-        let plan = self.source.convert(None, twinlaw_files::plan)?;
+        let plan = self.source.convert(Options::default(), twinlaw_files::plan)?;
         output::warn(&plan.warnings);
         let (revision, characteristics) = (self.revision, plan.characteristics);
         let step =

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::Error;
-use crate::report::quoted;
+use super::keys::{self, *};
+use crate::report::{or_ignore, quoted};
 use crate::text::filled;
+use crate::{Error, Options};
 
 /// Separates characteristics within a line.
 const NEXT_CHARACTERISTIC: char = '\x0f';
@@ -13,19 +14,9 @@ const NEXT_FIELD: char = '\x14';
 const MAX_CHARACTERISTICS: usize = 100_000;
 const MAX_VALUES: usize = 1_000_000;
 
-pub(super) const VALUE: u16 = 1;
-pub(super) const ATTRIBUTE: u16 = 2;
-pub(super) const TIME: u16 = 4;
-pub(super) const GAUGE: u16 = 12;
-pub(super) const SERIAL: u16 = 14;
-pub(super) const SUBGROUP_SIZE: u16 = 20;
-pub(super) const DEFECTS: u16 = 21;
-pub(super) const TYPE: u16 = 2004;
-/// The fields of a value that are read.
-const VALUE_KEYS: [u16; 7] = [VALUE, ATTRIBUTE, TIME, GAUGE, SERIAL, SUBGROUP_SIZE, DEFECTS];
 /// The order of fields in a line without keys, for a measured and for a counted characteristic.
-const MEASURED_ORDER: [u16; 10] = [VALUE, ATTRIBUTE, TIME, 5, 6, 7, 8, 10, 11, GAUGE];
-const COUNTED_ORDER: [u16; 12] = [SUBGROUP_SIZE, DEFECTS, 0, ATTRIBUTE, TIME, 5, 6, 7, 8, 10, 11, GAUGE];
+const MEASURED_ORDER: [u16; 10] = [VALUE, ATTRIBUTE, TIME, EVENT, 6, 7, 8, 10, 11, GAUGE];
+const COUNTED_ORDER: [u16; 12] = [SUBGROUP_SIZE, DEFECTS, 0, ATTRIBUTE, TIME, EVENT, 6, 7, 8, 10, 11, GAUGE];
 
 #[derive(Clone, Copy)]
 pub(super) struct Field<'a> {
@@ -36,21 +27,30 @@ pub(super) struct Field<'a> {
 pub(super) struct Value<'a> {
     pub line: usize,
     pub characteristic: usize,
-    fields: [Option<&'a str>; VALUE_KEYS.len()],
+    /// Few keys are given for any one value.
+    fields: Vec<(u16, &'a str)>,
 }
 
 impl<'a> Value<'a> {
     pub fn get(&self, key: u16) -> Option<&'a str> {
-        self.fields[slot(key)?]
+        self.fields.iter().find(|entry| entry.0 == key).map(|entry| entry.1)
+    }
+
+    /// Whether the key may take this text. A value's own field stands, but a mark of not valid replaces a 0.
+    fn give(&mut self, key: u16, text: &'a str) -> bool {
+        match self.fields.iter_mut().find(|entry| entry.0 == key) {
+            None => self.fields.push((key, text)),
+            Some((_, held)) if *held == "0" && !matches!(key, VALUE | SERIAL) => *held = text,
+            Some((_, held)) => return *held == text,
+        }
+        true
     }
 }
 
-fn slot(key: u16) -> Option<usize> {
-    VALUE_KEYS.iter().position(|&known| known == key)
-}
-
-#[derive(Default)]
 pub(super) struct File<'a> {
+    options: &'a Options,
+    /// The field of a value that holds its serial number.
+    serial_key: u16,
     /// By key and the index of the part or characteristic. Index 0 stands for all of them.
     fields: HashMap<(u16, usize), Field<'a>>,
     /// Each characteristic's part.
@@ -59,15 +59,16 @@ pub(super) struct File<'a> {
     current_part: usize,
     /// Each characteristic's values, as indexes into `values`.
     series: HashMap<usize, Vec<usize>>,
-    /// The characteristics that got a value since the last round of fields with index 0.
-    round: Vec<usize>,
+    /// The values that a field with index 0 is for, by characteristic: the latest run that repeats none.
+    round: BTreeMap<usize, usize>,
     /// The keys that were given for all of `round`.
     round_keys: Vec<u16>,
 }
 
 impl<'a> File<'a> {
-    pub fn parse(text: &'a str) -> Result<Self, Error> {
-        let mut file = Self { current_part: 1, ..Self::default() };
+    pub fn parse(text: &'a str, options: &'a Options, serial_key: u16) -> Result<Self, Error> {
+        let (fields, parts, values, series, round, round_keys) = Default::default();
+        let mut file = Self { options, serial_key, fields, parts, values, current_part: 1, series, round, round_keys };
         // DOS ends a text file with a substitute character.
         for (line, text) in (1..).zip(text.trim_end().trim_end_matches('\x1a').lines()) {
             let Some(text) = filled(text) else { continue };
@@ -112,6 +113,7 @@ impl<'a> File<'a> {
         if !text.contains([NEXT_CHARACTERISTIC, NEXT_FIELD]) && super::decimal(text).is_none() {
             return Err(format!("{} is neither a K-field nor a line of values", quoted(text)));
         }
+        (self.round, self.round_keys) = Default::default();
         for (index, portion) in (1..).zip(text.split(NEXT_CHARACTERISTIC)).filter(|(_, text)| filled(text).is_some()) {
             let order: &[u16] = if self.is_counted(index) { &COUNTED_ORDER } else { &MEASURED_ORDER };
             for (&key, text) in order.iter().zip(portion.split(NEXT_FIELD)) {
@@ -122,14 +124,22 @@ impl<'a> File<'a> {
     }
 
     fn set(&mut self, key: u16, index: usize, number: Option<usize>, field: Field<'a>) -> Result<(), String> {
+        let is_ignored = !self.options.ignore.is_empty() && self.options.ignores(&keys::name(key));
+        if !is_ignored && !keys::is_known(key) && filled(field.text).is_some_and(|text| text != "0") {
+            return Err(format!("{} is not a known field; {}", keys::name(key), or_ignore(&keys::name(key))));
+        }
         match key {
+            _ if is_ignored => return Ok(()),
             1000..2000 => self.current_part = index.max(1),
             2000..3000 if index > MAX_CHARACTERISTICS => {
                 return Err(format!("a file may have at most {MAX_CHARACTERISTICS} characteristics"));
             }
             2000..3000 if index > 0 => _ = self.parts.entry(index).or_insert(self.current_part),
             2000..3000 => {}
-            _ => return slot(key).map_or(Ok(()), |slot| self.set_of_value(slot, index, number, field)),
+            _ if VALUE_KEYS.contains(&key) || key == self.serial_key => {
+                return self.set_of_value(key, index, number, field);
+            }
+            _ => return Ok(()),
         }
         // Files that were joined end to end use their indexes twice. Only the last description would be kept.
         match filled(field.text).and_then(|_| self.fields.insert((key, index), field)) {
@@ -140,25 +150,18 @@ impl<'a> File<'a> {
         }
     }
 
-    fn set_of_value(
-        &mut self,
-        slot: usize,
-        index: usize,
-        number: Option<usize>,
-        field: Field<'a>,
-    ) -> Result<(), String> {
-        let key = VALUE_KEYS[slot];
+    fn set_of_value(&mut self, key: u16, index: usize, number: Option<usize>, field: Field<'a>) -> Result<(), String> {
         let starts_value = matches!(key, VALUE | SUBGROUP_SIZE);
+        if !starts_value && filled(field.text).is_none() {
+            return Ok(());
+        }
         let misplaced = || format!("K{key:04}/{index} does not follow a value that it could belong to");
         if index == 0 {
             if starts_value || number.is_some() || self.round.is_empty() || self.round_keys.contains(&key) {
                 return Err(misplaced());
             }
             self.round_keys.push(key);
-            for characteristic in &self.round {
-                let latest = *self.series[characteristic].last().expect("a characteristic in the round has a value");
-                self.values[latest].fields[slot] = filled(field.text).or(self.values[latest].fields[slot]);
-            }
+            self.round.values().for_each(|&value| _ = self.values[value].give(key, field.text));
             return Ok(());
         }
         if !self.parts.contains_key(&index) {
@@ -168,25 +171,27 @@ impl<'a> File<'a> {
         let is_new = match number {
             Some(number) => number == series.len() + 1,
             // K0001 and K0020 may both describe one value, so only a repeat starts the next.
-            None => starts_value && series.last().is_none_or(|&last| self.values[last].fields[slot].is_some()),
+            None => starts_value && series.last().is_none_or(|&last| self.values[last].get(key).is_some()),
         };
         if is_new {
             if self.values.len() == MAX_VALUES {
                 return Err(format!("a file may have at most {MAX_VALUES} values"));
             }
-            if !self.round_keys.is_empty() {
+            if !self.round_keys.is_empty() || self.round.contains_key(&index) {
                 (self.round, self.round_keys) = Default::default();
             }
-            self.round.push(index);
+            self.round.insert(index, self.values.len());
             series.push(self.values.len());
-            self.values.push(Value { line: field.line, characteristic: index, fields: Default::default() });
+            self.values.push(Value { line: field.line, characteristic: index, fields: Vec::new() });
         }
         let value = number.map_or(series.last(), |number| series.get(number.wrapping_sub(1))).ok_or_else(misplaced)?;
-        let held = &mut self.values[*value].fields[slot];
-        if matches!(key, VALUE | DEFECTS) && held.is_some() {
+        let value = &mut self.values[*value];
+        if matches!(key, VALUE | DEFECTS) && value.get(key).is_some() {
             return Err(misplaced());
         }
-        *held = if starts_value { Some(field.text) } else { filled(field.text).or(*held) };
+        if !value.give(key, field.text) {
+            return Err(format!("the value on line {} already has another K{key:04}", value.line));
+        }
         Ok(())
     }
 }

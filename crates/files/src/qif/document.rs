@@ -174,6 +174,14 @@ impl<'a> Element<'a> {
         self.at(path)?.text()
     }
 
+    pub fn is_false(self) -> bool {
+        matches!(self.text(), Some("false" | "0"))
+    }
+
+    pub fn attribute(self, name: &str) -> Option<&'a str> {
+        self.node.attribute(name).and_then(filled)
+    }
+
     fn by_id(self, id: &str) -> Result<Self, Error> {
         let node = self.document.by_id.get(id.trim());
         node.map(|&node| Self { node, ..self })

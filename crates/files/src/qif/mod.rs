@@ -1,17 +1,23 @@
 //! QIF 3: results and plans.
 
+mod components;
 mod document;
+mod measurement;
 mod requirement;
 mod results;
+mod schema;
+mod status;
+mod zone;
 
 use requirement::Requirement;
 
+use crate::number::Limits;
 use crate::report::{Warnings, quoted};
 use crate::sheet::Sheet;
 use crate::{Beside, Characteristic, Error, Options};
 
 pub(crate) fn results(text: &str, options: &Options, beside: Beside, sheet: &mut Sheet) -> Result<(), Error> {
-    document::open(text, options, beside, |root| results::read(root, sheet))
+    document::open(text, options, beside, |root| results::read(root, options, sheet))
 }
 
 pub(crate) fn plan(
@@ -21,33 +27,34 @@ pub(crate) fn plan(
     warnings: &mut Warnings,
 ) -> Result<Vec<(usize, Characteristic)>, Error> {
     document::open(text, options, beside, |root| {
-        let items = root.list("Characteristics/CharacteristicItems");
-        let rows = items.map(|item| {
-            let required = Requirement::of(item)?;
+        let mut rows = Vec::new();
+        for item in root.list("Characteristics/CharacteristicItems") {
+            let required = Requirement::of(item, options)?;
             let name = quoted(&required.characteristic);
-            // A plan has no verdicts to fall back on: with no limits, any value would pass.
+            // A plan has no verdicts to fall back on.
             if required.lacks_nominal {
                 return Err(item.error(format_args!("{name} has a tolerance, but no TargetValue to apply it to")));
             }
-            let mut words = required.kind.to_owned();
-            if let Some(zone) = required.zone {
-                words += &format!(" {zone}");
-            }
-            if let Some(condition) = required.bonus_at {
-                words += &format!(" at {} material condition", condition.to_lowercase());
+            let zones = || required.zone.iter().chain(&required.further);
+            if zones().any(|zone| zone.bonus_at.is_some()) {
                 warnings
                     .at(item.line(), format_args!("{name} has no bonus in a plan: a value that needs one will fail"));
             }
-            let characteristic = Characteristic {
-                characteristic: required.characteristic,
-                nominal: required.nominal,
-                limits: required.limits,
+            let line = |characteristic, nominal, limits: Limits, words| Characteristic {
+                characteristic,
+                nominal,
+                limits,
                 unit: required.unit.map(str::to_owned),
                 requirement: Some(words),
                 required: !required.untoleranced,
             };
-            Ok((item.line(), characteristic))
-        });
-        rows.collect()
+            let words =
+                required.zone.as_ref().map_or_else(|| required.kind.to_owned(), |zone| zone.words(required.kind));
+            rows.push((item.line(), line(required.characteristic.clone(), required.nominal, required.limits, words)));
+            for zone in &required.further {
+                rows.push((item.line(), line(required.name_of(zone), None, zone.limits, zone.words(required.kind))));
+            }
+        }
+        Ok(rows)
     })
 }

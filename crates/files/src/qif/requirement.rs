@@ -1,10 +1,15 @@
 //! What a QIF characteristic item requires, from its nominal and its definition.
 
 use super::document::Element;
-use crate::Error;
+use super::schema;
+use super::zone::{OVERALL, SEGMENTS, Zone};
 use crate::number::{self, Decimal, Limits};
-use crate::report::quoted;
+use crate::report::{or_ignore, quoted};
+use crate::{Error, Options, fits, words};
 
+const FIT: &str = "LimitsAndFitsSpecification";
+
+#[derive(Default)]
 pub(super) struct Requirement<'a> {
     pub characteristic: String,
     /// Such as `Diameter` or `PointProfile`.
@@ -12,22 +17,29 @@ pub(super) struct Requirement<'a> {
     /// Such as `Linear` or `Angular`.
     pub quantity: &'a str,
     pub nominal: Option<Decimal>,
+    /// The limits of a measurement's own `Value`.
     pub limits: Limits,
     pub unit: Option<&'a str>,
-    /// The width of a geometric tolerance's zone.
-    pub zone: Option<Decimal>,
-    /// `MAXIMUM` or `LEAST`, if the zone grows as the feature's size departs from that material condition.
-    pub bonus_at: Option<&'a str>,
-    pub zone_cap: Option<Decimal>,
+    /// A geometric tolerance's zone, which gives `limits`.
+    pub zone: Option<Zone<'a>>,
+    /// Its other zones. Each is a characteristic of its own, since it has limits of its own.
+    pub further: Vec<Zone<'a>>,
+    /// `zone` is for any one length, area or angle of the feature.
+    pub is_per_unit: bool,
+    /// The words that pass an attribute, and those that fail it.
+    pub words: [Vec<&'a str>; 2],
     /// A basic or reference dimension.
     pub untoleranced: bool,
     /// The tolerance is an offset from a nominal that the file does not give.
     pub lacks_nominal: bool,
+    /// What the limits leave out, so that a measurement needs the machine's verdict.
+    pub for_the_machine: Option<&'a str>,
     pub device: Option<Element<'a>>,
+    pub feature_count: usize,
 }
 
 impl<'a> Requirement<'a> {
-    pub fn of(item: Element<'a>) -> Result<Self, Error> {
+    pub fn of(item: Element<'a>, options: &Options) -> Result<Self, Error> {
         let nominal = item.follow("CharacteristicNominalId", "CharacteristicNominal")?;
         let definition = nominal.follow("CharacteristicDefinitionId", "CharacteristicDefinition")?;
         let kind = item.tag().trim_end_matches("CharacteristicItem");
@@ -35,35 +47,105 @@ impl<'a> Requirement<'a> {
             "Angle" | "AngleBetween" | "AngleFrom" | "AngularCoordinate" => "Angular",
             _ => kind.strip_prefix("UserDefined").unwrap_or("Linear"),
         };
+        let mut for_the_machine = schema::is_for_the_machine(item, kind, options)?.then_some(kind);
+        for (children, element) in [(schema::ITEM, item), (schema::NOMINAL, nominal), (schema::DEFINITION, definition)]
+        {
+            for_the_machine = for_the_machine.or(children.check(element, options)?);
+        }
         let mut devices = item.list("MeasurementDeviceIds");
-        let condition = definition.text_at("MaterialCondition").map(|text| text.trim_end_matches("_RPR"));
         let mut this = Self {
             characteristic: item.characteristic(),
             kind,
             quantity,
-            nominal: None,
-            limits: Limits::default(),
-            unit: None,
-            zone: None,
-            bonus_at: condition.filter(|condition| matches!(*condition, "MAXIMUM" | "LEAST")),
-            zone_cap: None,
+            words: ["PassValues", "FailValues"].map(|list| nominal.list(list).filter_map(Element::text).collect()),
             untoleranced: definition.at("NonTolerance").is_some(),
-            lacks_nominal: false,
+            for_the_machine,
             // An item lists the devices that may be used, so only a list of one says which was.
             device: devices.next().filter(|_| devices.next().is_none()),
+            feature_count: item.list("FeatureItemIds").count(),
+            ..Self::default()
         };
         this.nominal = this.take(nominal.at("TargetValue"))?;
-        this.zone = this.take(definition.at("ToleranceValue"))?;
-        this.zone_cap = this.take(definition.at("MaximumToleranceValue"))?;
+        this.read_zones(definition, options)?;
         // User-defined characteristics keep their tolerance in the nominal.
-        let tolerance = definition.at("Tolerance").or(nominal.at("DefinedAsLimit").map(|_| nominal));
-        let limits = match (this.zone, tolerance) {
-            (Some(zone), _) => this.zone_limits(definition, zone)?,
-            (None, Some(tolerance)) => this.size_limits(tolerance)?,
-            (None, None) => Limits::default(),
-        };
+        let in_nominal = ["DefinedAsLimit", "MinValue", "MaxValue"].iter().any(|tag| nominal.at(tag).is_some());
+        let mut stated = Vec::from_iter(this.zone.map(|zone| zone.limits));
+        if let Some(tolerance) = definition.at("Tolerance") {
+            schema::TOLERANCE.check(tolerance, options)?;
+            stated.push(this.size_limits(tolerance)?);
+        }
+        stated.extend(in_nominal.then(|| this.size_limits(nominal)).transpose()?);
+        stated.extend(
+            this.take(definition.at("RoughnessAverage"))?.map(|upper| Limits { lower: None, upper: Some(upper) }),
+        );
+        match definition.at(FIT) {
+            Some(_) if options.ignores(FIT) => this.for_the_machine = Some(FIT),
+            Some(fit) => stated.push(this.fit_limits(fit)?),
+            None => {}
+        }
+        let limits = stated.into_iter().try_fold(Limits::default(), Limits::agreed);
+        let limits = limits.ok_or_else(|| definition.error("it has two tolerances, which disagree"))?;
         this.limits = limits.checked().map_err(|cause| definition.error(cause))?;
+        this.untoleranced |= limits.is_open() && !this.lacks_nominal && definition.at("DimensionType").is_some();
+        this.untoleranced &= limits.is_open();
         Ok(this)
+    }
+
+    pub fn name_of(&self, zone: &Zone) -> String {
+        format!("{} {}", self.characteristic, zone.role).trim_end().to_owned()
+    }
+
+    fn read_zones(&mut self, definition: Element<'a>, options: &Options) -> Result<(), Error> {
+        let mut per_unit = Vec::new();
+        for zone in definition.children().filter(|child| child.tag().starts_with("ToleranceZonePerUnit")) {
+            let width = self.take(zone.at("ToleranceValuePerUnit"))?;
+            per_unit.push(width.ok_or_else(|| zone.error("the zone has no ToleranceValuePerUnit"))?);
+        }
+        self.is_per_unit = !per_unit.is_empty();
+        if per_unit.len() > 1 {
+            self.for_the_machine = Some("second zone per unit");
+        }
+        // Where there is a zone per unit, `Value` is about that, and another element is about the whole feature.
+        let widths = per_unit.into_iter().max_by(|a, b| a.compare(*b)).into_iter();
+        let mut widths = widths.chain(self.take(definition.at("ToleranceValue"))?);
+        self.zone = widths.next().map(|width| Zone::of(self, definition, width, "")).transpose()?;
+        if let Some(width) = widths.next() {
+            let overall = Zone::of(self, definition, width, OVERALL)?;
+            self.further.push(overall);
+        }
+        for (start, role) in SEGMENTS {
+            let Some(segment) = definition.children().find(|child| child.tag().starts_with(start)) else { continue };
+            self.for_the_machine = self.for_the_machine.or(schema::DEFINITION.check(segment, options)?);
+            let width = self.take(segment.at("ToleranceValue"))?;
+            let zone = Zone::of(
+                self,
+                segment,
+                width.ok_or_else(|| segment.error("the segment has no ToleranceValue"))?,
+                role,
+            )?;
+            self.further.push(zone);
+        }
+        Ok(())
+    }
+
+    fn fit_limits(&self, fit: Element<'a>) -> Result<Limits, Error> {
+        let (letters, grade) =
+            (fit.text_at("FormVariance").unwrap_or_default(), fit.text_at("Grade").unwrap_or_default());
+        let letters = match fit.attribute("zoneVariance") {
+            Some("HOLE") => letters.to_uppercase(),
+            Some("SHAFT") => letters.to_lowercase(),
+            _ => letters.to_owned(),
+        };
+        let size = self.nominal.filter(|_| self.unit.and_then(words::unit) == Some("mm"));
+        let limits = size
+            .zip(grade.trim_start_matches("IT").parse().ok())
+            .and_then(|(size, grade)| fits::limits(size, &letters, grade));
+        limits.ok_or_else(|| {
+            let (fit_name, fix) = (quoted(&format!("{letters}{grade}")), or_ignore(FIT));
+            fit.error(format_args!(
+                "the limits of the fit {fit_name} are not known for this size and unit; {fix}, and its status decides"
+            ))
+        })
     }
 
     /// A value's unit. Nothing is converted, so it must be that of the requirement.
@@ -85,7 +167,7 @@ impl<'a> Requirement<'a> {
         number::parse(text).ok_or_else(|| element.error(format_args!("{} is not a number", quoted(text))))
     }
 
-    fn take(&mut self, element: Option<Element<'a>>) -> Result<Option<Decimal>, Error> {
+    pub fn take(&mut self, element: Option<Element<'a>>) -> Result<Option<Decimal>, Error> {
         let Some(element) = element else { return Ok(None) };
         self.unit = self.unit_of(element)?;
         self.number(element).map(Some)
@@ -97,30 +179,18 @@ impl<'a> Requirement<'a> {
             None => tolerance,
         };
         let stated = Limits { lower: self.take(values.at("MinValue"))?, upper: self.take(values.at("MaxValue"))? };
+        if stated.is_open() {
+            return Err(values.error("the tolerance has neither MinValue nor MaxValue"));
+        }
         match (tolerance.text_at("DefinedAsLimit"), self.nominal) {
             (Some("true" | "1"), _) => Ok(stated),
             (Some("false" | "0"), Some(nominal)) => stated.around(nominal).map_err(|cause| tolerance.error(cause)),
             (Some("false" | "0"), None) => {
                 self.lacks_nominal = true;
+                self.for_the_machine = Some("tolerance with no TargetValue");
                 Ok(Limits::default())
             }
             _ => Err(tolerance.error("DefinedAsLimit must be true or false")),
         }
-    }
-
-    fn zone_limits(&mut self, definition: Element<'a>, zone: Decimal) -> Result<Limits, Error> {
-        if self.kind != "PointProfile" {
-            // The value is the width of the narrowest zone that fits. If a machine writes a signed
-            // deviation for a profile instead, the lower limit keeps a negative one from always passing.
-            return Ok(Limits { lower: self.kind.contains("Profile").then(number::zero), upper: Some(zone) });
-        }
-        // A point's value is its signed distance from the surface, and the tolerance is the whole zone.
-        let outer = self.take(definition.at("OuterDisposition"))?;
-        let centre = self.take(definition.at("UnequallyDisposedZone"))?.unwrap_or_else(number::zero);
-        let limits = || {
-            let upper = outer.map_or_else(|| number::add(centre, number::half(zone)?), Ok)?;
-            Ok(Limits { lower: Some(number::add(upper, number::negate(zone))?), upper: Some(upper) })
-        };
-        limits().map_err(|cause: String| definition.error(cause))
     }
 }

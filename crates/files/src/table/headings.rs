@@ -1,179 +1,148 @@
-//! Which column holds what.
-
-use std::str::FromStr;
+//! Which column of a table holds what.
 
 use csv::StringRecord;
 
-use crate::Column;
+use super::fields::Field::{self, *};
+use super::fields::{FIELDS, Heading, NUMBERS, TOLERANCES};
 use crate::report::quoted;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Field {
-    Part,
-    PartNumber,
-    Characteristic,
-    Sample,
-    Value,
-    Verdict,
-    Unit,
-    Nominal,
-    Lower,
-    Upper,
-    MinusTolerance,
-    PlusTolerance,
-    Tolerance,
-    Gauge,
-    By,
-    At,
-    Requirement,
-    Required,
-}
-use Field::*;
-
-/// Each field, its name for `--column`, and its headings as [`plain`] leaves them.
-///
-/// Headings after a `>` are taken only if none before it is there, and no field above has taken the column.
-const FIELDS: [(Field, &str, &str); 18] = [
-    (Part, "part", "serial serialnumber serialno serialnr serialnum sn s/n > part partid"),
-    (PartNumber, "part-number", "partnumber partno partnr partnum pn p/n > part"),
-    (
-        Characteristic,
-        "characteristic",
-        "characteristic characteristicid characteristicno characteristicnumber char charid charno charnumber \
-         > balloon balloonno balloonnumber > characteristicname dimension dim > feature featurename",
-    ),
-    (Sample, "sample", "sample sampleno > point repeat"),
-    (Value, "value", "value measured measuredvalue meas actual actualvalue > measurement reading > result results"),
-    (Verdict, "verdict", "verdict pass/fail passfail p/f ok/nok judgement judgment > status > result results"),
-    (Unit, "unit", "unit units uom"),
-    (Nominal, "nominal", "nominal nominalvalue nom > target"),
-    (Lower, "lower", "lower lowerlimit lowlimit lsl lowerspec lowerspeclimit minlimit > min minimum"),
-    (Upper, "upper", "upper upperlimit highlimit usl upperspec upperspeclimit maxlimit > max maximum"),
-    (
-        MinusTolerance,
-        "minus-tolerance",
-        "-tol tol- -tolerance tolerance- minustol tolminus minustolerance lowertol lowertolerance lowtol",
-    ),
-    (
-        PlusTolerance,
-        "plus-tolerance",
-        "+tol tol+ +tolerance tolerance+ plustol tolplus plustolerance uppertol uppertolerance uptol",
-    ),
-    (Tolerance, "tolerance", "± +/- ±tol tol± +/-tol tol+/- ±tolerance tolerance± +/-tolerance tolerance+/-"),
-    (Gauge, "gauge", "gauge gage gaugeid gageid > instrument"),
-    (By, "by", "by inspector operator"),
-    (At, "at", "at timestamp datetime date/time > date > time"),
-    (Requirement, "requirement", "requirement specification > description"),
-    (Required, "required", "required"),
-];
-
-/// Units that a heading may carry in brackets.
-const UNITS: [&str; 9] = ["mm", "cm", "m", "µm", "μm", "um", "in", "inch", "deg"];
-
-pub(super) const TOLERANCES: [Field; 3] = [MinusTolerance, PlusTolerance, Tolerance];
-pub(super) const NUMBERS: [Field; 7] = [Value, Nominal, Lower, Upper, MinusTolerance, PlusTolerance, Tolerance];
-
-impl Field {
-    pub fn name(self) -> &'static str {
-        FIELDS[self as usize].1
-    }
-}
-
-impl FromStr for Field {
-    type Err = String;
-
-    fn from_str(name: &str) -> Result<Self, String> {
-        let field = FIELDS.iter().find(|entry| entry.1 == name).map(|entry| entry.0);
-        field.ok_or_else(|| format!("the fields are {}", FIELDS.map(|entry| entry.1).join(", ")))
-    }
-}
-
-/// A heading without its case, spacing and punctuation, and the unit that it had in brackets.
-fn plain(heading: &str) -> (String, Option<&'static str>) {
-    let mut text = heading.trim().to_lowercase();
-    let mut unit = None;
-    if let Some((name, inside)) = text.strip_suffix([')', ']']).and_then(|text| text.rsplit_once(['(', '['])) {
-        unit = UNITS.into_iter().find(|&unit| unit == inside.trim());
-        if unit.is_some() {
-            text.truncate(name.len());
-        }
-    }
-    // A hyphen between words is punctuation. At either end it is a sign.
-    let text: String = text.replace('−', "-").chars().filter(|&c| c.is_alphanumeric() || "+-±/".contains(c)).collect();
-    let is_sign = |at: usize| at == 0 || at + 1 == text.len() || text[..at].ends_with('/');
-    (text.char_indices().filter(|&(at, c)| c != '-' || is_sign(at)).map(|(_, c)| c).collect(), unit)
-}
+use crate::text::filled;
+use crate::{Column, Options, words};
 
 pub(super) struct Headings {
-    columns: [Option<usize>; FIELDS.len()],
+    pub cells: StringRecord,
+    headings: Vec<Heading>,
+    /// Each column's field. A column with none refuses the file as soon as it holds anything.
+    fields: Vec<Option<Field>>,
+    /// Each field's columns.
+    columns: Vec<Vec<usize>>,
     /// The unit that the headings of the number columns give.
     pub unit: Option<&'static str>,
-    pub unused: Vec<String>,
-    /// Why these headings cannot be read, if they are the header.
+    /// Why these headings cannot be read, if they are a header.
     pub fault: Option<String>,
 }
 
 impl Headings {
-    pub fn of(row: &StringRecord, map: &[Column]) -> Self {
-        let (names, units): (Vec<_>, Vec<_>) = row.iter().map(plain).unzip();
-        let mut this = Self { columns: [None; FIELDS.len()], unit: None, unused: Vec::new(), fault: None };
-        for Column { field, heading } in map.iter().filter(|column| !column.heading.is_empty()) {
-            let (name, unit) = plain(heading);
-            if !this.take(row, *field, |at| names[at] == name && (unit.is_none() || units[at] == unit)) {
+    pub fn of(cells: &StringRecord, options: &Options) -> Self {
+        let mut this = Self {
+            cells: cells.clone(),
+            headings: cells.iter().map(Heading::of).collect(),
+            fields: vec![None; cells.len()],
+            columns: vec![Vec::new(); FIELDS.len()],
+            unit: None,
+            fault: None,
+        };
+        for Column { field, heading } in options.columns.iter().filter(|column| !column.heading.is_empty()) {
+            let Heading { name, unit } = Heading::of(heading);
+            if !this.take(*field, this.free(|own| own.name == name && (unit.is_none() || own.unit == unit))) {
                 this.fault = Some(format!("no column has the heading {} that --column names", quoted(heading)));
             }
         }
-        // Tolerances go first: beside them, Min and Max are the extremes that were measured.
-        let (tolerances, others): (Vec<_>, Vec<_>) = FIELDS.iter().partition(|entry| TOLERANCES.contains(&entry.0));
-        for &(field, _, headings) in tolerances.into_iter().chain(others) {
-            let has_tolerances = TOLERANCES.iter().any(|&field| this.column(field).is_some());
-            let tiers = if has_tolerances && matches!(field, Lower | Upper) { 1 } else { usize::MAX };
-            if !map.iter().any(|column| column.field == field) {
-                let mut tiers = headings.split('>').take(tiers);
-                tiers.any(|tier| this.take(row, field, |at| tier.split_whitespace().any(|name| name == names[at])));
-            }
+        let ignored = (0..cells.len()).filter(|&at| this.fields[at].is_none() && options.ignores(&this.title(at)));
+        this.take(Other, ignored.collect());
+        for (field, ..) in FIELDS {
+            this.find(field, options);
         }
-        for unit in NUMBERS.iter().filter_map(|&field| units[this.columns[field as usize]?]) {
-            if let Some(other) = this.unit.replace(unit).filter(|&other| other != unit) {
-                this.fault = Some(format!("the columns are in different units, {other} and {unit}"));
-            }
-        }
-        let limits = [Lower, Upper, MinusTolerance, PlusTolerance, Tolerance];
-        let sides = limits.iter().filter(|&&field| this.column(field).is_some());
-        let sides: usize = sides.map(|&field| if field == Tolerance { 2 } else { 1 }).sum();
-        let declined = map.iter().any(|column| column.heading.is_empty() && limits.contains(&column.field));
-        for at in (0..row.len()).filter(|&at| !this.columns.contains(&Some(at)) && !names[at].is_empty()) {
-            // Without its limits, a value out of tolerance would raise no finding.
-            if sides < 2 && !declined && ["tol", "limit"].iter().any(|word| names[at].contains(word)) {
-                this.fault.get_or_insert(format!(
-                    "{} looks like a limit, but not which; give --column FIELD=HEADING with lower, upper, \
-                     minus-tolerance, plus-tolerance or tolerance (for ±), or --column tolerance= to ignore it",
-                    quoted(&row[at])
-                ));
-            }
-            this.unused.push(quoted(&row[at]));
+        this.read_min_and_max_as_limits(options);
+        if let Err(cause) = this.find_unit() {
+            this.fault = Some(format!("the columns are in {cause}"));
         }
         this
     }
 
-    /// Gives `field` the free column that matches, if there is one.
-    fn take(&mut self, row: &StringRecord, field: Field, matches: impl Fn(usize) -> bool) -> bool {
-        let mut free = (0..row.len()).filter(|&at| matches(at) && !self.columns.contains(&Some(at)));
-        let (first, second) = (free.next(), free.next());
-        if let (Some(first), Some(second)) = (first, second) {
-            let (first, second, field) = (quoted(&row[first]), quoted(&row[second]), field.name());
+    fn free(&self, matches: impl Fn(&Heading) -> bool) -> Vec<usize> {
+        (0..self.fields.len()).filter(|&at| self.fields[at].is_none() && matches(&self.headings[at])).collect()
+    }
+
+    /// Gives the field its best columns. Those that `--column` has turned down are not read at all.
+    fn find(&mut self, field: Field, options: &Options) {
+        let given = options.columns.iter().find(|column| {
+            column.field == field || (column.field, field) == (Tolerance, ToleranceText) && column.heading.is_empty()
+        });
+        let free = self.free(|heading| heading.rank(field).is_some());
+        match given {
+            Some(given) if given.heading.is_empty() => self.take(Other, free),
+            // The other headings of a name may still tell parts or features apart.
+            Some(_) if matches!(field, Part | PartNumber | Characteristic | Sample) => false,
+            Some(_) if !field.has_many_columns() => self.take(Other, self.free(|own| own.rank(field) == Some(0))),
+            _ if field.has_many_columns() => self.take(field, free),
+            _ => {
+                let best = free.iter().filter_map(|&at| self.headings[at].rank(field)).min();
+                self.take(field, free.into_iter().filter(|&at| self.headings[at].rank(field) == best).collect())
+            }
+        };
+    }
+
+    fn take(&mut self, field: Field, columns: Vec<usize>) -> bool {
+        if let ([first, second, ..], false) = (&columns[..], field.has_many_columns()) {
+            let (first, second, field) = (quoted(&self.cells[*first]), quoted(&self.cells[*second]), field.name());
             self.fault = Some(format!("both {first} and {second} could be the {field}; give --column {field}=HEADING"));
         }
-        self.columns[field as usize] = first;
-        first.is_some()
+        columns.iter().for_each(|&at| self.fields[at] = Some(field));
+        self.columns[field as usize].extend(&columns);
+        !columns.is_empty()
+    }
+
+    /// With no other limits, a bare `Min` and `Max` before the value are its limits. After it they could be either.
+    fn read_min_and_max_as_limits(&mut self, options: &Options) {
+        let is_given = |field| options.columns.iter().any(|column| column.field == field);
+        let has_tolerances = TOLERANCES.iter().chain(&[ToleranceText]).any(|&field| self.has(field));
+        for (extreme, limit) in [(Min, Lower), (Max, Upper)] {
+            let Some(at) = self.column(extreme).filter(|&at| self.headings[at].rank(extreme) == Some(1)) else {
+                continue;
+            };
+            if has_tolerances || self.has(limit) || is_given(extreme) || is_given(limit) {
+                continue;
+            }
+            if self.column(Value).is_some_and(|value| value < at) {
+                let (title, limit, extreme) = (quoted(&self.cells[at]), limit.name(), extreme.name());
+                self.fault.get_or_insert(format!(
+                    "{title} may be a limit or a measured value; give --column {limit}={title} or --column {extreme}={title}"
+                ));
+            }
+            self.columns[extreme as usize].clear();
+            self.take(limit, vec![at]);
+        }
+    }
+
+    fn find_unit(&mut self) -> Result<(), String> {
+        let own = NUMBERS.iter().filter(|&&field| !(TOLERANCES.contains(&field) && self.is_percent(field)));
+        self.unit = words::one_unit(own.chain(&[ToleranceText]).map(|&field| self.unit_of(field)))?;
+        // Limits in percent beside a plain value are shares of something, and no limits of that value.
+        let is_plain = |field| self.has(field) && !self.is_percent(field);
+        if self.unit == Some("%") && (is_plain(Value) || is_plain(Nominal) && !self.has(Value)) {
+            return Err("percent and in another unit; a share of the nominal needs --column plus-tolerance=HEADING \
+                        and --column minus-tolerance=HEADING"
+                .into());
+        }
+        Ok(())
+    }
+
+    pub fn unit_of(&self, field: Field) -> Option<&'static str> {
+        self.headings[self.column(field)?].unit
+    }
+
+    pub fn is_percent(&self, field: Field) -> bool {
+        self.unit_of(field) == Some("%")
+    }
+
+    pub fn has(&self, field: Field) -> bool {
+        self.column(field).is_some()
     }
 
     pub fn column(&self, field: Field) -> Option<usize> {
-        self.columns[field as usize]
+        self.columns(field).first().copied()
     }
-}
 
-#[test]
-fn fields_are_listed_in_their_own_order() {
-    assert!(FIELDS.iter().enumerate().all(|(index, entry)| entry.0 as usize == index));
+    pub fn columns(&self, field: Field) -> &[usize] {
+        &self.columns[field as usize]
+    }
+
+    pub fn field_at(&self, column: usize) -> Option<Field> {
+        *self.fields.get(column)?
+    }
+
+    /// What `--ignore` calls the column.
+    pub fn title(&self, column: usize) -> String {
+        filled(&self.cells[column]).map_or_else(|| format!("column {}", column + 1), str::to_owned)
+    }
 }

@@ -1,28 +1,59 @@
-//! A row's limits, from limit columns or from a nominal and tolerances.
+//! A row's limits: from limit columns, from a nominal and tolerances, and from the words of its requirement.
 
-use super::headings::{Field, NUMBERS, TOLERANCES};
+use super::fields::{Field, NUMBERS, TOLERANCES};
 use super::marks::Marks;
-use super::rows::{Row, Table};
+use super::row::Row;
+use super::rows::Table;
+use crate::callout::{self, Callout};
 use crate::number::{self, Decimal, Limits};
 use crate::report::quoted;
-use crate::{Error, LowerTolerance, Options};
+use crate::{BlankTolerance, Error, LowerTolerance, Options};
 
 /// How one file writes its numbers.
 pub(super) struct Numbers {
     pub marks: Marks,
     /// `None` if the file does not show it.
     lower_tolerance: Option<LowerTolerance>,
+    blank_tolerance: Option<BlankTolerance>,
+}
+
+#[derive(Default)]
+pub(super) struct Required {
+    pub nominal: Option<Decimal>,
+    pub limits: Limits,
+    /// The unit that the requirement's words give.
+    pub unit: Option<&'static str>,
+    pub is_reference: bool,
+}
+
+/// Which values the limits have to be right for. A doubt that cannot change their verdict refuses nothing.
+#[derive(Clone, Copy)]
+pub(super) enum Judging<'a> {
+    AnyValue,
+    These(&'a [Decimal]),
+}
+
+impl Judging<'_> {
+    fn any(self, matters: impl Fn(Decimal) -> bool) -> bool {
+        match self {
+            Self::AnyValue => true,
+            Self::These(values) => values.iter().copied().any(matters),
+        }
+    }
 }
 
 impl Numbers {
     pub fn survey(table: &Table, options: &Options) -> Result<Self, Error> {
         let mut marks = Marks::new(options.decimal, table.separator);
+        let mut has_minus = false;
         table.each_row(|row| {
             NUMBERS.iter().filter_map(|&field| row.get(field)).for_each(|text| marks.see(text));
+            has_minus |= row.headings.has(Field::MinusTolerance);
             Ok(())
         })?;
-        let mut this = Self { marks, lower_tolerance: options.lower_tolerance };
-        if this.lower_tolerance.is_none() {
+        let mut this =
+            Self { marks, lower_tolerance: options.lower_tolerance, blank_tolerance: options.blank_tolerance };
+        if has_minus && this.lower_tolerance.is_none() {
             let (mut signed, mut unsigned) = (false, false);
             table.each_row(|row| {
                 if let Some(minus) = this.number(row, Field::MinusTolerance)? {
@@ -45,36 +76,131 @@ impl Numbers {
     /// A number that says what is required. Unlike a measured value, an unreadable one refuses the file.
     pub fn number(&self, row: &Row, field: Field) -> Result<Option<Decimal>, Error> {
         let Some(text) = row.stated(field) else { return Ok(None) };
-        let digits = if field == Field::Tolerance { text.trim_start_matches(['±', ' ']) } else { text };
-        let cause = || Error::at(row.line, format_args!("the {} {} is not a number", field.name(), quoted(text)));
-        self.marks.read(row.line, digits)?.ok_or_else(cause).map(Some)
+        let digits = if field == Field::Tolerance {
+            text.trim_start_matches("+/-").trim_start_matches(['±', ' '])
+        } else {
+            text
+        };
+        let digits = if TOLERANCES.contains(&field) { digits.trim_end_matches(['%', ' ']) } else { digits };
+        let cause = || row.error(format_args!("the {} {} is not a number", field.name(), quoted(text)));
+        self.marks.read(digits).map_err(|cause| row.error(cause))?.ok_or_else(cause).map(Some)
     }
 
-    pub fn limits(&self, row: &Row) -> Result<Limits, Error> {
-        let fail = |cause: &str| Error::at(row.line, cause);
-        let mut limits = Limits { lower: self.number(row, Field::Lower)?, upper: self.number(row, Field::Upper)? };
-        if TOLERANCES.iter().any(|&field| row.stated(field).is_some()) {
-            let both = self.number(row, Field::Tolerance)?;
-            let minus = match (self.number(row, Field::MinusTolerance)?, self.lower_tolerance) {
-                (Some(minus), Some(LowerTolerance::Unsigned)) => Some(number::negate(minus)),
-                (Some(minus), None) if number::sign(minus).is_gt() => {
-                    return Err(fail(&format!(
-                        "the lower tolerance {minus} may lie above or below nominal; \
-                         give --lower-tolerance signed or --lower-tolerance unsigned"
-                    )));
-                }
-                (minus, _) => minus.or(both.map(number::negate)),
-            };
-            let offsets = Limits { lower: minus, upper: self.number(row, Field::PlusTolerance)?.or(both) };
-            let nominal = self.number(row, Field::Nominal)?.ok_or_else(|| fail("a tolerance needs a nominal"))?;
-            let derived = offsets.around(nominal).map_err(|cause| fail(&cause))?;
-            for (stated, derived) in [(&mut limits.lower, derived.lower), (&mut limits.upper, derived.upper)] {
-                if stated.zip(derived).is_some_and(|(a, b)| number::less(a, b) || number::less(b, a)) {
-                    return Err(fail("the limits disagree with the nominal and its tolerances"));
-                }
-                *stated = stated.or(derived);
-            }
+    pub fn required(&self, row: &Row, judging: Judging) -> Result<Required, Error> {
+        let nominal = self.number(row, Field::Nominal)?;
+        let stated = Limits { lower: self.number(row, Field::Lower)?, upper: self.number(row, Field::Upper)? };
+        if let (Some(nominal), Some(lower), None) = (nominal, stated.lower, stated.upper)
+            && number::sign(lower).is_lt()
+            && number::sign(nominal).is_gt()
+        {
+            let fix = "give --column minus-tolerance=HEADING --column plus-tolerance=HEADING";
+            return Err(row.error(format_args!("the lower limit {lower} looks like an offset from {nominal}; {fix}")));
         }
-        limits.checked().map_err(|cause| fail(&cause))
+        let limits = stated.agreed(self.tolerances(row, nominal)?);
+        let limits = limits.ok_or_else(|| row.error("the limits disagree with the nominal and its tolerances"))?;
+        let mut required = Required { nominal, limits, ..Required::default() };
+        for field in [Field::ToleranceText, Field::Requirement, Field::Description] {
+            self.add_words(row, field, &mut required, judging)?;
+        }
+        self.fill_blank_side(row, &mut required, judging)?;
+        required.limits = required.limits.checked().map_err(|cause| row.error(cause))?;
+        Ok(required)
+    }
+
+    /// An offset from the nominal, which the file may give in percent.
+    fn offset(&self, row: &Row, field: Field, nominal: Decimal) -> Result<Option<Decimal>, Error> {
+        let Some(offset) = self.number(row, field)? else { return Ok(None) };
+        if !row.headings.is_percent(field) && !row.get(field).is_some_and(|text| text.ends_with('%')) {
+            return Ok(Some(offset));
+        }
+        if row.unit([None; 2])? == Some("%") || number::sign(nominal).is_eq() {
+            return Err(row.error("this tolerance in percent may be no share of the nominal; write the limits instead"));
+        }
+        number::percent(offset, nominal).map(Some).map_err(|cause| row.error(cause))
+    }
+
+    fn tolerances(&self, row: &Row, nominal: Option<Decimal>) -> Result<Limits, Error> {
+        if TOLERANCES.iter().all(|&field| row.stated(field).is_none()) {
+            return Ok(Limits::default());
+        }
+        let nominal = nominal.ok_or_else(|| row.error("a tolerance needs a nominal"))?;
+        let minus = match (self.offset(row, Field::MinusTolerance, nominal)?, self.lower_tolerance) {
+            (Some(minus), Some(LowerTolerance::Unsigned)) => Some(number::negate(minus)),
+            (Some(minus), None) if number::sign(minus).is_gt() => {
+                return Err(row.error(format_args!(
+                    "the lower tolerance {minus} may lie above or below nominal; \
+                     give --lower-tolerance signed or --lower-tolerance unsigned"
+                )));
+            }
+            (minus, _) => minus,
+        };
+        let both = self.offset(row, Field::Tolerance, nominal)?.map(Limits::either_way).unwrap_or_default();
+        let offsets = Limits { lower: minus, upper: self.offset(row, Field::PlusTolerance, nominal)? }.agreed(both);
+        offsets.ok_or_else(|| row.error("the tolerances disagree"))?.around(nominal).map_err(|cause| row.error(cause))
+    }
+
+    /// Adds the limits that a cell gives in words. They must agree with those of the other columns.
+    fn add_words(&self, row: &Row, field: Field, required: &mut Required, judging: Judging) -> Result<(), Error> {
+        let Some(text) = row.stated(field) else { return Ok(()) };
+        let read = |text: &str| {
+            callout::read(text, field != Field::Description, &|text| self.marks.read(text))
+                .map_err(|cause| row.error(cause))
+        };
+        let is_offset =
+            field == Field::ToleranceText && (text.starts_with(['±', '+', '-', '−', '0']) || text.len() <= 4);
+        let callout = match row.stated(Field::Nominal).or(row.stated(Field::Requirement)).filter(|_| is_offset) {
+            Some(nominal) => match read(&format!("{nominal} {text}"))? {
+                Callout::Stated(stated) if stated.nominal.is_some() => Callout::Stated(stated),
+                _ => read(text)?,
+            },
+            None => read(text)?,
+        };
+        let is_needed = required.limits.is_open() && judging.any(|_| true);
+        match callout {
+            Callout::Stated(stated) => {
+                let disagree =
+                    || row.error_in(field, format_args!("{} disagrees with the row's other limits", quoted(text)));
+                required.limits = required.limits.agreed(stated.limits).ok_or_else(disagree)?;
+                required.nominal = required.nominal.or(stated.nominal);
+                required.unit = required.unit.or(stated.unit);
+            }
+            Callout::Reference => required.is_reference = required.limits.is_open(),
+            _ if is_needed && field == Field::ToleranceText && text.contains(char::is_numeric) => {
+                return Err(row.error(format_args!(
+                    "the tolerance {} looks like a limit, but not which; give --column FIELD=HEADING with lower, upper, \
+                     minus-tolerance, plus-tolerance or tolerance (for ±), or --column tolerance= to ignore it",
+                    quoted(text)
+                )));
+            }
+            Callout::Unreadable if is_needed => {
+                let cause =
+                    format!("the limits in {} cannot be read; put them in columns Lower and Upper", quoted(text));
+                return Err(row.error_in(field, cause));
+            }
+            Callout::Unreadable | Callout::Words => {}
+        }
+        Ok(())
+    }
+
+    /// `8 +0.015` with an empty `-Tol` may start at 8, or have no lower limit. A zone from 0 has no such doubt.
+    fn fill_blank_side(&self, row: &Row, required: &mut Required, judging: Judging) -> Result<(), Error> {
+        let Some(nominal) = required.nominal.filter(|&nominal| number::sign(nominal).is_ne()) else { return Ok(()) };
+        let is_blank = |own, other| row.headings.has(own) && row.stated(own).is_none() && row.stated(other).is_some();
+        let mut closed = required.limits;
+        if is_blank(Field::MinusTolerance, Field::PlusTolerance) {
+            closed.lower.get_or_insert(nominal);
+        } else if is_blank(Field::PlusTolerance, Field::MinusTolerance) {
+            closed.upper.get_or_insert(nominal);
+        }
+        let matters = |value| closed.exclude(value) && !required.limits.exclude(value);
+        match self.blank_tolerance {
+            Some(BlankTolerance::Zero) => required.limits = closed,
+            None if closed != required.limits && judging.any(matters) => {
+                let fix = "give --blank-tolerance zero or --blank-tolerance open";
+                return Err(row.error(format_args!("one tolerance is empty, which may mean 0 or no limit; {fix}")));
+            }
+            _ => {}
+        }
+        Ok(())
     }
 }

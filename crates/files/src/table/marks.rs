@@ -1,8 +1,8 @@
 //! Decimal points, decimal commas and thousands separators in CSV.
 
+use crate::DecimalMark;
 use crate::number::{self, Decimal};
 use crate::report::quoted;
-use crate::{DecimalMark, Error};
 
 /// What is known of a file's decimal mark.
 pub(super) struct Marks {
@@ -56,7 +56,7 @@ impl Marks {
     }
 
     /// `None` if the text is no number, and an error if it could be either of two.
-    pub fn read(&self, line: usize, text: &str) -> Result<Option<Decimal>, Error> {
+    pub fn read(&self, text: &str) -> Result<Option<Decimal>, String> {
         let mark = match (last_mark(text), self.given) {
             (None, _) => '.',
             (Some((mark, false)), _) => mark,
@@ -66,7 +66,7 @@ impl Marks {
             (Some((',', _)), None) if !self.has_point && self.comma_is_likely => ',',
             _ => {
                 let fix = "give --decimal point or --decimal comma";
-                return Err(Error::at(line, format_args!("{} may be a decimal or thousands; {fix}", quoted(text))));
+                return Err(format!("{} may be a decimal or thousands; {fix}", quoted(text)));
             }
         };
         Ok(read_with(text, mark))

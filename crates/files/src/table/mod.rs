@@ -1,53 +1,65 @@
 //! CSV: one row for each measurement, or for each characteristic of a plan.
 
+mod fields;
 mod headings;
+mod labels;
 mod limits;
 mod marks;
+mod results;
+mod row;
 mod rows;
+mod sameness;
+mod verdicts;
 
-pub(crate) use headings::Field;
-use limits::Numbers;
-use rows::{Row, Table};
+use std::collections::BTreeSet;
 
-use crate::number::Limits;
+pub(crate) use fields::Field;
+use limits::{Judging, Numbers};
+use rows::Table;
+use sameness::Sameness;
+
 use crate::report::{Warnings, quoted};
-use crate::sheet::{self, Measure, Origin, Sheet, Verdict};
-use crate::{Characteristic, Error, Options};
+use crate::sheet::{Measure, Origin, PART_FAILED, Sheet};
+use crate::{Characteristic, Error, Options, words};
 
 pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
-    let table = Table::find(text, options, &[Field::Value, Field::Verdict], sheet.warnings)?;
+    let table = Table::find(text, options, &[Field::Value, Field::Verdict, Field::Conforms])?;
     let numbers = Numbers::survey(&table, options)?;
-    table.each_row(|row| {
-        let origin = Origin {
-            line: row.line,
-            serial: serial(row)?,
-            number: row.get(Field::PartNumber),
-            by: row.get(Field::By),
-            time: row.get(Field::At),
-        };
-        let mut verdict = match row.stated(Field::Verdict) {
-            Some(word) => Some(sheet::verdict(word).ok_or_else(|| {
-                Error::at(row.line, format_args!("the verdict {} is neither pass nor fail", quoted(word)))
-            })?),
-            None => None,
-        };
-        let mut text = row.get(Field::Value);
-        // A go/no-go check has its verdict where others have a value.
-        if let Some(word) = text.and_then(sheet::verdict) {
-            text = None;
-            verdict = verdict.filter(|&verdict| verdict == Verdict::Fail).or(Some(word));
+    let (mut pieces, mut features) = (Sameness::default(), Sameness::default());
+    let mut parts = BTreeSet::new();
+    let labels = table.each_row(|row| {
+        let (serial, number) = (row.of_part(Field::Part)?, row.of_part(Field::PartNumber)?);
+        let origin =
+            Origin { line: row.line, serial, number, by: row.or_label(Field::By), time: row.or_label(Field::At) };
+        let (characteristic, feature, sample) = (row.characteristic()?, row.feature(), row.get(Field::Sample));
+        let named =
+            Measure { characteristic: &characteristic, feature: feature.as_deref(), sample, ..Measure::default() };
+        // With no serial and no --part, the rows are recorded as those of a part number, whatever their pieces.
+        if serial.is_some() || options.part.is_some() {
+            pieces.of_piece(row, [serial, number])?;
         }
-        let measure = Measure {
-            characteristic: characteristic(row)?,
-            sample: row.get(Field::Sample),
-            value: text.map(|text| numbers.marks.read(row.line, text)).transpose()?.flatten(),
-            verdict,
-            unit: row.unit(),
-            limits: numbers.limits(row)?,
-            gauge: row.get(Field::Gauge),
+        let name = [serial, number, Some(&characteristic), named.feature, sample];
+        features.of_feature(row, &name, &[Field::Detail, Field::Description, Field::Requirement], "feature")?;
+        if parts.len() < 2 {
+            parts.insert([serial, number].map(|name| name.map(str::to_owned)));
+        }
+        results::record(row, &numbers, origin, named, sheet)
+    })?;
+
+    let remarks = labels.remarks.iter().filter(|(_, text)| words::tells_of_trouble(text));
+    let fails = labels.fails.iter().take(1).map(|&line| (line, None));
+    for (line, remark) in fails.chain(remarks.map(|(line, text)| (*line, Some(text)))) {
+        let (Some([serial, number]), 1) = (parts.first(), parts.len()) else {
+            let fix = "split the file by part, or give --ignore LABEL";
+            return Err(Error::at(line, format_args!("this tells of a failure, but not of which part; {fix}")));
         };
-        sheet.measure(origin, text, measure)
-    })
+        let origin = Origin { line, serial: serial.as_deref(), number: number.as_deref(), ..Origin::default() };
+        match remark {
+            Some(text) => sheet.remark(origin, None, text)?,
+            None => sheet.flag(origin, PART_FAILED, None, "the part failed inspection")?,
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn plan(
@@ -55,43 +67,36 @@ pub(crate) fn plan(
     options: &Options,
     warnings: &mut Warnings,
 ) -> Result<Vec<(usize, Characteristic)>, Error> {
-    let needs = [Field::Nominal, Field::Lower, Field::Upper, Field::Requirement, Field::Required];
-    let table = Table::find(text, options, &needs, warnings)?;
+    let needs = [Field::Nominal, Field::Lower, Field::Upper, Field::Requirement, Field::Description, Field::Required];
+    let table = Table::find(text, options, &needs)?;
     let numbers = Numbers::survey(&table, options)?;
-    let mut plan = Vec::new();
+    let (mut plan, mut features) = (Vec::new(), Sameness::default());
     table.each_row(|row| {
-        let required = match row.get(Field::Required).map(str::to_lowercase).as_deref() {
-            None | Some("true" | "yes" | "y" | "1" | "x") => true,
-            Some("false" | "no" | "n" | "0") => false,
-            Some(word) => return Err(Error::at(row.line, format_args!("required is {}, not yes or no", quoted(word)))),
+        let characteristic = row.characteristic()?;
+        // One line of a plan is met by one measurement, so it cannot stand for two features.
+        features.of_feature(row, &[Some(&characteristic)], &[Field::Feature, Field::Detail], "axis")?;
+        let stated = numbers.required(row, Judging::AnyValue)?;
+        let required = match row.get(Field::Required) {
+            None => !stated.is_reference,
+            Some("x" | "X") => true,
+            Some(word) => verdicts::yes_or_no(word)
+                .ok_or_else(|| row.error(format_args!("required is {}, not yes or no", quoted(word))))?,
         };
+        if required && stated.nominal.is_some() && stated.limits.is_open() {
+            let name = quoted(&characteristic);
+            warnings
+                .at(row.line, format_args!("{name} has a nominal and no limits, so the plan cannot judge its values"));
+        }
         let characteristic = Characteristic {
-            characteristic: characteristic(row)?.to_owned(),
-            nominal: numbers.number(row, Field::Nominal)?,
-            limits: numbers.limits(row)?,
-            unit: row.unit().map(str::to_owned),
-            requirement: row.get(Field::Requirement).map(str::to_owned),
+            characteristic,
+            nominal: stated.nominal,
+            limits: stated.limits,
+            unit: row.unit([stated.unit, None])?.map(str::to_owned),
+            requirement: row.get(Field::Requirement).or(row.get(Field::Description)).map(str::to_owned),
             required,
         };
-        if required && characteristic.nominal.is_some() && characteristic.limits == Limits::default() {
-            let name = quoted(&characteristic.characteristic);
-            warnings.at(row.line, format_args!("{name} has a nominal and no limits, so any value passes"));
-        }
         plan.push((row.line, characteristic));
         Ok(())
     })?;
     Ok(plan)
-}
-
-fn characteristic<'a>(row: &Row<'a>) -> Result<&'a str, Error> {
-    row.get(Field::Characteristic).ok_or_else(|| Error::at(row.line, "the row names no characteristic"))
-}
-
-fn serial<'a>(row: &Row<'a>) -> Result<Option<&'a str>, Error> {
-    match row.get(Field::Part) {
-        Some(text) if text.contains("E+") && crate::number::parse(&text.replace(',', ".")).is_some() => {
-            Err(Error::at(row.line, format_args!("a spreadsheet has rounded the serial number to {}", quoted(text))))
-        }
-        serial => Ok(serial),
-    }
 }

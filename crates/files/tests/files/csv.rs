@@ -92,7 +92,7 @@ fn an_unreadable_value_is_a_flag_and_never_a_pass() {
 
 #[test]
 fn tolerances_are_added_exactly_and_their_sign_is_never_guessed() {
-    let file = |rows: &str| format!("Dimension;Nominal;+Tol;-Tol;Measured (mm);Max\n{rows}");
+    let file = |rows: &str| format!("Dimension;Nominal;+Tol;-Tol;Measured (mm);Row\n{rows}");
     assert_eq!(read(&file("A;0,1;0,2;-0,05;0,3;9\n"), "lower upper unit"), ["0.05 0.3 mm"]);
     assert_eq!(read(&file("A;10;0,1;0,1;10;9\nB;10;0,2;0,1;10;9\n"), "lower upper"), ["9.9 10.1", "9.9 10.2"]);
     assert_eq!(read(&file("A;10;0,1;-0,1;10;9\nB;10;0,2;0,1;10;9\n"), "lower upper"), ["9.9 10.1", "10.1 10.2"]);
@@ -106,7 +106,7 @@ fn tolerances_are_added_exactly_and_their_sign_is_never_guessed() {
 #[test]
 fn a_file_that_could_be_misread_is_refused_at_its_line() {
     refused("char,value,actual\nA,1,2\n", "line 1: both \"value\" and \"actual\"");
-    refused("char,nominal,tolerance,value\nA,1,2,3\n", "line 1: \"tolerance\" looks like a limit");
+    refused("char,nominal,tolerance,value\nA,1,2,3\n", "line 2: the tolerance \"2\" looks like a limit");
     refused("char,value (mm),upper (µm)\nA,1,2\n", "line 1: the columns are in different units");
     refused("char,value,lower,upper\nA,1,3,2\n", "line 2: the lower limit 3 is above the upper 2");
     refused("char,value,upper\nA,1,max\n", "line 2: the upper \"max\" is not a number");
@@ -132,7 +132,9 @@ fn a_column_map_reads_other_layouts() {
 
 #[test]
 fn two_parts_never_become_one() {
-    refused(CLEAN, "line 3: this line and line 2 are about different parts");
+    refused(CLEAN, "line 2: the serial is \"SN-1\", but --part is \"P\"");
+    let renamed = Options { rename: true, ..for_part("P") };
+    assert_refused("a.csv", CLEAN, &renamed, "line 3: this line and line 2 are about different parts");
     assert_eq!(fields(&convert("a.csv", CLEAN, &for_part("PN-7/{serial}")), "part"), ["PN-7/SN-1", "PN-7/SN-2"]);
     let same_serial = "Part No.,S/N,char,value\nPN-1,001,A,1\nPN-2,001,A,1\n";
     assert_refused("a.csv", same_serial, &Options::default(), "--part '{number}/{serial}'");
@@ -171,7 +173,7 @@ fn a_plan_lists_each_characteristic_once() {
     assert_eq!(error.to_string(), "p.csv line 4: \"2\" is defined differently on line 3");
     assert_eq!(plan(text).unwrap().warnings, [""; 0]);
     let warnings = plan(&format!("{text}3;Depth;4,0;;;mm;\n")).unwrap().warnings;
-    assert_eq!(warnings, ["p.csv line 4: \"3\" has a nominal and no limits, so any value passes"]);
+    assert_eq!(warnings, ["p.csv line 4: \"3\" has a nominal and no limits, so the plan cannot judge its values"]);
 }
 
 #[test]

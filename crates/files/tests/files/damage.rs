@@ -2,7 +2,7 @@ use crate::{alone, csv, dfq, for_part, qif};
 
 #[test]
 fn a_damaged_file_gives_patches_that_a_node_takes_or_an_error() {
-    let dfq = format!("{}K0001/1 8.10\nK0004/1 2.3.2026/07:05\n8\x140\x0f20\x140\nK0014/0 S1\n", dfq::HEAD);
+    let dfq = format!("{}K0001/1 8.10\nK0014/1 S0\nK0004/1 2.3.2026/07:05\n8\x140\x0f20\x140\nK0014/0 S1\n", dfq::HEAD);
     let pieces =
         ["\"", ",", ";", "\n", "\r", "0", "9", "-", ".", "E", "/", "é", "\u{feff}", "\x0f", "\x14", "(", ")", ""];
     let mut random = fastrand::Rng::with_seed(1);

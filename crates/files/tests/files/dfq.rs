@@ -7,12 +7,12 @@ pub const HEAD: &str = "K0100 2\r\nK1001/1 PN-9\r\nK2142/0 mm\r\n\
     K2001/2 depth\r\nK2101/2 20\r\nK2112/2 -0,05\r\nK2113/2 0.10\r\n";
 
 #[track_caller]
-fn read(rest: &str, names: &str) -> Vec<String> {
+pub fn read(rest: &str, names: &str) -> Vec<String> {
     fields(&convert("a.dfq", format!("{HEAD}{rest}"), &Options::default()), names)
 }
 
 #[track_caller]
-fn refused(rest: &str, message: &str) {
+pub fn refused(rest: &str, message: &str) {
     assert_refused("a.dfq", format!("{HEAD}{rest}"), &Options::default(), message);
 }
 

@@ -1,12 +1,18 @@
+mod callouts;
 mod csv;
+mod csv_doubts;
+mod csv_exports;
 mod damage;
 mod dfq;
+mod dfq_doubts;
 mod form3;
 mod keys;
 mod qif;
+mod qif_doubts;
 
 use serde_json::Value;
 use twinlaw_files::{Options, Patches};
+use twinlaw_history::entry::Decimal;
 
 fn alone(_: &str) -> std::io::Result<Vec<u8>> {
     Err(std::io::ErrorKind::NotFound.into())
@@ -27,6 +33,31 @@ fn convert(name: &str, bytes: impl AsRef<[u8]>, options: &Options) -> Patches {
 fn assert_refused(name: &str, bytes: impl AsRef<[u8]>, options: &Options, message: &str) {
     let error = twinlaw_files::patches(name, bytes.as_ref(), options, &alone).unwrap_err().to_string();
     assert!(error.contains(message), "{error:?} lacks {message:?}");
+}
+
+fn ignoring(name: &str, options: Options) -> Options {
+    Options { ignore: vec![name.into()], ..options }
+}
+
+/// Whether a file stops its part with no help from a plan: by a flag, a fail, or a value outside its own limits.
+fn stops(patches: &Patches) -> bool {
+    patches.json_lines.lines().any(|line| {
+        let patch: Value = serde_json::from_str(line).unwrap();
+        let number = |name: &str| patch[name].as_str().map(|text| text.parse::<Decimal>().unwrap());
+        let is_outside = number("value").is_some_and(|value| value.is_outside((number("lower"), number("upper"))));
+        patch["kind"] == "flag" || patch["verdict"] == "fail" || is_outside
+    })
+}
+
+/// With `bad` in place of `@`, the file stops its part. With `good`, it does not.
+#[track_caller]
+fn assert_twins(name: &str, text: &str, bad: &str, good: &str) {
+    for (filling, is_bad) in [(bad, true), (good, false)] {
+        let text = text.replace('@', filling);
+        let patches = twinlaw_files::patches(name, text.as_bytes(), &for_part("S1"), &alone);
+        let patches = patches.unwrap_or_else(|error| panic!("{error}\n{text}"));
+        assert_eq!(stops(&patches), is_bad, "{text}\n{}", patches.json_lines);
+    }
 }
 
 /// The named fields of each patch, with `_` for one that is absent.

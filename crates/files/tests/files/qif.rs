@@ -5,16 +5,16 @@ use crate::{alone, assert_refused, convert, fields, for_part};
 
 const MILLIMETRES: &str =
     "<FileUnits><PrimaryUnits><LinearUnit><UnitName>mm</UnitName></LinearUnit></PrimaryUnits></FileUnits>";
-const OFFSETS: &str =
+pub const OFFSETS: &str =
     "<Tolerance><MaxValue>0.2</MaxValue><MinValue>-0.1</MinValue><DefinedAsLimit>false</DefinedAsLimit></Tolerance>";
 const AT_MMC: &str = "<ToleranceValue>0.5</ToleranceValue><MaterialCondition>MAXIMUM</MaterialCondition>";
 
-fn document(body: &str) -> String {
+pub fn document(body: &str) -> String {
     format!("<QIFDocument xmlns='http://qifstandards.org/xsd/qif3'><QPId>ab-1</QPId>\n{body}</QIFDocument>")
 }
 
 /// One characteristic, whose item has the id 3. A diameter has a nominal of 10.1.
-fn characteristic(kind: &str, definition: &str) -> String {
+pub fn characteristic(kind: &str, definition: &str) -> String {
     let target = if kind == "Diameter" { "<TargetValue>10.1</TargetValue>" } else { "" };
     let c = format!("{kind}Characteristic");
     format!(
@@ -27,7 +27,7 @@ fn characteristic(kind: &str, definition: &str) -> String {
     )
 }
 
-fn measurement(status: &str, rest: &str) -> String {
+pub fn measurement(status: &str, rest: &str) -> String {
     format!(
         "<AnyCharacteristicMeasurement><Status><CharacteristicStatusEnum>{status}</CharacteristicStatusEnum></Status>\
          <CharacteristicItemId>3</CharacteristicItemId>{rest}</AnyCharacteristicMeasurement>\n"
@@ -35,7 +35,7 @@ fn measurement(status: &str, rest: &str) -> String {
 }
 
 /// Each part is its serial, its status and its measurements.
-fn results(parts: &[(&str, &str, &str)]) -> String {
+pub fn results(parts: &[(&str, &str, &str)]) -> String {
     let (mut results, mut components) = (String::new(), String::new());
     for (id, (serial, status, measurements)) in (100..).zip(parts) {
         let status = format!("<InspectionStatusEnum>{status}</InspectionStatusEnum>");
@@ -54,7 +54,7 @@ fn results(parts: &[(&str, &str, &str)]) -> String {
     )
 }
 
-fn file(kind: &str, definition: &str, measurements: &str) -> String {
+pub fn file(kind: &str, definition: &str, measurements: &str) -> String {
     document(&(characteristic(kind, definition) + &results(&[("S1", "UNDEFINED", measurements)])))
 }
 
@@ -63,7 +63,7 @@ pub fn ordinary() -> String {
 }
 
 #[track_caller]
-fn read(text: &str, names: &str) -> Vec<String> {
+pub fn read(text: &str, names: &str) -> Vec<String> {
     fields(&convert("a.qif", text, &Options::default()), names)
 }
 

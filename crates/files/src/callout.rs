@@ -1,0 +1,179 @@
+//! Limits as a drawing writes them: `4X Ø10.00 ±0.05`, `25.0 MAX`, `12 H7` or `Flatness 0.05`.
+
+use std::sync::LazyLock;
+
+use regex::{Captures, Regex};
+
+use crate::number::{self, Decimal, Limits};
+use crate::{fits, words};
+
+pub(crate) enum Callout {
+    /// The text states no limit.
+    Words,
+    /// A reference or basic dimension, which has no limit on purpose.
+    Reference,
+    /// The text has the signs of a limit, in a form that is not known.
+    Unreadable,
+    Stated(Stated),
+}
+
+pub(crate) struct Stated {
+    pub nominal: Option<Decimal>,
+    pub limits: Limits,
+    pub unit: Option<&'static str>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    EitherWay,
+    Offsets,
+    Fit,
+    MinThenMax,
+    AtMost,
+    AtLeast,
+    Range,
+    Zone,
+}
+
+/// In a pattern, `#` is a number and `~` is a unit that may follow one.
+fn pattern(text: &str) -> Regex {
+    let unit = r#"\s*(?:mm\b|[µμu]m\b|[µμu]in\b|inch(?:es)?\b|in\b|deg(?:rees)?\b|°|"|%)?\s*"#;
+    let text = text.replace('#', r"(?:[0-9]+(?:[.,][0-9]+)*|[.,][0-9]+)").replace('~', unit);
+    Regex::new(&format!("(?i){text}")).expect("the patterns are fixed")
+}
+
+static FORMS: LazyLock<Vec<(Form, Regex)>> = LazyLock::new(|| {
+    let zones = "flatness|straightness|circularity|roundness|cylindricity|parallelism|perpendicularity|angularity|\
+        position|concentricity|coaxiality|symmetry|run-?out|profile|\\br[az]|[⏥⏤○⌭∥⊥⟂∠⌖◎⌯↗⌰⌒⌓]";
+    [
+        (Form::EitherWay, r"(?<a>-?#)~\(?±\s*(?<b>#)(?<b_unit>~)"),
+        (
+            Form::Offsets,
+            r"(?<a>-?#)~\(?(?<b>[+-]\s*#|\s0(?:[.,]0+)?)(?<b_unit>~)(?:/\s*(?<c>[+-]?\s*#)|(?<d>[+-]\s*#))(?<c_unit>~)",
+        ),
+        (Form::Fit, r"(?<a>#)~(?<letters>js|z[abc]|[a-hjkmnpr-vz])(?<grade>[0-9]{1,2})\b"),
+        (Form::MinThenMax, r"(?<a>-?#)~min\b[.,;/\s]*(?<b>-?#)~max\b"),
+        (Form::MinThenMax, r"\bmin[.:\s]*(?<a>-?#)~[,;/\s]*max[.:\s]*(?<b>-?#)~"),
+        (Form::AtMost, r"(?<a>-?#)~(?:r[az]\s*)?max(?:imum)?\b"),
+        (Form::AtMost, r"(?:\bmax(?:imum)?[.:]?|≤|<=)\s*(?<a>-?#)~"),
+        (Form::AtLeast, r"(?<a>-?#)~min(?:imum)?\b"),
+        (Form::AtLeast, r"(?:\bmin(?:imum)?[.:]?|≥|>=)\s*(?<a>-?#)~"),
+        (Form::Range, r"(?<a>-?#)~(?<between>-|to|\.{2,3}|…|\x7e|/)\s*[Ø⌀]?(?<b>-?#)~"),
+        (Form::Zone, &format!(r"(?:{zones})[\s|:]*[Ø⌀]?\s*(?<a>#)~")),
+    ]
+    .map(|(form, text)| (form, pattern(text)))
+    .into()
+});
+/// How many features a callout is for.
+static COUNT: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"^\s*\(?[0-9]+\s?[x×]\)?\s|\(?\b[0-9]+\s*(?:places|plcs?|pls?)\b\)?|\([0-9]+[x×]\)"));
+static UNIT: LazyLock<Regex> = LazyLock::new(|| pattern(r#"[0-9]\s*(?:max\s*|min\s*)?(\p{L}{2,}\b|[°"%])"#));
+static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(
+        r"[±≤≥<>]|\+\s*#|\b(?:max|min|maximum|minimum|within|between|exceed|than|least|most|tol|tolerance)\b|[0-9][.,][0-9]+\s*(?:-|to|/)\s*[0-9]*[.,][0-9]|[0-9]\s*(?:h|js)[0-9]{1,2}\b",
+    )
+});
+static REFERENCE: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"^\s*(?:[(\[][Ø⌀r]?\s*#~[)\]]|[Ø⌀r]?\s*#~\(?(?:ref|reference|basic|bsc)\.?\)?)\s*$"));
+
+/// Reads a number of the text, or says why it cannot be read.
+pub(crate) type Numbers<'a> = &'a dyn Fn(&str) -> Result<Option<Decimal>, String>;
+
+/// A description may say `Holes 1-4` or `Position 2`, so whole numbers make a range or a zone only in a requirement.
+pub(crate) fn read(text: &str, is_requirement: bool, numbers: Numbers) -> Result<Callout, String> {
+    if !text.contains(|c: char| c.is_ascii_digit()) {
+        return Ok(Callout::Words);
+    }
+    let text = text.replace(['−', '–'], "-").replace("+/-", "±").replace("+ / -", "±").replace("+-", "±");
+    let text = COUNT.replace_all(&text, " ");
+    if REFERENCE.is_match(&text) {
+        return Ok(Callout::Reference);
+    }
+    for (form, pattern) in FORMS.iter() {
+        let Some(found) = pattern.captures(&text) else { continue };
+        let (before, after) = (&text[..found.get_match().start()], &text[found.get_match().end()..]);
+        // Any other number or sign could change what these mean. So could a prefix, as in the thread `M8-6H`.
+        let is_joined = before.ends_with(|c: char| c.is_ascii_alphanumeric() && !"RrDdaz".contains(c))
+            || found[0].starts_with('-') && before.ends_with(char::is_alphanumeric)
+            || after.starts_with(|c: char| c.is_ascii_digit() || c == '\'');
+        let is_alone = !is_joined && [before, after].iter().all(|rest| !has_number(rest) && !SIGNS.is_match(rest));
+        let has_fractions =
+            ["a", "b"].iter().filter_map(|name| found.name(name)).all(|n| n.as_str().contains(['.', ',']));
+        let is_plain = match form {
+            Form::Range if &found["between"] == "/" => has_fractions,
+            Form::Range => has_fractions || is_requirement && !before.to_lowercase().contains("per "),
+            Form::Zone => has_fractions || is_requirement,
+            _ => true,
+        };
+        if is_alone && is_plain {
+            return Ok(stated(*form, &found, &text, numbers)?.map_or(Callout::Unreadable, Callout::Stated));
+        }
+    }
+    Ok(if SIGNS.is_match(&text) { Callout::Unreadable } else { Callout::Words })
+}
+
+/// Digits that follow a letter are part of a name, such as `C17`.
+fn has_number(text: &str) -> bool {
+    words::split(text).iter().any(|word| word.starts_with(|c: char| c.is_ascii_digit()))
+}
+
+fn stated(form: Form, found: &Captures, text: &str, numbers: Numbers) -> Result<Option<Stated>, String> {
+    let number = |name| found.name(name).map_or(Ok(None), |text| numbers(&text.as_str().replace(' ', "")));
+    let (Some(a), b, c) = (number("a")?, number("b")?, number("c")?.or(number("d")?)) else { return Ok(None) };
+    let mut units: Vec<_> = UNIT.captures_iter(text).filter_map(|unit| words::unit(&unit[1])).collect();
+    let is_share = |name| found.name(name).is_some_and(|unit| unit.as_str().contains('%'));
+    let shares = usize::from(is_share("b_unit")) + usize::from(is_share("c_unit"));
+    if shares > 0 {
+        // `40% ±5%` may be 35 to 45, or 38 to 42.
+        if text.matches('%').count() > shares || form == Form::Offsets && shares == 1 {
+            return Ok(None);
+        }
+        units.retain(|&unit| unit != "%");
+    }
+    let Ok(unit) = words::one_unit(units.into_iter().map(Some)) else { return Ok(None) };
+    // In `10.00 ±5 µm` the unit may be that of the tolerance alone.
+    if matches!(unit, Some("µm" | "µin" | "thou"))
+        && b.is_some_and(|b| b.scale() < a.scale() && number::sign(b).is_ne())
+    {
+        return Ok(None);
+    }
+    let around = |offsets: Limits| if shares > 0 { offsets.percent_of(a)?.around(a) } else { offsets.around(a) };
+    let (nominal, limits) = match (form, b, c) {
+        (Form::EitherWay, Some(b), _) => (Some(a), around(Limits::either_way(b))?),
+        (Form::Offsets, Some(b), Some(c)) => {
+            let is_unsigned = found.name("c").is_some_and(|c| !c.as_str().starts_with(['+', '-']));
+            if is_unsigned && number::sign(c).is_ne() {
+                return Ok(None);
+            }
+            (Some(a), around(Limits::between(b, c))?)
+        }
+        (Form::Fit, ..) => {
+            let limits = found["grade"].parse().ok().and_then(|grade| fits::limits(a, &found["letters"], grade));
+            let limits = limits.filter(|_| unit.is_none_or(|unit| unit == "mm"));
+            return Ok(limits.map(|limits| Stated { nominal: Some(a), limits, unit: Some("mm") }));
+        }
+        (Form::MinThenMax, Some(b), _) => (None, Limits { lower: Some(a), upper: Some(b) }.checked()?),
+        // `10.0 -0.1` is a size with one tolerance, and no range from 0.1 to 10.
+        (Form::Range, Some(b), _)
+            if &found["between"] != "/" && number::less(b, a) && number::less(b, number::half(a)?) =>
+        {
+            return Ok(None);
+        }
+        (Form::Range, Some(b), _) if &found["between"] == "/" && is_far(a, b)? => return Ok(None),
+        (Form::Range, Some(b), _) => (None, Limits::between(a, b)),
+        (Form::AtMost, ..) => (None, Limits { lower: None, upper: Some(a) }),
+        (Form::AtLeast, ..) => (None, Limits { lower: Some(a), upper: None }),
+        (Form::Zone, ..) => {
+            // A profile's value may be a signed deviation, which must not pass for being negative.
+            let is_profile = found[0].to_lowercase().starts_with("profile") || found[0].starts_with(['⌒', '⌓']);
+            (None, Limits { lower: is_profile.then(number::zero), upper: Some(a) })
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some(Stated { nominal, limits, unit }))
+}
+
+/// Whether one is over twice the other, as in the flatness per length `0.05/25.0`, and unlike two limits of a size.
+fn is_far(a: Decimal, b: Decimal) -> Result<bool, String> {
+    Ok(number::less(a, number::half(b)?) || number::less(b, number::half(a)?))
+}

@@ -1,0 +1,139 @@
+//! What a DFQ file requires of each characteristic.
+
+use std::collections::{HashMap, HashSet};
+
+use super::decimal;
+use super::fields::{Field, File};
+use super::keys::{self, *};
+use crate::Error;
+use crate::callout::{self, Callout};
+use crate::number::{self, Decimal, Limits};
+use crate::report::{or_ignore, quoted};
+
+pub(super) struct Characteristic<'a> {
+    pub name: String,
+    pub part: usize,
+    pub limits: Limits,
+    /// A value outside these is scrap.
+    pub scrap: Limits,
+    /// A value outside these is a fault of the measurement.
+    pub plausible: Limits,
+    pub gauge: Option<&'a str>,
+}
+
+pub(super) fn read<'a>(file: &File<'a>) -> Result<HashMap<usize, Characteristic<'a>>, Error> {
+    let first_of = |keys: [u16; 2], index| keys.into_iter().find_map(|key| file.text(key, index));
+    let mut name_counts: HashMap<_, usize> = HashMap::new();
+    for (&index, &part) in &file.parts {
+        *name_counts.entry((part, first_of(NAME, index))).or_default() += 1;
+    }
+    let measured = file.values.iter().filter(|value| !super::is_filler(value));
+    let measured: HashSet<_> = measured.map(|value| value.characteristic).collect();
+    let described = file.parts.iter().map(|(&index, &part)| {
+        let name = match first_of(NAME, index) {
+            Some(name) if name_counts[&(part, Some(name))] == 1 => name.to_owned(),
+            name => format!("{}#{index}", name.unwrap_or_default()),
+        };
+        let described = Described { file, index };
+        let limits = described.limits()?;
+        described.check(limits, measured.contains(&index))?;
+        let gauge = first_of(CHARACTERISTIC_GAUGE, index).or_else(|| first_of(PART_GAUGE, part));
+        let (scrap, plausible) = (described.bounds(SCRAP_LIMITS)?, described.bounds(PLAUSIBLE)?);
+        Ok((index, Characteristic { name, part, limits, scrap, plausible, gauge }))
+    });
+    described.collect()
+}
+
+struct Described<'f, 'a> {
+    file: &'f File<'a>,
+    index: usize,
+}
+
+impl<'a> Described<'_, 'a> {
+    fn field(&self, key: u16) -> Option<Field<'a>> {
+        self.file.field(key, self.index)
+    }
+
+    fn error(&self, key: u16, cause: impl std::fmt::Display) -> Error {
+        let line = self.field(key).map_or(1, |field| field.line);
+        Error::at(line, format_args!("{cause}; {}", or_ignore(&keys::name(key))))
+    }
+
+    fn number(&self, key: u16) -> Result<Option<Decimal>, Error> {
+        let Some(field) = self.field(key) else { return Ok(None) };
+        decimal(field.text)
+            .map(Some)
+            .ok_or_else(|| self.error(key, format_args!("{} is not a number", quoted(field.text))))
+    }
+
+    /// Programs write 0 for both where there are none.
+    fn bounds(&self, [lower, upper]: [u16; 2]) -> Result<Limits, Error> {
+        let bounds = Limits { lower: self.number(lower)?, upper: self.number(upper)? };
+        let is_set = [bounds.lower, bounds.upper].into_iter().flatten().any(|bound| number::sign(bound).is_ne());
+        Ok(if is_set { bounds } else { Limits::default() })
+    }
+
+    /// The side's limit, or else the nominal plus its allowance. Where there are both, they must agree.
+    fn side(&self, side: usize) -> Result<Option<Decimal>, Error> {
+        let (limit, key) = (self.number(LIMITS[side])?, ALLOWANCES[side]);
+        let Some(allowance) = self.number(key)? else { return Ok(limit) };
+        let Some(nominal) = self.number(NOMINAL)? else {
+            return limit.map(Some).ok_or_else(|| self.error(key, "an allowance needs a nominal, K2101"));
+        };
+        let add = |a, b| number::add(a, b).map_err(|cause| self.error(key, cause));
+        let Some(limit) = limit else { return add(nominal, allowance).map(Some) };
+        // Programs round these fields apart, and some write the lower allowance with no sign.
+        let rounding = Limits::either_way(Decimal::new(1, limit.scale().clamp(4, 6)).expect("it fits"));
+        let offset = add(limit, number::negate(nominal))?;
+        if !rounding.exclude(add(offset, number::negate(allowance))?)
+            || side == 0 && !rounding.exclude(add(offset, allowance)?)
+        {
+            return Ok(Some(limit));
+        }
+        Err(self.error(key, format_args!("the limit {limit} is not the nominal {nominal} plus this allowance")))
+    }
+
+    fn limits(&self) -> Result<Limits, Error> {
+        let limits = Limits { lower: self.side(0)?, upper: self.side(1)? };
+        if !limits.is_open() {
+            let upper = self.field(LIMITS[1]).or(self.field(ALLOWANCES[1]));
+            return limits.checked().map_err(|cause| Error::at(upper.map_or(1, |field| field.line), cause));
+        }
+        for key in [TOLERANCE_TEXT, NAME[1]].into_iter().filter(|_| !self.file.is_counted(self.index)) {
+            let Some(Field { text, .. }) = self.field(key) else { continue };
+            let nominal = self.number(NOMINAL)?.filter(|_| key == TOLERANCE_TEXT);
+            let whole = nominal.map_or_else(|| text.to_owned(), |nominal| format!("{nominal} {text}"));
+            let callout = callout::read(&whole, key == TOLERANCE_TEXT, &|text| Ok(decimal(text)));
+            let is_in_unit = |unit| crate::words::one_unit([self.file.text(UNIT, self.index), unit]).is_ok();
+            match callout.map_err(|cause| self.error(key, cause))? {
+                Callout::Stated(stated) if is_in_unit(stated.unit) => return Ok(stated.limits),
+                Callout::Reference => {}
+                Callout::Words if key != TOLERANCE_TEXT => {}
+                _ => return Err(self.error(key, format_args!("the limits in {} cannot be read", quoted(text)))),
+            }
+        }
+        Ok(limits)
+    }
+
+    /// Refuses what bears on the values in a way that cannot be worked out.
+    fn check(&self, limits: Limits, is_measured: bool) -> Result<(), Error> {
+        let text = |key| self.field(key).map(|field| field.text).filter(|&text| text != "0");
+        if limits.is_open() && self.number(TOLERANCE_WIDTH)?.is_some_and(|width| number::sign(width).is_ne()) {
+            return Err(self.error(TOLERANCE_WIDTH, "the tolerance has a width, but no limits"));
+        }
+        if text(UNIT_NUMBER).is_some() && text(UNIT).is_none() {
+            return Err(self.error(UNIT_NUMBER, "the unit is a number from a catalogue, with no K2142 to name it"));
+        }
+        if text(TYPE).is_some_and(|kind| !matches!(kind, "1" | "2" | "3" | "4" | "5" | "6")) {
+            return Err(self.error(TYPE, "this type of characteristic is not known"));
+        }
+        // Each coordinate can be within its limits while the point lies outside the round zone.
+        if matches!(text(GROUP_TYPE), Some("2" | "10")) && !(is_measured && limits.upper.is_some()) {
+            return Err(self.error(
+                GROUP_TYPE,
+                "this position has no value and limit of its own, and its coordinates do not settle it",
+            ));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,60 @@
+//! Which part each `ActualComponent` is.
+
+use std::collections::HashMap;
+
+use super::document::Element;
+use super::schema;
+use crate::report::quoted;
+use crate::sheet::Origin;
+use crate::{Error, Options};
+
+type Identity<'a> = (&'a str, usize);
+
+/// A serial number and a model's number.
+pub(super) type Piece<'a> = (Option<&'a str>, Option<&'a str>);
+
+pub(super) fn origin(piece: Piece) -> Origin {
+    Origin { serial: piece.0, number: piece.1, ..Origin::default() }
+}
+
+/// The first element that each name was given to, and its place in the product if that is known.
+#[derive(Default)]
+pub(super) struct Components<'a>(HashMap<Piece<'a>, (Identity<'a>, Option<Identity<'a>>)>);
+
+impl<'a> Components<'a> {
+    /// Two components get one name only if they have one serial and one place in the product.
+    pub fn piece(&mut self, component: Element<'a>, options: &Options) -> Result<Piece<'a>, Error> {
+        schema::COMPONENT.check(component, options)?;
+        let serial = component.text_at("SerialNumber");
+        // The product may be in a file that is not at hand, which matters only if the serial comes twice.
+        let path = component.at("AsmPathId").and_then(|id| id.target().ok()).filter(|_| serial.is_some());
+        let piece = (serial, path.and_then(model));
+        let place = path.map(Element::identity);
+        let first = *self.0.entry(piece).or_insert((component.identity(), place));
+        if first.0 == component.identity() || place.is_some() && first.1 == place || options.same_piece {
+            return Ok(piece);
+        }
+        let serial =
+            serial.map_or_else(|| "no serial number".to_owned(), |serial| format!("the serial {}", quoted(serial)));
+        Err(component
+            .error(format_args!("this is a second component with {serial}; if they are one piece, give --same-piece")))
+    }
+
+    /// The part of results that name no component.
+    pub fn unnamed(&mut self, results: Element<'a>, options: &Options) -> Result<Piece<'a>, Error> {
+        if self.0.entry((None, None)).or_insert((results.identity(), None)).0 == results.identity()
+            || options.same_piece
+        {
+            return Ok((None, None));
+        }
+        Err(results.error(
+            "these results name no component, and are not the only ones; if all are of one piece, give --same-piece",
+        ))
+    }
+}
+
+fn model<'a>(path: Element<'a>) -> Option<&'a str> {
+    let component = path.list("ComponentIds").last()?.target().ok()?;
+    let design = component.at("Part/Id").or(component.at("Assembly/Id"))?.target().ok()?;
+    design.text_at("ModelNumber").or(design.text_at("Header/Name")).or(design.attribute("label"))
+}

@@ -1,0 +1,238 @@
+//! What a column can hold, and the headings that say so.
+
+use std::collections::HashMap;
+use std::str::FromStr;
+use std::sync::LazyLock;
+
+use crate::words;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Field {
+    Part,
+    PartNumber,
+    Characteristic,
+    Sample,
+    Value,
+    Unit,
+    Nominal,
+    MinusTolerance,
+    PlusTolerance,
+    Tolerance,
+    /// A tolerance whose cells say which way it goes, such as `+0.1/-0.05`.
+    ToleranceText,
+    Lower,
+    Upper,
+    /// The least value that was measured.
+    Min,
+    Max,
+    Deviation,
+    Bonus,
+    Gauge,
+    By,
+    At,
+    Requirement,
+    Description,
+    Required,
+    // Each field from here on may have several columns.
+    Verdict,
+    /// A verdict as yes or no.
+    Conforms,
+    /// Anything but nothing here is a fail: an amount out of tolerance, a tick, or a nonconformance's number.
+    Failed,
+    /// Becomes part of the characteristic's name.
+    Axis,
+    /// Becomes part of the sample.
+    Feature,
+    /// Says more of a characteristic, and so must be the same wherever that is repeated.
+    Detail,
+    /// Says more of a part, and so must be the same in all its rows.
+    Piece,
+    Remark,
+    /// Known not to bear on conformance or identity.
+    Other,
+}
+use Field::*;
+
+/// Each field, its name for `--column`, and its headings as [`Heading`] leaves them.
+///
+/// Headings after a `>` are taken only if none before it is there, and no field above has taken the column.
+pub(super) const FIELDS: [(Field, &str, &str); 32] = [
+    (
+        Part,
+        "part",
+        "serial serialnumber serialno serialnr serialnum sn s/n partserial partserialnumber partserialno \
+        sernumber serno seriennummer > part partid",
+    ),
+    (PartNumber, "part-number", "partnumber partno partnr partnum pn p/n > part"),
+    (
+        Characteristic,
+        "characteristic",
+        "characteristic characteristicid characteristicno characteristicnumber char \
+        charid charno charnumber > balloon balloonno balloonnumber bubble bubbleno bubblenumber \
+        > characteristicname dimension dim dimensionname dimno dimid > feature featurename featureno \
+        > element elementname > id > item itemno > name",
+    ),
+    (Sample, "sample", "sample sampleno samplenumber > point pointno repeat"),
+    (Value, "value", "value measured measuredvalue meas actual actualvalue act > measurement reading > result results"),
+    (Unit, "unit", "unit units uom unitofmeasure unitofmeasurement"),
+    (Nominal, "nominal", "nominal nominalvalue nom > target"),
+    (
+        MinusTolerance,
+        "minus-tolerance",
+        "-tol tol- -tolerance tolerance- minustol tolminus minustolerance lowertol \
+        lowertolerance lowtol lotol lwtol ltol",
+    ),
+    (
+        PlusTolerance,
+        "plus-tolerance",
+        "+tol tol+ +tolerance tolerance+ plustol tolplus plustolerance uppertol \
+        uppertolerance uptol utol",
+    ),
+    (Tolerance, "tolerance", "± +/- ±tol tol± +/-tol tol+/- ±tolerance tolerance± +/-tolerance tolerance+/-"),
+    (ToleranceText, "tolerance-text", "tolerance tol"),
+    (Lower, "lower", "lower lowerlimit lowlimit lsl lowerspec lowerspeclimit minlimit specmin minspec"),
+    (Upper, "upper", "upper upperlimit highlimit usl upperspec upperspeclimit maxlimit specmax maxspec"),
+    (Min, "min", "measuredmin minmeasured measmin minmeas actualmin minactual minreading minresult > min minimum"),
+    (Max, "max", "measuredmax maxmeasured measmax maxmeas actualmax maxactual maxreading maxresult > max maximum"),
+    (Deviation, "deviation", "dev deviation"),
+    (Bonus, "bonus", "bonus bonustol bonustolerance"),
+    (
+        Gauge,
+        "gauge",
+        "gauge gage gaugeid gageid gaugeno gageno > instrument > designedtooling \
+        designed/qualifiedtooling",
+    ),
+    (By, "by", "by inspector operator > inspectedby measuredby"),
+    (At, "at", "at timestamp datetime date/time > date > time"),
+    (Requirement, "requirement", "requirement specification > spec requirements drawingrequirement callout"),
+    (Description, "description", "description > desc characteristicdescription"),
+    (Required, "required", "required"),
+    (
+        Verdict,
+        "verdict",
+        "verdict pass/fail passfail p/f ok/nok ok/ng go/nogo accept/reject acceptreject acc/rej a/r \
+        judgement judgment status result results disposition decision evaluation outcome conformance test \
+        overall overallresult overallstatus partresult partstatus finalresult inspectionresult inspectionstatus",
+    ),
+    (
+        Conforms,
+        "conforms",
+        "conforms conforming conform accept accepted acceptable pass passed ok intol intolerance \
+        inspec valid",
+    ),
+    (
+        Failed,
+        "failed",
+        "outtol outoftol outoftolerance outofspec oot exceed exceeds excess reject rejected fail \
+        failed nok defects nonconformance ncr nc",
+    ),
+    (Axis, "axis", "axis ax control"),
+    (
+        Feature,
+        "feature",
+        "feature feature1 feature2 feature3 element hole location position side face section \
+        tooth blade slot instance point repeat",
+    ),
+    (
+        Detail,
+        "detail",
+        "balloon bubble characteristic dimension dim id item name type featuretype characteristictype \
+        dimensiontype idsymbol symbol referencelocation reflocation zone sheet drawingzone \
+        characteristicdesignator designator class classification criticality key operation op group group1 group2 \
+        group3 group4 group5 group6 group7 group8 group9 group10 groupname2 datum datuma datumb datumc \
+        featureposx featureposy featureposz",
+    ),
+    (
+        Piece,
+        "piece",
+        "part partnb piece cavity nest lot batch heat workorder wo order job revision rev partrevision \
+        partrev revisionlevel drawing drawingrevision drawingrev planid subgroup",
+    ),
+    (Remark, "remark", "comment comments note notes remark remarks additionaldata/comments"),
+    (
+        Other,
+        "other",
+        "no row line index date time shift machine cmm program plant site customer supplier po report \
+        fair instrument method inspectionmethod equipment tool inspector operator signature temperature temp \
+        humidity frequency decimals decimalplaces graphic cp cpk pp ppk lcl ucl stddev sigma featuresigma \
+        warninglimitcf link linkmode mmc useruppertol userlowertol fftphi fftphiunit zoneroundnessangle \
+        natuppertolid natlowertolid",
+    ),
+];
+
+pub(super) const TOLERANCES: [Field; 3] = [MinusTolerance, PlusTolerance, Tolerance];
+pub(super) const NUMBERS: [Field; 10] =
+    [Value, Nominal, Lower, Upper, MinusTolerance, PlusTolerance, Tolerance, Min, Max, Bonus];
+
+/// Each heading's fields, and its rank among the headings of each.
+static RANKS: LazyLock<HashMap<&str, Vec<(Field, usize)>>> = LazyLock::new(|| {
+    let mut ranks: HashMap<_, Vec<_>> = HashMap::new();
+    for (field, _, headings) in FIELDS {
+        for (rank, tier) in headings.split('>').enumerate() {
+            tier.split_whitespace().for_each(|name| ranks.entry(name).or_default().push((field, rank)));
+        }
+    }
+    ranks
+});
+
+impl Field {
+    pub fn name(self) -> &'static str {
+        FIELDS[self as usize].1
+    }
+
+    pub fn has_many_columns(self) -> bool {
+        self as usize >= Verdict as usize
+    }
+
+    /// Whether a row may end before this column: nothing that judges or names a value is lost with it.
+    pub fn may_be_left_off(self) -> bool {
+        matches!(self, Unit | Gauge | By | At | Detail | Piece | Remark | Other)
+    }
+}
+
+impl FromStr for Field {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let field = FIELDS.iter().find(|entry| entry.1 == name).map(|entry| entry.0);
+        field.ok_or_else(|| format!("the fields are {}", FIELDS.map(|entry| entry.1).join(", ")))
+    }
+}
+
+pub(super) struct Heading {
+    /// Without its case, spacing, punctuation and unit, and without the number that a form gives its field.
+    pub name: String,
+    pub unit: Option<&'static str>,
+}
+
+impl Heading {
+    pub fn of(heading: &str) -> Self {
+        let text = heading.trim().to_lowercase().replace('−', "-").replace('#', "no");
+        let is_form_number = |number: &str| number.len() <= 3 && number.starts_with(|c: char| c.is_ascii_digit());
+        let mut text = text.split_once(". ").filter(|(number, _)| is_form_number(number)).map_or(&*text, |cut| cut.1);
+        let bracketed = text.strip_suffix([')', ']']).and_then(|text| text.rsplit_once(['(', '[']));
+        let mut unit = text.contains('%').then_some("%");
+        if let Some((name, inside)) = bracketed.or_else(|| text.rsplit_once([' ', '_']))
+            && let Some(known) = words::unit_as_spelled(inside.trim())
+        {
+            (text, unit) = (name, Some(known));
+        }
+        // A hyphen between words is punctuation. At either end it is a sign.
+        let text: String = text.chars().filter(|&c| c.is_alphanumeric() || "+-±/".contains(c)).collect();
+        let is_sign = |at: usize| at == 0 || at + 1 == text.len() || text[..at].ends_with('/');
+        Self { name: text.char_indices().filter(|&(at, c)| c != '-' || is_sign(at)).map(|(_, c)| c).collect(), unit }
+    }
+
+    /// How well this names the field, with 0 as the best. `Lot No.` is as good as `Lot` for a field of many columns.
+    pub fn rank(&self, field: Field) -> Option<usize> {
+        let rank = |name: &str| RANKS.get(name)?.iter().find(|entry| entry.0 == field).map(|entry| entry.1);
+        let mut stems = ["no", "nr", "number", "id", "name"].into_iter().filter_map(|end| self.name.strip_suffix(end));
+        let takes_stems = field as usize >= Failed as usize;
+        rank(&self.name).or_else(|| stems.find_map(rank).filter(|_| takes_stems))
+    }
+}
+
+#[test]
+fn fields_are_listed_in_their_own_order() {
+    assert!(FIELDS.iter().enumerate().all(|(index, entry)| entry.0 as usize == index));
+}

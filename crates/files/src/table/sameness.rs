@@ -1,0 +1,73 @@
+//! Checks that rows which get the same name are about the same thing.
+
+use std::collections::HashMap;
+
+use super::fields::Field;
+use super::row::Row;
+use crate::Error;
+use crate::report::{or_ignore, quoted};
+
+/// The first text of each column, with its line, for each thing that has a name.
+#[derive(Default)]
+pub(super) struct Sameness(HashMap<String, Vec<(String, String, usize)>>);
+
+impl Sameness {
+    /// Rows of one part must not differ in lot, cavity, revision or the like.
+    pub fn of_piece(&mut self, row: &Row, part: [Option<&str>; 2]) -> Result<(), Error> {
+        let texts = texts(row, &[Field::Piece]).chain(row.labels.pieces.iter().cloned());
+        self.check(
+            row,
+            || format!("{part:?}"),
+            texts,
+            |title| format!("they may be of different pieces; if it names the piece, give --column part={title}"),
+        )
+    }
+
+    /// Repeats of a characteristic that nothing tells apart must not differ in these fields.
+    pub fn of_feature(
+        &mut self,
+        row: &Row,
+        name: &[Option<&str>],
+        fields: &[Field],
+        advice: &str,
+    ) -> Result<(), Error> {
+        self.check(
+            row,
+            || format!("{name:?}"),
+            texts(row, fields),
+            |title| format!("they may be of different features; if so, give --column {advice}={title}"),
+        )
+    }
+
+    fn check(
+        &mut self,
+        row: &Row,
+        name: impl Fn() -> String,
+        texts: impl Iterator<Item = (String, String)>,
+        advice: impl Fn(&str) -> String,
+    ) -> Result<(), Error> {
+        let mut texts = texts.peekable();
+        if texts.peek().is_none() {
+            return Ok(());
+        }
+        let known = self.0.entry(name()).or_default();
+        for (title, text) in texts {
+            match known.iter().find(|entry| entry.0 == title) {
+                None => known.push((title, text, row.line)),
+                Some((_, first, _)) if *first == text => {}
+                Some((_, _, line)) => {
+                    let (shown, ignore) = (quoted(&title), or_ignore(&title));
+                    let advice = advice(&shown);
+                    return Err(
+                        row.error(format_args!("this row and line {line} differ in {shown}, so {advice}; {ignore}"))
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn texts(row: &Row, fields: &[Field]) -> impl Iterator<Item = (String, String)> {
+    fields.iter().flat_map(|&field| row.all(field)).map(|(at, text)| (row.headings.title(at), text.to_owned()))
+}

@@ -1,0 +1,114 @@
+//! Words that people and machines use for verdicts, units and trouble.
+
+pub(crate) use twinlaw_history::entry::Verdict;
+
+const PASSES: &str = "pass passed p ok accept accepted acceptable acc go good conforming conforms conform complies \
+    intol intolerance inspec io";
+const FAILS: &str = "fail failed f nok notok ng reject rejected rej nogo bad nonconforming nonconform oot outtol \
+    outoftol outoftolerance outofspec nio scrap scrapped rework";
+/// In free text, these say that something is wrong, unless one of `EXCUSES` comes shortly before.
+const TROUBLE: &str = "fail fails failed failure reject rejected rej scrap scrapped rework repair nok ng nio oot oos \
+    nogo nonconforming nonconformance nonconformity ncr mrb quarantine quarantined hold invalid void aborted \
+    incomplete suspect discrepant discrepancy defect defects defective crack cracks cracked burr burrs dent dented \
+    scratch scratched damage damaged broken corrosion porosity oversize undersize missing wrong expired overdue \
+    estimated skipped waiver concession ausschuss";
+const TROUBLE_PHRASES: [&str; 15] = [
+    "out of tol",
+    "out of spec",
+    "out of cal",
+    "not ok",
+    "no go",
+    "no good",
+    "non conform",
+    "not conform",
+    "not accept",
+    "not pass",
+    "not measured",
+    "not inspected",
+    "not checked",
+    "not valid",
+    "do not ",
+];
+const EXCUSES: &str = "no none without free after post zero 0";
+
+/// Each unit's spellings. The first is the one that is recorded where a unit is read from running text.
+const UNITS: [&str; 17] = [
+    "mm millimeter millimeters millimetre millimetres",
+    "in inch inches \"",
+    "µm μm um micron microns",
+    "µin μin uin",
+    "deg ° degree degrees",
+    "thou mil mils",
+    "cm",
+    "m",
+    "rad",
+    "g",
+    "kg",
+    "bar",
+    "psi",
+    "hrc",
+    "hrb",
+    "hv",
+    "%",
+];
+
+/// Whether a list of words with spaces between them has this one.
+pub(crate) fn listed(list: &str, word: &str) -> bool {
+    list.split(' ').any(|known| known == word)
+}
+
+pub(crate) fn verdict(word: &str) -> Option<Verdict> {
+    let word = word.to_lowercase().replace(['.', ' ', '-', '_'], "");
+    [(PASSES, Verdict::Pass), (FAILS, Verdict::Fail)].into_iter().find(|(list, _)| listed(list, &word)).map(|v| v.1)
+}
+
+/// Of two verdicts on one thing, a fail wins.
+pub(crate) fn worse(a: Option<Verdict>, b: Option<Verdict>) -> Option<Verdict> {
+    a.filter(|&a| a == Verdict::Fail).or(b).or(a)
+}
+
+/// Whether the text is a way to write that there is nothing to state.
+pub(crate) fn is_nothing(text: &str) -> bool {
+    ["-", "--", "---", "–", "—", "n/a", "na", "n.a.", "none"].iter().any(|none| text.eq_ignore_ascii_case(none))
+}
+
+/// The runs of letters and digits, in lower case.
+pub(crate) fn split(text: &str) -> Vec<String> {
+    text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).map(str::to_lowercase).collect()
+}
+
+/// Whether a remark says that something is wrong with the part or with its inspection.
+pub(crate) fn tells_of_trouble(text: &str) -> bool {
+    let text = text.to_lowercase().replace("go/no", "");
+    text.split([',', ';', '.', '\n']).map(split).any(|words| {
+        let is_excused = |at: usize| {
+            words[at.saturating_sub(3)..at].iter().any(|word| listed(EXCUSES, word))
+                || words.get(at + 1).is_some_and(|word| word == "free")
+        };
+        let clause = format!(" {} ", words.join(" "));
+        (0..words.len()).any(|at| listed(TROUBLE, &words[at]) && !is_excused(at))
+            || TROUBLE_PHRASES.iter().any(|phrase| clause.contains(&format!(" {phrase}")))
+    })
+}
+
+/// The usual spelling of a unit that is known.
+pub(crate) fn unit(text: &str) -> Option<&'static str> {
+    let text = text.to_lowercase();
+    UNITS.into_iter().find(|spellings| listed(spellings, &text))?.split(' ').next()
+}
+
+/// The spelling itself, in lower case, if it is that of a known unit.
+pub(crate) fn unit_as_spelled(text: &str) -> Option<&'static str> {
+    let text = text.to_lowercase();
+    UNITS.into_iter().flat_map(|spellings| spellings.split(' ')).find(|&spelling| spelling == text)
+}
+
+/// The one unit that several places in a file state, as the first of them spells it.
+pub(crate) fn one_unit<'a>(stated: impl IntoIterator<Item = Option<&'a str>>) -> Result<Option<&'a str>, String> {
+    let mut stated = stated.into_iter().flatten();
+    let Some(first) = stated.next() else { return Ok(None) };
+    match stated.find(|&other| unit(other).unwrap_or(other) != unit(first).unwrap_or(first)) {
+        Some(other) => Err(format!("different units, {} and {}", first.escape_debug(), other.escape_debug())),
+        None => Ok(Some(first)),
+    }
+}

@@ -1,0 +1,98 @@
+//! Limits that are written as on a drawing.
+
+use serde_json::json;
+use twinlaw_files::Options;
+
+use crate::{alone, assert_refused, convert, fields, for_part, ignoring};
+
+fn plan(heading: &str, text: &str) -> Result<String, String> {
+    let file = format!("Char No.\t{heading}\n1\t{text}\n");
+    let plan =
+        twinlaw_files::plan("p.tsv", file.as_bytes(), &Options::default(), &alone).map_err(|error| error.cause)?;
+    let line = json!(plan.characteristics[0]);
+    Ok(["lower", "upper", "unit"].map(|name| line[name].as_str().unwrap_or("_")).join(" "))
+}
+
+#[test]
+fn each_form_of_callout_gives_its_limits() {
+    for (text, limits) in [
+        ("6.40 +/- 0.02", "6.38 6.42 _"),
+        ("4X Ø.250 ±.005 in THRU", "0.245 0.255 in"),
+        ("R3,0 ±0,2 mm (2 places)", "2.8 3.2 mm"),
+        ("Offset -1.5 ± 0.1", "-1.6 -1.4 _"),
+        ("30° ±0.5°", "29.5 30.5 deg"),
+        ("4.00 ±2.5%", "3.90 4.10 _"),
+        ("20 +0.2/-0.1", "19.9 20.2 _"),
+        ("20 +0.2 +0.1", "20.1 20.2 _"),
+        ("20 0/-0.1", "19.9 20 _"),
+        ("20.0 -0.1/-0.3", "19.7 19.9 _"),
+        ("20.0 +0.1/0", "20.0 20.1 _"),
+        ("7.95 - 8.05", "7.95 8.05 _"),
+        ("8.05/7.95", "7.95 8.05 _"),
+        ("58-62 HRC", "58 62 hrc"),
+        ("1.0 MIN / 2.0 MAX", "1.0 2.0 _"),
+        ("0.8 MAX", "_ 0.8 _"),
+        ("Wall min. 1.2 mm", "1.2 _ mm"),
+        ("Ra ≤ 1.6 µm", "_ 1.6 µm"),
+        ("Ra 3.2", "_ 3.2 _"),
+        ("Flatness 0.05", "_ 0.05 _"),
+        ("⌖|Ø0.2|A|B|C", "_ 0.2 _"),
+        ("Position 0.2 M A B", "_ 0.2 _"),
+        ("Profile 0.4 A B", "0 0.4 _"),
+        ("Ø18 H7", "18.000 18.018 mm"),
+        ("Ø18.5 H7", "18.500 18.521 mm"),
+        ("25 g6", "24.980 24.993 mm"),
+        ("40 K7", "39.982 40.007 mm"),
+        ("40 P7", "39.958 39.983 mm"),
+        ("40 js6", "39.992 40.008 mm"),
+        ("M8x1.25-6H", "_ _ _"),
+        ("1/4-20 UNC-2B", "_ _ _"),
+        ("Anodize per MIL-A-8625", "_ _ _"),
+        ("Passivate per AMS 2700-1", "_ _ _"),
+        ("No burrs", "_ _ _"),
+    ] {
+        assert_eq!(plan("Requirement", text).as_deref(), Ok(limits), "{text}");
+    }
+}
+
+#[test]
+fn a_callout_that_could_mean_two_things_is_refused() {
+    for text in [
+        "10 +0.1",
+        "10.0 -0.1",
+        "10 mm ±5 µm",
+        "10.00 ±5 µm",
+        "40% ±5%",
+        "0.5 x 45° ±2°",
+        "30° ±30'",
+        "10 +0.2/0.1",
+        "5.0 ±0.1, depth 8.0 ±0.5",
+        "Flatness 0.05/25.0",
+        "less than 3",
+        "900 H7",
+        "12 U7",
+        "12 j6",
+        "1/2 ±1/64",
+    ] {
+        assert!(plan("Requirement", text).is_err_and(|cause| cause.contains("cannot be read")), "{text}");
+    }
+    let text = "Char,Requirement,Value\n1,less than 3,4\n";
+    assert_refused("a.csv", text, &for_part("P"), "--ignore \"Requirement\"");
+    assert_eq!(convert("a.csv", text, &ignoring("requirement", for_part("P"))).count, 1);
+    assert_refused("a.csv", "Char,Spec,LSL,USL,Value\n1,5 ±0.1,4.8,5.2,5.15\n", &for_part("P"), "disagrees");
+}
+
+#[test]
+fn a_description_gives_only_limits_that_are_plain() {
+    for (text, limits) in [("Holes 1-4", "_ _ _"), ("Position 2", "_ _ _"), ("Slot 6.0 ±0.1", "5.9 6.1 _")] {
+        assert_eq!(plan("Description", text).as_deref(), Ok(limits), "{text}");
+    }
+}
+
+#[test]
+fn results_carry_the_limits_of_their_requirement_and_a_reference_is_optional() {
+    let text = "Char,Requirement,Results\n1,6.40 ±0.02,6.5\n2,(12.0),12.3\n";
+    assert_eq!(fields(&convert("a.csv", text, &for_part("P")), "value lower upper"), ["6.5 6.38 6.42", "12.3 _ _"]);
+    let plan = twinlaw_files::plan("a.csv", text.as_bytes(), &Options::default(), &alone).unwrap();
+    assert_eq!(Vec::from_iter(plan.characteristics.iter().map(|line| line.required)), [true, false]);
+}
