@@ -215,6 +215,14 @@ impl Run {
         let (offline, plant) = (self.offline_tablets(), self.plants[self.rng.usize(..self.plants.len())]);
         let mut alone = offline.into_iter().filter(|tablet| self.world.config(*tablet).peers.is_empty());
         let Some(tablet) = alone.next() else { return };
+        // Another tablet could hand it a pack between two of these syncs.
+        self.tablets.iter().for_each(|other| self.world.cut(tablet, *other));
+        self.measure_syncs_of(tablet, plant);
+        self.world.heal();
+        self.converge();
+    }
+
+    fn measure_syncs_of(&mut self, tablet: NodeId, plant: NodeId) {
         let sync = |run: &mut Run| {
             let pending = run.world.begin_sync(tablet, plant);
             run.wait(tablet, pending).expect("P8: a sync fails in a healthy fleet")
@@ -239,17 +247,10 @@ impl Run {
         let hold = r#"{"key":"last","by":"quality","steps":[{"kind":"hold","part":"last","ref":"H","text":"wait"}]}"#;
         let pending = self.world.begin_order(plant, hold);
         self.wait(plant, pending).expect("P8: an order fails in a healthy fleet");
-        let (synced, is_heard) = (
-            sync(self),
-            self.world.nodes().any(|node| {
-                let address = self.world.address(tablet);
-                self.world.config(node).peers.contains(&address)
-            }),
-        );
-        if !is_heard && self.check.packs().0 == packs.0 + 1 {
+        let synced = sync(self);
+        if self.check.packs().0 == packs.0 + 1 {
             cost::check_one_order_missing(tablet, &synced);
             self.check.tally.add("syncs whose cost was checked", 1);
         }
-        self.converge();
     }
 }

@@ -1,6 +1,7 @@
 //! The nodes, the clock, and the queue of what happens next.
 
 mod calls;
+mod disk_guard;
 mod faults;
 mod network;
 mod node;

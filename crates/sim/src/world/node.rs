@@ -1,5 +1,6 @@
 //! One machine: its disk, and the process that drives a [`Core`] as the threaded runtime would.
 
+use super::disk_guard::{Guarded, on_core};
 use super::{Event, Site, World, random_key};
 use std::sync::Arc;
 use twinlaw_exchange::{Done, Job, KnownPlant, LinkId, Now};
@@ -188,7 +189,7 @@ impl World {
         let (now, seed) = (Now { steady_ms: 0, wall_ms: self.wall_ms(node) }, self.rng.u64(..));
         let machine = &mut self.nodes[node.0];
         let opened =
-            Replica::open(Arc::new(machine.disk.clone()), machine.identity.clone(), seed, machine.options.clone());
+            Replica::open(Arc::new(Guarded(machine.disk.clone())), machine.identity.clone(), seed, machine.options.clone());
         let started = opened.map(|replica| {
             machine.life += 1;
             machine.running = Some(Running {
@@ -258,7 +259,7 @@ impl World {
             Task::Advance if now_ms >= running.advance_ms => self.advance(process),
             Task::Advance | Task::Resume => return false,
             Task::Input(call) | Task::Apply(call) => {
-                call(&mut running.core);
+                on_core(|| call(&mut running.core));
                 // Whatever else is due now comes first, as in one of the threaded driver's batches.
                 self.advance_at(node, now_ms);
             }
@@ -274,7 +275,7 @@ impl World {
 
     fn advance(&mut self, process: Process) {
         let running = self.nodes[process.node.0].running.as_mut().expect("only a running node has tasks");
-        running.core.advance();
+        on_core(|| running.core.advance());
         running.advance_ms = u64::MAX;
         let wake_ms = running.started_ms + running.core.wake_ms();
         for output in std::iter::from_fn(|| running.core.poll()).collect::<Vec<_>>() {
