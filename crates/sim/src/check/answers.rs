@@ -29,6 +29,8 @@ pub(crate) struct Expected {
     list: Arc<WorkList>,
     saved: Vec<Rc<Saved>>,
     offered: Vec<Rc<PackFacts>>,
+    /// The tablet's log, with the lanes that it has fetched.
+    shown: Vec<Rc<PackFacts>>,
 }
 
 /// A plant that holds a receipt for a key returns it, and does not decide again.
@@ -92,7 +94,7 @@ impl Checker {
         self.check_error(node, error, if world.replica(node).is_ready() { &[] } else { &[Code::CatchingUp] });
     }
 
-    pub fn on_order_answered(&mut self, plant: NodeId, key: KeyId, answer: &OrderAnswer) {
+    pub fn on_order_answered(&mut self, plant: NodeId, key: KeyId, sent_ms: u64, answer: &OrderAnswer) {
         let (decision, accepted) = (&answer.decision, answer.decision.answer.is_accepted());
         let tick = decision.tip.id;
         demand!("P1", self.machines[&plant].holdings.seals.contains(&tick), "{plant} answered from a tick it lacks");
@@ -102,6 +104,7 @@ impl Checker {
         self.tally.add(if accepted { "orders accepted" } else { "orders rejected" }, 1);
         self.tally.add("orders that waited for patches", answer.waited.into());
         self.check_copies(plant, answer);
+        self.check_not_hurried(plant, sent_ms, answer);
     }
 
     pub fn expect_of_sync(&self, world: &World, tablet: NodeId, plant: NodeId) -> Option<Expected> {
@@ -113,21 +116,33 @@ impl Checker {
             list: world.replica(tablet).work_list(),
             saved: ours.saved.clone(),
             offered: theirs.holdings.log.clone(),
+            shown: ours.holdings.log.clone(),
         })
     }
 
     pub fn on_synced(&mut self, world: &World, expected: Expected) {
-        let Expected { tablet, plant, plant_losses, list, saved, offered } = expected;
+        let Expected { tablet, plant, plant_losses, list, saved, offered, shown } = expected;
         let (ours, theirs) = (&self.machines[&tablet].holdings, &self.machines[&plant]);
         if theirs.losses != plant_losses {
             return;
         }
+        let shelved: HashSet<_> = theirs.holdings.shelved_with_causes().flat_map(|pack| pack.things()).collect();
         let lacks = |thing| !theirs.holdings.things.contains(thing);
         let patch = saved.iter().flat_map(|saved| &saved.patches).find(|(_, id)| lacks(&id.0));
         demand!("P1", patch.is_none(), "{tablet} was told that {plant} has saved its suffix, which lacks {patch:?}");
         let photo = saved.iter().flat_map(|saved| &saved.photos).find(|id| lacks(&id.0));
         demand!("P1", photo.is_none(), "{tablet} was told that {plant} has saved its suffix, without {photo:?}");
         if world.is_running(tablet) && Arc::ptr_eq(&list, &world.replica(tablet).work_list()) {
+            for run in shown.iter().flat_map(|pack| &pack.runs).filter(|run| list.follows(&run.part)) {
+                let is_saved = run.ids.iter().all(|id| !lacks(&id.0) || shelved.contains(&id.0));
+                demand!(
+                    "held",
+                    is_saved,
+                    "{tablet} ended a sync and left {plant} without {:?} of {}",
+                    run.ids[0],
+                    run.part
+                );
+            }
             for run in offered.iter().flat_map(|pack| &pack.runs).filter(|run| list.follows(&run.part)) {
                 let fetched = run.ids.iter().all(|id| ours.things.contains(&id.0));
                 demand!("P8", fetched, "{tablet} ended a sync with {plant} without {:?} of {}", run.ids[0], run.part);

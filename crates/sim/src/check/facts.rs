@@ -100,8 +100,12 @@ impl PackFacts {
         self.seal.as_ref().map(|seal| seal.writer)
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = EntryId> {
+        self.runs.iter().flat_map(|run| &run.ids).copied()
+    }
+
     pub fn things(&self) -> impl Iterator<Item = Thing> {
-        self.runs.iter().flat_map(|run| &run.ids).map(|id| id.0).chain(self.blobs.iter().copied())
+        self.ids().map(|id| id.0).chain(self.blobs.iter().copied())
     }
 }
 

@@ -91,6 +91,20 @@ impl Checker {
         }
     }
 
+    /// Slow keepers cost time and not copies, and with no quorum in reach a tick still goes to any plant that is.
+    pub(super) fn check_not_hurried(&mut self, plant: NodeId, sent_ms: u64, answer: &OrderAnswer) {
+        let (tick, writer) = (answer.decision.tip.id, self.machines[&plant].writer);
+        let others: Vec<_> = self.plants().filter(|(_, it)| it.writer != writer).map(|(node, _)| node).collect();
+        if answer.copies >= 2 || others.is_empty() {
+            return;
+        }
+        let is_calm = self.reach.are_all_linked_since(sent_ms) && self.ledger.destroyed_packs.is_empty();
+        demand!("copies", !is_calm, "{plant} answered with one copy of {tick:?}, though every plant was in reach");
+        let near = others.iter().find(|other| self.reach.are_linked_since(plant, **other, sent_ms));
+        let is_copied = self.copied_to[&tick].len() >= 2;
+        demand!("copies", is_copied || near.is_none(), "{plant} answered before {near:?} or any other had {tick:?}");
+    }
+
     /// The node's disk has been replaced by a copy, which may be one that it cannot tell from a disk that is current.
     pub fn on_rolled_back(&mut self, node: NodeId, unawares: bool) {
         self.keepers.rolled_back.insert(node, unawares);
@@ -131,6 +145,7 @@ impl Checker {
             } else if copied.lacked_unawares_ms >= since_ms {
                 "excused: starts without an order, since a keeper's disk was rolled back unawares"
             } else if was_split && !names_keepers && known.is_empty() {
+                demand!("founding", false, "{node} is ready without {tick:?}, which {left:?} keep");
                 "excused: starts without an order, since no plant in reach knew that its holders exist"
             } else {
                 let (now_ms, cloned) = (world.now_ms(), is_cloned(&node) || copied.holders.iter().any(is_cloned));

@@ -1,56 +1,102 @@
-//! A plant never releases a part while it holds a failure for it, admitted or not.
+//! A plant never releases a part while it holds a failure or a hold for it, admitted or not.
 //!
-//! This does not use the laws: a failure is certainly open while nobody has asked any plant to dispose of it.
+//! This does not use the laws: a failure is certainly open while nobody has asked any plant to dispose of it, and so is a
+//! hold while nobody has asked to lift one on that part.
 
-use super::facts::PackFacts;
+use super::facts::{PackFacts, RunFacts};
 use super::{Checker, demand};
 use crate::{NodeId, World};
+use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{EntryId, KeyId};
 
+struct Order {
+    releases: Vec<String>,
+    holds: Vec<String>,
+    /// It has been sent with `allow_stale`.
+    may_be_stale: bool,
+    first_sent_ms: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Releases {
-    /// Each with its part, and the names that an order can give it.
-    failures: BTreeMap<EntryId, (String, Vec<String>)>,
-    disposed: BTreeSet<String>,
-    /// The parts that each order releases, and when it was first sent.
-    orders: BTreeMap<KeyId, (Vec<String>, u64)>,
-    /// Since when a start of a plant has known that a failure is on its shelf.
+    /// Each failure and accepted hold, with its part, and the names that an order can end it by.
+    stops: BTreeMap<EntryId, (String, Vec<String>)>,
+    ended: BTreeSet<String>,
+    orders: BTreeMap<KeyId, Order>,
+    /// Since when a start of a plant has known that one of them is on its shelf.
     shelved_ms: BTreeMap<(NodeId, u64, EntryId), u64>,
+}
+
+fn holds_on(part: &str) -> String {
+    format!("the holds on {part}")
+}
+
+impl Releases {
+    fn accepted(&self, run: &RunFacts) -> Option<&Order> {
+        run.order.and_then(|(key, accepted)| self.orders.get(&key).filter(|_| accepted && !run.is_adopted))
+    }
+
+    /// Those that are certainly open.
+    fn open(&self) -> impl Iterator<Item = (EntryId, &str)> {
+        let open = self.stops.iter().filter(|(_, (_, names))| !names.iter().any(|name| self.ended.contains(name)));
+        open.map(|(id, (part, _))| (*id, part.as_str()))
+    }
 }
 
 impl Checker {
     pub fn add_failure(&mut self, id: EntryId, part: &str, reference: Option<String>) {
-        self.releases.failures.insert(id, (part.to_owned(), reference.into_iter().chain([id.to_string()]).collect()));
+        self.releases.stops.insert(id, (part.to_owned(), reference.into_iter().chain([id.to_string()]).collect()));
     }
 
-    /// Call this before the order is first sent.
-    pub fn add_order(&mut self, key: KeyId, releases: Vec<String>, disposes: Vec<String>, now_ms: u64) {
-        self.releases.disposed.extend(disposes);
-        self.releases.orders.entry(key).or_insert((releases, now_ms));
+    /// Call this each time before the order is sent.
+    pub fn add_order(&mut self, key: KeyId, order: &Value, now_ms: u64) {
+        let of_kind = |kind: &str, field: &str| -> Vec<String> {
+            let steps = order["steps"].as_array().into_iter().flatten().filter(|step| step["kind"] == kind);
+            steps.filter_map(|step| step[field].as_str().map(str::to_owned)).collect()
+        };
+        self.releases.ended.extend(of_kind("dispose", "finding"));
+        self.releases.ended.extend(of_kind("lift", "part").iter().map(|part| holds_on(part)));
+        let (releases, holds) = (of_kind("release", "part"), of_kind("hold", "part"));
+        let new = Order { releases, holds, may_be_stale: false, first_sent_ms: now_ms };
+        self.releases.orders.entry(key).or_insert(new).may_be_stale |= order["allow_stale"] == true;
+    }
+
+    /// The parts with a failure or a hold that is certainly open, and that is on some plant's shelf.
+    pub fn parts_stopped_from_shelves(&self) -> BTreeSet<String> {
+        let shelves = self.plants().flat_map(|(_, plant)| plant.holdings.shelved_with_causes());
+        let shelved: BTreeSet<_> = shelves.flat_map(|pack| pack.ids()).collect();
+        self.releases.open().filter(|(id, _)| shelved.contains(id)).map(|(_, part)| part.to_owned()).collect()
     }
 
     pub(super) fn note_shelved_failures(&mut self, world: &World, node: NodeId) {
         let machine = &self.machines[&node];
-        let shelved = machine.holdings.shelved_with_causes().flat_map(|pack| &pack.runs).flat_map(|run| &run.ids);
-        for id in shelved.filter(|id| world.has_applied_its_jobs(node) && self.releases.failures.contains_key(id)) {
-            self.releases.shelved_ms.entry((node, machine.seen.0, *id)).or_insert(world.now_ms());
+        let shelved = machine.holdings.shelved_with_causes().flat_map(|pack| pack.ids());
+        for id in shelved.filter(|id| world.has_applied_its_jobs(node) && self.releases.stops.contains_key(id)) {
+            self.releases.shelved_ms.entry((node, machine.seen.0, id)).or_insert(world.now_ms());
         }
     }
 
-    /// `tick` is the plant's own, and is not among its holdings yet.
-    pub(super) fn check_releases(&mut self, node: NodeId, tick: &PackFacts) {
-        let (machine, Releases { failures, disposed, orders, shelved_ms }) = (&self.machines[&node], &self.releases);
-        for run in tick.runs.iter().filter(|run| !run.is_adopted) {
-            let accepted = run.order.and_then(|(key, accepted)| orders.get(&key).filter(|_| accepted));
-            let Some((_, sent_ms)) = accepted.filter(|(parts, _)| parts.contains(&run.part)) else { continue };
-            for (id, (part, names)) in failures.iter().filter(|(_, (part, _))| *part == run.part) {
-                let shelved = shelved_ms.get(&(node, machine.seen.0, *id)).is_some_and(|since_ms| since_ms < sent_ms);
-                let is_held = shelved || machine.holdings.things.contains(&id.0);
-                let is_open = !names.iter().any(|name| disposed.contains(name));
-                demand!("releases", !(is_held && is_open), "{node} released {part} while it held the failure {id:?}");
+    /// `tick` is the plant's own, and is not among its holdings yet. The job that made it was handed out at `decided_ms`.
+    pub(super) fn check_releases(&mut self, node: NodeId, tick: &PackFacts, decided_ms: u64) {
+        for run in &tick.runs {
+            let (machine, releases, part) = (&self.machines[&node], &self.releases, &run.part);
+            let Some(order) = releases.accepted(run).filter(|order| order.releases.contains(part)) else { continue };
+            for (id, _) in releases.open().filter(|(_, of)| of == part) {
+                let shelved_ms = releases.shelved_ms.get(&(node, machine.seen.0, id));
+                let is_held =
+                    shelved_ms.is_some_and(|ms| *ms < order.first_sent_ms) || machine.holdings.things.contains(&id.0);
+                demand!("releases", !is_held, "{node} released {part} while it held the failure or hold {id:?}");
+            }
+            if !order.may_be_stale {
+                self.check_not_blind(node, part, decided_ms);
             }
             self.tally.add("releases accepted", 1);
+        }
+        for run in &tick.runs {
+            if self.releases.accepted(run).is_some_and(|order| order.holds.contains(&run.part)) {
+                self.releases.stops.insert(run.ids[0], (run.part.clone(), vec![holds_on(&run.part)]));
+            }
         }
     }
 }

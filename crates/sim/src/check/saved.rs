@@ -73,6 +73,7 @@ impl Checker {
         let machine = self.machine(node);
         (machine.holdings, machine.saved) = (kept.holdings, kept.saved);
         (machine.is_whole, machine.losses) = (kept.is_whole || machine.role == Role::Plant, machine.losses + 1);
+        machine.forget_what_is_gone();
         self.note_losses();
     }
 
@@ -118,6 +119,18 @@ impl Checker {
             let is_safe = || *role == Role::Tablet && self.copied_to.get(&id).is_some_and(|plants| plants.len() >= 2);
             let is_adopted = || *role == Role::Plant && pack.things().all(|thing| holdings.things.contains(&thing));
             demand!("P1", holdings.has_on_disk(id) || is_safe() || is_adopted(), "{node} let go of the pack {id:?}");
+        }
+        let has = |photo: &Thing| {
+            holdings.things.contains(photo) || holdings.shelved().any(|pack| pack.blobs.contains(photo))
+        };
+        let photos = self.ledger.saved.iter().flat_map(|saved| &saved.photos).filter(|_| !packs.is_empty());
+        for photo in photos.filter(|photo| packs.iter().any(|pack| pack.blobs.contains(&photo.0)) && !has(&photo.0)) {
+            let plants = self.ever_at_plants.get(&photo.0).map_or(0, BTreeSet::len);
+            demand!(
+                "photos",
+                *role == Role::Tablet && plants >= 2,
+                "{node} let go of {photo:?}, which {plants} plants had"
+            );
         }
         // Both of those plants may have lost their disks since a carrier was told.
         if *role == Role::Tablet && !packs.is_empty() && self.plants().filter(|(_, it)| it.losses > 0).count() >= 2 {

@@ -48,13 +48,9 @@ impl Run {
             self.go_quiet();
             self.measure_syncs();
         }
-        // Verifying checks every signature again, which would cost as much as the run if every node did it.
-        let (plant, other) = (self.plants[self.rng.usize(..self.plants.len())], self.any_node());
         for node in self.world.nodes() {
             self.check.check_reads(&self.world, node);
-            if node == plant || node == other {
-                self.check.check_log(&self.world, node);
-            }
+            self.check.check_log(&self.world, node);
             let status = self.status(node);
             self.check.check_refusals(node, &status);
             self.check.tally.add("suffixes that end stranded", status.exchange.stranded.len());
@@ -174,6 +170,7 @@ impl Run {
         tracing::info!(ms = self.world.now_ms(), "{plant} adopts from {tablet}");
         let written = self.world.replica(tablet).write_suffix(&Contents::Causes { after: None }, &mut causes);
         written.expect("a healthy tablet writes its causes");
+        self.check.on_operator_adopts();
         let name = self.world.identity(tablet).enrolment().name().to_owned();
         for name in [Some(name), None] {
             let may_refuse = name.is_some() && self.check.has_other_lives(tablet);

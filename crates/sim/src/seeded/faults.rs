@@ -13,6 +13,8 @@ pub(super) const ACTIONS: &[Action] = &[
     ("fault: one-way cut", Run::cut_one_way),
     ("fault: dropped connections", Run::drop_connections),
     ("fault: pause", Run::pause),
+    ("fault: overload", Run::overload),
+    ("fault: release behind a split", Run::release_behind_a_split),
     ("fault: clock jump", Run::jump_clock),
     ("fault: kill", Run::kill),
     ("fault: power loss", Run::lose_power),
@@ -78,6 +80,7 @@ impl Run {
     }
 
     pub(super) fn note_splits(&mut self) {
+        self.check.reach.look(&self.world, &self.plants, &self.faults.failing);
         let is_out = |plant: &NodeId| {
             let is_cut = self.plants.iter().any(|other| self.world.is_cut(*plant, *other));
             let is_failing = self.faults.failing.contains(plant);
@@ -119,7 +122,7 @@ impl Run {
     }
 
     pub(super) fn cut_off(&mut self, node: NodeId, others: &[NodeId], outage_ms: u64) {
-        for other in others {
+        for other in others.iter().filter(|other| **other != node) {
             self.world.cut_one_way(*other, node);
             self.cut(node, *other, outage_ms);
         }
@@ -151,6 +154,7 @@ impl Run {
         let node = self.victim();
         for other in self.world.nodes().filter(|_| self.rng.bool()).collect::<Vec<_>>() {
             self.world.drop_connections(node, other);
+            self.check.reach.part(node, other);
         }
         self.check.on_plants_split(self.world.now_ms());
         Some(())
@@ -161,6 +165,13 @@ impl Run {
         self.world.pause(node, outage_ms);
         // So that the ending waits for it.
         self.later(outage_ms, |_| {});
+        Some(())
+    }
+
+    fn overload(&mut self) -> Option<()> {
+        let (node, by_ms) = (self.victim(), self.rng.u64(200..2_000));
+        self.world.slow_down(node, by_ms);
+        self.end_later(move |run| run.world.slow_down(node, 0));
         Some(())
     }
 
@@ -261,6 +272,11 @@ impl Run {
         self.work.calls.retain(|batch| batch.tablet != node);
     }
 
+    /// It is running, and nothing is wrong with its disk.
+    pub(super) fn is_sound(&self, node: NodeId) -> bool {
+        self.world.is_running(node) && !self.faults.failing.contains(&node) && !self.faults.flipped.contains(&node)
+    }
+
     /// Takes a backup, and some time later restores it.
     fn restore(&mut self) -> Option<()> {
         let node = self.victim();
@@ -268,8 +284,7 @@ impl Run {
             self.replace_disk(node, backup);
             return Some(());
         }
-        let is_sound = !self.faults.failing.contains(&node) && !self.faults.flipped.contains(&node);
-        let is_image = !(self.plants.contains(&node) && self.world.is_running(node) && is_sound && self.rng.bool());
+        let is_image = !(self.is_sound(node) && self.rng.bool());
         let disk = if is_image { self.world.backup(node) } else { self.world.run_backup(node) };
         let backup = Replacement { disk, kept: self.check.kept(node), is_image };
         self.faults.backups.insert(node, backup.clone());

@@ -1,5 +1,6 @@
 //! One seed's run: a fleet, a spell of work and faults, and then an ending in which everything must come right.
 
+mod blind;
 mod ending;
 mod faults;
 mod forgery;

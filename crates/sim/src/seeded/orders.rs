@@ -65,21 +65,11 @@ impl Run {
 
     pub(super) fn order_new(&mut self, plant: NodeId, steps: Vec<Value>) {
         let key = self.work.orders.len().to_string();
-        let of_kind = |kind: &str, field: &str| {
-            let steps = steps.iter().filter(|step| step["kind"] == kind);
-            steps.filter_map(|step| step[field].as_str().map(str::to_owned)).collect()
-        };
-        self.check.add_order(
-            key_id(&key),
-            of_kind("release", "part"),
-            of_kind("dispose", "finding"),
-            self.world.now_ms(),
-        );
         let mut order = json!({"key": key, "by": "quality", "steps": steps});
         if self.one_in(10) {
             order["min_copies"] = json!(self.rng.u8(2..4));
         }
-        self.work.orders.push(order.to_string());
+        self.work.orders.push(order);
         self.send_order(plant, self.work.orders.len() - 1);
     }
 
@@ -93,12 +83,14 @@ impl Run {
 
     fn send_order(&mut self, plant: NodeId, index: usize) {
         tracing::info!(ms = self.world.now_ms(), "{plant} gets {}", self.work.orders[index]);
-        let pending = self.world.begin_order(plant, &self.work.orders[index]);
+        let (key, sent_ms) = (key_id(&index.to_string()), self.world.now_ms());
+        self.check.add_order(key, &self.work.orders[index], sent_ms);
+        let pending = self.world.begin_order(plant, &self.work.orders[index].to_string());
         self.when(plant, pending, move |run, answer| {
             tracing::info!(ms = run.world.now_ms(), "{plant} answers order {index}: {answer:?}");
             match answer {
                 Ok(answer) => {
-                    run.check.on_order_answered(plant, key_id(&index.to_string()), &answer);
+                    run.check.on_order_answered(plant, key, sent_ms, &answer);
                     run.maybe_strike(plant);
                 }
                 Err(error) => run.check.check_error(plant, &error, USUAL_ERRORS),

@@ -111,8 +111,11 @@ impl Run {
         self.tablets.clone().into_iter().for_each(|tablet| self.draw_work_list(tablet, true));
         self.look_at_all();
         // Most fleets are up before the work begins.
-        let warm_up_ms = among(&mut self.rng, &[0, 2_000, 2_000, 2_000]);
-        self.run_for(warm_up_ms);
+        let warm_up_ms = among(&mut self.rng, &[0, 2_000, 6_000, 6_000]);
+        for _ in 0..warm_up_ms / 500 {
+            self.run_for(500);
+            self.look_at_all();
+        }
     }
 
     /// Most large fleets stand at sites, and some small ones. The distances in the others are drawn pair by pair.

@@ -4,6 +4,7 @@ use super::Run;
 use super::shape::Action;
 use crate::NodeId;
 use twinlaw_history::{Decree, Item, Tip, WriterId, seal_suffix};
+use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Code, Contents, WorkList};
 
 /// Each with its weight.
@@ -17,6 +18,8 @@ pub(super) const ACTIONS: &[(usize, Action)] = &[
     (3, ("work: sync with any node", Run::sync_with_any)),
     (2, ("work: change a work list", Run::change_work_list)),
     (5, ("work: read", Run::read)),
+    (2, ("work: ask for the status", Run::ask_status)),
+    (1, ("work: back up", Run::back_up)),
     (1, ("work: carry a file", Run::carry_file)),
     (1, ("work: import an invalid file", Run::import_forgery)),
     (1, ("work: decree", Run::decree)),
@@ -26,7 +29,7 @@ pub(super) const ACTIONS: &[(usize, Action)] = &[
 pub(super) struct Work {
     pub calls: Vec<super::patches::Batch>,
     pub measurements: Vec<(String, twinlaw_history::EntryId)>,
-    pub orders: Vec<String>,
+    pub orders: Vec<serde_json::Value>,
     root_chain: Vec<u8>,
     root_tip: Option<Tip>,
 }
@@ -90,6 +93,22 @@ impl Run {
         self.check.read_earlier(&self.world, node, self.rng.usize(..));
         self.check.read_latest(&self.world, node, &part);
         self.check.check_history_hash(&self.world, node);
+        Some(())
+    }
+
+    fn ask_status(&mut self) -> Option<()> {
+        let tablet = self.awake(self.tablets.clone())?;
+        let (saved, pending) = (self.check.saved_at(tablet).to_vec(), self.world.begin(tablet, Core::status));
+        self.when(tablet, pending, move |run, answer| match answer {
+            Ok(status) => run.check.check_unsent(tablet, &saved, &status),
+            Err(error) => run.check.check_error(tablet, &error, &[Code::Stopping]),
+        });
+        Some(())
+    }
+
+    fn back_up(&mut self) -> Option<()> {
+        let node = self.awake(self.world.nodes()).filter(|node| self.is_sound(*node))?;
+        self.check.check_backup(&self.world, node, &self.world.run_backup(node));
         Some(())
     }
 

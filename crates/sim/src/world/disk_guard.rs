@@ -6,9 +6,6 @@ use std::io::Result;
 use std::sync::Arc;
 use twinlaw_store::{Disk, File};
 
-/// The core still does these, to stage suffixes and to name seals.
-const TOLERATED: &[&str] = &["read", "write", "create a file", "remove a file"];
-
 thread_local! {
     static IS_ON_CORE: Cell<bool> = const { Cell::new(false) };
 }
@@ -31,7 +28,7 @@ pub(super) struct Guarded<T>(pub T);
 
 impl<T> Guarded<T> {
     fn used_to(&self, what: &str) -> &T {
-        let is_allowed = !IS_ON_CORE.get() || TOLERATED.contains(&what) || std::thread::panicking();
+        let is_allowed = !IS_ON_CORE.get() || std::thread::panicking();
         crate::check::demand!("jobs", is_allowed, "the core's own thread uses the disk, to {what}");
         &self.0
     }

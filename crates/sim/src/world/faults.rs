@@ -63,6 +63,11 @@ impl World {
         self.schedule(duration_ms, Event::Task(process, Task::Resume));
     }
 
+    /// Overloads the node: each job waits up to this much longer, before it runs and after. Its links stay quick.
+    pub fn slow_down(&mut self, node: NodeId, by_ms: u64) {
+        self.nodes[node.0].slowed_ms = by_ms;
+    }
+
     /// A build that is too old is played by a node to which the patches of one part, if
     /// they come uncompressed, seem to be of the next schema. With no part, it has been upgraded.
     pub fn cannot_read(&mut self, node: NodeId, part: Option<&str>) {

@@ -31,7 +31,8 @@ pub(super) struct Process {
 pub(super) enum Task {
     Advance,
     Input(Done<Core>),
-    Run(Job<Core>),
+    /// With the time when it was handed out.
+    Run(Job<Core>, u64),
     Apply(Done<Core>),
     Resume,
 }
@@ -46,6 +47,7 @@ pub(super) struct Running {
     backlog: Vec<Task>,
     /// Jobs that have run, and whose results the core has yet to see.
     unapplied: usize,
+    job_handed_out_ms: u64,
     links_accepted: u64,
 }
 
@@ -62,6 +64,7 @@ pub(super) struct Node {
     pub config: Config,
     pub options: Options,
     pub skew_ms: i64,
+    pub slowed_ms: u64,
     /// The power fails once the disk has been asked for more operations than this.
     pub doomed_after: Option<u64>,
     /// Bytes of its peers' messages that it takes for others.
@@ -118,6 +121,7 @@ impl World {
             disk: MemoryDisk::new(self.rng.u64(..)),
             identity,
             skew_ms: 0,
+            slowed_ms: 0,
             doomed_after: None,
             misreads: None,
             life: 0,
@@ -149,6 +153,10 @@ impl World {
         &mut self.nodes[node.0].options
     }
 
+    pub(crate) fn options_of(&self, node: NodeId) -> &Options {
+        &self.nodes[node.0].options
+    }
+
     /// For the node's next start.
     pub fn set_peers(&mut self, node: NodeId, peers: &[NodeId]) {
         self.config(node).peers = peers.iter().map(|peer| self.address(*peer)).collect();
@@ -172,6 +180,11 @@ impl World {
         self.nodes[node.0].running.as_ref().is_some_and(|running| running.unapplied == 0)
     }
 
+    /// When the core of a running node handed out the job that ran last.
+    pub fn job_handed_out_ms(&self, node: NodeId) -> u64 {
+        self.nodes[node.0].running.as_ref().expect("the node is running").job_handed_out_ms
+    }
+
     /// The data of a node that is running. Do not keep it past a crash.
     pub fn replica(&self, node: NodeId) -> &Arc<Replica> {
         self.nodes[node.0].running.as_ref().expect("the node is running").core.replica()
@@ -188,8 +201,12 @@ impl World {
         assert!(!self.is_running(node), "the node is running already");
         let (now, seed) = (Now { steady_ms: 0, wall_ms: self.wall_ms(node) }, self.rng.u64(..));
         let machine = &mut self.nodes[node.0];
-        let opened =
-            Replica::open(Arc::new(Guarded(machine.disk.clone())), machine.identity.clone(), seed, machine.options.clone());
+        let opened = Replica::open(
+            Arc::new(Guarded(machine.disk.clone())),
+            machine.identity.clone(),
+            seed,
+            machine.options.clone(),
+        );
         let started = opened.map(|replica| {
             machine.life += 1;
             machine.running = Some(Running {
@@ -199,6 +216,7 @@ impl World {
                 paused_until_ms: 0,
                 backlog: Vec::new(),
                 unapplied: 0,
+                job_handed_out_ms: self.now_ms,
                 links_accepted: 0,
             });
         });
@@ -232,9 +250,9 @@ impl World {
         }
     }
 
-    fn job_delay_ms(&mut self) -> u64 {
+    fn job_delay_ms(&mut self, node: NodeId) -> u64 {
         let stalls = self.rng.u32(..self.timing.stall_odds) == 0;
-        self.rng.u64(..=if stalls { self.timing.stall_ms } else { self.timing.job_ms })
+        self.rng.u64(..=if stalls { self.timing.stall_ms } else { self.timing.job_ms } + self.nodes[node.0].slowed_ms)
     }
 
     /// False if the task came to nothing.
@@ -263,9 +281,10 @@ impl World {
                 // Whatever else is due now comes first, as in one of the threaded driver's batches.
                 self.advance_at(node, now_ms);
             }
-            Task::Run(job) => {
+            Task::Run(job, handed_out_ms) => {
                 running.unapplied += 1;
-                let (done, delay_ms) = ((job.run)(), self.job_delay_ms());
+                running.job_handed_out_ms = handed_out_ms;
+                let (done, delay_ms) = ((job.run)(), self.job_delay_ms(node));
                 self.schedule(delay_ms, Event::Task(process, Task::Apply(done)));
             }
         }
@@ -283,8 +302,8 @@ impl World {
                 Output::Network(command) => self.carry_out(process, command),
                 Output::Committed => self.committed_ms = self.now_ms,
                 Output::Job(job) => {
-                    let delay_ms = self.job_delay_ms();
-                    self.schedule(delay_ms, Event::Task(process, Task::Run(job)));
+                    let delay_ms = self.job_delay_ms(process.node);
+                    self.schedule(delay_ms, Event::Task(process, Task::Run(job, self.now_ms)));
                 }
             }
         }

@@ -1,0 +1,39 @@
+//! P9: unless its order says otherwise, a release is judged against every order that a majority of the plants held 5 s
+//! before.
+//!
+//! The 5 s are counted back from when the core handed out the job that committed the release. That is the last moment at
+//! which it could have refused, so a pause before then is no excuse.
+
+use super::{Checker, demand};
+use crate::NodeId;
+use std::collections::BTreeSet;
+use twinlaw_history::{SealId, WriterId};
+
+const BEFORE_MS: u64 = 5_000;
+
+impl Checker {
+    /// Whether a majority of the plants have held the tick from that time on. A plant counts only with all its clones.
+    fn has_majority_since(&self, tick: SealId, since_ms: u64) -> bool {
+        let all: BTreeSet<WriterId> = self.plants().map(|(_, plant)| plant.writer).collect();
+        let lacking = self.plants().filter(|(_, it)| it.held_from_ms.get(&tick).is_none_or(|ms| *ms > since_ms));
+        let lacking: BTreeSet<WriterId> = lacking.map(|(_, plant)| plant.writer).collect();
+        2 * (all.len() - lacking.len()) > all.len()
+    }
+
+    /// The plant has accepted a release of the part, in a job that it handed out at `decided_ms`.
+    pub(super) fn check_not_blind(&mut self, plant: NodeId, part: &str, decided_ms: u64) {
+        let Some(before_ms) = decided_ms.checked_sub(BEFORE_MS) else { return };
+        let held = &self.machines[&plant].holdings;
+        let at_hand = held.shelved_with_causes().flat_map(|pack| pack.things()).collect::<BTreeSet<_>>();
+        let unseen = self.catalogue.sealed.iter().filter(|(_, tick)| {
+            let orders = tick.runs.iter().filter(|run| run.part == part && run.order.is_some());
+            orders.flat_map(|run| &run.ids).any(|id| !held.things.contains(&id.0) && !at_hand.contains(&id.0))
+        });
+        let missed = unseen.map(|(id, _)| *id).find(|id| self.has_majority_since(*id, before_ms));
+        if self.reach.is_formed {
+            demand!("P9", missed.is_none(), "{plant} released {part} at {decided_ms} ms without the tick {missed:?}");
+        } else if missed.is_some() {
+            self.tally.add("excused: blind releases before all plants had met", 1);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! No status says that something has been delivered when it has not, and a backup always restores.
+
+use super::{Checker, Saved, demand};
+use crate::{NodeId, World};
+use std::rc::Rc;
+use std::sync::Arc;
+use twinlaw_history::Role;
+use twinlaw_runtime::{Replica, Status};
+use twinlaw_store::MemoryDisk;
+
+impl Checker {
+    /// `saved` is what the tablet had acknowledged when it was asked. It cannot know that a plant has lost a disk since
+    /// they last met, so whatever a plant has ever had counts as delivered.
+    pub fn check_unsent(&mut self, tablet: NodeId, saved: &[Rc<Saved>], status: &Status) {
+        let things = saved.iter().flat_map(|saved| saved.things());
+        let unsent: foldhash::HashSet<_> = things.filter(|thing| !self.ever_at_plants.contains_key(thing)).collect();
+        let (said, unsent) = (status.unsent as usize, unsent.len());
+        demand!("status", said >= unsent, "{tablet} says that {said} entries and photos are unsent, and {unsent} are");
+        for (tip, plants) in [(status.exchange.at_plant, 1), (status.exchange.at_two_plants, 2)] {
+            let copies = tip.map_or(plants, |tip| self.copied_to.get(&tip.id).map_or(0, |holders| holders.len()));
+            demand!("status", copies >= plants, "{tablet} says that {plants} plants have {tip:?}, and {copies} do");
+        }
+        self.tally.add("statuses checked", 1);
+    }
+
+    /// Opens a backup that the node has just made, as `twinlaw restore` does.
+    pub fn check_backup(&mut self, world: &World, node: NodeId, backup: &MemoryDisk) {
+        let (original, disk) = (world.replica(node), backup.snapshot());
+        disk.power_loss();
+        let opened = Replica::open(Arc::new(disk), original.identity().clone(), 0, world.options_of(node).clone());
+        let copy = opened.unwrap_or_else(|error| panic!("backup: that of {node} does not open: {error}"));
+        let report = copy.verify(&mut |_| {});
+        demand!("backup", report.as_ref().is_ok_and(|it| it.is_sound()), "that of {node} is not sound: {report:?}");
+        let is_same = copy.entries() == original.entries() && copy.history_hash() == original.history_hash();
+        demand!("backup", is_same, "that of {node} has another history");
+        let role = self.machines[&node].role;
+        self.tally.add(if role == Role::Plant { "backups of plants" } else { "backups of tablets" }, 1);
+    }
+}

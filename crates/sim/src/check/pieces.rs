@@ -1,0 +1,66 @@
+//! P3 and P5: no plant by itself shows a piece of a shift or an order, or steps over a gap in a chain, until the whole is
+//! gone for good. It is gone once its writer and every plant have turned out to lack it.
+
+use super::facts::{PackFacts, RunFacts};
+use super::{Checker, demand};
+use crate::NodeId;
+use std::rc::Rc;
+use twinlaw_history::{Role, SealId};
+
+impl Checker {
+    /// From now on an operator may have said that any pack is gone.
+    pub fn on_operator_adopts(&mut self) {
+        self.operator_has_adopted = true;
+    }
+
+    fn previous(&self, pack: &PackFacts) -> Option<&Rc<PackFacts>> {
+        self.catalogue.sealed.get(&pack.seal.as_ref()?.previous?)
+    }
+
+    /// The pack, those before it in its chain, and those after it in its shift.
+    fn owed_with<'a>(&'a self, pack: &'a Rc<PackFacts>) -> Vec<&'a Rc<PackFacts>> {
+        let next = |pack: &&'a Rc<PackFacts>| {
+            let id = pack.seal.as_ref().filter(|seal| seal.more)?.id;
+            self.catalogue.sealed.values().find(|it| it.seal.as_ref().is_some_and(|seal| seal.previous == Some(id)))
+        };
+        let earlier = std::iter::successors(self.previous(pack), |pack| self.previous(pack));
+        earlier.chain(std::iter::successors(Some(pack), next)).collect()
+    }
+
+    /// A node that was bound to be asked for the pack, and that has had it all the time since `since_ms`.
+    fn holder_of(&self, id: SealId, since_ms: u64) -> Option<NodeId> {
+        let writer = self.catalogue.sealed[&id].writer();
+        let has_had = |node: &NodeId| self.machines[node].held_from_ms.get(&id).is_some_and(|ms| *ms <= since_ms);
+        self.machines.iter().filter(|(_, it)| it.role == Role::Plant || Some(it.writer) == writer).find_map(
+            |(node, machine)| {
+                let mut lives = self.machines.iter().filter(|(_, it)| it.writer == machine.writer);
+                lives.all(|(life, _)| has_had(life)).then_some(*node)
+            },
+        )
+    }
+
+    /// Why the run may not be shown yet, if it was sealed in `source`.
+    fn objection(&self, plant: NodeId, run: &RunFacts, source: &Rc<PackFacts>, now_ms: u64) -> Option<String> {
+        let held = &self.machines[&plant].holdings;
+        let since_ms = self.first_shelved_ms.get(&run.ids[0]).copied().unwrap_or(now_ms);
+        let is_unshown = |pack: &&Rc<PackFacts>| pack.ids().any(|id| !held.things.contains(&id.0));
+        self.owed_with(source).into_iter().filter(is_unshown).filter_map(|pack| pack.id()).find_map(|id| {
+            // What is on this plant's own shelf waits for a cause, and is not what has to be gone.
+            let holder = self.holder_of(id, since_ms).filter(|_| !held.has_on_disk(id))?;
+            Some(format!("{holder} still has the pack {id:?}"))
+        })
+    }
+
+    /// `tick` is the plant's own and is new, and is among its holdings, as is the rest of its commit.
+    pub(super) fn check_adoptions(&mut self, plant: NodeId, tick: &PackFacts, now_ms: u64) {
+        for run in tick.runs.iter().filter(|run| run.is_adopted) {
+            let has_run = |pack: &&Rc<PackFacts>| pack.runs.iter().any(|it| !it.is_adopted && it.ids == run.ids);
+            // A tablet that was restored can have sealed one run twice.
+            let sources = self.catalogue.sealed.values().filter(has_run);
+            let objections: Option<Vec<_>> = sources.map(|it| self.objection(plant, run, it, now_ms)).collect();
+            let objection = objections.and_then(|mut all| all.pop()).filter(|_| !self.operator_has_adopted);
+            demand!("pieces", objection.is_none(), "{plant} adopted {:?} of {}: {objection:?}", run.ids[0], run.part);
+            self.tally.add("runs adopted", 1);
+        }
+    }
+}
