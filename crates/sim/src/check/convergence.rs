@@ -75,7 +75,26 @@ impl Checker {
                 return Some(format!("{node} lacks the photo {photo:?}"));
             }
         }
-        None
+        self.left_behind(world).filter(|_| !super::is_pending("held"))
+    }
+
+    /// A run that some plant lacks even on its shelf, though another plant has it there, or a tablet shows it.
+    fn left_behind(&self, world: &World) -> Option<String> {
+        let shelved = self.plants().flat_map(|(node, it)| it.holdings.shelved_with_causes().map(move |it| (node, it)));
+        let shelved = shelved.flat_map(|(node, pack)| pack.runs.iter().map(move |run| (node, run)));
+        let tablets = self.machines.iter().filter(|(_, it)| it.role == Role::Tablet);
+        let shown = tablets.flat_map(|(node, tablet)| {
+            let list = world.replica(*node).work_list();
+            tablet.holdings.runs().filter(move |run| list.follows(&run.part)).map(|run| (*node, run))
+        });
+        let runs: Vec<_> = shelved.chain(shown).collect();
+        self.plants().find_map(|(plant, Machine { holdings, .. })| {
+            let shelved: HashSet<_> = holdings.shelved_with_causes().flat_map(|pack| pack.ids()).collect();
+            let lacks =
+                |run: &RunFacts| run.ids.iter().any(|id| !holdings.things.contains(&id.0) && !shelved.contains(id));
+            let (holder, run) = runs.iter().find(|(_, run)| lacks(run))?;
+            Some(format!("{plant} has not saved {:?} of {}, which {holder} has", run.ids[0], run.part))
+        })
     }
 
     fn holders(&self, pack: SealId) -> Vec<NodeId> {

@@ -28,10 +28,8 @@ impl Run {
             _ => self.cut_off(plant, &self.plants.clone(), away_ms),
         }
         self.order_new(holder, vec![json!({"kind": "hold", "part": part, "ref": "H", "text": "wait"})]);
-        let revise = json!({"kind": "revise", "part": part, "revision": "1", "characteristics": []});
-        let steps = vec![revise, json!({"kind": "release", "part": part})];
         // Just before a pause ends, so that the order is first in the queue when it does.
-        self.later(asked_ms - 1, move |run| run.order_new(plant, steps));
+        self.later(asked_ms - 1, move |run| run.order_release(plant, &part));
         Some(())
     }
 }

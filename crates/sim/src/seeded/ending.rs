@@ -34,6 +34,7 @@ impl Run {
         self.converge();
         self.world.nodes().for_each(|node| self.check.on_disk_failing(node, false));
         self.find_flipped_bits();
+        self.try_stopped_releases();
         for tablet in self.tablets.clone() {
             if self.check.is_stranded(tablet) {
                 self.rescue(tablet);
@@ -58,6 +59,16 @@ impl Run {
         if self.one_in(16) && !self.check.has_orphans() {
             self.damage_and_mend();
         }
+    }
+
+    /// A failure or a hold that no plant can admit must stop a release at each of them.
+    fn try_stopped_releases(&mut self) {
+        for part in self.check.parts_stopped_from_shelves() {
+            let plant = self.plants[self.rng.usize(..self.plants.len())];
+            self.order_release(plant, &part);
+            self.check.tally.add("releases tried against a shelf", 1);
+        }
+        self.converge();
     }
 
     /// Each suffix that a plant holds is read or stranded in the end, and no tablet's syncs go on failing.

@@ -27,8 +27,12 @@ pub(super) const ACTIONS: &[Action] = &[
 ];
 
 /// The faults that can destroy the last copy of something.
-pub(super) const LOSSES: &[Action] =
-    &[("fault: restore", Run::restore), ("fault: wipe", Run::wipe), ("fault: lost cause", Run::lose_cause)];
+pub(super) const LOSSES: &[Action] = &[
+    ("fault: restore", Run::restore),
+    ("fault: wipe", Run::wipe),
+    ("fault: lost cause", Run::lose_cause),
+    ("fault: lost lane", Run::lose_lane),
+];
 
 const CLONES_MAX: usize = 2;
 
@@ -295,15 +299,19 @@ impl Run {
 
     fn wipe(&mut self) -> Option<()> {
         let node = self.victim();
-        self.replace_disk(node, Replacement::empty());
+        self.lose_disk(node);
         Some(())
+    }
+
+    pub(super) fn lose_disk(&mut self, node: NodeId) {
+        self.replace_disk(node, Replacement::empty());
     }
 
     /// The node has just acknowledged something.
     pub(super) fn maybe_strike(&mut self, node: NodeId) {
         if let Some(victims) = self.faults.marked.remove(&node) {
             self.world.crash(node);
-            let wipe = |run: &mut Run| victims.into_iter().for_each(|it| run.replace_disk(it, Replacement::empty()));
+            let wipe = |run: &mut Run| victims.into_iter().for_each(|it| run.lose_disk(it));
             return self.later(0, wipe);
         }
         if self.faults.over || !self.shape.sudden_odds.is_some_and(|odds| self.one_in(odds)) {
@@ -315,7 +323,7 @@ impl Run {
         self.world.crash(node);
         self.later(0, move |run| {
             if wipes {
-                run.replace_disk(node, Replacement::empty());
+                run.lose_disk(node);
             }
         });
     }

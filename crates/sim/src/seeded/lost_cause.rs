@@ -1,13 +1,17 @@
-//! A plant loses its disk just as it answers an order, whose tick has got to its keepers ahead of a cause. Faults that are
-//! drawn one by one seldom meet in that moment.
+//! Faults that are aimed at the only copy of a cause. Those that are drawn one by one seldom meet in the right moment.
 
 use super::Run;
+use crate::NodeId;
 use serde_json::json;
+use twinlaw_runtime::WorkList;
 
 /// Long enough for a plant to take the others to be out of reach, and to build on what they lack.
 const CUT_MS: u64 = 4_000;
+/// Long enough to tempt the others to give up on a plant.
+const LONG_AWAY_MS: u64 = 700_000;
 
 impl Run {
+    /// A plant loses its disk just as it answers an order, whose tick has got to its keepers ahead of a cause.
     pub(super) fn lose_cause(&mut self) -> Option<()> {
         let (plant, source) = (self.awake(self.plants.clone())?, self.awake(self.world.nodes())?);
         let others: Vec<_> = self.plants.iter().copied().filter(|it| ![plant, source].contains(it)).collect();
@@ -37,5 +41,48 @@ impl Run {
             run.order_new(plant, vec![hold]);
         });
         Some(())
+    }
+
+    /// A tablet reads one side of an order, and of another tablet's shift, at a plant that is cut off. That plant then
+    /// loses its disk or stays away, and the tablet takes what it has to another.
+    pub(super) fn lose_lane(&mut self) -> Option<()> {
+        let (source, other) = (self.awake(self.plants.clone())?, self.pick(&self.plants.clone())?);
+        let (reader, writer) = (self.awake(self.tablets.clone())?, self.awake(self.tablets.clone())?);
+        if source == other {
+            return None;
+        }
+        let [read, unread] = ["L", "U"].map(|prefix| format!("{prefix}{}", self.progress));
+        let stays_ms = if self.one_in(8) { LONG_AWAY_MS } else { self.draw_outage_ms() };
+        tracing::info!("{reader} is to read {read} at {source}, and to take it to {other}");
+        self.cut_off(source, &self.plants.clone(), 3 * CUT_MS + stays_ms);
+        let list = self.world.replica(reader).work_list();
+        if let WorkList::Parts(parts) = &*list {
+            let parts = parts.iter().cloned().chain([read.clone()]).collect();
+            self.world.set_work_list(reader, WorkList::Parts(parts)).ok()?;
+        }
+        if self.rng.bool() {
+            let hold = |part| json!({"kind": "hold", "part": part, "ref": "H", "text": "wait"});
+            self.order_new(source, vec![hold(&read), hold(&unread)]);
+        }
+        if self.rng.bool() && self.awake([writer]).is_some() {
+            let patches = vec![self.failure(&read), self.failure(&unread)];
+            self.record_new(writer, patches, Vec::new());
+            self.sync_if_awake(writer, source);
+        }
+        self.later(CUT_MS, move |run| run.sync_if_awake(reader, source));
+        self.later(3 * CUT_MS, move |run| {
+            let wiped: Vec<_> = [source, writer].into_iter().filter(|it| *it != reader && run.rng.bool()).collect();
+            wiped.into_iter().for_each(|node| run.lose_disk(node));
+            if run.rng.bool() && run.awake([reader]).is_some() {
+                let patches = vec![run.failure(&read), run.failure(&format!("{read}b"))];
+                run.record_new(reader, patches, Vec::new());
+            }
+            run.sync_if_awake(reader, other);
+        });
+        Some(())
+    }
+
+    fn sync_if_awake(&mut self, tablet: NodeId, plant: NodeId) {
+        self.awake([tablet]).into_iter().for_each(|tablet| self.sync(tablet, plant));
     }
 }

@@ -69,8 +69,17 @@ impl Run {
         if self.one_in(10) {
             order["min_copies"] = json!(self.rng.u8(2..4));
         }
+        if steps.iter().any(|step| step["kind"] == "release") && self.one_in(8) {
+            order["allow_stale"] = json!(true);
+        }
         self.work.orders.push(order);
         self.send_order(plant, self.work.orders.len() - 1);
+    }
+
+    /// Only a failure or a hold can stand in the way of this release.
+    pub(super) fn order_release(&mut self, plant: NodeId, part: &str) {
+        let revise = json!({"kind": "revise", "part": part, "revision": "1", "characteristics": []});
+        self.order_new(plant, vec![revise, json!({"kind": "release", "part": part})]);
     }
 
     /// Most often the latest, which its first plant may not have answered yet.
