@@ -162,11 +162,11 @@ impl Checker {
             (machine.started_ms, machine.was_ready) = (world.now_ms(), false);
         }
         let mut unshelved = machine.holdings.read_shelf(replica, world.disk(node), &mut self.catalogue);
-        let mut new_packs = Vec::new();
+        let (mut new_packs, is_tablet) = (Vec::new(), machine.role == Role::Tablet);
         for (pack, is_new) in machine.holdings.read_log(replica, &mut self.catalogue) {
             if is_new {
                 self.check_new_pack(world, node, &pack);
-                new_packs.push(pack.clone());
+                new_packs.extend((pack.seal.is_some() && !is_tablet).then(|| pack.clone()));
             }
             whole::check_causes(node, &self.machines[&node], &pack);
             self.note_copy(node, &pack, world.now_ms());
