@@ -2,10 +2,11 @@
 
 use crate::message::{ChainTip, Message, Outcome};
 use crate::offer::hand;
-use crate::{Class, Exchange, Host, Problem};
+use crate::{Class, Exchange, Host, LinkId, Problem};
+use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Role, Tip, WriterId, cbor_struct};
-use twinlaw_store::Verified;
+use twinlaw_store::{Snapshot, Verified};
 
 const NOTE: &str = "marks";
 /// Saving takes two fsyncs, and a connected tablet's marks move with every patch.
@@ -15,22 +16,61 @@ const SAVE_GAP_MS: u64 = 10_000;
 const OFFER_AGAIN_MS: u64 = 3_000;
 const OFFER_DOUBLINGS_MAX: u32 = 4;
 
+/// The latest seal on each branch of a tablet's own chain that a plant is known to have saved.
+#[derive(Debug, Default, Clone)]
+pub struct Delivered {
+    pub packs: Vec<Tip>,
+    /// The same for the photos that those packs cite, which a plant fetches after them.
+    pub photos: Vec<Tip>,
+}
+cbor_struct!(Delivered { packs, photos });
+
 /// What plants have said. A mark never keeps anything from a plant: it only spares other tablets, so losing it or
 /// restoring an old one costs nothing but bytes.
 #[derive(Debug, Default, Clone)]
 struct Marks {
-    /// The latest seal of each chain that two plants hold.
+    /// The latest seal on each branch of each chain that two plants hold, with its photos.
     safe: Vec<ChainTip>,
     /// Other tablets' chains in a whole-history tablet's log that are not safe yet.
     passing: Vec<WriterId>,
-    /// The latest own seal that a plant has on its disk.
+    delivered: Delivered,
+}
+cbor_struct!(Marks { safe, passing, delivered });
+
+/// The marks as release 0.1.0 wrote them. They say nothing of photos.
+struct FirstMarks {
+    safe: Vec<ChainTip>,
+    passing: Vec<WriterId>,
     saved: Option<Tip>,
 }
-cbor_struct!(Marks { safe, passing, saved });
+cbor_struct!(FirstMarks { safe, passing, saved });
+
+impl Marks {
+    fn read(bytes: &[u8]) -> Option<Marks> {
+        Marks::from_cbor(bytes).ok().or_else(|| {
+            let FirstMarks { safe, passing, saved } = FirstMarks::from_cbor(bytes).ok()?;
+            Some(Marks { safe, passing, delivered: Delivered { packs: Vec::from_iter(saved), photos: Vec::new() } })
+        })
+    }
+}
+
+/// Moves the mark on `tip`'s branch up to it, and drops marks on seals that the log does not have. False if that mark was
+/// there or further already.
+fn raise(marks: &mut Vec<Tip>, (writer, tip): ChainTip, held: &Snapshot) -> bool {
+    if marks.iter().any(|mark| *mark == tip || held.descends(writer, *mark, tip).unwrap_or(false)) {
+        return false;
+    }
+    let is_held = |mark: Tip| held.holds_seal(writer, mark).unwrap_or(false);
+    marks.retain(|mark| is_held(*mark) && !held.descends(writer, tip, *mark).unwrap_or(false));
+    marks.push(tip);
+    true
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Carrier {
     marks: Marks,
+    /// The tip whose next outcome on each link says nothing of its photos.
+    photos_awaited: BTreeMap<LinkId, ChainTip>,
     unsaved: bool,
     saving: bool,
     /// When the marks may next be saved.
@@ -44,16 +84,24 @@ pub(crate) struct Carrier {
 
 impl Carrier {
     pub fn new(host: &dyn Host) -> Self {
-        let marks = host.note(NOTE).and_then(|bytes| Marks::from_cbor(&bytes).ok());
+        let marks = host.note(NOTE).and_then(|bytes| Marks::read(&bytes));
         Carrier { marks: marks.unwrap_or_default(), ..Carrier::default() }
     }
 
     pub fn saved(&self) -> Option<Tip> {
-        self.marks.saved
+        self.marks.delivered.packs.iter().max().copied()
     }
 
-    pub fn safe(&self, writer: WriterId) -> Option<Tip> {
-        self.marks.safe.iter().find(|(marked, _)| *marked == writer).map(|(_, tip)| *tip)
+    pub fn delivered(&self) -> &Delivered {
+        &self.marks.delivered
+    }
+
+    pub fn safe(&self, writer: WriterId) -> impl Iterator<Item = Tip> {
+        self.marks.safe.iter().filter(move |(marked, _)| *marked == writer).map(|(_, tip)| *tip)
+    }
+
+    pub fn on_awaits_photos(&mut self, link: LinkId, tip: ChainTip) {
+        self.photos_awaited.insert(link, tip);
     }
 }
 
@@ -75,21 +123,25 @@ impl Exchange {
         let writers = self.carrier.marks.passing.iter().copied().chain([self.me]);
         let logged = writers.flat_map(|writer| snapshot.tips(writer).into_iter().map(move |tip| (writer, tip)));
         let unsafe_or_own = |(writer, tip): &ChainTip| {
-            self.carrier.safe(*writer) != Some(*tip) || (*writer == self.me && peer == Role::Plant)
+            !self.carrier.marks.safe.contains(&(*writer, *tip)) || (*writer == self.me && peer == Role::Plant)
         };
         logged.filter(unsafe_or_own).chain(self.held.shelf().tips(None)).collect()
     }
 
-    pub(crate) fn on_plant_outcome(&mut self, writer: WriterId, tip: Tip, outcome: Outcome) {
-        let logged = self.host.store().snapshot().tips(writer);
-        let carrier = &mut self.carrier;
-        if writer == self.me && self.host.store().snapshot().holds_seal(writer, tip).unwrap_or(false) {
+    pub(crate) fn on_plant_outcome(&mut self, link: LinkId, writer: WriterId, tip: Tip, outcome: Outcome) {
+        let (held, carrier) = (self.host.store().snapshot(), &mut self.carrier);
+        let awaits_photos = carrier.photos_awaited.remove(&link) == Some((writer, tip));
+        if writer == self.me && held.holds_seal(writer, tip).unwrap_or(false) {
             carrier.problem = match &outcome {
                 Outcome::Problem(problem) | Outcome::Shelved(Some(problem)) => Some(problem.clone()),
                 _ => None,
             };
-            if !matches!(outcome, Outcome::Problem(_)) && (carrier.marks.saved < Some(tip) || logged == [tip]) {
-                carrier.unsaved |= carrier.marks.saved.replace(tip) != Some(tip);
+            let Delivered { packs, photos } = &mut carrier.marks.delivered;
+            if !matches!(outcome, Outcome::Problem(_)) {
+                carrier.unsaved |= raise(packs, (writer, tip), &held);
+            }
+            if matches!(outcome, Outcome::Held { .. }) && !awaits_photos {
+                carrier.unsaved |= raise(photos, (writer, tip), &held);
             }
         }
         if !matches!(outcome, Outcome::Held { .. }) {
@@ -98,14 +150,14 @@ impl Exchange {
         }
         let Outcome::Held { safe: Some(safe) } = outcome else { return };
         self.held.release(writer, safe);
-        let marks = &mut carrier.marks;
+        let (mut safe_tips, marks) = (Vec::from_iter(carrier.safe(writer)), &mut carrier.marks);
         let passing = marks.passing.contains(&writer);
-        if (writer == self.me || passing) && !marks.safe.contains(&(writer, safe)) {
+        if (writer == self.me || passing) && raise(&mut safe_tips, (writer, safe), &held) {
             marks.safe.retain(|(marked, _)| *marked != writer);
-            if passing && logged == [safe] {
+            if passing && held.tips(writer).iter().all(|tip| safe_tips.contains(tip)) {
                 marks.passing.retain(|marked| *marked != writer);
             } else {
-                marks.safe.push((writer, safe));
+                marks.safe.extend(safe_tips.into_iter().map(|tip| (writer, tip)));
             }
             carrier.unsaved = true;
         }
@@ -113,6 +165,7 @@ impl Exchange {
 
     pub(crate) fn sweep_carried(&mut self) {
         let carrier = &mut self.carrier;
+        carrier.photos_awaited.retain(|link, _| self.links.contains_key(link));
         let is_due = self.now.steady_ms >= carrier.rested_ms || self.links.is_empty();
         if carrier.unsaved && is_due && !std::mem::replace(&mut carrier.saving, true) {
             (carrier.unsaved, carrier.rested_ms) = (false, self.now.steady_ms + SAVE_GAP_MS);

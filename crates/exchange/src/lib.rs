@@ -58,6 +58,7 @@ mod upload;
 mod vouch;
 mod watch;
 
+pub use carry::Delivered;
 pub use compare::converse;
 pub use dial::KnownPlant;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans};
@@ -300,6 +301,7 @@ impl Exchange {
                 self.pulls.forget(writer, |tip| self.view.holds_seal(writer, tip).unwrap_or(false));
                 self.settle_owed(writer);
             }
+            self.note_photos_of(&commit);
             self.offer_commit(&commit);
             self.tell_held(&commit);
             self.out.push_back(Output::Notice(Notice::Committed(commit)));

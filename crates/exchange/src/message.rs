@@ -90,6 +90,22 @@ pub(crate) enum Message {
     Introduced,
     /// Plants that have been linked to the fleet: all of them as a link opens, and later those that change.
     Roster(Vec<crate::roster::Member>),
+    /// The next outcome for this tip says nothing of its photos. Another follows when the sender has fetched them.
+    AwaitsPhotos {
+        writer: WriterId,
+        tip: Tip,
+    },
+    /// Asks a plant to fetch from the sender the photos that this chain cites.
+    CopyPhotos {
+        writer: WriterId,
+        tip: Tip,
+    },
+    /// The sender holds this chain through the tip, and all of its writer's photos but these.
+    CopiedPhotos {
+        writer: WriterId,
+        tip: Tip,
+        lacked: Vec<PhotoId>,
+    },
 }
 cbor_enum!(Message, "a kind of message" {
     0 => Hello { version, hello },
@@ -116,6 +132,9 @@ cbor_enum!(Message, "a kind of message" {
     21 => Vouches,
     22 => Introduced,
     40 => Roster(members),
+    60 => AwaitsPhotos { writer, tip },
+    61 => CopyPhotos { writer, tip },
+    62 => CopiedPhotos { writer, tip, lacked },
 });
 
 #[derive(Debug, Clone)]

@@ -152,7 +152,7 @@ impl Exchange {
             self.carrier.idle_offers = 0;
         }
         if self.role == Role::Tablet && from_plant {
-            self.on_plant_outcome(writer, tip, outcome);
+            self.on_plant_outcome(id, writer, tip, outcome);
         }
     }
 

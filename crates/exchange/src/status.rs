@@ -32,6 +32,9 @@ pub struct Status {
     /// The latest of a tablet's own seals that one plant is known to have saved, and that two are.
     pub at_plant: Option<Tip>,
     pub at_two_plants: Option<Tip>,
+    /// What plants have saved of a tablet's own chain, on each of its branches.
+    #[serde(skip)]
+    pub delivered: crate::Delivered,
     /// Why a tablet's latest suffix was not admitted.
     pub problem: Option<String>,
 }
@@ -128,7 +131,8 @@ impl Exchange {
             queued: self.pulls.len(),
             spreading: self.spread.len(),
             at_plant: self.carrier.saved(),
-            at_two_plants: self.carrier.safe(self.me),
+            at_two_plants: self.carrier.safe(self.me).max(),
+            delivered: self.carrier.delivered().clone(),
             problem: self.carrier.problem.as_ref().map(ToString::to_string),
         }
     }

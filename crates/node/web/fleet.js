@@ -77,7 +77,7 @@ function overview(status) {
       tile("Peers", `${level} of ${status.peers.length}`, "connected and level", level < status.peers.length && "warn"),
       tile("To fetch", number(status.queued), "suffixes that peers have offered"),
       ...(status.role === "tablet"
-        ? [tile("Not yet at a plant", number(status.unsent), "entries saved only here", status.unsent > 0 && "warn")]
+        ? [tile("Not yet at a plant", number(status.unsent), "entries and photos saved only here", status.unsent > 0 && "warn")]
         : [
             tile("Spreading", number(status.spreading), "suffixes that some plant lacks"),
             tile("Orders waiting", number(status.orders_waiting), "with no answer yet"),

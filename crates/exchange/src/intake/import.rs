@@ -22,6 +22,7 @@ fn hold(host: &dyn Host, suffix: &Verified, shelve: bool) -> Result<(), store::E
         let enrolments = store.verify_packs([&enrolments.unsealed(fleet)?], store::Source::Peer)?;
         host.admit(&[Arc::new(enrolments)]).map_err(|deferral| std::io::Error::other(deferral.reason))?;
     }
+    crate::photo::admit_attached(host, suffix)?;
     if shelve { store.shelf().put(&[suffix]) } else { Ok(()) }
 }
 

@@ -111,8 +111,15 @@ impl Exchange {
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
             Message::Ready(tips) if link.mesh => self.on_peer_ready(id, tips)?,
             Message::Roster(members) if link.mesh => self.on_roster(members),
+            Message::CopyPhotos { writer, tip } if link.mesh => self.on_copy_photos(id, (writer, tip)),
+            Message::CopiedPhotos { writer, tip, lacked } if link.mesh => {
+                self.on_photos_copied(id, (writer, tip), lacked)
+            }
+            Message::AwaitsPhotos { writer, tip } => self.carrier.on_awaits_photos(id, (writer, tip)),
             Message::Probe(_)
             | Message::Roster(_)
+            | Message::CopyPhotos { .. }
+            | Message::CopiedPhotos { .. }
             | Message::Compare { .. }
             | Message::Push { .. }
             | Message::Ready(_)

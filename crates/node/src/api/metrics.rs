@@ -37,7 +37,7 @@ impl Metrics {
         for (name, help, value) in [
             ("ready", "1 once the node has caught up and answers", u64::from(status.ready)),
             ("entries", "Entries held", status.entries),
-            ("unsent_entries", "Entries saved here and not yet at a plant", status.unsent),
+            ("unsent_entries", "Entries and photos saved here and not yet at a plant", status.unsent),
             ("log_bytes", "Size of the log", status.log_bytes),
             ("index_bytes", "Size of the indexes", status.index_bytes),
             ("refusals", "Refused suffixes that the status lists", status.exchange.refusals.len() as u64),

@@ -1,10 +1,10 @@
 //! What a node says of itself.
 
 use super::{Core, Reply};
-use crate::{Replica, Result};
+use crate::Replica;
 use serde::Serialize;
 use twinlaw_exchange::{self as exchange, Class};
-use twinlaw_history::{FleetId, Hash, Item, Pack, Role, Tip, WriterId};
+use twinlaw_history::{FleetId, Hash, Role, Tip, WriterId};
 use twinlaw_store::Snapshot;
 
 #[derive(Debug, Clone, Serialize)]
@@ -23,7 +23,7 @@ pub struct Status {
     pub history_hash: Hash,
     pub log_bytes: u64,
     pub index_bytes: u64,
-    /// A tablet's entries that no plant is known to have saved.
+    /// A tablet's entries and photos that no plant is known to have saved.
     pub unsent: u64,
     pub keepers: Vec<String>,
     /// Orders that have no answer yet.
@@ -70,26 +70,6 @@ fn name(snapshot: &Snapshot, writer: WriterId) -> String {
     snapshot.enrolment(writer).map_or_else(|| writer.to_string(), |enrolment| enrolment.name().to_owned())
 }
 
-/// The entries of a tablet that are unsealed, or sealed after `at_plant`.
-fn unsent(replica: &Replica, at_plant: Option<Tip>) -> Result<u64> {
-    if replica.role() != Role::Tablet {
-        return Ok(0);
-    }
-    // Counted first, so that a seal in between counts its entries twice and not never.
-    let mut entries = replica.unsealed_entries();
-    let identity = replica.identity();
-    let snapshot = replica.store().snapshot();
-    let (me, mut held) = (identity.id(), Vec::from_iter(at_plant));
-    // A whole-history tablet may have fetched branches from its earlier lives. They came from a plant.
-    let own = replica.chain.lock().or(replica.best_own_tip(&snapshot));
-    held.extend(snapshot.tips(me).into_iter().filter(|tip| Some(*tip) != own));
-    for pack in snapshot.missing(&[(me, held)]) {
-        let items = Pack::parse(pack?.bytes, identity.fleet())?.items()?;
-        entries += items.iter().filter_map(Item::run).map(|run| u64::from(run.count())).sum::<u64>();
-    }
-    Ok(entries)
-}
-
 impl Core {
     pub fn status(&mut self, reply: Reply<Status>) {
         let (snapshot, enrolment) = (self.replica.store().snapshot(), self.replica.identity().enrolment());
@@ -118,7 +98,7 @@ impl Core {
         };
         let complete = move |replica: &Replica| {
             (status.entries, status.history_hash) = (replica.entries(), replica.history_hash()?);
-            status.unsent = unsent(replica, status.exchange.at_plant)?;
+            status.unsent = replica.unsent(&status.exchange.delivered)?;
             status.forks =
                 snapshot.forks().map(|(writer, tips)| Fork { name: name(&snapshot, writer), writer, tips }).collect();
             status.photos_missing =

@@ -8,6 +8,7 @@ mod recover;
 mod seal;
 mod stage;
 mod unsealed;
+mod unsent;
 pub(crate) mod work_list;
 
 pub use record::{RECORD_BYTES_MAX, Recorded};

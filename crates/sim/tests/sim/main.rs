@@ -1,6 +1,7 @@
 mod backlog;
 mod causes;
 mod connected;
+mod delivery;
 mod hard_cases;
 mod keepers;
 mod regressions;

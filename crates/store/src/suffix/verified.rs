@@ -52,6 +52,18 @@ impl Verified {
         self.mentions().any(|mention| matches!(mention, Mention::Adoption(_)))
     }
 
+    pub fn cites_photos(&self) -> bool {
+        self.mentions().any(|mention| matches!(mention, Mention::CitedPhoto(..)))
+    }
+
+    /// Its unsealed packs that bring photos and no runs.
+    pub fn photo_packs(&self) -> impl Iterator<Item = Result<bytes::Bytes>> {
+        let packs = self.facts().packs.iter().enumerate();
+        let loose = packs.filter(|(_, pack)| pack.seal.is_none() && pack.first_run.is_none());
+        let photos = loose.filter(|(_, pack)| pack.mentions.iter().any(|(_, it)| matches!(it, Mention::Photo(_))));
+        photos.map(|(index, _)| self.pack_bytes(index))
+    }
+
     /// A writer's enrolment, if it brings it.
     pub fn enrolment(&self, writer: WriterId) -> Option<&Enrolment> {
         self.enrolments().find(|enrolment| enrolment.id() == writer)

@@ -1,12 +1,16 @@
 //! Fetching what lies behind the history: photos that entries cite, and good copies of damaged packs.
 
+mod answers;
+mod copies;
+
 use crate::download::Purpose;
 use crate::intake::Origin;
-use crate::message::{ChainTip, Message, Outcome, TransferId, Want};
-use crate::{Exchange, LinkId, Problem, Reply};
+use crate::message::{ChainTip, TransferId, Want};
+use crate::{Exchange, Host, LinkId, Problem, Reply};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use twinlaw_history::{PhotoId, Role, WriterId};
-use twinlaw_store::Verified;
+use twinlaw_store::{self as store, Verified};
 
 const BATCH_PHOTOS: usize = 4_096;
 /// Fetches from other plants at once. Photos must leave room for the history itself.
@@ -31,10 +35,14 @@ struct Fetch {
 #[derive(Default)]
 pub(crate) struct Photos {
     fetches: BTreeMap<TransferId, Fetch>,
-    /// The writers whose photos each peer is likely to have, and is yet to be asked for.
-    due: BTreeMap<LinkId, BTreeSet<WriterId>>,
-    /// The tips that each peer will be told it may let go of, once it has been asked for their photos.
+    /// The writers whose photos each peer is likely to have, and is yet to be asked for, from which id on.
+    due: BTreeMap<LinkId, BTreeMap<WriterId, PhotoId>>,
+    /// The tips that each peer will hear about again, once it has been asked for their photos.
     withheld: BTreeMap<LinkId, BTreeSet<ChainTip>>,
+    copies: copies::Copies,
+    /// When other plants asked for a copy of the photos of packs that are not here yet.
+    questions: BTreeMap<(ChainTip, LinkId), u64>,
+    questions_sent: usize,
     asked_ms: u64,
     fruitless: u64,
     rest_until_ms: u64,
@@ -49,8 +57,20 @@ impl Photos {
     }
 
     pub fn expect(&mut self, link: LinkId, writer: WriterId) {
-        self.due.entry(link).or_default().insert(writer);
+        self.due.entry(link).or_default().insert(writer, PhotoId::default());
     }
+}
+
+/// Admits the photos that came in a deferred suffix. They have no causes, and the suffix may leave the shelf unread
+/// once its sealed packs have come by another way.
+pub(crate) fn admit_attached(host: &dyn Host, suffix: &Verified) -> Result<(), store::Error> {
+    let mut photos = host.store().spool();
+    suffix.photo_packs().try_for_each(|pack| photos.append_pack(&pack?))?;
+    if !photos.is_empty() {
+        let photos = Arc::new(host.store().verify(photos, store::Source::Peer)?);
+        host.admit(&[photos]).map_err(|deferral| std::io::Error::other(deferral.reason))?;
+    }
+    Ok(())
 }
 
 impl Exchange {
@@ -82,16 +102,6 @@ impl Exchange {
         }
     }
 
-    /// A tablet that carries a suffix may have the only copy of its photos, so it must not let go of it yet.
-    pub(crate) fn withhold(&mut self, link: LinkId, tip: ChainTip, outcome: Outcome) -> Outcome {
-        let wanted = || self.host.store().snapshot().wanted_photos_of(tip.0).next().is_some();
-        if !matches!(outcome, Outcome::Held { safe: Some(_) }) || !wanted() {
-            return outcome;
-        }
-        self.photos.withheld.entry(link).or_default().insert(tip);
-        Outcome::Held { safe: None }
-    }
-
     fn unclaimed(&self, wanted: Vec<PhotoId>) -> Vec<PhotoId> {
         let claimed: BTreeSet<_> = self.photos.fetches.values().flat_map(|fetch| &fetch.ids).collect();
         wanted.into_iter().filter(|id| !claimed.contains(id)).collect()
@@ -99,14 +109,13 @@ impl Exchange {
 
     pub(crate) fn fetch_photos_if_due(&mut self, link: LinkId) {
         while self.takes_photos_from(link) && !self.photos.is_fetching_on(link) {
-            let Some(writer) = self.photos.due.get_mut(&link).and_then(BTreeSet::pop_first) else {
-                for (writer, tip) in self.photos.withheld.remove(&link).into_iter().flatten() {
-                    let outcome = Outcome::Held { safe: self.safe_through(writer, tip) };
-                    self.send(link, &Message::Outcome { writer, tip, outcome });
-                }
-                return;
+            let Some((writer, from)) = self.photos.due.get_mut(&link).and_then(BTreeMap::pop_first) else {
+                return self.answer_withheld(link);
             };
-            let ids: Vec<_> = self.host.store().snapshot().wanted_photos_of(writer).take(BATCH_PHOTOS).collect();
+            let snapshot = self.host.store().snapshot();
+            let mut wanted = snapshot.wanted_photos_of(writer).skip_while(|id| *id < from);
+            let ids: Vec<_> = wanted.by_ref().take(BATCH_PHOTOS).collect();
+            self.photos.due.entry(link).or_default().extend(wanted.next().map(|next| (writer, next)));
             if !ids.is_empty() {
                 self.fetch_photos(Fetch { link, ids, writer: Some(writer), reply: None });
             }
@@ -123,7 +132,6 @@ impl Exchange {
                 self.photos.withheld.remove(&link);
                 self.note_problem(link, &problem);
             }
-            (None, None, Some(writer)) if fruitful => self.photos.expect(link, writer),
             (None, None, None) if fruitful => {
                 (self.photos.fruitless, self.photos.rest_until_ms) = (0, 0);
                 self.ask_for_any_photos(link);
@@ -174,6 +182,7 @@ impl Exchange {
         self.photos.asked_ms = now_ms;
         self.photos.due.retain(|link, writers| self.links.contains_key(link) && !writers.is_empty());
         self.photos.withheld.retain(|link, _| self.links.contains_key(link));
+        self.take_up_questions();
         self.ask_a_writer_for_photos();
         let holders = self.link_ids(|link| link.greeted && link.peer_whole && link.is_responsive(now_ms));
         let Some(link) = self.rng.choice(holders) else { return };

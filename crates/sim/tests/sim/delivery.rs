@@ -1,0 +1,150 @@
+//! A tablet delivers all that it acknowledged, and says truly how far that has got.
+
+use serde_json::json;
+use twinlaw_history::{Domain, PhotoId};
+use twinlaw_runtime::{Contents, WorkList};
+use twinlaw_sim::{NodeId, World};
+
+const COUNT: &str = r#"{"kind":"count","part":"A","counter":"cycles","delta":1}"#;
+const HOLD: &str = r#"{"key":"h1","by":"quality","steps":[{"kind":"hold","part":"A","ref":"H-1","text":"check"}]}"#;
+
+fn fleet<const N: usize>() -> (World, [NodeId; N]) {
+    let mut world = World::new(1);
+    let first = world.add_plant("plant-0", &[]);
+    let plants = std::array::from_fn(|n| if n == 0 { first } else { world.add_plant(&format!("plant-{n}"), &[first]) });
+    world.run_until_quiet();
+    (world, plants)
+}
+
+/// Records a photo of part A that does not compress.
+fn photograph(world: &mut World, tablet: NodeId, seed: u64) -> PhotoId {
+    use base64::Engine;
+    let mut bytes = vec![0; 200_000];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    let base64 = base64::prelude::BASE64_STANDARD.encode(&bytes);
+    let attachment = json!({"name": "view.jpg", "type": "image/jpeg", "base64": base64});
+    world
+        .record(tablet, &json!({"kind": "note", "part": "A", "text": "see", "attachment": attachment}).to_string())
+        .unwrap();
+    PhotoId(Domain::Photo.hash(&bytes))
+}
+
+fn has_photo(world: &World, node: NodeId, id: PhotoId) -> bool {
+    world.replica(node).photo(id).is_ok()
+}
+
+fn unsent(world: &mut World, tablet: NodeId) -> u64 {
+    world.status(tablet).unwrap().unsent
+}
+
+fn carried(world: &World, tablet: NodeId) -> usize {
+    world.replica(tablet).store().shelf().list().len()
+}
+
+#[test]
+fn photos_are_unsent_until_a_plant_has_them() {
+    let (mut world, [plant]) = fleet();
+    let tablet = world.add_tablet("tablet", &[]);
+    let photos = [1, 2, 3].map(|seed| photograph(&mut world, tablet, seed));
+    assert_eq!(unsent(&mut world, tablet), 6);
+
+    let disk = world.disk(plant).clone();
+    disk.set_capacity(Some(disk.used_bytes() + 100_000));
+    assert!(world.sync(tablet, plant).is_err());
+    assert_eq!(world.read(plant, "A").unwrap()["entries"], 3);
+    assert_eq!(unsent(&mut world, tablet), 3);
+    world.run_until_quiet();
+    world.restart(tablet);
+    assert_eq!(unsent(&mut world, tablet), 3);
+
+    world.heal_disk(plant);
+    world.sync(tablet, plant).unwrap();
+    assert!(photos.iter().all(|id| has_photo(&world, plant, *id)));
+    assert_eq!(unsent(&mut world, tablet), 0);
+}
+
+#[test]
+fn a_carrier_keeps_photos_until_two_plants_have_them() {
+    let (mut world, [north, south]) = fleet();
+    let (writer, carrier) = (world.add_tablet("writer", &[]), world.add_tablet("carrier", &[]));
+    let photo = photograph(&mut world, writer, 1);
+    world.sync(writer, carrier).unwrap();
+    world.kill(writer);
+    // There is room for the pack, but not for the photo.
+    let disk = world.disk(south).clone();
+    disk.set_capacity(Some(disk.used_bytes() + 100_000));
+    for _ in 0..3 {
+        world.sync(carrier, north).unwrap();
+        world.run_until_quiet();
+    }
+    assert!(world.read(south, "A").is_ok() && has_photo(&world, north, photo) && !has_photo(&world, south, photo));
+    assert_eq!(carried(&world, carrier), 1);
+
+    world.heal_disk(south);
+    for _ in 0..2 {
+        world.sync(carrier, north).unwrap();
+        world.run_until_quiet();
+    }
+    assert!(has_photo(&world, south, photo));
+    assert_eq!(carried(&world, carrier), 0);
+}
+
+#[test]
+fn a_photo_that_is_gone_for_good_does_not_keep_a_carrier_from_letting_go() {
+    let (mut world, [north, _]) = fleet();
+    let (writer, carrier) = (world.add_tablet("writer", &[]), world.add_tablet("carrier", &[]));
+    let photo = photograph(&mut world, writer, 1);
+    world.begin_sync(writer, north);
+    assert!(world.run_until(10_000, |world| world.read(north, "A").is_ok()));
+    world.wipe(writer);
+    world.start(writer).unwrap();
+    world.record(writer, COUNT).unwrap();
+    world.sync(writer, carrier).unwrap();
+    for _ in 0..3 {
+        world.sync(carrier, north).unwrap();
+        world.run_until_quiet();
+    }
+    assert!(!has_photo(&world, north, photo));
+    assert_eq!(carried(&world, carrier), 0);
+}
+
+#[test]
+fn the_photos_in_a_deferred_file_are_kept_though_its_packs_come_by_another_way() {
+    let (mut world, [north, south]) = fleet();
+    let tablet = world.add_tablet("tablet", &[]);
+    world.cut(north, south);
+    world.order(north, HOLD).unwrap();
+    world.follow(tablet, &["A"]).unwrap();
+    world.sync(tablet, north).unwrap();
+    let (photo, mut file) = (photograph(&mut world, tablet, 1), Vec::new());
+    world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+    assert!(world.import(south, &file).is_err(), "it lacks the hold");
+    world.begin_sync(tablet, north);
+    assert!(world.run_until(10_000, |world| world.read(north, "A").unwrap()["entries"] == 3));
+    world.wipe(tablet);
+    world.heal();
+    world.run_for(60_000);
+    assert!(has_photo(&world, south, photo) && has_photo(&world, north, photo));
+}
+
+#[test]
+fn a_restored_tablet_with_two_branches_says_when_both_are_at_a_plant() {
+    let (mut world, [plant]) = fleet();
+    let tablet = world.add_tablet("tablet", &[]);
+    world.set_work_list(tablet, WorkList::All).unwrap();
+    let backup = world.run_backup(tablet);
+    for _ in 0..3 {
+        world.record(tablet, COUNT).unwrap();
+        world.sync(tablet, plant).unwrap();
+    }
+    world.restore(tablet, &backup);
+    world.start(tablet).unwrap();
+    world.record(tablet, COUNT).unwrap();
+    for _ in 0..2 {
+        world.sync(tablet, plant).unwrap();
+    }
+    assert_eq!(unsent(&mut world, tablet), 0);
+    world.record(tablet, COUNT).unwrap();
+    world.replica(tablet).seal(Vec::new()).unwrap();
+    assert_eq!(unsent(&mut world, tablet), 1, "it is on the shorter branch");
+}
