@@ -44,7 +44,7 @@ fn pattern(text: &str) -> Regex {
 
 static FORMS: LazyLock<Vec<(Form, Regex)>> = LazyLock::new(|| {
     let zones = "flatness|straightness|circularity|roundness|cylindricity|parallelism|perpendicularity|angularity|\
-        position|concentricity|coaxiality|symmetry|run-?out|profile|\\br[az]|[⏥⏤○⌭∥⊥⟂∠⌖◎⌯↗⌰⌒⌓]";
+        position|concentricity|coaxiality|symmetry|run-?out|profile|\\b(?:r[az]|tp|pos|tir|fim)\\b|\\br[az]|[⏥⏤○⌭∥⊥⟂∠⌖◎⌯↗⌰⌒⌓]";
     [
         (Form::EitherWay, r"(?<a>-?#)~\(?±\s*(?<b>#)(?<b_unit>~)"),
         (
@@ -54,7 +54,7 @@ static FORMS: LazyLock<Vec<(Form, Regex)>> = LazyLock::new(|| {
         (Form::Fit, r"(?<a>#)~(?<letters>js|z[abc]|[a-hjkmnpr-vz])(?<grade>[0-9]{1,2})\b"),
         (Form::MinThenMax, r"(?<a>-?#)~min\b[.,;/\s]*(?<b>-?#)~max\b"),
         (Form::MinThenMax, r"\bmin[.:\s]*(?<a>-?#)~[,;/\s]*max[.:\s]*(?<b>-?#)~"),
-        (Form::AtMost, r"(?<a>-?#)~(?:r[az]\s*)?max(?:imum)?\b"),
+        (Form::AtMost, r"(?<a>-?#)~(?:(?:r[az]\s*)?max(?:imum)?(?:\s*(?:tir|fim))?|(?:tir|fim)(?:\s*max)?)\b"),
         (Form::AtMost, r"(?:\bmax(?:imum)?[.:]?|≤|<=)\s*(?<a>-?#)~"),
         (Form::AtLeast, r"(?<a>-?#)~min(?:imum)?\b"),
         (Form::AtLeast, r"(?:\bmin(?:imum)?[.:]?|≥|>=)\s*(?<a>-?#)~"),
@@ -70,7 +70,7 @@ static COUNT: LazyLock<Regex> =
 static UNIT: LazyLock<Regex> = LazyLock::new(|| pattern(r#"[0-9]\s*(?:max\s*|min\s*)?(\p{L}{2,}\b|[°"%])"#));
 static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
     pattern(
-        r"[±≤≥<>]|\+\s*#|\b(?:max|min|maximum|minimum|within|between|exceed|than|least|most|tol|tolerance)\b|[0-9][.,][0-9]+\s*(?:-|to|/)\s*[0-9]*[.,][0-9]|[0-9]\s*(?:h|js)[0-9]{1,2}\b",
+        r"[±≤≥<>]|\b(?:tir|fim)\b|\+\s*#|\b(?:max|min|maximum|minimum|within|between|exceed|than|least|most|tol|tolerance)\b|[0-9][.,][0-9]+\s*(?:-|to|/)\s*[0-9]*[.,][0-9]|[0-9]\s*(?:h|js)[0-9]{1,2}\b",
     )
 });
 static REFERENCE: LazyLock<Regex> =

@@ -27,7 +27,7 @@ pub struct Options {
     pub ignore: Vec<String>,
     /// `--same-piece`: results that have the same serial number, or none, are of one piece.
     pub same_piece: bool,
-    /// `--rename`: `--part` is right, although the file gives another serial number.
+    /// `--rename`: `--part` is right, although the file gives another serial number or part number.
     pub rename: bool,
 }
 

@@ -70,6 +70,13 @@ impl Parts {
                 );
                 return Err(Error::at(line, cause));
             }
+            let is_typed_out = given.is_some_and(|pattern| !pattern.contains(SERIAL) && !pattern.contains(NUMBER));
+            if let Some(number) = part.number.as_ref().filter(|_| is_typed_out && name.contains('/') && !options.rename)
+                && !name.contains(number)
+            {
+                let (number, fix) = (quoted(number), "if they are the same part, give --rename");
+                return Err(Error::at(line, format_args!("the part number is {number}, but --part is {shown}; {fix}")));
+            }
             match (given, &part.serial) {
                 (None, None) => warnings.at(line, format_args!("no serial number, so the part is {shown}")),
                 (Some(pattern), Some(serial)) if !pattern.contains(SERIAL) && !ends_with_serial(&name, serial) => {

@@ -12,7 +12,7 @@ const TROUBLE: &str = "fail fails failed failure reject rejected rej scrap scrap
     incomplete suspect discrepant discrepancy defect defects defective crack cracks cracked burr burrs dent dented \
     scratch scratched damage damaged broken corrosion porosity oversize undersize missing wrong expired overdue \
     estimated skipped waiver concession ausschuss";
-const TROUBLE_PHRASES: [&str; 15] = [
+const TROUBLE_PHRASES: [&str; 16] = [
     "out of tol",
     "out of spec",
     "out of cal",
@@ -27,9 +27,10 @@ const TROUBLE_PHRASES: [&str; 15] = [
     "not inspected",
     "not checked",
     "not valid",
+    "not free",
     "do not ",
 ];
-const EXCUSES: &str = "no none without free after post zero 0";
+const EXCUSES: &str = "no none without free zero check inspect";
 
 /// Each unit's spellings. The first is the one that is recorded where a unit is read from running text.
 const UNITS: [&str; 17] = [
@@ -77,16 +78,21 @@ pub(crate) fn split(text: &str) -> Vec<String> {
     text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).map(str::to_lowercase).collect()
 }
 
+/// As in `no cracks or burrs`, `burr free` and `after rework`, but not `hole no 3 cracked`.
+fn is_excused(words: &[String], at: usize) -> bool {
+    let before = &words[at.saturating_sub(3)..at];
+    let is_about_a_number = before.iter().any(|word| word.starts_with(char::is_numeric));
+    before.iter().any(|word| listed(EXCUSES, word)) && !is_about_a_number
+        || before.last().is_some_and(|word| listed("after post", word)) && listed("rework repair", &words[at])
+        || words.get(at + 1).is_some_and(|word| word == "free")
+}
+
 /// Whether a remark says that something is wrong with the part or with its inspection.
 pub(crate) fn tells_of_trouble(text: &str) -> bool {
     let text = text.to_lowercase().replace("go/no", "");
     text.split([',', ';', '.', '\n']).map(split).any(|words| {
-        let is_excused = |at: usize| {
-            words[at.saturating_sub(3)..at].iter().any(|word| listed(EXCUSES, word))
-                || words.get(at + 1).is_some_and(|word| word == "free")
-        };
         let clause = format!(" {} ", words.join(" "));
-        (0..words.len()).any(|at| listed(TROUBLE, &words[at]) && !is_excused(at))
+        (0..words.len()).any(|at| listed(TROUBLE, &words[at]) && !is_excused(&words, at))
             || TROUBLE_PHRASES.iter().any(|phrase| clause.contains(&format!(" {phrase}")))
     })
 }

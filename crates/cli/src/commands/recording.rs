@@ -63,7 +63,7 @@ pub struct Record {
     /// The part's name. {serial} and {number} stand for the file's serial number and part number
     #[arg(long)]
     part: Option<String>,
-    /// Record under --part although the file gives another serial number
+    /// Record under --part although the file gives another serial number or part number
     #[arg(long, requires = "part")]
     rename: bool,
     /// Results with the same serial number, or with none, are of one piece, where the file leaves it in doubt

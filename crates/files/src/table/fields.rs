@@ -100,7 +100,7 @@ pub(super) const FIELDS: [(Field, &str, &str); 32] = [
         Gauge,
         "gauge",
         "gauge gage gaugeid gageid gaugeno gageno > instrument > designedtooling \
-        designed/qualifiedtooling",
+        designed/qualifiedtooling > equipment equipmentid tool toolid",
     ),
     (By, "by", "by inspector operator > inspectedby measuredby"),
     (At, "at", "at timestamp datetime date/time > date > time"),

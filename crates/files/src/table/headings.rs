@@ -17,6 +17,8 @@ pub(super) struct Headings {
     columns: Vec<Vec<usize>>,
     /// The unit that the headings of the number columns give.
     pub unit: Option<&'static str>,
+    /// The headings that `--column` names and no column has. Each must be a label above.
+    pub missing: Vec<String>,
     /// Why these headings cannot be read, if they are a header.
     pub fault: Option<String>,
 }
@@ -29,12 +31,13 @@ impl Headings {
             fields: vec![None; cells.len()],
             columns: vec![Vec::new(); FIELDS.len()],
             unit: None,
+            missing: Vec::new(),
             fault: None,
         };
         for Column { field, heading } in options.columns.iter().filter(|column| !column.heading.is_empty()) {
             let Heading { name, unit } = Heading::of(heading);
             if !this.take(*field, this.free(|own| own.name == name && (unit.is_none() || own.unit == unit))) {
-                this.fault = Some(format!("no column has the heading {} that --column names", quoted(heading)));
+                this.missing.push(heading.clone());
             }
         }
         let ignored = (0..cells.len()).filter(|&at| this.fields[at].is_none() && options.ignores(&this.title(at)));

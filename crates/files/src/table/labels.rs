@@ -5,10 +5,10 @@ use csv::StringRecord;
 use super::fields::Field::{self, *};
 use super::fields::Heading;
 use super::verdicts;
-use crate::Options;
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict::Fail};
+use crate::{Options, number};
 
 /// The fields that a label can give, in the order in which a heading is tried as each.
 const LABELS: [Field; 11] = [Part, PartNumber, Unit, Gauge, By, At, Verdict, Conforms, Failed, Remark, Piece];
@@ -20,6 +20,7 @@ const HARMLESS: &str = "report inspection export exported generated created prin
 /// Unless its label is understood, text with one of these words may bear on the results.
 const BEARING: &str = "tol tolerance tolerances limit limits unit units inch inches mm µm um microns thou metric \
     imperial scale offset deviation deviations result status verdict disposition";
+const MAX_PIECE_LABELS: usize = 100;
 const SERIAL_WORDS: &str = "serial sn ser";
 
 /// What the labels so far say of the rows below them.
@@ -30,6 +31,8 @@ pub(super) struct Labels {
     pub pieces: Vec<(String, String)>,
     /// The fields that were given since the last row of results.
     fresh: Vec<Field>,
+    /// The labels that `--column` names, as they have come.
+    named: Vec<String>,
     /// The lines that give the part a fail.
     pub fails: Vec<usize>,
     pub remarks: Vec<(usize, String)>,
@@ -42,7 +45,9 @@ fn field_of(label: &str, options: &Options) -> Option<Field> {
     let heading = Heading::of(label);
     let given = options.columns.iter().find(|column| Heading::of(&column.heading).name == heading.name);
     // A bare `Part` above a table is the name of a design more often than that of a piece.
-    let is_own = |&field: &Field| heading.rank(field).is_some_and(|rank| rank == 0 || field != Part);
+    let is_own = |&field: &Field| {
+        heading.rank(field).is_some() && (field != Part && field != PartNumber || heading.name != "part")
+    };
     let field = given.map(|column| column.field).filter(|field| LABELS.contains(field) && !heading.name.is_empty());
     let field = field.or_else(|| LABELS.into_iter().chain([Other]).find(is_own))?;
     let is_declined = options.columns.iter().any(|column| column.field == field && column.heading.is_empty());
@@ -83,6 +88,10 @@ impl Labels {
         self.values.iter().find(|entry| entry.0 == field).map(|entry| entry.1.as_str())
     }
 
+    pub fn has_seen(&self, label: &str) -> bool {
+        self.named.contains(&Heading::of(label).name)
+    }
+
     /// Whether a label that changes the meaning of rows has come since the last row.
     pub fn is_waiting_for_a_table(&self) -> bool {
         self.fresh.iter().any(|field| matches!(field, Part | PartNumber | Unit))
@@ -112,6 +121,10 @@ impl Labels {
     }
 
     pub fn set(&mut self, line: usize, label: &str, value: &str, options: &Options) -> Result<(), String> {
+        let name = Heading::of(label).name;
+        if options.columns.iter().any(|column| Heading::of(&column.heading).name == name) && !self.has_seen(label) {
+            self.named.push(name);
+        }
         match field_of(label, options) {
             Some(Other) => {}
             Some(_) if words::is_nothing(value) => {}
@@ -120,6 +133,7 @@ impl Labels {
                 self.fails.extend((verdict == Some(Fail)).then_some(line));
             }
             Some(Remark) => self.remarks.push((line, value.to_owned())),
+            Some(Piece) if self.pieces.len() > MAX_PIECE_LABELS => return Err("there are too many labels".into()),
             Some(Piece) => {
                 self.pieces.retain(|entry| entry.0 != label);
                 self.pieces.push((label.to_owned(), value.to_owned()));
@@ -149,7 +163,12 @@ impl Labels {
     fn free_text(&mut self, line: usize, label: &str, text: &str) -> Result<(), String> {
         let words = words::split(&text.to_lowercase().replace("s/n", "sn"));
         let names_a_serial = |word: &str| words::listed(SERIAL_WORDS, word.trim_end_matches(char::is_numeric));
-        if words::tells_of_trouble(text) {
+        // Results with another separator, or with none, look like one cell of text.
+        let is_decimal = |word: &&str| word.contains(['.', ',']) && number::parse(&word.replace(',', ".")).is_some();
+        let decimals = text.split([' ', ';', '|', '\t']).filter(is_decimal).count();
+        if decimals > usize::from(!text.contains([';', '|', '\t'])) {
+            return Err(format!("{} looks like results outside a table; {}", quoted(text), or_ignore(label)));
+        } else if words::tells_of_trouble(text) {
             self.remarks.push((line, text.to_owned()));
         } else if text.contains(['±']) || words.iter().any(|word| words::listed(BEARING, word) || names_a_serial(word))
         {

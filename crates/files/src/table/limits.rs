@@ -155,7 +155,10 @@ impl Numbers {
             },
             None => read(text)?,
         };
-        let is_needed = required.limits.is_open() && judging.any(|_| true);
+        // Beside `+Tol` alone, a column `Tol` may be the other side.
+        let lacks_a_side = required.limits.lower.is_none() || required.limits.upper.is_none();
+        let is_needed =
+            (required.limits.is_open() || field == Field::ToleranceText && lacks_a_side) && judging.any(|_| true);
         match callout {
             Callout::Stated(stated) => {
                 let disagree =

@@ -38,6 +38,9 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         if serial.is_some() || options.part.is_some() {
             pieces.of_piece(row, [serial, number])?;
         }
+        if let (None, Some(part), false) = (serial, &options.part, options.rename) {
+            row.check_named_as(part)?;
+        }
         let name = [serial, number, Some(&characteristic), named.feature, sample];
         features.of_feature(row, &name, &[Field::Detail, Field::Description, Field::Requirement], "feature")?;
         if parts.len() < 2 {

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use csv::StringRecord;
 
-use super::fields::Field;
+use super::fields::{Field, Heading};
 use super::headings::Headings;
 use super::labels::Labels;
 use super::verdicts;
@@ -12,6 +12,8 @@ use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict};
 use crate::{Error, number, sheet};
+
+const TOTALS: &str = "total totals subtotal grandtotal sum average mean";
 
 pub(super) struct Row<'a> {
     pub line: usize,
@@ -53,7 +55,7 @@ impl<'a> Row<'a> {
 
     /// A name of the part, on which its cell and a label above the table must agree.
     pub fn of_part(&self, field: Field) -> Result<Option<&'a str>, Error> {
-        match (self.get(field), self.labels.get(field)) {
+        match (self.stated(field), self.labels.get(field)) {
             (Some(own), Some(above)) if own != above => {
                 let (own, above) = (quoted(own), quoted(above));
                 Err(self
@@ -68,9 +70,28 @@ impl<'a> Row<'a> {
         }
     }
 
+    /// With no serial in the file, a label such as `Part: 4711` may name the piece, and another one than `--part`.
+    pub fn check_named_as(&self, part: &str) -> Result<(), Error> {
+        let names_another = |(label, text): &&(String, String)| {
+            matches!(&*Heading::of(label).name, "part" | "piece")
+                && text.contains(char::is_numeric)
+                && !part.contains(text)
+        };
+        let Some((label, text)) = self.labels.pieces.iter().find(names_another) else { return Ok(()) };
+        let fix = format!("if it is the serial number, give --column part={}; {}", quoted(label), or_ignore(label));
+        Err(self.error(format_args!("a label above says {}, but --part is {}; {fix}", quoted(text), quoted(part))))
+    }
+
     /// Each axis has limits of its own, so it is a characteristic of its own. PC-DMIS writes `M` for no axis.
     pub fn characteristic(&self) -> Result<String, Error> {
         let name = self.get(Field::Characteristic).ok_or_else(|| self.error("the row names no characteristic"))?;
+        let is_total = |text: &str| words::listed(TOTALS, &text.to_lowercase().replace([' ', ':'], ""));
+        let has_limits = [Field::Nominal, Field::Lower, Field::Upper, Field::Requirement]
+            .iter()
+            .any(|&field| self.stated(field).is_some());
+        if is_total(name) && !has_limits || self.get(Field::Part).is_some_and(is_total) {
+            return Err(self.error("this looks like a row of totals; remove it"));
+        }
         let axes = self.all(Field::Axis).map(|(_, axis)| axis).filter(|&axis| axis != "M");
         Ok([name].into_iter().chain(axes).collect::<Vec<_>>().join("."))
     }

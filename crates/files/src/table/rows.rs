@@ -6,6 +6,7 @@ use super::fields::{Field, NUMBERS};
 use super::headings::Headings;
 use super::labels::{self, Labels};
 use super::row::Row;
+use crate::report::quoted;
 use crate::text::{Lines, filled};
 use crate::{Error, Options, words};
 
@@ -98,6 +99,9 @@ impl<'a> Table<'a> {
             let may_be_header = end == self.body_offset || end > self.body_offset && !cells.iter().any(is_number);
             if let Some(headings) = may_be_header.then(|| header(&cells, self.options, self.needs)).flatten() {
                 headings.fault.clone().map_or(Ok(()), |fault| Err(at_line(fault)))?;
+                if let Some(heading) = headings.missing.iter().find(|heading| !labels.has_seen(heading)) {
+                    return Err(at_line(format!("no column has the heading {} that --column names", quoted(heading))));
+                }
                 (current, stray) = (Some(headings), None);
                 continue;
             }

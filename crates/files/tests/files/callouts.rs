@@ -35,6 +35,7 @@ fn each_form_of_callout_gives_its_limits() {
         ("Wall min. 1.2 mm", "1.2 _ mm"),
         ("Ra ≤ 1.6 µm", "_ 1.6 µm"),
         ("Ra 3.2", "_ 3.2 _"),
+        (".002 TIR", "_ 0.002 _"),
         ("Flatness 0.05", "_ 0.05 _"),
         ("⌖|Ø0.2|A|B|C", "_ 0.2 _"),
         ("Position 0.2 M A B", "_ 0.2 _"),

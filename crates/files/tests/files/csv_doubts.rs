@@ -31,6 +31,7 @@ fn any_column_can_stop_a_part_whose_value_is_good() {
         ("Min,Max", "4.95,5.30", "4.95,5.05"),
         ("Measured Min", "4.70", "4.95"),
         ("Comments", "cracked at the edge", "no cracks or burrs"),
+        ("Remark", "hole no 3 cracked", "burr free"),
         ("Notes", "gauge out of calibration", "measured after rework"),
     ] {
         assert_twins("a.csv", &format!("Char,Lower,Upper,Value,{heading}\npin,4.9,5.1,5.0,@\n"), bad, good);
@@ -85,6 +86,12 @@ fn a_label_names_the_part_of_the_table_below_it() {
     refused("Serial,S2\nSerial,Char,Value\nS1,pin,5\n", "a label above says \"S2\"");
     refused("Report for SN 2\nChar,Value\npin,5\n", "line 1: \"Report for SN 2\" may bear on the results");
     refused("All dimensions in inches\nChar,Value\npin,5\n", "may bear on the results");
+    refused("Part ID,S2\nChar,Value\npin,5\n", "the serial is \"S2\"");
+    refused("Part,S2\nChar,Value\npin,5\n", "a label above says \"S2\", but --part is \"S1\"");
+    assert_eq!(read("Part,Hub\nChar,Value\npin,5\n", "part"), ["S1"]);
+    assert_refused("a.csv", "P/N,HUB-2\nChar,Value\npin,5\n", &for_part("HUB-3/S1"), "the part number is \"HUB-2\"");
+    refused("rod;9.5\nChar,Value\npin,5\n", "looks like results outside a table");
+    assert_refused("a.csv", "Char,Value\npin,5\n", &with_column("gauge=Lehre", "S1"), "no column has the heading");
     let foreign = "Werkstück,S1\nChar,Value\npin,5\n";
     refused(foreign, "line 1: the label \"Werkstück\" is not known");
     assert_eq!(fields(&convert("a.csv", foreign, &with_column("part=Werkstück", "{serial}")), "part"), ["S1"]);
@@ -143,6 +150,8 @@ fn numbers_that_contradict_each_other_or_could_mean_two_things_are_refused() {
     refused("Char,Nominal,±,Unit,Value\nmix,40,5%,%,44\n", "may be no share of the nominal");
     refused("Char,Value (mm),Unit\npin,5,in\n", "different units, in and mm");
     refused("Char,Requirement,Results\npin,5 ±0.1 mm,5.0 in\n", "different units, in and mm");
+    refused("Char,Nominal,+Tol,Tol,Value\npin,5,0.1,0.1,3\n", "looks like a limit, but not which");
+    refused("Char,Value\npin,5\nTotal,5\n", "line 3: this looks like a row of totals");
     refused("Char,Value,Note\npin,5,95\n", "a number with a comma needs quotation marks");
     refused("Char,Value,Note\npin,5.0", "the row has 2 cells");
     refused("Char,Value,Status\npin,5.0\n", "the row has 2 cells");
