@@ -29,7 +29,6 @@ pub(crate) enum Purpose {
         writer: WriterId,
         tips: Vec<Tip>,
         shelve: bool,
-        hurried: bool,
     },
     Stream {
         tips: Vec<ChainTip>,
@@ -71,6 +70,13 @@ struct Download {
     problem: Option<Problem>,
 }
 
+impl Download {
+    fn new(link: LinkId, purpose: Purpose, heard_ms: u64) -> Download {
+        let (key, partial, end, problem) = (None, None, None, None);
+        Download { link, purpose, key, partial, unconfirmed: false, uncredited_bytes: 0, heard_ms, end, problem }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Downloads {
     open: BTreeMap<TransferId, Download>,
@@ -79,6 +85,12 @@ pub(crate) struct Downloads {
 }
 
 impl Downloads {
+    fn add(&mut self, download: Download) -> TransferId {
+        self.started += 1;
+        self.open.insert(self.started, download);
+        self.started
+    }
+
     pub fn get(&self, transfer: TransferId) -> Option<(LinkId, &Purpose)> {
         self.open.get(&transfer).map(|download| (download.link, &download.purpose))
     }
@@ -113,21 +125,17 @@ impl Exchange {
         let partial = key.and_then(|key| self.downloads.parked.remove(&key)).map(|(partial, _)| partial);
         let staged =
             partial.as_ref().map(|partial| Staged { bytes: partial.spool.len(), xxh3: partial.hasher.digest() });
-        self.downloads.started += 1;
-        let (transfer, heard_ms, unconfirmed) = (self.downloads.started, self.now.steady_ms, partial.is_some());
-        let download = Download {
-            link,
-            purpose,
-            key,
-            partial,
-            unconfirmed,
-            uncredited_bytes: 0,
-            heard_ms,
-            end: None,
-            problem: None,
-        };
-        self.downloads.open.insert(transfer, download);
+        let (unconfirmed, new) = (partial.is_some(), Download::new(link, purpose, self.now.steady_ms));
+        let transfer = self.downloads.add(Download { key, partial, unconfirmed, ..new });
         self.send(link, &Message::Want { transfer, want, staged });
+        transfer
+    }
+
+    /// Goes on as if a transfer had brought this one suffix.
+    pub(crate) fn downloaded(&mut self, link: LinkId, purpose: Purpose, suffix: Spool) -> TransferId {
+        let transfer =
+            self.downloads.add(Download { end: Some(End::Done), ..Download::new(link, purpose, self.now.steady_ms) });
+        self.intake.push(Source::Transfer(transfer), suffix, None);
         transfer
     }
 
@@ -267,13 +275,11 @@ impl Exchange {
         let overtaken = self.downloads.open.iter().filter_map(|(transfer, download)| {
             let Purpose::Chain { writer, .. } = download.purpose else { return None };
             let link = self.links.get(&download.link).filter(|link| !link.mesh && download.end.is_none())?;
-            let silent = now_ms - link.heard_ms > OVERTAKEN_MS && download.uncredited_bytes < CREDIT_BYTES;
-            let newer = |other: LinkId| self.links.get(&other).is_some_and(|other| other.opened_ms >= link.heard_ms);
-            (silent && self.pulls.offerers(writer).any(|other| other != download.link && newer(other))).then_some((
-                *transfer,
-                writer,
-                download.link,
-            ))
+            let silent = now_ms - link.pulse.heard_ms() > OVERTAKEN_MS && download.uncredited_bytes < CREDIT_BYTES;
+            let newer =
+                |other: LinkId| self.links.get(&other).is_some_and(|other| other.opened_ms >= link.pulse.heard_ms());
+            (silent && self.pulls.offerers(writer).any(|(other, _)| other != download.link && newer(other)))
+                .then_some((*transfer, writer, download.link))
         });
         for (transfer, writer, link) in overtaken.collect::<Vec<_>>() {
             self.pulls.pass_over(writer, link);

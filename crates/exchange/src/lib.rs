@@ -6,34 +6,30 @@
 //! | module | job |
 //! | --- | --- |
 //! | `dial`, `link` | finding peers, greeting them, noticing that they are gone |
-//! | `compare`, `stream` | finding the chains that differ, and fetching them in one causal stream |
-//! | `offer`, `pull` | suffixes that are offered one at a time, and the queue for fetching them |
+//! | `offer`, `fetch` | offering suffixes, finding the chains that differ, and fetching what is lacking |
 //! | `follow`, `token`, `watch` | a work list, on the tablet and on the node that serves it |
 //! | `download`, `upload`, `source` | moving bytes, with flow control and resumption |
 //! | `causal` | the order of packs in a tablet's file |
 //! | `intake`, `parcel` | admitting suffixes, or shelving them to be carried |
 //! | `held` | all history that is held and not admitted |
 //! | `sealing`, `carry` | a tablet's own packs, and those that it carries |
-//! | `lag` | catching up on ticks from far behind |
-//! | `spacing` | holding back a flood of bulk work |
-//! | `push` | sending ticks to every plant |
-//! | `spread` | which plants have a large suffix, so that ticks do not build on it too early |
+//! | `sites`, `relay`, `spread` | the tree of plants, and sending ticks and shifts to every plant |
+//! | `holders` | when every plant has a large suffix, so that ticks do not build on it too early |
 //! | `lone` | whether a tick's causes are on another plant |
 //! | `roster` | the plants that count |
 //! | `vouch` | whether a plant's disk still has what it kept for another |
 //! | `level` | the end of an exchange, and its outcome |
 //! | `tuning` | every timer |
 
-mod arrival;
 mod carry;
 mod causal;
-mod compare;
 mod dial;
 mod download;
+mod fetch;
 mod follow;
 mod held;
+mod holders;
 mod intake;
-mod lag;
 mod level;
 mod link;
 mod lone;
@@ -42,16 +38,14 @@ mod offer;
 mod parcel;
 mod photo;
 mod problem;
-mod pull;
-mod push;
+mod relay;
 mod roster;
 mod sealing;
 mod seam;
+mod sites;
 mod source;
-mod spacing;
 mod spread;
 mod status;
-mod stream;
 mod token;
 mod tuning;
 mod upload;
@@ -59,8 +53,8 @@ mod vouch;
 mod watch;
 
 pub use carry::Delivered;
-pub use compare::converse;
 pub use dial::KnownPlant;
+pub use fetch::compare::converse;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans};
 pub use intake::Imported;
 pub use level::Synced;
@@ -115,20 +109,25 @@ pub struct Exchange {
     links: BTreeMap<LinkId, link::Link>,
     dialler: dial::Dialler,
     owed: level::Owed,
-    pulls: pull::Pulls,
-    repair: stream::Repair,
+    pulls: fetch::Wants,
+    repair: fetch::Repair,
     lagging_until_ms: u64,
     downloads: download::Downloads,
     uploads: upload::Uploads,
     intake: intake::Intake,
-    spacing: spacing::Spacing,
     held: held::Held,
     sealer: sealing::Sealer,
     carrier: carry::Carrier,
     spread: spread::Spread,
     lone: lone::Lone,
-    bundles: push::Bundles,
     roster: roster::Roster,
+    /// The standing links to other plants.
+    mesh: Vec<LinkId>,
+    sites: sites::Sites,
+    share: sites::Share,
+    is_place_stale: bool,
+    relay: relay::Relay,
+    holders: holders::Holders,
     vouching: vouch::Vouching,
     watches: watch::Watches,
     follower: follow::Follower,
@@ -143,11 +142,11 @@ impl Exchange {
     /// `seed` must be fresh at each start.
     pub fn new(host: Arc<dyn Host>, config: Config, seed: u64, now: Now) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let view = host.take_commits().1;
+        let (view, start) = (host.take_commits().1, rng.u64(..));
         let mut exchange = Exchange {
             me: host.identity().id(),
             role: host.identity().role(),
-            start: rng.u64(..),
+            start,
             rng,
             now,
             swept_ms: now.steady_ms,
@@ -164,14 +163,18 @@ impl Exchange {
             downloads: Default::default(),
             uploads: Default::default(),
             intake: Default::default(),
-            spacing: Default::default(),
             held: held::Held::new(&*host),
             sealer: Default::default(),
             carrier: carry::Carrier::new(&*host),
             spread: Default::default(),
             lone: Default::default(),
-            bundles: Default::default(),
             roster: Exchange::load_roster(&*host),
+            mesh: Vec::new(),
+            sites: sites::Sites::new(host.identity().id(), start),
+            share: Default::default(),
+            is_place_stale: false,
+            relay: Default::default(),
+            holders: Default::default(),
             vouching: vouch::Vouching::new(&*host),
             watches: Default::default(),
             follower: Default::default(),
@@ -192,7 +195,7 @@ impl Exchange {
     pub fn set_time(&mut self, now: Now) {
         let gap_ms = now.steady_ms.saturating_sub(self.now.steady_ms);
         if gap_ms > PAUSE_MS {
-            self.links.values_mut().for_each(|link| link.heard_ms = (link.heard_ms + gap_ms).min(now.steady_ms));
+            self.links.values_mut().for_each(|link| link.pulse.on_pause(gap_ms, now.steady_ms));
         }
         self.now = now;
     }
@@ -210,7 +213,6 @@ impl Exchange {
             self.sweep_lag();
             self.sweep_held();
             self.sweep_streams();
-            self.sweep_spread();
             self.sweep_lone();
             self.sweep_watches();
             self.sweep_downloads();
@@ -221,8 +223,10 @@ impl Exchange {
         self.advance_openings();
         self.advance_roster();
         self.advance_vouching();
-        self.announce();
-        self.send_bundles();
+        if self.is_place_stale {
+            self.update_place();
+        }
+        self.advance_spread();
         self.start_pulls();
         self.start_imports();
         self.start_uploads();
@@ -232,10 +236,7 @@ impl Exchange {
     pub fn wake_ms(&self) -> u64 {
         let idle = self.links.is_empty() && self.dialler.is_idle() && self.held.is_idle();
         let sweep_ms = self.swept_ms + if idle { PAUSE_MS } else { self.sweep_ms() };
-        [self.intake.wake_ms(), self.spacing.wake_ms(), self.spread.wake_ms(), self.bundles.wake_ms()]
-            .into_iter()
-            .flatten()
-            .fold(sweep_ms, u64::min)
+        [self.intake.wake_ms(), self.relay.wake_ms()].into_iter().flatten().fold(sweep_ms, u64::min)
     }
 
     fn sweep_ms(&self) -> u64 {

@@ -71,7 +71,7 @@ impl Exchange {
         // An adoption is not made on the settled lanes.
         let avoids_spreading = !suffix.has_adoptions();
         for ((writer, tip), earlier) in lone.iter_mut().filter(|(_, it)| it.needed_from > own.tip.number) {
-            let is_avoided = avoids_spreading && !earlier.is_repeated && self.spread.has(*writer, *tip);
+            let is_avoided = avoids_spreading && !earlier.is_repeated && self.holders.is_spreading((*writer, *tip));
             if !is_avoided && earlier.contents.as_ref().is_none_or(|contents| suffix.may_build_on(contents)) {
                 earlier.needed_from = own.tip.number;
             }
@@ -91,7 +91,7 @@ impl Exchange {
     pub(crate) fn sweep_lone(&mut self) {
         let now_ms = self.now.steady_ms;
         if !self.lone.has_shared_start {
-            let mut others = self.spread.mesh.iter().filter_map(|id| self.links.get(id));
+            let mut others = self.mesh.iter().filter_map(|id| self.links.get(id));
             self.lone.has_shared_start = others.any(|link| link.peer.id() != self.me && link.opening.is_peer_level());
         }
         if self.lone.suffixes.is_empty() || now_ms < self.lone.asked_ms + ASK_MS {
@@ -99,7 +99,7 @@ impl Exchange {
         }
         self.lone.asked_ms = now_ms;
         let is_unanswered = |((writer, tip), it): &(&ChainTip, &Suffix)| {
-            now_ms >= it.since_ms + ASK_MS && !self.spread.has(*writer, *tip)
+            now_ms >= it.since_ms + ASK_MS && !self.holders.is_spreading((*writer, *tip))
         };
         let unanswered = self.lone.suffixes.iter().rev().filter(is_unanswered).take(ASKED_MAX);
         let offers: Vec<_> = unanswered.map(|((writer, tip), _)| hand(*writer, *tip)).collect();

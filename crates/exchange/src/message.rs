@@ -1,11 +1,14 @@
 //! What two nodes say to each other. `docs/protocol.md` describes the conversation.
 
+use crate::relay::Parcel;
+use crate::sites::Place;
+use crate::spread::Route;
 use crate::{Problem, Standing};
 use bytes::Bytes;
 use twinlaw_history::{Hash, PhotoId, Position, Prefix, Tip, WriterId, cbor_enum, cbor_struct};
 use twinlaw_store::Missing;
 
-pub(crate) const PROTOCOL_VERSION: u64 = 1;
+pub(crate) const PROTOCOL_VERSION: u64 = 2;
 
 /// Numbers a transfer. The node that asks for it chooses the number.
 pub(crate) type TransferId = u64;
@@ -39,11 +42,16 @@ pub(crate) enum Message {
         spans: Vec<Span>,
     },
     Offers(Vec<Offer>),
-    /// A small suffix, unasked. With `keep`, the receiver answers once it is durable there.
-    Push {
-        suffix: Bytes,
-        keep: bool,
+    /// A small suffix, unasked. The receiver answers once it is durable there.
+    Keep(Bytes),
+    /// What a neighbour in the tree has gathered for the receiver. With `up`, the sender hangs under the receiver.
+    Relayed {
+        up: bool,
+        parcels: Vec<Parcel>,
+        offers: Vec<Offer>,
     },
+    Route(Route),
+    Place(Place),
     /// Asks which pack holds a cause.
     Need(Missing),
     Outcome {
@@ -116,7 +124,7 @@ cbor_enum!(Message, "a kind of message" {
     5 => Probe(hash),
     6 => Compare { opening, spans },
     7 => Offers(offers),
-    8 => Push { suffix, keep },
+    8 => Keep(suffix),
     9 => Need(missing),
     10 => Outcome { writer, tip, outcome },
     11 => Statement(lanes),
@@ -135,6 +143,9 @@ cbor_enum!(Message, "a kind of message" {
     60 => AwaitsPhotos { writer, tip },
     61 => CopyPhotos { writer, tip },
     62 => CopiedPhotos { writer, tip, lacked },
+    23 => Relayed { up, parcels, offers },
+    24 => Route(route),
+    25 => Place(place),
 });
 
 #[derive(Debug, Clone)]
@@ -166,26 +177,24 @@ cbor_enum!(Span, "a kind of span" { 0 => Hashes { prefix, children }, 1 => Tips 
 pub(crate) struct Offer {
     pub writer: WriterId,
     pub tip: Tip,
-    /// The size of its last suffix, or 0 if the sender does not know.
-    pub bytes: u64,
     pub kind: OfferKind,
 }
-cbor_struct!(Offer { writer, tip, bytes, kind });
+cbor_struct!(Offer { writer, tip, kind });
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum OfferKind {
-    /// It is still spreading, and the sender wants to hear when the receiver has it.
+    /// It is still spreading, and the sender wants to hear when the receiver covers it.
     Announce,
-    /// Needs no answer.
-    Echo,
-    /// An announcement that jumps the queue, because a tick or an order waits for it.
+    /// Every plant on the sender's side of the tree has it.
+    Covered,
+    /// It jumps the queue, because it is a tick or a tick waits for it.
     Hurry,
     /// A hand-over: the sender waits for an [`Outcome`].
     Hand,
     /// A root's tip in a hello. It is a hand-over that needs no outcome, since nearly always both ends have it.
     Root,
 }
-cbor_enum!(OfferKind, "a kind of offer" { 0 => Announce, 1 => Echo, 2 => Hurry, 3 => Hand, 4 => Root });
+cbor_enum!(OfferKind, "a kind of offer" { 0 => Announce, 1 => Covered, 2 => Hurry, 3 => Hand, 4 => Root });
 
 #[derive(Debug, Clone)]
 pub(crate) enum Outcome {

@@ -1,5 +1,6 @@
 //! Offering suffixes one at a time, and answering offers.
 
+use crate::fetch::Haste;
 use crate::message::{Message, Offer, OfferKind, Outcome};
 use crate::{Class, Commit, Exchange, LinkId, Notice, Output, Problem};
 use twinlaw_history::{Decree, Role, Tip, WriterId};
@@ -9,7 +10,7 @@ use twinlaw_store::Missing;
 const NEEDS_MAX: usize = 256;
 
 pub(crate) fn hand(writer: WriterId, tip: Tip) -> Offer {
-    Offer { writer, tip, bytes: 0, kind: OfferKind::Hand }
+    Offer { writer, tip, kind: OfferKind::Hand }
 }
 
 impl Exchange {
@@ -87,11 +88,11 @@ impl Exchange {
             // An earlier link may have broken between the packs and their lanes.
             self.follow_once(id, writer);
         }
-        if kind == OfferKind::Announce {
-            self.links.entry(id).and_modify(|link| link.pace.on_announcement(self.now.steady_ms));
-        }
         if held_there {
             self.on_held_by_plant(id, writer, tip);
+        }
+        if matches!(kind, OfferKind::Announce | OfferKind::Covered) {
+            self.on_report(id, offer);
         }
         match (self.outcome_for(id, writer, tip), kind) {
             (Some(outcome), OfferKind::Hand) => {
@@ -101,19 +102,12 @@ impl Exchange {
                 }
                 self.answer(id, (writer, tip), outcome, true);
             }
-            // Committed a moment ago. The queue remembers this holder until the suffix begins to spread.
-            (Some(Outcome::Held { .. }), _) if !self.view.holds_seal(writer, tip).unwrap_or(true) => {
-                self.pulls.want(id, offer, self.now.steady_ms, &mut self.rng);
-            }
-            (Some(Outcome::Held { .. }), OfferKind::Announce | OfferKind::Hurry)
-                if kind == OfferKind::Hurry || !self.spread.has(writer, tip) =>
-            {
-                self.send(id, &Message::Offers(vec![Offer { kind: OfferKind::Echo, ..offer }]));
-            }
             (Some(_), _) => {}
             (None, OfferKind::Hand) if !self.owe(id, (writer, tip), true) => {}
             (None, OfferKind::Hurry) if self.is_too_far_to_pull((writer, tip)) => {}
-            (None, _) => self.pulls.want(id, offer, self.now.steady_ms, &mut self.rng),
+            (None, OfferKind::Hand) => self.want(id, (writer, tip), Haste::Handed),
+            (None, OfferKind::Hurry) => self.want(id, (writer, tip), Haste::Cause),
+            (None, _) => self.want(id, (writer, tip), Haste::Spare),
         }
     }
 
@@ -167,7 +161,7 @@ impl Exchange {
         self.job(Class::Urgent, find, move |exchange, found| {
             exchange.links.entry(id).and_modify(|link| link.needs -= 1);
             if let Ok(Some((writer, tip))) = found {
-                exchange.send(id, &Message::Offers(vec![Offer { writer, tip, bytes: 0, kind: OfferKind::Hurry }]));
+                exchange.send(id, &Message::Offers(vec![Offer { writer, tip, kind: OfferKind::Hurry }]));
             }
         });
     }

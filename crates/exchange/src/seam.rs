@@ -100,18 +100,20 @@ pub enum Channel {
     Bulk,
 }
 
-/// Jobs of one class must not wait for those of another.
+/// What a job is for. The driver runs the first two at once, and shares the time that they leave among the rest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Class {
     /// Short, with a receipt or a small suffix waiting on it.
     Urgent,
     /// Committing large suffixes. A tick may have to wait for these, so they must not wait for the processor.
     Commit,
-    /// Verifying large suffixes that a tick or an order waits for. They go before the others.
+    /// Verifying large suffixes that no plant has saved yet.
+    Saving,
+    /// Verifying large suffixes that a tick, an order or another plant waits for.
     Hurried,
-    /// Verifying large suffixes.
+    /// Verifying other large suffixes, and small chores.
     Bulk,
-    /// Anything else that may take long.
+    /// Answering work lists, and anything else that may take long.
     Heavy,
 }
 

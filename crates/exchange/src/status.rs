@@ -100,8 +100,8 @@ impl Exchange {
             address: link.address.clone().or_else(|| link.remote_ip.clone()),
             connected: true,
             level: link.opening.level_sent,
-            round_trip_ms: link.round_trip_ms,
-            silent_ms: Some(now_ms - link.heard_ms),
+            round_trip_ms: link.pulse.round_trip_ms(),
+            silent_ms: Some(now_ms - link.pulse.heard_ms()),
             problem: link.opening.problem.as_ref().map(ToString::to_string),
         });
         let answers = |writer: WriterId| writer == self.me || links.iter().any(|link| link.peer.id() == writer);
@@ -129,7 +129,7 @@ impl Exchange {
             adopted_parts,
             shelved,
             queued: self.pulls.len(),
-            spreading: self.spread.len(),
+            spreading: self.holders.len(),
             at_plant: self.carrier.saved(),
             at_two_plants: self.carrier.safe(self.me).max(),
             delivered: self.carrier.delivered().clone(),

@@ -63,6 +63,16 @@ tuning! {
     redial_max_ms: 2_000, 500..=3_000;
 
     // Fetching and relaying.
+    /// The least time between two messages of relayed ticks to one neighbour, and between two commits of them.
+    relay_gather_ms: 8, 1..=40;
+    /// How long a plant may leave a ping unanswered, beyond its round trip, and still be chosen as a relay.
+    relay_doubt_ms: 400, 100..=1_000;
+    /// How long a suffix that a plant has only heard of is given to come by its route, before it is fetched.
+    spare_ms: 400, 50..=1_000;
+    /// The gap between comparisons with other plants.
+    probe_ms: 300, 100..=600;
+    /// How long a tick that a comparison found is given to arrive by itself.
+    grace_ms: 250, 50..=500;
 
     // History that is held but not admitted.
 

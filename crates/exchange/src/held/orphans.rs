@@ -179,12 +179,8 @@ impl Exchange {
     /// Whether this tick came before a link to its plant opened, and was not among all that the plant held then. Ticks
     /// behind a gap are not offered to their writer, so it never says that it lacks them.
     fn is_back_without(&self, waiting: &Waiting) -> bool {
-        let mut later = self
-            .spread
-            .mesh
-            .iter()
-            .filter_map(|id| self.links.get(id))
-            .filter(|link| link.opened_ms > waiting.since_ms);
+        let mut later =
+            self.mesh.iter().filter_map(|id| self.links.get(id)).filter(|link| link.opened_ms > waiting.since_ms);
         let is_writer = |writer| waiting.suffix().seals().iter().all(|seal| seal.writer == writer);
         later.any(|link| is_writer(link.peer.id()) && link.peer_ready && link.opening.caught_up)
     }

@@ -13,7 +13,7 @@ const EXPIRY_MS: u64 = 30_000;
 /// A tick's cause is most often a tick that is a moment behind it. After this long, a keeper shelves the tick, and
 /// a little later the sender is asked for the cause.
 const SHELVE_MS: u64 = 10;
-const ASK_MS: u64 = crate::push::BUNDLE_MS + 20;
+const ASK_MS: u64 = 80;
 const ASK_AGAIN_MS: u64 = 2_000;
 /// With more chains than this waiting, their causes are looked for at each sweep and not at each commit.
 const EAGER_CHAINS_MAX: usize = 64;
@@ -241,9 +241,7 @@ impl Exchange {
         };
         waiting.ask_ms = self.now.steady_ms + ASK_AGAIN_MS;
         match waiting.missing().clone() {
-            Missing::Seal { writer, tip } => {
-                self.on_offer(link, Offer { writer, tip, bytes: 0, kind: OfferKind::Hurry })
-            }
+            Missing::Seal { writer, tip } => self.on_offer(link, Offer { writer, tip, kind: OfferKind::Hurry }),
             missing => self.send(link, &Message::Need(missing)),
         }
     }

@@ -1,7 +1,7 @@
 //! The work of one job: verifying a batch of suffixes, and committing or holding each.
 
 use super::Fate;
-use crate::arrival::Arrival;
+use super::arrival::Arrival;
 use crate::{Admit, Host, Problem};
 use std::sync::Arc;
 use twinlaw_history::{Item, Pack, PackBuilder, Role};

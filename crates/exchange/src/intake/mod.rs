@@ -3,19 +3,19 @@
 //! Each source has a queue. A queue has one job at a time, which takes all that has gathered meanwhile and commits
 //! it with one fsync. Meanwhile a second job verifies the next batch of a plant's long stream.
 
+mod arrival;
 mod fate;
 mod import;
 
 pub(crate) use fate::Fate;
 pub(crate) use import::admit;
 
-use crate::arrival::Arrival;
 use crate::download::Purpose;
+use crate::fetch::Haste;
 use crate::message::TransferId;
-use crate::pull::Haste;
-use crate::spacing::Work;
 use crate::{Class, Exchange, Host, LinkId, Reply};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use arrival::Arrival;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use twinlaw_history::{Role, WriterId};
 use twinlaw_store::Spool;
@@ -34,8 +34,6 @@ const GROUP_GAP_MS: u64 = 5;
 /// Past this, finding a batch's causes takes so long that it would hold up the commits of others.
 const GIANT_BYTES: u64 = 8 << 20;
 const USUAL_COMPRESSION: u64 = 16;
-/// Pushes that nobody waits for share an fsync with all that come within this long.
-const GATHER_MS: u64 = 20;
 
 /// The outcome of a suffix from a file.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
@@ -117,6 +115,11 @@ impl Intake {
         gathered_ms.into_iter().chain(grouped_ms).min()
     }
 
+    /// Whether more ticks have come than one batch takes.
+    pub fn is_behind(&self) -> bool {
+        self.queues.get(&Source::Pushed).is_some_and(|queue| queue.spools.len() > BATCH_SUFFIXES)
+    }
+
     /// None once everything from this source has been dealt with.
     pub fn backlog_bytes(&self, source: Source) -> Option<u64> {
         self.queues.get(&source).map(|queue| queue.bytes)
@@ -135,12 +138,12 @@ impl Exchange {
         );
     }
 
-    pub(crate) fn on_push(&mut self, link: LinkId, suffix: &[u8], keep: bool) {
+    pub(crate) fn on_push(&mut self, link: Option<LinkId>, suffix: &[u8], keep: bool) {
         if !keep && self.is_lagging() {
             return;
         }
         // A writer needs only some of its keepers, so a busy one leaves it to the others.
-        if keep && !self.spacing.is_busy {
+        if keep && !self.sites.place().busy {
             self.intake.gathered_ms = 0;
         }
         let mut spool = self.host.store().spool();
@@ -148,7 +151,7 @@ impl Exchange {
             self.intake.push(
                 Source::Pushed,
                 spool,
-                Some(Origin { link: Some(link), tablet: None, keep, handed: false, single: true }),
+                Some(Origin { link, tablet: None, keep, handed: false, single: true }),
             );
         }
     }
@@ -161,22 +164,11 @@ impl Exchange {
             .queues
             .iter()
             .filter(|(source, queue)| !(queue.busy || (gathering && **source == Source::Pushed)));
-        // Only large suffixes that are pulled have a place in line. A stream has one batch under way at a time, and
-        // until it ends the plant may be missing holds.
-        let place = |(source, queue): (&Source, &Queue)| match source {
-            Source::Transfer(transfer) if queue.bytes > URGENT_BYTES => {
-                (self.pulls.haste_of(*transfer).map(Haste::place_in_line), *source)
-            }
-            _ => (None, *source),
-        };
         let now_ms = self.now.steady_ms;
-        self.spacing.begin(Work::Import);
-        self.intake.awaits_group = false;
         let mut group = Vec::new();
-        for (place, source) in BTreeSet::from_iter(idle.map(place)) {
-            if place.is_some() && !self.spacing.may_start(Work::Import, now_ms) {
-                break;
-            }
+        let idle = Vec::from_iter(idle.map(|(source, _)| *source));
+        self.intake.awaits_group = false;
+        for source in idle {
             let may_group = self.is_small_from_tablet(source);
             if may_group
                 && (self.intake.is_grouping || now_ms < self.intake.grouped_ms || group.len() >= BATCH_SUFFIXES)
@@ -184,10 +176,7 @@ impl Exchange {
                 self.intake.awaits_group = true;
                 continue;
             }
-            let bytes = self.start_import(source, may_group.then_some(&mut group));
-            if place.is_some() {
-                self.spacing.started(Work::Import, bytes, now_ms);
-            }
+            self.start_import(source, may_group.then_some(&mut group));
         }
         if !group.is_empty() {
             (self.intake.is_grouping, self.intake.grouped_ms) = (true, now_ms + GROUP_GAP_MS);
@@ -200,17 +189,23 @@ impl Exchange {
         self.role == Role::Plant && self.intake.queues[&source].bytes <= GROUPED_BYTES && is_from_tablet()
     }
 
-    /// Returns the bytes that it took from the queue.
-    fn start_import(&mut self, source: Source, group: Option<&mut Vec<Batch>>) -> u64 {
-        let (mut origin, mut shelve, mut hurried) = (Origin::default(), source != Source::Pushed, false);
+    fn start_import(&mut self, source: Source, group: Option<&mut Vec<Batch>>) {
+        let (mut origin, mut shelve, mut class) = (Origin::default(), source != Source::Pushed, Class::Bulk);
         let mut is_stream = false;
         if let Source::Transfer(transfer) = source {
             let (link, purpose) = self.downloads.get(transfer).expect("a transfer outlives its queue");
             (origin.link, is_stream) = (Some(link), matches!(purpose, Purpose::Stream { .. }));
-            (shelve, hurried, origin.single) = match purpose {
-                Purpose::Chain { shelve, hurried, .. } => (*shelve, *hurried, true),
-                Purpose::Stream { shelve, .. } => (*shelve, false, false),
-                _ => (false, false, false),
+            (shelve, origin.single) = match purpose {
+                Purpose::Chain { shelve, .. } => (*shelve, true),
+                Purpose::Stream { shelve, .. } => (*shelve, false),
+                _ => (false, false),
+            };
+            class = match self.pulls.pull(transfer).map(|pull| pull.haste) {
+                Some(Haste::Handed) => Class::Saving,
+                Some(Haste::Cause | Haste::Awaited | Haste::Duty) => Class::Hurried,
+                // Until a stream ends, the plant may be missing holds.
+                None if is_stream => Class::Hurried,
+                _ => Class::Bulk,
             };
             origin.handed = self.links.get(&link).map_or(shelve, |link| link.peer.role() == Role::Tablet);
         }
@@ -234,10 +229,9 @@ impl Exchange {
         let next: Vec<_> = next.map(|(arrival, _)| arrival.clone()).collect();
         queue.busy = true;
         if source == Source::Pushed && queue.spools.is_empty() {
-            self.intake.gathered_ms = self.now.steady_ms + GATHER_MS;
+            self.intake.gathered_ms = self.now.steady_ms + self.config.tuning.relay_gather_ms;
         }
         let batch = Batch { source, arrivals: spools, origins, bytes, shelve };
-        let class = if hurried { Class::Hurried } else { Class::Bulk };
         if let Some(group) = group.filter(|_| shelve && work_bytes <= GROUPED_BYTES) {
             group.push(batch);
         } else if source == Source::Pushed || work_bytes <= URGENT_BYTES {
@@ -252,9 +246,8 @@ impl Exchange {
         if !next.is_empty() {
             // From the back, so that if their own job starts meanwhile, the two share the work.
             let verify = move |host: &dyn Host| next.iter().rev().for_each(|it| it.verify_early(host.store()));
-            self.job(Class::Bulk, verify, |_, ()| {});
+            self.job(class, verify, |_, ()| {});
         }
-        bytes
     }
 
     fn import_batch(&mut self, class: Class, batch: Batch) {

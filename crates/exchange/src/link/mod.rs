@@ -1,27 +1,27 @@
 //! One connection's life: its start, its heartbeats and its end.
 
 mod greeting;
+mod places;
+mod pulse;
 mod traffic;
 
 pub(crate) use traffic::encode;
 
+use crate::fetch::Behind;
 use crate::level::Opening;
 use crate::message::Message;
-use crate::spread::Pace;
-use crate::stream::Behind;
+use crate::sites::Place;
 use crate::vouch::{Standing, Vouch};
 use crate::watch::Statement;
 use crate::{Command, Exchange, LinkId, Output, Problem};
-use bytes::Bytes;
+use pulse::Pulse;
 use std::collections::BTreeSet;
 use twinlaw_history::Enrolment;
 
-/// Between plants: the gap between heartbeats, the silence that puts a plant out of reach, and that ends its link.
-const PLANT_PING_MS: u64 = 500;
-const PLANT_SILENT_MS: u64 = 1_500;
-const PLANT_DEAD_MS: u64 = 6_000;
+/// How long a ping to a plant may go unanswered before the plant is out of reach, and before its link is ended.
+const PLANT_SILENT_MS: u64 = 1_000;
+const PLANT_DEAD_MS: u64 = 5_500;
 /// A tablet's link may be slow, and a plant has thousands of them.
-const TABLET_PING_MS: u64 = 4_000;
 const TABLET_DEAD_MS: u64 = 20_000;
 
 #[derive(Debug)]
@@ -43,13 +43,9 @@ pub(crate) struct Link {
     /// Both ends are plants, and the link is not for one exchange only.
     pub mesh: bool,
     pub opened_ms: u64,
-    pub heard_ms: u64,
     greeted_ms: u64,
-    pub pace: Pace,
-    /// Pushes that wait for company.
-    pub bundle: Vec<Bytes>,
-    pinged_ms: u64,
-    pub round_trip_ms: Option<u64>,
+    pub pulse: Pulse,
+    place: Option<Place>,
     /// The longest chain of messages, each sent after the one before arrived, that has reached this end.
     pub hops: u64,
     pub bytes_sent: u64,
@@ -64,7 +60,14 @@ pub(crate) struct Link {
 
 impl Link {
     pub fn is_responsive(&self, now_ms: u64) -> bool {
-        now_ms - self.heard_ms < if self.mesh { PLANT_SILENT_MS } else { TABLET_DEAD_MS }
+        if self.mesh { self.pulse.unanswered_ms(now_ms) < PLANT_SILENT_MS } else { !self.is_dead(now_ms) }
+    }
+
+    fn is_dead(&self, now_ms: u64) -> bool {
+        match self.mesh {
+            true => self.pulse.unanswered_ms(now_ms) > PLANT_DEAD_MS,
+            false => now_ms - self.pulse.heard_ms() > TABLET_DEAD_MS,
+        }
     }
 }
 
@@ -109,12 +112,9 @@ impl Exchange {
             peer_ready: false,
             mesh: false,
             opened_ms: self.now.steady_ms,
-            heard_ms: self.now.steady_ms,
             greeted_ms: 0,
-            pace: Pace::default(),
-            bundle: Vec::new(),
-            pinged_ms: self.now.steady_ms,
-            round_trip_ms: None,
+            pulse: Pulse::new(self.now.steady_ms),
+            place: None,
             hops: 0,
             bytes_sent: 0,
             bytes_received: 0,
@@ -148,6 +148,8 @@ impl Exchange {
             let problem = Problem::Unreachable(format!("the link to {} ended early: {reason}", sync.address));
             (sync.reply)(Err(link.opening.problem.take().unwrap_or(problem)));
         }
+        self.mesh.retain(|other| *other != id);
+        self.is_place_stale |= link.mesh;
         self.owed.forget_link(id);
         self.pulls.forget_link(id);
         self.abandon_downloads(id);
@@ -185,13 +187,13 @@ impl Exchange {
 
     /// The standing links to other plants.
     pub fn plants(&self) -> impl Iterator<Item = PlantLink<'_>> {
-        let mesh = self.spread.mesh.iter().filter_map(|id| self.links.get_key_value(id));
+        let mesh = self.mesh.iter().filter_map(|id| self.links.get_key_value(id));
         mesh.filter(|(_, link)| link.peer.id() != self.me).map(|(id, link)| PlantLink {
             has_ours: !link.opening.caught_up && (self.owed.has(self.me, *id) || link.behind.has_unadmitted(self.me)),
             greeted_ms: link.greeted_ms,
             enrolment: &link.peer,
-            round_trip_ms: link.round_trip_ms,
-            heard_ms: link.heard_ms,
+            round_trip_ms: link.pulse.round_trip_ms(),
+            heard_ms: link.pulse.heard_ms(),
             responsive: link.is_responsive(self.now.steady_ms),
             ready: link.peer_ready,
             caught_up: link.opening.caught_up && link.vouch.introduced,
@@ -201,28 +203,24 @@ impl Exchange {
 
     /// The plants in reach, nearest first.
     pub(crate) fn nearest_plants(&self) -> Vec<LinkId> {
-        let near = self.spread.mesh.iter().filter_map(|id| Some((*id, self.links.get(id)?)));
+        let near = self.mesh.iter().filter_map(|id| Some((*id, self.links.get(id)?)));
         let near = near
             .filter(|(_, link)| link.peer.id() != self.me && link.peer_ready && link.is_responsive(self.now.steady_ms));
-        let near: BTreeSet<_> = near.map(|(id, link)| (link.round_trip_ms.unwrap_or(u64::MAX), id)).collect();
+        let near: BTreeSet<_> = near.map(|(id, link)| (link.pulse.round_trip_ms().unwrap_or(u64::MAX), id)).collect();
         near.into_iter().map(|(_, id)| id).collect()
     }
 
     fn ping(&mut self, id: LinkId) {
-        self.links.entry(id).and_modify(|link| link.pinged_ms = self.now.steady_ms);
+        self.links.entry(id).and_modify(|link| link.pulse.on_ping(self.now.steady_ms));
         self.send(id, &Message::Ping { sent_ms: self.now.steady_ms, ready: self.host.is_ready() });
     }
 
     pub(crate) fn sweep_links(&mut self) {
         let now_ms = self.now.steady_ms;
-        let dead = |link: &Link| now_ms - link.heard_ms > if link.mesh { PLANT_DEAD_MS } else { TABLET_DEAD_MS };
-        for id in self.link_ids(dead) {
+        for id in self.link_ids(|link| link.is_dead(now_ms)) {
             self.hang_up(id, "the peer fell silent");
         }
-        let due = |link: &Link| now_ms - link.pinged_ms >= if link.mesh { PLANT_PING_MS } else { TABLET_PING_MS };
-        for id in self.link_ids(|link| link.spoke && due(link)) {
-            self.ping(id);
-        }
-        self.spread.mesh.retain(|id| self.links.contains_key(id));
+        self.ping_quiet_links();
+        self.is_place_stale = self.role == twinlaw_history::Role::Plant;
     }
 }

@@ -10,6 +10,7 @@ use twinlaw_history::cbor::{Codec, Reader, Writer};
 fn channel(message: &Message) -> Channel {
     match message {
         Message::Resumed(_) | Message::Data { .. } | Message::End { .. } => Channel::Bulk,
+        Message::Route(route) if route.suffix.is_some() => Channel::Bulk,
         _ => Channel::Urgent,
     }
 }
@@ -20,30 +21,49 @@ pub(crate) fn encode(hops: u64, message: &Message) -> Bytes {
     bytes.into()
 }
 
+/// The hellos of all versions start alike, whatever follows.
+fn hello_version(bytes: &[u8]) -> Option<u64> {
+    let mut r = Reader::new(bytes);
+    let (_hops, _fields, kind) = (r.uint().ok()?, r.array().ok()?, r.uint().ok()?);
+    r.uint().ok().filter(|_| kind == 0)
+}
+
 impl Exchange {
     pub(crate) fn send(&mut self, id: LinkId, message: &Message) {
         let Some(link) = self.links.get(&id) else { return };
         self.send_bytes(id, channel(message), encode(link.hops + 1, message));
+        // An answer asks for no sign of life in return.
+        if matches!(message, Message::Pong { .. }) {
+            self.links.entry(id).and_modify(|link| link.pulse.on_heard(self.now.steady_ms));
+        }
     }
 
     pub(crate) fn send_bytes(&mut self, id: LinkId, channel: Channel, message: Bytes) {
-        self.send_bundle(id);
         let Some(link) = self.links.get_mut(&id) else { return };
+        link.pulse.on_sent();
         link.bytes_sent += message.len() as u64 + 4;
         self.out.push_back(Output::Network(Command::Send { link: id, channel, message }));
     }
 
     pub(crate) fn send_to_plants(&mut self, message: &Message) {
         let bytes = encode(0, message);
-        for id in self.spread.mesh.clone() {
+        for id in self.mesh.clone() {
             self.send_bytes(id, Channel::Urgent, bytes.clone());
         }
     }
 
     pub fn received(&mut self, id: LinkId, bytes: &[u8]) {
         let Some(link) = self.links.get_mut(&id) else { return };
-        link.heard_ms = self.now.steady_ms;
+        link.pulse.on_heard(self.now.steady_ms);
         link.bytes_received += bytes.len() as u64 + 4;
+        if let Some(theirs) = hello_version(bytes).filter(|theirs| *theirs != PROTOCOL_VERSION) {
+            let (peer, me) = (link.peer.name().to_owned(), self.host.identity().enrolment().name());
+            let reason = format!(
+                "{peer} speaks protocol version {theirs} and {me} speaks version {PROTOCOL_VERSION}: upgrade the older"
+            );
+            self.note_refusal(Some(id), false, &reason);
+            return self.close(id, &reason);
+        }
         let mut r = Reader::new(bytes);
         match r.uint().and_then(|hops| Ok((hops, Message::decode(&mut r)?, r.finish()?))) {
             Ok((hops, mut message, ())) => {
@@ -52,7 +72,9 @@ impl Exchange {
                 tracing::trace!(link = id.0, from = link.peer.name(), "{:.900}", format!("{message:?}"));
                 self.handle(id, message);
             }
-            Err(malformed) => self.close(id, &format!("a message is not of protocol version 1: {malformed}")),
+            Err(malformed) => {
+                self.close(id, &format!("a message is not of protocol version {PROTOCOL_VERSION}: {malformed}"))
+            }
         }
     }
 
@@ -90,23 +112,27 @@ impl Exchange {
         }
         let both_whole = link.peer_whole && *self.list == crate::WorkList::All;
         match message {
-            Message::Hello { version: PROTOCOL_VERSION, hello } if !link.greeted => self.on_hello(id, hello),
-            Message::Hello { .. } | Message::Bye(_) => return Err("one hello of protocol version 1 was expected"),
+            Message::Hello { hello, .. } if !link.greeted => self.on_hello(id, hello),
+            Message::Hello { .. } | Message::Bye(_) => return Err("one hello was expected"),
             _ if !link.greeted => return Err("a hello was expected"),
             Message::Ping { sent_ms, ready } => {
                 link.peer_ready = ready;
                 self.send(id, &Message::Pong { sent_ms, ready: self.host.is_ready() });
             }
             Message::Pong { sent_ms, ready } => {
-                // Queues only ever add to a round trip, so a lower sample is believed at once and a higher one slowly.
-                let sample_ms = self.now.steady_ms.saturating_sub(sent_ms);
-                let smoothed = |old_ms: u64| sample_ms.min((old_ms * 15 + sample_ms) / 16);
-                (link.round_trip_ms, link.peer_ready) = (Some(link.round_trip_ms.map_or(sample_ms, smoothed)), ready);
+                link.pulse.on_pong(self.now.steady_ms.saturating_sub(sent_ms));
+                link.peer_ready = ready;
             }
             Message::Plants(addresses) => self.on_plants(id, addresses),
             Message::Probe(hash) if both_whole => self.on_history_hash(id, hash, false),
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
-            Message::Push { suffix, keep } if link.mesh => self.on_push(id, &suffix, keep),
+            Message::Keep(suffix) if link.mesh => self.on_push(Some(id), &suffix, true),
+            Message::Relayed { up, parcels, offers } if link.mesh => {
+                self.on_relayed(id, up, parcels);
+                offers.into_iter().for_each(|offer| self.on_offer(id, offer));
+            }
+            Message::Route(route) if link.mesh => self.on_route(id, route),
+            Message::Place(place) if link.mesh => self.on_place(id, place),
             Message::Introduced if link.mesh => link.vouch.introduced = true,
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
             Message::Ready(tips) if link.mesh => self.on_peer_ready(id, tips)?,
@@ -121,7 +147,10 @@ impl Exchange {
             | Message::CopyPhotos { .. }
             | Message::CopiedPhotos { .. }
             | Message::Compare { .. }
-            | Message::Push { .. }
+            | Message::Keep(_)
+            | Message::Relayed { .. }
+            | Message::Route(_)
+            | Message::Place(_)
             | Message::Ready(_)
             | Message::Vouches
             | Message::Introduced => {

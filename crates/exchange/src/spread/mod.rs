@@ -1,113 +1,72 @@
-//! Getting tablets' suffixes to every plant, and knowing when a large one has got there.
+//! Getting what enters the fleet at this plant to every other.
 //!
-//! A small suffix is pushed by the plant where it enters the fleet. A large one is announced by each plant that
-//! admits it, and is *spreading* until every plant in reach has announced it too. A tick that built on it before
-//! then would wait behind it at the other plants, and so would all the ticks after that one.
+//! A tick or a tablet's small suffix is flooded along the tree of plants. A large suffix is routed, so that it crosses
+//! to each site once and the work is shared, and the tree only carries word of it.
 
-mod announce;
+mod flood;
+mod route;
 mod safe;
-mod settle;
 
-pub(crate) use settle::Pace;
+pub(crate) use route::Route;
 
+use crate::holders::Step;
 use crate::intake::Origin;
-use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::{ChainTip, Offer, OfferKind};
+use crate::sites::Member;
 use crate::{Commit, Exchange, LinkId, Notice, Output};
-use announce::{ANNOUNCE_MS_MIN, announcement};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use twinlaw_history::{Role, Tip, WriterId};
 use twinlaw_store::{LogPosition, Verified};
 
-/// A tablet's suffix up to this size is pushed, and ticks may build on it at once.
+/// A tablet's suffix up to this size is flooded, and ticks may build on it at once.
 pub(crate) const PUSH_BYTES_MAX: u64 = 16 << 10;
-
-#[derive(Debug)]
-struct Spreading {
-    range: Range<LogPosition>,
-    holders: BTreeSet<LinkId>,
-    since_ms: u64,
-    /// Since when an order has waited for it, and since when only the last few plants have lacked it.
-    hurried_ms: Option<u64>,
-    nearly_ms: Option<u64>,
-    /// Its parts, if a tablet handed it to this plant.
-    parts: Vec<String>,
-}
+/// A suffix past this size is never sent unasked. Up to it, it is in memory.
+const UNASKED_BYTES_MAX: u64 = 1 << 20;
+/// How often spreading suffixes are looked at when nothing has been heard of them.
+const SWEEP_MS: u64 = 250;
 
 #[derive(Debug, Default)]
 pub(crate) struct Spread {
-    /// The standing links to other plants.
-    pub mesh: Vec<LinkId>,
-    spreading: BTreeMap<ChainTip, Spreading>,
-    /// The same in log order. A suffix from a file may have several tablets' chains.
-    places: BTreeMap<(LogPosition, ChainTip), LogPosition>,
-    /// How many plants were in reach when suffixes were last let settle, and when that was.
-    reach: (usize, u64),
-    unannounced: Vec<Offer>,
-    announce_ms: u64,
-    /// Those that only the relays have been told of, with when the others are to be.
-    relayed: VecDeque<(u64, Offer)>,
+    /// The plants that a suffix is to be offered to once this one has it.
+    duties: BTreeMap<ChainTip, Vec<Member>>,
     /// The latest seals of each writer that this plant and another are known to hold.
     safe: BTreeMap<WriterId, Vec<Tip>>,
+    swept_ms: u64,
 }
 
-impl Spread {
-    pub fn len(&self) -> usize {
-        self.spreading.len()
-    }
-
-    pub fn has(&self, writer: WriterId, tip: Tip) -> bool {
-        self.spreading.contains_key(&(writer, tip))
-    }
-
-    fn at(&self, start: LogPosition) -> impl Iterator<Item = ChainTip> {
-        let from = self.places.range((start, (WriterId([0; 32]), FIRST_TIP))..);
-        from.map_while(move |((place, tip), _)| (*place == start).then_some(*tip))
-    }
-
-    fn has_writer(&self, writer: WriterId) -> bool {
-        self.spreading.range((writer, FIRST_TIP)..=(writer, LAST_TIP)).next().is_some()
-    }
+fn unasked_bytes(suffix: &Verified) -> Option<bytes::Bytes> {
+    let size_bytes = suffix.size_bytes();
+    (size_bytes <= UNASKED_BYTES_MAX).then(|| suffix.spool().read(0, size_bytes as usize).ok()).flatten()
 }
 
 impl Exchange {
     /// The places in the log whose tablet runs a tick must not build on yet. The last is open-ended, since a commit
     /// that has not been looked at may be a large suffix.
     pub fn unsettled(&self) -> Vec<Range<LogPosition>> {
-        let places = self.spread.places.iter().map(|((start, _), end)| *start..*end);
-        let mut ranges: Vec<_> = places.chain([self.view.position()..LogPosition(u64::MAX)]).collect();
+        let mut ranges: Vec<_> = self.holders.ranges().chain([self.view.position()..LogPosition(u64::MAX)]).collect();
         ranges.dedup();
         ranges
     }
 
     /// Whether the suffix that starts at this place in the log is spreading.
     pub fn is_spreading(&self, start: LogPosition) -> bool {
-        self.spread.at(start).next().is_some()
+        self.holders.at(start).next().is_some()
     }
 
     pub(crate) fn begin_spread(&mut self, commit: &Commit) {
-        if self.role != Role::Plant {
-            return;
+        let Some(last) = commit.suffix.seals().last().filter(|_| self.role == Role::Plant) else { return };
+        if last.role == Role::Plant {
+            self.share.on_tick(last.writer == self.me, commit.new_entries);
         }
         let tablets = commit.suffix.seals().iter().filter(|seal| seal.role == Role::Tablet);
-        for (writer, tip) in tablets.map(|seal| (seal.writer, seal.tip)).collect::<BTreeMap<_, _>>() {
-            if commit.suffix.size_bytes() <= PUSH_BYTES_MAX && !self.spread.has_writer(writer) {
-                continue;
+        for tip in tablets.map(|seal| (seal.writer, seal.tip)).collect::<BTreeMap<_, _>>() {
+            if commit.suffix.size_bytes() > PUSH_BYTES_MAX || self.holders.has_writer(tip.0) {
+                self.holders.begin(tip, commit.range.clone(), self.now.steady_ms);
             }
-            let spreading = Spreading {
-                range: commit.range.clone(),
-                holders: self.pulls.holders((writer, tip)).iter().copied().collect(),
-                since_ms: self.now.steady_ms,
-                hurried_ms: None,
-                nearly_ms: None,
-                parts: Vec::new(),
-            };
-            self.spread.unannounced.push(announcement(&(writer, tip), &spreading, OfferKind::Announce));
-            if let Some(earlier) = self.spread.spreading.insert((writer, tip), spreading) {
-                self.spread.places.remove(&(earlier.range.start, (writer, tip)));
+            if let Some(targets) = self.spread.duties.remove(&tip) {
+                self.pass_along(Route { tip, from: self.start, targets, suffix: None }, false);
             }
-            self.spread.places.insert((commit.range.start, (writer, tip)), commit.range.end);
         }
     }
 
@@ -117,30 +76,52 @@ impl Exchange {
         if self.role == Role::Tablet {
             return self.pass_on(suffix);
         }
-        let parts = suffix.parts().map(str::to_owned).collect();
-        if let Some(spreading) = self.spread.spreading.get_mut(&(seal.writer, seal.tip)) {
-            spreading.parts = parts;
-            self.spread.announce_ms = self.spread.announce_ms.saturating_sub(ANNOUNCE_MS_MIN);
-            self.relay((seal.writer, seal.tip));
+        let (tip, parts) = ((seal.writer, seal.tip), suffix.parts().map(str::to_owned).collect());
+        if self.holders.is_spreading(tip) {
+            self.holders.set_parts(tip, parts);
+            self.start_route(tip, suffix);
         } else if seal.role == Role::Tablet && suffix.size_bytes() <= PUSH_BYTES_MAX {
             // The nearest plant's answer tells the tablet that two plants have it.
             let keeper = self.nearest_plants().first().copied().filter(|_| origin.link.is_some());
-            let others: Vec<_> = self.spread.mesh.iter().copied().filter(|id| Some(*id) != keeper).collect();
-            self.push(suffix, keeper.as_slice(), &others);
+            self.flood(suffix, keeper.as_slice());
             self.out.push_back(Output::Notice(Notice::Settled { start: None, parts }));
         }
     }
 
-    pub(crate) fn on_held_by_plant(&mut self, link: LinkId, writer: WriterId, tip: Tip) {
-        for (_, spreading) in
-            self.spread.spreading.range_mut((writer, FIRST_TIP)..=(writer, Tip { id: LAST_TIP.id, ..tip }))
-        {
-            spreading.holders.insert(link);
+    /// A plant says that it has a suffix that is, or was, spreading.
+    pub(crate) fn on_report(&mut self, link: LinkId, Offer { writer, tip, kind }: Offer) {
+        let (tip, now_ms) = ((writer, tip), self.now.steady_ms);
+        let is_here = self.view.holds_seal(writer, tip.1).unwrap_or(false);
+        match kind {
+            OfferKind::Covered => self.holders.on_covered(link, tip, is_here, now_ms),
+            _ if !is_here || self.holders.is_spreading(tip) => self.holders.on_announced(link, tip, now_ms),
+            _ => self.relay.tell(self.sites.tree(), link, Offer { writer, tip: tip.1, kind: OfferKind::Covered }),
         }
+    }
+
+    pub(crate) fn on_held_by_plant(&mut self, link: LinkId, writer: WriterId, tip: Tip) {
         self.note_shared(link, writer, tip);
         // Plants' ticks are too many to note unasked, and tablets carry them only from files.
         if self.view.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Tablet) {
             self.note_safe(link, writer, tip);
         }
+    }
+
+    pub(crate) fn advance_spread(&mut self) {
+        let now_ms = self.now.steady_ms;
+        if now_ms >= self.spread.swept_ms + SWEEP_MS {
+            self.spread.swept_ms = now_ms;
+            self.holders.sweep(now_ms);
+            self.spread.duties.retain(|(writer, _), _| self.pulls.is_coming(*writer));
+        }
+        for step in self.holders.take_steps(now_ms) {
+            match step {
+                Step::Tell(link, offer) => self.relay.tell(self.sites.tree(), link, offer),
+                Step::Settled(start, parts) => {
+                    self.out.push_back(Output::Notice(Notice::Settled { start: Some(start), parts }));
+                }
+            }
+        }
+        self.send_relayed();
     }
 }

@@ -33,7 +33,7 @@ impl Exchange {
             .nearest_plants()
             .first()
             .copied()
-            .filter(|_| by_tablet && !self.roots.contains(&writer) && !self.spread.has(writer, tip))
+            .filter(|_| by_tablet && !self.roots.contains(&writer) && !self.holders.is_spreading((writer, tip)))
         {
             self.send(link, &Message::Offers(vec![hand(writer, tip)]));
         }

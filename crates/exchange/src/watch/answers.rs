@@ -3,7 +3,6 @@
 use super::growing::Growing;
 use super::lists::Owner;
 use crate::message::{End, Staged, Token, TransferId};
-use crate::spacing::Work;
 use crate::{Class, Exchange, Introduced, LaneRequest, LinkId, Problem};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -96,17 +95,14 @@ impl Answers {
 
 impl Exchange {
     pub(crate) fn start_excerpts(&mut self) {
-        self.spacing.begin(Work::Answer);
         for many in [0, 1] {
             while self.watches.answers.making[many] < MAKING_MAX[many]
                 && self.watches.answers.sending[many].len() < SENDING_MAX[many]
             {
-                let may_start = |_: &mut _| many == 0 || self.spacing.may_start(Work::Answer, self.now.steady_ms);
-                let Some(mut request) = self.watches.answers.queues[many].pop_front_if(may_start) else { break };
+                let Some(mut request) = self.watches.answers.queues[many].pop_front() else { break };
                 // A few lanes have just been written, and other tablets will ask for them too.
                 if many == 1 {
                     request.snapshot = request.snapshot.for_one_pass();
-                    self.spacing.started(Work::Answer, request.lanes.len() as u64, self.now.steady_ms);
                 }
                 self.watches.answers.making[many] += 1;
                 let Request { owner, digest, token, .. } = request;
@@ -116,9 +112,7 @@ impl Exchange {
                 let making = Making { request, answer, many, step_lanes, introduced, is_sent: false };
                 self.watches.answers.between_steps[many].push_back(making);
             }
-            // Even a thread of low priority finishes its time slice first, so a busy plant keeps a core clear of them.
-            let steps_max = if many == 1 && self.spacing.is_busy { 1 } else { MAKING_MAX[many] };
-            while self.watches.answers.making[many] - self.watches.answers.between_steps[many].len() < steps_max
+            while self.watches.answers.making[many] - self.watches.answers.between_steps[many].len() < MAKING_MAX[many]
                 && let Some(making) = self.watches.answers.between_steps[many].pop_front()
             {
                 self.make_step(making);

@@ -37,7 +37,7 @@ impl Exchange {
         // A tablet is not told of a pack of its own that it has just offered.
         let mut sources = Vec::new();
         if let [seal] = commit.suffix.seals() {
-            let holders = self.pulls.holders((seal.writer, seal.tip)).iter().copied();
+            let holders = self.pulls.holders((seal.writer, seal.tip)).map(|(link, _)| link);
             sources.extend(holders.filter(|link| self.tablet_at(*link) == Some(seal.writer)));
         }
         self.watches.lists.mark(commit, &sources).into_iter().for_each(|link| self.send(link, &Message::Changed));

@@ -6,7 +6,6 @@ mod adopt;
 mod blocked;
 mod host;
 mod keepers;
-mod pace;
 mod plant;
 mod queue;
 mod revoked;
@@ -148,8 +147,6 @@ impl Core {
     /// Acts on all that happened since the last call. Call it after each batch of other calls, after recording patches
     /// or changing the work list, and at [`Core::wake_ms`].
     pub fn advance(&mut self) {
-        let (pace, now_ms) = (&self.plant.pace, self.now.steady_ms);
-        self.exchange.set_pace(pace.gap_ms(now_ms), pace.is_busy(now_ms));
         self.exchange.advance();
         self.take_from_exchange();
         if self.replica.role() == Role::Plant {

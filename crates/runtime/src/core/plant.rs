@@ -3,7 +3,6 @@
 use super::Core;
 use super::blocked::Blocked;
 use super::keepers::{Declaration, Keepers};
-use super::pace::Pace;
 use super::queue::{ORDERS_MAX, QUEUED_BYTES_MAX, Queue, Submitted};
 use super::start::Start;
 use crate::{Answer, Code, Decision, Error, Result, TickInput, TickOutput, WaitingOrder, Warmed};
@@ -20,11 +19,9 @@ const TICK_JOINS_MAX: usize = 1_000;
 /// Every plant checks a signature for every tick of every other, so ticks are spaced in proportion to the fleet. Plants
 /// out of reach count too, since they check them all later.
 const TICK_GAP_US_PER_PLANT: u64 = 1_000;
-const TICK_GAP_MS_MAX: u64 = 40;
+const TICK_GAP_MS_MAX: u64 = 10;
 /// This many orders are worth a signature, and do not wait out the gap.
 const TICK_WORTHY_ORDERS: usize = 16;
-/// In a fleet too small for this gap, a plant's keepers may all be busy, and none may put it off.
-const BUSY_GAP_MS_MIN: u64 = 20;
 /// Blocked orders that one tick judges again, so that they cannot make it long for the others.
 const TICK_REJUDGED_MAX: usize = 32;
 /// A blocked order is given up after so long.
@@ -53,7 +50,6 @@ pub(super) struct Plant {
     pub keepers: Keepers,
     pub start: Start,
     pub queue: Queue,
-    pub pace: Pace,
     blocked: Blocked,
     pub adoptions: VecDeque<super::adopt::Prepared>,
     ticking: bool,
@@ -89,20 +85,12 @@ impl Plant {
 
 /// What a tick was given, to make sense of its answers.
 struct Given {
-    started_ms: u64,
-    is_busy: bool,
     orders: Vec<Submitted>,
     unsettled: Vec<Range<LogPosition>>,
     keepers: Option<Declaration>,
 }
 
 impl Given {
-    /// When the middle one came, of the orders that have not had to wait for patches.
-    fn median_since_ms(&self) -> u64 {
-        let prompt: Vec<_> = self.orders.iter().filter(|submitted| !submitted.waited).collect();
-        prompt.get(prompt.len() / 2).map_or(self.started_ms, |submitted| submitted.since_ms)
-    }
-
     fn warmed(&self) -> Vec<Arc<Warmed>> {
         let mut warmed: Vec<_> = self.orders.iter().filter_map(|submitted| submitted.warmed.clone()).collect();
         warmed.dedup_by(|a, b| Arc::ptr_eq(a, b));
@@ -188,9 +176,7 @@ impl Core {
             std::iter::from_fn(|| plant.blocked.take_due(self.now.steady_ms)).take(TICK_REJUDGED_MAX).collect();
         due.into_iter().rev().for_each(|blocked| plant.queue.put_back(blocked));
         let (orders, joins) = plant.queue.take(TICK_ORDERS_MAX, TICK_JOINS_MAX, self.now.steady_ms);
-        let is_busy = orders.len() >= TICK_WORTHY_ORDERS && gap_ms >= BUSY_GAP_MS_MIN;
-        let given =
-            Given { started_ms: self.now.steady_ms, is_busy, orders, unsettled: self.exchange.unsettled(), keepers };
+        let given = Given { orders, unsettled: self.exchange.unsettled(), keepers };
         let input = TickInput {
             orders: given.orders.iter().map(|submitted| submitted.order.clone()).collect(),
             unsettled: given.unsettled.clone(),
@@ -242,10 +228,6 @@ impl Core {
     }
 
     fn on_tick(&mut self, given: Given, output: Result<TickOutput>) {
-        if !given.orders.is_empty() {
-            let now_ms = self.now.steady_ms;
-            self.plant.pace.on_tick(now_ms - given.started_ms, now_ms - given.median_since_ms(), given.is_busy, now_ms);
-        }
         self.end_tick(&output, given.keepers);
         self.exchange.witnesses_sealed();
         let answers = match output {

@@ -2,22 +2,24 @@
 
 mod cataloguer;
 pub(crate) mod pool;
+mod schedule;
+mod workers;
 
 use crate::core::{Adoption, Config, Core, OrderAnswer, Output, Reply, Status};
 use crate::{Code, Error, Recorded, Replica, Result, WaitingOrder};
 use bytes::Bytes;
 use cataloguer::Cataloguer;
 use parking_lot::{Mutex, RwLock};
-use pool::Pool;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
-use twinlaw_exchange::{Channel, Class, Command, Done, Imported, LinkId, Now, Synced, WorkList};
+use twinlaw_exchange::{Channel, Command, Done, Imported, LinkId, Now, Synced, WorkList};
 use twinlaw_history::{Enrolment, PhotoId, Role};
 use twinlaw_store::Spool;
+use workers::Workers;
 
 /// Inputs that are handled before the core acts on them, so that a flood cannot put off a tick.
 const BATCH_INPUTS: usize = 256;
@@ -210,12 +212,7 @@ struct Driver {
 
 impl Driver {
     fn run(mut self, receiver: &Receiver<Input>) {
-        let cores = std::thread::available_parallelism().map_or(2, usize::from);
-        // Urgent jobs mostly wait for the disk. The others yield the processor to them.
-        let mut urgent = Pool::new("urgent", 10, 0);
-        let mut commit = Pool::new("commit", 2, 0);
-        let mut bulk = Pool::new("bulk", cores.clamp(2, 8), 4);
-        let mut heavy = Pool::new("heavy", 4, 15);
+        let mut workers = Workers::new(self.core.replica().role() == Role::Plant);
         let mut first = None;
         loop {
             self.core.set_time(Now { steady_ms: self.started.elapsed().as_millis() as u64, wall_ms: wall_ms() });
@@ -235,17 +232,8 @@ impl Driver {
                     Output::Network(Command::Close(link)) => self.network.close(link),
                     Output::Committed => self.listeners.read().iter().for_each(|listener| listener()),
                     Output::Job(job) => {
-                        let pool = match job.class {
-                            Class::Urgent => &mut urgent,
-                            Class::Commit => &mut commit,
-                            Class::Hurried | Class::Bulk => &mut bulk,
-                            Class::Heavy => &mut heavy,
-                        };
                         let inputs = self.inputs.clone();
-                        pool.run(
-                            job.class == Class::Hurried,
-                            Box::new(move || _ = inputs.send(Input::Call((job.run)()))),
-                        );
+                        workers.run(job.class, Box::new(move || _ = inputs.send(Input::Call((job.run)()))));
                     }
                 }
             }

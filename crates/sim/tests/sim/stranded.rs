@@ -85,8 +85,10 @@ fn with_slow_cause() -> Fleet {
         let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(1_000).collect();
         world.record(tablet, &json!({"kind": "note", "part": "A", "text": text}).to_string()).unwrap();
     }
+    // North has noticed that it is alone, so the shift does not set out before the links are slow.
+    world.run_for(2_000);
     world.sync(tablet, north).unwrap();
-    world.run_for(3_000);
+    world.run_for(1_000);
     world.timing.bytes_per_ms = 10;
     world.heal();
     world.run_for(500);

@@ -13,13 +13,13 @@ fn a_broken_or_untimely_message_ends_only_its_own_link() {
     let (plant, tablet, rogue) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]), enrol(&site, "rogue"));
     let most_of_a_message = MESSAGE_BYTES_MAX - 100;
     for (bytes, says) in [
-        (Vec::new(), "not of protocol version 1"),
+        (Vec::new(), "not of protocol version 2"),
         (message(OFFERS, 1, |w| _ = w.array(1 << 60)), "more bytes"),
         ([message(OFFERS, 1, |w| _ = w.array(most_of_a_message)), vec![0; most_of_a_message]].concat(), "an array"),
         ([message(STATEMENT, 1, |_| {}), vec![0x81; most_of_a_message]].concat(), "an array of another length"),
         (message(99, 0, |_| {}), "a kind of message"),
         (hello(false), "one hello"),
-        (message(PUSH, 2, |w| _ = w.bytes(b"").bool(true)), "not for this kind of link"),
+        (message(KEEP, 1, |w| _ = w.bytes(b"")), "not for this kind of link"),
         (message(COMPARE, 2, |w| _ = w.bool(true).array(0)), "not for this kind of link"),
     ] {
         let mut peer = Peer::greeted(&rogue, &plant);

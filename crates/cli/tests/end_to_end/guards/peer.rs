@@ -19,7 +19,7 @@ pub const PING: u64 = 2;
 pub const PONG: u64 = 3;
 pub const COMPARE: u64 = 6;
 pub const OFFERS: u64 = 7;
-pub const PUSH: u64 = 8;
+pub const KEEP: u64 = 8;
 pub const OUTCOME: u64 = 10;
 pub const STATEMENT: u64 = 11;
 pub const WANT: u64 = 12;
@@ -51,14 +51,14 @@ pub fn message(kind: u64, fields: usize, write: impl FnOnce(&mut Writer<'_>)) ->
 /// With `whole`, it claims to hold the whole history.
 pub fn hello(whole: bool) -> Vec<u8> {
     message(HELLO, 2, |w| {
-        w.uint(1).array(6).uint(fastrand::u64(..)).put(&whole.then(made_up_id)).bool(false).uint(1).null().array(0);
+        w.uint(2).array(6).uint(fastrand::u64(..)).put(&whole.then(made_up_id)).bool(false).uint(1).null().array(0);
     })
 }
 
 pub fn hand_over(tips: &[(WriterId, Tip)]) -> Vec<u8> {
     message(OFFERS, 1, |w| {
         w.array(tips.len());
-        tips.iter().for_each(|(writer, tip)| _ = w.array(4).put(writer).put(tip).uint(0).array(1).uint(3));
+        tips.iter().for_each(|(writer, tip)| _ = w.array(3).put(writer).put(tip).array(1).uint(3));
     })
 }
 

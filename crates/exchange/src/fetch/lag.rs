@@ -47,7 +47,7 @@ impl Exchange {
     pub(crate) fn sweep_lag(&mut self) {
         let is_far = |id| self.links.get(id).is_some_and(|link| link.behind.is_streaming_far());
         let is_swamped = self.role == Role::Plant && self.held.in_memory() > LAG_TICKS;
-        if !is_swamped && !self.spread.mesh.iter().any(is_far) {
+        if !is_swamped && !self.mesh.iter().any(is_far) {
             return;
         }
         let is_new = !self.is_lagging();

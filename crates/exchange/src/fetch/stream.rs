@@ -10,16 +10,12 @@ use crate::{Exchange, LinkId, Problem};
 use std::collections::BTreeSet;
 use twinlaw_history::{Role, Tip, WriterId};
 
-/// The gap between comparisons.
-const PROBE_MS: u64 = 300;
 /// A comparison costs both ends about 200 bytes for each suffix that is still on its way, ahead of their ticks. So the
 /// gap is at least this for each of those.
 const PROBE_MS_PER_SUFFIX: u64 = 4;
 const PROBE_MS_MAX: u64 = 15_000;
-/// More than a split of some minutes leaves in the queue.
-const FLOOD_SUFFIXES: usize = 500;
-/// How long a tip that a later comparison found is given to arrive by itself, as a tick that is on its way will.
-const GRACE_MS: u64 = 250;
+/// More suffixes than this on their way are a flood.
+const FLOOD_SUFFIXES: usize = 64;
 const RECOMPARES_MAX: u32 = 3;
 const BACKOFF_MAX_MS: u64 = 30_000;
 
@@ -78,12 +74,17 @@ impl Exchange {
             {
                 continue;
             }
+            // In a flood, a shift that is not yet in the queue is on its route.
+            if !opening && self.is_flooded() && !self.is_plant(writer) {
+                self.want(id, (writer, tip), super::Haste::Spare);
+                continue;
+            }
             if opening && !self.owe(id, (writer, tip), false) {
                 return;
             }
             let Some(link) = self.links.get_mut(&id) else { return };
             if link.behind.tips.is_empty() && link.mesh && !opening && !lagging {
-                link.behind.due_ms = link.behind.due_ms.max(self.now.steady_ms + GRACE_MS);
+                link.behind.due_ms = link.behind.due_ms.max(self.now.steady_ms + self.config.tuning.grace_ms);
             }
             if opening || link.behind.tips.len() < 100_000 {
                 link.behind.tips.insert((writer, tip));
@@ -98,13 +99,13 @@ impl Exchange {
     }
 
     fn is_flooded(&self) -> bool {
-        self.pulls.len() > FLOOD_SUFFIXES
+        self.pulls.len() + self.holders.len() > FLOOD_SUFFIXES
     }
 
     pub(crate) fn on_compared(&mut self, id: LinkId, opening: bool) {
         self.links.entry(id).and_modify(|link| link.opening.comparing &= !opening);
         self.start_stream(id);
-        self.pulls.due = true;
+        self.pulls.stir();
         self.owed.stir(id);
     }
 
@@ -112,14 +113,19 @@ impl Exchange {
         let now_ms = self.now.steady_ms;
         let Some(link) = self.links.get(&id) else { return };
         let behind = &link.behind;
-        if link.opening.comparing || behind.streaming || behind.tips.is_empty() || now_ms < behind.due_ms {
-            self.pulls.due |= behind.tips.is_empty();
+        // What a comparison found is most likely among the ticks that have come and wait their turn.
+        let is_early = now_ms < behind.due_ms || (link.opening.level_sent && self.intake.is_behind());
+        if link.opening.comparing || behind.streaming || behind.tips.is_empty() || is_early {
+            if behind.tips.is_empty() {
+                self.pulls.stir();
+            }
             return;
         }
         let pulls = &self.pulls;
         // A plant's stream does not wait for a tablet's, which may be slow.
-        let comes_first = |by: &TransferId| !pulls.is_single(*by) && (!link.mesh || self.tablet_sending(*by).is_none());
-        if behind.tips.iter().any(|(writer, _)| pulls.claims.get(writer).is_some_and(comes_first)) {
+        let comes_first =
+            |by: TransferId| pulls.pull(by).is_none() && (!link.mesh || self.tablet_sending(by).is_none());
+        if behind.tips.iter().any(|(writer, _)| pulls.claim_of(*writer).is_some_and(comes_first)) {
             return;
         }
         let link = self.links.get_mut(&id).expect("it was just found");
@@ -141,9 +147,9 @@ impl Exchange {
         tips.retain(|(writer, _)| everything || !self.is_left_to_queue(*writer, thorough));
         let link = self.links.get_mut(&id).expect("it was just found");
         let behind = &mut link.behind;
-        self.pulls.due = true;
+        self.pulls.stir();
         if tips.is_empty() {
-            behind.due_ms = now_ms + if behind.tips.is_empty() { 0 } else { GRACE_MS };
+            behind.due_ms = now_ms + if behind.tips.is_empty() { 0 } else { self.config.tuning.grace_ms };
             return;
         }
         (behind.streaming, behind.is_far) = (true, is_far);
@@ -157,12 +163,12 @@ impl Exchange {
         let chains = writers.iter().map(|writer| (*writer, locator(*writer))).collect();
         let transfer =
             self.download(id, Want::Chains { chains, shelf: false }, Purpose::Stream { tips, everything, shelve });
-        self.pulls.claims.extend(writers.into_iter().map(|writer| (writer, transfer)));
+        self.pulls.claim(writers, transfer, None);
     }
 
     /// A stream has ended, and all that it brought has been dealt with.
     pub(crate) fn on_streamed(&mut self, id: LinkId, tips: Vec<ChainTip>, everything: bool, problem: Option<Problem>) {
-        self.pulls.due = true;
+        self.pulls.stir();
         let lacking: Vec<_> = tips.iter().copied().filter(|(writer, tip)| !self.holds(*writer, *tip)).collect();
         let Some(link) = self.links.get_mut(&id) else { return };
         let behind = &mut link.behind;
@@ -174,7 +180,8 @@ impl Exchange {
         if lacking.is_empty() {
             return self.start_stream(id);
         }
-        behind.due_ms = self.now.steady_ms + (GRACE_MS << (behind.failures - 1).min(10)).min(BACKOFF_MAX_MS);
+        behind.due_ms =
+            self.now.steady_ms + (self.config.tuning.grace_ms << (behind.failures - 1).min(10)).min(BACKOFF_MAX_MS);
         if everything && problem.is_none() && behind.failures <= RECOMPARES_MAX {
             // The peer's history moved during the comparison, so what it showed may rest on a chain that it did not.
             (behind.due_ms, link.opening.comparing) = (0, true);
@@ -191,6 +198,7 @@ impl Exchange {
     }
 
     pub(crate) fn sweep_streams(&mut self) {
+        self.pulls.stir();
         for id in self.link_ids(|link| !link.behind.tips.is_empty()) {
             self.start_stream(id);
         }
@@ -203,26 +211,34 @@ impl Exchange {
             self.owed.stir(id);
         }
         let now_ms = self.now.steady_ms;
-        if !self.is_whole() || now_ms < self.repair.looked_ms + PROBE_MS {
+        if !self.is_whole() || now_ms < self.repair.looked_ms + self.config.tuning.probe_ms {
             return;
         }
         self.repair.looked_ms = now_ms;
-        self.pulls.due = true;
         // A plant that lags gets ticks in no other way.
-        let under_way = if self.is_lagging() { 0 } else { (self.pulls.len() + self.spread.len()) as u64 };
+        let under_way = if self.is_lagging() { 0 } else { (self.pulls.len() + self.holders.len()) as u64 };
         if now_ms < self.repair.probed_ms + PROBE_MS_MAX.min(under_way * PROBE_MS_PER_SUFFIX) {
             return;
         }
         self.repair.probed_ms = now_ms;
-        // A plant leaves it to a tablet to keep asking, since it may have thousands of them.
-        let tablet = self.role == Role::Tablet;
-        let peers = self.link_ids(|link| {
-            let idle = link.greeted && !link.opening.comparing && !link.behind.streaming;
-            idle && link.peer_whole && !link.once && (tablet || link.mesh) && link.is_responsive(now_ms)
-        });
+        let peers = self.link_ids(|link| self.can_probe(link));
         self.repair.probes += 1;
         let fruitful = self.repair.fruitful.filter(|id| self.repair.probes.is_multiple_of(2) && peers.contains(id));
         if let Some(id) = fruitful.or_else(|| self.rng.choice(peers)) {
+            self.probe(id);
+        }
+    }
+
+    fn can_probe(&self, link: &Link) -> bool {
+        let idle = link.greeted && !link.opening.comparing && !link.behind.streaming;
+        // A plant leaves it to a tablet to keep asking, since it may have thousands of them.
+        let is_ours_to_ask = self.role == Role::Tablet || link.mesh;
+        idle && link.peer_whole && !link.once && is_ours_to_ask && link.is_responsive(self.now.steady_ms)
+    }
+
+    /// Starts a comparison, unless one is under way on this link.
+    pub(crate) fn probe(&mut self, id: LinkId) {
+        if self.links.get(&id).is_some_and(|link| self.can_probe(link)) {
             let hash = self.chains(|chains| chains.history_hash());
             self.send(id, &Message::Probe(hash));
         }

@@ -1,0 +1,191 @@
+//! The choice of which wanted suffix to fetch next, and from whom.
+
+use super::wants::{Haste, Holder, Pull};
+use crate::download::Purpose;
+use crate::intake::Source;
+use crate::message::{ChainTip, TransferId, Want};
+use crate::{Exchange, LinkId, Problem};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use twinlaw_history::{Role, Tip, WriterId};
+
+/// Hand-overs from one tablet at once.
+const PER_TABLET_MAX: usize = 16;
+/// A hand-over does not say how large it is. One that still waits for its sender after this long gives up its place to
+/// the next, and goes on as one of at most this many.
+const SLOW_MS: u64 = 1_000;
+const SLOW_MAX: usize = 256;
+/// Suffixes of one haste that one plant is asked for at once.
+const PER_LINK_MAX: usize = 8;
+/// How far down one line a node looks for a want whose holder is free.
+const LOOK_AHEAD: usize = 256;
+/// The latest of the suffixes held unadmitted that a locator names.
+const UNADMITTED_MAX: usize = 8;
+
+/// How many pulls may be under way at once. Each pool serves its own kinds, so that none starves another.
+const SLOTS: [usize; 4] = [64, 16, 48, 24];
+
+fn pool(haste: Haste) -> usize {
+    (haste as usize).min(SLOTS.len() - 1)
+}
+
+/// What the pulls that are under way take up.
+#[derive(Default)]
+struct Load {
+    pools: [usize; SLOTS.len()],
+    links: BTreeMap<(LinkId, Haste), usize>,
+    tablets: BTreeMap<WriterId, usize>,
+}
+
+impl Load {
+    fn add(&mut self, link: LinkId, tablet: Option<WriterId>, haste: Haste, takes_slot: bool) {
+        self.pools[pool(haste)] += usize::from(takes_slot);
+        *self.links.entry((link, haste)).or_default() += usize::from(!matches!(haste, Haste::Cause | Haste::Handed));
+        tablet.into_iter().for_each(|tablet| *self.tablets.entry(tablet).or_default() += 1);
+    }
+
+    fn has_slot(&self, haste: Haste) -> bool {
+        self.pools[pool(haste)] < SLOTS[pool(haste)]
+    }
+}
+
+impl Exchange {
+    /// The peer on `link` offers a suffix that this node lacks.
+    pub(crate) fn want(&mut self, link: LinkId, tip: ChainTip, haste: Haste) {
+        let (holder, now_ms) = (if haste == Haste::Spare { Holder::Has } else { Holder::Offers }, self.now.steady_ms);
+        let haste = if haste > Haste::Handed && self.holders.is_hurried(tip) { Haste::Awaited } else { haste };
+        let rank = match haste {
+            Haste::Spare => now_ms + self.config.tuning.spare_ms,
+            // So that the head of a long line has many holders.
+            Haste::Duty | Haste::Routed => self.rng.u64(..),
+            Haste::Cause | Haste::Awaited | Haste::Handed => now_ms,
+        };
+        self.pulls.want(tip, link, holder, haste, rank);
+    }
+
+    fn load(&self) -> Load {
+        let (mut load, mut slow) = (Load::default(), 0);
+        for (transfer, Pull { link, haste, began_ms }) in self.pulls.pulls() {
+            let tablet = self.tablet_at(link);
+            let is_slow = tablet.is_some()
+                && self.now.steady_ms >= began_ms + SLOW_MS
+                && self.intake.backlog_bytes(Source::Transfer(transfer)).is_none();
+            slow += usize::from(is_slow);
+            load.add(link, tablet, haste, !is_slow || slow > SLOW_MAX);
+        }
+        load
+    }
+
+    pub(crate) fn start_pulls(&mut self) {
+        if !self.pulls.take_stirred() {
+            return;
+        }
+        let mut load = self.load();
+        for haste in Haste::ALL {
+            let is_due = |(rank, _): &(u64, ChainTip)| haste != Haste::Spare || *rank <= self.now.steady_ms;
+            let ahead = if !load.has_slot(haste) {
+                0
+            } else if haste <= Haste::Handed {
+                usize::MAX
+            } else {
+                LOOK_AHEAD
+            };
+            for (_, tip) in Vec::from_iter(self.pulls.line(haste).take_while(is_due).take(ahead)) {
+                if !load.has_slot(haste) {
+                    break;
+                }
+                if let Some(link) = self.choose_holder(tip, haste, &load) {
+                    load.add(link, self.tablet_at(link), haste, true);
+                    self.pull(link, tip.0, haste);
+                }
+            }
+        }
+    }
+
+    fn choose_holder(&self, tip: ChainTip, haste: Haste, load: &Load) -> Option<LinkId> {
+        let claim = self.pulls.claim_of(tip.0).map(|transfer| self.tablet_sending(transfer));
+        if self.is_set_aside(tip.0) || claim.is_some_and(|sender| sender.is_none_or(|sender| sender == tip.0)) {
+            return None;
+        }
+        let has_choice = || self.pulls.offerers(tip.0).any(|(_, holder)| holder != Holder::Doubted);
+        let holders = self.pulls.holders(tip).filter(|(_, holder)| *holder != Holder::Doubted || !has_choice());
+        let usable = holders.filter_map(|(id, holder)| {
+            let (link, busy) = (self.links.get(&id)?, load.links.get(&(id, haste)).copied().unwrap_or(0));
+            // What a whole-history tablet hands over may rest on other history that only it has. That comes first.
+            let usable = link.is_responsive(self.now.steady_ms)
+                && (link.mesh || !(link.opening.comparing || link.behind.is_pending()))
+                // A tablet that is slow with another's chain must not keep a plant or the writer from sending it.
+                && (claim.is_none() || link.mesh || link.peer.id() == tip.0)
+                && load.tablets.get(&link.peer.id()).is_none_or(|count| *count < PER_TABLET_MAX);
+            // Only what is awaited leaves its route for a nearer holder, which is most often the hub.
+            let holder = if haste == Haste::Awaited { Holder::Offers } else { holder };
+            usable.then_some((holder, busy >= PER_LINK_MAX, link.pulse.round_trip_ms(), id))
+        });
+        usable.min().filter(|(_, is_full, ..)| !is_full).map(|(.., id)| id)
+    }
+
+    /// The peer on a link, if it is a tablet.
+    pub(crate) fn tablet_at(&self, link: LinkId) -> Option<WriterId> {
+        self.links.get(&link).map(|link| &link.peer).filter(|peer| peer.role() == Role::Tablet).map(|peer| peer.id())
+    }
+
+    pub(crate) fn tablet_sending(&self, transfer: TransferId) -> Option<WriterId> {
+        self.tablet_at(self.downloads.get(transfer)?.0)
+    }
+
+    fn pull(&mut self, link: LinkId, writer: WriterId, haste: Haste) {
+        let tips = self.pulls.tips_at(writer, link);
+        let shelve = self.links[&link].peer.role() == Role::Tablet || !self.is_whole() || writer == self.me;
+        // All else that comes from a plant is taken to be in its log.
+        let shelf = haste == Haste::Handed && (writer == self.me || !self.links[&link].mesh);
+        let want = Want::Chains { chains: vec![(writer, self.locator(writer, shelve))], shelf };
+        let transfer = self.download(link, want, Purpose::Chain { writer, tips, shelve });
+        self.pulls.claim([writer], transfer, Some(Pull { link, haste, began_ms: self.now.steady_ms }));
+    }
+
+    /// Takes a suffix that came unasked as if it had been pulled over `link`. False if there is no room for it.
+    pub(crate) fn take_unasked(&mut self, link: LinkId, (writer, tip): ChainTip, suffix: &Bytes) -> bool {
+        let (haste, mut spool) = (Haste::Routed, self.host.store().spool());
+        if self.pulls.claim_of(writer).is_some() || !self.load().has_slot(haste) || spool.append(suffix).is_err() {
+            return false;
+        }
+        let transfer = self.downloaded(link, Purpose::Chain { writer, tips: vec![tip], shelve: false }, spool);
+        self.pulls.claim([writer], transfer, Some(Pull { link, haste, began_ms: self.now.steady_ms }));
+        true
+    }
+
+    /// What this node has of a chain: in its log, and next after that among what it holds unadmitted. With
+    /// `durable`, what it holds only in memory is asked for again.
+    pub(crate) fn locator(&self, writer: WriterId, durable: bool) -> Vec<Tip> {
+        let mut locator = self.host.store().snapshot().locator(writer).unwrap_or_default();
+        // The root's chain is admitted and not carried, so a pack after a gap says nothing of those before it.
+        let unadmitted = if self.is_whole() || self.roots.contains(&writer) || self.held.has_writer(writer) {
+            self.gapless(writer, durable).tips().rev().take(UNADMITTED_MAX).collect()
+        } else {
+            let shelved = self.held.shelf().tips(Some(writer)).into_iter().map(|(_, tip)| tip);
+            self.held.shelf().released(writer).chain(shelved).rev().take(UNADMITTED_MAX).collect::<Vec<_>>()
+        };
+        locator.extend(unadmitted);
+        locator
+    }
+
+    /// A pull has ended, and all that it brought has been dealt with. `tips` are those that the peer had offered.
+    pub(crate) fn on_pulled(&mut self, link: LinkId, writer: WriterId, tips: Vec<Tip>, problem: Option<Problem>) {
+        if problem.is_none() {
+            self.note_unfilled(link, writer, &tips);
+        }
+        self.settle_owed(writer);
+        if matches!(problem, Some(Problem::Unreachable(_))) {
+            return;
+        }
+        for tip in tips {
+            let waits = self.held.missing(writer, tip).map(Problem::missing);
+            if self.outcome_of(writer, tip).is_some() || self.gapless(writer, false).contains(tip) {
+                self.pulls.forget(writer, |wanted| wanted == tip);
+            }
+            self.pulls.forget_holder((writer, tip), link);
+            let unsent = || Problem::deferred("the peer did not send what it offered");
+            self.fail_owed(link, (writer, tip), &problem.clone().or(waits).unwrap_or_else(unsent));
+        }
+    }
+}

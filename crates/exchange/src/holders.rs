@@ -1,0 +1,284 @@
+//! Knowing when a large suffix has reached every plant.
+//!
+//! Until then it is *spreading*. A tick that built on it would wait behind it at the other plants, and so would all
+//! the ticks after that one. A plant tells its neighbours in [the tree](Tree) once it *covers* the suffix: it has it,
+//! and so have all plants on its side of that edge. So a suffix costs each plant a few reports, in any size of fleet.
+
+use crate::LinkId;
+use crate::level::{FIRST_TIP, LAST_TIP};
+use crate::message::{ChainTip, Offer, OfferKind};
+use crate::sites::Tree;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use twinlaw_history::{Tip, WriterId};
+use twinlaw_store::LogPosition;
+
+/// An order stops waiting for a neighbour that has covered nothing at all for this long.
+const STALLED_MS: u64 = 5_000;
+/// When a neighbour is lost, suffixes that no order waits for go on spreading for this long for each of them, up to a
+/// limit. It may only have stalled, and would then get no tick until it had all of them.
+const PATIENCE_MS_PER_SUFFIX: u64 = 20;
+const PATIENCE_MS_MAX: u64 = 60_000;
+/// After this long, a suffix is settled whoever lacks it.
+const SPREAD_MS: u64 = 300_000;
+/// Suffixes that are only heard of. Past this, a neighbour reports again when this plant announces its own copy.
+const KNOWN_MAX: usize = 100_000;
+
+#[derive(Debug, Default)]
+struct Suffix {
+    /// Its place in this plant's log, once it is there.
+    range: Option<Range<LogPosition>>,
+    covered: Vec<LinkId>,
+    told: Vec<LinkId>,
+    since_ms: u64,
+    /// Since when an order, here or at another plant, has waited for it.
+    hurried_ms: Option<u64>,
+    /// Its parts, if a tablet handed it to this plant.
+    parts: Vec<String>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Step {
+    Tell(LinkId, Offer),
+    Settled(LogPosition, Vec<String>),
+}
+
+fn tell(link: LinkId, (writer, tip): ChainTip, kind: OfferKind) -> Step {
+    Step::Tell(link, Offer { writer, tip, kind })
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Holders {
+    suffixes: BTreeMap<ChainTip, Suffix>,
+    /// Those in the log, in its order. A suffix from a file may have several tablets' chains.
+    places: BTreeMap<(LogPosition, ChainTip), LogPosition>,
+    bytes: u64,
+    tree: Tree,
+    /// The neighbours that are waited for, and when each last covered anything.
+    awaited: BTreeMap<LinkId, u64>,
+    patient_until_ms: u64,
+    stirred: BTreeSet<ChainTip>,
+    steps: Vec<Step>,
+}
+
+fn size_bytes(range: &Range<LogPosition>) -> u64 {
+    range.end.0 - range.start.0
+}
+
+impl Holders {
+    /// How many suffixes are spreading.
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn is_spreading(&self, tip: ChainTip) -> bool {
+        self.suffixes.get(&tip).is_some_and(|suffix| suffix.range.is_some())
+    }
+
+    /// Whether any suffix of this chain is spreading, here or at a neighbour.
+    pub fn has_writer(&self, writer: WriterId) -> bool {
+        self.suffixes.range((writer, FIRST_TIP)..=(writer, LAST_TIP)).next().is_some()
+    }
+
+    pub fn is_hurried(&self, tip: ChainTip) -> bool {
+        self.suffixes.get(&tip).is_some_and(|suffix| suffix.hurried_ms.is_some())
+    }
+
+    /// The spreading suffixes that start at this place in the log.
+    pub fn at(&self, start: LogPosition) -> impl Iterator<Item = ChainTip> {
+        let from = self.places.range((start, (WriterId([0; 32]), FIRST_TIP))..);
+        from.map_while(move |((place, tip), _)| (*place == start).then_some(*tip))
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = Range<LogPosition>> {
+        self.places.iter().map(|((start, _), end)| *start..*end)
+    }
+
+    pub fn announcements(&self) -> impl Iterator<Item = Offer> {
+        self.places.keys().map(|(_, (writer, tip))| Offer { writer: *writer, tip: *tip, kind: OfferKind::Announce })
+    }
+
+    fn heard_of(&mut self, tip: ChainTip, now_ms: u64) -> Option<&mut Suffix> {
+        let has_room = self.suffixes.len() < KNOWN_MAX || self.suffixes.contains_key(&tip);
+        has_room.then(|| self.suffixes.entry(tip).or_insert_with(|| Suffix { since_ms: now_ms, ..Suffix::default() }))
+    }
+
+    fn unplace(&mut self, tip: ChainTip, range: &Range<LogPosition>) {
+        self.places.remove(&(range.start, tip));
+        self.bytes -= size_bytes(range);
+    }
+
+    /// A suffix has been committed here, and starts to spread.
+    pub fn begin(&mut self, tip: ChainTip, range: Range<LogPosition>, now_ms: u64) {
+        let suffix = self.suffixes.entry(tip).or_default();
+        suffix.since_ms = now_ms;
+        if let Some(earlier) = suffix.range.replace(range.clone()) {
+            self.unplace(tip, &earlier);
+        }
+        self.places.insert((range.start, tip), range.end);
+        self.bytes += size_bytes(&range);
+        self.steps.extend(self.tree.neighbours().map(|link| tell(link, tip, OfferKind::Announce)));
+        let earlier = self.suffixes.extract_if((tip.0, FIRST_TIP)..tip, |_, suffix| suffix.range.is_none());
+        earlier.for_each(drop);
+        self.stirred.insert(tip);
+    }
+
+    pub fn set_parts(&mut self, tip: ChainTip, parts: Vec<String>) {
+        self.suffixes.entry(tip).and_modify(|suffix| suffix.parts = parts);
+    }
+
+    /// A neighbour covers this suffix, and so each earlier one of its chain. `is_here` if it is in this plant's log.
+    pub fn on_covered(&mut self, link: LinkId, (writer, tip): ChainTip, is_here: bool, now_ms: u64) {
+        self.awaited.entry(link).and_modify(|covered_ms| *covered_ms = now_ms);
+        if !is_here {
+            self.heard_of((writer, tip), now_ms);
+        }
+        for (tip, suffix) in self.suffixes.range_mut((writer, FIRST_TIP)..=(writer, Tip { id: LAST_TIP.id, ..tip })) {
+            if !suffix.covered.contains(&link) {
+                suffix.covered.push(link);
+                self.stirred.insert(*tip);
+            }
+        }
+    }
+
+    /// A neighbour has announced a suffix that is not settled here. It may have had no room for an earlier report.
+    pub fn on_announced(&mut self, link: LinkId, tip: ChainTip, now_ms: u64) {
+        self.heard_of(tip, now_ms).into_iter().for_each(|suffix| suffix.told.retain(|told| *told != link));
+        self.stirred.insert(tip);
+    }
+
+    /// An order waits for this suffix. True if that is news.
+    pub fn hurry(&mut self, tip: ChainTip, now_ms: u64) -> bool {
+        self.stirred.insert(tip);
+        self.heard_of(tip, now_ms).filter(|it| it.hurried_ms.is_none()).map(|it| it.hurried_ms = Some(now_ms)).is_some()
+    }
+
+    /// `in_reach` tells the neighbours that can be waited for.
+    pub fn set_tree(&mut self, tree: &Tree, in_reach: impl Fn(LinkId) -> bool, now_ms: u64) {
+        let awaited: BTreeSet<_> = tree.neighbours().filter(|link| in_reach(*link)).collect();
+        if self.tree == *tree && awaited.iter().eq(self.awaited.keys()) {
+            return;
+        }
+        if self.awaited.keys().any(|link| !awaited.contains(link)) {
+            self.patient_until_ms = now_ms + (self.len() as u64 * PATIENCE_MS_PER_SUFFIX).min(PATIENCE_MS_MAX);
+        }
+        for link in tree.neighbours().filter(|link| !self.tree.has(*link)) {
+            let announcements = Vec::from_iter(self.announcements());
+            self.steps.extend(announcements.into_iter().map(|offer| Step::Tell(link, offer)));
+        }
+        self.awaited = awaited.into_iter().map(|link| (link, *self.awaited.get(&link).unwrap_or(&now_ms))).collect();
+        self.tree = tree.clone();
+        self.sweep(now_ms);
+    }
+
+    /// Looks at every suffix again, for what only the passing of time changes.
+    pub fn sweep(&mut self, now_ms: u64) {
+        self.suffixes.retain(|_, suffix| suffix.range.is_some() || now_ms < suffix.since_ms + SPREAD_MS);
+        self.stirred.extend(self.places.keys().map(|(_, tip)| *tip));
+    }
+
+    pub fn take_steps(&mut self, now_ms: u64) -> Vec<Step> {
+        while let Some(tip) = self.stirred.pop_first() {
+            self.advance(tip, now_ms);
+        }
+        std::mem::take(&mut self.steps)
+    }
+
+    fn advance(&mut self, tip: ChainTip, now_ms: u64) {
+        let Some(suffix) = self.suffixes.get_mut(&tip) else { return };
+        let Some(range) = suffix.range.clone() else { return };
+        let is_overdue = now_ms >= suffix.since_ms + SPREAD_MS;
+        let is_done = |link: &LinkId| {
+            let Some(covered_ms) = self.awaited.get(link) else { return true };
+            let has_stalled = suffix.hurried_ms.is_some_and(|ms| now_ms >= ms.max(*covered_ms) + STALLED_MS);
+            is_overdue || has_stalled || suffix.covered.contains(link)
+        };
+        let is_patient = now_ms < self.patient_until_ms && suffix.hurried_ms.is_none() && !is_overdue;
+        if is_patient || !self.tree.children.iter().all(is_done) {
+            return;
+        }
+        let is_settled = self.tree.above().all(|link| is_done(&link));
+        for link in self.tree.above().chain(self.tree.children.iter().copied().filter(|_| is_settled)) {
+            if !suffix.told.contains(&link) {
+                suffix.told.push(link);
+                self.steps.push(tell(link, tip, OfferKind::Covered));
+            }
+        }
+        if is_settled {
+            self.steps.push(Step::Settled(range.start, std::mem::take(&mut suffix.parts)));
+            self.suffixes.remove(&tip);
+            self.unplace(tip, &range);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sites::tests::fleet;
+
+    const TIP: ChainTip = (WriterId([1; 32]), FIRST_TIP);
+
+    fn holders(sizes: &[usize]) -> Vec<Holders> {
+        let in_tree = |sites: &crate::sites::Sites| {
+            let mut holders = Holders::default();
+            holders.set_tree(sites.tree(), |_| true, 0);
+            holders
+        };
+        fleet(sizes, &[]).0.iter().map(in_tree).collect()
+    }
+
+    fn admit(holders: &mut Holders) {
+        holders.begin(TIP, LogPosition(0)..LogPosition(9), 0);
+    }
+
+    /// Passes reports until there are none, and returns how many there were.
+    fn gossip(plants: &mut [Holders], now_ms: u64) -> usize {
+        let steps =
+            |(from, plant): (usize, &mut Holders)| plant.take_steps(now_ms).into_iter().map(move |it| (from, it));
+        let mut reports = 0;
+        for (from, step) in Vec::from_iter(plants.iter_mut().enumerate().flat_map(steps)) {
+            if let Step::Tell(LinkId(to), Offer { kind: OfferKind::Covered, .. }) = step {
+                plants[to as usize].on_covered(LinkId(from as u64), TIP, false, now_ms);
+                reports += 1;
+            }
+        }
+        if reports == 0 { 0 } else { reports + gossip(plants, now_ms) }
+    }
+
+    #[test]
+    fn a_suffix_settles_nowhere_until_the_last_plant_has_it_and_then_everywhere() {
+        for seed in 0..20 {
+            let (mut plants, mut order, mut reports) = (holders(&[5, 1, 20, 5]), Vec::from_iter(0..31), 0);
+            fastrand::Rng::with_seed(seed).shuffle(&mut order);
+            for (before, plant) in order.into_iter().enumerate() {
+                assert_eq!(plants.iter().map(Holders::len).sum::<usize>(), before, "seed {seed}");
+                admit(&mut plants[plant]);
+                reports += gossip(&mut plants, 0);
+            }
+            assert!(plants.iter().all(|plant| plant.len() == 0 && plant.bytes() == 0), "seed {seed}");
+            assert_eq!(reports, 2 * 27 + 4 * 3);
+        }
+    }
+
+    #[test]
+    fn a_stalled_plant_is_given_up_only_for_a_suffix_that_an_order_waits_for() {
+        let mut plants = holders(&[3, 3]);
+        plants[..5].iter_mut().for_each(admit);
+        let mut spreading_at = |now_ms, is_hurried| {
+            for plant in &mut plants {
+                _ = is_hurried && plant.hurry(TIP, now_ms);
+                plant.sweep(now_ms);
+            }
+            gossip(&mut plants, now_ms);
+            plants.iter().map(Holders::len).sum::<usize>()
+        };
+        assert_eq!(spreading_at(60_000, false), 5);
+        assert_eq!(spreading_at(60_000, true), 5);
+        assert_eq!(spreading_at(60_000 + STALLED_MS, false), 0);
+    }
+}

@@ -1,0 +1,75 @@
+//! Keeping this plant's place in the tree up to date, and watching the links that it depends on.
+
+use super::Link;
+use crate::message::Message;
+use crate::sites::{FAN_OUT, Place, Plant};
+use crate::{Exchange, LinkId};
+
+/// The gap between pings to a tablet.
+const TABLET_PING_MS: u64 = 4_000;
+/// How long a link may be quiet before a ping: to a plant that is near or in use, and to a neighbour in the tree that
+/// something has just been sent to.
+const WATCHED_QUIET_MS: u64 = 500;
+const RELAY_QUIET_MS: u64 = 150;
+/// Any other link to a plant may be quiet this long for each plant in the fleet.
+const IDLE_QUIET_MS_PER_PLANT: u64 = 40;
+/// Announcements in one message.
+const ANNOUNCED_MAX: usize = 10_000;
+
+impl Exchange {
+    pub(super) fn ping_quiet_links(&mut self) {
+        let (now_ms, tree) = (self.now.steady_ms, self.sites.tree());
+        let near = self.nearest_plants();
+        let near = &near[..near.len().min(FAN_OUT)];
+        let idle_ms = WATCHED_QUIET_MS.max(self.mesh.len() as u64 * IDLE_QUIET_MS_PER_PLANT);
+        let is_due = |id: &LinkId, Link { mesh, pulse, .. }: &Link| match (mesh, pulse.is_used(), tree.has(*id)) {
+            (false, ..) => now_ms >= pulse.pinged_ms() + TABLET_PING_MS,
+            (true, true, true) => pulse.is_ping_due(RELAY_QUIET_MS, now_ms),
+            (true, false, false) if !near.contains(id) => pulse.is_ping_due(idle_ms, now_ms),
+            (true, ..) => pulse.is_ping_due(WATCHED_QUIET_MS, now_ms),
+        };
+        let due = self.links.iter().filter(|(id, link)| link.spoke && is_due(id, link));
+        Vec::from_iter(due.map(|(id, _)| *id)).into_iter().for_each(|id| self.ping(id));
+    }
+
+    pub(crate) fn join_mesh(&mut self, id: LinkId) {
+        self.mesh.push(id);
+        self.send(id, &Message::Place(self.sites.place()));
+        // Ahead of the comparison, so that the peer does not put its missing ticks behind these in one stream.
+        for offers in Vec::from_iter(self.holders.announcements()).chunks(ANNOUNCED_MAX) {
+            self.send(id, &Message::Offers(offers.to_vec()));
+        }
+    }
+
+    pub(super) fn on_place(&mut self, id: LinkId, place: Place) {
+        let link = self.links.get_mut(&id).expect("the caller found the link");
+        link.peer_ready |= place.ready;
+        let was = link.place.replace(place);
+        // What a new child sends next is for this plant's whole tree.
+        let is_child = |place: Place| place.parent.is_none_or(|parent| parent == self.start);
+        self.is_place_stale |= is_child(place) || was.is_some_and(is_child);
+    }
+
+    pub(crate) fn update_place(&mut self) {
+        let (now_ms, was, old_tree) = (self.now.steady_ms, self.sites.place(), self.sites.tree().clone());
+        let doubt_ms = self.config.tuning.relay_doubt_ms;
+        let seen = |id: &LinkId| {
+            let Link { peer, peer_start, place, pulse, .. } = self.links.get(id)?;
+            let least_round_trip_ms = pulse.least_round_trip_ms().unwrap_or(u64::MAX);
+            let prompt = pulse.unanswered_ms(now_ms) < doubt_ms + pulse.round_trip_ms().unwrap_or(doubt_ms);
+            Some((*id, Plant { member: *peer_start, writer: peer.id(), place: (*place)?, least_round_trip_ms, prompt }))
+        };
+        let is_busy = self.share.is_busy(self.mesh.len(), now_ms);
+        self.sites.update(self.host.is_ready(), is_busy, self.mesh.iter().filter_map(seen));
+        self.is_place_stale = false;
+        let in_reach = |id| self.links.get(&id).is_some_and(|link| link.peer_ready && link.is_responsive(now_ms));
+        self.holders.set_tree(self.sites.tree(), in_reach, now_ms);
+        if self.sites.place() != was {
+            self.send_to_plants(&Message::Place(self.sites.place()));
+        }
+        // What the old neighbours had yet to pass on is lost.
+        for id in Vec::from_iter(self.sites.tree().above().filter(|id| !old_tree.has(*id))) {
+            self.probe(id);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Whether the other end of a link is alive, and how far away it is.
+//!
+//! A ping goes only when nothing has been heard for a while, and silence counts only from a ping. So a link that nobody
+//! uses can be left quiet for long, and a large fleet's heartbeats cost each plant no more than a small one's.
+
+/// The first pings measure the round trip, and go whether or not the link is quiet. After them, one goes this often.
+const FIRST_PINGS: u32 = 3;
+const FIRST_PINGS_MS: u64 = 500;
+const MEASURE_MS: u64 = 10_000;
+
+#[derive(Debug)]
+pub(crate) struct Pulse {
+    heard_ms: u64,
+    pinged_ms: u64,
+    /// When the oldest ping went of those since anything was heard.
+    asked_ms: Option<u64>,
+    pings: u32,
+    /// Something has been sent since anything was heard.
+    is_used: bool,
+    round_trip_ms: Option<u64>,
+    least_round_trip_ms: Option<u64>,
+}
+
+impl Pulse {
+    pub fn new(now_ms: u64) -> Pulse {
+        let (round_trip_ms, least_round_trip_ms) = (None, None);
+        Pulse {
+            heard_ms: now_ms,
+            pinged_ms: now_ms,
+            asked_ms: None,
+            pings: 0,
+            is_used: false,
+            round_trip_ms,
+            least_round_trip_ms,
+        }
+    }
+
+    pub fn heard_ms(&self) -> u64 {
+        self.heard_ms
+    }
+
+    pub fn pinged_ms(&self) -> u64 {
+        self.pinged_ms
+    }
+
+    pub fn round_trip_ms(&self) -> Option<u64> {
+        self.round_trip_ms
+    }
+
+    pub fn least_round_trip_ms(&self) -> Option<u64> {
+        self.least_round_trip_ms
+    }
+
+    pub fn is_used(&self) -> bool {
+        self.is_used
+    }
+
+    pub fn on_sent(&mut self) {
+        self.is_used = true;
+    }
+
+    pub fn on_heard(&mut self, now_ms: u64) {
+        (self.heard_ms, self.asked_ms, self.is_used) = (now_ms, None, false);
+    }
+
+    pub fn on_ping(&mut self, now_ms: u64) {
+        (self.pinged_ms, self.pings) = (now_ms, self.pings.saturating_add(1));
+        self.asked_ms.get_or_insert(now_ms);
+    }
+
+    /// Queues only ever add to a round trip, so a lower sample is believed at once and a higher one slowly.
+    pub fn on_pong(&mut self, sample_ms: u64) {
+        let smoothed = |old_ms: u64| sample_ms.min((old_ms * 15 + sample_ms) / 16);
+        self.round_trip_ms = Some(self.round_trip_ms.map_or(sample_ms, smoothed));
+        self.least_round_trip_ms = Some(self.least_round_trip_ms.map_or(sample_ms, |ms| ms.min(sample_ms)));
+    }
+
+    /// This process stood still for `gap_ms`, so the peer was not silent then.
+    pub fn on_pause(&mut self, gap_ms: u64, now_ms: u64) {
+        [&mut self.heard_ms].into_iter().chain(&mut self.asked_ms).for_each(|ms| *ms = (*ms + gap_ms).min(now_ms));
+    }
+
+    /// How long a ping has gone without any sign of life.
+    pub fn unanswered_ms(&self, now_ms: u64) -> u64 {
+        self.asked_ms.map_or(0, |asked_ms| now_ms - asked_ms)
+    }
+
+    /// `quiet_ms` is how long this link may be left without a sign of life.
+    pub fn is_ping_due(&self, quiet_ms: u64, now_ms: u64) -> bool {
+        let measure_ms = if self.pings < FIRST_PINGS { FIRST_PINGS_MS } else { MEASURE_MS };
+        now_ms >= self.pinged_ms + measure_ms || now_ms >= self.pinged_ms.max(self.heard_ms) + quiet_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silence_counts_from_the_first_ping_and_not_through_a_pause() {
+        let mut pulse = Pulse::new(0);
+        assert_eq!(pulse.unanswered_ms(5_000), 0);
+        pulse.on_ping(5_000);
+        pulse.on_ping(5_500);
+        assert_eq!(pulse.unanswered_ms(6_000), 1_000);
+        pulse.on_pause(9_000, 15_000);
+        assert_eq!(pulse.unanswered_ms(15_000), 1_000);
+        pulse.on_heard(15_000);
+        assert_eq!(pulse.unanswered_ms(20_000), 0);
+    }
+
+    #[test]
+    fn a_link_that_carries_traffic_is_pinged_only_to_measure_it() {
+        let mut pulse = Pulse::new(0);
+        for now_ms in (0..60_000).step_by(50) {
+            pulse.on_heard(now_ms);
+            if pulse.is_ping_due(500, now_ms) {
+                pulse.on_ping(now_ms);
+            }
+        }
+        assert_eq!(pulse.pings, FIRST_PINGS + 5);
+    }
+}

@@ -1,0 +1,268 @@
+//! Which plants share a site, and the tree along which small history travels.
+//!
+//! Nobody configures sites. Plants within a few milliseconds of each other rank themselves the same way. The first is
+//! the site's *hub*, and each of the others hangs under one of better rank. Hubs talk to each other directly. Each
+//! plant tells the rest of its own [`Place`], so the two ends of an edge agree on it even if their rankings differ.
+
+use crate::LinkId;
+use std::collections::BTreeMap;
+use twinlaw_history::{WriterId, cbor_struct};
+
+/// The longest round trip between two plants of one site.
+const NEAR_MS: u64 = 6;
+/// The most plants of its site that one plant passes history to.
+pub(crate) const FAN_OUT: usize = 7;
+
+/// Names one start of a plant, so that a clone or a restart is another member of the tree.
+pub(crate) type Member = u64;
+
+/// What a plant tells the others of itself.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Place {
+    /// The same for all plants of a site.
+    pub site: u64,
+    /// None at a hub.
+    pub parent: Option<Member>,
+    pub ready: bool,
+    /// It has far more orders than most plants, and is spared the work of passing history on.
+    pub busy: bool,
+}
+cbor_struct!(Place { site, parent, ready, busy });
+
+/// A plant as this one sees it.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Plant {
+    pub member: Member,
+    pub writer: WriterId,
+    pub place: Place,
+    pub least_round_trip_ms: u64,
+    /// It answers without delay.
+    pub prompt: bool,
+}
+
+impl Plant {
+    fn rank(&self) -> impl Ord + use<> {
+        (!self.place.ready, self.place.busy, self.writer, self.member)
+    }
+
+    fn can_relay(&self) -> bool {
+        self.prompt && self.place.ready
+    }
+}
+
+/// A plant's neighbours in the tree.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Tree {
+    pub parent: Option<LinkId>,
+    /// The other hubs, if this plant is one.
+    pub hubs: Vec<LinkId>,
+    pub children: Vec<LinkId>,
+}
+
+impl Tree {
+    /// The neighbours that lead out of this plant's own branch.
+    pub fn above(&self) -> impl Iterator<Item = LinkId> {
+        self.parent.into_iter().chain(self.hubs.iter().copied())
+    }
+
+    pub fn neighbours(&self) -> impl Iterator<Item = LinkId> {
+        self.above().chain(self.children.iter().copied())
+    }
+
+    pub fn has(&self, link: LinkId) -> bool {
+        self.neighbours().any(|neighbour| neighbour == link)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Sites {
+    me: Plant,
+    others: BTreeMap<Member, (LinkId, Plant)>,
+    tree: Tree,
+}
+
+fn mix(values: [u64; 3]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(values.map(u64::to_le_bytes).as_flattened())
+}
+
+fn label(writer: WriterId) -> u64 {
+    u64::from_be_bytes(*writer.0.first_chunk().expect("an id has 32 bytes"))
+}
+
+impl Sites {
+    pub fn new(writer: WriterId, member: Member) -> Sites {
+        let place = Place { site: label(writer), ..Place::default() };
+        let me = Plant { member, writer, place, least_round_trip_ms: 0, prompt: true };
+        Sites { me, others: BTreeMap::new(), tree: Tree::default() }
+    }
+
+    pub fn place(&self) -> Place {
+        self.me.place
+    }
+
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
+    pub fn link_to(&self, member: Member) -> Option<LinkId> {
+        self.others.get(&member).map(|(link, _)| *link)
+    }
+
+    /// The other plants that are ready and answer promptly.
+    pub fn in_reach(&self) -> impl Iterator<Item = (LinkId, &Plant)> {
+        self.others.values().filter(|(_, plant)| plant.can_relay()).map(|(link, plant)| (*link, plant))
+    }
+
+    /// Those of them at this site.
+    pub fn mates(&self) -> impl Iterator<Item = (LinkId, &Plant)> {
+        self.in_reach().filter(|(_, plant)| self.is_near(plant))
+    }
+
+    fn is_near(&self, plant: &Plant) -> bool {
+        plant.least_round_trip_ms <= NEAR_MS
+    }
+
+    pub fn update(&mut self, ready: bool, busy: bool, others: impl Iterator<Item = (LinkId, Plant)>) {
+        self.others = others.map(|(link, plant)| (plant.member, (link, plant))).collect();
+        (self.me.place.ready, self.me.place.busy) = (ready, busy);
+        let plants = || self.others.values().map(|(_, plant)| plant);
+        let site =
+            plants().filter(|plant| self.is_near(plant)).map(|plant| plant.writer).fold(self.me.writer, Ord::min);
+        let mut better: Vec<_> = self.mates().filter(|(_, mate)| mate.rank() < self.me.rank()).collect();
+        better.sort_by_key(|(_, mate)| mate.rank());
+        let parent = better.len().checked_sub(1).map(|before| better[before / FAN_OUT]);
+        let under = |parent: Option<Member>| {
+            self.others.values().filter(move |(_, plant)| plant.place.parent == parent).map(|(link, _)| *link)
+        };
+        let tree = Tree {
+            parent: parent.map(|(link, _)| link),
+            hubs: under(None).filter(|_| parent.is_none()).collect(),
+            children: under(Some(self.me.member)).collect(),
+        };
+        let parent = parent.map(|(_, plant)| plant.member);
+        (self.me.place.site, self.me.place.parent, self.tree) = (label(site), parent, tree);
+    }
+
+    /// The one of `plants` that deals with a site. With one `salt` it is always the same, so few long links are used.
+    fn gateway<'a>(plants: impl Iterator<Item = &'a Plant>, site: u64, salt: u64) -> Option<&'a Plant> {
+        plants.max_by_key(|plant| (!plant.place.busy, mix([label(plant.writer), site, salt]), plant.member))
+    }
+
+    /// Shares out the work of getting something to `targets`: whom to send it to, and whom each must pass it on to.
+    /// It crosses to each other site once. The plant where it `enters` the fleet shares those crossings with its mates.
+    pub fn delegate(&self, targets: &[Member], enters: bool, salt: u64) -> BTreeMap<LinkId, Vec<Member>> {
+        let known = targets.iter().filter_map(|member| self.others.get(member)).map(|(_, plant)| plant);
+        let (mut near, far): (Vec<&Plant>, Vec<_>) = known.filter(|it| it.can_relay()).partition(|it| self.is_near(it));
+        near.sort_by_key(|plant| (plant.place.busy, mix([plant.member, self.me.member, salt])));
+        let (heads, rest) = near.split_at(near.len().min(FAN_OUT));
+        let mut shares: BTreeMap<_, _> = heads.iter().map(|head| (head.member, Vec::new())).collect();
+        for (head, plant) in heads.iter().cycle().zip(rest) {
+            shares.entry(head.member).or_default().push(plant.member);
+        }
+        let mut sites = BTreeMap::<u64, Vec<&Plant>>::new();
+        far.into_iter().for_each(|plant| sites.entry(plant.place.site).or_default().push(plant));
+        for (site, plants) in sites {
+            let senders = heads.iter().copied().filter(|_| enters).chain([&self.me]);
+            let next = Self::gateway(senders, site, salt)
+                .filter(|sender| sender.member != self.me.member)
+                .or_else(|| Self::gateway(plants.iter().copied(), self.me.place.site, salt))
+                .expect("a site has a plant");
+            let others = plants.iter().map(|plant| plant.member).filter(|member| *member != next.member);
+            shares.entry(next.member).or_default().extend(others);
+        }
+        shares.into_iter().map(|(member, share)| (self.others[&member].0, share)).collect()
+    }
+}
+
+/// Whether a plant has far more orders than the others, judged from the ticks that it commits.
+#[derive(Debug, Default)]
+pub(crate) struct Share {
+    own_entries: u64,
+    other_entries: u64,
+    since_ms: u64,
+    busy_until_ms: u64,
+}
+
+impl Share {
+    const WINDOW_MS: u64 = 2_000;
+    /// A change of mind moves the tree, so it is slow.
+    const LINGER_MS: u64 = 30_000;
+    /// Fewer entries than this in a window are no load, and say little.
+    const ENTRIES_MIN: u64 = 200;
+    const TIMES_THE_MEAN: u64 = 3;
+
+    pub fn on_tick(&mut self, is_own: bool, entries: u64) {
+        *if is_own { &mut self.own_entries } else { &mut self.other_entries } += entries;
+    }
+
+    pub fn is_busy(&mut self, other_plants: usize, now_ms: u64) -> bool {
+        if now_ms >= self.since_ms + Self::WINDOW_MS {
+            let is_large = self.own_entries * other_plants as u64 > Self::TIMES_THE_MEAN * self.other_entries;
+            if is_large && self.own_entries >= Self::ENTRIES_MIN {
+                self.busy_until_ms = now_ms + Self::LINGER_MS;
+            }
+            (self.own_entries, self.other_entries, self.since_ms) = (0, 0, now_ms);
+        }
+        now_ms < self.busy_until_ms
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// Plants that have agreed on their places. Plant `n` is member `n`, at the end of link `n`, and plant 0 is busy.
+    pub(crate) fn fleet(sizes: &[usize], silent: &[usize]) -> (Vec<Sites>, Vec<usize>) {
+        let site_of: Vec<_> = sizes.iter().enumerate().flat_map(|(site, size)| vec![site; *size]).collect();
+        let new = |n| Sites::new(WriterId([n as u8; 32]), n as u64);
+        let mut plants: Vec<_> = (0..site_of.len()).map(new).collect();
+        for n in (0..3).flat_map(|_| 0..site_of.len()) {
+            let seen = |other: usize| Plant {
+                least_round_trip_ms: if site_of[other] == site_of[n] { 1 } else { 50 },
+                prompt: !silent.contains(&other),
+                ..plants[other].me
+            };
+            let others: Vec<_> =
+                (0..site_of.len()).filter(|it| *it != n).map(|it| (LinkId(it as u64), seen(it))).collect();
+            plants[n].update(true, n == 0, others.into_iter());
+        }
+        (plants, site_of)
+    }
+
+    #[test]
+    fn each_site_has_one_hub_that_is_neither_busy_nor_silent() {
+        let (plants, _) = fleet(&[5, 1, 60], &[1]);
+        let hubs = (0..plants.len()).filter(|n| *n != 1 && plants[*n].place().parent.is_none());
+        assert_eq!(Vec::from_iter(hubs), [2, 5, 6]);
+        assert!(plants.iter().all(|plant| plant.tree().children.len() <= FAN_OUT));
+    }
+
+    #[test]
+    fn what_is_delegated_reaches_each_plant_once_and_crosses_to_each_site_once() {
+        let (plants, site_of) = fleet(&[5, 1, 60, 5, 9], &[]);
+        for (origin, salt) in (0..plants.len()).flat_map(|origin| [(origin, 0), (origin, 7)]) {
+            let everyone = plants[origin].in_reach().map(|(_, plant)| plant.member).collect();
+            let (mut copies, mut crossings) = (vec![0; plants.len()], 0);
+            let mut duties: Vec<(usize, Vec<_>)> = vec![(origin, everyone)];
+            while let Some((plant, targets)) = duties.pop() {
+                copies[plant] += 1;
+                for (LinkId(next), share) in plants[plant].delegate(&targets, plant == origin, salt) {
+                    assert!(next != 0 || share.is_empty(), "the busy plant was given work");
+                    crossings += usize::from(site_of[plant] != site_of[next as usize]);
+                    duties.push((next as usize, share));
+                }
+            }
+            assert_eq!((copies, crossings), (vec![1; plants.len()], 4), "from {origin}");
+        }
+    }
+
+    #[test]
+    fn only_a_plant_with_several_times_the_mean_is_busy() {
+        for (own, others, is_busy) in [(3_200, 12_800, true), (330, 15_670, false), (20, 0, false)] {
+            let mut share = Share::default();
+            share.on_tick(true, own);
+            share.on_tick(false, others);
+            assert_eq!(share.is_busy(39, Share::WINDOW_MS), is_busy);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Routing a large suffix, such as a shift, from the plant where it enters the fleet.
+//!
+//! Each plant on the way is told whom to pass it on to. While little is spreading, the suffix goes with that word and
+//! is passed on before it is checked, so it reaches the farthest plant in one crossing. In a flood only the word goes:
+//! each plant fetches at its own pace, and offers the suffix onward once it has it.
+
+use super::unasked_bytes;
+use crate::fetch::Haste;
+use crate::message::{ChainTip, Message};
+use crate::sites::Member;
+use crate::{Exchange, LinkId};
+use bytes::Bytes;
+use std::cmp::Reverse;
+use twinlaw_history::cbor_struct;
+use twinlaw_store::Verified;
+
+/// With more than this spreading, some plant is not keeping up, and nothing is sent unasked.
+const FLOOD_BYTES: u64 = 32 << 20;
+
+#[derive(Debug, Clone)]
+pub(crate) struct Route {
+    pub tip: ChainTip,
+    /// A plant that has it in its log.
+    pub from: Member,
+    /// The plants that the receiver is to get it to.
+    pub targets: Vec<Member>,
+    pub suffix: Option<Bytes>,
+}
+cbor_struct!(Route { tip, from, targets, suffix });
+
+impl Exchange {
+    pub(super) fn start_route(&mut self, tip: ChainTip, suffix: &Verified) {
+        let targets = self.sites.in_reach().map(|(_, plant)| plant.member).collect();
+        let has_room = self.holders.bytes() <= FLOOD_BYTES && self.pulls.line(Haste::Routed).next().is_none();
+        let suffix = has_room.then(|| unasked_bytes(suffix)).flatten();
+        self.pass_along(Route { tip, from: self.start, targets, suffix }, true);
+    }
+
+    pub(super) fn pass_along(&mut self, route: Route, enters: bool) {
+        // A long link is quick only if it has lately carried much, so single shifts keep to a few. A flood needs all.
+        let salt = if route.suffix.is_some() { 0 } else { u64::from(route.tip.1.id.0[0]) };
+        let mut shares = Vec::from_iter(self.sites.delegate(&route.targets, enters, salt));
+        shares.sort_by_key(|(_, targets)| Reverse(targets.len()));
+        for (link, targets) in shares {
+            self.send(link, &Message::Route(Route { targets, suffix: route.suffix.clone(), ..route }));
+        }
+    }
+
+    pub(crate) fn on_route(&mut self, link: LinkId, route: Route) {
+        let (tip, is_here) = (route.tip, self.view.holds_seal(route.tip.0, route.tip.1).unwrap_or(false));
+        let holder = self.sites.link_to(route.from).filter(|_| !is_here);
+        if let Some(suffix) = route.suffix.clone() {
+            self.pass_along(route, false);
+            if let Some(holder) = holder
+                && !self.take_unasked(holder, tip, &suffix)
+            {
+                self.want(holder, tip, Haste::Spare);
+            }
+        } else if is_here {
+            self.pass_along(Route { from: self.start, ..route }, false);
+        } else if route.targets.is_empty() {
+            self.want(link, tip, Haste::Routed);
+        } else {
+            self.want(link, tip, Haste::Duty);
+            self.spread.duties.insert(tip, route.targets);
+        }
+    }
+}
