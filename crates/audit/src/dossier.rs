@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::entry::Plan;
 use twinlaw_history::{Enrolment, FleetId, Lane, PhotoId, PlanId, Position, ProofChecker, Run, WriterId};
-use twinlaw_laws::{Archive, Check, Rejudge};
+use twinlaw_laws::{Archive, Check, Laws, Rejudge};
 
 /// Each stretch holds states of its own, and more of them would gain little.
 const STRETCHES_MAX: usize = 4;
@@ -20,6 +20,8 @@ const STRETCH_ORDERS_LEAST: usize = 4096;
 pub struct Dossier {
     pub(crate) exporter: Enrolment,
     pub(crate) claim: Claim,
+    /// What its views are read by.
+    pub(crate) laws: Laws,
     pub(crate) contents: Contents,
     pub(crate) lanes: BTreeMap<String, ProvenLane>,
     pub(crate) sightings: Sightings,
@@ -56,6 +58,7 @@ impl Dossier {
         let is_fleet_pinned = fleet.is_some();
         let mut dossier = Dossier {
             exporter,
+            laws: claim.laws,
             claim,
             contents,
             lanes,
@@ -66,6 +69,11 @@ impl Dossier {
         };
         (dossier.true_receipts, dossier.unchecked) = dossier.judge_receipts()?;
         Ok(dossier)
+    }
+
+    /// Has its views read by `laws`, or with `None` by those that the export was made under.
+    pub fn read_by(self, laws: Option<Laws>) -> Dossier {
+        Dossier { laws: laws.unwrap_or(self.claim.laws), ..self }
     }
 
     /// Each stretch of the receipts is judged on a thread of its own, which first folds all that came before it.

@@ -5,12 +5,18 @@ use bytes::Bytes;
 use sha2::{Digest, Sha256};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Basis, Domain, Enrolment, Hash, Identity, Invalid, Role, cbor_struct, take_pack};
+use twinlaw_laws::Laws;
 
-const FIRST_LINE: &[u8] = b"twinlaw export 1\n";
+/// An export's version is the number of the laws that it is read by.
+fn first_line(laws: Laws) -> Vec<u8> {
+    format!("twinlaw export {laws}\n").into()
+}
 
 /// What an exporter puts its name to.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Claim {
+    /// What the export is to be read by.
+    pub laws: Laws,
     /// A claimed time, in milliseconds since 1970.
     pub at_ms: i64,
     pub part: String,
@@ -33,8 +39,10 @@ struct Body {
 cbor_struct!(Body { exporter, at_ms, part, basis, lanes, rest });
 
 impl Body {
-    fn id(&self) -> [u8; 32] {
-        Domain::Statement.hash(&self.to_cbor())
+    /// From version 2 on it covers the first line, so that nobody else can have the file read by earlier laws.
+    fn id(&self, laws: Laws) -> [u8; 32] {
+        let line = if laws == Laws::One { Vec::new() } else { first_line(laws) };
+        Domain::Statement.hash(&[line, self.to_cbor()].concat())
     }
 }
 
@@ -47,10 +55,10 @@ pub fn write_export(
 ) -> Result<Vec<u8>, Fault> {
     let sightings = section(&sightings.to_vec())?;
     let rest = Hash(Sha256::new_with_prefix(&sightings).chain_update(suffix).finalize().into());
-    let Claim { at_ms, part, basis, lanes } = claim;
+    let Claim { laws, at_ms, part, basis, lanes } = claim;
     let body = Body { exporter: exporter.enrolment().clone(), at_ms, part, basis, lanes, rest };
-    let signature = exporter.sign(&body.id());
-    let file = [FIRST_LINE, &section(&(body, signature))?, &sightings, suffix].concat();
+    let signature = exporter.sign(&body.id(laws));
+    let file = [&first_line(laws)[..], &section(&(body, signature))?, &sightings, suffix].concat();
     Fault::unless_within("the file's size in bytes", file.len() as u64, limits::FILE_BYTES)?;
     Ok(file)
 }
@@ -80,24 +88,24 @@ pub(crate) struct Sections {
 
 impl Sections {
     pub fn split(mut file: Bytes) -> Result<Sections, Fault> {
-        if !file.starts_with(FIRST_LINE) {
+        let Some(laws) = Laws::ALL.into_iter().find(|laws| file.starts_with(&first_line(*laws))) else {
             return Err(if file.starts_with(b"twinlaw export ") { Fault::UnknownVersion } else { Fault::NotAnExport });
-        }
+        };
         Fault::unless_within("the file's size in bytes", file.len() as u64, limits::FILE_BYTES)?;
-        let mut file = file.split_off(FIRST_LINE.len());
+        let mut file = file.split_off(first_line(laws).len());
         let (body, signature): (Body, [u8; 64]) = take_section(&mut file, Place::Statement)?;
-        check_statement(&body, &signature).map_err(|reason| Place::Statement.invalid(reason))?;
+        check_statement(laws, &body, &signature).map_err(|reason| Place::Statement.invalid(reason))?;
         let Body { exporter, at_ms, part, basis, lanes, rest } = body;
         let is_intact = Sha256::digest(&file) == rest.0;
         let sightings = take_section(&mut file, Place::Sightings)?;
-        Ok(Sections { exporter, claim: Claim { at_ms, part, basis, lanes }, sightings, suffix: file, is_intact })
+        Ok(Sections { exporter, claim: Claim { laws, at_ms, part, basis, lanes }, sightings, suffix: file, is_intact })
     }
 }
 
-fn check_statement(body: &Body, signature: &[u8; 64]) -> Result<(), Invalid> {
+fn check_statement(laws: Laws, body: &Body, signature: &[u8; 64]) -> Result<(), Invalid> {
     let Body { exporter, part, basis, lanes, .. } = body;
     exporter.check(exporter.fleet())?;
-    exporter.verify(&body.id(), signature, "the statement")?;
+    exporter.verify(&body.id(laws), signature, "the statement")?;
     if exporter.role() == Role::Root {
         return Err(Invalid::Role { role: Role::Root, what: "an export" });
     }

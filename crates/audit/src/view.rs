@@ -3,7 +3,7 @@ use crate::lanes::ProvenLane;
 use std::convert::Infallible;
 use std::sync::Arc;
 use twinlaw_history::{Basis, Lane, PlanId, Position};
-use twinlaw_laws::{Archive, State, Status};
+use twinlaw_laws::{Archive, Deep, Laws, State, Status};
 
 /// One of a dossier's lanes, replayed at a basis.
 pub struct View<'a> {
@@ -37,17 +37,19 @@ impl Dossier {
             Some(basis) => {
                 whole.lane.at(basis).map(|lane| (self.replay(&lane), Arc::new(lane))).map_err(NotInExport::Entry)?
             }
-            None => (self.whole_state(whole).clone(), whole.lane.clone()),
+            None => (self.whole_state(whole), whole.lane.clone()),
         };
         Ok(View { dossier: self, part, whole, state, lane })
     }
 
-    pub(crate) fn whole_state<'a>(&self, whole: &'a ProvenLane) -> &'a State {
-        whole.state.get_or_init(|| self.replay(&whole.lane))
+    pub(crate) fn whole_state(&self, whole: &ProvenLane) -> State {
+        whole.state.get_or_init(|| self.replay(&whole.lane)).clone().under(self.laws)
     }
 
     fn replay(&self, lane: &Lane) -> State {
-        twinlaw_laws::replay(lane, &|id: &PlanId| self.plan(id)).expect("each cited plan is in the file")
+        twinlaw_laws::replay(lane, &|id: &PlanId| self.plan(id))
+            .expect("each cited plan is in the file")
+            .under(self.laws)
     }
 }
 
@@ -58,15 +60,20 @@ impl View<'_> {
 
     /// Its components at any depth, as the exporter held them, worst first. Those not in the file have no status.
     pub fn components(&self) -> Vec<(Option<Status>, String)> {
-        let lookup = |part: &str| match part == self.part {
-            true => Ok::<_, Infallible>(Some(self.state.clone())),
-            false => Ok(self.dossier.view(part, None).ok().map(|component| component.state)),
-        };
-        let Ok(deep) = twinlaw_laws::deep(self.part, lookup);
-        let components = deep.parts.into_iter().filter(|(part, _)| part != self.part);
+        let components = self.deep(self.state.laws()).parts.into_iter().filter(|(part, _)| part != self.part);
         let mut components: Vec<_> = components.map(|(part, status)| (status, part)).collect();
         components.sort_by_key(|(status, _)| status.unwrap_or(Status::InWork));
         components
+    }
+
+    pub(crate) fn deep(&self, laws: Laws) -> Deep {
+        let lookup = |part: &str| {
+            let other = || self.dossier.lanes.get(part).map(|whole| self.dossier.whole_state(whole));
+            let state = if part == self.part { Some(self.state.clone()) } else { other() };
+            Ok::<_, Infallible>(state.map(|state| state.under(laws)))
+        };
+        let Ok(deep) = twinlaw_laws::deep(self.part, lookup);
+        deep
     }
 
     /// The exact bytes that any node gives at this basis.

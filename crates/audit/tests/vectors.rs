@@ -4,9 +4,13 @@ use bytes::Bytes;
 use include_dir::{Dir, include_dir};
 use twinlaw_audit::{Dossier, Fault};
 use twinlaw_history::FleetId;
+use twinlaw_laws::Laws;
 
 static VALID: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/valid");
 static INVALID: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/invalid");
+static VALID_2: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-2/valid");
+static INVALID_2: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-2/invalid");
+static OF_VERSION_1: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-2/of-version-1");
 
 fn names(folder: &'static Dir<'_>) -> Vec<&'static str> {
     folder.files().filter_map(|file| file.path().to_str()?.strip_suffix(".export")).collect()
@@ -19,24 +23,53 @@ fn contents(folder: &'static Dir<'_>, name: &str, extension: &str) -> Bytes {
 
 #[test]
 fn each_valid_export_gives_its_published_bytes() {
-    assert!(names(&VALID).len() >= 16);
-    for name in names(&VALID) {
-        let dossier =
-            Dossier::open(contents(&VALID, name, "export"), None).unwrap_or_else(|why| panic!("{name}: {why}"));
-        let view = dossier.as_exported();
-        let unchecked: String = dossier.unchecked().iter().map(|it| format!("{}\n", it.receipt.id)).collect();
-        assert_eq!(Bytes::from(view.reading()), contents(&VALID, name, "reading.json"), "{name}");
-        assert_eq!(Bytes::from_iter(view.trail().flatten()), contents(&VALID, name, "trail.jsonl"), "{name}");
-        assert_eq!(Bytes::from(unchecked), contents(&VALID, name, "unchecked.txt"), "{name}");
+    for (folder, other_readings, least) in [(&VALID, &OF_VERSION_1, 16), (&VALID_2, &VALID_2, 13)] {
+        assert!(names(folder).len() >= least);
+        for name in names(folder) {
+            let dossier =
+                Dossier::open(contents(folder, name, "export"), None).unwrap_or_else(|why| panic!("{name}: {why}"));
+            let view = dossier.as_exported();
+            let unchecked: String = dossier.unchecked().iter().map(|it| format!("{}\n", it.receipt.id)).collect();
+            assert_eq!(Bytes::from(view.reading()), contents(folder, name, "reading.json"), "{name}");
+            assert_eq!(Bytes::from_iter(view.trail().flatten()), contents(folder, name, "trail.jsonl"), "{name}");
+            assert_eq!(Bytes::from(unchecked), contents(folder, name, "unchecked.txt"), "{name}");
+            let other = if dossier.claim().laws == Laws::One { Laws::Two } else { Laws::One };
+            let reading = dossier.read_by(Some(other)).as_exported().reading();
+            assert_eq!(Bytes::from(reading), contents(other_readings, name, &format!("laws-{other}.json")), "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_replay_remarks_on_what_laws_2_read_worse_and_on_a_piece() {
+    let open = |name, laws| Dossier::open(contents(&VALID_2, name, "export"), None).unwrap().read_by(laws);
+    let summary = |name, laws| open(name, laws).as_exported().summary();
+    assert!(summary("bare-value-before-the-upgrade", None).contains("By laws 2, the part reads worse: escape."));
+    assert!(
+        summary("longer-cycle", Some(Laws::One)).contains("By laws 2, its component \"B\" reads worse: contested.")
+    );
+    assert!(!summary("released", Some(Laws::One)).contains("worse"));
+    assert!(summary("grounds", None).contains("a piece of a lost shift or order, in 1 run"));
+    for (name, said) in
+        [("grounds", "Pieces of a lost"), ("voided-samples", "sample \"2\""), ("late-value", "nothing judges")]
+    {
+        assert!(open(name, None).as_exported().why().contains(said), "{name}");
     }
 }
 
 #[test]
 fn each_invalid_export_is_refused_for_its_published_reason() {
-    assert!(names(&INVALID).len() >= 50);
-    for name in names(&INVALID) {
-        let Err(fault) = Dossier::open(contents(&INVALID, name, "export"), None) else { panic!("{name} passed") };
-        assert_eq!(Bytes::from(format!("{fault}\n")), contents(&INVALID, name, "fault.txt"), "{name}");
+    for (folder, least) in [(&INVALID, 50), (&INVALID_2, 5)] {
+        assert!(names(folder).len() >= least);
+        for name in names(folder) {
+            let Err(fault) = Dossier::open(contents(folder, name, "export"), None) else { panic!("{name} passed") };
+            // That file's first line says version 2, which was unknown when it was published and which it did not sign.
+            let reason = match name == "later-version" {
+                true => "the statement: the signature on the statement is not valid in this fleet\n".into(),
+                false => contents(folder, name, "fault.txt"),
+            };
+            assert_eq!(Bytes::from(format!("{fault}\n")), reason, "{name}");
+        }
     }
 }
 

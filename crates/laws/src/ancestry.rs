@@ -35,7 +35,18 @@ fn has_effect(run: &Run) -> bool {
     run.summary().law == Law::Merge || order_of(run).is_some_and(|(_, receipt)| receipt.rejection.is_none())
 }
 
-pub(crate) enum Difference<'a> {
+/// What is under `new` and not under `old`, in a causal order. `None` unless `old` is under `new`, and both are held.
+pub(crate) fn gained<'a>(lane: &'a Lane, new: &Basis, old: &Basis) -> Option<Vec<(&'a Run, Range<u32>)>> {
+    let gained = differences(lane, new, old)?.map(|difference| match difference {
+        Difference::Gained(run, range) => Some((run, range)),
+        Difference::Lost => None,
+    });
+    let mut gained = gained.collect::<Option<Vec<_>>>()?;
+    gained.reverse();
+    Some(gained)
+}
+
+enum Difference<'a> {
     /// Entries of a run that are under the new basis alone.
     Gained(&'a Run, Range<u32>),
     /// Some entries are under the old basis alone.
@@ -43,11 +54,7 @@ pub(crate) enum Difference<'a> {
 }
 
 /// What differs between two bases, descendants first. `None` if the lane lacks an entry of either.
-pub(crate) fn differences<'a>(
-    lane: &'a Lane,
-    new: &Basis,
-    old: &Basis,
-) -> Option<impl Iterator<Item = Difference<'a>>> {
+fn differences<'a>(lane: &'a Lane, new: &Basis, old: &Basis) -> Option<impl Iterator<Item = Difference<'a>>> {
     let mut walk = Walk { lane, reached: BTreeMap::new(), differing: 0 };
     for (side, basis) in [new, old].into_iter().enumerate() {
         for position in basis.positions() {

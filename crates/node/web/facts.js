@@ -22,6 +22,7 @@ const STATUSES = new Map([
 const SETTLED_BY = new Map([
   ["revision", "A new revision"],
   ["installation", "An install, or a removal from the wrong assembly"],
+  ["cycle", "A removal of one part from the other"],
   ["release", "A change, and then a new release"],
   ["disposition", "A new disposition"],
 ]);

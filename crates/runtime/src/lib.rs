@@ -23,3 +23,4 @@ pub use tablet::{RECORD_BYTES_MAX, Recorded, WORK_LIST_PARTS_MAX};
 pub use twinlaw_exchange::{
     Admit, Channel, Commit, Deferred, Imported, LaneRequest, LinkId, MESSAGE_BYTES_MAX, Synced, WorkList,
 };
+pub use twinlaw_laws::Laws;

@@ -72,8 +72,9 @@ class Client:
     def sync(self, peer: str | None = None) -> Synced:
         return cast(Synced, self._json("POST", "/v1/sync", _given(peer=peer)))
 
-    def reading(self, part: str, *, basis: str | None = None, wait_ms: int = 0) -> Reading:
-        return cast(Reading, self._json("POST", "/v1/reading", _given(part=part, basis=basis, wait_ms=wait_ms)))
+    def reading(self, part: str, *, basis: str | None = None, wait_ms: int = 0, laws: int | None = None) -> Reading:
+        asked = _given(part=part, basis=basis, wait_ms=wait_ms, laws=laws)
+        return cast(Reading, self._json("POST", "/v1/reading", asked))
 
     def trail(self, part: str, *, basis: str | None = None) -> list[dict[str, Any]]:
         lines = self.call("POST", "/v1/trail", json.dumps(_given(part=part, basis=basis)).encode())

@@ -13,7 +13,7 @@ class Attachment(TypedDict):
 
 
 class Patch(TypedDict, total=False):
-    """Each kind takes only its own fields, and the node refuses any other."""
+    """Each kind takes only its own fields. All but `recall` and `end-recall` need a `part`."""
 
     kind: Required[Literal["measure", "flag", "note", "tag", "untag", "count", "correct"]]
     part: Required[str]
@@ -52,8 +52,11 @@ class Characteristic(TypedDict, total=False):
 class Step(TypedDict, total=False):
     """Each kind takes only its own fields, and the node refuses any other."""
 
-    kind: Required[Literal["revise", "hold", "lift", "dispose", "void", "release", "install", "remove"]]
-    part: Required[str]
+    kind: Required[
+        Literal["revise", "hold", "lift", "dispose", "void", "release", "install", "remove"]
+        | Literal["clear", "recall", "end-recall"]
+    ]
+    part: str
     expect: str
     revision: str
     characteristics: list[Characteristic]
@@ -66,6 +69,7 @@ class Step(TypedDict, total=False):
     gauge: str
     certificate: str
     assembly: str
+    suffix: str
 
 
 class Recorded(TypedDict):
@@ -106,6 +110,11 @@ class Measured(TypedDict):
     unit: str | None
     min: str | None
     max: str | None
+    lower: NotRequired[str | None]
+    upper: NotRequired[str | None]
+    sample: NotRequired[str | None]
+    failing: NotRequired[int]
+    result: NotRequired[Literal["pass", "fail", "unjudged", "reference"]]
 
 
 class Finding(TypedDict):
@@ -117,6 +126,9 @@ class Finding(TypedDict):
     code: NotRequired[str]
     text: NotRequired[str]
     ref: NotRequired[str]
+    lower: NotRequired[str]
+    upper: NotRequired[str]
+    breaks: NotRequired[list[dict[str, str]]]
 
 
 class Hold(TypedDict):
@@ -150,6 +162,13 @@ class Reading(TypedDict):
     counters: dict[str, str]
     installed_in: list[str]
     components: list[str]
+    scrapped_findings: NotRequired[list[Finding]]
+    unjudged: NotRequired[list[str]]
+    voided: NotRequired[dict[str, dict[str, Any]]]
+    voided_gauges: NotRequired[list[dict[str, Any]]]
+    pieces: NotRequired[list[dict[str, str]]]
+    cleared: NotRequired[list[str]]
+    recalls: NotRequired[list[dict[str, Any]]]
 
 
 class Change(TypedDict):

@@ -66,7 +66,7 @@ fn with_frame(draft: &Draft, item: &[u8], raw_len: u64, stored: &[u8]) -> Vec<u8
     draft.sign_over(&[&draft.suffix()[..], &(pack.len() as u32).to_be_bytes(), &pack].concat())
 }
 
-fn with_item(draft: &Draft, item: &[u8]) -> Vec<u8> {
+pub fn with_item(draft: &Draft, item: &[u8]) -> Vec<u8> {
     with_frame(draft, item, item.len() as u64, item)
 }
 

@@ -4,6 +4,7 @@
 //!   build must open what an earlier one wrote.
 //! - `random FOLDER FIRST_SEED COUNT` writes `SEED.export` for seeded random histories. A few are invalid.
 
+mod corrected;
 mod draft;
 mod invalid;
 mod random;
@@ -13,6 +14,7 @@ mod world;
 use std::path::Path;
 use std::{fs, io};
 use twinlaw_audit::Dossier;
+use twinlaw_laws::Laws;
 
 fn main() -> io::Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -28,8 +30,35 @@ fn main() -> io::Result<()> {
     }
 }
 
+type Files = Vec<(&'static str, Vec<u8>)>;
+
 fn write_vectors(folder: &Path) -> io::Result<()> {
-    for (name, file) in valid::all() {
+    write_set(folder, valid::all(), invalid::all())?;
+    write_set(&folder.join("laws-2"), corrected::valid(), corrected::invalid())?;
+    write_other_readings(&folder.join("valid"), &folder.join("laws-2/of-version-1"))?;
+    write_other_readings(&folder.join("laws-2/valid"), &folder.join("laws-2/valid"))
+}
+
+/// What each export in `exports` reads as by the laws that it was not made under.
+fn write_other_readings(exports: &Path, readings: &Path) -> io::Result<()> {
+    fs::create_dir_all(readings)?;
+    for entry in fs::read_dir(exports)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "export") {
+            let dossier = Dossier::open(fs::read(&path)?.into(), None).map_err(io::Error::other)?;
+            let other = if dossier.claim().laws == Laws::One { Laws::Two } else { Laws::One };
+            let path =
+                readings.join(path.file_name().expect("it is a file")).with_extension(format!("laws-{other}.json"));
+            if !path.exists() {
+                fs::write(path, dossier.read_by(Some(other)).as_exported().reading())?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn write_set(folder: &Path, valid: Files, invalid: Files) -> io::Result<()> {
+    for (name, file) in valid {
         let dossier = Dossier::open(file.clone().into(), None).unwrap_or_else(|fault| panic!("{name}: {fault}"));
         let view = dossier.as_exported();
         let unchecked = dossier.unchecked().iter().flat_map(|it| format!("{}\n", it.receipt.id).into_bytes());
@@ -41,7 +70,7 @@ fn write_vectors(folder: &Path) -> io::Result<()> {
         ];
         write(&folder.join("valid").join(name), files)?;
     }
-    for (name, file) in invalid::all() {
+    for (name, file) in invalid {
         let Err(fault) = Dossier::open(file.clone().into(), None) else { panic!("{name} is valid") };
         write(&folder.join("invalid").join(name), [("export", file), ("fault.txt", format!("{fault}\n").into())])?;
     }

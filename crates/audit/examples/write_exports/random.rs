@@ -4,7 +4,9 @@ use crate::valid::{measure, note};
 use crate::world::*;
 use fastrand::Rng;
 use serde_json::{Value, json};
+use twinlaw_history::entry::Action;
 use twinlaw_history::{Basis, Position, WriterId};
+use twinlaw_laws::{Laws, Order, RECALLS};
 
 const PARTS: [&str; 4] = ["A", "B", "C", "D"];
 const PLANTS: [&str; 2] = [NORTH, SOUTH];
@@ -33,7 +35,11 @@ pub fn export(seed: u64) -> (Vec<u8>, bool) {
         let revise = story.revise(part);
         story.world.order(NORTH, &format!("plan-{part}"), &[revise]);
     }
-    for _ in 0..story.rng.usize(20..120) {
+    // A fleet is upgraded after its plans were written, midway, or never.
+    let length = story.rng.usize(20..120);
+    let upgrade = story.pick(&[0, 0, length / 2, length]);
+    for done in 0..length {
+        story.world.laws = if done < upgrade { Laws::One } else { Laws::Two };
         story.go_on(seed % 10 == 9);
     }
     (story.finish(), story.has_lied)
@@ -64,7 +70,7 @@ impl Story {
 
     fn go_on(&mut self, may_lie: bool) {
         let (part, plant, tablet) = (self.pick(self.parts), self.pick(&PLANTS), self.pick(&TABLETS));
-        match self.rng.u32(..40) {
+        match self.rng.u32(..44) {
             0..10 => {
                 let patches: Vec<_> = (0..self.rng.usize(1..5)).map(|_| self.patch(tablet, part)).collect();
                 self.world.record(tablet, part, &patches);
@@ -83,8 +89,33 @@ impl Story {
                 self.world.revoke(tablet, last);
                 self.revoked.push(self.world.identity(tablet).id());
             }
+            40.. if self.world.laws > Laws::One => self.use_schema_2(plant, part),
             _ => self.world.join(plant, part),
         }
+    }
+
+    fn use_schema_2(&mut self, plant: &str, part: &str) {
+        let (key, lane) = (format!("new-{}", self.world.now_ms), self.world.lane(plant, part));
+        let (recalls, state) = (self.world.state(&self.world.lane(plant, RECALLS)), self.world.state(&lane));
+        let owed = recalls.recalls().find_map(|recall| recall.void_owed(&state));
+        let piece = lane.runs().last().filter(|_| self.one_in(8)).map(|held| &held.run);
+        let piece =
+            piece.map(|run| Action::Piece { writer: run.writer(), runs: vec![run.last().id], text: "lost".into() });
+        let order = match owed.or(piece) {
+            Some(action) => Order::of_a_plant(key, part, action),
+            None => {
+                let step = self.pick(&[
+                    json!({"kind": "clear", "part": part, "suffix": "0".repeat(64), "text": "unreadable"}),
+                    json!({"kind": "recall", "gauge": "G-4", "text": "drift"}),
+                    json!({"kind": "end-recall", "gauge": "G-4", "text": "calibrated"}),
+                    json!({"kind": "release", "part": part}),
+                ]);
+                let order = json!({"key": key, "by": "quality-4", "steps": [step], "allow_stale": self.rng.bool()});
+                Order::parse(order.to_string().as_bytes()).unwrap()
+            }
+        };
+        let judgement = self.world.decide(plant, &order);
+        self.world.commit(plant, judgement);
     }
 
     /// A tablet seals a run that a plant takes, and then a prefix or a twin of it from a backup.
@@ -143,6 +174,7 @@ impl Story {
             _ => {
                 let fields = json!({"gauge": "G-4", "sample": "2", "verdict": verdict, "lower": "1", "upper": "2"});
                 let patch = self.maybe(measure(characteristic, value), 4, fields);
+                let patch = self.maybe(patch, 8, json!({"at": "2020-12-01T08:00:00Z", "sample": "3"}));
                 self.maybe(patch, 500 / self.trouble, json!({"unit": "in", "characteristic": "unplanned"}))
             }
         }
@@ -225,7 +257,7 @@ impl Story {
             }
         }
         let mut parts: Vec<_> =
-            PARTS.into_iter().filter(|part| self.world.lane(exporter, part).entries() > 0).collect();
+            PARTS.into_iter().chain([RECALLS]).filter(|part| self.world.lane(exporter, part).entries() > 0).collect();
         self.rng.shuffle(&mut parts);
         if self.one_in(5) {
             parts.truncate(self.rng.usize(1..=parts.len()));
@@ -255,7 +287,8 @@ fn honest_histories_pass_and_can_be_explained_and_lies_are_caught() {
         for report in [view.why(), view.summary(), latest.difference_from(&view)] {
             assert!(report.contains(&format!("reads {}", view.status())), "seed {seed}");
         }
-        assert!(has_lied || dossier.claim().lanes.len() < PARTS.len() || dossier.unchecked().is_empty(), "seed {seed}");
+        let parts = dossier.claim().lanes.iter().filter(|(part, _)| part != RECALLS);
+        assert!(has_lied || parts.count() < PARTS.len() || dossier.unchecked().is_empty(), "seed {seed}");
         statuses.insert(view.status());
     }
     assert!(caught > 0 && statuses.len() == twinlaw_laws::Status::ALL.len(), "{caught} {statuses:?}");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use twinlaw_audit::Sighting;
 use twinlaw_history::entry::{Entry, Plan, Time};
 use twinlaw_history::*;
-use twinlaw_laws::{Judgement, Lanes, Order, Since, Stamp, State, judge, parse_patches};
+use twinlaw_laws::{Judgement, Lanes, Laws, Order, Since, Stamp, State, judge_by, parse_patches, seen_for};
 
 pub const NORTH: &str = "plant-north";
 pub const SOUTH: &str = "plant-south";
@@ -24,6 +24,8 @@ pub struct Node {
 
 #[derive(Clone)]
 pub struct World {
+    /// What its plants judge by, and its exports are read by. It starts as 1, which the first vectors were made under.
+    pub laws: Laws,
     pub nodes: BTreeMap<&'static str, Node>,
     pub now_ms: i64,
     pub plans: BTreeMap<PlanId, Arc<Plan>>,
@@ -39,7 +41,17 @@ impl World {
         let root = Identity::found(SecretKey::from_seed([1; 32]));
         let (plans, photos, proofs, seals, sightings, root_packs) = Default::default();
         let nodes = BTreeMap::from([("root", Node { identity: root, tip: None, nonce: [0; 8], lanes: [].into() })]);
-        let mut world = World { nodes, now_ms: 1_798_761_600_000, plans, photos, proofs, seals, sightings, root_packs };
+        let mut world = World {
+            laws: Laws::One,
+            nodes,
+            now_ms: 1_798_761_600_000,
+            plans,
+            photos,
+            proofs,
+            seals,
+            sightings,
+            root_packs,
+        };
         for (name, role) in [(NORTH, Role::Plant), (SOUTH, Role::Plant), (ANA, Role::Tablet), (BO, Role::Tablet)] {
             world.enrol("root", name, role);
         }
@@ -65,7 +77,7 @@ impl World {
     }
 
     pub fn state(&self, lane: &Lane) -> State {
-        twinlaw_laws::replay(lane, &|id: &PlanId| self.plans.get(id).cloned()).unwrap()
+        twinlaw_laws::replay(lane, &|id: &PlanId| self.plans.get(id).cloned()).unwrap().under(self.laws)
     }
 
     fn tick(&mut self) -> Time {
@@ -98,12 +110,16 @@ impl World {
     pub fn run(&mut self, name: &str, part: &str, patches: &[Value]) -> Run {
         let (lane, now, node) = (self.lane(name, part), self.tick(), &self.nodes[name]);
         let state = self.state(&lane);
-        let header = Header { part: part.into(), nonce: node.nonce, parents: lane.heads(), seen: state.seen() };
-        let mut run = RunBuilder::new(node.identity.id(), &header);
-        for patch in patches {
+        let draft = |patch: &Value| {
             let mut patch = patch.clone();
             patch["part"] = part.into();
-            let draft = parse_patches(patch.to_string().as_bytes()).unwrap().remove(0);
+            parse_patches(patch.to_string().as_bytes()).unwrap().remove(0)
+        };
+        let drafts: Vec<_> = patches.iter().map(draft).collect();
+        let seen = seen_for(&state, &drafts);
+        let header = Header { part: part.into(), nonce: node.nonce, parents: lane.heads(), seen };
+        let mut run = RunBuilder::new(node.identity.id(), &header);
+        for draft in drafts {
             self.photos.extend(draft.photo.iter().map(|(_, bytes)| bytes.clone()));
             run.push(&draft.entry(&state, now));
         }
@@ -120,10 +136,13 @@ impl World {
 
     pub fn judge(&mut self, name: &str, key: &str, steps: &[Value]) -> Judgement {
         let order = serde_json::json!({ "key": key, "by": "quality-4", "steps": steps });
-        let order = Order::parse(order.to_string().as_bytes()).unwrap();
+        self.decide(name, &Order::parse(order.to_string().as_bytes()).unwrap())
+    }
+
+    pub fn decide(&mut self, name: &str, order: &Order) -> Judgement {
         self.plans.extend(order.plans().map(|(id, plan)| (*id, plan.clone())));
         let stamp = Stamp { at: self.tick(), token: "api", root: self.nodes["root"].tip.map(|tip| tip.number) };
-        judge(&order, &stamp, &mut Holder(self, name)).unwrap()
+        judge_by(self.laws, order, &stamp, &mut Holder(self, name)).unwrap()
     }
 
     pub fn commit(&mut self, name: &str, judgement: Judgement) {

@@ -4,7 +4,7 @@ use super::{Report, counted, entry_count, time};
 use crate::{Dossier, View};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_laws::order_of;
+use twinlaw_laws::{Laws, order_of};
 
 impl View<'_> {
     /// What an auditor must know beside this view's reading.
@@ -43,6 +43,14 @@ impl View<'_> {
             let status = status.map_or("is not in the file".into(), |status| format!("reads {status}"));
             report.line(format_args!("Its worst component, {part:?}, {status}."));
         }
+        self.tell_newer_laws(&mut report);
+        let pieces = self.state.pieces().count() as u64;
+        if pieces > 0 {
+            report.line(format_args!(
+                "It holds a piece of a lost shift or order, in {}. What else was written with it is gone.",
+                counted(pieces, "run", "runs")
+            ));
+        }
         let cited: BTreeSet<_> =
             self.lane.runs().iter().flat_map(|held| &held.run.summary().photos).map(|it| it.0).collect();
         if !cited.is_empty() {
@@ -55,6 +63,24 @@ impl View<'_> {
         dossier.tell_revocations(&mut report);
         self.tell_unchecked(&mut report, components.iter().map(|(_, part)| part.as_str()).collect());
         report.0
+    }
+
+    fn tell_newer_laws(&self, report: &mut Report) {
+        let (laws, newest) = (self.state.laws(), Laws::NEWEST);
+        if laws == newest {
+            return;
+        }
+        let status = self.state.clone().under(newest).status();
+        if status < self.status() {
+            report.line(format_args!(
+                "This reading is by laws {laws}. By laws {newest}, the part reads worse: {status}."
+            ));
+        }
+        let (then, now) = (self.deep(laws).parts, self.deep(newest).parts);
+        let worse = now.iter().filter(|(part, status)| *part != self.part && **status < then[*part]);
+        if let Some((status, part)) = worse.filter_map(|(part, status)| Some(((*status)?, part))).min() {
+            report.line(format_args!("By laws {newest}, its component {part:?} reads worse: {status}."));
+        }
     }
 
     fn tell_unchecked(&self, report: &mut Report, components: BTreeSet<&str>) {

@@ -65,6 +65,11 @@ fn is_scrap(step: &Step) -> bool {
     matches!(step.action, Action::Dispose { verdict: Disposition::Scrap, .. })
 }
 
+/// A list that a reading of laws 1 does not have.
+fn added(list: &Value) -> &[Value] {
+    list.as_array().map_or(&[], |list| list)
+}
+
 fn meaning(status: Status) -> &'static str {
     match status {
         Status::Escape => "it was released, and what is known now counts against that release",
@@ -82,6 +87,10 @@ impl Why<'_> {
         self.receipts[&text(effect).parse().expect("an effect is named by its id")]
     }
 
+    fn receipts_with(&self, wanted: impl Fn(&Step) -> bool) -> Vec<Position> {
+        self.narrator.view.accepted_steps(|step, _, receipt| wanted(step).then_some(receipt))
+    }
+
     fn tell_effect(&self, effect: &Value) -> String {
         self.narrator.tell(self.narrator.locate(self.receipt_of(effect)))
     }
@@ -94,7 +103,7 @@ impl Why<'_> {
     fn tell_grounds(&mut self) {
         let reading = self.narrator.reading.clone();
         let by_id = |why: &Self, thing: &Value| why.tell_effect(&thing["id"]);
-        let scraps: Vec<_> = self.narrator.view.accepted_steps(|step, _, receipt| is_scrap(step).then_some(receipt));
+        let scraps = self.receipts_with(is_scrap);
         self.narrator.tell_all(&mut self.report, "Scrapped by", &scraps);
         for contest in items(&reading["contests"]).iter().take(LISTED_MAX) {
             let finding = optional(" of finding ", contest["finding"].as_str().map(|id| &id[..12]));
@@ -103,6 +112,20 @@ impl Why<'_> {
         }
         self.tell_each("Open holds", items(&reading["holds"]), by_id);
         self.tell_each("Open findings", items(&reading["open_findings"]), Self::tell_finding);
+        let quoted = |_: &Self, name: &Value| quote(text(name));
+        self.tell_each("Characteristics with a value that nothing judges", added(&reading["unjudged"]), quoted);
+        let voided = reading["voided"].as_object().into_iter().flatten();
+        let samples = voided.flat_map(|(name, it)| items(&it["samples"]).iter().map(move |sample| (name, sample)));
+        let told: Vec<_> =
+            samples.map(|(name, sample)| format!("{}, sample {}", quote(name), quote(text(sample)))).collect();
+        self.report.list("Samples that a void left with no measurement", told.len() as u64, told);
+        self.tell_each("Voided gauges", added(&reading["voided_gauges"]), |_, it| {
+            format!("{}: {}", quote(text(&it["gauge"])), quote(text(&it["text"])))
+        });
+        let pieces = self.receipts_with(|step| matches!(step.action, Action::Piece { .. }));
+        self.narrator.tell_all(&mut self.report, "Pieces of a lost shift or order", &pieces);
+        let cleared = self.receipts_with(|step| matches!(step.action, Action::Clear { .. }));
+        self.narrator.tell_all(&mut self.report, "Unreadable suffixes that were cleared", &cleared);
         self.tell_each("Revisions in force", items(&reading["revisions"]), by_id);
     }
 

@@ -12,6 +12,7 @@ use std::mem::ManuallyDrop;
 use std::path::{Path, PathBuf};
 use twinlaw_audit::{Dossier, View, limits};
 use twinlaw_history::{Basis, FleetId};
+use twinlaw_laws::Laws;
 
 /// Bytes of a trail that are printed at a time.
 const TRAIL_PAGE_BYTES: usize = 64 << 10;
@@ -53,6 +54,9 @@ pub struct Replay {
     /// Read all that the exporter held, whatever basis it was asked for
     #[arg(long, conflicts_with = "basis")]
     latest: bool,
+    /// Read by these laws [default: those that the export was made under]
+    #[arg(long, value_name = "N")]
+    laws: Option<Laws>,
     /// Print the trail in place of the reading
     #[arg(long, group = "shown")]
     trail: bool,
@@ -76,7 +80,7 @@ pub struct Replay {
 impl Replay {
     pub fn run(self) -> Result<()> {
         // Freeing a million runs one by one takes a tenth of a replay, and the process is about to end.
-        let dossier = ManuallyDrop::new(open(&self.file, self.fleet)?);
+        let dossier = ManuallyDrop::new(open(&self.file, self.fleet)?.read_by(self.laws));
         let claim = dossier.claim();
         let part = self.part.as_ref().unwrap_or(&claim.part);
         let is_own_basis = *part == claim.part && !self.latest;

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use twinlaw_history::PhotoId;
+use twinlaw_laws::Laws;
 
 /// Entries of a trail that are printed at a time.
 const TRAIL_PAGE: usize = 1000;
@@ -55,11 +56,15 @@ pub struct Read {
     /// Also show the worst status among its components, at any depth
     #[arg(long)]
     deep: bool,
+    /// Read by these laws. 1 gives the bytes that version 0.1.0 gave [default: the newest]
+    #[arg(long, value_name = "N")]
+    laws: Option<Laws>,
 }
 
 impl Read {
     pub fn run(self) -> Result<()> {
-        let text = self.at.fetch("/v1/reading", self.deep)?.text()?;
+        let text =
+            self.at.post("/v1/reading", json!({ "deep": self.deep, "laws": self.laws.map(Laws::number) }))?.text()?;
         if self.at.target.format.json {
             return output::exact(&text);
         }

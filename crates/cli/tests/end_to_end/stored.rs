@@ -30,12 +30,12 @@ fn folders_and_an_export_of_format_version_1_still_open_and_go_on() {
     let (plant, tablet) = (site.serve("plant", ""), site.serve("tablet", ""));
     for node in ["plant", "tablet"] {
         for part in ["blade", "rotor"] {
-            let read = site.run(&format!("read --data {node} {part} --json")).ok();
+            let read = site.run(&format!("read --data {node} {part} --json --laws 1")).ok();
             assert_eq!(read, site.read(&format!("{node}-{part}.reading.json")));
         }
         site.run(&format!("verify --data {node}")).ok();
     }
-    assert_eq!(site.run("read --data plant lot --json").ok(), site.read("plant-lot.reading.json"));
+    assert_eq!(site.run("read --data plant lot --json --laws 1").ok(), site.read("plant-lot.reading.json"));
     assert_eq!(plant.reading("blade")["status"], "escape");
     plant.call("POST", "/v1/orders", order("plan", hold("blade", "H-1"))).is_problem(409, "key-reused", &[]);
 

@@ -1,17 +1,21 @@
 //! Reads a measurement that was checked when its run was parsed, in a quarter of the time that decoding it takes.
 
-use super::Decimal;
+use super::{Decimal, Time};
 use crate::cbor::{Codec, Malformed, Reader};
 
 /// The fields of a measurement that a plan or a search looks at. Text is left as its bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Sketch<'a> {
+    pub at: Time,
     pub characteristic: &'a [u8],
     pub value: Option<Decimal>,
     pub gauge: Option<&'a [u8]>,
     pub unit: Option<&'a [u8]>,
     /// Its own verdict is `fail`, or its value is outside its own limits.
     pub fails_itself: bool,
+    /// It has a verdict or a limit of its own.
+    pub judges_itself: bool,
+    pub has_sample: bool,
 }
 
 impl<'a> Sketch<'a> {
@@ -25,18 +29,19 @@ impl<'a> Sketch<'a> {
     #[inline(always)]
     fn read(r: &mut Reader<'a>) -> Result<Sketch<'a>, Malformed> {
         let fields = r.array()?;
-        let _kind_time_and_person = (r.uint()?, r.int()?, text(r, true)?);
+        let (_kind, at, _person) = (r.uint()?, Time::decode(r)?, text(r, true)?);
         let (characteristic, value) = (r.text_bytes()?, decimal(r, true)?);
         let (gauge, unit) = (text(r, fields > 5)?, text(r, fields > 6)?);
-        let mut fails_itself = false;
+        let (mut fails_itself, mut judges_itself, mut has_sample) = (false, false, false);
         if fields > 7 {
-            let is_fail = !r.null() && super::Verdict::decode(r)? == super::Verdict::Fail;
-            let _sample = text(r, fields > 8)?;
+            let verdict = Option::<super::Verdict>::decode(r)?;
+            has_sample = text(r, fields > 8)?.is_some();
             let limits = (decimal(r, fields > 9)?, decimal(r, fields > 10)?);
             let _source = text(r, fields > 11)?;
-            fails_itself = is_fail || value.is_some_and(|value| value.is_outside(limits));
+            judges_itself = verdict.is_some() || limits != (None, None);
+            fails_itself = verdict == Some(super::Verdict::Fail) || value.is_some_and(|value| value.is_outside(limits));
         }
-        Ok(Sketch { characteristic, value, gauge, unit, fails_itself })
+        Ok(Sketch { at, characteristic, value, gauge, unit, fails_itself, judges_itself, has_sample })
     }
 }
 
@@ -76,6 +81,9 @@ mod tests {
             let bytes = Entry::Patch(Patch { at: Time::saturating_from_unix_ms(-1), by, source, body }).to_cbor();
             let is_outside = has(0) && (has(5) && integer < 1 || has(6) && integer > 9);
             let expected = Sketch {
+                at: Time::saturating_from_unix_ms(-1),
+                judges_itself: measure.verdict.is_some() || has(5) || has(6),
+                has_sample: has(4),
                 characteristic: "Ø17".as_bytes(),
                 value: measure.value,
                 gauge: measure.gauge.map(str::as_bytes),

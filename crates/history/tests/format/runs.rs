@@ -88,3 +88,50 @@ fn a_basis_has_one_encoding_and_one_text() {
     assert_eq!("gA".parse(), Ok(Basis::default()));
     assert!(["gB", "gA==", "", "gAA"].iter().all(|text| text.parse::<Basis>().is_err()));
 }
+
+#[test]
+fn schema_2_is_for_orders_and_only_it_has_the_new_steps_and_fields() {
+    use twinlaw_history::entry::{Action, Outcome, Reason, Receipt, Rejection, Step, Submission, Voided};
+    let run = |schema, entries: &[Entry<'_>]| {
+        let mut run = RunBuilder::in_schema(schema, WRITER, &header(&[]));
+        entries.iter().for_each(|entry| _ = run.push(entry));
+        run.finish()
+    };
+    for entry in [note("a"), Entry::Join] {
+        assert_eq!(run(2, &[entry]).unwrap_err(), Invalid::Unknown { what: "schema", version: 2 });
+    }
+    let (gauge, text, recall) = (|| "G".to_owned(), || "why".to_owned(), EffectId([1; 32]));
+    let recalled = |before| Action::Void { what: Voided::Recalled { gauge: gauge(), recall, before }, text: text() };
+    let order = |action, outcomes, allow_stale, rejection| {
+        let steps = vec![Step { action, part: None, expect: None }];
+        let (at, token) = (Default::default(), "api".into());
+        [
+            Entry::Submission(Box::new(Submission { key: "k".into(), by: "b".into(), steps, share: None })),
+            Entry::Receipt(Box::new(Receipt {
+                at,
+                token,
+                root: None,
+                outcomes,
+                named: vec![],
+                rejection,
+                allow_stale,
+            })),
+        ]
+    };
+    let accepted = |action, outcome| order(action, vec![outcome], false, None);
+    let no_recall = Rejection { step: 0, reason: Reason::NoSuchRecall, count: 0, blocked_by: vec![] };
+    for entries in [
+        accepted(Action::Piece { writer: WRITER, runs: vec![EntryId([2; 32])], text: text() }, Outcome::Noted),
+        accepted(Action::Clear { suffix: Hash([3; 32]), text: text() }, Outcome::Noted),
+        accepted(Action::Recall { gauge: gauge(), text: text() }, Outcome::Noted),
+        accepted(Action::EndRecall { gauge: gauge(), text: text() }, Outcome::RecallEnded { recalls: vec![recall] }),
+        accepted(recalled(None), Outcome::Voided),
+        accepted(recalled(Some(Default::default())), Outcome::Voided),
+        order(Action::Lift { hold: text() }, vec![Outcome::Lifted { hold: recall }], true, None),
+        order(Action::Lift { hold: text() }, vec![], false, Some(no_recall)),
+    ] {
+        assert!(run(1, &entries).unwrap_err().to_string().contains("of the run's schema"));
+        assert!(run(2, &entries).unwrap().decoded().map(|(entry, _)| entry).eq(entries.clone()));
+    }
+    assert!(run(2, &accepted(Action::Piece { writer: WRITER, runs: vec![], text: text() }, Outcome::Noted)).is_err());
+}

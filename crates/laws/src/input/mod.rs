@@ -3,9 +3,11 @@
 mod object;
 mod order;
 mod patch;
+mod seen;
 
 pub use order::Order;
 pub use patch::{Draft, Warning, parse_patches};
+pub use seen::seen_for;
 
 /// Why input was refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -62,6 +62,11 @@ impl Order {
         Order { id, key, by, steps, plans: plans.into_iter().collect(), min_copies: None, allow_stale: false }
     }
 
+    /// An order of one step that a plant gives itself, such as a `piece` or the `void` of a recall.
+    pub fn of_a_plant(key: String, part: &str, action: Action) -> Order {
+        Order::new(key, "twinlaw".into(), vec![(part.to_owned(), Step { action, part: None, expect: None })], [])
+    }
+
     /// The hash of its key, `by` and steps. How the JSON was laid out, `min_copies` and `allow_stale` make no difference.
     pub fn id(&self) -> OrderId {
         self.id

@@ -29,7 +29,7 @@ pub struct Draft {
     pub photo: Option<(PhotoId, Vec<u8>)>,
     /// As an entry, but for a default time and an `untag`'s adds.
     encoded: Vec<u8>,
-    has_time: bool,
+    pub(super) has_time: bool,
     reads_state: bool,
 }
 
@@ -46,6 +46,14 @@ pub enum Warning {
     UnknownTarget { part: String, target: EntryId },
     #[error("measurement {target} of part {part:?} was withdrawn, and no correction brings it back")]
     WithdrawnTarget { part: String, target: EntryId },
+    #[error(
+        "gauge {gauge:?} is recalled, or was voided in part {part:?} after this value's date, so the value is void"
+    )]
+    VoidedGauge { part: String, gauge: String },
+    #[error("nothing judges {characteristic:?} of part {part:?}: its line has no limits, so give the value a verdict")]
+    Unjudged { part: String, characteristic: String },
+    #[error("tag {tag:?} of part {part:?} was added by more tablets than one untag can list: untag it again")]
+    TagStays { part: String, tag: String },
 }
 
 /// Parses JSON Lines. A byte-order mark, Windows line ends and blank lines make no difference.
@@ -104,7 +112,8 @@ impl Draft {
     /// Refuses a `correct` whose target `state` shows to be no measurement. Anything else gets at most a warning.
     pub fn check(&self, state: &State) -> Result<Option<Warning>, BadInput> {
         let part = || self.part.clone();
-        let characteristic = match self.decoded().body {
+        let Patch { at, body, .. } = self.decoded();
+        let characteristic = match body {
             Body::Correct(Correction { target, .. }) => {
                 return match state.evidence.subject(&target) {
                     None => Ok(Some(Warning::UnknownTarget { part: part(), target })),
@@ -120,6 +129,14 @@ impl Draft {
                 };
             }
             _ if state.entries() == 0 => return Ok(Some(Warning::UnknownPart(part()))),
+            Body::Untag { tag, .. } if state.evidence.tags.to_list(tag).len() > MAX_IDS => {
+                return Ok(Some(Warning::TagStays { part: part(), tag: tag.to_owned() }));
+            }
+            Body::Measure(ref measure @ Measure { gauge: Some(gauge), .. })
+                if state.would_void(measure, self.has_time.then_some(at)) =>
+            {
+                return Ok(Some(Warning::VoidedGauge { part: part(), gauge: gauge.to_owned() }));
+            }
             Body::Measure(Measure { characteristic, .. })
             | Body::Flag(Flag { characteristic: Some(characteristic), .. }) => characteristic,
             _ => return Ok(None),
@@ -129,17 +146,25 @@ impl Draft {
             return Ok(Some(Warning::NoRevision(part())));
         }
         let known = revisions.any(|(_, revision)| revision.plan.get(characteristic).is_some());
-        Ok((!known).then(|| Warning::UnknownCharacteristic { part: part(), characteristic: characteristic.to_owned() }))
+        let is_unjudged = matches!(&body, Body::Measure(measure) if state.trial_of(measure).is_unjudged(state.laws()));
+        Ok(match (known, is_unjudged) {
+            (false, _) => Some(Warning::UnknownCharacteristic { part: part(), characteristic: characteristic.into() }),
+            (true, true) => Some(Warning::Unjudged { part: part(), characteristic: characteristic.into() }),
+            (true, false) => None,
+        })
     }
 
     /// The patch as a writer whose lane is in `state` makes it at `now`.
     pub fn patch(&self, state: &State, now: Time) -> Patch<'_> {
         let mut patch = self.decoded();
         if !self.has_time {
-            patch.at = now;
+            // It is recorded after each void that its writer has seen, so a slow clock must not make it void.
+            let gauge = if let Body::Measure(measure) = &patch.body { measure.gauge } else { None };
+            let voids = gauge.and_then(|gauge| state.decisions.voided_gauges.get(gauge));
+            patch.at = voids.and_then(|voids| voids.before(state.laws())).map_or(now, |before| before.max(now));
         }
         if let Body::Untag { tag, adds } = &mut patch.body {
-            adds.extend(state.evidence.tags.get(*tag).into_iter().flatten().take(MAX_IDS));
+            adds.extend(state.evidence.tags.to_list(tag).into_iter().take(MAX_IDS));
         }
         patch
     }
@@ -149,7 +174,7 @@ impl Draft {
         Entry::Patch(self.patch(state, now))
     }
 
-    fn decoded(&self) -> Patch<'_> {
+    pub(super) fn decoded(&self) -> Patch<'_> {
         match Entry::decode(&mut Reader::new(&self.encoded)) {
             Ok(Entry::Patch(patch)) => patch,
             other => unreachable!("a draft keeps to the format's limits: {other:?}"),

@@ -50,8 +50,12 @@ impl Answer {
             Reason::OpenHold => "the part has an open hold",
             Reason::OpenFinding => "the part has an open finding",
             Reason::NoRevision => "the part has no revision",
-            Reason::MissingMeasurement => "a required characteristic has no counting measurement",
-            Reason::UnjudgedValue => "a value has no verdict or limits, and its characteristic is not in the plan",
+            Reason::MissingMeasurement => {
+                "a required characteristic, or a sample whose measurement was voided, has no counting measurement"
+            }
+            Reason::UnjudgedValue => {
+                "a value has no verdict, and neither it nor the plan has limits for it: correct it with a verdict, or void it"
+            }
             Reason::ComponentNotReleased => "a component is not released",
             Reason::AlreadyInstalled => "the part is already installed: remove it first",
             Reason::NotInstalled => "the part is not installed in this assembly",

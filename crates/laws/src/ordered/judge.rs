@@ -1,6 +1,6 @@
 //! Judges a new order, and writes down the result for each lane that it touches.
 
-use super::steps::{World, decide, moved_in};
+use super::steps::{Need, World, decide, moved_in};
 use super::{Answer, Progress};
 use crate::state::Effect;
 use crate::{Laws, Order, Since, State};
@@ -19,12 +19,18 @@ pub trait Lanes {
     fn since(&mut self, part: &str, basis: &Basis) -> Result<Since, Self::Error>;
 }
 
+/// The most lanes that an order's steps read, counted again for each step and each lane that it is written to. The
+/// receipts name them all.
+const READS_MAX: usize = 1 << 20;
+
 /// Why an order gets no receipt.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum JudgeError<E> {
     /// Another plant may hold it, so this is no ground for a rejection that would stand for ever.
     #[error("the basis expected of part {part:?} is not held here")]
     BasisNotHeld { part: String },
+    #[error("by step {step}, this order's steps have read over {READS_MAX} parts in all: split it into several orders")]
+    TooLarge { step: u32 },
     #[error(transparent)]
     Lanes(E),
 }
@@ -88,9 +94,19 @@ impl LaneWrite {
 
 /// Judges each step on what the earlier ones left, and stops at the first that fails. It changes no state.
 pub fn judge<L: Lanes>(order: &Order, stamp: &Stamp<'_>, lanes: &mut L) -> Result<Judgement, JudgeError<L::Error>> {
-    let mut bench = Bench { lanes, open: BTreeMap::new(), index: 0, read: BTreeSet::new() };
+    judge_by(Laws::NEWEST, order, stamp, lanes)
+}
+
+/// [`judge`] as a plant did under earlier laws, for making test histories. Laws 1 know only the steps of schema 1.
+pub fn judge_by<L: Lanes>(
+    laws: Laws,
+    order: &Order,
+    stamp: &Stamp<'_>,
+    lanes: &mut L,
+) -> Result<Judgement, JudgeError<L::Error>> {
+    let mut bench = Bench { lanes, laws, open: BTreeMap::new(), index: 0, read: BTreeSet::new() };
     let mut shares = BTreeMap::<String, LaneShare>::new();
-    let mut rejection = None;
+    let (mut rejection, mut reads) = (None, 0);
     for (index, (part, step)) in (0..).zip(order.steps()) {
         bench.index = index;
         // The lanes that the step writes to, each with its outcome there if it passed.
@@ -109,6 +125,10 @@ pub fn judge<L: Lanes>(order: &Order, stamp: &Stamp<'_>, lanes: &mut L) -> Resul
             }
         }
         let read = std::mem::take(&mut bench.read);
+        reads += read.len() * written.len();
+        if reads > READS_MAX {
+            return Err(JudgeError::TooLarge { step: index });
+        }
         for (lane, outcome) in written {
             let step = Step { part: (lane != part).then(|| part.to_owned()), ..step.clone() };
             let progress = &mut bench.open(&lane)?.0;
@@ -138,7 +158,7 @@ pub fn judge<L: Lanes>(order: &Order, stamp: &Stamp<'_>, lanes: &mut L) -> Resul
         LaneWrite {
             parents: heads(&part),
             part,
-            laws: Laws::NEWEST,
+            laws,
             submission: Submission {
                 key: order.key().to_owned(),
                 by: order.by().to_owned(),
@@ -173,6 +193,7 @@ struct LaneShare {
 
 struct Bench<'a, L> {
     lanes: &'a mut L,
+    laws: Laws,
     /// With each lane's heads before the order.
     open: BTreeMap<String, (Progress, Basis)>,
     /// Of the step being judged.
@@ -185,7 +206,10 @@ impl<L: Lanes> Bench<'_, L> {
     fn open(&mut self, part: &str) -> Result<&mut (Progress, Basis), JudgeError<L::Error>> {
         if !self.open.contains_key(part) {
             let (state, heads) = self.lanes.lane(part).map_err(JudgeError::Lanes)?;
-            self.open.insert(part.to_owned(), (Progress { state, effects: Default::default() }, heads));
+            self.open.insert(
+                part.to_owned(),
+                (Progress { state: state.under(self.laws), effects: Default::default() }, heads),
+            );
         }
         Ok(self.open.get_mut(part).expect("it was just opened"))
     }
@@ -200,7 +224,7 @@ impl<L: Lanes> Bench<'_, L> {
 impl<L: Lanes> World for Bench<'_, L> {
     type Error = JudgeError<L::Error>;
 
-    fn state(&mut self, part: &str) -> Result<State, Self::Error> {
+    fn state(&mut self, part: &str, _: Need) -> Result<State, Self::Error> {
         self.read.insert(part.to_owned());
         self.peek(part)
     }

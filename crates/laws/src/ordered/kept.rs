@@ -1,20 +1,40 @@
 //! A lane as it is kept between the checks of its receipts.
 
-use crate::ancestry::{Difference, differences};
+use crate::ancestry::gained;
 use crate::state::order_of;
-use crate::{MissingPlan, Plans, State};
-use std::collections::BTreeMap;
+use crate::{Laws, MissingPlan, Plans, State};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
-use twinlaw_history::entry::{Receipt, Submission};
-use twinlaw_history::{Basis, Lane, OrderId, Run, WriterId};
+use twinlaw_history::entry::{Law, Receipt, Submission};
+use twinlaw_history::{Basis, Lane, OrderId, Position, Run, WriterId};
 
 /// The states kept for one lane, one for each plant that wrote a receipt resting on it.
 const MAX_CURSORS: usize = 64;
+
+/// A state of the orders alone is kept after this many runs, and takes about this much memory of its own.
+const MARK_RUNS: usize = 8;
+const MARK_BYTES: usize = 12 << 10;
+
+/// What the orders under some entries put in force.
+#[derive(Clone, Default)]
+struct Mark {
+    tops: BTreeSet<Position>,
+    state: State,
+    runs_since_kept: usize,
+}
+
+/// Entries of runs, in a causal order.
+type Gained<'a> = Vec<(&'a Run, Range<u32>)>;
 
 pub(super) struct Kept {
     pub lane: Arc<Lane>,
     /// The most recently used comes last.
     cursors: Vec<(WriterId, Basis, State)>,
+    /// By their highest entries.
+    marks: BTreeMap<Position, Mark>,
+    /// The one that was last asked for.
+    last_mark: Option<Mark>,
     /// Built when first needed.
     siblings: Option<BTreeMap<OrderId, Vec<Arc<Sibling>>>>,
 }
@@ -30,11 +50,12 @@ pub(super) struct Sibling {
 
 impl Kept {
     pub fn new(lane: Arc<Lane>) -> Self {
-        Kept { lane, cursors: Vec::new(), siblings: None }
+        Kept { lane, cursors: Vec::new(), marks: BTreeMap::new(), last_mark: None, siblings: None }
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.lane.size_bytes() + self.cursors.iter().map(|(_, _, state)| state.size_bytes()).sum::<usize>()
+        let marks = self.marks.len() * MARK_BYTES + self.last_mark.as_ref().map_or(0, |mark| mark.state.size_bytes());
+        self.lane.size_bytes() + marks + self.cursors.iter().map(|(_, _, state)| state.size_bytes()).sum::<usize>()
     }
 
     /// Goes on from the state that `plant` last built on, or else from any under `basis`. `None` if it is not held.
@@ -42,6 +63,7 @@ impl Kept {
         &mut self,
         basis: &Basis,
         plant: WriterId,
+        laws: Laws,
         plans: &impl Plans,
     ) -> Result<Option<State>, MissingPlan> {
         let own = self.cursors.iter().position(|(writer, ..)| *writer == plant).map(|place| self.cursors.remove(place));
@@ -52,13 +74,9 @@ impl Kept {
             (Basis::default(), state)
         });
         for (from, mut state) in own.map(|(_, from, state)| (from, state)).into_iter().chain(others).chain(empty) {
-            let Some(differences) = differences(&self.lane, basis, &from) else { return Ok(None) };
-            let gained = differences.map(|difference| match difference {
-                Difference::Gained(run, range) => Some((run, range)),
-                Difference::Lost => None,
-            });
-            let Some(gained) = gained.collect::<Option<Vec<_>>>() else { continue };
-            for (run, range) in gained.into_iter().rev() {
+            let Some(gained) = gained(&self.lane, basis, &from) else { continue };
+            state = state.under(laws);
+            for (run, range) in gained {
                 state.fold(run, range, plans)?;
             }
             if self.cursors.len() == MAX_CURSORS {
@@ -67,7 +85,46 @@ impl Kept {
             self.cursors.push((plant, basis.clone(), state.clone()));
             return Ok(Some(state));
         }
-        unreachable!("the empty basis is under every other")
+        Ok(None)
+    }
+
+    /// What the orders under `basis` put in force, with no patch. `None` if it is not held.
+    ///
+    /// An assembly is read by the receipts of all its components, at bases that come in no order. So such states are
+    /// kept all along the lane. They share nearly all their memory, which states with patches would not.
+    pub fn orders_at(&mut self, basis: &Basis, plans: &impl Plans) -> Result<Option<State>, MissingPlan> {
+        let lane = self.lane.clone();
+        let Some((mut mark, gained)) = self.nearest_mark(&lane, basis) else { return Ok(None) };
+        for (run, range) in gained {
+            let top = if range.end == run.count() {
+                Some(run.last())
+            } else {
+                run.entries().nth(range.end as usize - 1).map(|it| it.0)
+            };
+            run.parents().iter().for_each(|parent| _ = mark.tops.remove(parent));
+            mark.tops.extend(top);
+            if run.summary().law == Law::Ordered {
+                mark.state.fold(run, range, plans)?;
+            }
+            mark.runs_since_kept += 1;
+            if let Some(top) = mark.tops.last().filter(|_| mark.runs_since_kept >= MARK_RUNS.max(mark.tops.len())) {
+                mark.runs_since_kept = 0;
+                self.marks.entry(*top).or_insert_with(|| mark.clone());
+            }
+        }
+        Ok(Some(self.last_mark.insert(mark).state.clone()))
+    }
+
+    /// A mark under `basis`, with what lies between the two. Marks on other branches are passed in growing strides.
+    fn nearest_mark<'a>(&mut self, lane: &'a Lane, basis: &Basis) -> Option<(Mark, Gained<'a>)> {
+        let top = basis.positions().last();
+        let below = top.into_iter().flat_map(|top| self.marks.range(..=top).rev()).map(|(_, mark)| mark);
+        let mut below = below.zip(1_usize..).filter(|(_, place)| place.is_power_of_two()).map(|it| it.0).peekable();
+        let is_nearer =
+            |last: &Mark| (below.peek().and_then(|mark| mark.tops.last())..=top).contains(&last.tops.last());
+        let last = self.last_mark.take().filter(is_nearer);
+        let mut marks = last.into_iter().chain(below.cloned()).chain([Mark::default()]);
+        marks.find_map(|mark| gained(lane, basis, &mark.tops.iter().copied().collect()).map(|gained| (mark, gained)))
     }
 
     /// This lane's run of `order`, written on `parents` together with `other`.

@@ -1,13 +1,14 @@
 //! The ordered law. `steps` decides one step, `judge` a new order, and `rejudge` a stored one.
 
 mod answer;
+mod cycle;
 mod judge;
 mod kept;
 mod rejudge;
 mod steps;
 
 pub use answer::Answer;
-pub use judge::{JudgeError, Judgement, LaneWrite, Lanes, Stamp, judge};
+pub use judge::{JudgeError, Judgement, LaneWrite, Lanes, Stamp, judge, judge_by};
 pub use rejudge::{Archive, Check, Rejudge};
 
 use crate::State;

@@ -2,13 +2,13 @@
 
 use super::Progress;
 use super::kept::{Kept, Sibling};
-use super::steps::{World, decide, moved_in};
+use super::steps::{Need, World, decide, moved_in};
 use crate::state::{effects_of, order_of};
-use crate::{MissingPlan, Since, State, since};
+use crate::{Laws, MissingPlan, Since, State, since};
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use twinlaw_history::entry::{Action, Plan, Receipt, Rejection, Submission};
+use twinlaw_history::entry::{Plan, Receipt, Rejection, Submission};
 use twinlaw_history::{Basis, Lane, OrderId, PlanId, Run, WriterId};
 
 /// The history that receipts are checked against.
@@ -58,7 +58,6 @@ impl Rejudge {
             receipt: &receipt,
             open: BTreeMap::new(),
             index: 0,
-            is_release: false,
         };
         retrial.check()
     }
@@ -66,7 +65,7 @@ impl Rejudge {
     /// The state of all of a lane. It goes on from what `plant` last built on there.
     pub fn whole_state(&mut self, part: &str, plant: WriterId, archive: &impl Archive) -> Result<State, MissingPlan> {
         let kept = self.kept(part, archive);
-        let state = kept.state_at(&kept.lane.heads(), plant, &|id: &PlanId| archive.plan(id))?;
+        let state = kept.state_at(&kept.lane.heads(), plant, Laws::NEWEST, &|id: &PlanId| archive.plan(id))?;
         Ok(state.expect("a lane holds its heads"))
     }
 
@@ -88,11 +87,9 @@ struct Retrial<'a, A> {
     order: OnceCell<OrderId>,
     submission: &'a Submission,
     receipt: &'a Receipt,
-    /// By part, and whether the order's moves of that part's components are in it.
-    open: BTreeMap<(String, bool), Progress>,
+    open: BTreeMap<(String, Need), Progress>,
     /// Of the step being judged.
     index: u32,
-    is_release: bool,
 }
 
 impl<'a, A: Archive> Retrial<'a, A> {
@@ -114,7 +111,7 @@ impl<'a, A: Archive> Retrial<'a, A> {
     fn check_step(&mut self, place: usize) -> Result<(), Check> {
         let (lane, step) = (self.run.part(), &self.submission.steps[place]);
         let (part, index) = (step.part_in(lane), self.submission.index(place));
-        (self.index, self.is_release) = (index, matches!(step.action, Action::Release { .. }));
+        self.index = index;
         let lie = |what: String| Err(Check::False(format!("step {index} ({}) {what}", step.action.kind())));
         let is_unwritten = |part: &str| self.basis_of(part).is_ok_and(|(_, written)| !written);
         if [part].into_iter().chain(step.action.assembly()).any(is_unwritten) {
@@ -126,7 +123,7 @@ impl<'a, A: Archive> Retrial<'a, A> {
                 lie("does not concern this lane".into())
             }
             (Ok(passed), Some(stored)) => {
-                let outcome = if part == lane { passed.outcome } else { moved_in(&self.state(lane)?, part) };
+                let outcome = if part == lane { passed.outcome } else { moved_in(&self.structure(lane)?, part) };
                 if outcome == *stored {
                     Ok(())
                 } else {
@@ -184,10 +181,14 @@ impl<'a, A: Archive> Retrial<'a, A> {
         }
     }
 
-    fn load(&mut self, part: &str, with_moves: bool) -> Result<Progress, Check> {
+    fn load(&mut self, part: &str, need: Need) -> Result<Progress, Check> {
         let ((basis, written), archive) = (self.basis_of(part)?, self.archive);
         let plans = |id: &PlanId| archive.plan(id);
-        let state = self.rejudge.kept(part, archive).state_at(basis, self.run.writer(), &plans)?;
+        let (kept, laws) = (self.rejudge.kept(part, archive), Laws::of(self.run));
+        let state = match need {
+            Need::Everything => kept.state_at(basis, self.run.writer(), laws, &plans)?,
+            _ => kept.orders_at(basis, &plans)?.map(|state| state.under(laws)),
+        };
         let state = state.ok_or_else(|| Check::Unchecked(format!("part {part:?} is not held at basis {basis}")))?;
         let effects =
             if part == self.run.part() && self.submission.steps.len() == 1 && self.run.summary().plans.is_empty() {
@@ -197,7 +198,7 @@ impl<'a, A: Archive> Retrial<'a, A> {
                 effects_of(part, self.submission, self.receipt, &plans, 0..self.receipt.outcomes.len())?
             } else if written {
                 let Sibling { submission, receipt, own_steps, .. } = &*self.sibling(part, basis)?;
-                match with_moves {
+                match need > Need::Placement {
                     true => effects_of(part, submission, receipt, &plans, 0..receipt.outcomes.len())?,
                     false => effects_of(part, submission, receipt, &plans, own_steps.iter().copied())?,
                 }
@@ -211,10 +212,10 @@ impl<'a, A: Archive> Retrial<'a, A> {
 impl<A: Archive> World for Retrial<'_, A> {
     type Error = Check;
 
-    fn state(&mut self, part: &str) -> Result<State, Check> {
-        // Only a release looks at another part's components. If an install did, each of an assembly's thousands of
-        // new components would fold all the installs before its own.
-        let key = (part.to_owned(), self.is_release || part == self.run.part());
+    /// If an install got the assembly's components, each of thousands of new ones would fold all the installs before
+    /// its own.
+    fn state(&mut self, part: &str, need: Need) -> Result<State, Check> {
+        let key = (part.to_owned(), need);
         if !self.open.contains_key(&key) {
             let progress = self.load(part, key.1)?;
             self.open.insert(key.clone(), progress);

@@ -1,5 +1,6 @@
 //! Decides one step from the lanes as the earlier steps left them.
 
+use super::cycle::would_make_cycle;
 use crate::deep::walk;
 use crate::state::ascending;
 use crate::{State, Status};
@@ -7,11 +8,29 @@ use twinlaw_history::entry::limits::{MAX_BLOCKERS, MAX_IDS};
 use twinlaw_history::entry::{Action, Blocker, Disposition, Outcome, Reason, Rejection, Step, Voided};
 use twinlaw_history::{Basis, EffectId, EntryId};
 
+/// How much of a lane a step looks at. A world may give more.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
+    /// What orders say of the part itself, and nothing of its components.
+    Placement,
+    /// What orders say, and no patch.
+    Orders,
+    Everything,
+}
+
 /// The lanes as one step finds them.
 pub(super) trait World {
     type Error;
 
-    fn state(&mut self, part: &str) -> Result<State, Self::Error>;
+    fn state(&mut self, part: &str, need: Need) -> Result<State, Self::Error>;
+
+    fn placement(&mut self, part: &str) -> Result<State, Self::Error> {
+        self.state(part, Need::Placement)
+    }
+
+    fn structure(&mut self, part: &str) -> Result<State, Self::Error> {
+        self.state(part, Need::Orders)
+    }
 
     /// The lane's heads before the order, unless `expect` is under them with nothing of effect after it.
     fn changed_since(&mut self, part: &str, expect: &Basis) -> Result<Option<Basis>, Self::Error>;
@@ -61,7 +80,13 @@ fn names<'a>(names: impl IntoIterator<Item = &'a str>) -> impl ExactSizeIterator
 }
 
 pub(super) fn decide<W: World>(world: &mut W, part: &str, step: &Step) -> Result<Result<Passed, Blocked>, W::Error> {
-    let state = world.state(part)?;
+    let need = match step.action {
+        Action::Dispose { .. } | Action::Void { what: Voided::Measurements(_), .. } | Action::Release { .. } => {
+            Need::Everything
+        }
+        _ => Need::Orders,
+    };
+    let state = world.state(part, need)?;
     if let Some(expect) = &step.expect
         && let Some(heads) = world.changed_since(part, expect)?
     {
@@ -147,7 +172,7 @@ fn release<W: World>(world: &mut W, part: &str, state: &State) -> Result<Result<
         return Ok(Err(blocked));
     }
     let components = walk(state.components().map(str::to_owned), |component| {
-        let state = world.state(component)?;
+        let state = world.state(component, Need::Everything)?;
         let is_released = component != part && state.status() == Status::Released;
         Ok((is_released, state.components().map(str::to_owned).collect()))
     })?;
@@ -173,7 +198,7 @@ fn fit_for_release(state: &State) -> Result<(), Blocked> {
         return Err(blocked(Reason::NoRevision, names([])));
     }
     unless_any(Reason::MissingMeasurement, names(state.unmeasured(plans)))?;
-    unless_any(Reason::UnjudgedValue, names(state.unjudged()))
+    unless_any(Reason::UnjudgedValue, names(state.unjudged().map(|(name, _)| name)))
 }
 
 fn install<W: World>(
@@ -182,7 +207,7 @@ fn install<W: World>(
     state: &State,
     assembly: &str,
 ) -> Result<Result<Passed, Blocked>, W::Error> {
-    let scrapped = [(part, state.is_scrapped()), (assembly, world.state(assembly)?.is_scrapped())];
+    let scrapped = [(part, state.is_scrapped()), (assembly, world.placement(assembly)?.is_scrapped())];
     let scrapped = scrapped.into_iter().filter_map(|(name, is_scrapped)| is_scrapped.then_some(name));
     let settled_in = state.installed_in().filter(|_| !state.decisions.placement_is_contested());
     if let Err(blocked) =
@@ -190,9 +215,7 @@ fn install<W: World>(
     {
         return Ok(Err(blocked));
     }
-    let above =
-        walk([assembly.to_owned()], |above| Ok(((), world.state(above)?.installed_in().map(str::to_owned).collect())))?;
-    if above.contains_key(part) {
+    if would_make_cycle(world, part, assembly)? {
         return Ok(Err(blocked(Reason::Cycle, names([assembly]))));
     }
     Ok(Ok(moved(state.decisions.placement.standing(), assembly)))

@@ -1,10 +1,11 @@
 //! The JSON that replay gives: readings, trails and graphs.
 
 mod graph;
+mod grounds;
 mod json;
 mod reading;
 mod trail;
 
 pub use graph::graph;
-pub use reading::{LAWS, reading};
+pub use reading::reading;
 pub use trail::{trail, trail_after, trail_lines};

@@ -1,11 +1,9 @@
+use super::grounds;
 use super::json::{Fields, Json, fields, list, sparse};
-use crate::State;
 use crate::state::{Evidence, Subject, ascending};
+use crate::{Laws, State};
 use twinlaw_history::Basis;
 use twinlaw_history::entry::Characteristic;
-
-/// The version of the laws. Within one, the reading at a basis never changes by a byte.
-pub const LAWS: u32 = 1;
 
 /// The reading of `part`, as canonical JSON. `state` holds the entries under `basis`, whose positions are their heads.
 pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
@@ -15,13 +13,18 @@ pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
         fields! { "id": id, "revision": &revision.name, "plan": revision.plan_id, "characteristics": characteristics }
     });
     let releases = decisions.releases.standing().into_iter().map(|(id, release)| {
-        fields! {
+        let mut shown = fields! {
             "id": id,
             "certificate": release.certificate.as_ref(),
             "ended": decisions.ended.contains(&id),
             "revisions": &release.revisions,
             "unmeasured": list(ascending(state.unmeasured(decisions.plans_of(&release.revisions)))),
-        }
+        };
+        shown.extend(added_by_laws_2(
+            state,
+            || fields! { "unjudged": list(ascending(state.unjudged_against(id, release))) },
+        ));
+        shown
     });
     let holds =
         decisions.open_holds.iter().map(|(id, hold)| fields! { "id": *id, "ref": &hold.reference, "text": &hold.text });
@@ -29,8 +32,8 @@ pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
         .contests()
         .map(|contest| fields! { "kind": contest.kind, "finding": contest.finding, "sides": list(contest.sides) });
     let counters = state.evidence.counters.iter().map(|(name, total)| (&**name, Json::from(total.to_string())));
-    let reading = fields! {
-        "laws": LAWS,
+    let mut reading = fields! {
+        "laws": state.laws().number(),
         "part": part,
         "basis": basis,
         "entries": state.entries(),
@@ -39,7 +42,7 @@ pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
         "revisions": list(revisions),
         "releases": list(releases),
         "measurements": measurements(state),
-        "open_findings": open_findings(state),
+        "open_findings": findings(state, state.assessment().open.values().copied()),
         "scrapped": list(decisions.scrapped.iter().copied()),
         "holds": list(holds),
         "contests": list(contests),
@@ -48,9 +51,17 @@ pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
         "installed_in": list(state.installed_in()),
         "components": list(state.components()),
     };
+    reading.extend(added_by_laws_2(state, || {
+        let scrapped = decisions.scrapped.iter().filter_map(|finding| state.evidence.subject(finding));
+        [fields! { "scrapped_findings": findings(state, scrapped) }, grounds::of_the_part(state)].concat()
+    }));
     let mut out = Vec::with_capacity(4096);
     Json::Object(reading).write(&mut out);
     out
+}
+
+fn added_by_laws_2<'a>(state: &State, fields: impl FnOnce() -> Fields<'a>) -> Fields<'a> {
+    if state.laws() > Laws::One { fields() } else { Vec::new() }
 }
 
 fn characteristic(line: &Characteristic) -> Json<'_> {
@@ -66,13 +77,13 @@ fn characteristic(line: &Characteristic) -> Json<'_> {
 }
 
 fn measurements(state: &State) -> Fields<'_> {
-    let (evidence, assessment, examiner) = (&*state.evidence, state.assessment(), state.examiner());
-    let measured = evidence.characteristics.keys().zip(0..).filter_map(|(name, index)| {
+    let (evidence, assessment, mut examiner) = (&*state.evidence, state.assessment(), state.examiner());
+    let measured = state.characteristics().filter_map(|(name, index)| {
         let shown = assessment.shown(&examiner, index);
         let last = evidence.row(shown.last?);
         let ((value, verdict), (min, max)) = (evidence.corrected(last), shown.range.unzip());
-        let summary = fields! {
-            "count": assessment.tally(index).counting,
+        let mut summary = fields! {
+            "count": assessment.tally(index).counts.counting,
             "id": last.position.id,
             "max": max,
             "min": min,
@@ -80,15 +91,24 @@ fn measurements(state: &State) -> Fields<'_> {
             "value": value,
             "verdict": verdict,
         };
-        Some((&**name, summary.into()))
+        summary.extend(added_by_laws_2(state, || {
+            let (lower, upper) = evidence.limits_of(last);
+            fields! {
+                "failing": assessment.tally(index).failing,
+                "lower": lower,
+                "result": examiner.examine_corrected(last).result(),
+                "sample": evidence.label(last.sample),
+                "upper": upper,
+            }
+        }));
+        Some((name, summary.into()))
     });
     measured.collect()
 }
 
-fn open_findings(state: &State) -> Json<'_> {
+fn findings(state: &State, subjects: impl Iterator<Item = Subject>) -> Json<'_> {
     let evidence = &*state.evidence;
-    let mut open: Vec<_> =
-        state.assessment().open.values().map(|subject| (evidence.origin(*subject).0, *subject)).collect();
+    let mut open: Vec<_> = subjects.map(|subject| (evidence.origin(subject).0, subject)).collect();
     open.sort_unstable_by_key(|(position, _)| *position);
     list(open.into_iter().map(|(position, subject)| {
         let standing = state.decisions.dispositions.get(&position.id).map(|register| register.standing());
@@ -104,6 +124,7 @@ fn open_findings(state: &State) -> Json<'_> {
             "unit": measurement.and_then(|row| evidence.label(row.unit)),
         };
         finding.extend(own_fields(evidence, subject));
+        finding.extend(added_by_laws_2(state, || grounds::of_a_finding(state, subject)));
         sparse(finding)
     }))
 }

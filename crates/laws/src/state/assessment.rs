@@ -4,7 +4,8 @@
 //! facts and put back under the new, and the findings that it touched are looked at again.
 
 use super::evidence::{Evidence, NONE, Subject};
-use super::examiner::Examiner;
+use super::examiner::{Examiner, Fate};
+use super::samples::{self, Counts, Samples};
 use super::{Map, SortedMap, SortedSet, adjust};
 use std::sync::Arc;
 use twinlaw_history::entry::Decimal;
@@ -14,6 +15,7 @@ use twinlaw_history::{EffectId, EntryId};
 pub(crate) struct Assessment {
     /// By characteristic. Those with no row yet may be missing from the end.
     tallies: Arc<Vec<Tally>>,
+    pub samples: Arc<Samples>,
     /// How many counting measurements each gauge made.
     by_gauge: Arc<Vec<u32>>,
     /// How many measurements answer each rework of each finding.
@@ -21,19 +23,23 @@ pub(crate) struct Assessment {
     pub open: SortedMap<EntryId, Subject>,
     /// How many open findings have each view.
     pub open_by_view: Map<u32, u32>,
-    /// The open findings whose reworks a measurement could answer.
-    pub awaiting: SortedSet<EntryId>,
+    /// The open findings whose reworks a measurement could answer, by its characteristic and sample. Any sample
+    /// answers a flag's, which has `None`.
+    awaiting: SortedSet<(u32, Option<u32>, EntryId)>,
     /// The open findings with differing verdicts.
     pub disputed: SortedSet<EntryId>,
 }
 
-/// Of the counting measurements of one characteristic.
+/// Of the measurements of one characteristic.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Tally {
-    pub counting: u32,
-    pub valued: u32,
-    /// Those that nothing can judge.
+    pub counts: Counts,
+    /// How many of its samples have lost each [`Demand`](samples::Demand).
+    pub lost_samples: [u32; 3],
+    /// Those that count and that nothing judges, though something must.
     pub unjudged: u32,
+    /// Those that count and do not pass.
+    pub failing: u32,
     shown: Shown,
     /// A row that `shown` rested on was taken out, so it must be worked out again when it is read.
     stale: bool,
@@ -94,10 +100,8 @@ impl Assessment {
         let (tallies, by_gauge) = (Arc::make_mut(&mut self.tallies), Arc::make_mut(&mut self.by_gauge));
         tallies.resize_with(evidence.characteristics.len(), Tally::default);
         by_gauge.resize(evidence.gauges.len(), 0);
-        let count = |total: &mut u32, applies: bool| {
-            *total =
-                total.checked_add_signed(step * i32::from(applies)).expect("only a share that was added is removed");
-        };
+        let (laws, samples) = (examiner.decisions.laws, Arc::make_mut(&mut self.samples));
+        let count = |total: &mut u32, applies: bool| samples::adjust(total, applies.into(), step);
         for index in rows {
             let row = evidence.row(index);
             let mut examined = examiner.examine(row, row.value, row.verdict, row.view);
@@ -109,22 +113,31 @@ impl Assessment {
                 touched.extend(amendment.fixes.iter().copied().map(Subject::Fix));
                 examined = examiner.examine(row, value, verdict, row.view);
             }
-            if !examiner.counts(row) {
+            let (fate, tally) = (examiner.fate(row), &mut tallies[row.characteristic as usize]);
+            let counts = Counts {
+                counting: (fate == Fate::Counts).into(),
+                valued: (fate == Fate::Counts && value.is_some()).into(),
+                voided: matches!(fate, Fate::VoidedById | Fate::VoidedByGauge).into(),
+                lapsed: (fate == Fate::VoidedByGauge && examined.judges_itself).into(),
+            };
+            tally.counts.adjust(counts, step);
+            if row.sample != NONE {
+                samples.adjust((row.characteristic, row.sample), counts, step, &mut tally.lost_samples);
+            }
+            if fate != Fate::Counts {
                 continue;
             }
-            let tally = &mut tallies[row.characteristic as usize];
-            count(&mut tally.counting, true);
-            count(&mut tally.valued, value.is_some());
-            count(&mut tally.unjudged, !examined.judged);
+            count(&mut tally.unjudged, examined.is_unjudged(laws));
+            count(&mut tally.failing, examined.fails);
             match share {
                 Share::Add => tally.shown.add(evidence, index, value),
-                Share::Remove if tally.counting == 0 => *tally = Tally::default(),
+                Share::Remove if tally.counts.counting == 0 => (tally.shown, tally.stale) = Default::default(),
                 Share::Remove => tally.stale |= tally.shown.rests_on(index, value),
             }
             if row.gauge != NONE {
                 count(&mut by_gauge[row.gauge as usize], true);
             }
-            for rework in examiner.reworks_seen_by(row).filter(|_| !examined.fails && !examined.lacks_value) {
+            for rework in examiner.reworks_seen_by(row).filter(|_| examined.can_answer(laws)) {
                 if adjust(&mut self.answers, (rework.effect, rework.finding), step) <= 1 {
                     touched.push(rework.subject);
                 }
@@ -150,7 +163,10 @@ impl Assessment {
                 }
             };
             include(&mut self.disputed, id, disputed);
-            include(&mut self.awaiting, id, unanswered && evidence.characteristic_of(subject).is_some());
+            if let Some(characteristic) = evidence.characteristic_of(subject) {
+                let sample = evidence.measurement(subject).map(|row| row.sample);
+                include(&mut self.awaiting, (characteristic, sample, id), unanswered);
+            }
             if open != self.open.contains_key(&id) {
                 adjust(&mut self.open_by_view, view, if open { 1 } else { -1 });
                 if open {
@@ -164,11 +180,17 @@ impl Assessment {
 
     /// Its tallies are counted with the evidence.
     pub fn size_bytes(&self) -> usize {
-        self.open.size() * 128
+        self.open.size() * 128 + self.samples.size_bytes()
     }
 
     pub fn tally(&self, characteristic: u32) -> Tally {
         self.tallies.get(characteristic as usize).copied().unwrap_or_default()
+    }
+
+    /// The findings that wait for a measurement of this characteristic: of this sample, or with `None` of any.
+    pub fn awaiting(&self, characteristic: u32, sample: Option<u32>) -> impl Iterator<Item = &EntryId> {
+        let [first, last] = [0, 0xff].map(|byte| (characteristic, sample, EntryId([byte; 32])));
+        self.awaiting.range(first..=last).map(|(.., finding)| finding)
     }
 
     pub fn counting_by_gauge(&self, gauge: u32) -> u32 {
@@ -188,7 +210,7 @@ impl Assessment {
     }
 }
 
-fn include(set: &mut SortedSet<EntryId>, id: EntryId, wanted: bool) {
+fn include<T: Ord>(set: &mut SortedSet<T>, id: T, wanted: bool) {
     match (set.contains(&id), wanted) {
         (false, true) => set.insert_mut(id),
         (true, false) => _ = set.remove_mut(&id),

@@ -5,7 +5,9 @@
 use super::notices::Notices;
 use super::recalls::Recalls;
 use super::register::{Merge, Register, differ, unite};
+use super::voids::GaugeVoids;
 use super::{Map, Set, SortedMap, SortedSet, adjust};
+use crate::Laws;
 use std::sync::Arc;
 use twinlaw_history::entry::{Action, Disposition, Outcome, Plan, Step, Time, Voided};
 use twinlaw_history::{EffectId, EntryId, PlanId};
@@ -54,6 +56,8 @@ pub(crate) struct Release {
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Decisions {
+    /// What the lane is read by. Nothing else here depends on it.
+    pub laws: Laws,
     pub revisions: Register<Revision>,
     pub releases: Register<Release>,
     pub ended: Set<EffectId>,
@@ -76,9 +80,7 @@ pub(crate) struct Decisions {
     pub scrapped: SortedSet<EntryId>,
 
     pub voided: Set<EntryId>,
-    /// For each voided gauge, the exclusive or of its voids' ids: one id that says a tablet saw them all.
-    pub gauge_marks: Map<String, EffectId>,
-    gauge_voids: Set<(EffectId, String)>,
+    pub voided_gauges: Map<String, GaugeVoids>,
 
     /// The moves of this part: into an assembly, or out of one.
     pub placement: Register<Option<String>>,
@@ -118,8 +120,11 @@ impl Decisions {
             (Action::Void { what: Voided::Measurements(ids), .. }, _) => {
                 ids.iter().for_each(|measurement| self.voided.insert_mut(*measurement));
             }
-            (Action::Void { what: Voided::Gauge(gauge) | Voided::Recalled { gauge, .. }, .. }, _) => {
-                self.void_gauge(id, gauge)
+            (Action::Void { what: Voided::Gauge(gauge), text }, _) => {
+                update(&mut self.voided_gauges, gauge, |voids| voids.void(id, effect.at, text));
+            }
+            (Action::Void { what: Voided::Recalled { gauge, recall, before }, text }, _) => {
+                update(&mut self.voided_gauges, gauge, |voids| voids.recall(*recall, *before, effect.at, text));
             }
             (Action::Recall { gauge, text }, _) => self.recalls.begin(id, gauge, text),
             (_, Outcome::RecallEnded { recalls }) => recalls.iter().for_each(|id| self.recalls.end(*id, effect.at)),
@@ -177,14 +182,6 @@ impl Decisions {
         Some(hold)
     }
 
-    fn void_gauge(&mut self, id: EffectId, gauge: &String) {
-        let void = (id, gauge.clone());
-        if !self.gauge_voids.contains(&void) {
-            self.gauge_voids.insert_mut(void);
-            update(&mut self.gauge_marks, gauge, |mark| mark.0.iter_mut().zip(id.0).for_each(|(a, b)| *a ^= b));
-        }
-    }
-
     fn move_component(&mut self, component: &String, id: EffectId, is_in: bool, replaces: &[EffectId]) {
         let is_component = update(&mut self.moves, component, |moves| {
             moves.insert(id, is_in, replaces);
@@ -197,22 +194,23 @@ impl Decisions {
         }
     }
 
-    /// Whether a gauge has a void that a run with `seen` did not see.
+    /// Whether a gauge's voids strike a measurement that is dated `at`, in a run with `seen`.
     #[inline]
-    pub fn missed_a_void(&self, gauge: &str, seen: &[EffectId]) -> bool {
-        self.gauge_marks.get(gauge).is_some_and(|mark| seen.binary_search(mark).is_err())
+    pub fn voids(&self, gauge: &str, seen: &[EffectId], at: Time) -> bool {
+        self.voided_gauges.get(gauge).is_some_and(|voids| voids.strike(self.laws, seen, at))
     }
 
     /// The plans of those of `effects` that are revisions, each once.
     pub fn plans_of(&self, effects: &[EffectId]) -> Vec<&Plan> {
-        distinct_plans(effects.iter().filter_map(|effect| self.revisions.get(effect))).map(|plan| &**plan).collect()
+        let named = effects.iter().filter_map(|effect| self.revisions.get(effect));
+        one_for_each_plan(named).map(|revision| &*revision.plan).collect()
     }
 
-    /// The plans that a run with `seen` names, and those in force, each once.
-    pub fn plans_that_judge(&self, seen: &[EffectId]) -> impl Iterator<Item = &Arc<Plan>> + use<'_> {
+    /// A revision for each plan that a run with `seen` names, or that is in force, by the plan's id.
+    pub fn revisions_that_judge(&self, seen: &[EffectId]) -> impl Iterator<Item = &Revision> + use<'_> {
         let named = seen.iter().filter_map(|effect| self.revisions.get(effect));
         let all: Vec<_> = named.chain(self.revisions.groups().flatten().map(|(_, revision)| revision)).collect();
-        distinct_plans(all)
+        one_for_each_plan(all)
     }
 
     pub fn plans_in_force(&self) -> Vec<&Plan> {
@@ -238,13 +236,19 @@ impl Decisions {
         differ(self.placement.groups().flatten().filter_map(|(_, assembly)| assembly.as_ref()))
             || self.placement.groups().any(|group| differ(group.map(|(_, assembly)| assembly)))
     }
+
+    /// The parts that are both its assembly and its component. Laws 1 do not look for them.
+    pub fn cycle(&self) -> impl Iterator<Item = &String> {
+        let assemblies = self.placement.groups().flatten().filter_map(|(_, assembly)| assembly.as_ref());
+        assemblies.filter(|assembly| self.laws > Laws::One && self.components.contains(*assembly))
+    }
 }
 
-fn distinct_plans<'a>(revisions: impl IntoIterator<Item = &'a Revision>) -> impl Iterator<Item = &'a Arc<Plan>> {
+fn one_for_each_plan<'a>(revisions: impl IntoIterator<Item = &'a Revision>) -> impl Iterator<Item = &'a Revision> {
     let mut revisions = Vec::from_iter(revisions);
     revisions.sort_unstable_by_key(|revision| revision.plan_id);
     revisions.dedup_by_key(|revision| revision.plan_id);
-    revisions.into_iter().map(|revision| &revision.plan)
+    revisions.into_iter()
 }
 
 /// Changes the value at `key`, which starts as the default.

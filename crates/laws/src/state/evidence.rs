@@ -1,15 +1,19 @@
 //! What a lane's patches say, before any order or plan is applied to it.
 
 use super::sieve::Passed;
+use super::tags::{Life, Tags};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
-use twinlaw_history::entry::{Body, Correction, Decimal, Flag, Measure, Verdict};
+use twinlaw_history::entry::{Body, Correction, Decimal, Flag, Measure, Patch, Time, Verdict};
 use twinlaw_history::{EffectId, EntryId, Position};
 
 pub(crate) type IndexMap<K, V> = indexmap::IndexMap<K, V, FixedState>;
 pub(crate) type IndexSet<T> = indexmap::IndexSet<T, FixedState>;
+
+/// A lower and an upper limit.
+pub(crate) type Limits = (Option<Decimal>, Option<Decimal>);
 
 /// Stands for an absent index.
 pub(crate) const NONE: u32 = u32::MAX;
@@ -18,6 +22,7 @@ pub(crate) const NONE: u32 = u32::MAX;
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Row {
     pub position: Position,
+    pub at: Time,
     pub value: Option<Decimal>,
     pub verdict: Option<Verdict>,
     pub characteristic: u32,
@@ -80,7 +85,7 @@ pub(crate) struct Evidence {
     pub gauges: IndexSet<Box<str>>,
     /// Units and samples.
     labels: IndexSet<Box<str>>,
-    pub limits: IndexSet<(Option<Decimal>, Option<Decimal>)>,
+    limits: IndexSet<Limits>,
     /// The distinct `seen` lists of the runs.
     pub views: IndexSet<Box<[EffectId]>>,
     /// Everything in any view.
@@ -92,9 +97,7 @@ pub(crate) struct Evidence {
     pub flags: IndexMap<EntryId, Flagged>,
     pub flags_by_reference: IndexMap<Box<str>, BTreeSet<EntryId>>,
 
-    /// The adds of each tag that no `untag` names. A tag with none is left out.
-    pub tags: BTreeMap<Box<str>, BTreeSet<EntryId>>,
-    untagged: IndexSet<(EntryId, Box<str>)>,
+    pub tags: Tags,
     pub counters: BTreeMap<Box<str>, i128>,
     /// Only in a sifted state.
     pub passed: Passed,
@@ -114,19 +117,14 @@ impl Evidence {
 
     /// Returns the patch as a subject, if it is one.
     #[inline]
-    pub fn add(&mut self, position: Position, body: &Body<'_>, view: u32) -> Option<Subject> {
-        match body {
-            Body::Measure(measure) => return Some(self.measure(position, measure, view)),
+    pub fn add(&mut self, position: Position, patch: &Patch<'_>, life: &Life, view: u32) -> Option<Subject> {
+        match &patch.body {
+            Body::Measure(measure) => return Some(self.measure(position, patch.at, measure, view)),
             Body::Flag(flag) => return Some(self.flag(position, flag, view)),
             Body::Correct(correction) => return self.correct(position, correction, view),
             Body::Note { .. } => {}
-            Body::Tag { tag } => {
-                self.other_bytes += 64 + tag.len();
-                if !self.untagged.contains(&(position.id, Box::from(*tag))) {
-                    self.tags.entry(Box::from(*tag)).or_default().insert(position.id);
-                }
-            }
-            Body::Untag { tag, adds } => self.untag(tag, adds),
+            Body::Tag { tag } => self.tags.add(tag, life, position),
+            Body::Untag { tag, adds } => self.tags.remove(tag, adds),
             Body::Count { counter, delta } => match self.counters.get_mut(*counter) {
                 Some(total) => *total += i128::from(*delta),
                 None => {
@@ -139,11 +137,12 @@ impl Evidence {
     }
 
     #[inline]
-    fn measure(&mut self, position: Position, measure: &Measure<'_>, view: u32) -> Subject {
+    fn measure(&mut self, position: Position, at: Time, measure: &Measure<'_>, view: u32) -> Subject {
         let index = self.rows.len() as u32;
         let characteristic = self.characteristic(measure.characteristic);
         self.rows.push(Row {
             position,
+            at,
             value: measure.value,
             verdict: measure.verdict,
             characteristic,
@@ -203,17 +202,6 @@ impl Evidence {
         amendment.value = amendment.value.max(value.map(|value| (position, value)));
         amendment.verdict = amendment.verdict.max(Some((position, verdict)));
         Some(Subject::Fix(index))
-    }
-
-    fn untag(&mut self, tag: &str, adds: &[EntryId]) {
-        self.other_bytes += adds.len() * (80 + tag.len());
-        self.untagged.extend(adds.iter().map(|add| (*add, tag.into())));
-        if let Some(live) = self.tags.get_mut(tag) {
-            adds.iter().for_each(|add| _ = live.remove(add));
-            if live.is_empty() {
-                self.tags.remove(tag);
-            }
-        }
     }
 
     pub fn row_of(&self, id: &EntryId) -> Option<u32> {
@@ -288,10 +276,22 @@ impl Evidence {
         self.labels.get_index(index as usize).map(|label| &**label)
     }
 
+    /// The index of a sample, or [`NONE`] for no sample. `None` if no measurement has it.
+    pub fn sample(&self, sample: Option<&str>) -> Option<u32> {
+        sample.map_or(Some(NONE), |sample| self.labels.get_index_of(sample).map(|index| index as u32))
+    }
+
+    /// A measurement's own lower and upper limits.
+    #[inline]
+    pub fn limits_of(&self, row: &Row) -> Limits {
+        self.limits.get_index(row.limits as usize).copied().unwrap_or_default()
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.rows.capacity() * (size_of::<Row>() + 8)
             + self.mentioned.len() * 48
             + self.limits.len() * 56
+            + self.tags.size_bytes()
             + self.other_bytes
     }
 }

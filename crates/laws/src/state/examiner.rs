@@ -2,6 +2,7 @@
 
 use super::decisions::Decisions;
 use super::evidence::{Evidence, IndexMap, NONE, Row, Subject};
+use super::trial::Trial;
 use twinlaw_history::entry::{Characteristic, Decimal, Plan, Verdict};
 use twinlaw_history::{EffectId, EntryId};
 
@@ -16,8 +17,8 @@ pub(crate) struct Examiner<'a> {
 
 /// What one view means under the present decisions.
 struct Sight<'a> {
-    /// The plans that it names, and those in force.
-    plans: Vec<&'a Plan>,
+    /// The plans that it names and those in force, each with whether it is in force.
+    plans: Vec<(&'a Plan, bool)>,
     /// By characteristic.
     reworks: IndexMap<u32, Vec<Rework>>,
 }
@@ -32,13 +33,13 @@ pub(crate) struct Rework {
     sample: Option<u32>,
 }
 
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Examined {
-    pub fails: bool,
-    /// Whether its own verdict or limits, or a plan that it names or one in force, could judge it.
-    pub judged: bool,
-    /// Whether it has no value, though such a plan has limits for it.
-    pub lacks_value: bool,
+/// Whether a measurement counts, or else the first reason why not.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Counts,
+    Withdrawn,
+    VoidedById,
+    VoidedByGauge,
 }
 
 impl<'a> Examiner<'a> {
@@ -46,39 +47,47 @@ impl<'a> Examiner<'a> {
         Examiner { evidence, decisions, sights: IndexMap::default(), lines: IndexMap::default() }
     }
 
-    /// Whether a measurement is neither withdrawn nor voided.
     #[inline]
     pub fn counts(&self, row: &Row) -> bool {
+        self.fate(row) == Fate::Counts
+    }
+
+    #[inline]
+    pub fn fate(&self, row: &Row) -> Fate {
         let (Examiner { evidence, decisions, .. }, id) = (self, &row.position.id);
-        let withdrawn = evidence.amendments.get(id).is_some_and(|amendment| amendment.withdrawn);
-        let voided = !decisions.voided.is_empty() && decisions.voided.contains(id);
-        let missed_a_void = row.gauge != NONE
-            && !decisions.gauge_marks.is_empty()
-            && decisions.missed_a_void(&evidence.gauges[row.gauge as usize], &evidence.views[row.view as usize]);
-        !(withdrawn || voided || missed_a_void)
+        if evidence.amendments.get(id).is_some_and(|amendment| amendment.withdrawn) {
+            Fate::Withdrawn
+        } else if !decisions.voided.is_empty() && decisions.voided.contains(id) {
+            Fate::VoidedById
+        } else if row.gauge != NONE
+            && !decisions.voided_gauges.is_empty()
+            && decisions.voids(&evidence.gauges[row.gauge as usize], &evidence.views[row.view as usize], row.at)
+        {
+            Fate::VoidedByGauge
+        } else {
+            Fate::Counts
+        }
     }
 
     /// Judges a value and verdict that a writer with `view` gave for the measurement `row`.
     #[inline]
-    pub fn examine(&mut self, row: &Row, value: Option<Decimal>, verdict: Option<Verdict>, view: u32) -> Examined {
+    pub fn examine(&mut self, row: &Row, value: Option<Decimal>, verdict: Option<Verdict>, view: u32) -> Trial {
         let (evidence, sight) = (self.evidence, self.sight(view));
-        let own_limits = evidence.limits.get_index(row.limits as usize);
-        let mut examined = Examined {
-            fails: verdict == Some(Verdict::Fail)
-                || value.zip(own_limits).is_some_and(|(value, limits)| value.is_outside(*limits)),
-            judged: verdict.is_some() || own_limits.is_some(),
-            lacks_value: false,
-        };
-        let sight = &self.sights[sight];
-        for plan in &sight.plans {
+        let mut trial = Trial::new(value, verdict, evidence.limits_of(row));
+        for (plan, is_in_force) in &self.sights[sight].plans {
             let key = (std::ptr::from_ref(*plan).addr(), row.characteristic);
             if let Some(line) = *self.lines.entry(key).or_insert_with(|| plan.get(evidence.name(row.characteristic))) {
-                examined.fails |= breaks(line, value, evidence.label(row.unit).map(str::as_bytes));
-                examined.judged = true;
-                examined.lacks_value |= value.is_none() && (line.lower.is_some() || line.upper.is_some());
+                let unit = evidence.label(row.unit).map(str::as_bytes);
+                if *is_in_force { trial.put(line, unit) } else { trial.put_replaced(line, unit) }
             }
         }
-        examined
+        trial
+    }
+
+    /// Judges a measurement as its corrections left it.
+    pub fn examine_corrected(&mut self, row: &Row) -> Trial {
+        let (value, verdict) = self.evidence.corrected(row);
+        self.examine(row, value, verdict, row.view)
     }
 
     pub fn is_finding(&mut self, subject: Subject) -> bool {
@@ -117,7 +126,8 @@ impl<'a> Examiner<'a> {
     fn work_out(&self, view: u32) -> Sight<'a> {
         let Examiner { evidence, decisions, .. } = self;
         let seen = &evidence.views[view as usize];
-        let plans = decisions.plans_that_judge(seen).map(|plan| &**plan).collect();
+        let is_in_force = |id| decisions.revisions.groups().flatten().any(|(_, revision)| revision.plan_id == id);
+        let plans = decisions.revisions_that_judge(seen).map(|it| (&*it.plan, is_in_force(it.plan_id))).collect();
         let mut reworks = IndexMap::<_, Vec<_>>::default();
         for effect in seen {
             for finding in decisions.reworks.get(effect).into_iter().flatten() {
@@ -134,11 +144,4 @@ impl<'a> Examiner<'a> {
         }
         Sight { plans, reworks }
     }
-}
-
-/// Whether a value or its unit fails a line of a plan.
-#[inline]
-pub(super) fn breaks(line: &Characteristic, value: Option<Decimal>, unit: Option<&[u8]>) -> bool {
-    unit.zip(line.unit.as_deref()).is_some_and(|(unit, wanted)| unit != wanted.as_bytes())
-        || value.is_some_and(|value| value.is_outside((line.lower, line.upper)))
 }

@@ -6,9 +6,10 @@
 use super::assessment::{Assessment, Share};
 use super::decisions::{Decisions, Effect};
 use super::examiner::Examiner;
-use super::patches::{Patches, patches_of};
+use super::patches::{Patches, life_of, patches_of};
 use super::sieve::{Derived, Sifted};
-use super::{State, ascending};
+use super::trial::has_limits;
+use super::{Life, State, ascending};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{Action, Body, Entry, Law, Outcome, Patch, Plan, Receipt, Submission, Voided, effect_id};
@@ -106,7 +107,7 @@ impl State {
         }
         if run.summary().law == Law::Merge {
             Patches::to_mut(&mut self.evidence).rows.reserve(range.len());
-            self.fold_patches(&run.header().seen, patches_of(run, range));
+            self.fold_patches(&life_of(run), &run.header().seen, patches_of(run, range));
             return Ok(());
         }
         if let Some((submission, receipt)) = order_of(run)
@@ -122,8 +123,13 @@ impl State {
         Ok(())
     }
 
-    /// Folds patches of a run whose header has `seen`. A tablet uses this for a run that is still open.
-    pub fn fold_patches<'a>(&mut self, seen: &[EffectId], patches: impl IntoIterator<Item = (Position, Patch<'a>)>) {
+    /// Folds patches of a run by `life` whose header has `seen`. A tablet uses this for a run that is still open.
+    pub fn fold_patches<'a>(
+        &mut self,
+        life: &Life,
+        seen: &[EffectId],
+        patches: impl IntoIterator<Item = (Position, Patch<'a>)>,
+    ) {
         let mut assessment = self.take_derived().assessment.into_inner();
         let (evidence, decisions) = (Patches::to_mut(&mut self.evidence), &*self.decisions);
         let view = evidence.view(seen);
@@ -142,7 +148,7 @@ impl State {
                 let examiner = &mut Examiner::new(evidence, decisions);
                 assessment.weigh(examiner, [row].into_iter(), Share::Remove, &mut touched);
             }
-            let subject = evidence.add(position, &patch.body, view);
+            let subject = evidence.add(position, &patch, life, view);
             if assessment.is_some() && !matches!(patch.body, Body::Measure(_)) {
                 touched.extend(subject);
             }
@@ -200,7 +206,9 @@ impl State {
                 let (old, new) = (before.plans_in_force(), after.plans_in_force());
                 let demands = |plans: &[&'_ Plan], name: &str| {
                     let lines = plans.iter().filter_map(|plan| plan.get(name));
-                    lines.map(|line| (line.lower, line.upper, line.unit.clone())).collect::<Vec<_>>()
+                    lines
+                        .map(|line| (line.lower, line.upper, line.unit.clone(), line.required && !has_limits(line)))
+                        .collect::<Vec<_>>()
                 };
                 let names = old.iter().chain(&new).flat_map(|plan| plan.characteristics()).map(|line| &*line.name);
                 let measured = ascending(names.filter_map(|name| evidence.characteristics.get_index_of(name)));
@@ -213,13 +221,17 @@ impl State {
             Action::Void { what: Voided::Measurements(ids), .. } => {
                 ids.iter().filter_map(|id| evidence.row_of(id)).collect()
             }
-            Action::Void { what: Voided::Gauge(name) | Voided::Recalled { gauge: name, .. }, .. } => {
-                let mark = &after.gauge_marks[name];
+            // The end of a recall can make measurements count again.
+            Action::Void { what: Voided::Recalled { gauge, .. }, .. } if evidence.gauges.contains(&**gauge) => {
+                return None;
+            }
+            Action::Void { what: Voided::Gauge(name), .. } => {
+                let mark = |decisions: &Decisions| decisions.voided_gauges.get(name)?.mark();
                 let gauge = evidence.gauges.get_index_of(name.as_str());
-                let Some(gauge) = gauge.filter(|_| before.gauge_marks.get(name) != Some(mark)) else {
+                let Some(gauge) = gauge.filter(|_| mark(before) != mark(after)) else {
                     return Some(Vec::new());
                 };
-                if evidence.mentioned.contains(mark) {
+                if mark(after).is_some_and(|(mark, _)| evidence.mentioned.contains(&mark)) {
                     return None;
                 }
                 // From the newest back, since those that still count came after the gauge's last void.

@@ -13,16 +13,26 @@ mod notices;
 mod patches;
 mod recalls;
 mod register;
+mod samples;
 mod sieve;
+mod sight;
 mod status;
+mod support;
+mod tags;
+mod trial;
+mod voids;
 
 pub(crate) use decisions::{Effect, Release};
-pub(crate) use evidence::{Evidence, Subject};
+pub(crate) use evidence::{Evidence, Limits, Subject};
 pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
 pub use recalls::{RECALLS, Recall};
+pub(crate) use sight::SEEN_MAX;
 pub use status::Status;
+pub use tags::Life;
+pub(crate) use trial::has_other_unit;
 
+use crate::Laws;
 use assessment::Assessment;
 use decisions::Decisions;
 use examiner::Examiner;
@@ -52,6 +62,20 @@ pub struct State {
 }
 
 impl State {
+    /// What it is read by: the newest, unless [`State::under`] said otherwise.
+    pub fn laws(&self) -> Laws {
+        self.decisions.laws
+    }
+
+    /// The same entries, read by `laws`. Nothing is folded again.
+    pub fn under(mut self, laws: Laws) -> State {
+        if laws != self.laws() {
+            Arc::make_mut(&mut self.decisions).laws = laws;
+            self.derived = Arc::default();
+        }
+        self
+    }
+
     /// How many entries were folded.
     pub fn entries(&self) -> u64 {
         self.entries
@@ -71,7 +95,7 @@ impl State {
 
     /// Its tags, ascending.
     pub fn tags(&self) -> impl Iterator<Item = &str> {
-        self.evidence.tags.keys().map(|tag| &**tag)
+        ascending(self.evidence.tags.present(self.laws()))
     }
 
     /// Both, for less than asking for each.

@@ -1,6 +1,7 @@
 //! A lane's patches, which are folded only when something asks what they say. Most orders never do.
 
 use super::evidence::Evidence;
+use super::tags::Life;
 use std::ops::{Deref, Range};
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{Entry, Patch};
@@ -20,6 +21,10 @@ pub(crate) struct Patches {
 /// The patches of a tablet's run at `range`.
 pub(super) fn patches_of(run: &Run, range: Range<usize>) -> impl Iterator<Item = (Position, Patch<'_>)> {
     run.entries().take(range.end).skip(range.start).map(|(position, entry)| (position, patch(entry)))
+}
+
+pub(super) fn life_of(run: &Run) -> Life {
+    (run.writer(), run.header().nonce)
 }
 
 #[inline]
@@ -85,8 +90,8 @@ impl Deref for Patches {
             let mut evidence = Evidence::default();
             evidence.rows.reserve(self.waiting_patches);
             for (run, range) in &self.waiting {
-                let view = evidence.view(&run.header().seen);
-                patches_of(run, range.clone()).for_each(|(at, patch)| _ = evidence.add(at, &patch.body, view));
+                let (life, view) = (life_of(run), evidence.view(&run.header().seen));
+                patches_of(run, range.clone()).for_each(|(at, patch)| _ = evidence.add(at, &patch, &life, view));
             }
             evidence
         })

@@ -2,7 +2,7 @@
 
 use super::{SortedMap, State};
 use twinlaw_history::EffectId;
-use twinlaw_history::entry::Time;
+use twinlaw_history::entry::{Action, Time, Voided};
 
 /// The name of the lane that holds the fleet's recalls.
 pub const RECALLS: &str = "twinlaw/recalls";
@@ -43,5 +43,19 @@ impl State {
     pub fn recalls(&self) -> impl Iterator<Item = Recall<'_>> {
         let Recalls { begun, ended } = &self.decisions.recalls;
         begun.iter().map(|(id, (gauge, text))| Recall { id: *id, gauge, text, ended: ended.get(id).copied() })
+    }
+}
+
+impl Recall<'_> {
+    /// The step that a lane in `state` still needs for this recall, if any.
+    ///
+    /// A lane that never used the gauge needs none yet, so ask again when it gets more patches.
+    pub fn void_owed(&self, state: &State) -> Option<Action> {
+        let known = state.decisions.voided_gauges.get(self.gauge).and_then(|voids| voids.of_recall(&self.id));
+        let is_owed = known < Some(self.ended) && state.evidence.gauges.contains(self.gauge);
+        is_owed.then(|| Action::Void {
+            what: Voided::Recalled { gauge: self.gauge.to_owned(), recall: self.id, before: self.ended },
+            text: self.text.to_owned(),
+        })
     }
 }

@@ -8,9 +8,10 @@
 
 use super::assessment::Assessment;
 use super::decisions::{Decisions, Effect};
-use super::examiner::breaks;
-use super::patches::{Patches, patch};
+use super::patches::{Patches, life_of, patch};
+use super::trial::Trial;
 use super::{State, ascending};
+use crate::Laws;
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -31,8 +32,15 @@ struct Mesh<'a> {
 impl Mesh<'_> {
     #[inline]
     fn counts(&self, measure: &Sketch<'_>) -> bool {
-        let gauge = measure.gauge.filter(|_| !self.decisions.gauge_marks.is_empty());
-        !gauge.is_some_and(|gauge| self.decisions.missed_a_void(&String::from_utf8_lossy(gauge), self.seen))
+        let gauge = measure.gauge.filter(|_| !self.decisions.voided_gauges.is_empty());
+        !gauge.is_some_and(|gauge| self.decisions.voids(&String::from_utf8_lossy(gauge), self.seen, measure.at))
+    }
+
+    /// Whether it may be what a void took from a release, or what replaces that, in a way that a mark cannot show.
+    #[inline]
+    fn bears_on_a_void(&self, measure: &Sketch<'_>) -> bool {
+        !self.decisions.voided_gauges.is_empty()
+            && (measure.has_sample || (measure.judges_itself && !self.counts(measure)))
     }
 }
 
@@ -63,16 +71,17 @@ impl Passed {
         if places.is_empty() {
             return true;
         }
-        let mut met = None;
+        let (mut met, mut trial) = (None, Trial::new(measure.value, None, (None, None)));
         for &place in places {
             let plan = &self.0[place].0;
             let Some(line) = plan.index_of(measure.characteristic) else { continue };
-            if breaks(&plan.characteristics()[line], measure.value, measure.unit) {
-                return false;
-            }
+            trial.put(&plan.characteristics()[line], measure.unit);
             met = Some((place, line));
         }
-        let Some((place, line)) = met else { return false };
+        let is_unjudged = !measure.judges_itself && trial.is_unjudged(Laws::NEWEST);
+        let Some((place, line)) = met.filter(|_| !trial.fails && !is_unjudged && !mesh.bears_on_a_void(measure)) else {
+            return false;
+        };
         let mark = &mut self.0[place].1[line];
         *mark = *mark || mesh.counts(measure);
         true
@@ -131,7 +140,7 @@ impl Sifted {
             reworked.extend(characteristic.map(|index| evidence.name(index).as_bytes()));
         }
         let mesh = Mesh {
-            places: decisions.plans_that_judge(seen).map(|plan| passed.place_of(plan)).collect(),
+            places: decisions.revisions_that_judge(seen).map(|it| passed.place_of(&it.plan)).collect(),
             decisions,
             seen,
             reworked: ascending(reworked).collect(),
@@ -154,7 +163,7 @@ impl Sifted {
         }
         evidence.passed = passed;
         let mut state = self.with(decisions);
-        state.fold_patches(seen, kept);
+        state.fold_patches(&life_of(run), seen, kept);
         Some(Sifted::of(state))
     }
 }

@@ -1,13 +1,7 @@
 //! What a state means: contests, escapes and the status.
 
 use super::{Release, State, ascending};
-use twinlaw_history::entry::Plan;
 use twinlaw_history::{EffectId, EntryId};
-
-/// The most ids in a run's `seen`. Leaving one out can only make a part read worse.
-const MAX_SEEN: usize = 65_536;
-/// Up to this many reworks in a lane, a tablet lists the answered ones too, in case their answers are voided later.
-const MAX_ANSWERED_REWORKS_SEEN: usize = 32;
 
 /// Ordered from the worst to the best.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
@@ -79,30 +73,12 @@ impl State {
         }
     }
 
-    /// What a tablet puts in the header of a run that it begins on this state. It can change with any order, and with
-    /// a tablet's own `correct`.
-    pub fn seen(&self) -> Vec<EffectId> {
-        let decisions = &self.decisions;
-        let mut seen = decisions.revisions.standing_ids();
-        seen.extend(decisions.standing_releases(true));
-        seen.extend(decisions.gauge_marks.values());
-        if decisions.reworks.size() <= MAX_ANSWERED_REWORKS_SEEN {
-            seen.extend(decisions.reworks.keys());
-        } else {
-            let standing = |finding| decisions.dispositions[finding].groups().flatten();
-            let awaited = self.assessment().awaiting.iter().flat_map(standing);
-            seen.extend(awaited.filter(|(_, verdict)| verdict.is_rework()).map(|(effect, _)| effect));
-        }
-        seen.truncate(MAX_SEEN);
-        ascending(seen).collect()
-    }
-
     pub(crate) fn is_scrapped(&self) -> bool {
         !self.decisions.scrapped.is_empty()
     }
 
     /// Whether a hold or a finding whose writer saw `seen` makes a release an escape.
-    fn counts_against(&self, release: &EffectId, seen: &[EffectId]) -> bool {
+    pub(super) fn counts_against(&self, release: &EffectId, seen: &[EffectId]) -> bool {
         !self.decisions.ended.contains(release) || seen.binary_search(release).is_err()
     }
 
@@ -110,23 +86,7 @@ impl State {
         let mut views = self.assessment().open_by_view.keys().map(|view| &self.evidence.views[*view as usize]);
         views.any(|seen| self.counts_against(id, seen))
             || self.unmeasured(self.decisions.plans_of(&release.revisions)).next().is_some()
-    }
-
-    /// The characteristics that `plans` require and no counting measurement meets. One may come more than once.
-    pub(crate) fn unmeasured<'a>(&'a self, plans: Vec<&'a Plan>) -> impl Iterator<Item = &'a str> {
-        let required = plans.into_iter().flat_map(Plan::characteristics).filter(|line| line.required);
-        let unmet = required.filter(|line| !self.evidence.passed.contains(&line.name)).filter(|line| {
-            let index = self.evidence.characteristics.get_index_of(line.name.as_str());
-            let tally = index.map(|index| self.assessment().tally(index as u32)).unwrap_or_default();
-            (if line.lower.or(line.upper).is_some() { tally.valued } else { tally.counting }) == 0
-        });
-        unmet.map(|line| line.name.as_str())
-    }
-
-    /// The characteristics with a counting value that nothing can judge.
-    pub(crate) fn unjudged(&self) -> impl Iterator<Item = &str> {
-        let names = self.evidence.characteristics.keys().zip(0..);
-        names.filter(|(_, index)| self.assessment().tally(*index).unjudged > 0).map(|(name, _)| &**name)
+            || self.unjudged_against(*id, release).next().is_some()
     }
 
     /// Whether there is any of [`State::contests`], without listing its sides.
@@ -134,6 +94,7 @@ impl State {
         let decisions = &self.decisions;
         decisions.revision_is_contested()
             || decisions.placement_is_contested()
+            || decisions.cycle().next().is_some()
             || decisions.release_is_contested()
             || !self.assessment().disputed.is_empty()
     }
@@ -144,9 +105,14 @@ impl State {
         let contest = |kind, sides| Contest { kind, finding: None, sides };
         let release =
             || ascending(decisions.releases.standing_ids().into_iter().chain(decisions.uncovered.iter().copied()));
+        let cycle = || {
+            let moves = decisions.cycle().flat_map(|part| decisions.moves[part].standing_ids());
+            ascending(moves.chain(decisions.placement.standing_ids()))
+        };
         let of_the_part = [
             decisions.revision_is_contested().then(|| contest("revision", decisions.revisions.standing_ids())),
             decisions.placement_is_contested().then(|| contest("installation", decisions.placement.standing_ids())),
+            decisions.cycle().next().map(|_| contest("cycle", cycle().collect())),
             decisions.release_is_contested().then(|| contest("release", release().collect())),
         ];
         of_the_part.into_iter().flatten().chain(self.assessment().disputed.iter().map(|finding| Contest {

@@ -1,9 +1,9 @@
 use super::Site;
-use crate::Order;
+use crate::{Laws, Order, RECALLS};
 use fastrand::Rng;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use twinlaw_history::entry::{Body, Entry, Law, Patch, Time};
+use twinlaw_history::entry::{Action, Body, Entry, Law, Patch, Time};
 use twinlaw_history::{OrderId, RunBuilder, WriterId};
 
 /// The parts of a random history. They are few, so that writers clash.
@@ -40,6 +40,10 @@ impl History {
         let mut history = History { whole, sites, rng, orders: Vec::new(), bases: Vec::new() };
         // How busy the parts and how frequent the syncs are differs from seed to seed.
         let (parts, syncs) = (history.rng.usize(1..=PARTS.len()), history.rng.u32(2..12));
+        // In some, one plant has not been upgraded.
+        if history.rng.u8(..3) == 0 {
+            history.sites[0].laws = Laws::One;
+        }
         for _ in 0..actions {
             let part = history.pick(&PARTS[..parts]);
             let (plant, tablet) =
@@ -50,7 +54,7 @@ impl History {
     }
 
     fn act(&mut self, plant: usize, tablet: usize, part: &'static str, syncs: u32) {
-        match self.rng.u32(..20 + syncs) {
+        match self.rng.u32(..22 + syncs) {
             0..5 => {
                 let patches: Vec<_> = (0..self.rng.usize(1..5)).map(|_| self.patch(tablet, part)).collect();
                 self.record(tablet, &patches);
@@ -67,6 +71,7 @@ impl History {
             15..18 => self.retry(plant),
             18 => self.write(plant, |site| site.join(part)),
             19 => self.restore(tablet),
+            20 | 21 if self.sites[plant].laws > Laws::One => self.use_schema_2(plant, part),
             _ => {
                 let (to, from) = (self.rng.usize(..self.sites.len()), self.rng.usize(..self.sites.len()));
                 self.sync(to, from);
@@ -109,6 +114,29 @@ impl History {
         self.write(plant, |site| _ = site.order(&json));
     }
 
+    /// These orders are never retried, since the next plant may not know their steps.
+    fn use_schema_2(&mut self, plant: usize, part: &str) {
+        let (key, site) = (format!("new-{}", self.whole.log.len()), &self.sites[plant]);
+        let (recalls, state, head) =
+            (site.state(RECALLS), site.state(part), site.heads(part).positions().last().copied());
+        let owed = recalls.recalls().find_map(|recall| recall.void_owed(&state));
+        let piece = head.map(|head| Action::Piece { writer: site.writer, runs: vec![head.id], text: "lost".into() });
+        let choice = self.rng.u8(..8);
+        let order = match owed.or(piece.filter(|_| choice == 0)) {
+            Some(action) => Order::of_a_plant(key, part, action),
+            None => {
+                let step = match choice {
+                    0 | 1 => json!({"kind": "clear", "part": part, "suffix": OrderId::default(), "text": "unreadable"}),
+                    2..5 => json!({"kind": "recall", "gauge": "G2", "text": "drifted"}),
+                    _ => json!({"kind": "end-recall", "gauge": "G2", "text": "calibrated"}),
+                };
+                let json = json!({"key": key, "by": "quality", "steps": [step], "allow_stale": self.rng.bool()});
+                Order::parse(json.to_string().as_bytes()).expect("a well-formed order")
+            }
+        };
+        self.write(plant, |site| _ = site.decide(&order));
+    }
+
     /// Takes some of the latest orders again, in any order, at a plant that has no receipt for them.
     fn retry(&mut self, plant: usize) {
         let mut recent = self.orders[self.orders.len().saturating_sub(4)..].to_vec();
@@ -147,9 +175,16 @@ impl History {
     /// Does what a quality department would, so that releases are accepted often enough to clash.
     fn bring_to_release(&mut self, plant: usize, tablet: usize, part: &str) {
         self.sync(tablet, plant);
-        let measure =
-            |name| json!({"kind": "measure", "part": part, "characteristic": name, "value": "5.0", "gauge": "G1"});
-        self.record(tablet, &CHARACTERISTICS.map(measure));
+        let measure = |name| {
+            let (verdict, sample) = (self.rarely(2, "pass"), self.rarely(4, 2));
+            let verdict = if name == CHARACTERISTICS[1] { "pass".into() } else { verdict };
+            json!({
+                "kind": "measure", "part": part, "characteristic": name, "value": "5.0", "gauge": "G1",
+                "verdict": verdict, "sample": sample,
+            })
+        };
+        let patches = CHARACTERISTICS.map(measure);
+        self.record(tablet, &patches);
         self.sync(plant, tablet);
         let reading = self.sites[plant].reading(part);
         let all = |field: &str| reading[field].as_array().cloned().unwrap_or_default();
@@ -189,6 +224,7 @@ impl History {
                 "gauge": self.pick(&[json!("G1"), json!("G2"), Value::Null]), "sample": self.rarely(5, 2),
                 "unit": self.pick(&[json!("in"), json!("mm"), json!("mm"), Value::Null, Value::Null]),
                 "lower": self.rarely(8, "4.6"), "upper": self.rarely(8, "6.0"),
+                "at": self.rarely(8, "2020-12-01T08:00:00Z"),
             }),
             7 => json!({"kind": "measure", "characteristic": name, "verdict": verdict}),
             8 => {
@@ -214,8 +250,9 @@ impl History {
 
     fn revise(&mut self, part: &str) -> Value {
         let (count, upper) = self.pick(&[(4, "7"), (4, "7"), (4, "6.0"), (3, "7"), (2, "6.50")]);
+        let is_visual_required = self.rng.bool();
         let lines = CHARACTERISTICS[..count].iter().enumerate().map(|(index, name)| match index {
-            1 => json!({"characteristic": name, "requirement": "no burrs"}),
+            1 => json!({"characteristic": name, "requirement": "no burrs", "required": is_visual_required}),
             _ => json!({"characteristic": name, "lower": "4", "upper": upper, "unit": "mm", "required": index != 3}),
         });
         json!({"kind": "revise", "part": part, "revision": self.pick(&["A", "B"]), "characteristics": lines.collect::<Vec<_>>()})

@@ -1,15 +1,20 @@
-use crate::{Answer, Archive, Lanes, Order, Since, Stamp, State, Status, judge, parse_patches, reading, since};
+use crate::{
+    Answer, Archive, Draft, Lanes, Laws, Order, Since, Stamp, State, Status, judge_by, parse_patches, reading,
+    seen_for, since,
+};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use twinlaw_history::entry::{Entry, Plan, Time};
-use twinlaw_history::{Basis, EntryId, Header, Lane, Nonce, PhotoId, PlanId, Run, RunBuilder, WriterId};
+use twinlaw_history::{Basis, EntryId, Header, Lane, Nonce, PhotoId, PlanId, Run, RunBuilder, WriterId, limits};
 
 /// A plant or a tablet with no seals, disk or network. A clone is a backup of it.
 #[derive(Debug, Clone, Default)]
 pub struct Site {
     pub writer: WriterId,
     pub nonce: Nonce,
+    /// What it reads and judges by. It must be set before the site holds anything.
+    pub laws: Laws,
     /// Every run that it holds, in a causal order. An order's runs are next to each other.
     pub log: Vec<Arc<Run>>,
     pub plans: BTreeMap<PlanId, Arc<Plan>>,
@@ -24,7 +29,10 @@ impl Site {
 
     /// Adds a run whose causes it holds. A run that it has already changes nothing.
     pub fn admit(&mut self, run: Arc<Run>) {
-        let (lane, state) = self.lanes.entry(run.part().to_owned()).or_default();
+        let (lane, state) = self
+            .lanes
+            .entry(run.part().to_owned())
+            .or_insert_with(|| (Arc::default(), State::default().under(self.laws)));
         let runs = lane.runs().len();
         let held = Arc::make_mut(lane).add(run.clone());
         state.fold(&run, held..run.count(), &|id: &PlanId| self.plans.get(id).cloned()).expect("plans come first");
@@ -44,9 +52,15 @@ impl Site {
     pub fn record(&mut self, json_lines: &str) -> Vec<EntryId> {
         let (drafts, mut ids) = (parse_patches(json_lines.as_bytes()).expect("well-formed patches"), Vec::new());
         self.photos.extend(drafts.iter().filter_map(|draft| draft.photo.clone()));
-        for drafts in drafts.chunk_by(|a, b| a.part == b.part && !b.reads_state()) {
-            let (part, state) = (&drafts[0].part, self.state(&drafts[0].part));
-            let mut run = RunBuilder::new(self.writer, &Header { seen: state.seen(), ..self.header(part) });
+        let mut rest = &drafts[..];
+        while let Some(first) = rest.first() {
+            let (part, state) = (&first.part, self.state(&first.part));
+            let seen = seen_for(&state, rest.iter().take_while(|draft| draft.part == *part));
+            let goes_on = |draft: &&Draft| draft.part == *part && !draft.reads_state() && draft.fits(&state, &seen);
+            let drafts;
+            (drafts, rest) =
+                rest.split_at(1 + rest[1..].iter().take(limits::RUN_ENTRIES - 1).take_while(goes_on).count());
+            let mut run = RunBuilder::new(self.writer, &Header { seen, ..self.header(part) });
             ids.extend(drafts.iter().map(|draft| run.push(&draft.entry(&state, self.now())).id));
             drop(state);
             self.admit(Arc::new(run.finish().expect("a run within the limits")));
@@ -56,9 +70,13 @@ impl Site {
 
     /// Judges an order as a plant does, and commits it. Unlike a plant, it does not look for the key first.
     pub fn order(&mut self, json: &str) -> Answer {
-        let order = Order::parse(json.as_bytes()).expect("a well-formed order");
+        self.decide(&Order::parse(json.as_bytes()).expect("a well-formed order"))
+    }
+
+    /// [`Site::order`], for an order that need not have come as JSON.
+    pub fn decide(&mut self, order: &Order) -> Answer {
         let stamp = Stamp { at: self.now(), token: "test", root: None };
-        let judgement = judge(&order, &stamp, &mut &*self).expect("any expected basis is held");
+        let judgement = judge_by(self.laws, order, &stamp, &mut &*self).expect("any expected basis is held");
         self.plans.extend(order.plans().map(|(id, plan)| (*id, plan.clone())));
         for write in judgement.writes {
             self.admit(Arc::new(write.into_run(self.writer, self.nonce).expect("a run within the limits")));

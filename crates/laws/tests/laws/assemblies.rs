@@ -78,7 +78,56 @@ fn a_cycle_of_concurrent_installs_is_never_released() {
     assert!(a.submit([install(P, "Q"), with(release(), "part", "Q")]).is_accepted());
     assert!(b.submit([install("Q", P), release()]).is_accepted());
     a.learn(&b);
-    assert_eq!(a.reject(release(), Reason::ComponentNotReleased), [P]);
+    assert_eq!(by_laws_1(&a).reject(release(), Reason::ComponentNotReleased), [P]);
+    assert_eq!([a.status(P), a.status("Q")], [Status::Contested; 2]);
+    assert_eq!(a.reading(P)["contests"][0]["kind"], "cycle");
+    assert_eq!(a.reject(release(), Reason::Contested).len(), 2);
+    a.accept(remove("Q", P));
+    assert_eq!([a.status(P), a.status("Q")], [Status::InWork, Status::Released]);
+}
+
+#[test]
+fn a_longer_cycle_shows_in_a_deep_read() {
+    let mut whole = site(9);
+    ["A", "B", "C", "leaf"].into_iter().for_each(|part| _ = whole.make(part));
+    whole.accept(install("leaf", "A"));
+    for (mut plant, step) in [1, 2, 3].map(|id| peer(&whole, id)).into_iter().zip([("A", "B"), ("B", "C"), ("C", "A")])
+    {
+        assert!(plant.submit([install(step.0, step.1)]).is_accepted());
+        whole.learn(&plant);
+    }
+    let read = |site: &Site| deep("B", |part| Ok::<_, ()>(Some(site.state(part)))).unwrap();
+    assert_eq!(
+        (read(&whole).status, read(&whole).cycle),
+        (Status::Contested, ["A", "B", "C"].map(String::from).into())
+    );
+    assert_eq!(read(&whole).parts["leaf"], Some(Status::Released));
+    assert_eq!(read(&by_laws_1(&whole)).status, Status::InWork);
+}
+
+/// How many other lanes the receipts of a site name, once each is found true.
+fn named_lanes(site: &Site) -> usize {
+    let mut rejudge = Rejudge::default();
+    site.log.iter().for_each(|run| assert_eq!(rejudge.check(run, site), Check::True));
+    site.log.iter().map(|run| run.summary().named.len()).sum()
+}
+
+#[test]
+fn a_chain_of_installs_names_few_lanes_in_whatever_order_it_is_built() {
+    let link = |n: usize| install(&format!("d{}", n + 1), &format!("d{n}"));
+    let (down, mut up, mut shuffled, mut halves): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
+        ((0..512).collect(), (0..512).collect(), (0..512).collect(), (0..512).collect());
+    up.reverse();
+    fastrand::Rng::with_seed(1).shuffle(&mut shuffled);
+    halves.sort_by_key(|n: &usize| (n + 1).trailing_zeros());
+    for order in [down, up, shuffled, halves] {
+        let mut site = site(1);
+        assert!(site.submit(order.into_iter().map(link)).is_accepted());
+        assert!(named_lanes(&site) < 512 * 24, "{}", named_lanes(&site));
+        for (part, assembly) in [("d0", "d512"), ("d0", "d1"), ("d0", "d300"), ("d0", "d0")] {
+            site.reject(install(part, assembly), Reason::Cycle);
+        }
+    }
 }
 
 #[test]

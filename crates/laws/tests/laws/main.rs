@@ -1,6 +1,7 @@
 //! The laws, from outside: an example of each rule, and properties of seeded random histories.
 
 mod assemblies;
+mod corrections;
 mod findings;
 mod graphs;
 mod input;
@@ -9,14 +10,16 @@ mod model;
 mod orders;
 mod output;
 mod properties;
+mod recalls;
 mod receipts;
 mod releases;
+mod sight;
 
 use serde_json::{Value, json};
 use twinlaw_history::entry::Reason;
 use twinlaw_history::{EntryId, WriterId};
 use twinlaw_laws::testing::Site;
-use twinlaw_laws::{Answer, Status};
+use twinlaw_laws::{Answer, Laws, Status};
 
 /// The part that an example is about, unless it names another.
 const P: &str = "P";
@@ -30,6 +33,14 @@ fn peer(site: &Site, id: u8) -> Site {
     let mut peer = site.clone();
     peer.writer = WriterId([id; 32]);
     peer
+}
+
+/// A site that holds what `site` does, and has not been upgraded.
+fn by_laws_1(site: &Site) -> Site {
+    let mut old = Site::new(site.writer);
+    old.laws = Laws::One;
+    old.learn(site);
+    old
 }
 
 fn about_p(mut value: Value) -> Value {

@@ -27,7 +27,7 @@ fn the_value_shown_is_the_last_by_position_whatever_the_clocks_say() {
     a.learn(&b);
     let shown =
         json!({"count": 3, "id": last, "value": "0.7", "min": "0.5", "max": "0.7", "unit": null, "verdict": null});
-    assert_eq!(a.reading(P)["measurements"]["C1"], shown);
+    assert_eq!(by_laws_1(&a).reading(P)["measurements"]["C1"], shown);
 }
 
 #[test]

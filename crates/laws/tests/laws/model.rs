@@ -10,11 +10,13 @@ use std::sync::Arc;
 use twinlaw_history::entry::*;
 use twinlaw_history::{Basis, EffectId, EntryId, Lane, Position};
 use twinlaw_laws::testing::Site;
-use twinlaw_laws::{Archive, Since};
+use twinlaw_laws::{Archive, Laws, Since};
 
 /// A patch, a join, a submission, a rejected receipt, or one step of an accepted receipt.
 struct Event<'a> {
     position: Position,
+    /// Of a receipt.
+    at: Time,
     patch: Option<Patch<'a>>,
     step: Option<(EffectId, Step, Outcome)>,
     /// The indexes of all the events before it.
@@ -24,23 +26,25 @@ struct Event<'a> {
 type View = BTreeSet<usize>;
 
 pub struct Model<'a> {
+    laws: Laws,
     part: &'a str,
     whole: &'a Site,
     events: Vec<Event<'a>>,
 }
 
 impl<'a> Model<'a> {
-    pub fn new(lane: &'a Lane, whole: &'a Site) -> Self {
-        let mut model = Model { part: lane.runs()[0].run.part(), whole, events: Vec::new() };
+    pub fn new(laws: Laws, lane: &'a Lane, whole: &'a Site) -> Self {
+        let mut model = Model { laws, part: lane.runs()[0].run.part(), whole, events: Vec::new() };
         for run in lane.runs().iter().map(|held| &held.run) {
             let (mut past, mut submitted) = (model.under(&run.header().parents), None);
             for (position, entry) in run.entries() {
-                let (mut patch, mut steps) = (None, vec![None]);
+                let (mut patch, mut steps, mut at) = (None, vec![None], Time::default());
                 match entry {
                     Entry::Patch(entry) => patch = Some(entry),
                     Entry::Submission(submission) => submitted = Some(submission),
                     Entry::Receipt(receipt) if receipt.rejection.is_none() => {
                         let submission = submitted.take().unwrap();
+                        at = receipt.at;
                         let order = submission.order_id(model.part);
                         let all = submission.indexed_steps().zip(receipt.outcomes);
                         steps = all
@@ -54,7 +58,7 @@ impl<'a> Model<'a> {
                     continue;
                 }
                 for step in steps {
-                    model.events.push(Event { position, patch: patch.clone(), step, past: past.clone() });
+                    model.events.push(Event { position, at, patch: patch.clone(), step, past: past.clone() });
                     past.insert(model.events.len() - 1);
                 }
             }
@@ -153,6 +157,18 @@ impl<'a> Model<'a> {
             .collect()
     }
 
+    fn is_judged(&self, m: &Measure<'_>, views: &[&View]) -> bool {
+        judges_itself(m) || self.lines(views, m.characteristic).iter().any(|line| line.lower.or(line.upper).is_some())
+    }
+
+    /// The plans in force are those of the last of `views`.
+    fn is_unjudged(&self, m: &Measure<'_>, views: &[&View]) -> bool {
+        let lines = self.lines(views, m.characteristic);
+        let is_required = self.lines(&views[views.len() - 1..], m.characteristic).iter().any(|line| line.required);
+        let is_excused = !lines.is_empty() && (self.laws == Laws::One || !is_required);
+        !self.is_judged(m, views) && !is_excused
+    }
+
     fn fails(&self, m: &Measure<'_>, named: &View, now: &View) -> bool {
         let outside = |lower: Option<Decimal>, upper: Option<Decimal>| {
             [(m.value, lower), (upper, m.value)]
@@ -171,6 +187,29 @@ impl<'a> Model<'a> {
 
     /// The counting measurements by position, with their corrections applied.
     fn counting(&self, view: &View) -> Vec<(&Event<'a>, Measure<'a>)> {
+        self.measurements(view).into_iter().filter(|it| it.2 == [false; 2]).map(|(event, m, _)| (event, m)).collect()
+    }
+
+    /// Whether a void or a recall of a measurement's gauge strikes it by its date.
+    fn is_too_early(&self, view: &View, gauge: Option<&str>, at: Time) -> bool {
+        let events = view.iter().map(|index| &self.events[*index]);
+        let voids = events.filter_map(|event| match &event.step.as_ref()?.1.action {
+            Action::Void { what, .. } => Some((what, event.at)),
+            _ => None,
+        });
+        voids.clone().any(|(what, voided_at)| match what {
+            Voided::Gauge(name) => self.laws > Laws::One && Some(&**name) == gauge && at < voided_at,
+            Voided::Recalled { gauge: name, before: Some(before), .. } => Some(&**name) == gauge && at < *before,
+            Voided::Recalled { gauge: name, recall, .. } => {
+                let ends_it = |other: &Voided| matches!(other, Voided::Recalled { recall: it, before: Some(_), .. } if it == recall);
+                Some(&**name) == gauge && !voids.clone().any(|(other, _)| ends_it(other))
+            }
+            Voided::Measurements(_) => false,
+        })
+    }
+
+    /// Those that are not withdrawn, each with whether it is voided by its id, and by its gauge.
+    fn measurements(&self, view: &View) -> Vec<(&Event<'a>, Measure<'a>, [bool; 2])> {
         let patches = self.patches(view);
         let counting = patches.iter().filter_map(|(event, body)| {
             let Body::Measure(mut m) = **body else { return None };
@@ -185,7 +224,9 @@ impl<'a> Model<'a> {
             }
             let by_id = |step: &Step, _: &Outcome| matches!(&step.action, Action::Void { what: Voided::Measurements(ids), .. } if ids.contains(&event.position.id));
             let by_gauge = |step: &Step, _: &Outcome| matches!(&step.action, Action::Void { what: Voided::Gauge(gauge), .. } if Some(&**gauge) == m.gauge);
-            (self.ids(view, &by_id).is_empty() && self.ids(view, &by_gauge) == self.ids(&event.past, &by_gauge)).then_some((*event, m))
+            let missed_a_void = self.ids(view, &by_gauge) != self.ids(&event.past, &by_gauge);
+            let is_too_early = self.is_too_early(view, m.gauge, event.patch.as_ref()?.at);
+            Some((*event, m, [!self.ids(view, &by_id).is_empty(), missed_a_void || is_too_early]))
         });
         counting.collect()
     }
@@ -235,6 +276,7 @@ impl<'a> Model<'a> {
                             && sample.is_none_or(|sample| sample == m.sample)
                             && self.ids(&answer.past, &is_kind("dispose")).contains(rework)
                             && !self.fails(m, &answer.past, view)
+                            && (self.laws == Laws::One || self.is_judged(m, &[&answer.past, view]))
                             && (m.value.is_some()
                                 || self
                                     .lines(&[&answer.past, view], m.characteristic)
@@ -266,15 +308,24 @@ impl<'a> Model<'a> {
 
     fn unmeasured(&self, view: &View, plans_of: &View) -> bool {
         let counting = self.counting(view);
-        let is_met = |line: &Characteristic| {
+        let is_met = |name: &str, sample: Option<&str>, needs_value: bool| {
             counting.iter().any(|(_, m)| {
-                m.characteristic == line.name && (m.value.is_some() || (line.lower, line.upper) == (None, None))
+                m.characteristic == name
+                    && (sample.is_none() || m.sample == sample)
+                    && (m.value.is_some() || !needs_value)
             })
         };
-        self.revisions(plans_of)
-            .values()
-            .flat_map(|plan| plan.characteristics())
-            .any(|line| line.required && !is_met(line))
+        let meets = |line: &Characteristic, sample: Option<&str>| {
+            is_met(&line.name, sample, line.lower.or(line.upper).is_some())
+        };
+        let is_lost = |(_, m, voided): &(_, Measure<'_>, [bool; 2])| match &self.lines(&[plans_of], m.characteristic)[..]
+        {
+            [] => *voided == [false, true] && judges_itself(m) && !is_met(m.characteristic, m.sample, false),
+            lines => *voided != [false; 2] && lines.iter().any(|line| line.required && !meets(line, m.sample)),
+        };
+        let plans = self.revisions(plans_of);
+        plans.values().flat_map(|plan| plan.characteristics()).any(|line| line.required && !meets(line, None))
+            || (self.laws > Laws::One && self.measurements(view).iter().any(is_lost))
     }
 
     fn installed_in(&self, view: &View, part: Option<&str>) -> (BTreeSet<&str>, bool) {
@@ -293,6 +344,15 @@ impl<'a> Model<'a> {
             ("revision", self.revisions(view).values().map(|plan| plan.id()).collect::<BTreeSet<_>>().len() > 1),
             ("installation", self.installed_in(view, None).1),
             (
+                "cycle",
+                self.laws > Laws::One
+                    && self
+                        .installed_in(view, None)
+                        .0
+                        .iter()
+                        .any(|above| self.installed_in(view, Some(above)).0.contains(self.part)),
+            ),
+            (
                 "release",
                 self.releases(view).into_iter().any(|(id, ended)| if ended { saw_all(id) } else { !saw_all(id) }),
             ),
@@ -310,6 +370,12 @@ impl<'a> Model<'a> {
             self.copies(view, &is_kind("release")).iter().filter(|copy| releases.contains_key(&copy.0)).any(|copy| {
                 scrapped
                     || self.unmeasured(view, copy.3)
+                    || (self.laws > Laws::One
+                        && self.counting(view).iter().any(|(event, m)| {
+                            self.is_unjudged(m, &[&event.past, view])
+                                && (self.is_unjudged(m, &[copy.3]) || self.fails(m, copy.3, copy.3))
+                                && self.releases(&event.past).get(&copy.0) != Some(&true)
+                        }))
                     || troubles.iter().any(|past| self.releases(past).get(&copy.0) != Some(&true))
             });
         let statuses = [
@@ -326,10 +392,7 @@ impl<'a> Model<'a> {
     /// Why a release at `parents` is rejected, apart from the components.
     pub fn release(&self, parents: &Basis) -> Option<Reason> {
         let view = &self.under(parents);
-        let is_unjudged = |(event, m): &(&Event<'_>, Measure<'_>)| {
-            (m.verdict, m.lower, m.upper) == (None, None, None)
-                && self.lines(&[&event.past, view], m.characteristic).is_empty()
-        };
+        let is_unjudged = |(event, m): &(&Event<'_>, Measure<'_>)| self.is_unjudged(m, &[&event.past, view]);
         let reasons = [
             (Reason::Scrapped, !self.scrapped(view).is_empty()),
             (Reason::Contested, !self.contests(view).is_empty()),
@@ -389,6 +452,12 @@ impl<'a> Model<'a> {
     pub fn project(reading: &Value) -> Value {
         let mut fields = reading.as_object().unwrap().clone();
         fields.retain(|key, _| !["laws", "part", "basis", "history_hash"].contains(&key.as_str()));
+        let grounds = ["cleared", "pieces", "recalls", "scrapped_findings", "unjudged", "voided", "voided_gauges"];
+        fields.retain(|key, _| !grounds.contains(&key.as_str()));
+        for shown in fields["measurements"].as_object_mut().unwrap().values_mut() {
+            let grounds = ["failing", "lower", "result", "sample", "upper"];
+            shown.as_object_mut().unwrap().retain(|key, _| !grounds.contains(&key.as_str()));
+        }
         let each = |list: &str, key: &'static str| {
             reading[list].as_array().unwrap().iter().map(move |item| item[key].as_str().unwrap())
         };
@@ -398,6 +467,10 @@ impl<'a> Model<'a> {
         fields["contests"] = json!(each("contests", "kind").collect::<BTreeSet<_>>());
         fields.into()
     }
+}
+
+fn judges_itself(m: &Measure<'_>) -> bool {
+    (m.verdict, m.lower, m.upper) != (None, None, None)
 }
 
 fn is_kind(kind: &str) -> impl Fn(&Step, &Outcome) -> bool {

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use twinlaw_history::entry::{Action, Body, Entry, Law, Outcome, Receipt, Share, Voided};
 use twinlaw_history::{Basis, EffectId, Header, Lane, OrderId, Position, Run, RunBuilder};
 use twinlaw_laws::testing::History;
-use twinlaw_laws::{Archive, Lanes, Order, Since, Stamp, State, judge, reading, replay, replay_at, since, trail};
+use twinlaw_laws::{
+    Archive, Lanes, Laws, Order, Since, Stamp, State, judge_by, reading, replay, replay_at, since, trail,
+};
 
 /// `LAWS_SEEDS=20000 cargo test --release` tries more.
 fn seeds(count: u64) -> Range<u64> {
@@ -101,7 +103,8 @@ fn a_sifted_state_has_the_status_and_the_verdicts_of_a_folded_one() {
         let plans = |id: &_| whole.plan(id);
         for (part, lane) in lanes(&whole) {
             for basis in lane.runs().iter().map(|held| Basis::from_iter([held.run.last()])).chain([lane.heads()]) {
-                let fresh = || replay_at(&lane, &basis, &plans).unwrap().0;
+                let laws = if seed % 4 == 0 { Laws::One } else { Laws::Two };
+                let fresh = || replay_at(&lane, &basis, &plans).unwrap().0.under(laws);
                 let folded = fresh();
                 reading(&folded, part, &basis);
                 assert_eq!(fresh().status(), folded.status(), "seed {seed}");
@@ -177,7 +180,7 @@ fn verdict(step: &Value, state: State) -> Receipt {
     }
     let order = Order::parse(json!({"key": "k", "by": "q", "steps": [step]}).to_string().as_bytes()).unwrap();
     let stamp = Stamp { at: Default::default(), token: "test", root: None };
-    judge(&order, &stamp, &mut Only(state)).unwrap().writes.remove(0).receipt
+    judge_by(state.laws(), &order, &stamp, &mut Only(state)).unwrap().writes.remove(0).receipt
 }
 
 #[test]
@@ -187,7 +190,11 @@ fn what_a_writer_read_is_what_anyone_replays_at_that_basis() {
         for (site, part) in history.sites.iter().flat_map(|site| site.parts().map(move |part| (site, part))) {
             let lane = history.whole.lane(part).unwrap();
             let (state, heads) = replay_at(&lane, &site.heads(part), &|id: &_| history.whole.plan(id)).unwrap();
-            assert_eq!(text(reading(&state, part, &heads)), text(site.reading_bytes(part)), "seed {seed}");
+            assert_eq!(
+                text(reading(&state.under(site.laws), part, &heads)),
+                text(site.reading_bytes(part)),
+                "seed {seed}"
+            );
         }
     }
 }
@@ -199,9 +206,12 @@ fn the_kernel_agrees_with_the_model() {
         let (whole, mut rng) = (History::random(seed, 70).whole, Rng::with_seed(seed));
         reasons.extend(whole.log.iter().filter_map(|run| Answer::of(run)?.reason()));
         for (part, lane) in lanes(&whole) {
-            let model = Model::new(&lane, &whole);
+            let [old, new] = Laws::ALL.map(|laws| Model::new(laws, &lane, &whole));
+            let model_of = |laws| if laws == Laws::One { &old } else { &new };
             for basis in [lane.heads(), any_basis(&lane, &mut rng), any_basis(&lane, &mut rng)] {
                 let (state, heads) = replay_at(&lane, &basis, &|id: &_| whole.plan(id)).unwrap();
+                let state = state.under(if rng.u8(..3) == 0 { Laws::One } else { Laws::Two });
+                let model = model_of(state.laws());
                 let reading: Value = serde_json::from_slice(&reading(&state, part, &heads)).unwrap();
                 assert_eq!(Model::project(&reading), model.read(&basis), "seed {seed}, part {part}");
                 statuses.insert(state.status());
@@ -212,23 +222,23 @@ fn the_kernel_agrees_with_the_model() {
                 assert_eq!(since(&lane, &basis, &expect), model.since(&basis, &expect), "seed {seed}");
             }
             assert_eq!(since(&lane, &lane.heads(), &lane.heads()), Since::Unchanged);
-            for (parents, reason) in lane.runs().iter().filter_map(|held| plain_release(&held.run)) {
+            for (laws, parents, reason) in lane.runs().iter().filter_map(|held| plain_release(&held.run)) {
                 let own_reason = reason.filter(|reason| *reason != Reason::ComponentNotReleased);
-                assert_eq!(own_reason, model.release(parents), "seed {seed}, part {part}");
+                assert_eq!(own_reason, model_of(laws).release(parents), "seed {seed}, part {part}");
             }
         }
     }
-    assert_eq!((statuses.len(), reasons.len(), contests.len()), (Status::ALL.len(), Reason::ALL.len() - 1, 4));
+    assert_eq!((statuses.len(), reasons.len(), contests.len()), (Status::ALL.len(), Reason::ALL.len(), 5));
 }
 
-/// The parents and reason of an order that is one release with no `expect`.
-fn plain_release(run: &Run) -> Option<(&Basis, Option<Reason>)> {
+/// The laws, parents and reason of an order that is one release with no `expect`.
+fn plain_release(run: &Run) -> Option<(Laws, &Basis, Option<Reason>)> {
     let mut is_plain = false;
     forge(run, |write| {
         is_plain = write.submission.share.is_none()
             && matches!(&write.submission.steps[..], [step] if step.expect.is_none() && matches!(step.action, Action::Release { .. }));
     })?;
-    is_plain.then(|| (&run.header().parents, Answer::of(run).unwrap().reason()))
+    is_plain.then(|| (Laws::of(run), &run.header().parents, Answer::of(run).unwrap().reason()))
 }
 
 #[test]
@@ -265,8 +275,7 @@ fn lie(run: &Run, orders: &[OrderId], lane: &Lane, rng: &mut Rng) -> Option<Run>
         (0..4).map(any).collect::<BTreeSet<_>>().into_iter().collect()
     };
     if run.summary().law == Law::Merge {
-        let mut lie =
-            RunBuilder::in_schema(run.schema(), run.writer(), &Header { seen: effects(rng), ..run.header().clone() });
+        let mut lie = RunBuilder::new(run.writer(), &Header { seen: effects(rng), ..run.header().clone() });
         run.decoded().for_each(|(entry, _)| _ = lie.push(&entry));
         return lie.finish().ok();
     }

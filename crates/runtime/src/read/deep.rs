@@ -7,11 +7,14 @@ use serde_json::value::RawValue;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Entry, Named};
 use twinlaw_history::{Basis, Hash, Lane, OrderId, Position, Run};
-use twinlaw_laws::{Answer, Status};
+use twinlaw_laws::{Answer, Laws, Status};
 
 /// Fields stand in the order of their names.
 #[derive(Serialize)]
 struct DeepReading<'a> {
+    /// The parts that are inside themselves. Laws 1 have no such field.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cycle: Option<Vec<String>>,
     /// The history hash of what was read. A basis of the assembly names none.
     frontier: Option<Hash>,
     /// Orders that wrote to two of these parts, and are held in only one. The other may be stale.
@@ -64,6 +67,11 @@ impl Replica {
     ///
     /// A basis is of the assembly's lane alone. Components are then read as the receipts under it saw them.
     pub fn deep_reading(&self, part: &str, at: &At) -> Result<Vec<u8>> {
+        self.deep_reading_by(Laws::NEWEST, part, at)
+    }
+
+    /// [`Replica::deep_reading`] under any number of the laws.
+    pub fn deep_reading_by(&self, laws: Laws, part: &str, at: &At) -> Result<Vec<u8>> {
         let mut reader = self.reader_for(at)?;
         reader.exact = true;
         let frontier = match at {
@@ -81,7 +89,9 @@ impl Replica {
                 _ => reader.basis(name, at)?,
             };
             let found = reader.state(name, basis.as_ref(), |state, heads| {
-                (state.clone(), heads.clone(), (name == part).then(|| twinlaw_laws::reading(state, part, heads)))
+                let state = state.clone().under(laws);
+                let own = (name == part).then(|| twinlaw_laws::reading(&state, part, heads));
+                (state, heads.clone(), own)
             })?;
             let standing =
                 found.as_ref().map(|(state, heads, _)| Standing { basis: heads.to_string(), status: state.status() });
@@ -96,8 +106,19 @@ impl Replica {
             Result::<_>::Ok(Some(state))
         })?;
         let reading = serde_json::from_slice(&reading.ok_or_else(|| no_such_part(part))?).expect("a reading is JSON");
-        let answer =
-            DeepReading { frontier, one_sided: one_sided(&links, &parts), part, parts, reading, status: deep.status };
+        for (standing, status) in parts.values_mut().flatten().zip(deep.parts.values().flatten()) {
+            standing.status = *status;
+        }
+        let cycle = (laws > Laws::One).then_some(deep.cycle);
+        let answer = DeepReading {
+            cycle,
+            frontier,
+            one_sided: one_sided(&links, &parts),
+            part,
+            parts,
+            reading,
+            status: deep.status,
+        };
         Ok(serde_json::to_vec(&answer).expect("its maps have text keys"))
     }
 }

@@ -17,6 +17,7 @@ use crate::{Code, Error, Replica, Result};
 use bytes::Bytes;
 use std::ops::Range;
 use twinlaw_history::{Basis, Enrolment, PhotoId, Position};
+use twinlaw_laws::{Laws, State};
 use twinlaw_store::LogPosition;
 
 /// Which entries a read shows.
@@ -35,9 +36,15 @@ pub(crate) fn no_such_part(part: &str) -> Error {
 impl Replica {
     /// A part's reading, as canonical JSON.
     pub fn reading(&self, part: &str, at: &At) -> Result<Vec<u8>> {
+        self.reading_by(Laws::NEWEST, part, at)
+    }
+
+    /// [`Replica::reading`] under any number of the laws.
+    pub fn reading_by(&self, laws: Laws, part: &str, at: &At) -> Result<Vec<u8>> {
         let reader = self.reader_for(at)?;
         let basis = reader.basis(part, at)?;
-        let reading = reader.state(part, basis.as_ref(), |state, heads| twinlaw_laws::reading(state, part, heads))?;
+        let show = |state: &State, heads: &Basis| twinlaw_laws::reading(&state.clone().under(laws), part, heads);
+        let reading = reader.state(part, basis.as_ref(), show)?;
         reading.ok_or_else(|| no_such_part(part))
     }
 

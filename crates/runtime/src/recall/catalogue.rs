@@ -7,7 +7,7 @@ use crate::Result;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Pack, cbor_struct};
-use twinlaw_laws::LAWS;
+use twinlaw_laws::Laws;
 use twinlaw_store::{Cursor, Disk, Error as StoreError, LogPosition, Snapshot, read_file, replace_file};
 
 const FILE: &str = "catalogue";
@@ -76,7 +76,11 @@ impl Catalogue {
         let saved = Saved::from_cbor(&read_file(&*self.disk, FILE).ok()??).ok()?;
         let cursor = saved.cursor.parse().ok().filter(|cursor| snapshot.continues(cursor).unwrap_or(false))?;
         let segments = saved.segments.iter().map(|info| Segment::open(&*self.disk, *info).ok());
-        (saved.version == (VERSION, LAWS.into())).then_some((cursor, saved.settled, segments.collect::<Option<_>>()?))
+        (saved.version == (VERSION, Laws::NEWEST.number())).then_some((
+            cursor,
+            saved.settled,
+            segments.collect::<Option<_>>()?,
+        ))
     }
 
     /// Skims one step of the log. Afterwards it may be further than `snapshot`, if it was before.
@@ -155,7 +159,7 @@ impl Catalogue {
         kept.push(Segment::write(&*self.disk, number, inputs.search("", &Clue::default()))?);
         self.disk.sync_folder().map_err(StoreError::from)?;
         let (cursor, segments) = (self.cursor.to_string(), kept.iter().map(|segment| segment.info).collect());
-        let saved = Saved { version: (VERSION, LAWS.into()), cursor, settled: self.settled, segments };
+        let saved = Saved { version: (VERSION, Laws::NEWEST.number()), cursor, settled: self.settled, segments };
         replace_file(&*self.disk, FILE, &saved.to_cbor())?;
         self.layers = Layers { segments: kept, memory: vec![Arc::default()] };
         (self.memory_bytes, self.saved_position, self.is_listed) = (0, self.position().0, true);

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use twinlaw_history::entry::Patch;
 use twinlaw_history::{EffectId, Lane, Position, Run};
-use twinlaw_laws::State;
+use twinlaw_laws::{Life, State};
 
 #[derive(Clone, Default)]
 pub(crate) struct View {
@@ -86,12 +86,12 @@ impl View {
     }
 
     /// Folds a tablet's next patch, which either begins a run or extends the last one.
-    pub fn push(&mut self, seen: &[EffectId], position: Position, patch: Patch<'_>, begins_run: bool) {
+    pub fn push(&mut self, life: &Life, seen: &[EffectId], position: Position, patch: Patch<'_>, begins_run: bool) {
         if !begins_run {
             self.unsealed.pop_back();
         }
         self.unsealed.push_back(position);
-        self.state.fold_patches(seen, [(position, patch)]);
+        self.state.fold_patches(life, seen, [(position, patch)]);
     }
 
     fn forget(&mut self) {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Entry, Time};
 use twinlaw_history::{Basis, EffectId, EntryId, Header, limits};
-use twinlaw_laws::{Draft, Warning};
+use twinlaw_laws::{Draft, Warning, seen_for};
 use twinlaw_store::Snapshot;
 
 /// The most different warnings that one answer lists.
@@ -102,27 +102,28 @@ impl<'a> Stage<'a> {
         now: Time,
     ) -> Result<()> {
         let mut lane = self.lane(part).cloned().unwrap_or_default();
-        let mut seen = view.state(self.replica, self.lane(part))?.seen();
+        view.state(self.replica, self.lane(part))?;
+        let life = (self.replica.identity.id(), self.replica.nonce);
         let stored_runs = view.lane().runs().len();
         for (place, (index, draft)) in drafts.iter().enumerate() {
             if let Some(warning) = draft.check(view.current())? {
                 share.warnings.entry(warning).or_insert(draft.line);
             }
             let open = lane.open.as_ref();
-            if open.is_none_or(|open| open.stored_runs != stored_runs || open.seen != seen || open.is_full()) {
+            if open.is_none_or(|open| {
+                open.stored_runs != stored_runs || !draft.fits(view.current(), &open.seen) || open.is_full()
+            }) {
                 share.records.extend(lane.take_record(part));
-                self.begin_run(&mut lane, view, part, seen.clone())?;
+                let seen = seen_for(view.current(), drafts[place..].iter().map(|(_, draft)| *draft));
+                self.begin_run(&mut lane, view, part, seen)?;
             }
             let (begins_run, patch) = (lane.is_at_start(), draft.patch(view.current(), now));
             let last = lane.push(&Entry::Patch(patch.clone()));
-            view.push(&seen, last, patch, begins_run);
+            view.push(&life, &lane.open.as_ref().expect("a run has begun").seen, last, patch, begins_run);
             share.ids[*index] = last.id;
             match share.spans.last_mut().filter(|_| place > 0 && !begins_run) {
                 Some(span) => *span = Span { last, count: span.count + 1 },
                 None => share.spans.push(Span { last, count: 1 }),
-            }
-            if draft.reads_state() {
-                seen = view.current().seen();
             }
         }
         share.records.extend(lane.take_record(part));

@@ -241,8 +241,8 @@ fn uses_follow_both_sides_of_a_contest_and_end_in_a_cycle() {
     };
     let at_plant = [
         "blade Some(Contested) left+right",
-        "engine Some(InWork) left",
-        "left Some(InWork) engine",
+        "engine Some(Contested) left",
+        "left Some(Contested) engine",
         "right Some(InWork) ",
     ];
     assert_eq!(above(&lyon), at_plant);

@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use std::sync::Arc;
 use std::time::Instant;
 use twinlaw_history::PhotoId;
-use twinlaw_runtime::{At, ChangesPage, Code, Error, FrontierFile, Replica};
+use twinlaw_runtime::{At, ChangesPage, Code, Error, FrontierFile, Laws, Replica};
 
 pub(super) fn routes() -> Router<Api> {
     Router::new()
@@ -38,6 +38,7 @@ struct Read {
     frontier: Option<FrontierFile>,
     #[serde(default)]
     deep: bool,
+    laws: Option<u64>,
     #[serde(default)]
     wait_ms: u64,
     after: Option<String>,
@@ -58,6 +59,7 @@ async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
     let Read { deep, skip, limit, .. } = asked;
     let misplaced = [
         (deep && view != View::Reading, "only a reading can be deep"),
+        (asked.laws.is_some() && view != View::Reading, "laws goes only with a reading"),
         (asked.after.is_some() && view != View::Trail, "after goes only with a trail"),
         (skip.is_some() && view != View::Graph, "skip goes only with a graph"),
         (limit.is_some() && view == View::Reading, "a reading takes no limit"),
@@ -68,8 +70,12 @@ async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
     }
     let json = |bytes: Vec<u8>| typed("application/json", bytes).into_response();
     match view {
-        View::Reading if deep => fetch_once_held(&api, asked, Replica::deep_reading).await.map(json),
-        View::Reading => fetch_once_held(&api, asked, Replica::reading).await.map(json),
+        View::Reading => {
+            let laws = asked.laws.map_or(Ok(Laws::NEWEST), Laws::from_number);
+            let laws = laws.map_err(|unknown| Problem::bad_input(unknown.to_string()))?;
+            let read = if deep { Replica::deep_reading_by } else { Replica::reading_by };
+            fetch_once_held(&api, asked, move |replica, part, at| read(replica, laws, part, at)).await.map(json)
+        }
         View::Graph => {
             let (skip, limit) = (skip.unwrap_or(0), limit.unwrap_or(limits::GRAPH_PAGE_DEFAULT));
             if limit > limits::GRAPH_PAGE {

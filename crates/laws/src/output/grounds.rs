@@ -1,0 +1,71 @@
+//! What a reading of laws 2 adds, so that a view can say why a part has its status.
+
+use super::json::{Fields, Json, fields, list, sparse};
+use crate::State;
+use crate::state::{Limits, Subject, ascending, has_other_unit};
+use std::collections::BTreeMap;
+use twinlaw_history::entry::Decimal;
+
+pub(super) fn of_the_part(state: &State) -> Fields<'_> {
+    let gauges: BTreeMap<_, _> = state.decisions.voided_gauges.iter().collect();
+    let gauges = gauges.into_iter().map(|(gauge, voids)| {
+        let before = voids.before(state.laws());
+        fields! { "before": before, "gauge": gauge, "recalled": voids.is_recalled(), "text": voids.text() }
+    });
+    let recalls =
+        state.recalls().map(|it| fields! { "ended": it.ended, "gauge": it.gauge, "id": it.id, "text": it.text });
+    fields! {
+        "cleared": list(state.cleared()),
+        "pieces": list(state.pieces().map(|(run, writer)| fields! { "run": run, "writer": writer })),
+        "recalls": list(recalls),
+        "unjudged": list(ascending(state.unjudged().map(|(name, _)| name))),
+        "voided": voided(state),
+        "voided_gauges": list(gauges),
+    }
+}
+
+/// For each characteristic with voided measurements: how many, and the samples that they leave with none.
+fn voided(state: &State) -> Fields<'_> {
+    let assessment = state.assessment();
+    let tallies = state.characteristics().map(|(name, index)| (name, index, assessment.tally(index)));
+    let voided: Vec<_> = tallies.filter(|(.., tally)| tally.counts.voided > 0).collect();
+    let mut samples = BTreeMap::<_, Vec<_>>::new();
+    if voided.iter().any(|(.., tally)| tally.lost_samples != [0; 3]) {
+        for (characteristic, sample) in assessment.samples.lost() {
+            samples.entry(characteristic).or_default().extend(state.evidence.label(sample));
+        }
+    }
+    let shown = voided.into_iter().map(|(name, index, tally)| {
+        let samples = list(ascending(samples.remove(&index).unwrap_or_default()));
+        (name, fields! { "count": tally.counts.voided, "samples": samples }.into())
+    });
+    shown.collect()
+}
+
+/// The measurement's own limits, and each limit or unit that the finding's value breaks.
+pub(super) fn of_a_finding(state: &State, subject: Subject) -> Fields<'_> {
+    let evidence = &*state.evidence;
+    let Some(row) = evidence.measurement(subject) else { return Vec::new() };
+    let value = if let Subject::Fix(index) = subject { evidence.fixes[index as usize].value } else { row.value };
+    let (own, seen) = (evidence.limits_of(row), &evidence.views[evidence.origin(subject).1 as usize]);
+    let of_plans = state.decisions.revisions_that_judge(seen).filter_map(|revision| {
+        let line = revision.plan.get(evidence.name(row.characteristic))?;
+        let unit = line.unit.as_ref().filter(|_| has_other_unit(line, evidence.label(row.unit).map(str::as_bytes)));
+        let broken = [broken_limits(value, (line.lower, line.upper)), fields! { "unit": unit }].concat();
+        has_any(&broken).then(|| [broken, fields! { "plan": revision.plan_id }].concat())
+    });
+    let broken = Some(broken_limits(value, own)).filter(has_any).into_iter().chain(of_plans);
+    fields! { "breaks": list(broken.map(sparse)), "lower": own.0, "upper": own.1 }
+}
+
+fn broken_limits<'a>(value: Option<Decimal>, (lower, upper): Limits) -> Fields<'a> {
+    let is_outside = |limits| value.is_some_and(|value| value.is_outside(limits));
+    fields! {
+        "lower": lower.filter(|_| is_outside((lower, None))),
+        "upper": upper.filter(|_| is_outside((None, upper))),
+    }
+}
+
+fn has_any(fields: &Fields<'_>) -> bool {
+    fields.iter().any(|(_, value)| !matches!(value, Json::Null))
+}

@@ -1,0 +1,69 @@
+//! Whether the measurements support a release: what is unmeasured, and what nothing has judged.
+
+use super::samples::Demand;
+use super::trial::{Trial, has_limits};
+use super::{Release, State};
+use crate::Laws;
+use twinlaw_history::EffectId;
+use twinlaw_history::entry::Plan;
+
+impl State {
+    /// The characteristics that a release by `plans` needs, and that lack a measurement. One may come more than once.
+    pub(crate) fn unmeasured<'a>(&'a self, plans: Vec<&'a Plan>) -> impl Iterator<Item = &'a str> {
+        let required = plans.clone().into_iter().flat_map(Plan::characteristics).filter(|line| line.required);
+        let unmet = required.filter(|line| {
+            let demand = if has_limits(line) { Demand::Value } else { Demand::Measurement };
+            let index = self.evidence.characteristics.get_index_of(line.name.as_str());
+            let tally = index.map(|index| self.assessment().tally(index as u32)).unwrap_or_default();
+            !(tally.counts.meet(demand) || self.evidence.passed.contains(&line.name))
+                || (self.laws() > Laws::One && tally.lost_samples[demand as usize] > 0)
+        });
+        let may_have_lapsed = self.laws() > Laws::One && !self.decisions.voided_gauges.is_empty();
+        let lapsed = may_have_lapsed.then(|| self.lapsed()).into_iter().flatten();
+        let unplanned = lapsed.filter(move |name| plans.iter().any(|plan| plan.get(name).is_none()));
+        unmet.map(|line| line.name.as_str()).chain(unplanned)
+    }
+
+    /// The characteristics that lost a measurement with its own verdict or limits to a gauge's void.
+    fn lapsed(&self) -> impl Iterator<Item = &str> {
+        let lapsed = self.characteristics().filter(|(name, index)| {
+            let tally = self.assessment().tally(*index);
+            (tally.counts.lost(Demand::Replacement) && !self.evidence.passed.contains(name))
+                || tally.lost_samples[Demand::Replacement as usize] > 0
+        });
+        lapsed.map(|(name, _)| name)
+    }
+
+    /// The characteristics with a counting value that nothing judges, though something must.
+    pub(crate) fn unjudged(&self) -> impl Iterator<Item = (&str, u32)> {
+        self.characteristics().filter(|(_, index)| self.assessment().tally(*index).unjudged > 0)
+    }
+
+    /// Those of them that make a standing release an escape. Under laws 1 none does.
+    pub(crate) fn unjudged_against<'a>(&'a self, id: EffectId, release: &Release) -> impl Iterator<Item = &'a str> {
+        let (evidence, mut examiner) = (&*self.evidence, self.examiner());
+        let plans = self.decisions.plans_of(&release.revisions);
+        let unjudged = (self.laws() > Laws::One && !plans.is_empty()).then(|| self.unjudged());
+        let against = unjudged.into_iter().flatten().filter(move |(name, index)| {
+            evidence.rows_of(*index).map(|row| evidence.row(row)).any(|row| {
+                // A later revision may have dropped the line that the release went by.
+                let passes = |plan: &&Plan| {
+                    let mut trial = Trial::new(evidence.corrected(row).0, None, (None, None));
+                    let unit = evidence.label(row.unit).map(str::as_bytes);
+                    plan.get(name).into_iter().for_each(|line| trial.put(line, unit));
+                    !trial.fails && !trial.is_unjudged(Laws::Two)
+                };
+                !plans.iter().all(passes)
+                    && self.counts_against(&id, &evidence.views[row.view as usize])
+                    && examiner.counts(row)
+                    && examiner.examine_corrected(row).is_unjudged(Laws::Two)
+            })
+        });
+        against.map(|(name, _)| name)
+    }
+
+    /// Each characteristic that a patch names, with its index.
+    pub(crate) fn characteristics(&self) -> impl Iterator<Item = (&str, u32)> {
+        self.evidence.characteristics.keys().map(|name| &**name).zip(0..)
+    }
+}

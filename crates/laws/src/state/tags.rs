@@ -1,0 +1,109 @@
+//! Which tags are present.
+//!
+//! An `untag` lists adds of its tag. One life of a tablet writes one chain of patches in a lane, so whoever saw an add
+//! saw that life's earlier ones too. Under laws 2 they go with it, and an `untag` need list only the last of each life.
+
+use super::evidence::IndexSet;
+use crate::Laws;
+use foldhash::fast::FixedState;
+use hashbrown::{HashMap, HashSet};
+use std::collections::BTreeSet;
+use twinlaw_history::{EntryId, Height, Nonce, Position, WriterId};
+
+/// A writer from one start to the next.
+pub type Life = (WriterId, Nonce);
+
+/// Up to this many adds, an `untag` lists them all, so that laws 1 read it as laws 2 do.
+const LISTED_IN_FULL_MAX: usize = 32;
+
+/// Tags and lives are named by their indexes.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Tags {
+    names: IndexSet<Box<str>>,
+    lives: IndexSet<Life>,
+    /// By tag: how many of its adds are `unlisted`.
+    unlisted_counts: Vec<u32>,
+    /// The adds that no `untag` lists, each with its life and height.
+    unlisted: HashMap<(u32, EntryId), (u32, Height), FixedState>,
+    /// What an `untag` listed while it was not in `unlisted`.
+    listed_early: HashSet<(u32, EntryId), FixedState>,
+    /// By tag and life: the greatest height of a listed add.
+    floors: HashMap<(u32, u32), Height, FixedState>,
+    /// The unlisted adds that are not below their floor, by tag and life.
+    live: BTreeSet<(u32, u32, Position)>,
+    name_bytes: usize,
+}
+
+const LOWEST: Position = Position { height: Height(0), id: EntryId([0; 32]) };
+
+impl Tags {
+    pub fn add(&mut self, name: &str, life: &Life, position: Position) {
+        let (tag, life) = (self.intern(name), self.lives.insert_full(*life).0 as u32);
+        if self.listed_early.remove(&(tag, position.id)) {
+            return self.raise_floor(tag, life, position.height);
+        }
+        self.unlisted.insert((tag, position.id), (life, position.height));
+        self.unlisted_counts[tag as usize] += 1;
+        if self.floors.get(&(tag, life)) <= Some(&position.height) {
+            self.live.insert((tag, life, position));
+        }
+    }
+
+    pub fn remove(&mut self, name: &str, adds: &[EntryId]) {
+        let tag = self.intern(name);
+        for &id in adds {
+            let Some((life, height)) = self.unlisted.remove(&(tag, id)) else {
+                self.listed_early.insert((tag, id));
+                continue;
+            };
+            self.unlisted_counts[tag as usize] -= 1;
+            self.live.remove(&(tag, life, Position { height, id }));
+            self.raise_floor(tag, life, height);
+        }
+    }
+
+    fn raise_floor(&mut self, tag: u32, life: u32, height: Height) {
+        let floor = self.floors.entry((tag, life)).or_insert(height);
+        *floor = height.max(*floor);
+        let below = (tag, life, LOWEST)..(tag, life, Position { height, ..LOWEST });
+        self.live.extract_if(below, |_| true).for_each(drop);
+    }
+
+    fn intern(&mut self, name: &str) -> u32 {
+        self.names.get_index_of(name).unwrap_or_else(|| {
+            self.name_bytes += name.len();
+            self.unlisted_counts.push(0);
+            self.names.insert_full(name.into()).0
+        }) as u32
+    }
+
+    fn live_adds(&self, tag: u32) -> impl Iterator<Item = &(u32, u32, Position)> {
+        self.live.range((tag, 0, LOWEST)..(tag + 1, 0, LOWEST))
+    }
+
+    /// In no fixed order.
+    pub fn present(&self, laws: Laws) -> impl Iterator<Item = &str> {
+        let is_present = move |tag: u32| {
+            self.unlisted_counts[tag as usize] > 0 && (laws == Laws::One || self.live_adds(tag).next().is_some())
+        };
+        self.names.iter().zip(0..).filter(move |(_, tag)| is_present(*tag)).map(|(name, _)| &**name)
+    }
+
+    /// What an `untag` must list to remove a tag, ascending.
+    pub fn to_list(&self, name: &str) -> Vec<EntryId> {
+        let tag = self.names.get_index_of(name);
+        let live: Vec<_> = tag.into_iter().flat_map(|tag| self.live_adds(tag as u32)).collect();
+        let mut ids = Vec::new();
+        for life in live.chunk_by(|a, b| a.1 == b.1) {
+            let floor = if live.len() <= LISTED_IN_FULL_MAX { Height(0) } else { life[life.len() - 1].2.height };
+            ids.extend(life.iter().filter(|(.., add)| add.height >= floor).map(|(.., add)| add.id));
+        }
+        ids.sort_unstable();
+        ids
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let others = self.names.len() + self.lives.len() + self.listed_early.len() + self.floors.len();
+        self.name_bytes + 64 * (self.unlisted.len() + self.live.len() + others)
+    }
+}
