@@ -23,6 +23,13 @@ impl Checker {
         self.tally.add("statuses checked", 1);
     }
 
+    pub fn check_last_call_delivered(&mut self, tablet: NodeId) {
+        let saved = self.machines[&tablet].saved.last().expect("the tablet has just recorded");
+        let is_delivered = saved.things().all(|thing| self.ever_at_plants.contains_key(&thing));
+        demand!("full", is_delivered, "{tablet} cannot deliver from a full disk");
+        self.tally.add("deliveries from a full disk", 1);
+    }
+
     /// Opens a backup that the node has just made, as `twinlaw restore` does.
     pub fn check_backup(&mut self, world: &World, node: NodeId, backup: &MemoryDisk) {
         let (original, disk) = (world.replica(node), backup.snapshot());

@@ -35,6 +35,7 @@ impl Run {
         self.world.nodes().for_each(|node| self.check.on_disk_failing(node, false));
         self.find_flipped_bits();
         self.try_stopped_releases();
+        self.deliver_from_a_full_disk();
         for tablet in self.tablets.clone() {
             if self.check.is_stranded(tablet) {
                 self.rescue(tablet);
@@ -59,6 +60,26 @@ impl Run {
         if self.one_in(16) && !self.check.has_orphans() {
             self.damage_and_mend();
         }
+    }
+
+    /// A tablet acknowledges patches, and then something else takes all the room on its disk.
+    fn deliver_from_a_full_disk(&mut self) -> Option<()> {
+        let (tablet, plant) = (self.pick(&self.tablets.clone())?, self.pick(&self.plants.clone())?);
+        self.one_in(4).then_some(())?;
+        let patches = if self.rng.bool() { self.bulk("full") } else { vec![self.failure("full")] };
+        self.record_new(tablet, patches, Vec::new());
+        tracing::info!(ms = self.world.now_ms(), "the disk of {tablet} is full");
+        self.world.disk(tablet).set_capacity(Some(self.world.disk(tablet).used_bytes()));
+        self.check.on_disk_failing(tablet, true);
+        // It may have no room for what it fetches, so the sync itself may fail.
+        self.sync(tablet, plant);
+        self.finish_calls(POLL_MS);
+        self.run_for(REBUILD_MS);
+        self.check.check_last_call_delivered(tablet);
+        self.world.heal_disk(tablet);
+        self.converge();
+        self.check.on_disk_failing(tablet, false);
+        Some(())
     }
 
     /// A failure or a hold that no plant can admit must stop a release at each of them.
