@@ -100,9 +100,14 @@ fn three_hosts_pass_though_one_is_killed_and_started_again() {
     let plan = format!("fleet plan --hosts hosts --output plan --first-port {port} --patience-s 120 {shape}");
     assert!(start(&plan).finish().0);
 
-    let share = |host: u32| format!("--plan plan --host 127.0.0.{host} --data data-{host}");
-    let serving = [1, 2].map(|host| start(&format!("fleet prepare {}", share(host))));
-    assert!(start(&format!("fleet prepare {}", share(3))).finish().0);
+    // The first host plays in the folder that it prepared, and the others in copies.
+    let kept = |host: u32| format!("--plan plan --host 127.0.0.{host} --data kept-{host}");
+    let share = |host: u32| match host {
+        1 => kept(1),
+        _ => format!("--plan plan --host 127.0.0.{host} --data data-{host} --prepared kept-{host}"),
+    };
+    let serving = [1, 2].map(|host| start(&format!("fleet prepare {}", kept(host))));
+    assert!(start(&format!("fleet prepare {}", kept(3))).finish().0);
     for host in serving {
         kill_process(Pid::from_child(&host.0), Signal::TERM).unwrap();
         assert!(host.finish().0);

@@ -98,8 +98,11 @@ pub async fn check_probe(share: &Share, api: &Api, part: Part, bytes: &[u8]) -> 
         Part::FirstArticle { shift, tablet } if tablet < share.plan.shape.tablets => {
             let visits = share.workload.visits(shift, tablet);
             let (first, last) = (visits[0], visits[visits.len() - 1]);
-            let trail = Trail::parse(share, first.part, &api.trail(first.part).await?.unwrap_or_default())?;
-            let found = trail.writers.get(&Node::Tablet(tablet)).map_or(0, |tally| tally.count());
+            // This runs on the plant's cores for every shift, so lines are only counted. They are compared at the end.
+            let writer = share.writers.iter().find(|(_, node)| **node == Node::Tablet(tablet));
+            let field = format!(r#""writer":"{}""#, writer.context("a tablet has no key")?.0);
+            let trail = api.trail(first.part).await?.unwrap_or_default();
+            let found = memchr::memmem::find_iter(&trail, &field).count() as u64;
             if reading.entries < u64::from(last.measurements) || found < u64::from(first.measurements) {
                 share.wrong(format!("{} showed only a part of {}'s shift {shift}", api.node, Node::Tablet(tablet)));
             }

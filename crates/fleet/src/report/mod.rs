@@ -28,6 +28,9 @@ use crate::plan::Plan;
 use crate::records::{Answers, Record};
 use crate::workload::{Shape, Workload};
 
+/// Timers alone make an order up to 2 ms late.
+const GENERATOR_LATE_S: f64 = 0.02;
+
 /// How a report is given.
 #[derive(clap::Args, Clone, Debug, Default)]
 #[command(next_help_heading = "Report")]
@@ -135,6 +138,9 @@ fn notes(plan: &Plan, faults: &Faults, timings: &Timings, records: &[Record]) ->
         faults.lost_plant.map(|plant| format!("Times leave out plant {plant} and its holds, but not its tablets.")),
     );
     notes.extend(plan.rig.notes());
+    if timings.answers.sent_late.percentile_s(99) > Some(GENERATOR_LATE_S) {
+        notes.push("The generator itself ran late, so its machine was short of cores.".into());
+    }
     let retried = timings.catch_ups.iter().filter(|catch_up| catch_up.sync.retries > 0).count();
     if retried > 0 {
         notes.push(format!("{retried} reconnects took more than one try."));
