@@ -1,17 +1,19 @@
 //! Receiving transfers: staging each suffix, pacing the sender, and keeping a broken-off suffix for the next try.
 
 use crate::intake::Source;
-use crate::message::{ChainTip, End, Message, Staged, TransferId, Want};
+use crate::message::{ChainTip, End, Message, TransferId, Want};
+use crate::staging::{Added, Partial, Staging};
 use crate::upload::WINDOW_BYTES;
 use crate::{Class, Exchange, LinkId, Problem};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::{Tip, WriterId};
 use twinlaw_store::Spool;
-use xxhash_rust::xxh3::Xxh3Default;
 
 /// The sender is given more room in steps of this size, and only while less than a window waits to be admitted.
 const CREDIT_BYTES: u64 = 256 << 10;
+/// The locators of up to this many chains are read beside ticks, since a tick may wait for one of them.
+const FEW_CHAINS: usize = 64;
 /// Broken-off suffixes that are kept, and for how long.
 const PARKED_MAX: usize = 256;
 const PARKED_MS: u64 = 3_600_000;
@@ -52,17 +54,12 @@ enum ResumeKey {
     Photos(WriterId),
 }
 
-struct Partial {
-    spool: Spool,
-    hasher: Box<Xxh3Default>,
-}
-
 struct Download {
     link: LinkId,
     purpose: Purpose,
     key: Option<ResumeKey>,
-    partial: Option<Partial>,
-    /// `partial` is from an earlier transfer, and the sender has not said that it follows on from it.
+    staging: Staging,
+    /// What is staged is from an earlier transfer, and the sender has not said that it follows on from it.
     unconfirmed: bool,
     uncredited_bytes: u64,
     heard_ms: u64,
@@ -72,8 +69,8 @@ struct Download {
 
 impl Download {
     fn new(link: LinkId, purpose: Purpose, heard_ms: u64) -> Download {
-        let (key, partial, end, problem) = (None, None, None, None);
-        Download { link, purpose, key, partial, unconfirmed: false, uncredited_bytes: 0, heard_ms, end, problem }
+        let (key, staging, end, problem) = (None, Staging::default(), None, None);
+        Download { link, purpose, key, staging, unconfirmed: false, uncredited_bytes: 0, heard_ms, end, problem }
     }
 }
 
@@ -115,6 +112,46 @@ impl Downloads {
 
 impl Exchange {
     pub(crate) fn download(&mut self, link: LinkId, want: Want, purpose: Purpose) -> TransferId {
+        let transfer = self.open_download(link, purpose);
+        self.send_want(transfer, want);
+        transfer
+    }
+
+    /// Asks for what this node lacks of these chains. Each comes with the tips that are held beyond the log.
+    pub(crate) fn download_chains(
+        &mut self,
+        link: LinkId,
+        mut chains: Vec<(WriterId, Vec<Tip>)>,
+        shelf: bool,
+        purpose: Purpose,
+    ) -> TransferId {
+        let (transfer, snapshot) = (self.open_download(link, purpose), self.host.store().snapshot());
+        // A locator names seals before the tip, and their ids are only in the log.
+        let reads = chains.iter().filter(|(writer, _)| snapshot.tips(*writer).iter().any(|tip| tip.number.0 > 1));
+        let reads = reads.count();
+        let locate = move || {
+            for (writer, tips) in &mut chains {
+                tips.splice(..0, snapshot.locator(*writer).unwrap_or_default());
+            }
+            Want::Chains { chains, shelf }
+        };
+        if reads == 0 {
+            self.send_want(transfer, locate());
+        } else {
+            let class = if reads <= FEW_CHAINS { Class::Urgent } else { Class::Commit };
+            self.job(class, |_| locate(), move |exchange, want| exchange.send_want(transfer, want));
+        }
+        transfer
+    }
+
+    fn send_want(&mut self, transfer: TransferId, want: Want) {
+        if let Some(download) = self.downloads.open.get(&transfer).filter(|download| download.end.is_none()) {
+            let staged = download.staging.partial.as_ref().map(Partial::staged);
+            self.send(download.link, &Message::Want { transfer, want, staged });
+        }
+    }
+
+    fn open_download(&mut self, link: LinkId, purpose: Purpose) -> TransferId {
         let key = match &purpose {
             Purpose::Chain { writer, .. } => Some(ResumeKey::Chain(*writer)),
             Purpose::Stream { .. } => Some(ResumeKey::Stream),
@@ -123,12 +160,9 @@ impl Exchange {
             Purpose::Causes | Purpose::Mend => None,
         };
         let partial = key.and_then(|key| self.downloads.parked.remove(&key)).map(|(partial, _)| partial);
-        let staged =
-            partial.as_ref().map(|partial| Staged { bytes: partial.spool.len(), xxh3: partial.hasher.digest() });
-        let (unconfirmed, new) = (partial.is_some(), Download::new(link, purpose, self.now.steady_ms));
-        let transfer = self.downloads.add(Download { key, partial, unconfirmed, ..new });
-        self.send(link, &Message::Want { transfer, want, staged });
-        transfer
+        let (unconfirmed, mut new) = (partial.is_some(), Download::new(link, purpose, self.now.steady_ms));
+        new.staging.partial = partial;
+        self.downloads.add(Download { key, unconfirmed, ..new })
     }
 
     /// Goes on as if a transfer had brought this one suffix.
@@ -154,44 +188,60 @@ impl Exchange {
         let Some(download) = self.downloads.live(link, transfer) else { return Ok(()) };
         download.heard_ms = self.now.steady_ms;
         if std::mem::take(&mut download.unconfirmed) {
-            download.partial = None;
+            download.staging.partial = None;
         }
         download.uncredited_bytes += pieces.iter().map(|(bytes, _)| crate::upload::cost(bytes)).sum::<u64>();
         if download.uncredited_bytes > 2 * WINDOW_BYTES {
             return Err("a transfer ran past its window");
         }
-        for (bytes, last) in pieces {
-            let fresh = || Partial { spool: self.host.store().spool(), hasher: Box::default() };
-            let mut partial = download.partial.take().unwrap_or_else(fresh);
-            if let Err(error) = partial.spool.append(&bytes) {
-                self.cancel(transfer, Problem::of_store(&error));
-                return Ok(());
-            }
-            if last && matches!(download.purpose, Purpose::Causes) {
-                download.problem = self.held.add_causes(link, partial.spool).err().or(download.problem.take());
-            } else if last {
-                self.intake.push(Source::Transfer(transfer), partial.spool, None);
+        download.staging.push(pieces);
+        self.stage(transfer);
+        Ok(())
+    }
+
+    fn stage(&mut self, transfer: TransferId) {
+        while let Some(addition) = (self.downloads.open.get_mut(&transfer))
+            .and_then(|download| download.staging.next_addition(|| self.host.store().spool()))
+        {
+            if addition.needs_disk() {
+                self.job(
+                    Class::Commit,
+                    |_| addition.run(),
+                    move |exchange, added| {
+                        exchange.on_added(transfer, added);
+                        exchange.stage(transfer);
+                    },
+                );
             } else {
-                partial.hasher.update(&bytes);
-                download.partial = Some(partial);
+                self.on_added(transfer, addition.run());
             }
         }
         // The answer to a work list is one suffix of many packs, and a tablet's link is slower than its processor.
-        let partial = download.partial.as_mut().filter(|_| matches!(download.purpose, Purpose::Lanes { .. }));
+        let download = self.downloads.open.get_mut(&transfer).filter(|it| matches!(it.purpose, Purpose::Lanes { .. }));
+        let partial = download.and_then(|download| download.staging.partial.as_mut());
         if let Some(ahead) = partial.and_then(|partial| partial.spool.next_ahead(self.host.store())) {
             self.job(Class::Bulk, move |host| ahead.verify(host.store()), |_, ()| {});
         }
         self.advance_download(transfer);
-        Ok(())
+    }
+
+    fn on_added(&mut self, transfer: TransferId, added: twinlaw_store::Result<Added>) {
+        let download = self.downloads.open.get_mut(&transfer).expect("a transfer is not concluded while it stages");
+        match download.staging.on_added(added) {
+            Ok(Some(suffix)) if matches!(download.purpose, Purpose::Causes) => {
+                download.problem = self.held.add_causes(download.link, suffix).err().or(download.problem.take());
+            }
+            Ok(Some(suffix)) => self.intake.push(Source::Transfer(transfer), suffix, None),
+            Ok(None) => {}
+            Err(error) => {
+                download.problem.get_or_insert(Problem::of_store(&error));
+                self.cancel(transfer, Problem::of_store(&error));
+            }
+        }
     }
 
     pub(crate) fn on_end(&mut self, link: LinkId, transfer: TransferId, end: End) {
         if let Some(download) = self.downloads.live(link, transfer) {
-            let cut_short = download.partial.is_some() && !download.unconfirmed && !matches!(end, End::Failed(_));
-            if cut_short {
-                download.problem = Some(Problem::Refused("a transfer ended inside a suffix".to_owned()));
-                download.partial = None;
-            }
             download.end = Some(end);
             self.advance_download(transfer);
         }
@@ -212,6 +262,7 @@ impl Exchange {
     pub(crate) fn advance_download(&mut self, transfer: TransferId) {
         let backlog = self.intake.backlog_bytes(Source::Transfer(transfer));
         let Some(download) = self.downloads.open.get_mut(&transfer) else { return };
+        let backlog = backlog.into_iter().chain(download.staging.backlog_bytes()).reduce(|a, b| a + b);
         if download.end.is_none() {
             if download.uncredited_bytes >= CREDIT_BYTES && backlog.unwrap_or(0) < WINDOW_BYTES {
                 let (link, bytes) = (download.link, std::mem::take(&mut download.uncredited_bytes));
@@ -224,11 +275,14 @@ impl Exchange {
     }
 
     fn conclude(&mut self, transfer: TransferId) {
-        let Download { link, purpose, key, partial, end, mut problem, .. } =
+        let Download { link, purpose, key, staging, unconfirmed, end, mut problem, .. } =
             self.downloads.open.remove(&transfer).expect("the caller found it");
         let end = end.expect("only an ended transfer is concluded");
+        let mut partial = staging.partial;
         if let End::Failed(failure) = &end {
             problem.get_or_insert(failure.clone());
+        } else if partial.take_if(|_| !unconfirmed).is_some() {
+            problem = Some(Problem::Refused("a transfer ended inside a suffix".to_owned()));
         }
         let resumable = matches!(end, End::Forgotten | End::Failed(Problem::Unreachable(_)));
         if let Some((key, mut partial)) =

@@ -8,7 +8,7 @@
 //! | `dial`, `link` | finding peers, greeting them, noticing that they are gone |
 //! | `offer`, `fetch` | offering suffixes, finding the chains that differ, and fetching what is lacking |
 //! | `follow`, `token`, `watch` | a work list, on the tablet and on the node that serves it |
-//! | `download`, `upload`, `source` | moving bytes, with flow control and resumption |
+//! | `download`, `staging`, `upload`, `source` | moving bytes, with flow control and resumption |
 //! | `causal` | the order of packs in a tablet's file |
 //! | `intake`, `parcel` | admitting suffixes, or shelving them to be carried |
 //! | `held` | all history that is held and not admitted |
@@ -45,6 +45,7 @@ mod seam;
 mod sites;
 mod source;
 mod spread;
+mod staging;
 mod status;
 mod token;
 mod tuning;

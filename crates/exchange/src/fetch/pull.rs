@@ -3,11 +3,12 @@
 use super::wants::{Haste, Holder, Pull};
 use crate::download::Purpose;
 use crate::intake::Source;
-use crate::message::{ChainTip, TransferId, Want};
+use crate::message::{ChainTip, TransferId};
 use crate::{Exchange, LinkId, Problem};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::{Role, Tip, WriterId};
+use twinlaw_store::Spool;
 
 /// Hand-overs from one tablet at once.
 const PER_TABLET_MAX: usize = 16;
@@ -138,35 +139,33 @@ impl Exchange {
         let shelve = self.links[&link].peer.role() == Role::Tablet || !self.is_whole() || writer == self.me;
         // All else that comes from a plant is taken to be in its log.
         let shelf = haste == Haste::Handed && (writer == self.me || !self.links[&link].mesh);
-        let want = Want::Chains { chains: vec![(writer, self.locator(writer, shelve))], shelf };
-        let transfer = self.download(link, want, Purpose::Chain { writer, tips, shelve });
+        let chains = vec![(writer, self.unadmitted(writer, shelve))];
+        let transfer = self.download_chains(link, chains, shelf, Purpose::Chain { writer, tips, shelve });
         self.pulls.claim([writer], transfer, Some(Pull { link, haste, began_ms: self.now.steady_ms }));
     }
 
     /// Takes a suffix that came unasked as if it had been pulled over `link`. False if there is no room for it.
     pub(crate) fn take_unasked(&mut self, link: LinkId, (writer, tip): ChainTip, suffix: &Bytes) -> bool {
-        let (haste, mut spool) = (Haste::Routed, self.host.store().spool());
-        if self.pulls.claim_of(writer).is_some() || !self.load().has_slot(haste) || spool.append(suffix).is_err() {
+        let haste = Haste::Routed;
+        if self.pulls.claim_of(writer).is_some() || !self.load().has_slot(haste) {
             return false;
         }
+        let spool = Spool::from(suffix.to_vec());
         let transfer = self.downloaded(link, Purpose::Chain { writer, tips: vec![tip], shelve: false }, spool);
         self.pulls.claim([writer], transfer, Some(Pull { link, haste, began_ms: self.now.steady_ms }));
         true
     }
 
-    /// What this node has of a chain: in its log, and next after that among what it holds unadmitted. With
+    /// What this node holds unadmitted of a chain, next after its log. With
     /// `durable`, what it holds only in memory is asked for again.
-    pub(crate) fn locator(&self, writer: WriterId, durable: bool) -> Vec<Tip> {
-        let mut locator = self.host.store().snapshot().locator(writer).unwrap_or_default();
+    pub(crate) fn unadmitted(&self, writer: WriterId, durable: bool) -> Vec<Tip> {
         // The root's chain is admitted and not carried, so a pack after a gap says nothing of those before it.
-        let unadmitted = if self.is_whole() || self.roots.contains(&writer) || self.held.has_writer(writer) {
+        if self.is_whole() || self.roots.contains(&writer) || self.held.has_writer(writer) {
             self.gapless(writer, durable).tips().rev().take(UNADMITTED_MAX).collect()
         } else {
             let shelved = self.held.shelf().tips(Some(writer)).into_iter().map(|(_, tip)| tip);
-            self.held.shelf().released(writer).chain(shelved).rev().take(UNADMITTED_MAX).collect::<Vec<_>>()
-        };
-        locator.extend(unadmitted);
-        locator
+            self.held.shelf().released(writer).chain(shelved).rev().take(UNADMITTED_MAX).collect()
+        }
     }
 
     /// A pull has ended, and all that it brought has been dealt with. `tips` are those that the peer had offered.

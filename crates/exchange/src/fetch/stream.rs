@@ -5,7 +5,7 @@
 
 use crate::download::Purpose;
 use crate::link::Link;
-use crate::message::{ChainTip, Message, TransferId, Want};
+use crate::message::{ChainTip, Message, TransferId};
 use crate::{Exchange, LinkId, Problem};
 use std::collections::BTreeSet;
 use twinlaw_history::{Role, Tip, WriterId};
@@ -156,13 +156,9 @@ impl Exchange {
         let shelve = link.peer.role() == Role::Tablet;
         let writers: BTreeSet<_> = tips.iter().map(|(writer, _)| *writer).collect();
         // What waits here is sent again to a plant that lags, or all that builds on it would wait too.
-        let locator = |writer| match lagging && !shelve {
-            true => snapshot.locator(writer).unwrap_or_default(),
-            false => self.locator(writer, shelve),
-        };
-        let chains = writers.iter().map(|writer| (*writer, locator(*writer))).collect();
-        let transfer =
-            self.download(id, Want::Chains { chains, shelf: false }, Purpose::Stream { tips, everything, shelve });
+        let unadmitted = |writer| if lagging && !shelve { Vec::new() } else { self.unadmitted(writer, shelve) };
+        let chains = writers.iter().map(|writer| (*writer, unadmitted(*writer))).collect();
+        let transfer = self.download_chains(id, chains, false, Purpose::Stream { tips, everything, shelve });
         self.pulls.claim(writers, transfer, None);
     }
 

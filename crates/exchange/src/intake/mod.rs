@@ -146,11 +146,10 @@ impl Exchange {
         if keep && !self.sites.place().busy {
             self.intake.gathered_ms = 0;
         }
-        let mut spool = self.host.store().spool();
-        if self.intake.backlog_bytes(Source::Pushed).unwrap_or(0) < PUSHED_BYTES_MAX && spool.append(suffix).is_ok() {
+        if self.intake.backlog_bytes(Source::Pushed).unwrap_or(0) < PUSHED_BYTES_MAX {
             self.intake.push(
                 Source::Pushed,
-                spool,
+                Spool::from(suffix.to_vec()),
                 Some(Origin { link, tablet: None, keep, handed: false, single: true }),
             );
         }

@@ -36,8 +36,11 @@ pub(crate) struct Spread {
 }
 
 fn unasked_bytes(suffix: &Verified) -> Option<bytes::Bytes> {
-    let size_bytes = suffix.size_bytes();
-    (size_bytes <= UNASKED_BYTES_MAX).then(|| suffix.spool().read(0, size_bytes as usize).ok()).flatten()
+    suffix
+        .spool()
+        .in_memory_bytes()
+        .filter(|bytes| bytes.len() as u64 <= UNASKED_BYTES_MAX)
+        .map(bytes::Bytes::copy_from_slice)
 }
 
 impl Exchange {

@@ -40,6 +40,16 @@ impl Spool {
         self.len() == 0
     }
 
+    /// Whether so many more bytes can be added without using the disk.
+    pub fn has_memory_for(&self, added_bytes: u64) -> bool {
+        self.spill.as_ref().is_none_or(|(_, limit)| self.recent.len() as u64 + added_bytes <= *limit)
+    }
+
+    /// All of its bytes, unless some are on the disk.
+    pub fn in_memory_bytes(&self) -> Option<&[u8]> {
+        (self.spilled_bytes() == 0).then_some(&self.recent)
+    }
+
     /// Adds the next bytes of the stream, cut anywhere. After an error, none of them has been added.
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         self.append_all(&[bytes])
@@ -127,6 +137,13 @@ impl Spool {
 
 pub(super) fn raw_bytes_of(head: &PackHead) -> u64 {
     head.spans().iter().map(|span| span.raw_len as u64).sum()
+}
+
+/// A spool that never uses the disk, for a suffix that came in one message.
+impl From<Vec<u8>> for Spool {
+    fn from(recent: Vec<u8>) -> Spool {
+        Spool { recent, ..Spool::in_memory() }
+    }
 }
 
 impl std::fmt::Debug for Spool {
