@@ -7,6 +7,7 @@ use regex::{Captures, Regex};
 use crate::number::{self, Decimal, Limits};
 use crate::{fits, words};
 
+#[derive(Clone, Copy)]
 pub(crate) enum Callout {
     /// The text states no limit.
     Words,
@@ -17,6 +18,7 @@ pub(crate) enum Callout {
     Stated(Stated),
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Stated {
     pub nominal: Option<Decimal>,
     pub limits: Limits,

@@ -47,9 +47,9 @@ const UNITS: [&str; 17] = [
     "kg",
     "bar",
     "psi",
-    "hrc",
-    "hrb",
-    "hv",
+    "HRC hrc",
+    "HRB hrb",
+    "HV hv",
     "%",
 ];
 

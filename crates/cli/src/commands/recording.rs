@@ -8,6 +8,7 @@ use anyhow::{Result, anyhow};
 use serde_json::json;
 use std::path::PathBuf;
 use twinlaw_files::{Beside, BlankTolerance, Column, DecimalMark, LowerTolerance, Options, UtcOffset};
+use twinlaw_laws::{State, Warning};
 use ureq::http::Method;
 
 /// A file, and what it may leave open about its own layout.
@@ -81,6 +82,8 @@ pub struct Record {
     source: Source,
 }
 
+/// As many as a node lists.
+const DRY_RUN_FAILURES_MAX: usize = 100;
 const ALREADY_RECORDED: &str = "this file is already recorded, so nothing changed; --again records it once more";
 
 impl Record {
@@ -93,7 +96,17 @@ impl Record {
         output::warn(&patches.warnings);
         let Some(data) = self.data.filter(|_| !self.dry_run) else {
             let checked = twinlaw_laws::parse_patches(patches.json_lines.as_bytes());
-            checked.map_err(|bad| anyhow!(patches.locate(bad.to_string())))?;
+            let drafts = checked.map_err(|bad| anyhow!(patches.locate(bad.to_string())))?;
+            // With no tablet there is no plan, so only the file's own limits and verdicts can fail a value.
+            let no_history = State::default();
+            let mut failures = drafts.iter().filter_map(|draft| match draft.check(&no_history) {
+                Ok(Some(failure @ Warning::Fails { .. })) => Some(format!("line {}: {failure}", draft.line)),
+                _ => None,
+            });
+            output::warn(failures.by_ref().take(DRY_RUN_FAILURES_MAX).map(|failure| patches.locate(failure)));
+            output::warn(
+                Some(failures.count()).filter(|&rest| rest > 0).map(|rest| format!("and {rest} more values fail")),
+            );
             return output::exact(&patches.json_lines);
         };
         let node = Client::connect(&data)?;

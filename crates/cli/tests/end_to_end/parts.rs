@@ -50,6 +50,32 @@ fn a_late_failure_turns_a_release_into_an_escape_everywhere() {
 }
 
 #[test]
+fn record_says_at_once_which_values_fail() {
+    let site = Site::new();
+    let (lyon, _tablet) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]));
+    site.write("plan.csv", "characteristic,lower,upper,unit\nbore,9.9,10.1,mm\n");
+    site.write("revise.json", site.run("plan plan.csv --part P --revision A --key k1 --by quality").ok());
+    site.run("order --data lyon revise.json").ok();
+    site.run("follow --data bay-1 P").ok();
+    site.run(&format!("sync --data bay-1 {}", lyon.address)).ok();
+    let strangers: String = (0..150).map(|part| format!("Q{part},bore,10,mm,,\n")).collect();
+    let rows = "P,bore,10.0,mm,,\nP,bore,9.8,mm,,\nP,bore,10.0,in,,\nP,depth,5.5,mm,5.2,\nP,burrs,,,,fail\n";
+    site.write("a.csv", format!("serial,characteristic,value,unit,upper,verdict\n{strangers}{rows}"));
+    let failures = |command| {
+        let stderr = site.run(command).stderr;
+        stderr.lines().filter(|line| line.contains(" fails: ")).map(str::to_owned).collect::<Vec<_>>()
+    };
+    let expected = [
+        r#"warning: a.csv:153: part "P": "bore", sample "2", fails: 9.8 is below the plan's lower limit of 9.9"#,
+        r#"warning: a.csv:154: part "P": "bore", sample "3", fails: it is in "in", and the plan asks for "mm""#,
+        r#"warning: a.csv:155: part "P": "depth" fails: 5.5 is above its own upper limit of 5.2"#,
+        r#"warning: a.csv:156: part "P": "burrs" fails: its verdict is fail"#,
+    ];
+    assert_eq!(failures("record a.csv --dry-run"), expected[2..]);
+    assert_eq!(failures("record --data bay-1 a.csv"), expected);
+}
+
+#[test]
 fn a_file_or_a_key_is_recorded_once() {
     let site = Site::new();
     let tablet = site.tablet("bay-1", &[]);

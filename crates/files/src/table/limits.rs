@@ -1,5 +1,9 @@
 //! A row's limits: from limit columns, from a nominal and tolerances, and from the words of its requirement.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
 use super::fields::{Field, NUMBERS, TOLERANCES};
 use super::marks::Marks;
 use super::row::Row;
@@ -15,6 +19,8 @@ pub(super) struct Numbers {
     /// `None` if the file does not show it.
     lower_tolerance: Option<LowerTolerance>,
     blank_tolerance: Option<BlankTolerance>,
+    /// The callouts that have been read. Each part of a file repeats the same ones.
+    callouts: RefCell<HashMap<(String, bool), Callout>>,
 }
 
 #[derive(Default)]
@@ -51,8 +57,12 @@ impl Numbers {
             has_minus |= row.headings.has(Field::MinusTolerance);
             Ok(())
         })?;
-        let mut this =
-            Self { marks, lower_tolerance: options.lower_tolerance, blank_tolerance: options.blank_tolerance };
+        let mut this = Self {
+            marks,
+            lower_tolerance: options.lower_tolerance,
+            blank_tolerance: options.blank_tolerance,
+            callouts: RefCell::default(),
+        };
         if has_minus && this.lower_tolerance.is_none() {
             let (mut signed, mut unsigned) = (false, false);
             table.each_row(|row| {
@@ -139,13 +149,17 @@ impl Numbers {
         offsets.ok_or_else(|| row.error("the tolerances disagree"))?.around(nominal).map_err(|cause| row.error(cause))
     }
 
+    fn callout(&self, text: &str, is_requirement: bool) -> Result<Callout, String> {
+        Ok(match self.callouts.borrow_mut().entry((text.to_owned(), is_requirement)) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => *new.insert(callout::read(text, is_requirement, &|text| self.marks.read(text))?),
+        })
+    }
+
     /// Adds the limits that a cell gives in words. They must agree with those of the other columns.
     fn add_words(&self, row: &Row, field: Field, required: &mut Required, judging: Judging) -> Result<(), Error> {
         let Some(text) = row.stated(field) else { return Ok(()) };
-        let read = |text: &str| {
-            callout::read(text, field != Field::Description, &|text| self.marks.read(text))
-                .map_err(|cause| row.error(cause))
-        };
+        let read = |text: &str| self.callout(text, field != Field::Description).map_err(|cause| row.error(cause));
         let is_offset =
             field == Field::ToleranceText && (text.starts_with(['±', '+', '-', '−', '0']) || text.len() <= 4);
         let callout = match row.stated(Field::Nominal).or(row.stated(Field::Requirement)).filter(|_| is_offset) {

@@ -2,7 +2,7 @@
 
 use csv::{Reader, ReaderBuilder, StringRecord};
 
-use super::fields::{Field, NUMBERS};
+use super::fields::{Field, Heading, NUMBERS};
 use super::headings::Headings;
 use super::labels::{self, Labels};
 use super::row::Row;
@@ -46,7 +46,10 @@ fn is_number(cell: &str) -> bool {
 }
 
 fn header(cells: &StringRecord, options: &Options, needs: &[Field]) -> Option<Headings> {
-    let headings = (cells.len() <= MAX_COLUMNS).then(|| Headings::of(cells, options))?;
+    // This is asked of each row that has no number, so the quick test comes first.
+    let is_given = options.columns.iter().any(|column| column.field == Field::Characteristic);
+    let may_be = is_given || cells.iter().any(|cell| Heading::of(cell).rank(Field::Characteristic).is_some());
+    let headings = (may_be && cells.len() <= MAX_COLUMNS).then(|| Headings::of(cells, options))?;
     (headings.has(Field::Characteristic) && needs.iter().any(|&field| headings.has(field))).then_some(headings)
 }
 

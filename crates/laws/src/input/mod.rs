@@ -1,5 +1,6 @@
 //! The JSON that users send: patches as JSON Lines, and orders.
 
+mod failure;
 mod object;
 mod order;
 mod patch;

@@ -1,5 +1,5 @@
 use super::object::{Object, Value, quoted};
-use super::{BadInput, Fault, Place, without_byte_order_mark};
+use super::{BadInput, Fault, Place, failure, without_byte_order_mark};
 use crate::State;
 use crate::state::Subject;
 use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
@@ -33,9 +33,11 @@ pub struct Draft {
     reads_state: bool,
 }
 
-/// Something that looks like a mistake in a patch that is kept all the same. Many patches give equal warnings.
+/// A value that fails, or a likely mistake in a patch that is kept all the same. Many patches give equal warnings.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
 pub enum Warning {
+    #[error("part {part:?}: {failure}")]
+    Fails { part: String, failure: String },
     #[error("part {0:?} is unknown here: it has no history on this node")]
     UnknownPart(String),
     #[error("part {0:?} has no revision here, so its characteristics are unknown")]
@@ -113,6 +115,11 @@ impl Draft {
     pub fn check(&self, state: &State) -> Result<Option<Warning>, BadInput> {
         let part = || self.part.clone();
         let Patch { at, body, .. } = self.decoded();
+        if let Body::Measure(measure) = &body
+            && let Some(failure) = failure::describe(measure, state)
+        {
+            return Ok(Some(Warning::Fails { part: part(), failure }));
+        }
         let characteristic = match body {
             Body::Correct(Correction { target, .. }) => {
                 return match state.evidence.subject(&target) {

@@ -181,7 +181,8 @@ impl<'a> Stage<'a> {
 
 fn listed(warnings: BTreeMap<Warning, usize>) -> Vec<String> {
     let mut warnings = Vec::from_iter(warnings);
-    warnings.sort_by_key(|(_, line)| *line);
+    // Values that fail come first, so that other warnings do not push them off the list.
+    warnings.sort_by_key(|(warning, line)| (!matches!(warning, Warning::Fails { .. }), *line));
     let rest = warnings.len().saturating_sub(WARNINGS_MAX);
     let first = warnings.iter().take(WARNINGS_MAX).map(|(warning, line)| format!("line {line}: {warning}"));
     first.chain((rest > 0).then(|| format!("and {rest} more warnings"))).collect()

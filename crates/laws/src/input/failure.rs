@@ -1,0 +1,35 @@
+//! Tells the person who records a value that it fails, and why, while the part is still on the bench.
+
+use crate::State;
+use crate::state::has_other_unit;
+use std::fmt::Write;
+use twinlaw_history::entry::{Decimal, Measure};
+
+/// The measurement and what it breaks, if it fails by itself or by a plan in force.
+pub(super) fn describe(measure: &Measure<'_>, state: &State) -> Option<String> {
+    if !state.trial_of(measure).fails {
+        return None;
+    }
+    let beyond = |whose: &str, lower: Option<Decimal>, upper: Option<Decimal>| {
+        let value = measure.value?;
+        let below = lower.filter(|_| value.is_outside((lower, None))).map(|limit| ("below", "lower", limit));
+        let above = upper.filter(|_| value.is_outside((None, upper))).map(|limit| ("above", "upper", limit));
+        below.or(above).map(|(way, side, limit)| format!("{value} is {way} {whose} {side} limit of {limit}"))
+    };
+    let revisions = state.decisions.revisions.groups().flatten();
+    let mut lines = revisions.filter_map(|(_, revision)| revision.plan.get(measure.characteristic));
+    let by_a_plan = || {
+        lines.find_map(|line| match (measure.unit, &line.unit) {
+            (Some(own), Some(wanted)) if has_other_unit(line, Some(own.as_bytes())) => {
+                Some(format!("it is in {own:?}, and the plan asks for {wanted:?}"))
+            }
+            _ => beyond("the plan's", line.lower, line.upper),
+        })
+    };
+    let cause = beyond("its own", measure.lower, measure.upper).or_else(by_a_plan);
+    let mut text = format!("{:?}", measure.characteristic);
+    if let Some(sample) = measure.sample {
+        let _ = write!(text, ", sample {sample:?},");
+    }
+    Some(format!("{text} fails: {}", cause.as_deref().unwrap_or("its verdict is fail")))
+}
