@@ -144,13 +144,17 @@ fn figure(report: &Value, key: &str) -> f64 {
 fn a_run_on_one_machine_imitates_distance_a_split_and_a_lost_plant() {
     let folder = tempfile::tempdir().unwrap();
     let shape = "--plants 6 --tablets 6 --patches 1000 --order-rate 50 --duration-s 8";
-    let words = format!("fleet {shape} --sites 3 --split-s 1 3 --kill-s 5 6 --json");
+    let words = format!("fleet {shape} --sites 3 --split-s 1 3 --kill-s 5 6 --records records --json");
     let (passed, output) = Running::start(folder.path(), &words).finish();
     assert!(passed, "{output}");
     let report: Value = serde_json::from_str(&output).unwrap();
     // Only lower bounds, which no slow machine can break: each hold has a plant that is 105 ms away.
     assert!(figure(&report, "hold_p50") >= 0.105, "{output}");
     assert!(figure(&report, "converged") > 0.0 && figure(&report, "lost_catch_up_max") >= 0.105, "{output}");
+    // With the split said to be at another time, the holds that it held up are timed too.
+    let words = "fleet report --plan records/plan.json --records records --split-s 900 901 --json";
+    let report: Value = serde_json::from_str(&Running::start(folder.path(), words).finish().1).unwrap();
+    assert!(figure(&report, "hold_p99") >= 1.5, "{report}");
 }
 
 #[test]
