@@ -1,10 +1,11 @@
 //! Compares two bases of one lane, at a cost that grows with how far apart they are and not with the lane.
 
 use crate::state::order_of;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use twinlaw_history::entry::Law;
-use twinlaw_history::{Basis, Lane, Run, Within};
+use twinlaw_history::{Basis, Lane, Position, Run, Within};
 
 /// How a step's `expect` stands to the heads that it is judged on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -35,10 +36,26 @@ fn has_effect(run: &Run) -> bool {
     run.summary().law == Law::Merge || order_of(run).is_some_and(|(_, receipt)| receipt.rejection.is_none())
 }
 
+/// Some of a run's entries, counted from 0.
+pub(crate) type Stretch = (Arc<Run>, Range<u32>);
+
+/// Brings the heads of a set of entries past a stretch whose ancestors are all in it.
+pub(crate) fn advance(heads: &mut BTreeSet<Position>, (run, range): &Stretch) {
+    let end_of_first = |count: u32| match count == run.count() {
+        true => run.last(),
+        false => run.entries().nth(count as usize - 1).expect("the stretch is within its run").0,
+    };
+    match range.start {
+        0 => run.parents().iter().for_each(|parent| _ = heads.remove(parent)),
+        count => _ = heads.remove(&end_of_first(count)),
+    }
+    heads.insert(end_of_first(range.end));
+}
+
 /// What is under `new` and not under `old`, in a causal order. `None` unless `old` is under `new`, and both are held.
-pub(crate) fn gained<'a>(lane: &'a Lane, new: &Basis, old: &Basis) -> Option<Vec<(&'a Run, Range<u32>)>> {
+pub(crate) fn gained(lane: &Lane, new: &Basis, old: &Basis) -> Option<Vec<Stretch>> {
     let gained = differences(lane, new, old)?.map(|difference| match difference {
-        Difference::Gained(run, range) => Some((run, range)),
+        Difference::Gained(run, range) => Some((run.clone(), range)),
         Difference::Lost => None,
     });
     let mut gained = gained.collect::<Option<Vec<_>>>()?;
@@ -48,7 +65,7 @@ pub(crate) fn gained<'a>(lane: &'a Lane, new: &Basis, old: &Basis) -> Option<Vec
 
 enum Difference<'a> {
     /// Entries of a run that are under the new basis alone.
-    Gained(&'a Run, Range<u32>),
+    Gained(&'a Arc<Run>, Range<u32>),
     /// Some entries are under the old basis alone.
     Lost,
 }

@@ -25,3 +25,4 @@ mod resuming;
 mod roaming;
 mod stored;
 mod tutorial;
+mod upgrading;

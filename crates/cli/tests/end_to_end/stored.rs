@@ -19,10 +19,16 @@ fn copy_privately(from: &Path, to: &Path) {
     fs::set_permissions(to, fs::Permissions::from_mode(if from.is_dir() { 0o700 } else { 0o600 })).unwrap();
 }
 
+/// A site with a copy of one folder of `vectors/`.
+pub fn stored(folder: &str) -> Site {
+    let site = Site::new();
+    copy_privately(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors").join(folder), &site.path(""));
+    site
+}
+
 #[test]
 fn folders_and_an_export_of_format_version_1_still_open_and_go_on() {
-    let site = Site::new();
-    copy_privately(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors/stored-v1"), &site.path(""));
+    let site = stored("stored-v1");
     let replay = format!("replay rotor.export --fleet {}", site.read("fleet-id").trim());
     assert_eq!(site.run(&replay).ok(), site.read("plant-rotor.reading.json"));
     assert_eq!(site.run(&format!("{replay} --part blade")).ok(), site.read("plant-blade.reading.json"));

@@ -1,10 +1,9 @@
 //! A lane as it is kept between the checks of its receipts.
 
-use crate::ancestry::gained;
+use crate::ancestry::{Stretch, advance, gained};
 use crate::state::order_of;
 use crate::{Laws, MissingPlan, Plans, State};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_history::entry::{Law, Receipt, Submission};
 use twinlaw_history::{Basis, Lane, OrderId, Position, Run, WriterId};
@@ -23,9 +22,6 @@ struct Mark {
     state: State,
     runs_since_kept: usize,
 }
-
-/// Entries of runs, in a causal order.
-type Gained<'a> = Vec<(&'a Run, Range<u32>)>;
 
 pub(super) struct Kept {
     pub lane: Arc<Lane>,
@@ -77,7 +73,7 @@ impl Kept {
             let Some(gained) = gained(&self.lane, basis, &from) else { continue };
             state = state.under(laws);
             for (run, range) in gained {
-                state.fold(run, range, plans)?;
+                state.fold(&run, range, plans)?;
             }
             if self.cursors.len() == MAX_CURSORS {
                 self.cursors.remove(0);
@@ -93,18 +89,12 @@ impl Kept {
     /// An assembly is read by the receipts of all its components, at bases that come in no order. So such states are
     /// kept all along the lane. They share nearly all their memory, which states with patches would not.
     pub fn orders_at(&mut self, basis: &Basis, plans: &impl Plans) -> Result<Option<State>, MissingPlan> {
-        let lane = self.lane.clone();
-        let Some((mut mark, gained)) = self.nearest_mark(&lane, basis) else { return Ok(None) };
-        for (run, range) in gained {
-            let top = if range.end == run.count() {
-                Some(run.last())
-            } else {
-                run.entries().nth(range.end as usize - 1).map(|it| it.0)
-            };
-            run.parents().iter().for_each(|parent| _ = mark.tops.remove(parent));
-            mark.tops.extend(top);
+        let Some((mut mark, gained)) = self.nearest_mark(basis) else { return Ok(None) };
+        for stretch in gained {
+            advance(&mut mark.tops, &stretch);
+            let (run, range) = stretch;
             if run.summary().law == Law::Ordered {
-                mark.state.fold(run, range, plans)?;
+                mark.state.fold(&run, range, plans)?;
             }
             mark.runs_since_kept += 1;
             if let Some(top) = mark.tops.last().filter(|_| mark.runs_since_kept >= MARK_RUNS.max(mark.tops.len())) {
@@ -116,7 +106,7 @@ impl Kept {
     }
 
     /// A mark under `basis`, with what lies between the two. Marks on other branches are passed in growing strides.
-    fn nearest_mark<'a>(&mut self, lane: &'a Lane, basis: &Basis) -> Option<(Mark, Gained<'a>)> {
+    fn nearest_mark(&mut self, basis: &Basis) -> Option<(Mark, Vec<Stretch>)> {
         let top = basis.positions().last();
         let below = top.into_iter().flat_map(|top| self.marks.range(..=top).rev()).map(|(_, mark)| mark);
         let mut below = below.zip(1_usize..).filter(|(_, place)| place.is_power_of_two()).map(|it| it.0).peekable();
@@ -124,7 +114,9 @@ impl Kept {
             |last: &Mark| (below.peek().and_then(|mark| mark.tops.last())..=top).contains(&last.tops.last());
         let last = self.last_mark.take().filter(is_nearer);
         let mut marks = last.into_iter().chain(below.cloned()).chain([Mark::default()]);
-        marks.find_map(|mark| gained(lane, basis, &mark.tops.iter().copied().collect()).map(|gained| (mark, gained)))
+        marks.find_map(|mark| {
+            gained(&self.lane, basis, &mark.tops.iter().copied().collect()).map(|gained| (mark, gained))
+        })
     }
 
     /// This lane's run of `order`, written on `parents` together with `other`.

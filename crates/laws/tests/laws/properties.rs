@@ -11,7 +11,7 @@ use twinlaw_history::entry::{Action, Body, Entry, Law, Outcome, Receipt, Share, 
 use twinlaw_history::{Basis, EffectId, Header, Lane, OrderId, Position, Run, RunBuilder};
 use twinlaw_laws::testing::History;
 use twinlaw_laws::{
-    Archive, Lanes, Laws, Order, Since, Stamp, State, judge_by, reading, replay, replay_at, since, trail,
+    Archive, Lanes, Laws, Order, Past, Since, Stamp, State, judge_by, reading, replay, replay_at, since, trail,
 };
 
 /// `LAWS_SEEDS=20000 cargo test --release` tries more.
@@ -196,6 +196,47 @@ fn what_a_writer_read_is_what_anyone_replays_at_that_basis() {
                 "seed {seed}"
             );
         }
+    }
+}
+
+#[test]
+fn a_state_that_trails_its_readers_gives_what_a_replay_does() {
+    for seed in seeds(60) {
+        let (whole, mut rng) = (History::random(seed, 120).whole, Rng::with_seed(seed));
+        let plans = |id: &_| whole.plan(id);
+        for (part, lane) in lanes(&whole) {
+            let (mut past, mut tops) = (Past::default(), Vec::new());
+            for _ in 0..20 {
+                tops.truncate(if rng.u8(..4) == 0 { 0 } else { tops.len() });
+                tops.extend(any_basis(&lane, &mut rng).positions().iter().take(1));
+                let basis = tops.iter().copied().collect();
+                let Some(way) = past.way_to(&lane, &basis) else {
+                    tops.pop();
+                    continue;
+                };
+                let (state, heads, kept) = way.go(&plans).unwrap();
+                let (replayed, its_heads) = replay_at(&lane, &basis, &plans).unwrap();
+                assert_eq!(
+                    text(reading(&state, part, &heads)),
+                    text(reading(&replayed, part, &its_heads)),
+                    "seed {seed}"
+                );
+                past = kept;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_read_that_is_a_little_behind_folds_little() {
+    let (mut site, mut past, mut bases) = (revised(), Past::default(), Vec::new());
+    site.record(&format!("{}\n", about_p(measure("1.5"))).repeat(5000));
+    for round in 0..200 {
+        site.accept(hold("H"));
+        bases.push(site.heads(P));
+        let way = past.way_to(&site.lane(P).unwrap(), &bases[round - round % 5 * (round % 2)]).unwrap();
+        assert_eq!(way.entries() > 150, round == 0);
+        past = way.go(&|id: &_| site.plan(id)).unwrap().2;
     }
 }
 

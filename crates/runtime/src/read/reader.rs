@@ -6,9 +6,10 @@ use crate::{At, Code, Error, Replica, Result};
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use twinlaw_history::{Basis, Lane, PhotoId, Run};
-use twinlaw_laws::State;
+use twinlaw_history::{Basis, Lane, PhotoId, PlanId, Run};
+use twinlaw_laws::{Past, State, Way};
 use twinlaw_store::Snapshot;
 
 pub(crate) struct Reader<'a> {
@@ -22,10 +23,14 @@ pub(crate) struct Reader<'a> {
     pub passing: bool,
 }
 
+/// A lane with this many entries keeps the state of a read at an earlier basis, for the next such read.
+const PAST_ENTRIES_LEAST: u64 = 2048;
+
 /// What a lane gives under its lock: the answer, or the runs that it must be folded from.
 enum Found<T> {
     Answer(T),
     Runs(Box<Lane>),
+    Way(Box<Way>),
 }
 
 impl Replica {
@@ -138,14 +143,35 @@ impl Reader<'_> {
         let found = self.with_view(part, |view| {
             let lane = extended(view.lane(), unsealed)?;
             let heads = lane.heads();
-            match basis.filter(|basis| **basis != heads) {
-                Some(basis) => Ok(Found::Runs(under(&lane, part, basis)?.into())),
-                None if lane.runs().is_empty() => Ok(Found::Answer(None)),
-                None => Ok(Found::Answer(Some(show(view.state(self.replica, unsealed)?, &heads)))),
+            let Some(basis) = basis.filter(|basis| **basis != heads) else {
+                let is_empty = lane.runs().is_empty();
+                let state = (!is_empty).then(|| view.state(self.replica, unsealed)).transpose()?;
+                return Ok(Found::Answer(state.map(|state| show(state, &heads))));
+            };
+            let is_worth_keeping = lane.entries() >= PAST_ENTRIES_LEAST && !basis.positions().is_empty();
+            match is_worth_keeping.then(|| view.past.way_to(&lane, basis)).flatten() {
+                Some(way) => {
+                    // The way must be its only owner, or each patch that it folds would copy all the measurements.
+                    view.past = Past::default();
+                    Ok(Found::Way(way.into()))
+                }
+                None => Ok(Found::Runs(under(&lane, part, basis)?.into())),
             }
         })?;
         match found {
             Found::Answer(answer) => Ok(answer),
+            Found::Way(way) => {
+                let plans =
+                    way.plans().map(|id| Ok((id, self.replica.plan(id)?))).collect::<Result<BTreeMap<_, _>>>()?;
+                let gone = way.go(&|id: &PlanId| plans[id].clone());
+                let (state, heads, past) = gone.map_err(|cause| Error::unreadable(&format!("part {part:?}"), cause))?;
+                let answer = show(&state, &heads);
+                self.with_view(part, |view| {
+                    view.past = past;
+                    Ok(())
+                })?;
+                Ok(Some(answer))
+            }
             Found::Runs(lane) if lane.runs().is_empty() => Ok(None),
             Found::Runs(lane) => {
                 let heads = lane.heads();

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use twinlaw_history::entry::Patch;
 use twinlaw_history::{EffectId, Lane, Position, Run};
-use twinlaw_laws::{Life, State};
+use twinlaw_laws::{Life, Past, State};
 
 #[derive(Clone, Default)]
 pub(crate) struct View {
@@ -17,6 +17,8 @@ pub(crate) struct View {
     folded: usize,
     /// The ends of a tablet's own runs that are in the state and not yet in the lane, oldest first.
     unsealed: VecDeque<Position>,
+    /// For reads at earlier bases.
+    pub past: Past,
 }
 
 impl From<Lane> for View {
@@ -45,14 +47,16 @@ impl View {
     pub fn prefix(&self, runs: usize) -> View {
         let lane = self.lane.runs()[..runs].iter().map(|held| held.run.clone()).collect();
         if self.folded <= runs && self.unsealed.is_empty() {
-            View { lane, state: self.state.clone(), folded: self.folded, unsealed: VecDeque::new() }
+            View { lane, state: self.state.clone(), folded: self.folded, ..View::default() }
         } else {
             View::from(lane)
         }
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.lane.size_bytes() + if self.state.entries() == 0 { 0 } else { self.state.size_bytes() }
+        self.lane.size_bytes()
+            + self.past.size_bytes()
+            + if self.state.entries() == 0 { 0 } else { self.state.size_bytes() }
     }
 
     /// The state of the lane together with `unsealed`.

@@ -45,6 +45,30 @@ fn a_read_at_a_basis_shows_nothing_beyond_it() {
 }
 
 #[test]
+fn reads_at_earlier_bases_of_a_long_lane_are_right_in_any_order() {
+    let site = Site::new();
+    let (tablet, plant) = (site.tablet(), site.plant());
+    record(&tablet, &vec![count("A"); 3000]);
+    let mut readings = Vec::new();
+    for round in 0..8 {
+        record(&tablet, &[count("A")]);
+        readings.push(read(&tablet, "A"));
+        if round % 3 == 0 {
+            send(&tablet, &plant);
+            site.accept(&plant, &[revise("A"), hold("A", "H")]);
+            readings.push(read(&plant, "A"));
+            fetch(&tablet, &plant, &["A"]);
+        }
+    }
+    send(&tablet, &plant);
+    record(&tablet, &[count("A")]);
+    for reading in readings.iter().chain(readings.iter().rev()) {
+        let at = At::Basis(basis(reading));
+        assert_eq!([&read_at(&plant, "A", &at), &read_at(&tablet, "A", &at)], [reading; 2]);
+    }
+}
+
+#[test]
 fn a_frontier_file_gives_the_same_readings_later_and_elsewhere() {
     let site = Site::new();
     let (plant, far, tablet, follower) = (site.plant(), site.plant(), site.tablet(), site.tablet());
