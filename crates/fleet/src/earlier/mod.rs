@@ -42,6 +42,8 @@ pub struct Earlier<'a> {
     pub writers: u32,
     /// The most orders in a tick. Unless this is lowered, a lot has two ticks.
     pub tick_orders: usize,
+    /// Lots that are not made, for a history that needs only some parts.
+    pub left_out: BTreeSet<u32>,
 }
 
 /// A plant's chain as far as it is sealed, and the families whose plans it holds.
@@ -69,6 +71,7 @@ impl<'a> Earlier<'a> {
             lots: lots as u32,
             writers: lots as u32,
             tick_orders: usize::MAX,
+            left_out: BTreeSet::new(),
             workload,
             keys,
         })
@@ -95,16 +98,17 @@ impl<'a> Earlier<'a> {
         std::thread::scope(|scope| {
             // All of one writer's lots are made on one thread, which so knows the tip of its chain.
             let maker_of = move |number: u32| (number % self.writers) as usize % threads;
+            let made = || (0..self.lots).filter(|number| !self.left_out.contains(number));
             let start = |maker: usize| {
                 let (sender, lots) = sync_channel(LOTS_AHEAD_MAX);
-                let (numbers, mut tips) = ((0..self.lots).filter(move |n| maker_of(*n) == maker), BTreeMap::new());
+                let (numbers, mut tips) = (made().filter(move |n| maker_of(*n) == maker), BTreeMap::new());
                 let make = move |number| self.lot(number, tips.entry(number % self.writers).or_default());
                 scope.spawn(move || numbers.map(make).all(|lot| sender.send(lot).is_ok()));
                 lots
             };
             let makers: Vec<_> = (0..threads).map(start).collect();
             let mut chains = vec![Chain::default(); self.plants.len()];
-            for number in 0..self.lots {
+            for number in made() {
                 admit(self.seal(makers[maker_of(number)].recv()??, &mut chains)?)?;
             }
             Ok(())
