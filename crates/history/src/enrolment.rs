@@ -51,7 +51,7 @@ impl Grant {
 /// Signatures that have passed. All enrolments start with the same grant, and copies of one compress to almost nothing,
 /// so without this a small pack could buy minutes of checking.
 #[derive(Default)]
-pub(crate) struct CheckedGrants(BTreeSet<(PublicKey, WriterId, [u8; 64])>);
+pub struct CheckedGrants(BTreeSet<(PublicKey, WriterId, [u8; 64])>);
 
 /// A writer's grant, after those of each root from the fleet's founding key down. It needs nothing else to be checked.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -99,7 +99,8 @@ impl Enrolment {
         self.check_among(fleet, &mut CheckedGrants::default())
     }
 
-    pub(crate) fn check_among(&self, fleet: FleetId, checked: &mut CheckedGrants) -> Result<(), Invalid> {
+    /// As [`Enrolment::check`], less the signatures that have passed before.
+    pub fn check_among(&self, fleet: FleetId, checked: &mut CheckedGrants) -> Result<(), Invalid> {
         if self.fleet != fleet {
             return Err(Invalid::OtherFleet(self.fleet));
         }

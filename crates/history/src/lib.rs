@@ -4,6 +4,7 @@
 
 mod basis;
 pub mod cbor;
+pub mod compact;
 mod enrolment;
 pub mod entry;
 mod frontier;

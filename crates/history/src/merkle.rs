@@ -33,7 +33,7 @@ pub fn is_node(leaves: &Range<u32>, total: u32) -> bool {
 }
 
 /// The largest power of two below `count`, which is at least 2.
-fn left_count(count: u32) -> u32 {
+pub(crate) fn left_count(count: u32) -> u32 {
     1 << (count - 1).ilog2()
 }
 

@@ -5,7 +5,7 @@
 
 mod bare;
 mod builder;
-mod compression;
+pub(crate) mod compression;
 mod frame;
 mod head;
 
