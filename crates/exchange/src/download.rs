@@ -21,8 +21,6 @@ const PARKED_MS: u64 = 3_600_000;
 const STALL_MS: u64 = 30_000;
 /// The same, if the suffix has been offered on a newer link: the old one has most likely broken unnoticed.
 const OVERTAKEN_MS: u64 = 1_000;
-/// A plant may have thousands of work lists to answer before this one.
-const LANES_STALL_MS: u64 = 600_000;
 
 #[derive(Debug)]
 pub(crate) enum Purpose {
@@ -37,9 +35,6 @@ pub(crate) enum Purpose {
         everything: bool,
         shelve: bool,
     },
-    Lanes {
-        peer: WriterId,
-    },
     Photos,
     Causes,
     Mend,
@@ -50,7 +45,6 @@ pub(crate) enum Purpose {
 enum ResumeKey {
     Chain(WriterId),
     Stream,
-    Lanes(WriterId),
     Photos(WriterId),
 }
 
@@ -155,7 +149,6 @@ impl Exchange {
         let key = match &purpose {
             Purpose::Chain { writer, .. } => Some(ResumeKey::Chain(*writer)),
             Purpose::Stream { .. } => Some(ResumeKey::Stream),
-            Purpose::Lanes { peer } => Some(ResumeKey::Lanes(*peer)),
             Purpose::Photos => Some(ResumeKey::Photos(self.links[&link].peer.id())),
             Purpose::Causes | Purpose::Mend => None,
         };
@@ -215,12 +208,6 @@ impl Exchange {
             } else {
                 self.on_added(transfer, addition.run());
             }
-        }
-        // The answer to a work list is one suffix of many packs, and a tablet's link is slower than its processor.
-        let download = self.downloads.open.get_mut(&transfer).filter(|it| matches!(it.purpose, Purpose::Lanes { .. }));
-        let partial = download.and_then(|download| download.staging.partial.as_mut());
-        if let Some(ahead) = partial.and_then(|partial| partial.spool.next_ahead(self.host.store())) {
-            self.job(Class::Bulk, move |host| ahead.verify(host.store()), |_, ()| {});
         }
         self.advance_download(transfer);
     }
@@ -284,11 +271,9 @@ impl Exchange {
         } else if partial.take_if(|_| !unconfirmed).is_some() {
             problem = Some(Problem::Refused("a transfer ended inside a suffix".to_owned()));
         }
-        let resumable = matches!(end, End::Forgotten | End::Failed(Problem::Unreachable(_)));
-        if let Some((key, mut partial)) =
-            key.zip(partial).filter(|_| resumable && self.downloads.parked.len() < PARKED_MAX)
+        let resumable = matches!(end, End::Failed(Problem::Unreachable(_)));
+        if let Some((key, partial)) = key.zip(partial).filter(|_| resumable && self.downloads.parked.len() < PARKED_MAX)
         {
-            partial.spool.forget_head_start();
             self.downloads.parked.insert(key, (partial, self.now.steady_ms));
         }
         match purpose {
@@ -300,7 +285,6 @@ impl Exchange {
                 self.pulls.release(tips.iter().map(|(writer, _)| *writer), transfer);
                 self.on_streamed(link, tips, everything, problem);
             }
-            Purpose::Lanes { peer } => self.on_lanes_fetched(link, peer, end, problem),
             Purpose::Photos => self.on_photos_fetched(link, transfer, problem),
             Purpose::Causes => self.on_causes_fetched(link, problem),
             Purpose::Mend => self.photos.mending = false,
@@ -322,8 +306,7 @@ impl Exchange {
     pub(crate) fn sweep_downloads(&mut self) {
         let now_ms = self.now.steady_ms;
         self.cancel_where("the peer stopped sending", |exchange, download| {
-            let patience_ms = if matches!(download.purpose, Purpose::Lanes { .. }) { LANES_STALL_MS } else { STALL_MS };
-            let stalled = now_ms - download.heard_ms > patience_ms && download.uncredited_bytes < CREDIT_BYTES;
+            let stalled = now_ms - download.heard_ms > STALL_MS && download.uncredited_bytes < CREDIT_BYTES;
             stalled || exchange.links.get(&download.link).is_none_or(|link| !link.is_responsive(now_ms))
         });
         let overtaken = self.downloads.open.iter().filter_map(|(transfer, download)| {

@@ -256,7 +256,6 @@ impl Exchange {
             self.note_refusal(Some(id), true, reason);
         }
         self.links.entry(id).and_modify(|link| link.opening.peer_level = Some((entries, problem)));
-        self.forget_answer(id);
         if self.is_whole() && !tips.is_empty() {
             self.on_shown(id, tips, true);
             self.start_stream(id);

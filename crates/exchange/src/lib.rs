@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | `dial`, `link` | finding peers, greeting them, noticing that they are gone |
 //! | `offer`, `fetch` | offering suffixes, finding the chains that differ, and fetching what is lacking |
-//! | `follow`, `token`, `watch` | a work list, on the tablet and on the node that serves it |
+//! | `follow`, `watch` | a work list, on the tablet and on the node that serves it |
 //! | `download`, `staging`, `upload`, `source` | moving bytes, with flow control and resumption |
 //! | `causal` | the order of packs in a tablet's file |
 //! | `intake`, `parcel` | admitting suffixes, or shelving them to be carried |
@@ -47,7 +47,6 @@ mod source;
 mod spread;
 mod staging;
 mod status;
-mod token;
 mod tuning;
 mod upload;
 mod vouch;
@@ -148,6 +147,7 @@ impl Exchange {
             me: host.identity().id(),
             role: host.identity().role(),
             start,
+            watches: watch::Watches::new(rng.u64(..)),
             rng,
             now,
             swept_ms: now.steady_ms,
@@ -177,7 +177,6 @@ impl Exchange {
             relay: Default::default(),
             holders: Default::default(),
             vouching: vouch::Vouching::new(&*host),
-            watches: Default::default(),
             follower: Default::default(),
             photos: Default::default(),
             refusals: VecDeque::new(),
@@ -216,11 +215,13 @@ impl Exchange {
             self.sweep_streams();
             self.sweep_lone();
             self.sweep_watches();
+            self.sweep_follows();
             self.sweep_downloads();
             self.sweep_carried();
             self.sweep_photos();
         }
         self.seal_if_due();
+        self.advance_follows();
         self.advance_openings();
         self.advance_roster();
         self.advance_vouching();
@@ -231,6 +232,7 @@ impl Exchange {
         self.start_pulls();
         self.start_imports();
         self.start_uploads();
+        self.advance_watches();
     }
 
     /// When to call [`Exchange::advance`] if nothing else happens.
@@ -277,7 +279,7 @@ impl Exchange {
             self.on_list_changed();
         } else {
             self.restart_links("the tablet's work list changed its kind");
-            self.follower = Default::default();
+            self.follower.reset();
             self.reload_held();
         }
     }

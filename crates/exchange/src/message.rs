@@ -3,9 +3,10 @@
 use crate::relay::Parcel;
 use crate::sites::Place;
 use crate::spread::Route;
+use crate::watch::message::{Ending, Question, Response};
 use crate::{Problem, Standing};
 use bytes::Bytes;
-use twinlaw_history::{Hash, PhotoId, Position, Prefix, Tip, WriterId, cbor_enum, cbor_struct};
+use twinlaw_history::{Hash, PhotoId, Prefix, Tip, WriterId, cbor_enum, cbor_struct};
 use twinlaw_store::Missing;
 
 pub(crate) const PROTOCOL_VERSION: u64 = 2;
@@ -59,8 +60,6 @@ pub(crate) enum Message {
         tip: Tip,
         outcome: Outcome,
     },
-    /// The next part of the statement for a coming [`Want::Lanes`].
-    Statement(Vec<Stated>),
     Want {
         transfer: TransferId,
         want: Want,
@@ -82,8 +81,10 @@ pub(crate) enum Message {
         end: End,
     },
     Cancel(TransferId),
-    /// A lane of the receiver's work list has moved.
-    Changed,
+    /// About a work list, from the tablet that follows it.
+    Question(Question),
+    /// About a work list, from the node that serves it.
+    Response(Response),
     /// The sender has dealt with everything that the receiver held when the link opened.
     Level {
         entries: u64,
@@ -127,14 +128,14 @@ cbor_enum!(Message, "a kind of message" {
     8 => Keep(suffix),
     9 => Need(missing),
     10 => Outcome { writer, tip, outcome },
-    11 => Statement(lanes),
     12 => Want { transfer, want, staged },
     13 => Resumed(transfer),
     14 => Data { transfer, pieces },
     15 => Credit { transfer, bytes },
     16 => End { transfer, end },
     17 => Cancel(transfer),
-    18 => Changed,
+    50 => Question(question),
+    51 => Response(response),
     19 => Level { entries, problem, tips },
     20 => Ready(tips),
     21 => Vouches,
@@ -212,6 +213,7 @@ impl Message {
     /// Cuts a peer's reason short. It is kept, shown, and repeated in answers that must fit in a message.
     pub fn shorten_problem(&mut self) {
         if let Message::End { end: End::Failed(problem), .. }
+        | Message::Response(Response::End(Ending::Failed(problem)))
         | Message::Outcome { outcome: Outcome::Problem(problem) | Outcome::Shelved(Some(problem)), .. }
         | Message::Level { problem: Some(problem), .. } = self
         {
@@ -228,12 +230,6 @@ pub(crate) enum Want {
         chains: Vec<(WriterId, Vec<Tip>)>,
         shelf: bool,
     },
-    /// What is missing from a work list. The statement before it is the whole list, or its changes since `since`.
-    Lanes {
-        since: Option<Token>,
-        /// The position in the tablet's saved token, which it will show again after a restart.
-        saved: Option<u64>,
-    },
     Photos(Vec<PhotoId>),
     /// These lanes beyond their locators, with proofs, for a suffix that the asker has had to defer.
     Causes(crate::held::Lanes),
@@ -244,7 +240,7 @@ pub(crate) enum Want {
     },
 }
 cbor_enum!(Want, "a kind of want" {
-    0 => Chains { chains, shelf }, 1 => Lanes { since, saved }, 2 => Photos(ids), 3 => Pack { writer, tip },
+    0 => Chains { chains, shelf }, 2 => Photos(ids), 3 => Pack { writer, tip },
     4 => Causes(lanes),
 });
 
@@ -260,40 +256,10 @@ impl Want {
                     + lanes.iter().map(|(part, held)| part.len() + size_of_val(&held[..])).sum::<usize>()
             }
             Want::Photos(ids) => size_of_val(&ids[..]),
-            Want::Lanes { .. } | Want::Pack { .. } => 0,
+            Want::Pack { .. } => 0,
         }
     }
 }
-
-/// One lane in a tablet's statement, with a locator of what the tablet holds there.
-#[derive(Debug, Clone)]
-pub(crate) struct Stated {
-    pub part: String,
-    pub change: Change,
-    pub held: Vec<Position>,
-}
-cbor_struct!(Stated { part, change, held });
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Change {
-    Added,
-    /// Already on the list, but the tablet has entries there that did not come from this peer.
-    Moved,
-    Dropped,
-    /// Wanted this once, for a suffix that the tablet carries.
-    Once,
-}
-cbor_enum!(Change, "a kind of change" { 0 => Added, 1 => Moved, 2 => Dropped, 3 => Once });
-
-/// "I hold all that you had for my list, up to this place in your log." `watch` is random and lives only in the
-/// serving node's memory, so a restarted or restored node never honours an old token. It changes with the list,
-/// so a restored tablet's token never stands for a list that the tablet does not have.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Token {
-    pub watch: u64,
-    pub position: u64,
-}
-cbor_struct!(Token { watch, position });
 
 /// The start of a suffix, left from a transfer that broke off.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -306,13 +272,6 @@ cbor_struct!(Staged { bytes, xxh3 });
 #[derive(Debug, Clone)]
 pub(crate) enum End {
     Done,
-    /// `stale` says that this finished an earlier answer, so the tablet should ask again.
-    Lanes {
-        token: Token,
-        stale: bool,
-    },
-    /// The token is unknown: state the whole list.
-    Forgotten,
     Failed(Problem),
 }
-cbor_enum!(End, "a kind of ending" { 0 => Done, 1 => Lanes { token, stale }, 2 => Forgotten, 3 => Failed(problem) });
+cbor_enum!(End, "a kind of ending" { 0 => Done, 3 => Failed(problem) });

@@ -37,11 +37,11 @@ impl Problem {
         Problem::Deferred(Deferral { delay: Delay::Other, reason: reason.into() })
     }
 
-    pub(crate) fn missing(cause: &Missing) -> Problem {
+    pub fn missing(cause: &Missing) -> Problem {
         Problem::Deferred(Deferral { delay: Delay::MissingCause, reason: format!("a cause is missing: {cause}") })
     }
 
-    pub(crate) fn of_store(error: &store::Error) -> Problem {
+    pub fn of_store(error: &store::Error) -> Problem {
         let delay = match error {
             store::Error::Refused(_) | store::Error::Limit { .. } => return Problem::Refused(error.to_string()),
             store::Error::Missing(_) => Delay::MissingCause,

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use twinlaw_history::{ChainFrontier, Identity, PlanId, Position, Refusal, Tip, Witness, WriterId};
+use twinlaw_history::{ChainFrontier, Hash, Identity, PlanId, Position, Refusal, Tip, Witness, WriterId};
 use twinlaw_store::{LogPosition, Missing, Snapshot, Spool, Store, Verified};
 
 /// The largest message that a link must carry.
@@ -29,6 +29,15 @@ pub trait Host: Send + Sync {
         lanes: &[LaneRequest],
         introduced: &mut Introduced,
     ) -> Result<(Spool, Vec<String>), String>;
+    /// Begins the answer to a work list. None if what the tablet has `kept` came from another log than this one.
+    fn answer(
+        &self,
+        snapshot: Snapshot,
+        lanes: Vec<LaneRequest>,
+        kept: Vec<Kept>,
+    ) -> Result<Option<Box<dyn Answer>>, String>;
+    /// Gets ready for a peer's answer. It goes on from those that broke off, if they had the same `digest` of lanes.
+    fn incoming(&self, peer: WriterId, digest: u64) -> Box<dyn Incoming>;
     fn locator(&self, part: &str) -> Result<Vec<Position>, String>;
     /// Whether a tablet has patches that no finished suffix holds yet.
     fn needs_seal(&self) -> bool;
@@ -63,6 +72,44 @@ pub struct LaneRequest {
     pub part: String,
     pub after: LogPosition,
     pub theirs: Vec<Position>,
+}
+
+/// How far an answer to a work list has come. The tablet has all lanes before `part`, as they were at `cursor` in the
+/// peer's log.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Kept {
+    pub cursor: String,
+    pub part: String,
+    /// The pack and item, in that log, of the last run that it has of `part`. With none, it has all of that lane too.
+    pub last: Option<(u64, u32)>,
+}
+twinlaw_history::cbor_struct!(Kept { cursor, part, last });
+
+/// An answer to a work list, which jobs make a few milliseconds at a time.
+pub trait Answer: Send {
+    fn step(&mut self) -> Result<Step, String>;
+}
+
+#[derive(Debug, Default)]
+pub struct Step {
+    pub chunks: Vec<Bytes>,
+    /// Lanes that are left out, since a proof that they need is not held.
+    pub unproven: Vec<String>,
+    /// The answer holds runs that it has read and not yet encoded.
+    pub is_midway: bool,
+    pub is_last: bool,
+}
+
+/// An answer to a work list as it arrives. All but `kept` may block.
+pub trait Incoming: Send {
+    /// How far the earlier answers came, the newest last.
+    fn kept(&self) -> &[Kept];
+    /// Keeps and verifies the next chunks. No read shows them yet.
+    fn take(&mut self, chunks: &[Bytes]) -> Result<(), Problem>;
+    /// Admits all that has come in one commit, if anything has. Returns the suffix's id and its new entries.
+    fn admit(&mut self) -> Result<Option<(Hash, u64)>, Problem>;
+    /// Drops what is kept of this peer's answers, and of all peers' if the tablet `is_level`.
+    fn forget(&self, is_level: bool);
 }
 
 /// The enrolments and plans that a suffix has so far, and that its later packs need not repeat.

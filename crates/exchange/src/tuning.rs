@@ -89,6 +89,10 @@ tuning! {
     // Tablets and photos.
 
     // Work lists.
+    /// The least time between two requests of a connected tablet for what has changed on its list.
+    list_refresh_ms: 200, 20..=400;
+    /// The wait before a connected tablet asks again after a request has failed.
+    list_retry_ms: 2_000, 200..=2_500;
 }
 
 #[cfg(test)]

@@ -18,10 +18,9 @@ const TOTAL_BYTES: u64 = 128 << 20;
 const BATCH_BYTES: u64 = 512 << 10;
 const MESSAGE_BYTES: usize = 32 << 10;
 const PER_LINK_MAX: usize = 256;
-/// Transfers to one tablet over all its links, how many of them may answer work lists, and the memory for any peer's
+/// Transfers to one tablet over all its links, and the memory for any peer's
 /// wants. A want past these is told to try again later.
 const PER_TABLET_MAX: usize = 24;
-const LANES_PER_PEER_MAX: usize = 4;
 const WANT_BYTES_MAX: usize = 16 << 20;
 
 /// What a piece counts against the window. It is never nothing, so that empty pieces cannot come without end.
@@ -98,16 +97,13 @@ impl Reader {
 
 #[derive(Default)]
 struct Upload {
-    /// None while a job has it, or while a work list's answer is being made.
+    /// None while a job has it.
     reader: Option<Reader>,
     unacknowledged_bytes: u64,
     /// The answer counts as following the want, whatever else has come since.
     hops: u64,
     peer: WriterId,
     want_bytes: usize,
-    of_lanes: bool,
-    /// More has been made since the last job began to read.
-    has_grown: bool,
 }
 
 #[derive(Default)]
@@ -121,13 +117,6 @@ pub(crate) struct Uploads {
 impl Uploads {
     pub fn is_open(&self, link: LinkId, transfer: TransferId) -> bool {
         self.open.contains_key(&(link, transfer))
-    }
-
-    pub fn on_grown(&mut self, key: (LinkId, TransferId)) {
-        if let Some(upload) = self.open.get_mut(&key) {
-            upload.has_grown = true;
-            self.stirred.insert(key);
-        }
     }
 
     fn on_link(&self, link: LinkId) -> impl Iterator<Item = TransferId> {
@@ -147,25 +136,19 @@ impl Exchange {
             return Err("too many transfers, or one asked for twice");
         }
         let link = &self.links[&id];
-        let (peer, want_bytes, of_lanes) = (link.peer.id(), want.size_bytes(), matches!(want, Want::Lanes { .. }));
-        let upload = Upload { hops: link.hops + 1, peer, want_bytes, of_lanes, ..Upload::default() };
+        let (peer, want_bytes) = (link.peer.id(), want.size_bytes());
+        let upload = Upload { hops: link.hops + 1, peer, want_bytes, ..Upload::default() };
         self.uploads.open.insert((id, transfer), upload);
         let theirs = self.uploads.open.values().filter(|upload| upload.peer == peer);
         if (link.peer.role() == Role::Tablet && theirs.clone().count() > PER_TABLET_MAX)
-            || (of_lanes && theirs.clone().filter(|upload| upload.of_lanes).count() > LANES_PER_PEER_MAX)
             || theirs.map(|upload| upload.want_bytes).sum::<usize>() > WANT_BYTES_MAX
         {
-            self.links.entry(id).and_modify(|link| _ = of_lanes.then(|| std::mem::take(&mut link.statement)));
             let busy = Problem::deferred("the peer is sending this node too much already");
             self.end_upload(id, transfer, End::Failed(busy));
             return Ok(());
         }
         let (host, snapshot, fleet) = (self.host.clone(), self.host.store().snapshot(), self.host.identity().fleet());
         let recipe: Recipe = match want {
-            Want::Lanes { since, saved } => {
-                self.on_want_lanes(id, transfer, since, saved, staged);
-                return Ok(());
-            }
             Want::Photos(ids) => Box::new(move || {
                 let logged = source::photos(snapshot.clone(), fleet, ids.clone(), true);
                 Box::new(logged.chain(source::shelved_photos(host.clone(), ids.clone())))
@@ -224,7 +207,6 @@ impl Exchange {
     pub(crate) fn drop_upload(&mut self, link: LinkId, transfer: TransferId) {
         if let Some(upload) = self.uploads.open.remove(&(link, transfer)) {
             self.uploads.unacknowledged_bytes -= upload.unacknowledged_bytes;
-            self.on_upload_over(link, transfer);
         }
     }
 
@@ -235,12 +217,10 @@ impl Exchange {
     }
 
     pub(crate) fn start_uploads(&mut self) {
-        self.start_excerpts();
         while let Some((link, transfer)) = self.uploads.stirred.pop_first() {
             let Some(upload) = self.uploads.open.get_mut(&(link, transfer)) else { continue };
             let window = if self.uploads.unacknowledged_bytes < TOTAL_BYTES { WINDOW_BYTES } else { BATCH_BYTES };
             let Some(mut reader) = upload.reader.take_if(|_| upload.unacknowledged_bytes < window) else { continue };
-            upload.has_grown = false;
             let hops = upload.hops;
             let read = move |_: &dyn crate::Host| {
                 let (mut messages, mut cost_bytes) = (Vec::new(), 0);
@@ -257,7 +237,7 @@ impl Exchange {
                 let Some(upload) = exchange.uploads.open.get_mut(&(link, transfer)) else { return };
                 upload.unacknowledged_bytes += cost_bytes;
                 exchange.uploads.unacknowledged_bytes += cost_bytes;
-                let may_have_more = cost_bytes > 0 || upload.has_grown;
+                let may_have_more = cost_bytes > 0;
                 let end = next.map(|reader| upload.reader = Some(reader)).err();
                 messages.into_iter().for_each(|message| exchange.send_bytes(link, Channel::Bulk, message));
                 match end {

@@ -18,9 +18,11 @@ pub use export::ExportRequest;
 pub use plant::{Answer, Decision, ORDER_BYTES_MAX, TickInput, TickOutput, WaitingOrder, Warmed};
 pub use read::{At, ChangesPage, FrontierFile, PartStatus, Trail, WriterStatus};
 pub use recall::{Filter, Listed, PartsPage, Upkeep, Use, Uses};
-pub use replica::{Admission, BackedUp, Excerpt, Options, Replica, Sealed, Verification, VerifyProgress};
+pub use replica::{
+    Admission, BackedUp, Excerpt, IncomingLanes, LaneAnswer, Options, Replica, Sealed, Verification, VerifyProgress,
+};
 pub use tablet::{RECORD_BYTES_MAX, Recorded, WORK_LIST_PARTS_MAX};
 pub use twinlaw_exchange::{
-    Admit, Channel, Commit, Deferred, Imported, LaneRequest, LinkId, MESSAGE_BYTES_MAX, Synced, WorkList,
+    Admit, Channel, Commit, Deferred, Imported, Kept, LaneRequest, LinkId, MESSAGE_BYTES_MAX, Synced, WorkList,
 };
 pub use twinlaw_laws::Laws;

@@ -12,7 +12,6 @@ use crate::level::Opening;
 use crate::message::Message;
 use crate::sites::Place;
 use crate::vouch::{Standing, Vouch};
-use crate::watch::Statement;
 use crate::{Command, Exchange, LinkId, Output, Problem};
 use pulse::Pulse;
 use std::collections::BTreeSet;
@@ -52,7 +51,8 @@ pub(crate) struct Link {
     pub bytes_received: u64,
     pub opening: Opening,
     pub behind: Behind,
-    pub statement: Statement,
+    /// What `hops` was when the peer last asked for lanes.
+    pub asked_hops: u64,
     pub vouch: Vouch,
     /// The peer's questions about causes that are being looked up.
     pub needs: usize,
@@ -120,7 +120,7 @@ impl Exchange {
             bytes_received: 0,
             opening,
             behind: Behind::default(),
-            statement: Statement::default(),
+            asked_hops: 0,
             vouch: Vouch::default(),
             needs: 0,
         };
@@ -154,6 +154,8 @@ impl Exchange {
         self.pulls.forget_link(id);
         self.abandon_downloads(id);
         self.abandon_uploads(id);
+        self.abandon_follow(id);
+        self.watches.forget_link(id);
         self.host.set_connected(!self.links.is_empty());
     }
 

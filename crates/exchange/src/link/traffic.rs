@@ -9,7 +9,7 @@ use twinlaw_history::cbor::{Codec, Reader, Writer};
 
 fn channel(message: &Message) -> Channel {
     match message {
-        Message::Resumed(_) | Message::Data { .. } | Message::End { .. } => Channel::Bulk,
+        Message::Resumed(_) | Message::Data { .. } | Message::End { .. } | Message::Response(_) => Channel::Bulk,
         Message::Route(route) if route.suffix.is_some() => Channel::Bulk,
         _ => Channel::Urgent,
     }
@@ -159,14 +159,14 @@ impl Exchange {
             Message::Offers(offers) => offers.into_iter().for_each(|offer| self.on_offer(id, offer)),
             Message::Need(missing) => self.on_need(id, missing),
             Message::Outcome { writer, tip, outcome } => self.on_outcome(id, writer, tip, outcome),
-            Message::Statement(lanes) => self.on_statement(id, lanes)?,
+            Message::Question(question) => self.on_question(id, question)?,
+            Message::Response(response) => self.on_response(id, response)?,
             Message::Want { transfer, want, staged } => self.on_want(id, transfer, want, staged)?,
             Message::Resumed(transfer) => self.on_resumed(id, transfer),
             Message::Data { transfer, pieces } => self.on_data(id, transfer, pieces)?,
             Message::Credit { transfer, bytes } => self.on_credit(id, transfer, bytes),
             Message::End { transfer, end } => self.on_end(id, transfer, end),
             Message::Cancel(transfer) => self.drop_upload(id, transfer),
-            Message::Changed => self.on_changed(id),
             Message::Level { entries, problem, tips } => self.on_level(id, entries, problem, tips),
         }
         Ok(())

@@ -1,205 +1,283 @@
-//! Making and sending the answers to work lists, a few at a time.
+//! The answers that are under way, and whose turn it is.
+//!
+//! An answer is made only as fast as its tablet takes it, and holds no turn while it waits for that. So no number of slow
+//! downloads holds up another. Requests for a few lanes have turns of their own.
 
-use super::growing::Growing;
+use super::flow::Flows;
 use super::lists::Owner;
-use crate::message::{End, Staged, Token, TransferId};
-use crate::{Class, Exchange, Introduced, LaneRequest, LinkId, Problem};
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use twinlaw_store::{LogPosition, Snapshot};
+use super::making::{Made, Next, Request, Stage};
+use super::message::{Ending, Response, Stated, Token};
+use crate::{Class, Host, LinkId};
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::WriterId;
 
-/// Answers being made at once, and being made or sent. Requests for a few lanes have slots of their own.
-const MAKING_MAX: [usize; 2] = [4, 2];
-const SENDING_MAX: [usize; 2] = [1_024, 64];
+/// A request for up to this many lanes is quick for this many steps.
 const FEW_LANES: usize = 32;
-/// An answer is made in steps, each sent while the next is made. They grow by an eighth from the first to the longest, in
-/// lanes, so that a link which is nearly as fast as this node does not run dry.
-const STEP_LANES: [usize; 2] = [FEW_LANES, 1_024];
-/// Unfinished answers that are kept for a tablet to resume, and for how long.
-const PARKED_MAX: usize = 64;
-const PARKED_MS: u64 = 600_000;
+const QUICK_STEPS: u32 = 2;
+/// Answers are finished in the order of their requests, but one goes to the back after this many steps.
+const TURN_STEPS: u32 = 64;
 
-pub(super) struct Request {
-    pub link: LinkId,
-    pub transfer: TransferId,
-    pub owner: Owner,
-    pub digest: u64,
-    pub staged: Option<Staged>,
-    pub snapshot: Snapshot,
-    pub lanes: Vec<LaneRequest>,
-    pub size_bytes: usize,
-    pub token: Token,
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Speed {
+    Quick,
+    Long,
 }
 
-#[derive(Clone)]
-pub(super) struct Answer {
+/// For each speed, how many steps may run at once, and as what.
+const TURNS: [(Speed, usize, Class); 2] = [(Speed::Quick, 4, Class::Bulk), (Speed::Long, 2, Class::Heavy)];
+
+/// Lower goes first. An answer that is midway through a batch holds memory, so it goes before any that is not.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    speed: Speed,
+    is_between_batches: bool,
+    ticket: u64,
+}
+
+enum State {
+    /// A job has its stage.
+    Running,
+    Idle(Stage),
+    AwaitsRestatement(Request),
+    /// All has been made.
+    Ending(Ending),
+}
+
+struct Serving {
+    /// Tells it from an earlier answer on the same link.
+    number: u64,
     owner: Owner,
-    digest: u64,
-    suffix: Arc<Growing>,
     token: Token,
-    made_ms: u64,
+    state: State,
+    place: Place,
+    steps: u32,
+    /// The memory of its statement.
+    size_bytes: usize,
 }
 
-/// An answer between two steps.
-struct Making {
-    /// It has the lanes that are left.
-    request: Request,
-    answer: Answer,
-    many: usize,
-    step_lanes: usize,
-    introduced: Introduced,
-    is_sent: bool,
+/// One step of one answer. Any thread may run it.
+pub(crate) struct Task {
+    link: LinkId,
+    number: u64,
+    speed: Speed,
+    stage: Stage,
+}
+
+pub(crate) struct Stepped {
+    pub(super) link: LinkId,
+    number: u64,
+    speed: Speed,
+    pub(super) made: Made,
+}
+
+impl Task {
+    pub fn run(self, host: &dyn Host) -> Stepped {
+        Stepped { link: self.link, number: self.number, speed: self.speed, made: self.stage.step(host) }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Answers {
-    /// Requests for a few lanes, and for many.
-    queues: [VecDeque<Request>; 2],
-    making: [usize; 2],
-    /// Those of them that have no job.
-    between_steps: [VecDeque<Making>; 2],
-    sending: [BTreeMap<(LinkId, TransferId), Answer>; 2],
-    parked: VecDeque<Answer>,
+    serving: BTreeMap<LinkId, Serving>,
+    runnable: BTreeSet<(Place, LinkId)>,
+    running: [usize; TURNS.len()],
+    flows: Flows,
+    tickets: u64,
+    size_bytes: usize,
 }
 
 impl Answers {
-    pub fn queue(&mut self, request: Request) {
-        let lanes = &request.lanes;
-        let many = lanes.len() > FEW_LANES || lanes.iter().any(|lane| lane.after == LogPosition::default());
-        self.queues[usize::from(many)].push_back(request);
+    pub fn is_serving(&self, link: LinkId) -> bool {
+        self.serving.contains_key(&link)
     }
 
-    /// The memory of the statements that wait their turn.
-    pub fn queued_bytes(&self) -> usize {
-        self.queues.iter().flatten().map(|request| request.size_bytes).sum()
+    pub fn count_for(&self, tablet: WriterId) -> usize {
+        self.serving.values().filter(|serving| serving.owner.0 == tablet).count()
     }
 
-    /// The answer to the same request, if the tablet may have part of it. The old link may still seem to be up.
-    pub fn unfinished(&mut self, owner: Owner, digest: u64) -> Option<Answer> {
-        let mut answers = self.parked.iter().chain(self.sending.iter().flat_map(BTreeMap::values));
-        let answer = answers.find(|answer| (answer.owner, answer.digest) == (owner, digest)).cloned();
-        self.parked.retain(|answer| answer.owner != owner);
-        answer
+    /// The memory of the statements that are being answered.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
     }
 
-    /// The uploads of an answer. A resumed one is among those of many lanes, as is any answer of several steps.
-    fn readers(&self, answer: &Answer) -> Vec<(LinkId, TransferId)> {
-        let sending = self.sending[1].iter().filter(|(_, sent)| Arc::ptr_eq(&sent.suffix, &answer.suffix));
-        sending.map(|(upload, _)| *upload).collect()
+    /// Whose answer a step belongs to, unless that has ended.
+    pub fn owner_of(&self, stepped: &Stepped) -> Option<Owner> {
+        self.serving.get(&stepped.link).filter(|serving| serving.number == stepped.number).map(|serving| serving.owner)
     }
 
-    pub fn sweep(&mut self, now_ms: u64) {
-        self.parked.retain(|answer| now_ms < answer.made_ms + PARKED_MS);
+    pub fn begin(&mut self, link: LinkId, owner: Owner, token: Token, request: Request, size_bytes: usize) {
+        self.tickets += 1;
+        self.size_bytes += size_bytes;
+        let speed =
+            if request.lanes.len().max(request.locators.len()) <= FEW_LANES { Speed::Quick } else { Speed::Long };
+        let (place, state) =
+            (Place { speed, is_between_batches: true, ticket: self.tickets }, State::Idle(Stage::Asked(request)));
+        self.serving.insert(link, Serving { number: self.tickets, owner, token, state, place, steps: 0, size_bytes });
+        self.runnable.insert((place, link));
+    }
+
+    /// False unless the answer was waiting for that.
+    pub fn restate(&mut self, link: LinkId, statement: Vec<Stated>, size_bytes: usize) -> bool {
+        let Some(serving) = self.serving.get_mut(&link) else { return false };
+        match std::mem::replace(&mut serving.state, State::Running) {
+            State::AwaitsRestatement(mut request) => {
+                request.restate(statement);
+                serving.state = State::Idle(Stage::Asked(request));
+                serving.size_bytes += size_bytes;
+                self.size_bytes += size_bytes;
+                self.runnable.insert((serving.place, link))
+            }
+            other => {
+                serving.state = other;
+                false
+            }
+        }
+    }
+
+    pub fn next_task(&mut self) -> Option<(Class, Task)> {
+        let (class, (place, link)) = TURNS.into_iter().find_map(|(speed, running_max, class)| {
+            let first = (Place { speed, is_between_batches: false, ticket: 0 }, LinkId(0));
+            let next = self.runnable.range(first..).next().filter(|(place, _)| place.speed == speed)?;
+            (self.running[speed as usize] < running_max).then_some((class, *next))
+        })?;
+        self.runnable.remove(&(place, link));
+        self.running[place.speed as usize] += 1;
+        let serving = self.serving.get_mut(&link).expect("a runnable answer is being served");
+        let State::Idle(stage) = std::mem::replace(&mut serving.state, State::Running) else {
+            unreachable!("a runnable answer is idle")
+        };
+        Some((class, Task { link, number: serving.number, speed: place.speed, stage }))
+    }
+
+    pub fn on_step(&mut self, Stepped { link, number, speed, made }: Stepped, out: &mut Vec<Response>) {
+        self.running[speed as usize] -= 1;
+        let Some(serving) = self.serving.get_mut(&link).filter(|serving| serving.number == number) else { return };
+        serving.steps += 1;
+        serving.place.is_between_batches = !made.step.is_midway;
+        if serving.steps >= QUICK_STEPS {
+            serving.place.speed = Speed::Long;
+        }
+        if serving.steps >= TURN_STEPS && !made.step.is_midway {
+            self.tickets += 1;
+            (serving.place.ticket, serving.steps) = (self.tickets, 0);
+        }
+        serving.state = match made.next {
+            Next::Step(stage) => State::Idle(stage),
+            Next::Restatement(request, differing) => {
+                out.push(Response::Differ(differing));
+                State::AwaitsRestatement(request)
+            }
+            Next::End(None) => State::Ending(Ending::Level(serving.token)),
+            Next::End(Some(ending)) => return self.end(link, ending, out),
+        };
+        self.flows.send(link, made.step.chunks, out);
+        self.go_on(link, out);
+    }
+
+    pub fn on_more(&mut self, link: LinkId, out: &mut Vec<Response>) {
+        self.flows.on_more(link);
+        self.flows.send(link, Vec::new(), out);
+        self.go_on(link, out);
+    }
+
+    fn go_on(&mut self, link: LinkId, out: &mut Vec<Response>) {
+        let Some(serving) = self.serving.get(&link) else { return };
+        match (&serving.state, self.flows.is_drained(link)) {
+            (State::Ending(ending), true) => self.end(link, ending.clone(), out),
+            (State::Idle(_), is_drained) if is_drained || !serving.place.is_between_batches => {
+                self.runnable.insert((serving.place, link));
+            }
+            _ => {}
+        }
+    }
+
+    /// Does nothing if the link's answer has ended already.
+    pub fn end(&mut self, link: LinkId, ending: Ending, out: &mut Vec<Response>) {
+        let Some(serving) = self.serving.remove(&link) else { return };
+        self.runnable.remove(&(serving.place, link));
+        self.size_bytes -= serving.size_bytes;
+        self.flows.end(link, out);
+        out.push(Response::End(ending));
+    }
+
+    pub fn forget(&mut self, link: LinkId) {
+        self.end(link, Ending::Forgotten, &mut Vec::new());
+        self.flows.forget(link);
     }
 }
 
-impl Exchange {
-    pub(crate) fn start_excerpts(&mut self) {
-        for many in [0, 1] {
-            while self.watches.answers.making[many] < MAKING_MAX[many]
-                && self.watches.answers.sending[many].len() < SENDING_MAX[many]
-            {
-                let Some(mut request) = self.watches.answers.queues[many].pop_front() else { break };
-                // A few lanes have just been written, and other tablets will ask for them too.
-                if many == 1 {
-                    request.snapshot = request.snapshot.for_one_pass();
-                }
-                self.watches.answers.making[many] += 1;
-                let Request { owner, digest, token, .. } = request;
-                let suffix = Arc::new(Growing::new(self.host.store().spool()));
-                let answer = Answer { owner, digest, suffix, token, made_ms: self.now.steady_ms };
-                let (step_lanes, introduced) = (STEP_LANES[0], Introduced::default());
-                let making = Making { request, answer, many, step_lanes, introduced, is_sent: false };
-                self.watches.answers.between_steps[many].push_back(making);
-            }
-            while self.watches.answers.making[many] - self.watches.answers.between_steps[many].len() < MAKING_MAX[many]
-                && let Some(making) = self.watches.answers.between_steps[many].pop_front()
-            {
-                self.make_step(making);
-            }
+#[cfg(test)]
+mod tests {
+    use super::super::flow::WINDOW_BYTES;
+    use super::super::tests::empty_snapshot;
+    use super::*;
+    use crate::{LaneRequest, Step};
+    use bytes::Bytes;
+
+    fn ask(answers: &mut Answers, link: u64, lanes: usize) {
+        let (lanes, (kept, locators, survey)) = (vec![LaneRequest::default(); lanes], Default::default());
+        let request = Request { snapshot: empty_snapshot(), lanes, kept, locators, survey };
+        answers.begin(LinkId(link), Owner::default(), Token { watch: link, position: 0 }, request, 1);
+    }
+
+    /// Has a task make one chunk, and returns what is sent.
+    fn make(
+        answers: &mut Answers,
+        Task { link, number, speed, stage }: Task,
+        chunk: Bytes,
+        is_last: bool,
+    ) -> Vec<Response> {
+        let next = if is_last { Next::End(None) } else { Next::Step(stage) };
+        let (made, mut out) =
+            (Made { next, step: Step { chunks: vec![chunk], ..Step::default() }, ahead: Vec::new() }, Vec::new());
+        answers.on_step(Stepped { link, number, speed, made }, &mut out);
+        out
+    }
+
+    #[test]
+    fn tablets_that_take_nothing_hold_up_no_other() {
+        let (mut answers, chunk) = (Answers::default(), Bytes::from(vec![0; WINDOW_BYTES / 4]));
+        (0..500).for_each(|link| ask(&mut answers, link, [1, 400][link as usize % 2]));
+        let mut steps = 0;
+        while let Some((_, task)) = answers.next_task() {
+            make(&mut answers, task, chunk.clone(), false);
+            steps += 1;
+        }
+        assert!(steps < 500 + 128, "{steps} steps were made for tablets with no room");
+        for (link, lanes) in [(1_000, 1), (1_001, 400)] {
+            ask(&mut answers, link, lanes);
+            let (_, task) = answers.next_task().expect("it has its turn at once");
+            let sent = make(&mut answers, task, Bytes::from_static(b"small"), true);
+            assert!(
+                matches!(sent[..], [Response::Piece(..), Response::End(Ending::Level(Token { watch, .. }))] if watch == link)
+            );
         }
     }
 
-    fn make_step(&mut self, mut making: Making) {
-        let class = if making.many == 1 { Class::Heavy } else { Class::Bulk };
-        let step = move |host: &dyn crate::Host| {
-            let Making { request: Request { snapshot, lanes, .. }, answer, step_lanes, introduced, .. } = &mut making;
-            let lanes: Vec<_> = lanes.drain(..lanes.len().min(*step_lanes)).collect();
-            *step_lanes = STEP_LANES[1].min(*step_lanes + *step_lanes / 8);
-            let made = host.excerpt(snapshot, &lanes, introduced).and_then(|(spool, unproven)| {
-                answer.suffix.append(spool).map(|()| unproven).map_err(|error| error.to_string())
-            });
-            (making, made)
-        };
-        self.job(class, step, |exchange, (making, made)| match made {
-            Ok(unproven) => exchange.on_step(making, &unproven),
-            Err(reason) => exchange.on_step_failed(making, reason),
-        });
+    #[test]
+    fn a_few_lanes_pass_long_answers_and_an_endless_answer_lets_others_in() {
+        let mut answers = Answers::default();
+        (0..3).for_each(|link| ask(&mut answers, link, 400));
+        let [mut first, _second] = [(); 2].map(|()| answers.next_task().unwrap().1);
+        assert!(answers.next_task().is_none());
+        ask(&mut answers, 9, 1);
+        assert!(matches!(answers.next_task(), Some((Class::Bulk, Task { link: LinkId(9), .. }))));
+        for _ in 0..TURN_STEPS {
+            assert_eq!(first.link, LinkId(0));
+            make(&mut answers, first, Bytes::from_static(b"x"), false);
+            first = answers.next_task().unwrap().1;
+        }
+        assert_eq!(first.link, LinkId(2));
     }
 
-    fn on_step(&mut self, mut making: Making, unproven: &[String]) {
-        let Making { request, answer, many, is_sent, .. } = &mut making;
-        if let Some(part) = unproven.first() {
-            tracing::warn!(part, lanes = unproven.len(), "left out lanes that this node cannot prove");
-        }
-        // Before the tablet can have the token.
-        self.watches.lists.withhold(answer.owner, unproven);
-        let is_whole = request.lanes.is_empty();
-        if is_whole {
-            answer.suffix.finish();
-        }
-        // Staged bytes can be skipped only if all of them have been made.
-        if (is_whole || request.staged.is_none()) && !std::mem::replace(is_sent, true) {
-            self.send_answer(request.link, request.transfer, answer.clone(), request.staged, false, *many == 1);
-        }
-        self.watches.answers.readers(answer).into_iter().for_each(|upload| self.uploads.on_grown(upload));
-        match is_whole {
-            true => self.watches.answers.making[*many] -= 1,
-            false => self.watches.answers.between_steps[*many].push_back(making),
-        }
-    }
-
-    fn on_step_failed(&mut self, Making { request, answer, many, .. }: Making, reason: String) {
-        self.watches.answers.making[many] -= 1;
-        for (link, transfer) in
-            self.watches.answers.readers(&answer).into_iter().chain([(request.link, request.transfer)])
-        {
-            self.end_upload(link, transfer, End::Failed(Problem::deferred(reason.clone())));
-        }
-        self.watches.answers.parked.retain(|parked| !Arc::ptr_eq(&parked.suffix, &answer.suffix));
-    }
-
-    pub(super) fn send_answer(
-        &mut self,
-        link: LinkId,
-        transfer: TransferId,
-        answer: Answer,
-        staged: Option<Staged>,
-        stale: bool,
-        many: bool,
-    ) {
-        if self.uploads.is_open(link, transfer) {
-            let (suffix, end) = (answer.suffix.clone(), End::Lanes { token: answer.token, stale });
-            self.watches.answers.sending[usize::from(many)].insert((link, transfer), answer);
-            self.upload(link, transfer, Box::new(move || suffix.clone().pieces()), staged, end);
-        }
-    }
-
-    /// Keeps a large answer for a while, since the link may break before its last bytes arrive.
-    pub(crate) fn on_upload_over(&mut self, link: LinkId, transfer: TransferId) {
-        for queue in &mut self.watches.answers.queues {
-            queue.retain(|request| (request.link, request.transfer) != (link, transfer));
-        }
-        let answer = self.watches.answers.sending.iter_mut().find_map(|sending| sending.remove(&(link, transfer)));
-        if let Some(answer) = answer.filter(|answer| answer.suffix.size_bytes() > crate::spread::PUSH_BYTES_MAX) {
-            self.watches.answers.parked.truncate(PARKED_MAX - 1);
-            self.watches.answers.parked.push_front(answer);
-        }
-    }
-
-    /// The peer has its answer.
-    pub(crate) fn forget_answer(&mut self, link: LinkId) {
-        let owner = self.links.get(&link).map(|link| (link.peer.id(), link.peer_start));
-        self.watches.answers.parked.retain(|answer| Some(answer.owner) != owner);
+    #[test]
+    fn a_step_of_a_cancelled_answer_is_not_sent_with_the_next() {
+        let mut answers = Answers::default();
+        ask(&mut answers, 0, 1);
+        let (_, task) = answers.next_task().unwrap();
+        answers.end(LinkId(0), Ending::Forgotten, &mut Vec::new());
+        ask(&mut answers, 0, 1);
+        assert!(make(&mut answers, task, Bytes::from_static(b"old"), true).is_empty());
+        assert!(answers.next_task().is_some());
     }
 }

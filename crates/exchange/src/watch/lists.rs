@@ -1,6 +1,6 @@
 //! The work lists that a node remembers, and which of their lanes have moved.
 
-use crate::message::{Change, Stated, Token};
+use super::message::{Change, Stated, Token};
 use crate::{Commit, LaneRequest, LinkId};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -173,8 +173,8 @@ impl Lists {
         });
         for Stated { part, change, held } in statement {
             match change {
-                Change::Added | Change::Once => {
-                    if change == Change::Added {
+                Change::Added | Change::Summed | Change::Once => {
+                    if change != Change::Once {
                         self.add(slot, &part);
                     }
                     requests.extend([request(&part, LogPosition::default(), held)]);

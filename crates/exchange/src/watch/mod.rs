@@ -1,130 +1,209 @@
 //! Serving work lists. A node remembers each tablet's list and marks the lanes that move, so a later request costs
 //! what is missing and not the size of the list.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `message` | what is said, in both directions |
+//! | `lists` | the remembered lists, and their marks |
+//! | `fingerprint` | comparing lanes on a first contact |
+//! | `answers`, `making`, `flow` | whose turn it is, one step of an answer, and sending it |
+//! | `wiring` | how the exchange drives all this |
 
 mod answers;
-mod growing;
+pub(crate) mod fingerprint;
+mod flow;
 mod lists;
+mod making;
+pub(crate) mod message;
+#[cfg(test)]
+mod tests;
+mod wiring;
 
-use crate::message::{Change, End, Message, Staged, Stated, Token, TransferId};
-use crate::{Commit, Exchange, LinkId};
-use answers::{Answers, Request};
-use foldhash::fast::FixedState;
-use lists::Lists;
-use std::collections::BTreeSet;
-use std::hash::BuildHasher;
-use twinlaw_store::LogPosition;
+pub(crate) use flow::WINDOW_BYTES;
 
-/// Memory for statements that are still arriving or waiting their turn. Past it, the largest that is arriving is dropped.
+use crate::{Class, Commit, LinkId, Problem};
+use answers::{Answers, Stepped, Task};
+use lists::{Lists, Owner};
+use making::{Ahead, Request, Survey};
+use message::{Ask, Change, Ending, Page, Question, Response, Stated, Token};
+use std::collections::BTreeMap;
+use twinlaw_store::{LogPosition, Snapshot};
+
+/// Memory for statements that are still arriving or being answered. Past it, the largest that is arriving is dropped.
 const PENDING_BYTES_MAX: usize = 384 << 20;
+/// Answers to one tablet, over all its links.
+const PER_TABLET_MAX: usize = 4;
+/// How many broken-off answers a request may go on from. Each that a tablet keeps reaches less far than the one before.
+pub(crate) const KEPT_MAX: usize = 256;
 
 /// The pages of a statement that have come so far.
-#[derive(Debug, Default)]
-pub(crate) struct Statement {
+#[derive(Default)]
+struct Statement {
     lanes: Vec<Stated>,
     size_bytes: usize,
 }
 
-#[derive(Default)]
+/// Who asks, and when.
+struct Asker<'a> {
+    link: LinkId,
+    owner: Owner,
+    /// The link stays open, so it is told when a lane moves.
+    listens: bool,
+    /// The history that the marks reflect. Answers are cut from it, so all of a tick's runs are sent or none.
+    view: &'a Snapshot,
+    now_ms: u64,
+}
+
+enum Action {
+    Send(LinkId, Response),
+    Close(LinkId, &'static str),
+    /// A tablet holds entries that this node lacks.
+    Ahead(LinkId, Ahead),
+}
+
 pub(crate) struct Watches {
     lists: Lists,
     answers: Answers,
-    /// The links on which a statement may be arriving.
-    stating: BTreeSet<LinkId>,
+    statements: BTreeMap<LinkId, Statement>,
+    rng: fastrand::Rng,
+    actions: Vec<Action>,
 }
 
-impl Exchange {
-    pub(crate) fn mark_watches(&mut self, commit: &Commit) {
-        // A tablet is not told of a pack of its own that it has just offered.
-        let mut sources = Vec::new();
-        if let [seal] = commit.suffix.seals() {
-            let holders = self.pulls.holders((seal.writer, seal.tip)).map(|(link, _)| link);
-            sources.extend(holders.filter(|link| self.tablet_at(*link) == Some(seal.writer)));
-        }
-        self.watches.lists.mark(commit, &sources).into_iter().for_each(|link| self.send(link, &Message::Changed));
+impl Watches {
+    /// `seed` must be fresh at each start, so that no token from before it is honoured.
+    pub fn new(seed: u64) -> Watches {
+        let (lists, answers, statements, actions) = Default::default();
+        Watches { lists, answers, statements, rng: fastrand::Rng::with_seed(seed), actions }
     }
 
-    pub(crate) fn on_statement(&mut self, id: LinkId, mut lanes: Vec<Stated>) -> Result<(), &'static str> {
-        if lanes.iter().any(|lane| lane.part.len() > twinlaw_history::limits::PART_BYTES) {
-            return Err("a part's name is past the limit");
-        }
-        let statement = &mut self.links.get_mut(&id).expect("the caller found the link").statement;
-        lanes.iter_mut().for_each(|lane| lane.held.shrink_to_fit());
-        let size_bytes = |lane: &Stated| size_of::<Stated>() + lane.part.len() + size_of_val(&lane.held[..]);
-        statement.size_bytes += lanes.iter().map(size_bytes).sum::<usize>();
-        statement.lanes.append(&mut lanes);
-        self.watches.stating.insert(id);
-        self.watches.stating.retain(|id| self.links.get(id).is_some_and(|link| link.statement.size_bytes > 0));
-        let arriving = self.watches.stating.iter().map(|id| (self.links[id].statement.size_bytes, *id));
-        let arriving_bytes: usize = arriving.clone().map(|(size_bytes, _)| size_bytes).sum();
-        if arriving_bytes + self.watches.answers.queued_bytes() > PENDING_BYTES_MAX {
-            let largest = arriving.max().map_or(id, |(_, largest)| largest);
-            self.close(largest, "too many work lists wait for an answer here; try again later");
+    fn take_actions(&mut self) -> Vec<Action> {
+        std::mem::take(&mut self.actions)
+    }
+
+    fn tell_changed(&mut self, links: impl IntoIterator<Item = LinkId>) {
+        self.actions.extend(links.into_iter().map(|link| Action::Send(link, Response::Changed)));
+    }
+
+    fn answering(&mut self, link: LinkId, act: impl FnOnce(&mut Answers, &mut Vec<Response>)) {
+        let mut out = Vec::new();
+        act(&mut self.answers, &mut out);
+        self.actions.extend(out.into_iter().map(|response| Action::Send(link, response)));
+    }
+
+    /// Marks the lanes that a commit moved. The links in `sources` have all of it.
+    fn mark(&mut self, commit: &Commit, sources: &[LinkId]) {
+        let listeners = self.lists.mark(commit, sources);
+        self.tell_changed(listeners);
+    }
+
+    fn trim(&mut self) {
+        let listeners = self.lists.trim();
+        self.tell_changed(listeners);
+    }
+
+    pub fn forget_link(&mut self, link: LinkId) {
+        self.statements.remove(&link);
+        self.answers.forget(link);
+    }
+
+    fn on_question(&mut self, asker: &Asker<'_>, question: Question) -> Result<(), &'static str> {
+        let link = asker.link;
+        match question {
+            Question::State(page) => self.on_page(link, page),
+            Question::Ask(ask) => return self.on_ask(asker, ask),
+            Question::Restated => {
+                let Statement { lanes, size_bytes } = self.statements.remove(&link).unwrap_or_default();
+                return self
+                    .answers
+                    .restate(link, lanes, size_bytes)
+                    .then_some(())
+                    .ok_or("lanes were restated unasked");
+            }
+            Question::More => self.answering(link, |answers, out| answers.on_more(link, out)),
+            Question::Cancel => {
+                let ending = Ending::Failed(Problem::deferred("the answer was cancelled"));
+                self.answering(link, |answers, out| answers.end(link, ending, out));
+            }
         }
         Ok(())
     }
 
-    pub(crate) fn on_want_lanes(
-        &mut self,
-        id: LinkId,
-        transfer: TransferId,
-        since: Option<Token>,
-        saved: Option<u64>,
-        staged: Option<Staged>,
-    ) {
-        self.take_commits();
-        let Some(link) = self.links.get_mut(&id) else { return };
-        let (owner, listener) = ((link.peer.id(), link.peer_start), (!link.once).then_some(id));
-        let Statement { lanes: statement, size_bytes } = std::mem::take(&mut link.statement);
-        // Within one start a tablet only gains entries, so an answer to the same lanes still does.
-        let stated = statement.iter().filter(|it| it.change != Change::Moved).map(|it| (&it.part, it.change as u8));
-        let digest = stated.fold(0, |digest, lane| FixedState::with_seed(digest).hash_one(lane));
-        let digest = FixedState::with_seed(digest).hash_one(since.map(|since| (since.watch, since.position)));
-        if let Some(answer) = staged.and_then(|_| self.watches.answers.unfinished(owner, digest)) {
-            return self.send_answer(id, transfer, answer, staged, true, true);
-        }
-        let slot = match since.map(|token| self.watches.lists.honouring(owner.0, token)) {
-            None => self.watches.lists.create(owner, self.rng.u64(..)),
-            Some(None) => return self.end_upload(id, transfer, End::Forgotten),
-            Some(Some((earlier, slot))) => {
-                if earlier != owner
-                    && let Some(listener) = self.watches.lists.transfer(earlier, owner, self.rng.u64(..))
-                {
-                    self.send(listener, &Message::Changed);
-                }
-                slot
-            }
-        };
-        let (after, watch) = (since.map_or(0, |since| since.position), self.watches.lists.watch(slot));
-        if statement.iter().any(|stated| matches!(stated.change, Change::Added | Change::Dropped)) {
-            watch.id = self.rng.u64(..);
-        }
-        let floor = LogPosition(after.min(saved.unwrap_or(after)));
-        let lanes = self.watches.lists.requests(slot, floor, LogPosition(after), statement);
-        let watch = self.watches.lists.watch(slot);
-        (watch.listener, watch.used_ms) = (listener.or(watch.listener), self.now.steady_ms);
-        // `view` is exactly the history that the marks reflect, so all of a tick's runs are sent or none.
-        let token = Token { watch: watch.id, position: self.view.position().0 };
-        if lanes.is_empty() {
-            self.end_upload(id, transfer, End::Lanes { token, stale: false });
-        } else {
-            let request = Request {
-                link: id,
-                transfer,
-                owner,
-                digest,
-                staged,
-                snapshot: self.view.clone(),
-                lanes,
-                size_bytes,
-                token,
-            };
-            self.watches.answers.queue(request);
+    fn on_page(&mut self, link: LinkId, Page(mut lanes): Page) {
+        let statement = self.statements.entry(link).or_default();
+        let size_bytes = |lane: &Stated| size_of::<Stated>() + lane.part.len() + size_of_val(&lane.held[..]);
+        statement.size_bytes += lanes.iter().map(size_bytes).sum::<usize>();
+        statement.lanes.append(&mut lanes);
+        let arriving = self.statements.iter().map(|(link, statement)| (statement.size_bytes, *link));
+        let arriving_bytes: usize = arriving.clone().map(|(size_bytes, _)| size_bytes).sum();
+        if arriving_bytes + self.answers.size_bytes() > PENDING_BYTES_MAX {
+            let largest = arriving.max().map_or(link, |(_, largest)| largest);
+            self.actions.push(Action::Close(largest, "too many work lists wait for an answer here; try again later"));
         }
     }
 
-    pub(crate) fn sweep_watches(&mut self) {
-        self.watches.answers.sweep(self.now.steady_ms);
-        self.watches.lists.trim().into_iter().for_each(|link| self.send(link, &Message::Changed));
-        self.sweep_follows();
+    /// The slot of the list that a request is about, unless its token is not honoured.
+    fn slot_for(&mut self, owner: Owner, since: Option<Token>) -> Option<usize> {
+        let Some(token) = since else { return Some(self.lists.create(owner, self.rng.u64(..))) };
+        let (earlier, slot) = self.lists.honouring(owner.0, token)?;
+        if earlier != owner {
+            let listener = self.lists.transfer(earlier, owner, self.rng.u64(..));
+            self.tell_changed(listener);
+        }
+        Some(slot)
+    }
+
+    fn on_ask(&mut self, asker: &Asker<'_>, Ask { since, saved, kept, salt, sums }: Ask) -> Result<(), &'static str> {
+        let &Asker { link, owner, listens, view, now_ms } = asker;
+        let Statement { lanes: statement, mut size_bytes } = self.statements.remove(&link).unwrap_or_default();
+        let summed = statement.iter().filter(|lane| lane.change == Change::Summed).map(|lane| lane.part.clone());
+        let survey = Survey::new(summed.collect(), salt, sums).ok_or("a work list's sums do not match its lanes")?;
+        if self.answers.is_serving(link) || kept.len() > KEPT_MAX {
+            return Err("lanes were asked for twice at once, or past a limit");
+        }
+        size_bytes += kept.iter().map(|kept| kept.cursor.len() + kept.part.len()).sum::<usize>();
+        if self.answers.count_for(owner.0) >= PER_TABLET_MAX {
+            let busy = Problem::deferred("the peer is sending this node too much already");
+            self.actions.push(Action::Send(link, Response::End(Ending::Failed(busy))));
+            return Ok(());
+        }
+        let Some(slot) = self.slot_for(owner, since) else {
+            self.actions.push(Action::Send(link, Response::End(Ending::Forgotten)));
+            return Ok(());
+        };
+        if statement.iter().any(|stated| !matches!(stated.change, Change::Moved | Change::Once)) {
+            self.lists.watch(slot).id = self.rng.u64(..);
+        }
+        let locators = statement.iter().filter(|lane| !lane.held.is_empty());
+        let locators: Ahead = locators.map(|lane| (lane.part.clone(), lane.held.clone())).collect();
+        let after = since.map_or(0, |since| since.position);
+        let floor = LogPosition(after.min(saved.unwrap_or(after)));
+        let lanes = self.lists.requests(slot, floor, LogPosition(after), statement);
+        let watch = self.lists.watch(slot);
+        (watch.listener, watch.used_ms) = (listens.then_some(link).or(watch.listener), now_ms);
+        let token = Token { watch: watch.id, position: view.position().0 };
+        if lanes.is_empty() && kept.is_empty() && locators.is_empty() {
+            self.actions.push(Action::Send(link, Response::End(Ending::Level(token))));
+        } else {
+            let request = Request { snapshot: view.clone(), lanes, kept, locators, survey };
+            self.answers.begin(link, owner, token, request, size_bytes);
+        }
+        Ok(())
+    }
+
+    fn next_task(&mut self) -> Option<(Class, Task)> {
+        self.answers.next_task()
+    }
+
+    fn on_step(&mut self, mut stepped: Stepped) {
+        if let Some(owner) = self.answers.owner_of(&stepped) {
+            let (unproven, ahead) = (&stepped.made.step.unproven, std::mem::take(&mut stepped.made.ahead));
+            if let Some(part) = unproven.first() {
+                tracing::warn!(part, lanes = unproven.len(), "left out lanes that this node cannot prove");
+            }
+            // Both before the tablet can have the token.
+            self.lists.withhold(owner, unproven);
+            self.actions.extend((!ahead.is_empty()).then_some(Action::Ahead(stepped.link, ahead)));
+        }
+        self.answering(stepped.link, |answers, out| answers.on_step(stepped, out));
     }
 }

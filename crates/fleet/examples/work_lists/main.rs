@@ -110,7 +110,18 @@ async fn start(args: &Args, node: Node, scratch: &Path) -> Result<Process> {
     copy_durably(&from.store_path(), &DataFolder::create(&data, &from.identity()?)?.store_path())?;
     let (binary, log, listen) = (args.binary.clone(), scratch.join("log"), Some("127.0.0.1:0".to_owned()));
     let patience = Duration::from_secs(120);
-    Process::start(Launch { node, binary, data, log, listen, advertise: None, peers: Vec::new(), patience }).await
+    Process::start(Launch {
+        node,
+        binary,
+        data,
+        log,
+        listen,
+        advertise: None,
+        peers: Vec::new(),
+        patience,
+        cores: Default::default(),
+    })
+    .await
 }
 
 /// Waits until a process has had nothing to do for a while.

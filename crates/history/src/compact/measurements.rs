@@ -44,7 +44,10 @@ fn split(entries: &[u8]) -> Option<(Measurement<'_>, &[u8])> {
     let mut r = Reader::new(rest);
     let value = r.int().ok()?;
     let (later, rest) = fields(r.rest(), head - SHORTEST_HEAD)?;
-    Some((Measurement { time: i64::from_be_bytes(*time), author, characteristic, value, form: (*head, *scale, later) }, rest))
+    Some((
+        Measurement { time: i64::from_be_bytes(*time), author, characteristic, value, form: (*head, *scale, later) },
+        rest,
+    ))
 }
 
 /// The bytes of the first `count` values, and the rest.
@@ -145,7 +148,13 @@ impl<'a> Encoder<'a> {
         put_step(out, VALUES, &mut last.value, value);
         let (form_number, is_new) = number(&mut self.forms, form);
         let is_usual = std::mem::replace(&mut last.form, form_number) == form_number;
-        let code = if is_new { NEW_FORM } else if is_usual { USUAL_FORM } else { NUMBERED_FORM + form_number };
+        let code = if is_new {
+            NEW_FORM
+        } else if is_usual {
+            USUAL_FORM
+        } else {
+            NUMBERED_FORM + form_number
+        };
         out.number(Column::Forms, code as u64);
         if is_new {
             out.raw(Column::Text, &[form.0, form.1]);

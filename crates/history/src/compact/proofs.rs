@@ -29,8 +29,11 @@ fn fork(mut first: u32, mut second: u32, mut count: u32) -> Option<Fork> {
     for shared in 0.. {
         let half = left_count(count);
         let is_parting = (first < half) != (second < half);
-        (first, second, count) =
-            if first < half { (first, second, half) } else { (first - half, second.saturating_sub(half), count - half) };
+        (first, second, count) = if first < half {
+            (first, second, half)
+        } else {
+            (first - half, second.saturating_sub(half), count - half)
+        };
         if is_parting {
             return Some(Fork { shared, index: first, count });
         }
@@ -47,7 +50,9 @@ pub(super) struct Encoder<'a> {
 
 impl<'a> Encoder<'a> {
     pub fn encode(&mut self, out: &mut Columns, proof: Option<&'a Proof>) {
-        let Some(proof @ Proof { seal, index, path }) = proof else { return out.number(Column::Shape, NO_PROOF as u64) };
+        let Some(proof @ Proof { seal, index, path }) = proof else {
+            return out.number(Column::Shape, NO_PROOF as u64);
+        };
         let last = self.seals.get_mut(&seal.signature).filter(|(_, last)| last.seal == *seal);
         let own_len = match last.and_then(|last| Some((fork(last.1.index, *index, seal.count)?, last))) {
             Some((Fork { shared, .. }, (number, last))) => {

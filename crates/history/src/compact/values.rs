@@ -1,8 +1,8 @@
 //! Any CBOR values, with their ids and times taken out. What is left of an order is nearly the text of an earlier one.
 
+use super::Proven;
 use super::columns::{Column, Columns, Cursors};
 use super::measurements::OTHER_ENTRY;
-use super::Proven;
 use crate::cbor::{Reader, Writer};
 use crate::entry::{Entry, Submission, effect_id};
 use crate::{EffectId, Run, limits};
@@ -63,7 +63,12 @@ pub(super) struct Encoder {
 
 impl Encoder {
     pub fn new(runs: usize) -> Encoder {
-        Encoder { ids: HashMap::with_capacity_and_hasher(runs, Default::default()), known_ids: 0, runs: 0, last_time: 0 }
+        Encoder {
+            ids: HashMap::with_capacity_and_hasher(runs, Default::default()),
+            known_ids: 0,
+            runs: 0,
+            last_time: 0,
+        }
     }
 
     /// With `may_be_named`, later runs can name its effects by its place.
@@ -160,7 +165,8 @@ impl Decoder {
             match text[len] {
                 END => return from.byte(Column::Text).map(drop),
                 TIME => {
-                    self.last_time = self.last_time.wrapping_add(from.byte(Column::Text).and(from.signed(Column::Stamps))?);
+                    self.last_time =
+                        self.last_time.wrapping_add(from.byte(Column::Text).and(from.signed(Column::Stamps))?);
                     bytes.push(LONG_HEAD);
                     bytes.extend_from_slice(&self.last_time.to_be_bytes());
                 }

@@ -1,6 +1,7 @@
 use crate::cbor::Reader;
+use crate::item::RUN;
 use crate::merkle::{Node, TREE_NODE_BYTES, Tree};
-use crate::{FleetId, Invalid, Item, WriterId};
+use crate::{FleetId, Invalid, Item, Proof, WriterId};
 use std::sync::OnceLock;
 
 /// One decompressed frame, from which single items are taken. Only those are decoded, and nothing is checked against
@@ -38,6 +39,18 @@ impl Frame {
         }
         starts.push(pack.len() as u32);
         Ok(Frame { index: 0, first_item: 0, sealer: Some(seal.writer), raw: pack, starts, tree: OnceLock::new() })
+    }
+
+    /// The proof of one of the sealer's own runs, if this frame is [of a bare pack](Frame::of_bare).
+    pub fn proof_in_bare(&self, index: u32, fleet: FleetId) -> Option<Proof> {
+        // Any other frame starts with an item.
+        let is_own_run =
+            self.raw.first() == Some(&super::BARE_MARK) && self.has(index) && self.encoded(index).get(1) == Some(&RUN);
+        let ((mut seal, _), mut path) = (is_own_run.then(|| super::bare::split(&self.raw, fleet).ok())??, Vec::new());
+        let tree = self.tree()?;
+        (seal.count, seal.root) = (self.starts.len() as u32 - 1, tree.root());
+        tree.path(index as usize, &mut path);
+        Some(Proof { seal, index, path })
     }
 
     /// Whether the item with this index in the pack is in this frame.

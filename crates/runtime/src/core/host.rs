@@ -1,11 +1,13 @@
 //! The replica, as the exchange sees it.
 
-use crate::{Code, Error, Replica};
+use crate::{Code, Error, IncomingLanes, LaneAnswer, Replica};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use twinlaw_exchange::{Admit, Commit, Deferral, Delay, Introduced, LaneRequest, WorkList};
-use twinlaw_history::{ChainFrontier, Identity, Position, Witness};
+use twinlaw_exchange::{
+    Admit, Answer, Commit, Deferral, Delay, Incoming, Introduced, Kept, LaneRequest, Problem, Step, WorkList,
+};
+use twinlaw_history::{ChainFrontier, Hash, Identity, Position, Witness, WriterId};
 use twinlaw_store::{Snapshot, Spool, Store, Verified};
 
 pub(super) struct Host(pub Arc<Replica>);
@@ -21,6 +23,41 @@ fn deferral(error: Error) -> Deferral {
         _ => Delay::Other,
     };
     Deferral { delay, reason: error.to_string() }
+}
+
+/// Some work in steps, with the replica that it is done at.
+struct At<T>(Arc<Replica>, T);
+
+impl Answer for At<LaneAnswer> {
+    fn step(&mut self) -> Result<Step, String> {
+        plain(self.1.step(&self.0))
+    }
+}
+
+impl Incoming for At<IncomingLanes> {
+    fn kept(&self) -> &[Kept] {
+        self.1.kept()
+    }
+
+    fn take(&mut self, chunks: &[Bytes]) -> Result<(), Problem> {
+        self.1.take(&self.0, chunks).map_err(|error| Problem::of_store(&error))
+    }
+
+    fn admit(&mut self) -> Result<Option<(Hash, u64)>, Problem> {
+        let Some(suffix) = self.1.finish(&self.0).map_err(|error| Problem::of_store(&error))? else { return Ok(None) };
+        let id = suffix.id();
+        let admission = self.0.admit(&[Arc::new(suffix)]).map_err(|error| Problem::Deferred(deferral(error)))?;
+        match &admission.outcomes[0] {
+            Admit::Admitted { new_entries, .. } => Ok(Some((id, *new_entries))),
+            Admit::Known => Ok(Some((id, 0))),
+            Admit::Deferred(missing) => Err(Problem::missing(missing)),
+            Admit::Refused(refusal) => Err(Problem::Refused(refusal.to_string())),
+        }
+    }
+
+    fn forget(&self, is_level: bool) {
+        self.1.forget(is_level);
+    }
 }
 
 impl twinlaw_exchange::Host for Host {
@@ -61,6 +98,20 @@ impl twinlaw_exchange::Host for Host {
         plain(self.0.end_open_shift(snapshot))?;
         let excerpt = plain(self.0.excerpt_after(snapshot, lanes, &BTreeSet::new(), introduced))?;
         Ok((excerpt.spool, excerpt.unproven))
+    }
+
+    fn answer(
+        &self,
+        snapshot: Snapshot,
+        lanes: Vec<LaneRequest>,
+        kept: Vec<Kept>,
+    ) -> Result<Option<Box<dyn Answer>>, String> {
+        plain(self.0.end_open_shift(&snapshot))?;
+        Ok(plain(LaneAnswer::new(snapshot, lanes, kept))?.map(|answer| Box::new(At(self.0.clone(), answer)) as _))
+    }
+
+    fn incoming(&self, peer: WriterId, digest: u64) -> Box<dyn Incoming> {
+        Box::new(At(self.0.clone(), IncomingLanes::new(&self.0, peer, digest)))
     }
 
     fn locator(&self, part: &str) -> Result<Vec<Position>, String> {

@@ -16,7 +16,7 @@ mod view;
 
 pub use backup::BackedUp;
 pub use commit::{Admission, Sealed};
-pub use excerpt::Excerpt;
+pub use excerpt::{Excerpt, IncomingLanes, LaneAnswer};
 pub use verify::{Verification, VerifyProgress};
 
 pub(crate) use cache::{Cached, Handle};

@@ -80,64 +80,6 @@ fn a_tablet_passes_on_a_busy_lane_that_it_was_served() {
 }
 
 #[test]
-fn a_long_lane_is_served_in_blocks_that_need_no_more_proofs() {
-    let site = Site::new();
-    let (plant, writer, early, late) = (site.plant(), site.tablet(), site.tablet(), site.tablet());
-    let (mut halfway, mut near_a_block_end) = (None, None);
-    for round in 0..1200 {
-        site.accept(&plant, &[hold("A", &format!("H{round}"))]);
-        if round % 100 == 50 {
-            fetch(&writer, &plant, &["A"]);
-            record(&writer, &[count("A")]);
-            send(&writer, &plant);
-        }
-        if round == 5 {
-            fetch(&early, &plant, &["A"]);
-        }
-        if round == 100 {
-            fetch(&late, &plant, &["A"]);
-        }
-        near_a_block_end = near_a_block_end.or((round == 740).then(|| plant.store().snapshot()));
-        halfway = halfway.or((round == 600).then(|| plant.store().snapshot()));
-    }
-    let serve = |snapshot: &Snapshot| {
-        let (excerpt, reader) = (plant.excerpt(snapshot, &[all_of("A")]).unwrap(), site.tablet());
-        let served = (excerpt.spool.packs().count(), shape(&site, &excerpt).matches('R').count(), excerpt.entries);
-        admit(&reader, verified(&reader, excerpt.spool));
-        assert_eq!(reader.entries(), served.2);
-        served
-    };
-    // The introductions, three blocks and the rest. Only the last run of each writer has a proof.
-    for _ in 0..2 {
-        assert_eq!(serve(&plant.store().snapshot()), (5, 2, 2412));
-    }
-    assert_eq!(serve(&halfway.unwrap()), (3, 2, 1208), "blocks are kept that reach past the snapshot");
-    assert_eq!(fetch(&late, &plant, &["A"]), 2412 - 203);
-    let rest = plant.excerpt(&plant.store().snapshot(), &requests(&early, &["A"])).unwrap();
-    assert_eq!((rest.spool.packs().count(), rest.entries), (5, 2412), "a block that is nearly all wanted comes whole");
-    admit(&early, verified(&early, rest.spool));
-    assert_eq!((early.entries(), read(&early, "A")), (2412, read(&plant, "A")));
-    assert_sound(&early);
-    let relayed = site.tablet();
-    assert_eq!((fetch(&relayed, &late, &["A"]), read(&relayed, "A")), (2412, read(&plant, "A")));
-
-    let twice = site.tablet();
-    let (whole, send) =
-        (plant.store().snapshot(), |snapshot| verified(&twice, plant.excerpt(snapshot, &[all_of("A")]).unwrap().spool));
-    let sent = [near_a_block_end.as_ref().unwrap(), &whole].map(send);
-    twice.admit(&sent).unwrap();
-    let logged = twice.store().snapshot().lane("A", Default::default()).unwrap().len();
-    assert!(logged > plant.store().snapshot().lane("A", Default::default()).unwrap().len());
-    let passed_on = twice.excerpt(&twice.store().snapshot(), &[all_of("A")]).unwrap();
-    assert_eq!(passed_on.entries, 2412, "a run that is in the log twice is served once");
-
-    let decree = Item::Decree(Decree::Revoke { writer: writer.identity().id(), last: None });
-    let packs = seal_suffix(&site.root, None, [decree], false).unwrap();
-    admit(&plant, Arc::new(plant.store().verify_packs(&packs, Source::Peer).unwrap()));
-    assert_eq!(serve(&plant.store().snapshot()), (5, 13, 2412), "a revoked writer's runs all get theirs");
-}
-
-#[test]
 fn cold_lanes_stay_out_of_the_cache() {
     let site = Site::new();
     let (plant, writer, reader) = (site.plant(), site.tablet(), site.tablet());
@@ -222,6 +164,8 @@ fn news_of_runs_that_were_adopted_twice_is_served() {
 
     let news = plant.excerpt(&plant.store().snapshot(), &[LaneRequest { after, ..all_of("A") }]).unwrap();
     assert_eq!(news.unproven, [""; 0]);
+    let chunks = answer(&plant, &plant.store().snapshot(), &[LaneRequest { after, ..all_of("A") }], &[]).unwrap();
+    assert_eq!(take_in(&reader, &plant, &chunks).unwrap().entries(), news.entries);
     admit(&reader, verified(&reader, news.spool));
     assert_eq!(read(&reader, "A"), read(&plant, "A"));
 }

@@ -1,5 +1,6 @@
 //! Replicas on disks in memory, with history carried between them by hand.
 
+mod answers;
 mod excerpts;
 mod journal;
 mod random;

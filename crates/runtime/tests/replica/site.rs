@@ -2,13 +2,14 @@
 
 #![allow(dead_code, reason = "the benchmark uses only some of it")]
 
+use bytes::Bytes;
 use serde_json::{Value, json};
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use twinlaw_history::{EntryId, Identity, Role, SecretKey};
 use twinlaw_runtime::*;
-use twinlaw_store::{LogPosition, MemoryDisk, Source, Spool, Verified};
+use twinlaw_store::{LogPosition, MemoryDisk, Snapshot, Source, Spool, Verified};
 
 pub const NOW_MS: i64 = 1_800_000_000_000;
 
@@ -221,13 +222,36 @@ pub fn requests(tablet: &Replica, parts: &[&str]) -> Vec<LaneRequest> {
     parts.iter().map(request).collect()
 }
 
+/// The chunks of a whole answer, unless what was `kept` is of no use.
+#[track_caller]
+pub fn answer(from: &Replica, snapshot: &Snapshot, lanes: &[LaneRequest], kept: &[Kept]) -> Option<Vec<Bytes>> {
+    let (mut answer, mut chunks) =
+        (LaneAnswer::new(snapshot.clone(), lanes.to_vec(), kept.to_vec()).unwrap()?, Vec::new());
+    loop {
+        let step = answer.step(from).unwrap();
+        assert_eq!(step.unproven, [""; 0]);
+        chunks.extend(step.chunks);
+        if step.is_last {
+            return Some(chunks);
+        }
+    }
+}
+
+/// Verifies a whole answer.
+pub fn take_in(tablet: &Replica, from: &Replica, chunks: &[Bytes]) -> twinlaw_store::Result<Arc<Verified>> {
+    let mut incoming = IncomingLanes::new(tablet, from.identity().id(), 0);
+    let suffix = incoming.take(tablet, chunks).and_then(|()| incoming.finish(tablet));
+    incoming.forget(true);
+    Ok(suffix?.map_or_else(|| verified(tablet, tablet.store().spool()), Arc::new))
+}
+
 /// Gives a tablet what it lacks of some lanes, and returns how many entries travelled.
 #[track_caller]
 pub fn fetch(tablet: &Replica, from: &Replica, parts: &[&str]) -> u64 {
-    let excerpt = from.excerpt(&from.store().snapshot(), &requests(tablet, parts)).unwrap();
-    assert_eq!(excerpt.unproven, [""; 0]);
-    admit(tablet, verified(tablet, excerpt.spool));
-    excerpt.entries
+    let chunks = answer(from, &from.store().snapshot(), &requests(tablet, parts), &[]).unwrap();
+    let suffix = take_in(tablet, from, &chunks).unwrap();
+    admit(tablet, suffix.clone());
+    suffix.entries()
 }
 
 #[track_caller]

@@ -3,7 +3,6 @@
 use crate::index::{ALL_NUMBERS, Keys, Row, Topic};
 use crate::{Error, LogPosition, Result, Snapshot};
 use foldhash::HashSet;
-use std::sync::Arc;
 use twinlaw_history::{Frame, Height, Position, Proof, Run, limits};
 
 const MAX_ABSENT_ENTRIES: usize = 4096;
@@ -69,21 +68,14 @@ impl Snapshot {
 
     /// The part's runs at these places, in their order.
     pub fn load(&self, part: &str, places: &[RunPlace]) -> Result<Vec<Run>> {
-        let mut runs = Vec::with_capacity(places.len());
-        for places in places.chunk_by(|a, b| a.position == b.position) {
-            let mut last: Option<Arc<Frame>> = None;
-            for place @ &RunPlace { position, item, .. } in places {
-                let frame = match last.take().filter(|frame| frame.has(item)) {
-                    Some(frame) => frame,
-                    None => self.packs().frame_with(position, item)?.ok_or_else(|| self.damaged(position))?,
-                };
-                runs.extend(Some(self.run_in(last.insert(frame), place)?).filter(|run| run.part() == part));
-            }
+        let (mut reader, mut runs) = (self.run_reader(), Vec::with_capacity(places.len()));
+        for place in places {
+            runs.extend(reader.run(part, place)?);
         }
         Ok(runs)
     }
 
-    fn run_in(&self, frame: &Frame, place: &RunPlace) -> Result<Run> {
+    pub(super) fn run_in(&self, frame: &Frame, place: &RunPlace) -> Result<Run> {
         let run = frame.has(place.item).then(|| frame.item(place.item).ok()?.into_run()).flatten();
         self.watch(run.filter(|run| run.last().height == place.last_height).ok_or(Error::IndexDamaged))
     }
@@ -108,11 +100,10 @@ impl Snapshot {
 
     /// A run that holds an entry: the first that ends with it, or else the first that has it at all.
     pub fn find(&self, part: &str, entry: Position) -> Result<Option<RunPlace>> {
-        let (name, height, print) = (part.as_bytes(), entry.height.0, self.keys().print(&entry.id.0));
-        let level = self.rows(Topic::Run, name, height..=height, LogPosition(0))?;
-        if let Some(row) = level.iter().find(|row| Keys::same_id(row.print(), print)) {
-            return Ok(Some(RunPlace::of(row)));
+        if let Some(place) = self.run_ending_with(part, entry)? {
+            return Ok(Some(place));
         }
+        let (name, height) = (part.as_bytes(), entry.height.0);
         // Only the run's bytes can show an entry in its middle. A deferred suffix asks for the same entry again and
         // again, so each run is loaded for it once.
         let sought = (self.keys().key(Topic::Run, name), entry);

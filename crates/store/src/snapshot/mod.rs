@@ -4,11 +4,13 @@ mod chains;
 mod damage;
 mod feed;
 mod lanes;
+mod reader;
 mod things;
 
 pub use chains::LoggedPack;
 pub use feed::{Changes, Cursor, NotACursor};
 pub use lanes::RunPlace;
+pub use reader::RunReader;
 pub use things::Witnessed;
 
 use crate::admit::Plan;

@@ -1,13 +1,13 @@
 //! A suffix on its way in: its bytes, and what verifying them shows without a look at its causes.
 
-mod ahead;
 mod facts;
+mod gather;
 mod spool;
 mod verified;
 mod verify;
 
-pub use ahead::Ahead;
 pub(crate) use facts::{Facts, Link, Mention, PackFacts, RunFacts, SuffixId};
+pub use gather::{CheckedPack, Gathering, UNSEALED_FRAME_BYTES};
 pub use spool::Spool;
 pub use verified::{SealFacts, Verified};
 pub use verify::Source;

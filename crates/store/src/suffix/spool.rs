@@ -1,4 +1,3 @@
-use super::ahead::HeadStart;
 use crate::disk::{Temporaries, Temporary};
 use crate::{Error, Result, limits};
 use bytes::Bytes;
@@ -16,7 +15,6 @@ pub struct Spool {
     spilled: Option<(Temporary, u64)>,
     /// The rest.
     recent: Vec<u8>,
-    pub(super) head_start: Option<HeadStart>,
 }
 
 impl Spool {
@@ -25,7 +23,7 @@ impl Spool {
     }
 
     pub(crate) fn in_memory() -> Spool {
-        Spool { spill: None, spilled: None, recent: Vec::new(), head_start: None }
+        Spool { spill: None, spilled: None, recent: Vec::new() }
     }
 
     fn spilled_bytes(&self) -> u64 {

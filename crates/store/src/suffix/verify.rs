@@ -41,23 +41,21 @@ pub(super) fn raw_bytes_limit(size_bytes: u64) -> u64 {
 }
 
 pub(crate) fn verify(held: &Snapshot, spool: Arc<Spool>, source: Source) -> Result<Verified> {
-    let mut verifier = spool.take_head_start().unwrap_or_else(|| Verifier::new(held.clone()));
-    verifier.held = held.clone();
+    let mut verifier = Verifier::new(held.clone());
     let mut is_limited = source == Source::Peer;
-    for span in spool.spans_from(verifier.offset()) {
+    for span in spool.spans_from(0) {
         let pack = Pack::parse(span.and_then(|(offset, len)| spool.read(offset, len))?, held.fleet())?;
         // One pack cannot pass this limit, and a suffix of one pack is the common case.
-        if verifier.offset() > 0 && std::mem::take(&mut is_limited) {
+        if verifier.facts.end() > 0 && std::mem::take(&mut is_limited) {
             let what = "bytes before compression in a suffix of this size";
             Error::check_limit(what, spool.raw_bytes(held.fleet())?, raw_bytes_limit(spool.len()))?;
         }
         verifier.pack(&pack, source)?;
     }
-    verifier.check_vouching()?;
     if source == Source::Peer {
         check_ending(&verifier.facts)?;
     }
-    Ok(Verified::new(verifier.facts, spool, verifier.id.finish(), verifier.seals))
+    verifier.finish(spool)
 }
 
 fn enrolment<'a>(
@@ -75,19 +73,23 @@ impl Verifier {
         Verifier { held, raw_bytes: 0, id, facts, enrolments, proofs, foreign, seals }
     }
 
-    /// Where the packs so far end in the spool.
-    pub fn offset(&self) -> u64 {
-        self.facts.end()
-    }
-
-    pub fn pack(&mut self, pack: &Pack, source: Source) -> Result<()> {
+    pub fn begin(&mut self, pack: &Pack) -> Result<()> {
         self.id.add(pack.head());
         self.raw_bytes += super::spool::raw_bytes_of(pack.head());
+        self.facts.begin_pack(pack)
+    }
+
+    pub fn finish(mut self, spool: Arc<Spool>) -> Result<Verified> {
+        self.check_vouching()?;
+        Ok(Verified::new(self.facts, spool, self.id.finish(), self.seals))
+    }
+
+    fn pack(&mut self, pack: &Pack, source: Source) -> Result<()> {
         let author = match (pack.own_enrolment()?, pack.seal()) {
             (None, Some(seal)) => Some(enrolment(&self.held, &self.enrolments, seal.writer)?.clone()),
             (own, _) => own,
         };
-        self.facts.begin_pack(pack)?;
+        self.begin(pack)?;
         if let (Some(Link { writer, tip, previous, more }), Some(author)) =
             (self.facts.packs.last().and_then(|pack| pack.seal), &author)
         {
@@ -103,11 +105,19 @@ impl Verifier {
     }
 
     fn item(&mut self, pack: &Pack, index: u32, item: Item) -> Result<()> {
+        if let Item::Foreign { run, proof } = &item {
+            let author = enrolment(&self.held, &self.enrolments, run.writer())?;
+            self.proofs.check(run, proof.as_deref(), author).map_err(|why| pack.head().refuse(Some(index), why))?;
+        }
+        self.note(index, item)
+    }
+
+    /// Takes in a checked item of the pack that began last.
+    pub fn note(&mut self, index: u32, item: Item) -> Result<()> {
         match &item {
             Item::Enrolment(enrolment) => drop(self.enrolments.insert(enrolment.id(), enrolment.clone())),
             Item::Foreign { run, proof } => {
-                let author = enrolment(&self.held, &self.enrolments, run.writer())?;
-                self.proofs.check(run, proof.as_deref(), author).map_err(|why| pack.head().refuse(Some(index), why))?;
+                enrolment(&self.held, &self.enrolments, run.writer())?;
                 let (writer, last) = (run.writer(), run.last().id);
                 self.foreign.push(Foreign { run: self.facts.runs.len(), writer, last, proven: proof.is_some() });
                 self.facts.grow(size_of::<Foreign>())?;

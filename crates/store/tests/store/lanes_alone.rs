@@ -1,6 +1,7 @@
 //! Runs that travel without their packs: to a work-list node, or in an adoption.
 
 use crate::fixtures::*;
+use twinlaw_history::cbor::Codec;
 
 /// A plant's store with two runs of one tablet in lane `a`, and those runs as foreign items with proofs.
 fn served() -> (Store, Item, Vec<Item>) {
@@ -56,29 +57,31 @@ fn a_run_needs_its_own_proof_or_a_proven_descendant() {
 }
 
 #[test]
-fn verifying_while_a_suffix_arrives_changes_no_outcome() {
-    let ((_, enrolment, runs), mut rng) = (served(), fastrand::Rng::with_seed(1));
-    let mut good = Vec::new();
-    [enrolment, bare(&runs[0]), runs[1].clone()].into_iter().for_each(|item| unsealed([item]).append_to(&mut good));
-    let mut steps = 0;
-    for round in 0..300 {
-        let (store, mut bytes) = (follower(), good.clone());
-        bytes[rng.usize(..good.len())] ^= u8::from(round % 2 == 1) << rng.u8(..8);
-        let (mut whole, mut arriving, mut late) = (store.spool(), store.spool(), None);
-        whole.append(&bytes).unwrap();
-        for piece in bytes.chunks(rng.usize(1..300)) {
-            arriving.append(piece).unwrap();
-            late = late.or_else(|| arriving.next_ahead(&store));
-            steps += late.take_if(|_| rng.bool()).map(|ahead| ahead.verify(&store)).iter().count();
-        }
-        let [expected, got] = [whole, arriving].map(|spool| store.verify(spool, Source::Peer));
-        late.into_iter().for_each(|ahead| ahead.verify(&store));
-        assert_eq!(format!("{got:?}"), format!("{expected:?}"));
-        if round % 2 == 0 {
-            assert_eq!((store.admit(&got.unwrap()).unwrap().0, store.snapshot().entries()), (Outcome::Ready, 7));
-        }
+fn gathering_loose_items_has_the_outcome_of_verifying_their_packs() {
+    let ((_, enrolment, runs), mut outcomes) = (served(), std::collections::BTreeSet::new());
+    let (Item::Enrolment(author), Item::Foreign { proof: Some(proof), .. }) = (&enrolment, &runs[1]) else {
+        unreachable!()
+    };
+    let with = |run: &Item, proof| Item::Foreign { run: run.run().unwrap().clone(), proof: Some(Box::new(proof)) };
+    let (mut forged, mut unsigned) = ((**proof).clone(), author.to_cbor());
+    forged.seal.signature[40] ^= 1;
+    *unsigned.iter_mut().nth_back(20).unwrap() ^= 1;
+    let enrolments =
+        [enrolment.clone(), Item::Enrolment(Codec::from_cbor(&unsigned).unwrap()), Item::Plan(vec![0x80].into())];
+    let firsts = [runs[0].clone(), bare(&runs[0]), with(&runs[0], (**proof).clone()), Item::Plan(vec![1].into())];
+    let seconds = [runs[1].clone(), bare(&runs[1]), with(&runs[1], forged)];
+    for index in 0..enrolments.len() * firsts.len() * seconds.len() {
+        let (store, items) = (follower(), [&enrolments[index % 3], &firsts[index / 3 % 4], &seconds[index / 12]]);
+        let (held, mut gathering) = (store.snapshot(), Gathering::new(&store));
+        let add = |item: &Item| {
+            gathering.add(&held, CheckedPack::new(&held, vec![item.clone()], std::slice::from_ref(author))?)
+        };
+        let got = items.into_iter().try_for_each(add).and_then(|()| gathering.finish()).map(Option::unwrap);
+        let expected = store.verify_packs(&items.map(|item| unsealed([item.clone()])), Source::Peer);
+        assert_eq!(got.as_ref().ok().map(Verified::id), expected.as_ref().ok().map(Verified::id), "{index}: {got:?}");
+        outcomes.insert(got.is_ok_and(|suffix| store.admit(&suffix).unwrap().0 == Outcome::Ready));
     }
-    assert!(steps > 300, "{steps}");
+    assert_eq!(outcomes.len(), 2);
 }
 
 #[test]

@@ -1,51 +1,40 @@
-//! A busy lane in blocks, each proven, hashed and compressed once for all the tablets that fetch it.
+//! A busy lane in blocks, each read, proven and encoded once for all the tablets that fetch it.
 //!
-//! A block is a fixed range of a lane's places in the log, as one unsealed pack. It relies on the next range to vouch for
-//! its plants' runs, so it is sent only together with all of that one.
+//! A block is a fixed range of a lane's places in the log. It relies on the runs just after it to vouch for its plants'
+//! runs, so it is sent only together with all of those.
 
-use crate::Result;
+use super::chunk::Body;
+use super::loading::Loading;
+use super::wanted::Wanted;
 use crate::replica::Cached;
-use bytes::Bytes;
+use crate::{LaneRequest, Replica, Result};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
-use twinlaw_history::{FleetId, Item, PackBuilder, PlanId, Run, WriterId};
-use twinlaw_store::RunPlace;
+use twinlaw_history::Run;
+use twinlaw_store::{RunPlace, Snapshot};
 
-/// Enough that each of 40 plants has most likely written in the next range too.
-pub(super) const BLOCK_RUNS: usize = 256;
+/// Longer blocks compress better, but leave more of a lane's end to be encoded for each tablet.
+const BLOCK_RUNS: usize = 512;
+/// The runs that a block relies on. They are enough that each of 40 plants has most likely written one.
+const LATER_RUNS: usize = 256;
+/// A lane with fewer wanted runs has no block.
+pub(super) const BUSY_RUNS: usize = BLOCK_RUNS + LATER_RUNS;
 /// The most runs of a block that are sent though they are not wanted.
 const SPARE_RUNS_MAX: usize = BLOCK_RUNS / 8;
-/// A range with more than this is not made a block, which must fit in a pack.
-pub(super) const BLOCK_BYTES_MAX: usize = 4 << 20;
-/// Whoever reads a busy lane reads all of it, so its frames can be large.
-const FRAME_BYTES: usize = 128 << 10;
+/// A larger block is not kept.
+const KEPT_BYTES_MAX: usize = 4 << 20;
 
 pub(super) struct Block {
-    pub pack: Bytes,
-    pub entries: u64,
-    pub writers: Vec<WriterId>,
-    pub plans: Vec<PlanId>,
+    /// It has one, unless its runs are very long.
+    pub bodies: Vec<Body>,
     /// How many writers were revoked when its proofs were chosen. None is ever restored.
     revocations: usize,
 }
 
 impl Block {
-    pub fn new(fleet: FleetId, items: &[Item], revocations: usize) -> Result<Block> {
-        let (mut pack, runs) = (PackBuilder::default(), || items.iter().filter_map(Item::run));
-        items.iter().for_each(|item| pack.push(item));
-        let writers: BTreeSet<_> = runs().map(Run::writer).collect();
-        let plans: BTreeSet<_> = runs().flat_map(|run| &run.summary().plans).copied().collect();
-        Ok(Block {
-            pack: pack.unsealed_in_frames(fleet, FRAME_BYTES)?.bytes().clone(),
-            entries: runs().map(|run| u64::from(run.count())).sum(),
-            writers: Vec::from_iter(writers),
-            plans: Vec::from_iter(plans),
-            revocations,
-        })
-    }
-
     fn size_bytes(&self) -> usize {
-        size_of::<Block>() + self.pack.len() + size_of_val(&self.writers[..]) + size_of_val(&self.plans[..])
+        self.bodies.iter().map(Body::size_bytes).sum()
     }
 }
 
@@ -63,59 +52,113 @@ impl Cached for Blocks {
 }
 
 impl Blocks {
-    pub(super) fn get(&self, first: usize, revocations: usize) -> Option<Arc<Block>> {
+    fn get(&self, first: usize, revocations: usize) -> Option<Arc<Block>> {
         self.by_first.get(&first).filter(|block| block.revocations == revocations).cloned()
     }
 
-    pub(super) fn keep(&mut self, first: usize, block: Arc<Block>) {
+    fn keep(&mut self, first: usize, block: Arc<Block>) {
         self.size_bytes += block.size_bytes();
         self.size_bytes -= self.by_first.insert(first, block).map_or(0, |old| old.size_bytes());
     }
 }
 
-/// Some of the places that a tablet wants.
-pub(super) enum Stretch<'a> {
-    Loose(&'a [RunPlace]),
-    /// With the range after it.
-    Block {
-        first: usize,
-        own: &'a [RunPlace],
-        later: &'a [RunPlace],
-    },
+/// Some of the places that are sent of a lane.
+struct Stretch {
+    places: Range<usize>,
+    /// Where it starts among all the lane's places, if it is a block that other tablets can share.
+    first: Option<usize>,
 }
 
-/// Those of `wanted` that are among `all` a lane's places, and the rest of any block that they nearly fill. The tablet
-/// has that rest, but taking it again costs less than making the block anew without it.
-pub(super) fn rounded(all: &[RunPlace], wanted: &[RunPlace]) -> Vec<RunPlace> {
-    let mut rounded = Vec::with_capacity(wanted.len() + SPARE_RUNS_MAX);
-    let mut wanted = wanted.iter().peekable();
-    for range in all.chunks(BLOCK_RUNS) {
-        let start = rounded.len();
-        for place in range {
-            while wanted.next_if(|next| *next < place).is_some() {}
-            rounded.extend(wanted.next_if_eq(&place));
-        }
-        if range.len() == BLOCK_RUNS && rounded.len() - start + SPARE_RUNS_MAX >= BLOCK_RUNS {
-            rounded.truncate(start);
-            rounded.extend(range);
-        }
-    }
-    rounded
+/// One lane whose blocks are being found or made, from its end backwards.
+pub(super) struct BusyLane {
+    pub wanted: Wanted,
+    places: Vec<RunPlace>,
+    stretches: Vec<Stretch>,
+    /// The first runs of the stretch that was dealt with last, if it had to be read.
+    later: Vec<Run>,
+    /// Each with its last place.
+    blocks: Vec<(Arc<Block>, RunPlace)>,
 }
 
-/// Cuts `wanted`, which are some of `all` a lane's places, into blocks and what lies between. Both ascend.
-pub(super) fn stretches<'a>(all: &[RunPlace], wanted: &'a [RunPlace]) -> Vec<Stretch<'a>> {
-    let (mut stretches, mut done) = (Vec::new(), 0);
-    for first in (0..all.len()).step_by(BLOCK_RUNS) {
-        let Ok(start) = wanted.binary_search(&all[first]) else { continue };
-        let Some(both) = wanted.get(start..start + 2 * BLOCK_RUNS) else { break };
-        if both.last() == all.get(first + both.len() - 1) {
-            let (own, later) = both.split_at(BLOCK_RUNS);
-            stretches.extend((done < start).then(|| Stretch::Loose(&wanted[done..start])));
-            stretches.push(Stretch::Block { first, own, later });
-            done = start + BLOCK_RUNS;
+pub(super) enum Progress {
+    Unfinished,
+    /// Each block with its last place, in the lane's order.
+    Done(Vec<(Arc<Block>, RunPlace)>),
+    /// A block needs a proof that is not held. The lane as a whole may do without it.
+    Unproven,
+}
+
+impl BusyLane {
+    /// With `may_repeat`, a block that is nearly all wanted goes whole. The tablet has the rest, but taking that again
+    /// costs less than making the block anew without it.
+    pub fn new(snapshot: &Snapshot, wanted: Wanted, may_repeat: bool) -> Result<BusyLane> {
+        let all = snapshot.distinct_lane(&wanted.request.part)?;
+        let (mut places, mut stretches) = (Vec::with_capacity(wanted.places.len()), Vec::new());
+        let mut rest = wanted.places.iter().peekable();
+        for (first, range) in (0..).step_by(BLOCK_RUNS).zip(all.chunks(BLOCK_RUNS)) {
+            let start = places.len();
+            for place in range {
+                while rest.next_if(|next| *next < place).is_some() {}
+                places.extend(rest.next_if_eq(&place).copied());
+            }
+            if may_repeat && places.len() - start + SPARE_RUNS_MAX >= BLOCK_RUNS {
+                places.truncate(start);
+                places.extend(range);
+            }
+            stretches
+                .extend((start < places.len()).then_some(Stretch { places: start..places.len(), first: Some(first) }));
         }
+        for Stretch { places: own, first } in &mut stretches {
+            let last = places.get(own.start + BUSY_RUNS - 1);
+            first.take_if(|first| own.len() < BLOCK_RUNS || last.is_none() || last != all.get(*first + BUSY_RUNS - 1));
+        }
+        // The end of the lane compresses better in one piece.
+        if let [.., before @ Stretch { first: None, .. }, last] = &mut stretches[..] {
+            before.places.end = last.places.end;
+            stretches.pop();
+        }
+        Ok(BusyLane { wanted, places, stretches, later: Vec::new(), blocks: Vec::new() })
     }
-    stretches.push(Stretch::Loose(&wanted[done..]));
-    stretches
+
+    /// Goes on until `units` of work are used up.
+    pub fn advance(&mut self, replica: &Replica, snapshot: &Snapshot, units: &mut usize) -> Result<Progress> {
+        let (part, revocations) = (self.wanted.request.part.clone(), snapshot.revoked().count());
+        let (cache, handle) = (&replica.blocks, replica.blocks.handle(&part));
+        while let Some(Stretch { places, first }) = self.stretches.pop_if(|_| *units > 0) {
+            let kept = first.and_then(|first| cache.with(&part, &handle, |blocks| blocks.get(first, revocations)));
+            let (last, later) = (self.places[places.end - 1], std::mem::take(&mut self.later));
+            if let Some(block) = kept {
+                self.blocks.push((block, last));
+                continue;
+            }
+            *units = units.saturating_sub(places.len());
+            let Some(bodies) = self.make(snapshot, places, later)? else { return Ok(Progress::Unproven) };
+            let block = Arc::new(Block { bodies, revocations });
+            if let Some(first) = first.filter(|_| block.size_bytes() <= KEPT_BYTES_MAX) {
+                cache.with(&part, &handle, |blocks| blocks.keep(first, block.clone()));
+            }
+            self.blocks.push((block, last));
+        }
+        Ok(if self.stretches.is_empty() {
+            Progress::Done(self.blocks.drain(..).rev().collect())
+        } else {
+            Progress::Unfinished
+        })
+    }
+
+    fn make(&mut self, snapshot: &Snapshot, own: Range<usize>, mut later: Vec<Run>) -> Result<Option<Vec<Body>>> {
+        let (part, after) = (self.wanted.request.part.clone(), &self.places[own.end..]);
+        if later.len() < LATER_RUNS.min(after.len()) {
+            later = snapshot.load(&part, &after[..LATER_RUNS.min(after.len())])?;
+        }
+        let wanted =
+            Wanted { request: LaneRequest { part, ..LaneRequest::default() }, places: self.places[own].to_vec() };
+        let lane = Loading::before(wanted, later).finish(snapshot, &BTreeSet::new())?.pop();
+        let Some((_, Some(loaded))) = lane else { return Ok(None) };
+        let runs: Vec<_> = loaded.into_iter().map(|(_, proven)| proven).collect();
+        let mut rest = &runs[..];
+        let bodies = std::iter::from_fn(|| (!rest.is_empty()).then(|| Body::take(&mut rest))).collect();
+        self.later = runs.into_iter().take(LATER_RUNS).map(|(run, _)| run).collect();
+        Ok(Some(bodies))
+    }
 }

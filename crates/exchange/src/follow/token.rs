@@ -3,8 +3,8 @@
 //! They are saved as a memo in the log, after the runs that they stand for. So no crash, backup or restore can leave
 //! one ahead of the data. One that is behind only makes the peer send more, or ask for the whole list.
 
-use crate::follow::{PEERS_MAX, parts};
-use crate::message::Token;
+use super::{PEERS_MAX, parts};
+use crate::watch::message::Token;
 use crate::{Host, WorkList};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Domain, Hash, WriterId, cbor_struct};
@@ -14,7 +14,7 @@ use twinlaw_store::{LogPosition, Snapshot, TOKENS_MEMO};
 const BEHIND_BYTES_MAX: u64 = 4 << 20;
 
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Saved {
+pub(super) struct Saved {
     pub peer: WriterId,
     pub token: Token,
     /// The end of the tablet's own log when the token came.
@@ -30,14 +30,14 @@ fn read(snapshot: &Snapshot, list: &WorkList) -> (Hash, Vec<Saved>) {
 }
 
 /// Of two calls at once, one's token may be lost.
-pub(crate) fn save(host: &dyn Host, list: &WorkList, saved: Saved) -> Result<(), String> {
+pub(super) fn save(host: &dyn Host, list: &WorkList, saved: Saved) -> Result<(), String> {
     let (digest, earlier) = read(&host.store().snapshot(), list);
     let tokens = [saved].into_iter().chain(earlier.into_iter().filter(|earlier| earlier.peer != saved.peer));
     host.set_memo(TOKENS_MEMO, &(digest, Vec::from_iter(tokens.take(PEERS_MAX))).to_cbor())
 }
 
 /// Each token, with the parts that have got entries since it came.
-pub(crate) fn load(host: &dyn Host, list: &WorkList) -> Vec<(Saved, Vec<String>)> {
+pub(super) fn load(host: &dyn Host, list: &WorkList) -> Vec<(Saved, Vec<String>)> {
     // A damaged log may have lost some of what a token stands for.
     if !host.store().damage().is_empty() {
         return Vec::new();

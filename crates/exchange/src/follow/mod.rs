@@ -1,0 +1,329 @@
+//! A tablet's side of its work list: stating it, fetching what is missing, and remembering each peer's token.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | this one | what each peer knows of the list, and when to ask it again |
+//! | `statement` | what the tablet holds in the lanes that it asks for |
+//! | `receiving` | taking answers in |
+//! | `token` | keeping tokens across a restart |
+//! | `wiring` | how the exchange drives all this |
+
+mod receiving;
+mod statement;
+mod token;
+mod wiring;
+
+use crate::watch::message::{Change, Ending, Page, Token};
+use crate::{LinkId, Problem, WorkList};
+use receiving::Downloads;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use token::Saved;
+use twinlaw_history::{Hash, Position, WriterId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Peers whose tokens are remembered.
+const PEERS_MAX: usize = 8;
+/// A token is saved again once the log has grown by this much, which bounds what a restart adds to the next request.
+const SAVE_BYTES: u64 = 16 << 10;
+
+type Locators = BTreeMap<String, Vec<Position>>;
+
+#[derive(Default)]
+struct Memory {
+    /// The peer's last token, and the list that it was for.
+    token: Option<(Token, Arc<WorkList>)>,
+    /// Followed lanes that have got entries from elsewhere since they were last stated.
+    moved: BTreeSet<String>,
+    /// What an early fetch stated of those, for the next to state again. New locators would load all that it fetched.
+    stated: Locators,
+    fetch: Option<Fetch>,
+    saved: Option<Saved>,
+    used_ms: u64,
+}
+
+struct Fetch {
+    link: LinkId,
+    list: Arc<WorkList>,
+    moved: BTreeSet<String>,
+    once: BTreeSet<String>,
+    /// The peer may not have this tablet's packs yet, and must not send their runs back once it has.
+    is_early: bool,
+    /// The unsealed suffixes that have been admitted meanwhile, with their lanes. One of them may be its own answer.
+    answers: Vec<(Hash, Vec<String>)>,
+}
+
+/// What to ask a peer for.
+struct Request {
+    since: Option<Token>,
+    saved: Option<u64>,
+    /// They ascend by part.
+    lanes: Vec<(String, Change)>,
+    stated: Locators,
+    /// Stands for all the lanes that the answer is to bring up to date, whether or not they are stated.
+    digest: u64,
+}
+
+/// What a fetch leaves to be done on its link.
+#[derive(Debug, PartialEq, Eq)]
+enum Sequel {
+    Nothing,
+    /// The tablet's own packs were still going up. Stating their lanes again now leaves the next exchange nothing to say.
+    Restate,
+    /// The peer has not answered, but should if it is asked again at once.
+    AskAgain,
+    Failed(Problem),
+}
+
+#[derive(Default)]
+pub(crate) struct Follower {
+    peers: BTreeMap<WriterId, Memory>,
+    /// The saved tokens are being read.
+    is_loading: bool,
+    /// Standing links on which to ask again, and when.
+    due_ms: BTreeMap<LinkId, u64>,
+    asked_ms: BTreeMap<LinkId, u64>,
+    /// By writer, the parts of carried suffixes whose lanes have yet to be fetched.
+    unread: BTreeMap<WriterId, BTreeSet<String>>,
+    /// Those of them to ask for on each link.
+    once: BTreeMap<LinkId, BTreeSet<String>>,
+    /// The last list that was asked for, with its digest.
+    digested: Option<(Arc<WorkList>, u64)>,
+    downloads: Downloads,
+}
+
+fn parts(list: &WorkList) -> &BTreeSet<String> {
+    static NONE: BTreeSet<String> = BTreeSet::new();
+    match list {
+        WorkList::Parts(parts) => parts,
+        WorkList::All => &NONE,
+    }
+}
+
+fn digest(start: u64, parts: &BTreeSet<String>) -> u64 {
+    parts.iter().fold(start, |digest, part| xxh3_64_with_seed(part.as_bytes(), digest))
+}
+
+impl Follower {
+    /// Peers are not greeted until it has its saved tokens.
+    pub fn is_loading(&self) -> bool {
+        self.is_loading
+    }
+
+    /// Forgets all about peers, for a tablet whose list has changed its kind. Jobs that are under way still end.
+    pub fn reset(&mut self) {
+        *self = Follower { downloads: std::mem::take(&mut self.downloads), ..Follower::default() };
+    }
+
+    fn restore(&mut self, list: &Arc<WorkList>, loaded: Vec<(Saved, Vec<String>)>) {
+        self.is_loading = false;
+        for (saved, moved) in loaded {
+            let moved = moved.into_iter().filter(|part| list.follows(part)).collect();
+            let token = Some((saved.token, list.clone()));
+            self.peers.entry(saved.peer).or_insert(Memory { token, moved, saved: Some(saved), ..Memory::default() });
+        }
+    }
+
+    /// Notes the followed lanes that a commit has moved. Only a suffix that is `unsealed` can be a peer's answer.
+    fn mark<'a, I: Iterator<Item = &'a str>>(&mut self, unsealed: Option<Hash>, parts: impl Fn() -> I) {
+        for memory in self.peers.values_mut() {
+            match memory.fetch.as_mut().zip(unsealed) {
+                Some((fetch, suffix)) => fetch.answers.push((suffix, parts().map(str::to_owned).collect())),
+                None => memory.moved.extend(parts().map(str::to_owned)),
+            }
+        }
+    }
+
+    fn want_carried(&mut self, writer: WriterId, parts: impl Iterator<Item = String>) {
+        self.unread.entry(writer).or_default().extend(parts);
+    }
+
+    /// Asks this link's peer for the lanes of a writer's carried suffixes. False if there are none.
+    fn want_once(&mut self, link: LinkId, writer: WriterId) -> bool {
+        self.unread.get(&writer).map(|parts| self.once.entry(link).or_default().extend(parts.iter().cloned())).is_some()
+    }
+
+    /// Asks again on a link, but no sooner than `gap_ms` after the last time.
+    fn ask_again(&mut self, link: LinkId, gap_ms: u64) {
+        self.due_ms.entry(link).or_insert(self.asked_ms.get(&link).map_or(0, |asked_ms| asked_ms + gap_ms));
+    }
+
+    fn ask_at(&mut self, link: LinkId, due_ms: u64) {
+        self.due_ms.insert(link, due_ms);
+    }
+
+    fn is_due(&self, link: LinkId, now_ms: u64) -> bool {
+        self.due_ms.get(&link).is_some_and(|due_ms| now_ms >= *due_ms)
+    }
+
+    /// Forgets links that have ended, and returns those on which it is to ask again.
+    fn sweep(&mut self, is_open: impl Fn(LinkId) -> bool) -> Vec<LinkId> {
+        self.due_ms.retain(|link, _| is_open(*link));
+        self.asked_ms.retain(|link, _| is_open(*link));
+        self.once.retain(|link, _| is_open(*link));
+        self.due_ms.keys().copied().collect()
+    }
+
+    /// Whether the peer has yet to be told this list.
+    fn is_new_to(&self, peer: WriterId, list: &Arc<WorkList>) -> bool {
+        let known = self.peers.get(&peer).and_then(|memory| memory.token.as_ref());
+        known.is_none_or(|(_, known)| !Arc::ptr_eq(known, list)) && !parts(list).is_empty()
+    }
+
+    fn memory_for(&mut self, peer: WriterId) -> &mut Memory {
+        if self.peers.len() >= PEERS_MAX && !self.peers.contains_key(&peer) {
+            let idle = self.peers.iter().filter(|(_, memory)| memory.fetch.is_none());
+            let oldest = idle.min_by_key(|(_, memory)| memory.used_ms).map(|(oldest, _)| *oldest);
+            oldest.and_then(|oldest| self.peers.remove(&oldest));
+        }
+        self.peers.entry(peer).or_default()
+    }
+
+    /// None while another link to the same peer is at it, since the token that it brings will be needed.
+    fn begin(
+        &mut self,
+        link: LinkId,
+        peer: WriterId,
+        list: &Arc<WorkList>,
+        is_early: bool,
+        now_ms: u64,
+    ) -> Option<Request> {
+        if self.memory_for(peer).fetch.is_some() {
+            self.due_ms.entry(link).or_insert(0);
+            return None;
+        }
+        self.due_ms.remove(&link);
+        self.asked_ms.insert(link, now_ms);
+        self.digested.take_if(|(digested, _)| !Arc::ptr_eq(digested, list));
+        let listed = self.digested.get_or_insert_with(|| (list.clone(), digest(0, parts(list)))).1;
+        let (once, memory) = (self.once.remove(&link).unwrap_or_default(), self.memory_for(peer));
+        let fetch = Fetch {
+            link,
+            list: list.clone(),
+            moved: std::mem::take(&mut memory.moved),
+            once,
+            is_early,
+            answers: Vec::new(),
+        };
+        let (since, before) =
+            memory.token.as_ref().map_or((None, parts(&WorkList::All)), |(token, list)| (Some(*token), parts(list)));
+        let (now, mut lanes) = (parts(list), BTreeMap::new());
+        lanes.extend(fetch.moved.iter().filter(|part| now.contains(*part)).map(|part| (part, Change::Moved)));
+        lanes.extend(fetch.once.iter().filter(|part| !now.contains(*part)).map(|part| (part, Change::Once)));
+        if !std::ptr::eq(now, before) {
+            lanes.extend(before.difference(now).map(|part| (part, Change::Dropped)));
+            lanes.extend(now.difference(before).map(|part| (part, Change::Added)));
+        }
+        let lanes = lanes.into_iter().map(|(part, change)| (part.clone(), change)).collect();
+        let (saved, stated) = (memory.saved.map(|saved| saved.token.position), std::mem::take(&mut memory.stated));
+        let request = Request { since, saved, lanes, stated, digest: digest(listed, &fetch.once) };
+        (memory.fetch, memory.used_ms) = (Some(fetch), now_ms);
+        Some(request)
+    }
+
+    /// Remembers the locators that an early fetch is about to send.
+    fn on_stated(&mut self, peer: WriterId, pages: &[Page]) {
+        let Some(Memory { fetch: Some(fetch), stated, .. }) = self.peers.get_mut(&peer) else { return };
+        let located = pages.iter().flat_map(|page| &page.0).filter(|lane| lane.change != Change::Summed);
+        let again = located.filter(|lane| fetch.is_early && fetch.moved.contains(&lane.part));
+        stated.extend(again.map(|lane| (lane.part.clone(), lane.held.clone())));
+    }
+
+    /// None if the fetch was begun before a [`Follower::reset`].
+    fn end(&mut self, link: LinkId, peer: WriterId, ending: Ending, answer: Option<Hash>) -> Option<Sequel> {
+        let memory = self.peers.get_mut(&peer)?;
+        let Fetch { list, moved, once, is_early, answers, .. } = memory.fetch.take_if(|fetch| fetch.link == link)?;
+        memory
+            .moved
+            .extend(answers.into_iter().filter(|(suffix, _)| Some(*suffix) != answer).flat_map(|(_, parts)| parts));
+        if let Ending::Level(token) = ending {
+            let sequel = if is_early && !moved.is_empty() { Sequel::Restate } else { Sequel::Nothing };
+            memory.token = Some((token, list));
+            memory.moved.extend(moved.into_iter().filter(|_| is_early));
+            self.unread.retain(|_, parts| {
+                parts.retain(|part| !once.contains(part));
+                !parts.is_empty()
+            });
+            return Some(sequel);
+        }
+        // A peer that did apply a change of list will not honour the old token, so after a break it is safe to keep.
+        memory.token.take_if(|_| !matches!(ending, Ending::Failed(Problem::Unreachable(_))));
+        memory.moved.extend(moved);
+        memory.stated.clear();
+        self.once.entry(link).or_default().extend(once);
+        Some(if let Ending::Failed(problem) = ending { Sequel::Failed(problem) } else { Sequel::AskAgain })
+    }
+
+    /// The peer's token, if it is time to save it. All that it stands for is in the log before `position`.
+    fn token_to_save(&mut self, peer: WriterId, position: u64) -> Option<(Saved, Arc<WorkList>)> {
+        let Memory { token: Some((token, list)), saved, .. } = self.peers.get_mut(&peer)? else { return None };
+        let will_do = |old: Saved| old.token.watch == token.watch && position < old.position + SAVE_BYTES;
+        let is_due = !parts(list).is_empty() && !saved.is_some_and(will_do);
+        is_due.then(|| (*saved.insert(Saved { peer, token: *token, position }), list.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINK: LinkId = LinkId(1);
+    const PEER: WriterId = WriterId([1; 32]);
+    const TOKEN: Token = Token { watch: 1, position: 1 };
+
+    fn list(parts: &str) -> Arc<WorkList> {
+        Arc::new(WorkList::Parts(parts.chars().map(String::from).collect()))
+    }
+
+    /// What a whole fetch states, and its sequel.
+    fn fetch(follower: &mut Follower, list: &Arc<WorkList>, is_early: bool, ending: Ending) -> (String, Sequel) {
+        let request = follower.begin(LINK, PEER, list, is_early, 0).unwrap();
+        assert!(follower.begin(LinkId(3), PEER, list, false, 0).is_none(), "one fetch a peer at a time");
+        let lanes: Vec<_> = request.lanes.iter().map(|(part, change)| format!("{part} {change:?}")).collect();
+        (lanes.join(", "), follower.end(LINK, PEER, ending, None).unwrap())
+    }
+
+    #[test]
+    fn a_peer_is_told_only_what_it_does_not_know() {
+        let (mut follower, level, second) = (Follower::default(), || Ending::Level(TOKEN), list("BC"));
+        assert_eq!(fetch(&mut follower, &list("AB"), false, level()), ("A Added, B Added".into(), Sequel::Nothing));
+        follower.mark(None, || ["B"].into_iter());
+        assert_eq!(
+            fetch(&mut follower, &second, true, level()),
+            ("A Dropped, B Moved, C Added".into(), Sequel::Restate)
+        );
+        let cut = Problem::Unreachable("cut".into());
+        assert_eq!(
+            fetch(&mut follower, &second, false, Ending::Failed(cut.clone())),
+            ("B Moved".into(), Sequel::Failed(cut))
+        );
+        assert_eq!(fetch(&mut follower, &second, false, Ending::Forgotten), ("B Moved".into(), Sequel::AskAgain));
+        assert_eq!(fetch(&mut follower, &second, false, level()), ("B Added, C Added".into(), Sequel::Nothing));
+        assert_eq!(fetch(&mut follower, &second, false, level()), (String::new(), Sequel::Nothing));
+    }
+
+    #[test]
+    fn lanes_that_another_peer_brings_during_a_fetch_are_stated_and_its_own_are_not() {
+        let (mut follower, list, [own, other]) = (Follower::default(), list("AB"), [Hash([1; 32]), Hash([2; 32])]);
+        follower.begin(LINK, PEER, &list, false, 0);
+        follower.mark(Some(own), || ["A"].into_iter());
+        follower.mark(Some(other), || ["B"].into_iter());
+        follower.end(LINK, PEER, Ending::Level(TOKEN), Some(own));
+        assert_eq!(fetch(&mut follower, &list, false, Ending::Level(TOKEN)).0, "B Moved");
+    }
+
+    #[test]
+    fn a_digest_covers_the_list_and_the_carried_lanes_whatever_is_stated() {
+        let mut follower = Follower::default();
+        let mut digest = |parts: &str, carried: &str| {
+            follower.want_carried(PEER, carried.chars().map(String::from));
+            follower.want_once(LINK, PEER);
+            let request = follower.begin(LINK, PEER, &list(parts), false, 0).unwrap();
+            follower.end(LINK, PEER, Ending::Level(TOKEN), None);
+            request.digest
+        };
+        let [first, same, other, carrying] =
+            [("AB", ""), ("AB", ""), ("AC", ""), ("AB", "X")].map(|(a, b)| digest(a, b));
+        assert!(first == same && first != other && first != carrying);
+    }
+}

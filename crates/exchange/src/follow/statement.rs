@@ -1,0 +1,102 @@
+//! Saying what a tablet holds in the lanes that it asks for. All of this runs in jobs.
+
+use super::Locators;
+use crate::Host;
+use crate::watch::fingerprint::{self, Fingerprint, GROUP_LANES, NO_FINGERPRINT, SUMMED_LANES_MAX};
+use crate::watch::message::{Change, PAGE_LANES_MAX, Page, Stated};
+use bytes::Bytes;
+
+/// Up to this many lanes in which the tablet holds something get locators at once. Sums are far shorter, but cost a round
+/// trip if any lane differs.
+const LOCATED_LANES_MAX: usize = 64;
+/// Positions in one page, counting each lane as some more for its name.
+const PAGE_POSITIONS: usize = 100_000;
+const NAME_POSITIONS: usize = PAGE_POSITIONS.div_ceil(PAGE_LANES_MAX);
+
+/// The lanes that a statement has only summed.
+#[derive(Default)]
+pub(super) struct Summed {
+    pub salt: u64,
+    parts: Vec<String>,
+    fingerprints: Vec<Fingerprint>,
+}
+
+impl Summed {
+    pub fn sums(&self) -> Vec<u64> {
+        self.fingerprints.chunks(GROUP_LANES).map(fingerprint::sum).collect()
+    }
+
+    /// The lanes whose fingerprints differ from the peer's.
+    pub fn differing(&self, groups: &[(u32, Bytes)]) -> Vec<(String, Change)> {
+        let mut is_different = vec![false; self.parts.len()];
+        for (group, theirs) in groups {
+            let ours =
+                self.fingerprints.iter().zip(&mut is_different).skip((*group as usize).saturating_mul(GROUP_LANES));
+            for (index, (ours, is_different)) in ours.take(GROUP_LANES).enumerate() {
+                *is_different = theirs.as_chunks().0.get(index) != Some(ours);
+            }
+        }
+        self.parts
+            .iter()
+            .zip(is_different)
+            .filter(|(_, differs)| *differs)
+            .map(|(part, _)| (part.clone(), Change::Moved))
+            .collect()
+    }
+}
+
+/// Turns lanes that are new to the peer into [`Change::Summed`], if the tablet holds something in many of them.
+pub(super) fn sum(host: &dyn Host, lanes: &mut [(String, Change)], salt: u64) -> Result<Summed, String> {
+    let (snapshot, mut summed, mut indexes) =
+        (host.store().snapshot(), Summed { salt, ..Summed::default() }, Vec::new());
+    let is_held = |part: &str| snapshot.lane(part, Default::default()).is_ok_and(|places| !places.is_empty());
+    let added = || lanes.iter().enumerate().filter(|(_, (part, change))| *change == Change::Added && is_held(part));
+    if added().nth(LOCATED_LANES_MAX).is_none() {
+        return Ok(Summed::default());
+    }
+    for (index, (part, _)) in added().take(SUMMED_LANES_MAX) {
+        let fingerprint = fingerprint::fingerprint(&snapshot, part, salt).map_err(|error| error.to_string())?;
+        if fingerprint != NO_FINGERPRINT {
+            summed.parts.push(part.clone());
+            summed.fingerprints.push(fingerprint);
+            indexes.push(index);
+        }
+    }
+    indexes.into_iter().for_each(|index| lanes[index].1 = Change::Summed);
+    Ok(summed)
+}
+
+/// A lane that has moved and is among those `stated` before keeps that locator.
+pub(super) fn pages(host: &dyn Host, lanes: Vec<(String, Change)>, mut stated: Locators) -> Result<Vec<Page>, String> {
+    let (mut pages, mut room) = (Vec::<Page>::new(), 0_usize);
+    for (part, change) in lanes {
+        let held = match (change, stated.remove(&part)) {
+            (Change::Dropped | Change::Summed, _) => Vec::new(),
+            (Change::Moved, Some(held)) => held,
+            _ => host.locator(&part)?,
+        };
+        if room == 0 {
+            pages.push(Page::default());
+            room = PAGE_POSITIONS;
+        }
+        room = room.saturating_sub(held.len() + NAME_POSITIONS);
+        pages.last_mut().expect("a page was just added").0.push(Stated { part, change, held });
+    }
+    Ok(pages)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_lanes_that_differ_are_stated_again_whatever_the_peer_sends() {
+        let (parts, fingerprints) = (1..=40).map(|n| (format!("P{n}"), [n; 8])).unzip();
+        let summed = Summed { salt: 0, parts, fingerprints };
+        let mut second = summed.fingerprints[GROUP_LANES..].to_vec();
+        second[1] = NO_FINGERPRINT;
+        second.pop();
+        let groups = [(1, second.into_flattened().into()), (u32::MAX, Bytes::new())];
+        assert_eq!(summed.differing(&groups), ["P34", "P40"].map(|part| (part.to_owned(), Change::Moved)));
+    }
+}

@@ -1,0 +1,141 @@
+//! The stages of one answer, and the job that takes it a step further.
+
+use super::fingerprint::{self, Fingerprint, GROUP_LANES};
+use super::message::{Ending, Stated};
+use crate::{Answer, Host, Kept, LaneRequest, Problem, Step};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use twinlaw_history::Position;
+use twinlaw_store::Snapshot;
+
+/// The stated lanes that one step looks up.
+const SURVEY_LANES: usize = 8 * GROUP_LANES;
+
+/// Lanes, each with the stated entries that end no run here.
+pub(crate) type Ahead = Vec<(String, Vec<Position>)>;
+
+pub(super) struct Request {
+    pub snapshot: Snapshot,
+    /// They ascend by part.
+    pub lanes: Vec<LaneRequest>,
+    pub kept: Vec<Kept>,
+    /// Stated locators that have yet to be looked up, to find where the tablet is ahead.
+    pub locators: Ahead,
+    pub survey: Survey,
+}
+
+/// The lanes that a tablet has summed, while they are compared.
+#[derive(Default)]
+pub(super) struct Survey {
+    parts: Vec<String>,
+    salt: u64,
+    sums: Vec<u64>,
+    groups_done: usize,
+    differing: Vec<(u32, Bytes)>,
+}
+
+impl Survey {
+    /// None unless there is one sum for each group.
+    pub fn new(parts: Vec<String>, salt: u64, sums: Vec<u64>) -> Option<Survey> {
+        let is_sound = parts.len() <= fingerprint::SUMMED_LANES_MAX && parts.len().div_ceil(GROUP_LANES) == sums.len();
+        (is_sound && parts.is_sorted()).then(|| Survey { parts, salt, sums, ..Survey::default() })
+    }
+
+    /// Returns whether all groups have been compared.
+    fn step(&mut self, snapshot: &Snapshot) -> twinlaw_store::Result<bool> {
+        for group in self.parts.chunks(GROUP_LANES).skip(self.groups_done).take(SURVEY_LANES / GROUP_LANES) {
+            let ours = group.iter().map(|part| fingerprint::fingerprint(snapshot, part, self.salt));
+            let ours = ours.collect::<Result<Vec<Fingerprint>, _>>()?;
+            if fingerprint::sum(&ours) != self.sums[self.groups_done] {
+                self.differing.push((self.groups_done as u32, ours.into_flattened().into()));
+            }
+            self.groups_done += 1;
+        }
+        Ok(self.groups_done == self.sums.len())
+    }
+}
+
+impl Request {
+    /// Ends the survey. The tablet holds just what this node does in each summed lane that it does not state again.
+    pub fn restate(&mut self, statement: Vec<Stated>) {
+        let mut stated: BTreeMap<_, _> = statement.into_iter().map(|it| (it.part, it.held)).collect();
+        let summed = std::mem::take(&mut self.survey).parts;
+        self.lanes.retain_mut(|lane| match stated.remove_entry(&lane.part) {
+            Some((part, held)) => {
+                lane.theirs.clone_from(&held);
+                self.locators.push((part, held));
+                true
+            }
+            None => summed.binary_search(&lane.part).is_err(),
+        });
+    }
+
+    fn find_ahead(&mut self) -> twinlaw_store::Result<Ahead> {
+        let mut ahead = Ahead::new();
+        for (part, held) in self.locators.drain(self.locators.len().saturating_sub(SURVEY_LANES)..) {
+            let mut lacking = Vec::new();
+            for position in held {
+                lacking.extend(self.snapshot.run_ending_with(&part, position)?.is_none().then_some(position));
+            }
+            ahead.extend((!lacking.is_empty()).then_some((part, lacking)));
+        }
+        Ok(ahead)
+    }
+}
+
+pub(super) enum Stage {
+    Asked(Request),
+    Answering(Box<dyn Answer>),
+}
+
+/// What comes after a step.
+pub(super) enum Next {
+    Step(Stage),
+    /// The tablet is to be sent these fingerprints, and to [restate](Request::restate) the lanes that differ.
+    Restatement(Request, Vec<(u32, Bytes)>),
+    /// With none, the answer is whole.
+    End(Option<Ending>),
+}
+
+pub(super) struct Made {
+    pub next: Next,
+    pub step: Step,
+    pub ahead: Ahead,
+}
+
+impl Stage {
+    pub fn step(self, host: &dyn Host) -> Made {
+        let (mut step, mut ahead) = (Step::default(), Ahead::new());
+        let next = self.try_step(host, &mut step, &mut ahead);
+        Made {
+            next: next.unwrap_or_else(|reason| Next::End(Some(Ending::Failed(Problem::deferred(reason))))),
+            step,
+            ahead,
+        }
+    }
+
+    fn try_step(self, host: &dyn Host, step: &mut Step, ahead: &mut Ahead) -> Result<Next, String> {
+        let mut answer = match self {
+            Stage::Answering(answer) => answer,
+            Stage::Asked(mut request) => {
+                *ahead = request.find_ahead().map_err(|error| error.to_string())?;
+                let is_surveyed = request.survey.sums.is_empty()
+                    || request.survey.step(&request.snapshot.for_one_pass()).map_err(|error| error.to_string())?;
+                if !is_surveyed || !request.locators.is_empty() {
+                    return Ok(Next::Step(Stage::Asked(request)));
+                }
+                let differing = std::mem::take(&mut request.survey.differing);
+                if !differing.is_empty() {
+                    return Ok(Next::Restatement(request, differing));
+                }
+                request.restate(Vec::new());
+                let Some(answer) = host.answer(request.snapshot, request.lanes, request.kept)? else {
+                    return Ok(Next::End(Some(Ending::Afresh)));
+                };
+                answer
+            }
+        };
+        *step = answer.step()?;
+        Ok(if step.is_last { Next::End(None) } else { Next::Step(Stage::Answering(answer)) })
+    }
+}

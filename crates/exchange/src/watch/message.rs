@@ -1,0 +1,155 @@
+//! What a tablet and a peer say about a work list. A link carries one request at a time, so none has a number.
+
+use crate::{Kept, Problem};
+use bytes::Bytes;
+use twinlaw_history::cbor::{Codec, Malformed, Reader, Writer};
+use twinlaw_history::{Position, cbor_enum, cbor_struct, compact, limits};
+
+/// The most lanes in one page of a statement, and the most bytes before compression.
+pub(crate) const PAGE_LANES_MAX: usize = 4_096;
+const PAGE_BYTES_MAX: usize = crate::MESSAGE_BYTES_MAX;
+
+/// From the tablet.
+#[derive(Debug, Clone)]
+pub(crate) enum Question {
+    /// The next lanes of the statement for a coming `Ask` or `Restated`.
+    State(Page),
+    Ask(Ask),
+    /// The statement has given locators for the lanes that [differ](Response::Differ).
+    Restated,
+    /// All before the oldest unanswered [`Response::Pause`] has come, and there is room for more.
+    More,
+    /// Asks for an early [`Response::End`].
+    Cancel,
+}
+cbor_enum!(Question, "a question about lanes" { 0 => State(page), 1 => Ask(ask), 2 => Restated, 3 => More, 4 => Cancel });
+
+/// From the node that serves it.
+#[derive(Debug, Clone)]
+pub(crate) enum Response {
+    /// For each group whose [sum](Ask::sums) differs, its number and the sender's fingerprints of its lanes.
+    Differ(Vec<(u32, Bytes)>),
+    /// The next bytes of a chunk. The flag marks its last.
+    Piece(Bytes, bool),
+    Pause,
+    End(Ending),
+    /// A lane of the receiver's work list has moved.
+    Changed,
+}
+cbor_enum!(Response, "a response about lanes" {
+    0 => Differ(groups), 1 => Piece(bytes, last), 2 => Pause, 3 => End(ending), 4 => Changed,
+});
+
+/// Asks for what is missing from a work list. The statement before it is the whole list, or its changes since `since`.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Ask {
+    pub since: Option<Token>,
+    /// The position in the tablet's saved token, which it will show again after a restart.
+    pub saved: Option<u64>,
+    /// How far answers came that broke off, the newest last.
+    pub kept: Vec<Kept>,
+    /// For the lanes that are [`Change::Summed`], the salt of their fingerprints and each group's sum of those.
+    pub salt: u64,
+    pub sums: Vec<u64>,
+}
+cbor_struct!(Ask { since, saved, kept, salt, sums });
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) enum Ending {
+    Level(Token),
+    /// The token is unknown: state the whole list.
+    Forgotten,
+    /// What the tablet has kept is from another log than this one: drop it, and ask again.
+    Afresh,
+    Failed(Problem),
+}
+cbor_enum!(Ending, "an ending of lanes" { 0 => Level(token), 1 => Forgotten, 2 => Afresh, 3 => Failed(problem) });
+
+/// "I hold all that you had for my list, up to this place in your log." `watch` is random and lives only in the
+/// serving node's memory, so a restarted or restored node never honours an old token. It changes with the list,
+/// so a restored tablet's token never stands for a list that the tablet does not have.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Token {
+    pub watch: u64,
+    pub position: u64,
+}
+cbor_struct!(Token { watch, position });
+
+/// One lane in a tablet's statement, with a locator of what the tablet holds there.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Stated {
+    pub part: String,
+    pub change: Change,
+    pub held: Vec<Position>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Change {
+    Added,
+    /// Added, with no locator. What the tablet holds there is in [`Ask::sums`].
+    Summed,
+    /// Already on the list, but the tablet has entries there that did not come from this peer.
+    Moved,
+    Dropped,
+    /// Wanted this once, for a suffix that the tablet carries.
+    Once,
+}
+cbor_enum!(Change, "a kind of change" { 0 => Added, 1 => Moved, 2 => Dropped, 3 => Once, 4 => Summed });
+
+/// Some lanes of a statement. It travels compressed, with each name as what it adds to the start of the one before.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Page(pub Vec<Stated>);
+
+impl Codec for Page {
+    fn encode(&self, w: &mut Writer<'_>) {
+        let (mut raw, mut last) = (Vec::new(), &[][..]);
+        for Stated { part, change, held } in &self.0 {
+            let name = part.as_bytes();
+            let shared = std::mem::replace(&mut last, name).iter().zip(name).take_while(|(a, b)| a == b).count();
+            Writer::new(&mut raw).uint(shared as u64).bytes(&name[shared..]).put(change).put(held);
+        }
+        compact::squeeze(&raw, w.array(2));
+    }
+
+    fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
+        r.array_of(2)?;
+        let raw = compact::expand(r, PAGE_BYTES_MAX).map_err(|_| r.expected("a compressed page of lanes"))?;
+        let (mut r, mut lanes, mut name) = (Reader::new(&raw), Vec::new(), Vec::new());
+        while !r.is_done() {
+            name.truncate(u32::decode(&mut r)? as usize);
+            name.extend_from_slice(r.bytes()?);
+            if name.len() > limits::PART_BYTES || lanes.len() == PAGE_LANES_MAX {
+                return Err(r.expected("a shorter name, or fewer lanes"));
+            }
+            let part = String::from_utf8(name.clone()).map_err(|_| r.expected("UTF-8"))?;
+            let (change, mut held) = (Codec::decode(&mut r)?, Vec::decode(&mut r)?);
+            held.shrink_to_fit();
+            lanes.push(Stated { part, change, held });
+        }
+        Ok(Page(lanes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn page(parts: impl IntoIterator<Item = String>) -> Page {
+        Page(parts.into_iter().map(|part| Stated { part, change: Change::Summed, held: Vec::new() }).collect())
+    }
+
+    #[test]
+    fn a_page_reads_back_though_names_part_inside_a_character() {
+        let mut stated = page(["", "é", "è", "èa", "b"].map(str::to_owned));
+        stated.0[1].held.push(Position { height: twinlaw_history::Height(3), id: Default::default() });
+        assert_eq!(Page::from_cbor(&stated.to_cbor()), Ok(stated));
+    }
+
+    #[test]
+    fn serial_numbers_take_under_a_byte_each_and_a_page_has_limits() {
+        let serials = |count| page((0..count).map(|serial| format!("PN-48200/SN-{serial:07}")));
+        assert!(serials(PAGE_LANES_MAX).to_cbor().len() < PAGE_LANES_MAX);
+        assert!(Page::from_cbor(&serials(PAGE_LANES_MAX + 1).to_cbor()).is_err());
+        assert!(Page::from_cbor(&page(["x".repeat(limits::PART_BYTES + 1)]).to_cbor()).is_err());
+    }
+}

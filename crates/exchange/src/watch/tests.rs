@@ -1,0 +1,46 @@
+use super::*;
+use std::sync::Arc;
+use twinlaw_store::{MemoryDisk, Options, Store};
+
+pub(super) fn empty_snapshot() -> Snapshot {
+    Store::open(Arc::new(MemoryDisk::new(1)), Options::plant(Default::default(), 1)).unwrap().snapshot()
+}
+
+fn page(change: Change, parts: &[&str]) -> Question {
+    Question::State(Page(
+        parts.iter().map(|part| Stated { part: (*part).to_owned(), change, held: Vec::new() }).collect(),
+    ))
+}
+
+/// How the request ended, if it did so with no job.
+fn ask(watches: &mut Watches, link: u64, questions: &[Question]) -> Result<Option<Ending>, &'static str> {
+    let asker =
+        Asker { link: LinkId(link), owner: Owner::default(), listens: false, view: &empty_snapshot(), now_ms: 0 };
+    questions.iter().try_for_each(|question| watches.on_question(&asker, question.clone()))?;
+    Ok(watches.take_actions().into_iter().find_map(|action| match action {
+        Action::Send(_, Response::End(ending)) => Some(ending),
+        _ => None,
+    }))
+}
+
+#[test]
+fn a_token_is_good_only_for_its_list_and_this_start() {
+    let (mut watches, since) = (Watches::new(1), |token| Question::Ask(Ask { since: Some(token), ..Ask::default() }));
+    let Ok(Some(Ending::Level(token))) = ask(&mut watches, 0, &[Question::Ask(Ask::default())]) else { panic!() };
+    assert_eq!(ask(&mut watches, 0, &[since(token)]), Ok(Some(Ending::Level(token))));
+    assert_eq!(ask(&mut Watches::new(2), 0, &[since(token)]), Ok(Some(Ending::Forgotten)));
+    assert_eq!(ask(&mut watches, 0, &[page(Change::Added, &["A"]), since(token)]), Ok(None));
+    assert_eq!(ask(&mut watches, 2, &[since(token)]), Ok(Some(Ending::Forgotten)));
+}
+
+#[test]
+fn requests_out_of_turn_or_past_a_limit_are_refused() {
+    let (mut watches, whole) = (Watches::new(1), [page(Change::Added, &["A"]), Question::Ask(Ask::default())]);
+    assert!(ask(&mut watches, 0, &[Question::Restated]).is_err());
+    assert!(ask(&mut watches, 0, &[page(Change::Summed, &["A"]), Question::Ask(Ask::default())]).is_err());
+    (0..PER_TABLET_MAX as u64).for_each(|link| assert_eq!(ask(&mut watches, link, &whole), Ok(None)));
+    assert!(ask(&mut watches, 0, &whole).is_err());
+    assert!(matches!(ask(&mut watches, 9, &whole), Ok(Some(Ending::Failed(_)))));
+    watches.forget_link(LinkId(0));
+    assert_eq!(ask(&mut watches, 9, &whole), Ok(None));
+}

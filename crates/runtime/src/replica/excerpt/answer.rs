@@ -1,0 +1,230 @@
+//! Making the answer to a work list, in steps of a few milliseconds.
+//!
+//! Lanes go in the order of their names. Short ones are read and sent in batches, and a busy one in
+//! [blocks](super::blocks). The last chunk of each says how far the answer has come, so that it can go on from there.
+
+use super::blocks::{BUSY_RUNS, BusyLane, Progress};
+use super::chunk::{Body, CHUNK_RUNS, Sender};
+use super::loading::Loading;
+use super::wanted::Wanted;
+use crate::{LaneRequest, Replica, Result};
+use foldhash::HashMap;
+use std::collections::{BTreeSet, VecDeque};
+use twinlaw_exchange::{Kept, Step};
+use twinlaw_history::compact::Proven;
+use twinlaw_store::{Cursor, LogPosition, RunPlace, Snapshot};
+
+/// The work of one step, in the units of [`Loading::read`].
+const STEP_UNITS: usize = 512;
+const FEW_LANES: usize = 32;
+/// A batch ends at either of these, which make about one step.
+const BATCH_RUNS: usize = 512;
+const BATCH_ENTRIES: usize = 16 << 10;
+/// But where many writers have each touched many of its lanes, it goes on until it has this many runs from each of their
+/// packs. Otherwise every run would cost the plant a frame to decode, and the tablet a signature to check.
+const RUNS_A_PACK: usize = 64;
+const CROWDED_RUNS_MAX: usize = 64 << 10;
+const CROWDED_ENTRIES_MAX: usize = 256 << 10;
+/// A batch that turns out to be larger than this is begun again with half its lanes.
+const BATCH_BYTES_MAX: usize = 48 << 20;
+
+enum Work {
+    Loading(Loading),
+    /// A batch's runs, of which the first `sent` have gone, and its last part.
+    Encoding {
+        runs: Vec<Proven>,
+        sent: usize,
+        part: String,
+    },
+    Busy(BusyLane),
+}
+
+pub struct LaneAnswer {
+    snapshot: Snapshot,
+    requests: VecDeque<LaneRequest>,
+    /// Lanes that come before those, and that have been looked up.
+    found: VecDeque<Wanted>,
+    /// How far earlier answers came, the newest last, each with the place in the log at which it was cut.
+    kept: Vec<(Kept, LogPosition)>,
+    work: Option<Work>,
+    batch_lanes_max: usize,
+    sender: Sender,
+    /// A lane has been left out or put off, so no later chunk may say that all before it has come.
+    has_gap: bool,
+    /// It reads through caches of its own. A few lanes' news does not, since other tablets will ask for that too.
+    is_long: bool,
+}
+
+impl LaneAnswer {
+    /// `requests` ascend by part. None if what the tablet has `kept` came from another log than this one.
+    pub fn new(snapshot: Snapshot, requests: Vec<LaneRequest>, kept: Vec<Kept>) -> Result<Option<LaneAnswer>> {
+        let mut cuts = Vec::new();
+        for kept in kept {
+            match kept.cursor.parse::<Cursor>() {
+                Ok(cursor) if snapshot.continues(&cursor)? => cuts.push((kept, cursor.position())),
+                _ => return Ok(None),
+            }
+        }
+        let (found, work, sender, has_gap) = Default::default();
+        let is_long = requests.len() > FEW_LANES || requests.iter().any(|lane| lane.after == LogPosition::default());
+        let snapshot = if is_long { snapshot.for_one_pass() } else { snapshot };
+        let (requests, batch_lanes_max) = (requests.into(), usize::MAX);
+        Ok(Some(LaneAnswer { snapshot, requests, found, kept: cuts, work, batch_lanes_max, sender, has_gap, is_long }))
+    }
+
+    pub fn step(&mut self, replica: &Replica) -> Result<Step> {
+        let (mut step, mut units) = (Step::default(), STEP_UNITS);
+        while units > 0 && !step.is_last {
+            self.work = match self.work.take() {
+                None => self.begin(replica, &mut units)?,
+                Some(Work::Loading(loading)) => self.load(replica, loading, &mut units, &mut step)?,
+                Some(Work::Encoding { runs, sent, part }) => {
+                    let mut rest = &runs[sent..];
+                    let (body, taken) = (Body::take(&mut rest), runs.len() - sent - rest.len());
+                    let kept = self.progress(&part, None).filter(|_| rest.is_empty());
+                    self.sender.send(replica, &self.snapshot, &body, kept, &mut step.chunks)?;
+                    units = units.saturating_sub(taken / 4);
+                    (!rest.is_empty()).then(|| Work::Encoding { sent: sent + taken, runs, part })
+                }
+                Some(Work::Busy(lane)) => self.in_blocks(replica, lane, &mut units, &mut step)?,
+            };
+            step.is_last = self.work.is_none() && self.found.is_empty() && self.requests.is_empty();
+        }
+        step.is_midway = self.work.is_some();
+        // The next step may be long in coming, so this frees the caches.
+        if self.is_long && !step.is_midway {
+            self.snapshot = self.snapshot.for_one_pass();
+        }
+        Ok(step)
+    }
+
+    fn progress(&self, part: &str, last: Option<RunPlace>) -> Option<Kept> {
+        let last = last.map(|place| (place.position.0, place.item));
+        (!self.has_gap).then(|| Kept { cursor: self.snapshot.cursor().to_string(), part: part.to_owned(), last })
+    }
+
+    /// The newest of the earlier answers that came as far as this lane.
+    fn kept_of(&self, part: &str) -> Option<&(Kept, LogPosition)> {
+        self.kept.iter().rfind(|(kept, _)| kept.part.as_str() >= part)
+    }
+
+    fn next_lane(&mut self, replica: &Replica) -> Result<Option<Wanted>> {
+        let Some(mut request) = self.requests.pop_front_if(|_| self.found.is_empty()) else {
+            return Ok(self.found.pop_front());
+        };
+        let mut last = None;
+        if let Some((kept, cut)) = self.kept_of(&request.part) {
+            last = kept.last.filter(|_| kept.part == request.part);
+            request.after = request.after.max(last.map_or(*cut, |(position, _)| LogPosition(position)));
+        }
+        let mut wanted = Wanted::find(replica, &self.snapshot, request)?;
+        wanted.places.retain(|place| Some((place.position.0, place.item)) > last);
+        Ok(Some(wanted))
+    }
+
+    /// Whether a long lane shares most of its packs with the one before or after it, and so is better read with that.
+    fn is_crowded(&mut self, replica: &Replica, lane: &Wanted, batch: &[Wanted]) -> Result<bool> {
+        if batch.is_empty() && self.found.is_empty() {
+            let next = self.next_lane(replica)?;
+            self.found.extend(next);
+        }
+        let Some(other) = batch.last().or(self.found.front()) else { return Ok(false) };
+        let is_shared = |place: &&RunPlace| lane.places.binary_search_by_key(&place.position, |it| it.position).is_ok();
+        let fits = lane.places.len() <= CROWDED_RUNS_MAX / 8;
+        Ok(fits && other.places.iter().filter(is_shared).count() > lane.places.len() / 2)
+    }
+
+    fn begin(&mut self, replica: &Replica, units: &mut usize) -> Result<Option<Work>> {
+        let (mut batch, mut runs, mut entries, mut shared_packs) = (Vec::new(), 0, 0, 0);
+        // By pack, the first lane that it touches, or none once it has touched another.
+        let mut packs = HashMap::<LogPosition, Option<usize>>::default();
+        loop {
+            let has_room = (runs < BATCH_RUNS && entries < BATCH_ENTRIES)
+                || (runs < CROWDED_RUNS_MAX.min(RUNS_A_PACK * shared_packs) && entries < CROWDED_ENTRIES_MAX)
+                || (batch.len() == 1 && entries < BATCH_ENTRIES);
+            let may_go_on = has_room && batch.len() < self.batch_lanes_max && (*units > 0 || shared_packs > 0);
+            let Some(lane) = may_go_on.then(|| self.next_lane(replica)).transpose()?.flatten() else { break };
+            if lane.places.is_empty() {
+                *units = units.saturating_sub(1);
+                continue;
+            }
+            if lane.places.len() >= BUSY_RUNS && !self.is_crowded(replica, &lane, &batch)? {
+                if batch.is_empty() {
+                    let may_repeat = lane.request.after == LogPosition::default();
+                    return Ok(Some(Work::Busy(BusyLane::new(&self.snapshot, lane, may_repeat)?)));
+                }
+                self.found.push_front(lane);
+                break;
+            }
+            for place in &lane.places {
+                let first = packs.entry(place.position).or_insert(Some(batch.len()));
+                shared_packs += usize::from(first.take_if(|first| *first != batch.len()).is_some());
+                entries += place.entries as usize;
+            }
+            runs += lane.places.len();
+            batch.push(lane);
+        }
+        Ok((!batch.is_empty()).then(|| Work::Loading(Loading::new(batch))))
+    }
+
+    fn load(
+        &mut self,
+        replica: &Replica,
+        mut loading: Loading,
+        units: &mut usize,
+        step: &mut Step,
+    ) -> Result<Option<Work>> {
+        let is_read = loading.read(&self.snapshot, units)?;
+        if loading.size_bytes() > BATCH_BYTES_MAX && loading.lanes() > 1 {
+            self.batch_lanes_max = loading.lanes() / 2;
+            loading.abandon().into_iter().rev().for_each(|lane| self.found.push_front(lane));
+            return Ok(None);
+        }
+        if !is_read {
+            return Ok(Some(Work::Loading(loading)));
+        }
+        if loading.size_bytes() < BATCH_BYTES_MAX / 2 {
+            self.batch_lanes_max = self.batch_lanes_max.saturating_mul(2);
+        }
+        let (mut runs, mut part) = (Vec::new(), String::new());
+        for (wanted, loaded) in loading.finish(&self.snapshot, &BTreeSet::new())? {
+            self.has_gap |= loaded.is_none();
+            match (loaded, wanted.whole_lane()) {
+                (Some(loaded), _) => runs.extend(loaded),
+                (None, Some(whole)) => self.found.push_back(Wanted::find(replica, &self.snapshot, whole)?),
+                (None, None) => step.unproven.push(wanted.request.part.clone()),
+            }
+            part = wanted.request.part;
+        }
+        // In log order, the runs under one seal share a chunk. A tablet reads a lane faster if it lies together.
+        if runs.len() > CHUNK_RUNS {
+            runs.sort_by_cached_key(|(place, _)| *place);
+        }
+        let runs: Vec<_> = runs.into_iter().map(|(_, proven)| proven).collect();
+        // What is ready to be encoded does not wait for the next step.
+        *units = (*units).max(1);
+        Ok((!runs.is_empty()).then_some(Work::Encoding { runs, sent: 0, part }))
+    }
+
+    fn in_blocks(
+        &mut self,
+        replica: &Replica,
+        mut lane: BusyLane,
+        units: &mut usize,
+        step: &mut Step,
+    ) -> Result<Option<Work>> {
+        let blocks = match lane.advance(replica, &self.snapshot, units)? {
+            Progress::Unfinished => return Ok(Some(Work::Busy(lane))),
+            Progress::Unproven => return Ok(Some(Work::Loading(Loading::new(vec![lane.wanted])))),
+            Progress::Done(blocks) => blocks,
+        };
+        for (block, last) in blocks {
+            for (index, body) in block.bodies.iter().enumerate() {
+                let kept =
+                    self.progress(&lane.wanted.request.part, Some(last)).filter(|_| index + 1 == block.bodies.len());
+                self.sender.send(replica, &self.snapshot, body, kept, &mut step.chunks)?;
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,41 @@
+//! Which runs of a lane a peer may lack, as far as that is known before they are read.
+
+use crate::{LaneRequest, Replica, Result};
+use twinlaw_store::{LogPosition, RunPlace, Snapshot};
+
+/// A lane with this many wanted runs is worth some trouble to send less of it.
+const LONG_RUNS: usize = 512;
+
+pub(super) struct Wanted {
+    pub request: LaneRequest,
+    /// They ascend.
+    pub places: Vec<RunPlace>,
+}
+
+impl Wanted {
+    /// It asks the index. Only a long lane of which the peer may have much is loaded for this.
+    pub fn find(replica: &Replica, snapshot: &Snapshot, request: LaneRequest) -> Result<Wanted> {
+        let LaneRequest { part, after, theirs } = &request;
+        let mut places = match *after == LogPosition::default() && !theirs.is_empty() {
+            true => snapshot.lane_beyond(part, theirs)?,
+            false => snapshot.lane(part, *after)?,
+        };
+        let top = theirs.iter().map(|held| held.height).max();
+        let may_be_held = places.iter().filter(|place| Some(place.last_height) <= top).count();
+        if places.len() >= LONG_RUNS && may_be_held > places.len() / 4 {
+            places = replica.with_lane(part, snapshot, |lane| {
+                // The cached lane may be further than the snapshot.
+                let beyond = lane.all.lane().beyond(theirs).into_iter().map(|index| lane.places[index]);
+                Ok(beyond.filter(|place| (*after..snapshot.position()).contains(&place.position)).collect())
+            })?;
+        }
+        Ok(Wanted { request, places })
+    }
+
+    /// What to try next if these runs cannot be proven. Runs that lie in the log twice can put a lane's news out of
+    /// causal order, and then they vouch for too few.
+    pub fn whole_lane(&self) -> Option<LaneRequest> {
+        let after = LogPosition::default();
+        (self.request.after != after).then(|| LaneRequest { after, ..self.request.clone() })
+    }
+}

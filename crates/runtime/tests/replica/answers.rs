@@ -1,0 +1,206 @@
+//! Answers to work lists, from the plant's steps to the tablet's commit.
+
+use crate::site::*;
+use bytes::Bytes;
+use serde_json::json;
+use std::sync::Arc;
+use twinlaw_history::{Decree, Item, Pack, seal_suffix};
+use twinlaw_runtime::*;
+use twinlaw_store::{Disk, Snapshot, Source, Verified};
+
+fn items(site: &Site, suffix: &Verified) -> Vec<Item> {
+    suffix
+        .spool()
+        .packs()
+        .flat_map(|pack| Pack::parse(pack.unwrap(), site.root.fleet()).unwrap().items().unwrap())
+        .collect()
+}
+
+fn size_bytes(chunks: &[Bytes]) -> usize {
+    chunks.iter().map(Bytes::len).sum()
+}
+
+/// Has a plant take this many holds on a part, ten to a tick.
+fn holds(site: &Site, plant: &Replica, part: &str, count: usize) {
+    for _ in 0..count / 10 {
+        tick(plant, (0..10).map(|_| site.order(&[hold(part, &format!("H{}", site.next()))])).collect());
+    }
+}
+
+#[test]
+fn a_long_lane_is_served_in_blocks_that_need_no_more_proofs() {
+    let site = Site::new();
+    let (plant, writer, early, late) = (site.plant(), site.tablet(), site.tablet(), site.tablet());
+    let mut snapshots = Vec::new();
+    for round in 0..24 {
+        holds(&site, &plant, "A", 50);
+        fetch(&writer, &plant, &["A"]);
+        record(&writer, &[count("A")]);
+        send(&writer, &plant);
+        if round < 2 {
+            fetch([&early, &late][round], &plant, &["A"]);
+        }
+        holds(&site, &plant, "A", 50);
+        snapshots.push(plant.store().snapshot());
+    }
+    let whole = [LaneRequest { part: "A".into(), ..LaneRequest::default() }];
+    let serve = |from: &Replica, snapshot: &Snapshot| {
+        let (chunks, reader) = (answer(from, snapshot, &whole, &[]).unwrap(), site.tablet());
+        let suffix = take_in(&reader, from, &chunks).unwrap();
+        let proofs =
+            items(&site, &suffix).iter().filter(|item| matches!(item, Item::Foreign { proof: Some(_), .. })).count();
+        admit(&reader, suffix.clone());
+        assert_eq!(reader.entries(), suffix.entries());
+        (chunks.len(), proofs, suffix.entries())
+    };
+    // Four blocks and the rest. Only the last run of each writer has a proof.
+    for _ in 0..2 {
+        assert_eq!(serve(&plant, &snapshots[23]), (5, 2, 4824));
+    }
+    assert_eq!(serve(&plant, &snapshots[11]), (2, 2, 2412), "blocks are kept that reach past the snapshot");
+    assert_eq!(fetch(&late, &plant, &["A"]), 4824 - 302);
+    assert_eq!(fetch(&early, &plant, &["A"]), 4824, "a block that is nearly all wanted comes whole");
+    assert_eq!((early.entries(), read(&early, "A")), (4824, read(&plant, "A")));
+    assert_sound(&early);
+    let relayed = site.tablet();
+    assert_eq!((fetch(&relayed, &late, &["A"]), read(&relayed, "A")), (4824, read(&plant, "A")));
+
+    let twice = site.tablet();
+    let sent = [14, 23]
+        .map(|round| take_in(&twice, &plant, &answer(&plant, &snapshots[round], &whole, &[]).unwrap()).unwrap());
+    twice.admit(&sent).unwrap();
+    let logged = twice.store().snapshot().lane("A", Default::default()).unwrap().len();
+    assert!(logged > plant.store().snapshot().lane("A", Default::default()).unwrap().len());
+    assert_eq!(serve(&twice, &twice.store().snapshot()).2, 4824, "a run that is in the log twice is served once");
+    assert_eq!(twice.excerpt(&twice.store().snapshot(), &whole).unwrap().entries, 4824);
+
+    let decree = Item::Decree(Decree::Revoke { writer: writer.identity().id(), last: None });
+    let packs = seal_suffix(&site.root, None, [decree], false).unwrap();
+    admit(&plant, Arc::new(plant.store().verify_packs(&packs, Source::Peer).unwrap()));
+    assert_eq!(serve(&plant, &plant.store().snapshot()), (5, 25, 4824), "a revoked writer's runs all get theirs");
+}
+
+#[test]
+fn ids_that_follow_from_earlier_runs_do_not_travel() {
+    let site = Site::new();
+    let (plant, reader) = (site.plant(), site.tablet());
+    for round in 0..200 {
+        site.accept(&plant, &[hold("A", &format!("H{round}"))]);
+        site.accept(&plant, &[lift("A", &format!("H{round}"))]);
+    }
+    let (snapshot, wanted) = (plant.store().snapshot(), requests(&reader, &["A"]));
+    let chunks = answer(&plant, &snapshot, &wanted, &[]).unwrap();
+    // Each order names its parent, and each lift its hold. Either id would take 32 bytes.
+    assert!(size_bytes(&chunks) < 400 * 16, "{} bytes", size_bytes(&chunks));
+    let as_packs = verified(&reader, plant.excerpt(&snapshot, &wanted).unwrap().spool);
+    let [got, expected] = [take_in(&reader, &plant, &chunks).unwrap(), as_packs].map(|suffix| items(&site, &suffix));
+    assert_eq!(format!("{got:?}"), format!("{expected:?}"));
+}
+
+#[test]
+fn short_lanes_from_many_writers_share_their_seals_and_paths() {
+    let site = Site::new();
+    let (plant, reader) = (site.plant(), site.tablet());
+    let names: Vec<_> = (0..150).map(|index| format!("P{index:03}")).collect();
+    for _ in 0..40 {
+        let writer = site.tablet();
+        record(&writer, &names.iter().map(|part| measure(part, "1.5")).collect::<Vec<_>>());
+        send(&writer, &plant);
+    }
+    let parts: Vec<_> = names.iter().map(String::as_str).collect();
+    let chunks = answer(&plant, &plant.store().snapshot(), &requests(&reader, &parts), &[]).unwrap();
+    // A proof by itself has a signature and eight hashes.
+    assert!(size_bytes(&chunks) < 6_000 * 48, "{} bytes", size_bytes(&chunks));
+    admit(&reader, take_in(&reader, &plant, &chunks).unwrap());
+    assert_eq!((reader.entries(), read(&reader, "P149")), (6_000, read(&plant, "P149")));
+    assert_sound(&reader);
+}
+
+#[test]
+fn a_changed_chunk_is_refused_or_brings_only_true_runs() {
+    let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
+    let (plant, writer) = (site.plant(), site.tablet());
+    site.accept(&plant, &[revise("A"), hold("B", "H")]);
+    site.accept(&plant, &[lift("B", "H")]);
+    fetch(&writer, &plant, &["A", "B"]);
+    record(&writer, &[measure("A", "1.5"), count("A"), measure("A", "-7"), measure("B", "1.25")]);
+    send(&writer, &plant);
+    let (reader, mut refused) = (site.tablet(), 0);
+    let good = answer(&plant, &plant.store().snapshot(), &requests(&reader, &["A", "B"]), &[]).unwrap();
+    let runs = |suffix: Arc<Verified>| {
+        Vec::from_iter(items(&site, &suffix).iter().filter_map(Item::run).map(|run| run.last()))
+    };
+    let true_runs = runs(take_in(&reader, &plant, &good).unwrap());
+    for at in 0..good[0].len() {
+        let mut chunk = good[0].to_vec();
+        chunk[at] ^= 1 << rng.u8(..8);
+        match take_in(&reader, &plant, &[chunk.into()]) {
+            Ok(suffix) => assert!(runs(suffix).iter().all(|run| true_runs.contains(run)), "byte {at}"),
+            Err(_) => refused += 1,
+        }
+    }
+    assert!(refused > good[0].len() * 3 / 4, "{refused} of {}", good[0].len());
+}
+
+/// A plant with a busy lane between many others, whose names it returns.
+fn plant_with_much(site: &Site) -> (Node, Vec<String>) {
+    let (plant, writer, mut rng) = (site.plant(), site.tablet(), fastrand::Rng::with_seed(2));
+    let mut note = |part: &String| json!({ "kind": "note", "part": part, "text": format!("{:x}", rng.u128(..)) });
+    let names: Vec<_> = (0..3_000).map(|index| format!("P{index:04}")).collect();
+    record(&writer, &names.iter().map(&mut note).collect::<Vec<_>>());
+    send(&writer, &plant);
+    holds(site, &plant, "P1500", 3_000);
+    (plant, names)
+}
+
+#[test]
+fn a_tablet_that_is_stopped_again_and_again_gets_each_run_once_and_shows_no_tick_in_part() {
+    let site = Site::new();
+    let ((mut plant, names), mut tablet) = (plant_with_much(&site), site.tablet());
+    let (parts, peer) = (Vec::from_iter(names.iter().map(String::as_str)), plant.identity().id());
+    let whole = answer(&plant, &plant.store().snapshot(), &requests(&tablet, &parts), &[]).unwrap();
+    let (mut lives, mut travelled_bytes) = (0, 0);
+    let suffix = loop {
+        let mut incoming = IncomingLanes::new(&tablet, peer, 7);
+        let chunks = answer(&plant, &plant.store().snapshot(), &requests(&tablet, &parts), incoming.kept()).unwrap();
+        incoming.take(&tablet, &chunks[..chunks.len().min(3)]).unwrap();
+        travelled_bytes += size_bytes(&chunks[..chunks.len().min(3)]);
+        if chunks.len() <= 3 {
+            break incoming.finish(&tablet).unwrap().unwrap();
+        }
+        // A killed process leaves what it wrote.
+        (tablet, plant, lives) = (site.copy(&tablet), site.restart(plant), lives + 1);
+        assert!(tablet.entries() == 0 && lives < whole.len());
+        site.accept(&plant, &[hold("P0000", "both"), hold("P1500", "both"), hold("P2999", "both")]);
+    };
+    assert!(lives >= 3 && travelled_bytes < size_bytes(&whole) * 11 / 10, "{lives} lives, {travelled_bytes} bytes");
+    assert_eq!(suffix.entries(), plant.entries());
+    admit(&tablet, Arc::new(suffix));
+    ["P0000", "P1500", "P2999"].into_iter().for_each(|part| assert_eq!(read(&tablet, part), read(&plant, part)));
+    assert_sound(&tablet);
+}
+
+#[test]
+fn what_was_kept_counts_only_for_the_same_list_and_the_same_two_logs() {
+    let site = Site::new();
+    let ((plant, names), tablet) = (plant_with_much(&site), site.tablet());
+    let (parts, peer) = (Vec::from_iter(names.iter().map(String::as_str)), plant.identity().id());
+    let (old_plant, old_tablet) = (site.copy(&plant), site.copy(&tablet));
+    site.accept(&plant, &[hold("P0001", "H")]);
+    fetch(&tablet, &plant, &["P0001"]);
+    let chunks = answer(&plant, &plant.store().snapshot(), &requests(&tablet, &parts), &[]).unwrap();
+    IncomingLanes::new(&tablet, peer, 7).take(&tablet, &chunks[..3]).unwrap();
+    let kept = |tablet: &Node, digest| IncomingLanes::new(tablet, peer, digest).kept().to_vec();
+    assert_eq!((kept(&tablet, 7).len(), kept(&tablet, 8).len()), (1, 0));
+    assert!(answer(&old_plant, &old_plant.store().snapshot(), &[], &kept(&tablet, 7)).is_none());
+
+    let name = tablet.disk.list().unwrap().into_iter().find(|name| name.starts_with("incoming.")).unwrap();
+    let bytes = tablet.disk.snapshot().map(&name).unwrap();
+    old_tablet.disk.create(&name).unwrap().write_at(0, &bytes).unwrap();
+    assert_eq!(kept(&old_tablet, 7), [], "the answer left out a lane that this log lacks");
+    let far = kept(&tablet, 7);
+    tablet.disk.open(&name).unwrap().write_at(bytes.len() as u64 - 9, b"torn").unwrap();
+    assert!(kept(&tablet, 7)[0].part < far[0].part);
+    IncomingLanes::new(&tablet, peer, 7).forget(true);
+    assert!(!tablet.disk.list().unwrap().contains(&name));
+}

@@ -1,0 +1,53 @@
+//! Reading many runs and their proofs, one after another.
+
+use crate::index::{Keys, Topic};
+use crate::{LogPosition, Result, RunPlace, Snapshot};
+use std::sync::Arc;
+use twinlaw_history::{Frame, Position, Proof, Run};
+
+/// It keeps the last frame, so the runs and proofs of one tick take one read of the log.
+pub struct RunReader<'a> {
+    snapshot: &'a Snapshot,
+    last: Option<(LogPosition, Arc<Frame>)>,
+}
+
+impl RunReader<'_> {
+    fn frame(&mut self, &RunPlace { position, item, .. }: &RunPlace) -> Result<&Frame> {
+        let last = match self.last.take().filter(|(at, frame)| *at == position && frame.has(item)) {
+            Some(last) => last,
+            None => {
+                let frame = self.snapshot.packs().frame_with(position, item)?;
+                (position, frame.ok_or_else(|| self.snapshot.damaged(position))?)
+            }
+        };
+        Ok(&self.last.insert(last).1)
+    }
+
+    /// None if the run is about another part whose name has the same hash.
+    pub fn run(&mut self, part: &str, place: &RunPlace) -> Result<Option<Run>> {
+        let snapshot = self.snapshot;
+        Ok(Some(snapshot.run_in(self.frame(place)?, place)?).filter(|run| run.part() == part))
+    }
+
+    /// As [`Snapshot::proof`].
+    pub fn proof(&mut self, place: &RunPlace) -> Result<Option<Proof>> {
+        let fleet = self.snapshot.fleet();
+        match self.frame(place)?.proof_in_bare(place.item, fleet) {
+            None => self.snapshot.proof(place),
+            proof => Ok(proof),
+        }
+    }
+}
+
+impl Snapshot {
+    pub fn run_reader(&self) -> RunReader<'_> {
+        RunReader { snapshot: self, last: None }
+    }
+
+    /// The run that ends with an entry, from the index alone.
+    pub fn run_ending_with(&self, part: &str, entry: Position) -> Result<Option<RunPlace>> {
+        let (height, print) = (entry.height.0, self.keys().print(&entry.id.0));
+        let level = self.rows(Topic::Run, part.as_bytes(), height..=height, LogPosition(0))?;
+        Ok(level.iter().find(|row| Keys::same_id(row.print(), print)).map(RunPlace::of))
+    }
+}

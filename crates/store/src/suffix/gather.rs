@@ -1,0 +1,77 @@
+//! Making an unsealed suffix of runs that arrive loose, and verifying it on the way.
+//!
+//! It makes every check that [`Store::verify`] makes. The packs are made here from the checked items, so they need not be
+//! decompressed and hashed a second time.
+
+use super::verify::{Verifier, raw_bytes_limit};
+use super::{Spool, Verified};
+use crate::{Error, Missing, Result, Snapshot, Store};
+use std::sync::Arc;
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::entry::Plan;
+use twinlaw_history::*;
+
+/// The most that a tablet decompresses to read one run. Neighbouring lanes share seals and paths, which cost their
+/// bytes once a frame.
+pub const UNSEALED_FRAME_BYTES: usize = 64 << 10;
+
+/// An unsealed pack whose enrolments, plans and proofs are good. Any thread can make one.
+pub struct CheckedPack {
+    pack: Pack,
+    items: Vec<Item>,
+}
+
+impl CheckedPack {
+    /// `authors` are the enrolments of its runs' writers. They need not be checked yet, since a writer's id covers its
+    /// key and role, and [`Gathering::add`] wants a checked enrolment with that id.
+    pub fn new(held: &Snapshot, mut items: Vec<Item>, authors: &[Enrolment]) -> Result<CheckedPack> {
+        items.retain(|item| !matches!(item, Item::Enrolment(it) if held.enrolment(it.id()) == Some(it)));
+        let authors: foldhash::HashMap<_, _> = authors.iter().map(|author| (author.id(), author)).collect();
+        let (mut grants, mut proofs, mut builder) =
+            (CheckedGrants::default(), ProofChecker::default(), PackBuilder::default());
+        for item in &items {
+            let checked = item.check_sealer(None).and(match item {
+                Item::Enrolment(enrolment) => enrolment.check_among(held.fleet(), &mut grants),
+                Item::Plan(bytes) => Plan::from_cbor(bytes).map(drop).map_err(Invalid::from),
+                Item::Foreign { run, proof } => {
+                    let author = held.enrolment(run.writer()).or(authors.get(&run.writer()).copied());
+                    proofs.check(run, proof.as_deref(), author.ok_or(Error::Missing(Missing::Enrolment(run.writer())))?)
+                }
+                _ => Err(Invalid::Misplaced("lanes come with enrolments and plans, and nothing else")),
+            });
+            checked.map_err(Refusal::from)?;
+            builder.push(item);
+        }
+        Ok(CheckedPack { pack: builder.unsealed_in_frames(held.fleet(), UNSEALED_FRAME_BYTES)?, items })
+    }
+}
+
+/// A suffix that grows by checked packs.
+pub struct Gathering {
+    verifier: Verifier,
+    spool: Spool,
+}
+
+impl Gathering {
+    pub fn new(store: &Store) -> Gathering {
+        Gathering { verifier: Verifier::new(store.snapshot()), spool: store.spool() }
+    }
+
+    /// `held` is the snapshot that the pack was checked against, or a later one. After an error, drop the gathering.
+    pub fn add(&mut self, held: &Snapshot, CheckedPack { pack, items }: CheckedPack) -> Result<()> {
+        if items.is_empty() {
+            return Ok(());
+        }
+        self.spool.append_pack(pack.bytes())?;
+        self.verifier.held = held.clone();
+        self.verifier.begin(&pack)?;
+        let what = "bytes before compression in a suffix of this size";
+        Error::check_limit(what, self.verifier.raw_bytes, raw_bytes_limit(self.spool.len()))?;
+        (0..).zip(items).try_for_each(|(index, item)| self.verifier.note(index, item))
+    }
+
+    /// Checks that each run with no proof is vouched for. None if it has no packs.
+    pub fn finish(self) -> Result<Option<Verified>> {
+        (!self.spool.is_empty()).then(|| self.verifier.finish(Arc::new(self.spool))).transpose()
+    }
+}
