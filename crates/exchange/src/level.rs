@@ -276,7 +276,7 @@ impl Exchange {
     }
 
     fn finish_opening(&mut self, id: LinkId) {
-        if self.awaits_causes(id) {
+        if self.awaits_causes(id) || self.awaits_second_copy(id) {
             return;
         }
         let (whole, fetching) = (self.is_whole(), self.photos.is_fetching_on(id));

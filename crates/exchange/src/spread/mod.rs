@@ -32,6 +32,8 @@ pub(crate) struct Spread {
     duties: BTreeMap<ChainTip, Vec<Member>>,
     /// The latest seals of each writer that this plant and another are known to hold.
     safe: BTreeMap<WriterId, Vec<Tip>>,
+    /// What each sync under way has handed over, and until when it waits for a second plant to have that.
+    uncopied: BTreeMap<LinkId, (Vec<ChainTip>, u64)>,
     swept_ms: u64,
 }
 
@@ -80,6 +82,9 @@ impl Exchange {
             return self.pass_on(suffix);
         }
         let (tip, parts) = ((seal.writer, seal.tip), suffix.parts().map(str::to_owned).collect());
+        if let Some(link) = origin.link.filter(|_| seal.role == Role::Tablet) {
+            self.await_second_copy(link, tip);
+        }
         if self.holders.is_spreading(tip) {
             self.holders.set_parts(tip, parts);
             self.start_route(tip, suffix);
@@ -115,6 +120,7 @@ impl Exchange {
         if now_ms >= self.spread.swept_ms + SWEEP_MS {
             self.spread.swept_ms = now_ms;
             self.holders.sweep(now_ms);
+            self.sweep_uncopied();
             self.spread.duties.retain(|(writer, _), _| self.pulls.is_coming(*writer));
         }
         for step in self.holders.take_steps(now_ms) {

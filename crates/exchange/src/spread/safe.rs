@@ -1,11 +1,13 @@
-//! Which of a tablet's seals two plants hold, so that it and its carriers may let go of them.
+//! Which of a tablet's seals two plants hold, so that its sync may end, and it and its carriers may let go of them.
 
-use crate::message::Message;
+use crate::message::{ChainTip, Message};
 use crate::offer::hand;
 use crate::{Exchange, LinkId};
 use twinlaw_history::{Role, Tip, WriterId};
 
 const SAFE_TIPS_MAX: usize = 4;
+/// The longest that a sync waits for a plant in reach to take its second copy.
+const SECOND_COPY_MS: u64 = 10_000;
 
 impl Exchange {
     pub(crate) fn note_safe(&mut self, link: LinkId, writer: WriterId, tip: Tip) {
@@ -15,7 +17,32 @@ impl Exchange {
             let safe = self.spread.safe.entry(writer).or_default();
             safe.insert(0, tip);
             safe.truncate(SAFE_TIPS_MAX);
+            let waiting = self.spread.uncopied.iter().filter(|(_, (tips, _))| tips.iter().any(|it| it.0 == writer));
+            waiting.for_each(|(id, _)| self.owed.stir(*id));
         }
+    }
+
+    /// The sync on this link has handed over `tip`, and should not end while one power loss could hold that up.
+    pub(super) fn await_second_copy(&mut self, id: LinkId, tip: ChainTip) {
+        if self.links.get(&id).is_some_and(|link| link.once) {
+            let (tips, until_ms) = self.spread.uncopied.entry(id).or_default();
+            tips.retain(|(writer, _)| *writer != tip.0);
+            tips.push(tip);
+            *until_ms = self.now.steady_ms + SECOND_COPY_MS;
+        }
+    }
+
+    pub(crate) fn awaits_second_copy(&self, id: LinkId) -> bool {
+        let Some((tips, until_ms)) = self.spread.uncopied.get(&id) else { return false };
+        let is_lone = |(writer, tip): &ChainTip| self.safe_through(*writer, *tip) != Some(*tip);
+        self.now.steady_ms < *until_ms
+            && self.sites.in_reach().any(|(_, it)| it.writer != self.me)
+            && tips.iter().any(is_lone)
+    }
+
+    pub(super) fn sweep_uncopied(&mut self) {
+        self.spread.uncopied.retain(|id, _| self.links.contains_key(id));
+        self.spread.uncopied.keys().for_each(|id| self.owed.stir(*id));
     }
 
     /// The latest seal up to `tip` that two plants are known to hold.

@@ -1,24 +1,40 @@
-//! How ticks and shifts get round a fleet that is large and wide enough for bundles and relays.
+//! How ticks and shifts get round a fleet with several sites. All times are virtual.
 
 use twinlaw_sim::{NodeId, World};
 
-/// Five plants at one site and three at another, and a tablet whose shift is too large to be pushed.
-fn fleet() -> (World, [NodeId; 8], NodeId) {
+/// One way, between any two sites.
+const FAR_MS: u64 = 100;
+
+/// Three sites of four plants.
+fn fleet() -> (World, [NodeId; 12]) {
     let mut world = World::new(1);
     let first = world.add_plant("plant-0", &[]);
     let plants = std::array::from_fn(|n| if n == 0 { first } else { world.add_plant(&format!("plant-{n}"), &[first]) });
-    for (a, b) in (0..8).flat_map(|a| (0..a).map(move |b| (a, b))) {
-        world.set_distance(plants[a], plants[b], if (a < 5) == (b < 5) { 1 } else { 50 });
+    for (a, b) in (0..12).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        world.set_distance(plants[a], plants[b], if a / 4 == b / 4 { 0 } else { FAR_MS });
     }
-    let tablet = world.add_tablet("tablet", &[]);
-    let mut rng = fastrand::Rng::with_seed(1);
+    world.timing.jitter_ms = 0;
+    world.run_for(30_000);
+    // Links that opened before the distances were set have been measured at another length.
+    plants.iter().for_each(|plant| world.restart(*plant));
+    world.run_for(30_000);
+    (world, plants)
+}
+
+/// A tablet with a shift on part A, of this many kilobytes.
+fn with_shift(world: &mut World, kilobytes: usize) -> NodeId {
+    let (tablet, mut rng) = (world.add_tablet("tablet", &[]), fastrand::Rng::with_seed(1));
     let note = |_| {
         let text: String = (0..1000).map(|_| rng.alphanumeric()).collect();
         format!("{{\"kind\":\"note\",\"part\":\"A\",\"text\":\"{text}\"}}\n")
     };
-    world.record(tablet, &(0..200).map(note).collect::<String>()).unwrap();
-    world.run_for(30_000);
-    (world, plants, tablet)
+    world.record(tablet, &(0..kilobytes).map(note).collect::<String>()).unwrap();
+    tablet
+}
+
+fn hold(part: &str) -> String {
+    let step = format!(r#"{{"kind":"hold","part":"{part}","ref":"H","text":"check"}}"#);
+    format!(r#"{{"key":"{part}","by":"quality","steps":[{step}]}}"#)
 }
 
 fn all_read(world: &World, plants: &[NodeId], part: &str) -> bool {
@@ -26,20 +42,49 @@ fn all_read(world: &World, plants: &[NodeId], part: &str) -> bool {
 }
 
 #[test]
-fn the_last_tick_of_a_burst_does_not_wait_for_another() {
-    let (mut world, plants, _) = fleet();
+fn the_last_tick_of_a_burst_reaches_every_plant_in_one_crossing() {
+    let (mut world, plants) = fleet();
     for part in ["A", "B", "C"] {
-        let step = format!(r#"{{"kind":"hold","part":"{part}","ref":"H","text":"check"}}"#);
-        world.order(plants[0], &format!(r#"{{"key":"{part}","by":"quality","steps":[{step}]}}"#)).unwrap();
+        world.order(plants[0], &hold(part)).unwrap();
     }
-    // In virtual time. A comparison would find it too, but takes over 250 ms.
-    assert!(world.run_until(200, |world| all_read(world, &plants, "C")));
+    assert!(world.run_until(2 * FAR_MS - 10, |world| all_read(world, &plants, "C")));
 }
 
 #[test]
-fn a_shift_goes_round_relays_that_are_paused() {
-    let (mut world, plants, tablet) = fleet();
-    plants[1..5].iter().for_each(|near| world.pause(*near, 60_000));
+fn a_shift_reaches_every_plant_in_one_crossing_and_is_sent_to_each_once() {
+    let (mut world, plants) = fleet();
+    let tablet = with_shift(&mut world, 200);
+    let (sent_bytes, held) = (world.bytes_sent(), world.replica(plants[0]).store().snapshot().position());
     world.sync(tablet, plants[0]).unwrap();
-    assert!(world.run_until(600, |world| all_read(world, &plants[5..], "A")));
+    assert!(world.run_until(2 * FAR_MS - 10, |world| all_read(world, &plants, "A")));
+    world.run_for(2_000);
+    let size_bytes = world.replica(plants[0]).store().snapshot().position().0 - held.0;
+    assert_eq!((world.bytes_sent() - sent_bytes) / size_bytes, 12);
+    assert!(plants.iter().all(|plant| world.status(*plant).unwrap().exchange.spreading == 0));
+}
+
+#[test]
+fn a_hold_and_a_shift_go_round_any_plant_that_is_paused() {
+    for paused in 1..8 {
+        let (mut world, plants) = fleet();
+        let tablet = with_shift(&mut world, 200);
+        let others = Vec::from_iter(plants.into_iter().filter(|plant| *plant != plants[paused]));
+        world.pause(plants[paused], 60_000);
+        world.begin_sync(tablet, plants[0]);
+        world.begin_order(plants[0], &hold("B"));
+        let has_both = |world: &World| all_read(world, &others, "A") && all_read(world, &others, "B");
+        assert!(world.run_until(2_500, has_both), "with plant {paused} paused");
+    }
+}
+
+#[test]
+fn a_sync_returns_only_once_a_second_plant_has_the_shift() {
+    for kilobytes in [1, 200] {
+        let (mut world, plants) = fleet();
+        let tablet = with_shift(&mut world, kilobytes);
+        plants[1..4].iter().for_each(|near| world.pause(*near, 60_000));
+        world.run_for(2_000);
+        world.sync(tablet, plants[0]).unwrap();
+        assert!(plants[4..].iter().any(|plant| world.read(*plant, "A").is_ok()), "{kilobytes} kB");
+    }
 }
