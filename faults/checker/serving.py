@@ -22,7 +22,7 @@ EXPECTED_CODES = {
     "photo": {"no-such-photo"},
     "parts": {"stale-cursor"} | BUSY,
     "changes": {"stale-cursor"} | BUSY,
-    "orders": {"key-reused", "too-few-copies", "basis-not-held", "deferred"} | BUSY,
+    "orders": {"key-reused", "too-few-copies", "out-of-touch", "basis-not-held", "deferred"} | BUSY,
     "sync": {"unreachable", "deferred", "refused"} | BUSY,
     "receive": REFUSALS | BUSY,
 }

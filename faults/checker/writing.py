@@ -127,8 +127,8 @@ def copies(evidence: Evidence, verdict: Verdict) -> None:
     alone = 0
     for call in record.calls("orders"):
         key, least = call.body["key"], call.body.get("min_copies", 1)
-        if call.code == "too-few-copies" and not verdict.holds(least > 1):
-            verdict.broken(f"{call} was refused for too few copies, and asked for none")
+        if call.code == "too-few-copies" and not verdict.holds(least > 1 or call.answered - call.sent >= 30):
+            verdict.broken(f"{call} was refused for too few copies, within 30 s, and asked for none")
         if call.ok:
             reach = in_reach(record, call.node, evidence.first_sent[key], call.answered)
             most = len(reach if len(asked[key]) == 1 else record.plants)

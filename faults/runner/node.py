@@ -100,6 +100,8 @@ class Node:
         unfinished = self._data / f"{self.name}.unfinished"
         unfinished.mkdir(mode=0o700, parents=True, exist_ok=True)
         for file in self._keys.iterdir():
+            if file.name == "first-start" and self.life > 0:
+                continue
             Path(shutil.copy(file, unfinished)).chmod(0o600)
             sync_path(unfinished / file.name)
         sync_path(unfinished)

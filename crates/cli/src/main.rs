@@ -10,7 +10,7 @@ mod progress;
 
 use clap::Parser;
 use commands::{
-    auditing, backup, enrolling, exchange, ordering, reading, recalls, recording, root, serve, status, tokens,
+    auditing, backup, enrolling, exchange, ordering, reading, recalls, recording, retiring, root, serve, status, tokens,
 };
 use std::process::ExitCode;
 
@@ -52,6 +52,7 @@ enum Command {
     Receive(exchange::Receive),
     Adopt(exchange::Adopt),
     Revoke(root::Revoke),
+    Retire(retiring::Retire),
     Schema(root::Schema),
     Token(tokens::Token),
     Backup(backup::Backup),
@@ -90,6 +91,7 @@ impl Command {
             Command::Receive(command) => command.run(),
             Command::Adopt(command) => command.run(),
             Command::Revoke(command) => command.run(),
+            Command::Retire(command) => command.run(),
             Command::Schema(command) => command.run(),
             Command::Token(command) => command.run(),
             Command::Backup(command) => command.run(),

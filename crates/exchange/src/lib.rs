@@ -17,6 +17,7 @@
 //! | `holders` | when every plant has a large suffix, so that ticks do not build on it too early |
 //! | `lone` | whether a tick's causes are on another plant |
 //! | `roster` | the plants that count |
+//! | `touch` | whether this plant has heard half of them lately, so that it may release parts |
 //! | `vouch` | whether a plant's disk still has what it kept for another |
 //! | `level` | the end of an exchange, and its outcome |
 //! | `tuning` | every timer |
@@ -47,6 +48,7 @@ mod source;
 mod spread;
 mod staging;
 mod status;
+mod touch;
 mod tuning;
 mod upload;
 mod vouch;
@@ -64,7 +66,7 @@ pub use seam::*;
 pub use source::{write_spool, write_suffix};
 pub use status::{PeerStatus, RefusalStatus, Status};
 pub use tuning::{Timer, Tuning};
-pub use vouch::{STANDING_NOTE, Standing};
+pub use vouch::{Provenance, STANDING_NOTE, Standing};
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -80,6 +82,7 @@ pub struct Config {
     pub peers: Vec<String>,
     /// Where other plants can reach this one.
     pub advertise: Option<String>,
+    pub provenance: Provenance,
     pub tuning: Tuning,
 }
 
@@ -128,6 +131,8 @@ pub struct Exchange {
     is_place_stale: bool,
     relay: relay::Relay,
     holders: holders::Holders,
+    /// None at a tablet.
+    touch: Option<Box<touch::Touch>>,
     vouching: vouch::Vouching,
     watches: watch::Watches,
     follower: follow::Follower,
@@ -176,6 +181,7 @@ impl Exchange {
             is_place_stale: false,
             relay: Default::default(),
             holders: Default::default(),
+            touch: None,
             vouching: vouch::Vouching::new(&*host),
             follower: Default::default(),
             photos: Default::default(),
@@ -188,6 +194,7 @@ impl Exchange {
         exchange.load_shelf();
         exchange.load_tokens();
         exchange.start_roster();
+        exchange.start_touch();
         exchange
     }
 
@@ -197,6 +204,7 @@ impl Exchange {
         if gap_ms > PAUSE_MS {
             self.links.values_mut().for_each(|link| link.pulse.on_pause(gap_ms, now.steady_ms));
         }
+        self.doubt_touch(now);
         self.now = now;
     }
 
@@ -229,6 +237,7 @@ impl Exchange {
             self.update_place();
         }
         self.advance_spread();
+        self.advance_touch();
         self.start_pulls();
         self.start_imports();
         self.start_uploads();
@@ -239,7 +248,8 @@ impl Exchange {
     pub fn wake_ms(&self) -> u64 {
         let idle = self.links.is_empty() && self.dialler.is_idle() && self.held.is_idle();
         let sweep_ms = self.swept_ms + if idle { PAUSE_MS } else { self.sweep_ms() };
-        [self.intake.wake_ms(), self.relay.wake_ms()].into_iter().flatten().fold(sweep_ms, u64::min)
+        let touch_ms = self.touch.as_ref().and_then(|touch| touch.wake_ms());
+        [self.intake.wake_ms(), self.relay.wake_ms(), touch_ms].into_iter().flatten().fold(sweep_ms, u64::min)
     }
 
     fn sweep_ms(&self) -> u64 {
@@ -293,6 +303,7 @@ impl Exchange {
         }
         for (index, commit) in commits.into_iter().enumerate() {
             self.mark_roster(&commit);
+            self.tell_touch(&commit);
             self.mark_watches(&commit);
             self.mark_followed(&commit);
             self.begin_spread(&commit);

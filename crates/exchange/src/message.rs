@@ -115,6 +115,9 @@ pub(crate) enum Message {
         tip: Tip,
         lacked: Vec<PhotoId>,
     },
+    /// Asks a plant which ticks it holds now.
+    Ask(crate::touch::Ask),
+    Echo(crate::touch::Echo),
 }
 cbor_enum!(Message, "a kind of message" {
     0 => Hello { version, hello },
@@ -147,6 +150,8 @@ cbor_enum!(Message, "a kind of message" {
     23 => Relayed { up, parcels, offers },
     24 => Route(route),
     25 => Place(place),
+    41 => Ask(ask),
+    42 => Echo(echo),
 });
 
 #[derive(Debug, Clone)]

@@ -83,6 +83,8 @@ tuning! {
     keepers_ask_ms: 100, 40..=300;
     /// A keeper that has not answered for this long, beyond its round trip, is passed over if there are others.
     keeper_late_ms: 250, 100..=1_000;
+    /// How often a plant asks others which ticks they hold, so that it stays in touch.
+    touch_round_ms: 1_500, 700..=1_600;
 
     // Ticks and orders.
 

@@ -18,6 +18,18 @@ const SAVE_RETRY_MS: u64 = 1_000;
 const OUTDATED_MS: u64 = 1_500;
 const TIPS_MAX: usize = 1_000;
 
+/// Where a plant's store came from. It matters until the plant is established.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Provenance {
+    /// It was made at the plant's first start, so it has forgotten nothing.
+    New = 0,
+    /// It may be an old copy, which knows only of the plants that there were then.
+    #[default]
+    Copied = 1,
+    /// It was made in place of one that was lost.
+    Lost = 2,
+}
+
 /// What one plant says of its disk to another.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Standing {
@@ -27,17 +39,22 @@ pub struct Standing {
     /// This disk has had all of the other's ticks, at a time when the other was ready. So it has each one that the
     /// plant ever said that it kept.
     pub vouches: bool,
+    pub provenance: Provenance,
 }
 
-/// One bit each, since every sync pays for the size of a hello.
+/// As few bits as it takes, since every sync pays for the size of a hello.
 impl Codec for Standing {
     fn encode(&self, w: &mut Writer<'_>) {
-        w.uint(u64::from(self.ready) | u64::from(self.established) << 1 | u64::from(self.vouches) << 2);
+        let flags = u64::from(self.ready) | u64::from(self.established) << 1 | u64::from(self.vouches) << 2;
+        w.uint(flags | (self.provenance as u64) << 3);
     }
 
     fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
         match r.uint()? {
-            bits @ 0..8 => Ok(Standing { ready: bits & 1 != 0, established: bits & 2 != 0, vouches: bits & 4 != 0 }),
+            bits @ 0..24 => {
+                let provenance = [Provenance::New, Provenance::Copied, Provenance::Lost][bits as usize >> 3];
+                Ok(Standing { ready: bits & 1 != 0, established: bits & 2 != 0, vouches: bits & 4 != 0, provenance })
+            }
             _ => Err(r.expected("a standing")),
         }
     }
@@ -96,7 +113,12 @@ impl Exchange {
         let established = self.is_established();
         let link = self.links.get_mut(&id).expect("the caller found the link");
         link.vouch.said_vouches = self.vouching.vouches_for(link.peer.name());
-        Standing { ready: self.host.is_ready(), established, vouches: link.vouch.said_vouches }
+        Standing {
+            ready: self.host.is_ready(),
+            established,
+            vouches: link.vouch.said_vouches,
+            provenance: self.config.provenance,
+        }
     }
 
     /// Two plants have greeted each other.

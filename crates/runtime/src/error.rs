@@ -63,6 +63,8 @@ codes! {
     Busy = 503 "busy",
     /// The fleet uses a schema that this build cannot read, so a failure may be hidden from it.
     ReleasesStopped = 503 "releases-stopped",
+    /// A release at a plant that has not heard from half of the fleet lately.
+    OutOfTouch = 503 "out-of-touch",
     TooFewCopies = 503 "too-few-copies",
     Stopping = 503 "stopping",
     /// A read, a write or an fsync failed.

@@ -90,6 +90,7 @@ class OrderAnswer(TypedDict):
     copies: int
     bases: dict[str, str]
     waited: bool
+    waited_for_touch: bool
 
 
 class Synced(TypedDict):
@@ -209,6 +210,7 @@ class Status(TypedDict):
     name: str
     role: Literal["plant", "tablet"]
     ready: bool
+    out_of_touch_with: list[str]
     entries: int
     history_hash: str
     unsent: int

@@ -8,6 +8,7 @@ pub mod ordering;
 pub mod reading;
 pub mod recalls;
 pub mod recording;
+pub mod retiring;
 pub mod root;
 pub mod serve;
 pub mod status;

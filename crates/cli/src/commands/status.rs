@@ -54,6 +54,7 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("not ready", text("waiting_for")),
         ("started alone", said_if("start_alone", "it did not wait for its keepers")),
         ("releases", said_if("releases_stopped", "stopped: this build cannot read the fleet's schema")),
+        ("releases wait to hear from", text("out_of_touch_with")),
         ("fleet", text("fleet")),
         ("writer", text("writer")),
         ("history", format!("{}, hash {}", entries(&status["entries"]), text("history_hash"))),

@@ -57,6 +57,7 @@ impl Exchange {
             self.introduce(id, hello.listen);
             self.join_mesh(id);
             self.begin_vouching(id);
+            self.begin_touch(id);
         }
         hello.offers.into_iter().for_each(|offer| self.on_offer(id, offer));
         if let Some(hash) = both_whole.filter(|_| listener) {

@@ -151,6 +151,7 @@ impl Exchange {
         self.mesh.retain(|other| *other != id);
         self.is_place_stale |= link.mesh;
         self.owed.forget_link(id);
+        self.touch.iter_mut().for_each(|touch| touch.on_link_down(id));
         self.pulls.forget_link(id);
         self.abandon_downloads(id);
         self.abandon_uploads(id);

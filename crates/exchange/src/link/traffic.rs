@@ -142,7 +142,11 @@ impl Exchange {
                 self.on_photos_copied(id, (writer, tip), lacked)
             }
             Message::AwaitsPhotos { writer, tip } => self.carrier.on_awaits_photos(id, (writer, tip)),
+            Message::Ask(ask) if link.mesh => self.touch.iter_mut().for_each(|touch| touch.on_ask(id, ask)),
+            Message::Echo(echo) if link.mesh => self.on_echo(id, echo),
             Message::Probe(_)
+            | Message::Ask(_)
+            | Message::Echo(_)
             | Message::Roster(_)
             | Message::CopyPhotos { .. }
             | Message::CopiedPhotos { .. }

@@ -38,6 +38,7 @@ pub(crate) struct Roster {
     revoked: BTreeSet<WriterId>,
     /// The other plants that count, with their names. A replacement has the name of the plant that it replaces.
     counted: BTreeMap<WriterId, String>,
+    has_changed: bool,
     untold: BTreeSet<WriterId>,
     tell_ms: u64,
     is_saved: bool,
@@ -52,6 +53,7 @@ impl Roster {
             members: BTreeMap::new(),
             revoked: BTreeSet::new(),
             counted: BTreeMap::new(),
+            has_changed: true,
             untold: BTreeSet::new(),
             tell_ms: 0,
             is_saved: true,
@@ -64,6 +66,11 @@ impl Roster {
 
     pub fn counted(&self) -> &BTreeMap<WriterId, String> {
         &self.counted
+    }
+
+    /// Whether the plants that count may have changed since the last call.
+    pub fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
     }
 
     pub fn name(&self, id: WriterId) -> Option<&str> {
@@ -109,7 +116,7 @@ impl Roster {
     }
 
     pub fn on_revoked(&mut self, id: WriterId) {
-        self.revoked.insert(id);
+        self.has_changed |= self.revoked.insert(id);
         self.counted.remove(&id);
     }
 
@@ -122,7 +129,7 @@ impl Roster {
         }
         self.members.insert(id, member);
         self.untold.insert(id);
-        self.is_saved = false;
+        (self.is_saved, self.has_changed) = (false, true);
     }
 
     /// The changes that the other plants should be told of now.

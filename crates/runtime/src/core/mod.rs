@@ -8,6 +8,8 @@ mod host;
 mod keepers;
 mod plant;
 mod queue;
+mod releases;
+mod retiring;
 mod revoked;
 mod start;
 mod status;
@@ -56,6 +58,7 @@ pub struct Core {
     exchange: Exchange,
     plant: plant::Plant,
     now: Now,
+    clock: releases::Clock,
     out: VecDeque<Output>,
     /// None while the store's upkeep is running.
     upkeep_due_ms: Option<u64>,
@@ -84,10 +87,12 @@ impl Core {
             peers: config.peers.clone(),
             advertise: config.advertise.clone(),
             tuning: config.tuning,
+            provenance: replica.provenance(),
         };
         let exchange = Exchange::new(Arc::new(host::Host(replica.clone())), peers, seed, now);
         let plant = plant::Plant::new(now);
-        Core { replica, config, exchange, plant, now, out: VecDeque::new(), upkeep_due_ms: Some(0) }
+        let clock = releases::Clock::Told(Arc::new(now.steady_ms.into()));
+        Core { replica, config, exchange, plant, now, clock, out: VecDeque::new(), upkeep_due_ms: Some(0) }
     }
 
     pub fn replica(&self) -> &Arc<Replica> {
@@ -102,7 +107,13 @@ impl Core {
     /// Call this before each batch of other calls.
     pub fn set_time(&mut self, now: Now) {
         self.now = now;
+        self.clock.tell(now.steady_ms);
         self.exchange.set_time(now);
+    }
+
+    /// Lets jobs read the real steady clock, which stood at 0 at `zero`.
+    pub fn set_clock(&mut self, zero: std::time::Instant) {
+        self.clock = releases::Clock::Since(zero);
     }
 
     /// Submits an order to a plant.
@@ -150,6 +161,7 @@ impl Core {
         self.exchange.advance();
         self.take_from_exchange();
         if self.replica.role() == Role::Plant {
+            self.answer_retirements();
             self.advance_start();
             self.adopt_orphans();
             self.advance_plant();

@@ -4,6 +4,8 @@ use super::Core;
 use super::blocked::Blocked;
 use super::keepers::{Declaration, Keepers};
 use super::queue::{ORDERS_MAX, QUEUED_BYTES_MAX, Queue, Submitted};
+use super::releases::Releases;
+use super::retiring::Retirements;
 use super::start::Start;
 use crate::{Answer, Code, Decision, Error, Result, TickInput, TickOutput, WaitingOrder, Warmed};
 use std::collections::{BTreeSet, VecDeque};
@@ -43,6 +45,8 @@ pub struct OrderAnswer {
     pub copies: u32,
     /// It had to wait for patches that were still spreading.
     pub waited: bool,
+    /// It is a release that had to wait until this plant had heard from enough others.
+    pub waited_for_touch: bool,
 }
 
 #[derive(Default)]
@@ -51,6 +55,8 @@ pub(super) struct Plant {
     pub start: Start,
     pub queue: Queue,
     blocked: Blocked,
+    pub releases: Releases,
+    pub retirements: Retirements,
     pub adoptions: VecDeque<super::adopt::Prepared>,
     ticking: bool,
     wake_ms: Option<u64>,
@@ -75,11 +81,14 @@ impl Plant {
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
-        [self.wake_ms, self.keepers.wake_ms(), self.queue.wake_ms()].into_iter().flatten().min()
+        [self.wake_ms, self.keepers.wake_ms(), self.queue.wake_ms(), self.releases.wake_ms()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn unanswered(&self) -> usize {
-        self.queue.len() + self.blocked.len() + self.keepers.uncopied()
+        self.queue.len() + self.blocked.len() + self.releases.len() + self.keepers.uncopied()
     }
 }
 
@@ -100,7 +109,8 @@ impl Given {
 
 impl Core {
     pub(super) fn check_room(&mut self, order: &WaitingOrder) -> Result<()> {
-        let size_bytes = self.plant.queue.size_bytes() + self.plant.blocked.size_bytes();
+        let size_bytes =
+            self.plant.queue.size_bytes() + self.plant.blocked.size_bytes() + self.plant.releases.size_bytes();
         if self.plant.unanswered() >= ORDERS_MAX || size_bytes > QUEUED_BYTES_MAX {
             return Err(Error::new(Code::Busy, "too many orders are waiting at this plant"));
         }
@@ -138,6 +148,7 @@ impl Core {
             return;
         }
         self.look_for_revoked_entries();
+        self.resume_releases();
         self.warm_queue();
         let plant = &mut self.plant;
         if plant.ticking {
@@ -182,6 +193,7 @@ impl Core {
             unsettled: given.unsettled.clone(),
             deferred: self.exchange.deferred_by_part(),
             warmed: given.warmed(),
+            out_of_touch: given.orders.iter().any(|it| it.order.releases()).then(|| self.out_of_touch_test()),
             joins,
             extras,
             releases_stopped: self.releases_stopped(),
@@ -244,6 +256,7 @@ impl Core {
                     }
                     submitted.answer(Err(error));
                 }
+                Answer::OutOfTouch => self.await_touch(submitted),
                 Answer::Later => later.push(submitted),
                 Answer::Waiting { deferred, .. }
                     if now_ms - submitted.since_ms

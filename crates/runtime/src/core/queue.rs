@@ -30,6 +30,8 @@ pub(super) struct Submitted {
     pub warmed: Option<Arc<Warmed>>,
     pub waited: bool,
     pub since_ms: u64,
+    /// When it was first found to be a release at a plant that is out of touch.
+    pub out_of_touch_ms: Option<u64>,
 }
 
 impl Submitted {
@@ -80,8 +82,12 @@ impl Queue {
     }
 
     pub fn submit(&mut self, order: WaitingOrder, reply: Option<Reply<OrderAnswer>>, now_ms: u64) {
-        self.count(&order);
-        self.cold.push_back(Submitted { order, reply, warmed: None, waited: false, since_ms: now_ms });
+        self.resubmit(Submitted { order, reply, warmed: None, waited: false, since_ms: now_ms, out_of_touch_ms: None });
+    }
+
+    pub fn resubmit(&mut self, submitted: Submitted) {
+        self.count(&submitted.order);
+        self.cold.push_back(submitted);
     }
 
     /// For an order that a tick did not decide. It goes first in the next.

@@ -8,13 +8,16 @@
 use super::Core;
 use super::keepers::{majority, quorum};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_exchange::{KnownPlant, Standing};
+use twinlaw_exchange::{Class, KnownPlant, Provenance, Standing};
 use twinlaw_history::{Enrolment, Role, WriterId};
 
 /// How long a plant that has heard from enough keepers still waits for the other plants that it knows: after the
 /// latest one that it met, and after its start.
 const GRACE_MS: u64 = 1_500;
 const GRACE_MS_MAX: u64 = 6_000;
+/// How long a plant that may be an old copy, and has met no established plant, waits for one to dial it. It is longer
+/// than any plant waits to dial again.
+const CALLERS_MS: u64 = 3_500;
 /// The most plants that a status names.
 const NAMED_MAX: usize = 10;
 /// Ends each reason to wait that only another plant can end.
@@ -35,7 +38,7 @@ impl Start {
     }
 }
 
-fn listed<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
+pub(super) fn listed<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
     let names: Vec<_> = names.into_iter().map(String::as_str).collect();
     match names.split_at_checked(NAMED_MAX) {
         Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
@@ -52,6 +55,7 @@ impl Core {
             let heard = self.plant.start.heard.entry(plant.enrolment.name().to_owned()).or_default();
             heard.established |= plant.standing.established;
             heard.vouches |= plant.standing.vouches;
+            heard.provenance = plant.standing.provenance;
         }
         if let Some(reason) = self.reason_to_wait() {
             return self.replica.set_reason_to_wait(reason);
@@ -63,6 +67,10 @@ impl Core {
         self.inherit_keepers();
         self.replica.set_ready(true);
         self.out.push_back(super::Output::Committed);
+        if self.replica.provenance() == Provenance::Lost {
+            // If this fails, a copy of the store only waits for more than it has to.
+            self.job(Class::Urgent, |replica| drop(replica.forget_loss()), |_, ()| {});
+        }
     }
 
     /// The plants that a start may have to hear.
@@ -90,7 +98,34 @@ impl Core {
         if self.exchange.is_admitting_own() {
             return Some("admitting its own ticks".to_owned());
         }
-        self.unheard_plants().map(|reason| format!("{reason}. {REMEDY}")).or_else(|| self.plants_in_reach())
+        if !self.exchange.is_established() && !self.exchange.is_roster_durable() {
+            return Some("saving the list of plants".to_owned());
+        }
+        let unheard = self.unheard_plants().map(|reason| format!("{reason}. {REMEDY}"));
+        unheard.or_else(|| self.unknown_fleet()).or_else(|| self.plants_in_reach())
+    }
+
+    /// Plants that have never been ready with their disks may know nothing of the fleet that they belong to.
+    fn unknown_fleet(&self) -> Option<String> {
+        let heard = self.plant.start.heard.values();
+        if self.exchange.is_established() || heard.clone().any(|plant| plant.established) {
+            return None;
+        }
+        let stores: Vec<_> = heard.map(|plant| plant.provenance).chain([self.replica.provenance()]).collect();
+        if stores.contains(&Provenance::Copied) {
+            let is_young = self.now.steady_ms < self.plant.start.started_ms + CALLERS_MS;
+            return is_young.then(|| "waiting a moment for any plant that knows of this one".to_owned());
+        }
+        let is_lost = |(_, plant): &(&String, &Standing)| plant.provenance == Provenance::Lost;
+        let lost = match self.replica.provenance() {
+            Provenance::Lost => "this plant",
+            _ => self.plant.start.heard.iter().find(is_lost)?.0,
+        };
+        Some(format!(
+            "waiting for a plant that has kept its disk, since {lost} has lost its store. Start such a plant, or name \
+             it with --peer. If there is none, start this plant once with --start-alone, but it may then answer without \
+             orders that it has acknowledged"
+        ))
     }
 
     /// The plants without which a tick that was answered with copies could be missed.

@@ -19,6 +19,8 @@ pub struct Status {
     pub start_alone: bool,
     /// The fleet has switched on a schema that this build cannot read.
     pub releases_stopped: bool,
+    /// The plants that have not been heard lately, while they are so many that releases wait. Otherwise it is empty.
+    pub out_of_touch_with: Vec<String>,
     pub entries: u64,
     pub history_hash: Hash,
     pub log_bytes: u64,
@@ -72,6 +74,7 @@ fn name(snapshot: &Snapshot, writer: WriterId) -> String {
 
 impl Core {
     pub fn status(&mut self, reply: Reply<Status>) {
+        let out_of_touch_with = self.out_of_touch_with();
         let (snapshot, enrolment) = (self.replica.store().snapshot(), self.replica.identity().enrolment());
         let is_plant = enrolment.role() == Role::Plant;
         let mut status = Status {
@@ -83,6 +86,7 @@ impl Core {
             waiting_for: self.replica.waiting_for(),
             start_alone: self.config.start_alone,
             releases_stopped: self.releases_stopped(),
+            out_of_touch_with,
             entries: 0,
             history_hash: Hash::default(),
             log_bytes: snapshot.log_bytes(),

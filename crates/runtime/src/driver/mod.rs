@@ -87,7 +87,8 @@ impl Runtime {
         let listeners = Arc::<Listeners>::default();
         let started = Instant::now();
         let seed = RandomState::new().hash_one(replica.identity().id());
-        let core = Core::new(replica.clone(), config, seed, Now { steady_ms: 0, wall_ms: wall_ms() });
+        let mut core = Core::new(replica.clone(), config, seed, Now { steady_ms: 0, wall_ms: wall_ms() });
+        core.set_clock(started);
         let driver = Driver { core, started, network, inputs: inputs.clone(), listeners: listeners.clone() };
         let catalogues = replica.role() == Role::Plant && replica.options.catalogue_ahead;
         let cataloguer = catalogues.then(|| Cataloguer::start(replica.clone()));
@@ -155,6 +156,10 @@ impl Runtime {
 
     pub fn import(&self, suffix: Spool, reply: Reply<Imported>) {
         self.ask(reply, |core, reply| core.import(suffix, reply));
+    }
+
+    pub fn retire(&self, names: Vec<String>, reply: Reply<std::collections::BTreeSet<String>>) {
+        self.ask(reply, move |core, reply| core.retire(&names, reply));
     }
 
     pub fn adopt(&self, adoption: Adoption, reply: Reply<Imported>) {

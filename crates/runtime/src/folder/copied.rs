@@ -4,10 +4,10 @@
 //! system that keeps no such time.
 
 use super::files::list_folder;
+use crate::replica::UNCOPIED_NOTES;
 use crate::{Replica, Result};
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
-use twinlaw_exchange::STANDING_NOTE;
 use twinlaw_history::cbor::Codec;
 
 const NOTE: &str = "births";
@@ -18,7 +18,7 @@ pub(super) struct Births {
     copied_file_ns: u64,
 }
 
-fn since_1970_ns(time: SystemTime) -> Option<u64> {
+pub(super) fn since_1970_ns(time: SystemTime) -> Option<u64> {
     time.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok()
 }
 
@@ -34,10 +34,12 @@ impl Births {
         Some(Births { folder_ns: since_1970_ns(store.metadata().ok()?.created().ok()?)?, copied_file_ns })
     }
 
-    pub fn distrust_if_new(self, replica: &Replica) -> Result<()> {
+    /// At a plant's `first_start` the store is new, and no copy.
+    pub fn distrust_if_new(self, replica: &Replica, first_start: bool) -> Result<()> {
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
         if noted.is_none_or(|(folder_ns, file_ns)| folder_ns != self.folder_ns || file_ns < self.copied_file_ns) {
-            replica.set_note(STANDING_NOTE, None)?;
+            let doubted = UNCOPIED_NOTES.iter().filter(|_| !first_start || noted.is_some());
+            doubted.into_iter().try_for_each(|note| replica.set_note(note, None))?;
             replica.set_note(NOTE, Some(&(self.folder_ns, self.copied_file_ns).to_cbor()))?;
         }
         Ok(())

@@ -1,11 +1,13 @@
 use super::FolderError;
 use super::copied::Births;
 use super::files::{self, ENROLMENT, KEY};
+use super::mark;
 use crate::{Options, Replica};
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use twinlaw_exchange::Provenance;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Enrolment, Identity, Invalid, PublicKey, Role, SecretKey};
 use twinlaw_store::RealDisk;
@@ -31,8 +33,16 @@ pub struct FolderLock(#[expect(dead_code, reason = "the open file is the lock")]
 impl DataFolder {
     /// Makes a folder for a node that is already enrolled. Only the API token is random.
     pub fn create(path: &Path, identity: &Identity) -> Result<DataFolder, FolderError> {
+        DataFolder::create_as(path, identity, Provenance::New)
+    }
+
+    pub(super) fn create_as(
+        path: &Path,
+        identity: &Identity,
+        provenance: Provenance,
+    ) -> Result<DataFolder, FolderError> {
         DataFolder::begin(path, identity.secret())?;
-        DataFolder::finish(path, identity.enrolment())
+        DataFolder::finish_as(path, identity.enrolment(), provenance)
     }
 
     /// Refuses if `path` holds anything that [`DataFolder::create`] would write.
@@ -55,8 +65,17 @@ impl DataFolder {
 
     /// Adds the enrolment, last of all: a folder without one is not yet a data folder.
     pub fn finish(path: &Path, enrolment: &Enrolment) -> Result<DataFolder, FolderError> {
+        // An enrolment does not say whether it replaces a plant that was lost.
+        DataFolder::finish_as(path, enrolment, Provenance::Copied)
+    }
+
+    fn finish_as(path: &Path, enrolment: &Enrolment, provenance: Provenance) -> Result<DataFolder, FolderError> {
         if Identity::new(files::read_key(path)?, enrolment.clone())?.role() == Role::Root {
             return Err(Invalid::Misplaced("a node is a plant or a tablet, never a root").into());
+        }
+        files::require_absent(path, &[ENROLMENT])?;
+        if enrolment.role() == Role::Plant {
+            mark::leave(path, provenance)?;
         }
         files::write_hex(&path.join(ENROLMENT), &enrolment.to_cbor())?;
         Ok(DataFolder { path: path.to_owned() })
@@ -106,7 +125,10 @@ impl DataFolder {
         let disk = Arc::new(RealDisk::open(&self.store_path())?);
         let births = Births::of(&self.store_path()).filter(|_| identity.role() == Role::Plant);
         let replica = Replica::open(disk, identity, seed, options)?;
-        births.map_or(Ok(()), |births| births.distrust_if_new(&replica))?;
+        let mark = mark::read(&self.path)?;
+        replica.settle_provenance(mark)?;
+        births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark == Some(Provenance::New)))?;
+        mark.map_or(Ok(()), |_| mark::use_up(&self.path))?;
         Ok(replica)
     }
 

@@ -2,6 +2,7 @@ use super::files::{self, ENROLMENT, KEY};
 use super::{DataFolder, FolderError, FolderLock};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use twinlaw_exchange::Provenance;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{
     Decree, Domain, Enrolment, FleetId, Identity, Item, Pack, PackBuilder, PublicKey, Role, SecretKey, limits,
@@ -73,7 +74,9 @@ impl FleetFolder {
     pub fn enrol_node(&self, data: &Path, key: SecretKey, name: &str, role: Role) -> Result<DataFolder, FolderError> {
         DataFolder::require_vacant(data)?;
         let enrolment = self.enrol(key.public(), name, role)?;
-        DataFolder::create(data, &Identity::new(key, enrolment)?)
+        // A replacement must get back what the plant that it replaces had acknowledged.
+        let provenance = if self.enrolled(name)?.len() > 1 { Provenance::Lost } else { Provenance::New };
+        DataFolder::create_as(data, &Identity::new(key, enrolment)?, provenance)
     }
 
     /// Every writer that was enrolled under this name.

@@ -5,6 +5,7 @@ mod copied;
 mod data;
 mod files;
 mod fleet;
+mod mark;
 pub mod suffix_file;
 #[cfg(test)]
 mod tests;

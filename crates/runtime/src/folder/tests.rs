@@ -90,6 +90,22 @@ fn a_plants_folder_vouches_after_a_restart_or_a_move_and_a_copy_of_it_does_not()
 }
 
 #[test]
+fn only_a_plants_first_store_in_the_folder_that_it_was_enrolled_in_is_new() {
+    use twinlaw_exchange::Provenance::{Copied, Lost, New};
+    let (scratch, fleet) = founded();
+    let [data, copy, replacement] = ["data", "copy", "replacement"].map(|name| scratch.path().join(name));
+    let provenance = |path: &std::path::PathBuf| DataFolder::open(path).unwrap().open_replica().unwrap().provenance();
+    fleet.enrol_node(&data, key(1), "lyon", Role::Plant).unwrap();
+    assert!(std::process::Command::new("cp").arg("-pR").args([&data, &copy]).status().unwrap().success());
+    fleet.enrol_node(&replacement, key(2), "lyon", Role::Plant).unwrap();
+    for _ in 0..2 {
+        assert_eq!([&data, &copy, &replacement].map(provenance), [New, Copied, Lost]);
+    }
+    std::fs::remove_dir_all(data.join("store")).unwrap();
+    assert_eq!([&data, &data].map(provenance), [Lost, Lost]);
+}
+
+#[test]
 fn a_name_may_be_anything_and_may_be_enrolled_again() {
     let (_scratch, fleet) = founded();
     for byte in [1, 2, 2] {

@@ -52,7 +52,7 @@ impl WaitingOrder {
         self.size_bytes
     }
 
-    pub(super) fn releases(&self) -> bool {
+    pub(crate) fn releases(&self) -> bool {
         self.order.steps().any(|(_, step)| matches!(step.action, Action::Release { .. }))
     }
 }
@@ -69,6 +69,8 @@ pub enum Answer {
         unsettled: Vec<usize>,
         deferred: Vec<Hash>,
     },
+    /// It is a release, and the plant may lack orders that the fleet has long had.
+    OutOfTouch,
     /// The tick was full.
     Later,
 }

@@ -32,6 +32,8 @@ pub struct TickInput {
     pub extras: Vec<Item>,
     /// The fleet has switched on a schema that this build cannot read.
     pub releases_stopped: bool,
+    /// Asked once no import can come between this and the commit. If it is true, releases wait.
+    pub out_of_touch: Option<Box<dyn Fn() -> bool + Send + Sync>>,
     pub now_ms: i64,
     /// From [`Replica::warm`]. Any other lane that the tick reads is loaded while imports wait.
     pub warmed: Vec<Arc<Warmed>>,
@@ -66,6 +68,7 @@ struct Batch<'a> {
     snapshot: &'a Snapshot,
     unused_keys: BTreeMap<KeyId, LogPosition>,
     releases_stopped: bool,
+    out_of_touch: bool,
     written: BTreeMap<KeyId, (twinlaw_laws::Answer, Vec<Arc<Run>>)>,
     plans: BTreeMap<PlanId, Item>,
     size_bytes: usize,
@@ -87,6 +90,9 @@ impl Batch<'_> {
         if self.releases_stopped && waiting.releases() {
             let detail = "the fleet has switched on a schema that this plant cannot read: upgrade it to release parts";
             return Err(Error::new(Code::ReleasesStopped, detail));
+        }
+        if self.out_of_touch && waiting.releases() && !order.allow_stale() {
+            return Ok(Pending::Final(Answer::OutOfTouch));
         }
         if self.size_bytes >= TICK_TARGET_BYTES {
             return Ok(Pending::Final(Answer::Later));
@@ -137,6 +143,7 @@ impl Replica {
             snapshot: &snapshot,
             unused_keys: input.warmed.iter().flat_map(|warmed| &warmed.unused_keys).copied().collect(),
             releases_stopped: input.releases_stopped,
+            out_of_touch: input.out_of_touch.as_ref().is_some_and(|test| test()),
             written: BTreeMap::new(),
             plans: BTreeMap::new(),
             size_bytes: 0,

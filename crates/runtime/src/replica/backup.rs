@@ -27,7 +27,7 @@ impl Replica {
         let copy = Replica::open(target, self.identity.clone(), 0, Options { cache_bytes: 0, ..self.options.clone() })?;
         copy.set_work_list((*self.work_list()).clone())?;
         let mut notes = self.notes.lock().clone();
-        notes.remove(twinlaw_exchange::STANDING_NOTE);
+        notes.retain(|key, _| !super::UNCOPIED_NOTES.contains(&key.as_str()));
         notes.iter().try_for_each(|(key, value)| copy.set_note(key, Some(value)))?;
         let mut has_moved = false;
         for suffix in shelved {

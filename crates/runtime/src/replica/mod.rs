@@ -11,6 +11,7 @@ mod history_hash;
 mod loose;
 mod notes;
 mod plans;
+mod provenance;
 mod verify;
 mod view;
 
@@ -21,6 +22,7 @@ pub use verify::{Verification, VerifyProgress};
 
 pub(crate) use cache::{Cached, Handle};
 pub(crate) use cached_lane::{BUSY_RUNS, CachedLane, load_in_batches, possible_twins};
+pub(crate) use provenance::UNCOPIED_NOTES;
 pub(crate) use view::View;
 
 use crate::plant::FoldedLane;

@@ -163,6 +163,7 @@ impl Run {
             }
             demand!("convergence", waited_ms <= CONVERGE_MS_MAX, "{reason}");
             if waited_ms >= sync_ms {
+                self.found_again_if_all_is_lost();
                 sync_ms = waited_ms + waited_ms / 4;
                 for tablet in self.offline_tablets() {
                     let plant = self.plants[self.rng.usize(..self.plants.len())];
@@ -171,6 +172,25 @@ impl Run {
             }
             self.run_for(POLL_MS);
             self.finish_calls(POLL_MS);
+        }
+    }
+
+    /// Only an operator can say that no plant has kept its disk.
+    fn found_again_if_all_is_lost(&mut self) {
+        let is_lost = |plant: &NodeId| {
+            let reason = self.world.is_running(*plant).then(|| self.world.replica(*plant).waiting_for()).flatten();
+            reason.is_some_and(|reason| reason.contains("has lost its store"))
+        };
+        let id = |plant: &NodeId| self.world.identity(*plant).id();
+        let is_beyond_help =
+            |lost: &NodeId| is_lost(lost) && self.plants.iter().all(|it| is_lost(it) || id(it) == id(lost));
+        if let Some(plant) = self.plants.iter().copied().find(is_beyond_help) {
+            self.world.kill(plant);
+            self.check.observe(&self.world, plant);
+            self.world.config(plant).start_alone = true;
+            self.start(plant);
+            self.world.config(plant).start_alone = false;
+            self.check.tally.add("fleets that an operator founds again", 1);
         }
     }
 

@@ -7,7 +7,7 @@ use twinlaw_history::entry::key_id;
 use twinlaw_runtime::Code;
 
 const USUAL_ERRORS: &[Code] =
-    &[Code::Stopping, Code::CatchingUp, Code::TooFewCopies, Code::Deferred, Code::BasisNotHeld];
+    &[Code::Stopping, Code::CatchingUp, Code::TooFewCopies, Code::OutOfTouch, Code::Deferred, Code::BasisNotHeld];
 
 impl Run {
     fn revision(&mut self, part: &str) -> Value {

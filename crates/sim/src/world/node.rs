@@ -207,6 +207,8 @@ impl World {
             seed,
             machine.options.clone(),
         );
+        let mark = (machine.life == 0).then_some(twinlaw_runtime::Provenance::New);
+        let opened = opened.and_then(|replica| replica.settle_provenance(mark).map(|()| replica));
         let started = opened.map(|replica| {
             machine.life += 1;
             machine.running = Some(Running {

@@ -111,6 +111,7 @@ fn a_wiped_tablet_that_carries_its_own_packs_from_after_a_gap_syncs_again() {
     count(&mut world, tablet, "A");
     world.sync(tablet, carrier).unwrap();
     [north, south, tablet].into_iter().for_each(|node| world.wipe(node));
+    world.config(north).start_alone = true; // No plant has kept its disk.
     [north, south, tablet].into_iter().for_each(|node| world.start(node).unwrap());
     world.sync(tablet, carrier).unwrap();
     assert!(world.sync(tablet, north).unwrap_err().to_string().contains("pack 1 of writer"));
@@ -208,6 +209,7 @@ fn a_carrier_is_asked_for_the_packs_before_an_adopted_suffix() {
         world.sync(tablet, carrier).unwrap();
     }
     [north, south, tablet].into_iter().for_each(|node| world.wipe(node));
+    world.config(north).start_alone = true; // No plant has kept its disk.
     [north, south].into_iter().for_each(|node| world.start(node).unwrap());
     assert_eq!(world.sync(has_second, north).unwrap_err().kind(), Code::Deferred);
     world.run_for(ADOPTED_MS);

@@ -160,7 +160,9 @@ fn ticks_behind_a_gap_are_soon_stranded_once_their_plant_is_back_without_them() 
     let mut fleet = split_fleet();
     let Fleet { ref mut world, north, south, .. } = fleet;
     world.order(north, &hold("A")).unwrap();
-    for order in [holds_of_a_and_c(), hold("D"), order("third", json!([{"kind": "release", "part": "A"}]))] {
+    let release =
+        json!({"key": "third", "by": "quality", "allow_stale": true, "steps": [{"kind": "release", "part": "A"}]});
+    for order in [holds_of_a_and_c(), hold("D"), release.to_string()] {
         let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
         world.order(north, &order).unwrap();
         world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();

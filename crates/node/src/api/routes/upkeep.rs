@@ -2,7 +2,7 @@
 
 use crate::api::input::{JsonUpload, NoQuery, Query};
 use crate::api::problem::{Answer, Problem};
-use crate::api::{Api, access};
+use crate::api::{Api, access, work};
 use crate::tokens::{Access, Caller};
 use axum::extract::State;
 use axum::routing::{get, post};
@@ -13,7 +13,11 @@ use twinlaw_runtime::folder::Manifest;
 use twinlaw_runtime::{Code, Runtime, Verification, WorkList};
 
 pub(super) fn routes() -> Router<Api> {
-    Router::new().route("/v1/verify", post(verify)).route("/v1/backup", post(backup)).route("/v1/chain", get(chain))
+    Router::new()
+        .route("/v1/verify", post(verify))
+        .route("/v1/backup", post(backup))
+        .route("/v1/chain", get(chain))
+        .route("/v1/retire", post(retire))
 }
 
 async fn verify(State(api): State<Api>, _: NoQuery) -> Answer<Json<Verification>> {
@@ -43,6 +47,25 @@ async fn backup(
     }
     let folder = api.folder.clone();
     api.long_jobs.run(move |runtime, report| Ok(Json(folder.back_up(runtime.replica(), &path, report)?))).await
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Retire {
+    names: Vec<String>,
+}
+
+/// Only the owner may, since it changes which plants a release must have heard.
+async fn retire(
+    State(api): State<Api>,
+    _: NoQuery,
+    Extension(caller): Extension<Caller>,
+    body: JsonUpload,
+) -> Answer<Json<serde_json::Value>> {
+    access::require(&caller, Access::Owner)?;
+    let (Retire { names }, (reply, answer)) = (body.json()?, work::reply());
+    api.runtime.retire(names, reply);
+    Ok(Json(serde_json::json!({ "plants": answer.await? })))
 }
 
 #[derive(serde::Deserialize)]

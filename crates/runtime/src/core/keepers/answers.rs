@@ -208,7 +208,12 @@ fn finish((submitted, decision): (Submitted, Decision), copies: usize) {
                 "the order has a receipt, but on {copies} of the {wanted} plants asked for; retry it with the same key"
             ),
         )),
-        _ => Ok(OrderAnswer { decision, copies: copies as u32, waited: submitted.waited }),
+        _ => Ok(OrderAnswer {
+            decision,
+            copies: copies as u32,
+            waited: submitted.waited,
+            waited_for_touch: submitted.out_of_touch_ms.is_some(),
+        }),
     };
     submitted.answer(result);
 }

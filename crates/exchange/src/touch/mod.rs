@@ -1,0 +1,258 @@
+//! Whether this plant has every order that a majority of the plants held a moment ago, so that it may release a part.
+//!
+//! It sends other plants the time by its own steady clock. Each echoes that time with a summary of the ticks that it
+//! holds, and once this plant holds those too it has *heard* that plant as of that time. An echo that sat in a buffer
+//! through a pause bears an old time, so it counts for nothing. Any half of the plants includes one of each majority.
+
+mod chains;
+#[cfg(test)]
+mod tests;
+mod wiring;
+
+pub(crate) use chains::{Holdings, Summary};
+
+use crate::LinkId;
+use chains::{Chains, Found, Lacking};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use twinlaw_history::{Tip, WriterId, cbor_struct};
+
+/// How old the news may be on which a release is judged. Users are promised this.
+const TOUCH_MS: u64 = 5_000;
+/// With less than this left, a plant asks every other and not only as many as it needs.
+const WORRY_MS: u64 = 2_500;
+/// How often echoes are looked at again while this plant lacks some of their ticks.
+const LOOK_MS: u64 = 20;
+/// Echoes of one link that wait for their ticks. They come over a second apart.
+const AWAITED_MAX: usize = 8;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Ask {
+    /// By the asker's steady clock.
+    sent_ms: u64,
+    /// The last summary was unclear, so this one should name each tip.
+    in_full: bool,
+    /// Stands for the tips that the asker would name itself, since a fork stays for good and need not be repeated.
+    named: u64,
+}
+cbor_struct!(Ask { sent_ms, in_full, named });
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Echo {
+    sent_ms: u64,
+    held: Summary,
+}
+cbor_struct!(Echo { sent_ms, held });
+
+struct Peer {
+    name: String,
+    asked_ms: Option<u64>,
+    round_trip_ms: u64,
+    /// The time of the latest echo whose ticks are all held.
+    heard_ms: Option<u64>,
+    awaited: VecDeque<(u64, Lacking)>,
+    /// The next question asks for full tips, and whether the last did.
+    is_unclear: bool,
+    was_unclear: bool,
+}
+
+impl Peer {
+    /// True if it should be asked again at once.
+    fn on_unclear(&mut self) -> bool {
+        self.is_unclear = true;
+        !self.was_unclear
+    }
+}
+
+pub(crate) struct Touch {
+    round_ms: u64,
+    chains: Chains,
+    peers: BTreeMap<LinkId, Peer>,
+    /// The other plants that count, by name, and as of when each has been heard.
+    heard: BTreeMap<String, Option<u64>>,
+    /// Echoes of an earlier time count for nothing.
+    trusted_from_ms: u64,
+    /// None while it must be worked out again.
+    until_ms: Option<u64>,
+    next_round_ms: u64,
+    next_look_ms: u64,
+    /// The links whose echoes wait for ticks, and those that are to be asked at once.
+    awaiting: BTreeSet<LinkId>,
+    urgent: BTreeSet<LinkId>,
+    /// The latest question on each link that has yet to be answered.
+    questions: BTreeMap<LinkId, Ask>,
+}
+
+impl Touch {
+    pub fn new(round_ms: u64) -> Self {
+        Touch {
+            round_ms,
+            chains: Chains::default(),
+            peers: BTreeMap::new(),
+            heard: BTreeMap::new(),
+            trusted_from_ms: 0,
+            until_ms: None,
+            next_round_ms: 0,
+            next_look_ms: 0,
+            awaiting: BTreeSet::new(),
+            urgent: BTreeSet::new(),
+            questions: BTreeMap::new(),
+        }
+    }
+
+    pub fn set_plants<'a>(&mut self, names: impl Iterator<Item = &'a String>) {
+        self.heard = names.map(|name| (name.clone(), self.heard.get(name).copied().flatten())).collect();
+        self.until_ms = None;
+    }
+
+    pub fn on_admitted(&mut self, writer: WriterId, tip: Tip, previous: Option<Tip>) {
+        self.chains.on_admitted(writer, tip, previous);
+    }
+
+    pub fn on_link_up(&mut self, link: LinkId, name: &str) {
+        let (name, awaited) = (name.to_owned(), VecDeque::new());
+        let peer = Peer {
+            name,
+            asked_ms: None,
+            round_trip_ms: u64::MAX,
+            heard_ms: None,
+            awaited,
+            is_unclear: false,
+            was_unclear: false,
+        };
+        self.peers.insert(link, peer);
+        self.urgent.insert(link);
+    }
+
+    pub fn on_link_down(&mut self, link: LinkId) {
+        self.peers.remove(&link);
+        self.questions.remove(&link);
+        self.awaiting.remove(&link);
+        self.urgent.remove(&link);
+    }
+
+    pub fn on_ask(&mut self, link: LinkId, ask: Ask) {
+        self.questions.insert(link, ask);
+    }
+
+    /// Answers the questions that have come.
+    pub fn take_echoes(&mut self, holdings: &impl Holdings) -> Vec<(LinkId, Echo)> {
+        let mut summaries = [None, None];
+        let answer = |(link, Ask { sent_ms, in_full, named })| {
+            let held: &Summary =
+                summaries[usize::from(in_full)].get_or_insert_with(|| self.chains.summary(in_full, holdings));
+            (link, Echo { sent_ms, held: held.without(named) })
+        };
+        std::mem::take(&mut self.questions).into_iter().map(answer).collect()
+    }
+
+    pub fn on_echo(&mut self, link: LinkId, Echo { sent_ms, held }: Echo, now_ms: u64) {
+        let Some(peer) = self.peers.get_mut(&link).filter(|peer| Some(sent_ms) <= peer.asked_ms) else { return };
+        peer.round_trip_ms = now_ms - sent_ms;
+        match self.chains.read(held) {
+            Some(lacking) if peer.awaited.len() < AWAITED_MAX => {
+                peer.awaited.push_back((sent_ms, lacking));
+                self.awaiting.insert(link);
+                self.next_look_ms = self.next_look_ms.min(now_ms);
+            }
+            Some(_) => {}
+            None => self.urgent.extend(peer.on_unclear().then_some(link)),
+        }
+    }
+
+    /// Forgets all that has been heard, and asks again.
+    pub fn distrust(&mut self, now_ms: u64) {
+        self.heard.values_mut().for_each(|heard_ms| *heard_ms = None);
+        self.peers.values_mut().for_each(|peer| peer.awaited.clear());
+        self.urgent.extend(self.peers.keys());
+        (self.trusted_from_ms, self.until_ms) = (now_ms, None);
+    }
+
+    /// How many other plants must be heard: half of all, with this one.
+    fn needed(&self) -> usize {
+        (self.heard.len() + 1).div_ceil(2) - 1
+    }
+
+    fn until_ms(&mut self) -> u64 {
+        let needed = self.needed();
+        *self.until_ms.get_or_insert_with(|| {
+            let mut heard: Vec<_> = self.heard.values().copied().collect();
+            let Some(place) = needed.checked_sub(1) else { return u64::MAX };
+            heard.select_nth_unstable_by(place, |a, b| b.cmp(a)).1.map_or(0, |heard_ms| heard_ms + TOUCH_MS)
+        })
+    }
+
+    /// The plant is in touch before this time.
+    pub fn in_touch_until_ms(&mut self, holdings: &impl Holdings, now_ms: u64) -> u64 {
+        if self.chains.has_dropped_any(holdings) {
+            self.distrust(now_ms);
+        }
+        self.until_ms()
+    }
+
+    /// The plants that have not been heard lately.
+    pub fn unheard(&self, now_ms: u64) -> Vec<String> {
+        let is_old = |heard_ms: &Option<u64>| heard_ms.is_none_or(|heard_ms| heard_ms + TOUCH_MS <= now_ms);
+        self.heard.iter().filter(|(_, heard_ms)| is_old(heard_ms)).map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn wake_ms(&self) -> Option<u64> {
+        let look_ms = (!self.awaiting.is_empty()).then_some(self.next_look_ms);
+        look_ms.into_iter().chain((!self.peers.is_empty()).then_some(self.next_round_ms)).min()
+    }
+
+    /// Returns the questions to send.
+    pub fn advance(&mut self, holdings: &impl Holdings, now_ms: u64) -> Vec<(LinkId, Ask)> {
+        if !self.awaiting.is_empty() && now_ms >= self.next_look_ms {
+            self.look_at_echoes(holdings, now_ms);
+        }
+        if now_ms >= self.next_round_ms {
+            self.choose_whom_to_ask(now_ms);
+        }
+        let mut named = None;
+        let ask = |link| {
+            let named = *named.get_or_insert_with(|| self.chains.summary(false, holdings).sum_of_named());
+            let peer = self.peers.get_mut(&link).expect("a link's part goes with it");
+            (peer.asked_ms, peer.was_unclear) = (Some(now_ms), std::mem::take(&mut peer.is_unclear));
+            (link, Ask { sent_ms: now_ms, in_full: peer.was_unclear, named })
+        };
+        std::mem::take(&mut self.urgent).into_iter().map(ask).collect()
+    }
+
+    fn look_at_echoes(&mut self, holdings: &impl Holdings, now_ms: u64) {
+        if self.chains.has_dropped_any(holdings) {
+            self.distrust(now_ms);
+        }
+        self.awaiting.retain(|link| {
+            let peer = self.peers.get_mut(link).expect("a link's part goes with it");
+            peer.awaited.retain(|(sent_ms, _)| *sent_ms >= self.trusted_from_ms && now_ms < sent_ms + TOUCH_MS);
+            while let Some((sent_ms, lacking)) = peer.awaited.front_mut() {
+                match self.chains.find(lacking, holdings) {
+                    Found::NotYet => break,
+                    Found::All => {
+                        peer.heard_ms = Some(*sent_ms);
+                        self.heard.get_mut(&peer.name).into_iter().for_each(|it| *it = peer.heard_ms.max(*it));
+                        self.until_ms = None;
+                    }
+                    Found::Unclear => self.urgent.extend(peer.on_unclear().then_some(*link)),
+                }
+                peer.awaited.pop_front();
+            }
+            !peer.awaited.is_empty()
+        });
+        // With time in hand there is no need to wake often.
+        let is_worried = self.until_ms() < now_ms + WORRY_MS;
+        self.next_look_ms = now_ms + if is_worried { LOOK_MS } else { 10 * LOOK_MS };
+    }
+
+    /// Asks as many as are needed and a few more, the quickest of those that were heard last time. It asks all if
+    /// that has not been enough.
+    fn choose_whom_to_ask(&mut self, now_ms: u64) {
+        let (needed, until_ms) = (self.needed(), self.until_ms());
+        let wanted = if until_ms <= now_ms + WORRY_MS { usize::MAX } else { needed + 1 + needed / 8 };
+        let mut peers: Vec<_> = self.peers.iter().filter(|(_, peer)| self.heard.contains_key(&peer.name)).collect();
+        peers.sort_by_key(|(_, peer)| (peer.heard_ms < peer.asked_ms, peer.round_trip_ms));
+        let is_due = |peer: &Peer| peer.asked_ms.is_none_or(|asked_ms| now_ms >= asked_ms + self.round_ms / 2);
+        self.urgent.extend(peers.into_iter().take(wanted).filter(|(_, peer)| is_due(peer)).map(|(link, _)| *link));
+        self.next_round_ms = now_ms + self.round_ms;
+    }
+}

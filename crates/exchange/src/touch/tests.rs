@@ -1,0 +1,143 @@
+use super::*;
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::{Domain, SealId, SealNumber};
+
+const ROUND_MS: u64 = 1_500;
+
+/// One plant's share of the part, and the ticks that it holds.
+struct Plant {
+    touch: Touch,
+    ticks: Ticks,
+}
+
+#[derive(Default)]
+struct Ticks {
+    admitted: BTreeMap<WriterId, Vec<Tip>>,
+    unadmitted: BTreeMap<WriterId, Vec<Tip>>,
+}
+
+impl Holdings for Ticks {
+    fn admitted_tips(&self, writer: WriterId) -> Vec<Tip> {
+        self.admitted[&writer].last().copied().into_iter().collect()
+    }
+
+    fn has_admitted(&self, writer: WriterId, tip: Tip) -> bool {
+        self.admitted.get(&writer).is_some_and(|tips| tips.contains(&tip))
+    }
+
+    fn unadmitted(&self, writer: WriterId, _: bool) -> impl Iterator<Item = Tip> {
+        self.unadmitted.get(&writer).into_iter().flatten().rev().copied()
+    }
+}
+
+fn writer(index: u64) -> WriterId {
+    WriterId(Domain::Key.hash(&index.to_be_bytes()))
+}
+
+fn tip(index: u64, number: u64, branch: u64) -> Tip {
+    Tip { number: SealNumber(number), id: SealId(Domain::Key.hash(format!("{index} {number} {branch}").as_bytes())) }
+}
+
+impl Plant {
+    /// It is linked to all others of a fleet of `size`, and has the first tick of each plant.
+    fn new(size: u64) -> Plant {
+        let mut plant = Plant { touch: Touch::new(ROUND_MS), ticks: Ticks::default() };
+        let names: Vec<_> = (1..size).map(|index| format!("p{index}")).collect();
+        plant.touch.set_plants(names.iter());
+        names.iter().zip(1..).for_each(|(name, link)| plant.touch.on_link_up(LinkId(link), name));
+        (0..size).for_each(|index| plant.admit(index, tip(index, 1, 0)));
+        plant
+    }
+
+    fn admit(&mut self, index: u64, tip: Tip) {
+        let tips = self.ticks.admitted.entry(writer(index)).or_default();
+        self.touch.on_admitted(writer(index), tip, tips.last().copied());
+        tips.push(tip);
+    }
+
+    fn echo(&mut self, ask: Ask) -> Echo {
+        self.touch.on_ask(LinkId(1), ask);
+        self.touch.take_echoes(&self.ticks).remove(0).1
+    }
+
+    /// Lets `other` answer for the first `answering` links, and returns how many were asked.
+    fn round(&mut self, other: &mut Plant, answering: u64, now_ms: u64) -> usize {
+        let asks = self.touch.advance(&self.ticks, now_ms);
+        for (link, ask) in asks.iter().filter(|(link, _)| link.0 <= answering) {
+            self.touch.on_echo(*link, other.echo(*ask), now_ms);
+        }
+        asks.len()
+    }
+
+    fn is_in_touch(&mut self, now_ms: u64) -> bool {
+        self.touch.look_at_echoes(&self.ticks, now_ms);
+        now_ms < self.touch.in_touch_until_ms(&self.ticks, now_ms)
+    }
+}
+
+#[test]
+fn half_of_the_plants_with_this_one_are_enough_for_five_seconds() {
+    for (size, needed) in [(1, 0), (2, 0), (3, 1), (4, 1), (5, 2), (6, 2), (40, 19)] {
+        for answering in 0..size {
+            let mut plant = Plant::new(size);
+            plant.round(&mut Plant::new(size), answering, 100);
+            assert_eq!(plant.is_in_touch(5_099), answering >= needed, "{answering} of {size}");
+            assert_eq!(plant.touch.unheard(5_099).len() as u64, size - 1 - answering);
+            assert_eq!(plant.is_in_touch(5_100), needed == 0);
+        }
+    }
+}
+
+#[test]
+fn an_echo_counts_from_when_it_was_asked_for_and_not_from_when_it_came() {
+    let (mut plant, mut other) = (Plant::new(3), Plant::new(3));
+    let (link, ask) = plant.touch.advance(&plant.ticks, 0)[0];
+    plant.touch.on_echo(link, other.echo(ask), 6_000);
+    assert!(!plant.is_in_touch(6_000));
+    plant.touch.on_echo(link, other.echo(Ask { sent_ms: 5_999, ..ask }), 6_000);
+    assert!(!plant.is_in_touch(6_000), "it never asked at that time");
+}
+
+#[test]
+fn a_plant_is_heard_only_once_its_ticks_are_held_admitted_or_not() {
+    let (mut plant, mut other) = (Plant::new(3), Plant::new(3));
+    (2..=3).for_each(|number| other.admit(2, tip(2, number, 0)));
+    other.ticks.unadmitted.insert(writer(1), vec![tip(1, 2, 0)]);
+    plant.round(&mut other, 1, 0);
+    plant.admit(2, tip(2, 2, 0));
+    plant.ticks.unadmitted.insert(writer(2), vec![tip(2, 3, 0), tip(2, 4, 0)]);
+    assert!(!plant.is_in_touch(10), "the other has shelved a tick that is missing here");
+    plant.admit(1, tip(1, 2, 0));
+    assert!(plant.is_in_touch(20));
+    plant.ticks.unadmitted.clear();
+    assert!(!plant.is_in_touch(30), "a tick that it relied on was dropped");
+}
+
+#[test]
+fn equal_numbers_on_different_branches_or_chains_are_not_taken_for_equal_ticks() {
+    for (ours, theirs) in [((2, tip(2, 2, 0)), (2, tip(2, 2, 1))), ((3, tip(3, 1, 0)), (4, tip(4, 1, 0)))] {
+        let (mut plant, mut other) = (Plant::new(3), Plant::new(3));
+        plant.admit(ours.0, ours.1);
+        other.admit(theirs.0, theirs.1);
+        for now_ms in [0, 10, 20] {
+            plant.round(&mut other, 1, now_ms);
+            assert!(!plant.is_in_touch(now_ms));
+        }
+        plant.admit(theirs.0, theirs.1);
+        assert!(plant.is_in_touch(30));
+    }
+}
+
+#[test]
+fn two_hundred_plants_ask_little_more_than_half_with_small_echoes_and_all_once_that_fails() {
+    let (mut plant, mut other) = (Plant::new(200), Plant::new(200));
+    (0..200)
+        .for_each(|index| [&mut plant, &mut other].into_iter().for_each(|it| it.admit(index, tip(index, 60_000, 0))));
+    assert!(other.echo(Ask { sent_ms: 0, in_full: false, named: 0 }).to_cbor().len() < 650);
+    let asked = [(0, 199), (1, 199), (2, 199), (3, 0), (4, 0)].map(|(round, answering)| {
+        let asked = plant.round(&mut other, answering, round * ROUND_MS);
+        assert!(plant.is_in_touch(round * ROUND_MS + 1));
+        asked
+    });
+    assert_eq!(asked, [199, 112, 112, 112, 199]);
+}

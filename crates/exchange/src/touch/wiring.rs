@@ -1,0 +1,92 @@
+//! Connects being in touch to links, the roster and the history.
+
+use super::{Echo, Holdings, Touch};
+use crate::message::Message;
+use crate::{Commit, Exchange, LinkId, Now};
+use twinlaw_history::{Role, Tip, WriterId};
+
+/// The wall clock may gain this much on the steady one between two readings.
+const DRIFT_MS_MAX: i64 = 500;
+
+impl Holdings for Exchange {
+    fn admitted_tips(&self, writer: WriterId) -> Vec<Tip> {
+        self.view.tips(writer)
+    }
+
+    fn has_admitted(&self, writer: WriterId, tip: Tip) -> bool {
+        self.holds(writer, tip)
+    }
+
+    fn unadmitted(&self, writer: WriterId, durable: bool) -> impl Iterator<Item = Tip> {
+        self.held.has_writer(writer).then(|| self.gapless(writer, durable).tips().rev()).into_iter().flatten()
+    }
+}
+
+impl Exchange {
+    /// Before this time by the steady clock, this plant holds every order that a majority held 5 s earlier.
+    pub fn in_touch_until_ms(&mut self) -> u64 {
+        self.with_touch(|touch, exchange| touch.in_touch_until_ms(exchange, exchange.now.steady_ms)).unwrap_or(u64::MAX)
+    }
+
+    /// The plants that count and have not been heard in the last 5 s.
+    pub fn unheard_plants(&self) -> Vec<String> {
+        self.touch.as_ref().map_or_else(Vec::new, |touch| touch.unheard(self.now.steady_ms))
+    }
+
+    /// None at a tablet.
+    fn with_touch<T>(&mut self, work: impl FnOnce(&mut Touch, &Exchange) -> T) -> Option<T> {
+        let mut touch = self.touch.take()?;
+        if self.roster.take_changed() {
+            touch.set_plants(self.roster.counted().values());
+        }
+        let result = work(&mut touch, self);
+        self.touch = Some(touch);
+        Some(result)
+    }
+
+    pub(crate) fn start_touch(&mut self) {
+        if self.role == Role::Plant {
+            let mut touch = Touch::new(self.config.tuning.touch_round_ms);
+            for plant in self.view.enrolments().filter(|it| it.role() == Role::Plant) {
+                self.view.tips(plant.id()).into_iter().for_each(|tip| touch.on_admitted(plant.id(), tip, None));
+            }
+            self.touch = Some(Box::new(touch));
+        }
+    }
+
+    pub(crate) fn tell_touch(&mut self, commit: &Commit) {
+        let Some(touch) = &mut self.touch else { return };
+        for seal in commit.suffix.seals().iter().filter(|seal| seal.role == Role::Plant) {
+            touch.on_admitted(seal.writer, seal.tip, seal.previous);
+        }
+    }
+
+    /// A steady clock stands still while its machine is suspended, which only the wall clock shows. That clock is used
+    /// only to doubt.
+    pub(crate) fn doubt_touch(&mut self, now: Now) {
+        let gained_ms = (now.wall_ms - self.now.wall_ms) - now.steady_ms.saturating_sub(self.now.steady_ms) as i64;
+        if let Some(touch) = self.touch.as_mut().filter(|_| gained_ms > DRIFT_MS_MAX) {
+            touch.distrust(now.steady_ms);
+        }
+    }
+
+    /// Two plants have greeted each other.
+    pub(crate) fn begin_touch(&mut self, id: LinkId) {
+        self.touch.iter_mut().for_each(|touch| touch.on_link_up(id, self.links[&id].peer.name()));
+    }
+
+    pub(crate) fn on_echo(&mut self, id: LinkId, echo: Echo) {
+        self.with_touch(|touch, exchange| touch.on_echo(id, echo, exchange.now.steady_ms));
+    }
+
+    pub(crate) fn advance_touch(&mut self) {
+        let advance = |touch: &mut Touch, exchange: &Exchange| {
+            // A disk that has not caught up may have lost what it held.
+            let echoes = if exchange.is_established() { touch.take_echoes(exchange) } else { Vec::new() };
+            (echoes, touch.advance(exchange, exchange.now.steady_ms))
+        };
+        let Some((echoes, asks)) = self.with_touch(advance) else { return };
+        echoes.into_iter().for_each(|(link, echo)| self.send(link, &Message::Echo(echo)));
+        asks.into_iter().for_each(|(link, ask)| self.send(link, &Message::Ask(ask)));
+    }
+}

@@ -1,0 +1,102 @@
+//! Releases that wait because this plant is out of touch with the fleet.
+
+use super::Core;
+use super::queue::Submitted;
+use super::start::listed;
+use crate::{Code, Error};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// How long a release waits before it is refused.
+const WAIT_MS_MAX: u64 = 30_000;
+
+/// Reads the steady clock from inside a job, which may run long after the core has started it.
+#[derive(Clone)]
+pub(super) enum Clock {
+    /// As the core was last told.
+    Told(Arc<AtomicU64>),
+    Since(std::time::Instant),
+}
+
+impl Clock {
+    pub fn tell(&self, steady_ms: u64) {
+        if let Clock::Told(told) = self {
+            told.store(steady_ms, Relaxed);
+        }
+    }
+
+    fn steady_ms(&self) -> u64 {
+        match self {
+            Clock::Told(told) => told.load(Relaxed),
+            Clock::Since(zero) => zero.elapsed().as_millis() as u64,
+        }
+    }
+}
+
+/// With when each is given up, the earliest first.
+#[derive(Default)]
+pub(super) struct Releases {
+    waiting: VecDeque<(u64, Submitted)>,
+    size_bytes: usize,
+}
+
+impl Releases {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub fn wake_ms(&self) -> Option<u64> {
+        self.waiting.front().map(|(due_ms, _)| *due_ms)
+    }
+}
+
+impl Core {
+    /// For a tick to ask, once it has the history that it will judge on.
+    pub(super) fn out_of_touch_test(&mut self) -> Box<dyn Fn() -> bool + Send + Sync> {
+        let (until_ms, clock) = (self.exchange.in_touch_until_ms(), self.clock.clone());
+        Box::new(move || clock.steady_ms() >= until_ms)
+    }
+
+    /// The plants that have not been heard, while they are so many that releases wait.
+    pub(super) fn out_of_touch_with(&mut self) -> Vec<String> {
+        let is_out = self.now.steady_ms >= self.exchange.in_touch_until_ms();
+        if is_out { self.exchange.unheard_plants() } else { Vec::new() }
+    }
+
+    pub(super) fn await_touch(&mut self, mut submitted: Submitted) {
+        let now_ms = self.now.steady_ms;
+        let due_ms = *submitted.out_of_touch_ms.get_or_insert(now_ms) + WAIT_MS_MAX;
+        if now_ms >= due_ms
+            && let unheard @ [_, ..] = &self.out_of_touch_with()[..]
+        {
+            let detail = format!(
+                "this plant has not heard from {} in the last 5 s, so it may lack a hold, and nothing was written: send \
+                 the order again later, to another plant, or with \"allow_stale\": true",
+                listed(unheard)
+            );
+            return submitted.answer(Err(Error::new(Code::OutOfTouch, detail)));
+        }
+        let releases = &mut self.plant.releases;
+        releases.size_bytes += submitted.order.size_bytes();
+        let place = releases.waiting.partition_point(|(earlier_ms, _)| *earlier_ms <= due_ms);
+        releases.waiting.insert(place, (due_ms, Submitted { warmed: None, ..submitted }));
+    }
+
+    /// One whose time is up goes to a tick too, since it may have got a receipt meanwhile under the same key.
+    pub(super) fn resume_releases(&mut self) {
+        if self.plant.releases.waiting.is_empty() {
+            return;
+        }
+        let now_ms = self.now.steady_ms;
+        let (is_in_touch, plant) = (now_ms < self.exchange.in_touch_until_ms(), &mut self.plant);
+        while let Some((_, submitted)) = plant.releases.waiting.pop_front_if(|it| is_in_touch || it.0 <= now_ms) {
+            plant.releases.size_bytes -= submitted.order.size_bytes();
+            plant.queue.resubmit(submitted);
+        }
+    }
+}

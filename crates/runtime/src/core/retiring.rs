@@ -1,0 +1,40 @@
+//! An operator's word that a plant no longer counts.
+
+use super::{Core, Reply};
+use crate::{Code, Error};
+use std::collections::BTreeSet;
+
+/// How long the answer waits for the list of plants to be saved.
+const SAVE_MS_MAX: u64 = 10_000;
+
+/// With when each was asked for.
+pub(super) type Retirements = Vec<(u64, Reply<BTreeSet<String>>)>;
+
+impl Core {
+    /// Stops counting the plants of these names, until one is linked again. It answers with those that still count.
+    pub fn retire(&mut self, names: &[String], reply: Reply<BTreeSet<String>>) {
+        // A plant that is not ready may be waiting for the very plant that is retired.
+        match self.exchange.retire(names) {
+            Ok(()) => {
+                tracing::warn!(?names, "an operator has retired plants");
+                self.plant.retirements.push((self.now.steady_ms, reply));
+            }
+            Err(cause) => reply(Err(Error::new(Code::BadInput, cause))),
+        }
+    }
+
+    pub(super) fn answer_retirements(&mut self) {
+        let (is_saved, now_ms) = (self.exchange.is_roster_durable(), self.now.steady_ms);
+        for (_, reply) in
+            self.plant.retirements.extract_if(.., |(since_ms, _)| is_saved || now_ms > *since_ms + SAVE_MS_MAX)
+        {
+            let own = self.replica.identity().enrolment().name().to_owned();
+            let counted = self.exchange.counted_plants().values().cloned().chain([own]).collect();
+            reply(
+                is_saved
+                    .then_some(counted)
+                    .ok_or_else(|| Error::new(Code::Storage, "the list of plants cannot be saved")),
+            );
+        }
+    }
+}

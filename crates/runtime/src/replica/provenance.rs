@@ -1,0 +1,44 @@
+//! Whether a plant's store is a new one, or stands in for one that was lost. Both are empty, so a note says which.
+
+use super::Replica;
+use crate::Result;
+use twinlaw_exchange::{Provenance, STANDING_NOTE};
+use twinlaw_history::Role;
+
+/// The store was made at the plant's first start.
+const NEW_NOTE: &str = "new";
+/// The same, in a folder that may be a copy.
+const COPIED_NOTE: &str = "copied";
+/// It was made at a later one, and the plant has not been ready since.
+const LOST_NOTE: &str = "lost";
+/// The notes that are true only of the very disk that they were written on.
+pub(crate) const UNCOPIED_NOTES: [&str; 2] = [STANDING_NOTE, NEW_NOTE];
+
+impl Replica {
+    /// Call this first at each opening of a plant's store. `mark` is what the plant's enrolment has left, if no start
+    /// has used that up yet. A store that is empty without one has been lost.
+    pub fn settle_provenance(&self, mark: Option<Provenance>) -> Result<()> {
+        if self.role() != Role::Plant || !self.notes.lock().is_empty() {
+            return Ok(());
+        }
+        match mark {
+            Some(Provenance::New) => self.set_note(NEW_NOTE, Some(&[])),
+            Some(Provenance::Copied) => self.set_note(COPIED_NOTE, Some(&[])),
+            None if self.store.snapshot().all_tips().next().is_none() => self.set_note(LOST_NOTE, Some(&[])),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn provenance(&self) -> Provenance {
+        match [LOST_NOTE, NEW_NOTE].map(|note| self.note(note).is_some()) {
+            [true, _] => Provenance::Lost,
+            [_, true] => Provenance::New,
+            _ => Provenance::Copied,
+        }
+    }
+
+    /// The plant has been ready, so a copy of this store knows of its fleet.
+    pub(crate) fn forget_loss(&self) -> Result<()> {
+        self.set_note(LOST_NOTE, None)
+    }
+}

@@ -1,0 +1,85 @@
+//! A new fleet is told from plants that have lost their stores.
+
+use crate::keepers::{hold, is_ready};
+use twinlaw_history::Role;
+use twinlaw_sim::{NodeId, World};
+use twinlaw_store::MemoryDisk;
+
+/// Five plants, of which the first has no peer and has put part A on hold. With them, its backup from when it was alone.
+fn founded() -> (World, [NodeId; 5], MemoryDisk) {
+    let mut world = World::new(1);
+    let first = world.add_plant("p0", &[]);
+    assert!(world.run_until(100, |world| is_ready(world, first)), "a new plant does not wait");
+    world.order(first, &hold("early")).unwrap();
+    let backup = world.run_backup(first);
+    let plants = [0, 1, 2, 3, 4].map(|it| if it == 0 { first } else { world.add_plant(&format!("p{it}"), &[first]) });
+    world.run_until_quiet();
+    assert!(world.order(first, &hold("A")).unwrap().copies >= 3);
+    world.run_until_quiet();
+    (world, plants, backup)
+}
+
+fn assert_waits_until_healed(world: &mut World, waiting: &[NodeId]) {
+    waiting.iter().for_each(|plant| world.start(*plant).unwrap());
+    world.isolate(waiting);
+    for _ in 0..2 {
+        world.run_for(60_000);
+        for plant in waiting {
+            let reason = world.status(*plant).unwrap().waiting_for.expect("it is not ready");
+            assert!(reason.contains("has lost its store") && reason.contains("--start-alone"), "{reason}");
+            world.restart(*plant);
+        }
+    }
+    world.heal();
+    assert!(world.run_until(30_000, |world| is_ready(world, waiting[0])));
+    assert_eq!(world.read(waiting[0], "A").unwrap()["status"], "held");
+}
+
+#[test]
+fn a_wiped_plant_with_no_peer_waits_until_the_fleet_finds_it() {
+    let (mut world, [first, ..], _) = founded();
+    world.wipe(first);
+    assert_waits_until_healed(&mut world, &[first]);
+}
+
+#[test]
+fn a_wiped_plant_does_not_found_a_fleet_with_another_wiped_one_or_a_new_one() {
+    for is_new in [false, true] {
+        let (mut world, [first, second, ..], _) = founded();
+        world.wipe(first);
+        world.wipe(second);
+        let other = if is_new { world.enrol("new", Role::Plant) } else { second };
+        world.set_peers(first, &[other]);
+        world.set_peers(other, &[first]);
+        assert_waits_until_healed(&mut world, &[first, other]);
+    }
+}
+
+#[test]
+fn a_backup_from_before_the_fleet_grew_waits_to_be_dialled() {
+    let (mut world, [first, ..], backup) = founded();
+    world.restore(first, &backup);
+    world.run_for(30_000);
+    world.start(first).unwrap();
+    assert!(world.run_until(20_000, |world| is_ready(world, first)));
+    assert_eq!(world.read(first, "A").unwrap()["status"], "held");
+}
+
+#[test]
+fn a_fleet_of_one_starts_from_its_backup_and_from_nothing_only_when_told_to() {
+    let mut world = World::new(1);
+    let plant = world.add_plant("only", &[]);
+    world.run_for(100);
+    world.wipe(plant);
+    world.config(plant).start_alone = true;
+    world.start(plant).unwrap();
+    world.run_for(100);
+    world.order(plant, &hold("A")).unwrap();
+    world.config(plant).start_alone = false;
+    world.restart(plant);
+    assert!(world.run_until(100, |world| is_ready(world, plant)));
+    let backup = world.run_backup(plant);
+    world.restore(plant, &backup);
+    world.start(plant).unwrap();
+    assert!(world.run_until(5_000, |world| is_ready(world, plant)));
+}

@@ -1,0 +1,96 @@
+//! No plant releases a part blind.
+
+use crate::keepers::{fleet, hold};
+use serde_json::json;
+use twinlaw_runtime::Code;
+use twinlaw_sim::{NodeId, World};
+
+/// Makes a part that can be released, and returns the order that does it.
+fn releasable(world: &mut World, plant: NodeId, part: &str) -> serde_json::Value {
+    let revise = json!({"kind": "revise", "part": part, "revision": "1", "characteristics": []});
+    world
+        .order(plant, &json!({"key": format!("plan-{part}"), "by": "quality", "steps": [revise]}).to_string())
+        .unwrap();
+    json!({"key": format!("release-{part}"), "by": "quality", "steps": [{"kind": "release", "part": part}]})
+}
+
+#[test]
+fn a_plant_that_is_cut_off_refuses_only_releases_and_those_only_unless_they_allow_it() {
+    let (mut world, plant, [near, ..]) = fleet::<4>();
+    let [mut release, done] = ["A", "B"].map(|part| releasable(&mut world, plant, part));
+    let first = world.order(plant, &done.to_string()).unwrap();
+    world.isolate(&[plant, near]);
+    world.run_for(10_000);
+    let (began_ms, pending) = (world.now_ms(), world.begin_order(plant, &release.to_string()));
+    world.order(plant, &hold("C")).unwrap();
+    assert_eq!(world.order(plant, &done.to_string()).unwrap().decision, first.decision, "a retry has its receipt");
+    assert!(world.now_ms() < began_ms + 1_000);
+    let refusal = world.wait(pending).unwrap_err();
+    assert_eq!((refusal.kind(), (world.now_ms() - began_ms) / 1_000), (Code::OutOfTouch, 30));
+    assert!(refusal.detail().contains("other-1, other-2, other-3"), "{refusal}");
+    assert_eq!(world.status(plant).unwrap().out_of_touch_with.len(), 3);
+    release["allow_stale"] = true.into();
+    assert!(world.order(plant, &release.to_string()).unwrap().decision.answer.is_accepted());
+}
+
+#[test]
+fn a_release_that_came_before_or_during_a_pause_meets_the_hold_that_the_fleet_took_meanwhile() {
+    for lead_ms in 0..12 {
+        let (mut world, plant, [other, ..]) = fleet::<4>();
+        let release = releasable(&mut world, plant, "A");
+        world.run_for(1_000);
+        let entries = world.replica(plant).entries();
+        let pending = world.begin_order(plant, &release.to_string());
+        world.run_for(lead_ms);
+        let was_committed = world.replica(plant).entries() > entries;
+        world.pause(plant, 20_000);
+        world.run_for(8_000);
+        world.order(other, &hold("A")).unwrap();
+        let answer = world.wait(pending).unwrap();
+        assert_eq!((answer.decision.answer.is_accepted(), answer.waited_for_touch), (was_committed, !was_committed));
+    }
+}
+
+#[test]
+fn with_no_fault_or_with_under_half_of_the_plants_dead_no_release_waits() {
+    let (mut world, plant, others) = fleet::<7>();
+    for index in 0..200 {
+        if index == 100 {
+            others[..4].iter().for_each(|other| world.crash(*other));
+        }
+        world.begin_order(others[4 + index % 3], &hold(&format!("H{index}")));
+        let release = releasable(&mut world, plant, &format!("P{index}"));
+        assert!(!world.order(plant, &release.to_string()).unwrap().waited_for_touch, "{index}");
+        world.run_for(130);
+    }
+}
+
+#[test]
+fn a_retired_plant_does_not_count_after_a_restart_or_a_wipe_until_it_is_linked_again() {
+    let (mut world, plant, [near, first, second, third]) = fleet::<4>();
+    let retire = |world: &mut World, name: &str| {
+        let names = [name.to_owned()];
+        let pending = world.begin(near, move |core, reply| core.retire(&names, reply));
+        world.wait(pending).map(|counted| counted.len()).map_err(|error| error.kind())
+    };
+    assert_eq!([retire(&mut world, "other-1"), retire(&mut world, "nobody")], [Err(Code::BadInput); 2]);
+    [first, second, third].into_iter().for_each(|other| world.kill(other));
+    world.run_for(6_000);
+    assert!(!world.status(plant).unwrap().out_of_touch_with.is_empty());
+    assert_eq!(["other-1", "other-2", "other-3"].map(|name| retire(&mut world, name)), [Ok(4), Ok(3), Ok(2)]);
+    world.run_for(3_000);
+    world.restart(near);
+    world.run_for(5_000);
+    world.wipe(plant);
+    world.set_peers(plant, &[near]);
+    world.start(plant).unwrap();
+    world.run_for(10_000);
+    let release = releasable(&mut world, plant, "A");
+    assert!(!world.order(plant, &release.to_string()).unwrap().waited_for_touch);
+
+    [first, second, third].into_iter().for_each(|other| world.start(other).unwrap());
+    world.run_until_quiet();
+    world.isolate(&[plant, near]);
+    world.run_for(6_000);
+    assert_eq!(world.status(plant).unwrap().out_of_touch_with.len(), 3);
+}
