@@ -134,3 +134,37 @@ A profile of 80 idle plants had about a tenth of their time in choosing keepers:
 see whether it had the best. Messages grow with the fleet too, so that cost grew with its square. An idle core now looks at most every 20 ms.
 Ties in distance went to the lowest ids, so a whole site chose the same four and would replace one all at once. Each plant now takes
 those after its own id. With both changes the median plant took 0.90 and 0.92 s in 15 s, against 0.98 and 1.04, on a loaded machine.
+
+## Founding, told apart from a loss
+
+An independent check wiped a fleet's first plant, which has no `--peer`. It knew of nobody, so it had "heard everyone", and released a part that it had put on
+hold. The last row of what cannot be had was therefore wrong: the two histories look the same only if nothing outside the store remembers the first start.
+
+| option | why, or why not |
+| --- | --- |
+| The first start leaves a file, and an empty store beside that file is lost | It needs no upgrade step. But a folder that is rebuilt from its key and enrolment would found a fleet, so it fails towards the wrong answer. |
+| **Enrolment leaves a file, and the first start uses it up** | Chosen. A folder that 0.1.0 enrolled and never started has no such file, and needs a peer or `--start-alone`. |
+| Every store that is not established waits for one that is | Safest, but a fleet of one could not be restored from its backup, or moved to a new disk, without a flag. |
+
+The loss must be written down before anything is fetched. Otherwise two wiped plants fill each other's logs, restart, and no longer look empty.
+
+Our own fault runner wiped a plant by copying its enrolled folder again, file included, and people who set machines up from an image will do the same. So the file names
+the folder that it was left in. A copy cannot be refused, since folders are also enrolled in one place and copied to their machines. It waits 3.5 s to be dialled
+instead, as a restored backup does. That finds the fleet unless there is a split as well.
+
+In the simulator, 159 of 5,000 seeds lose every plant's disk, and now need an operator to start one plant alone.
+
+## Slow keepers
+
+An answer used to give up after 2 s, or as soon as its keepers had been silent for 1.5 s. In a fleet of 200, overload alone gave 16% of receipts one copy.
+Now only a dead link or a keeper's own word that it cannot write ends the wait. Silence cannot, since a slow plant is silent too. The price is that a
+plant which is cut off from its keepers holds its answers until the links are given up: in a run of 8 plants with a site of two split off, the slowest receipts took 5.6 s.
+The orders themselves are committed and sent on at once. A site of five has its keepers at home and pays nothing.
+
+Replacing late keepers turned out to be a danger of its own once answers waited. A new list needs the old quorum *and* the new one, so if all plants are slow, each
+replacement starts the wait again. A list is now changed for lateness only when the last change has taken effect, and the pause between such changes doubles up to 16 s.
+
+One scripted test showed a plant answering with one copy just after it became ready. Its peers had closed their links on purpose, to hear it again, and dialled back
+100 ms later. A plant now stays in reach for half a second after its link ends.
+
+Every answer of a keeper used to sort all plants, and each absent keeper was looked for among all links. Both now use a survey that is taken every 40 ms.

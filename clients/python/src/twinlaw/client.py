@@ -57,9 +57,11 @@ class Client:
         headers = {"Content-Type": b"application/jsonl"} | ({} if key is None else {"Idempotency-Key": key.encode()})
         return cast(Recorded, json.loads(self.call("POST", "/v1/patches", lines, headers)))
 
-    def order(self, steps: Iterable[Step], *, key: str, by: str, min_copies: int | None = None) -> OrderAnswer:
+    def order(
+        self, steps: Iterable[Step], *, key: str, by: str, min_copies: int | None = None, allow_stale: bool | None = None
+    ) -> OrderAnswer:
         """A rejected order is an answer and raises nothing, so look at `verdict`."""
-        body = _given(key=key, by=by, steps=list(steps), min_copies=min_copies)
+        body = _given(key=key, by=by, steps=list(steps), min_copies=min_copies, allow_stale=allow_stale)
         return cast(OrderAnswer, self._json("POST", "/v1/orders", body))
 
     def follow(self, *parts: str) -> None:

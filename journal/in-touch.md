@@ -1,0 +1,41 @@
+# Being in touch: how a plant knows that it lacks no old hold
+
+**Problem.** A plant that had been paused or cut off released parts that the fleet had long had on hold. No disk was lost, so keepers did not help.
+A release must be judged against every order that a majority held 5 s before, with no wall clock, and with no round trip of its own.
+[docs/protocol.md](../docs/protocol.md#being-in-touch) has the rule.
+
+## What an echo carries
+
+These were weighed on paper, for 200 plants that each ask 112 others every 1.5 s. Only the last was built.
+
+| an echo has | bytes | why not |
+| --- | --- | --- |
+| Nothing: ticks come before it on the link | 10 | Ticks travel through relays, and a plant that is heard may have a dead writer's tick that it never pushes. |
+| Only the answering plant's own tip | 50 | It must ask all plants, says nothing of a dead writer, and misses the branch of a plant that was restored. |
+| The history hash | 40 | Two busy plants never have the same hash. |
+| Every plant's tip in full | 14,000 | That is 1 MB a second into each plant. |
+| The tips that changed since the last echo | the same | In a busy fleet they all do. |
+| Every plant's seal number | 600 | After a restore, two branches have the same numbers. |
+| **The numbers, and one sum of those seals' ids** | under 650, by a test | Chosen: about 50 kB a second. The asker remembers the last 1,024 ids of each chain, so it needs no disk. If the sums differ it asks for full tips. |
+
+Forks were first named in full in every echo. A fork stays for good, and 3 of 2,000 seeds then failed the check that an idle fleet says next to nothing.
+The question now carries a sum of the asker's own forks, and equal ones are left out.
+
+## When the clock is read
+
+The core decides to start a tick, and the tick runs later on another thread. A pause can fall between the two. So the tick gets the deadline and a way
+to read the clock, and reads it once it holds the commit lock. Reading it again before the write would add nothing that a client could see, since a pause can
+as well fall after the write. It would also make a release that takes seconds to judge fail for ever.
+
+The test is in the tick for a second reason: a retry of a release that already has a receipt must get that receipt, in touch or not.
+
+## Who counts
+
+History cannot say, since it also has the ticks of sites that only exchange files. Neither could the list of addresses, which forgets a plant when another takes its address.
+So there is a roster, which merges like a set. Retiring could have been a decree of the root, but that needs the root's key, which is kept offline, and a new kind of item in the format. It is
+a counter in the roster instead: odd is retired, the higher one wins, and any plant that is linked to a retired one raises it again.
+
+## Counting a tick that is not admitted
+
+A tick that waits for a tablet's shift counts as held, or one slow shift would stop every release in the fleet. But such a tick may wait only in memory, and be dropped after 30 s.
+The plant remembers which ones it has relied on, and forgets all that it has heard if one goes.
