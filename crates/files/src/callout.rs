@@ -57,9 +57,9 @@ static FORMS: LazyLock<Vec<(Form, Regex)>> = LazyLock::new(|| {
         (Form::MinThenMax, r"(?<a>-?#)~min\b[.,;/\s]*(?<b>-?#)~max\b"),
         (Form::MinThenMax, r"\bmin[.:\s]*(?<a>-?#)~[,;/\s]*max[.:\s]*(?<b>-?#)~"),
         (Form::AtMost, r"(?<a>-?#)~(?:(?:r[az]\s*)?max(?:imum)?(?:\s*(?:tir|fim))?|(?:tir|fim)(?:\s*max)?)\b"),
-        (Form::AtMost, r"(?:\bmax(?:imum)?[.:]?|≤|<=)\s*(?<a>-?#)~"),
+        (Form::AtMost, r"(?:\bmax(?:imum)?[.:]?|\bnmt|≤|<=)\s*(?<a>-?#)~"),
         (Form::AtLeast, r"(?<a>-?#)~min(?:imum)?\b"),
-        (Form::AtLeast, r"(?:\bmin(?:imum)?[.:]?|≥|>=)\s*(?<a>-?#)~"),
+        (Form::AtLeast, r"(?:\bmin(?:imum)?[.:]?|\bnlt|≥|>=)\s*(?<a>-?#)~"),
         (Form::Range, r"(?<a>-?#)~(?<between>-|to|\.{2,3}|…|\x7e|/)\s*[Ø⌀]?(?<b>-?#)~"),
         (Form::Zone, &format!(r"(?:{zones})[\s|:]*[Ø⌀]?\s*(?<a>#)~")),
     ]

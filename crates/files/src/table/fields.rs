@@ -67,8 +67,8 @@ pub(super) const FIELDS: [(Field, &str, &str); 32] = [
     (
         Characteristic,
         "characteristic",
-        "characteristic characteristicid characteristicno characteristicnumber char \
-        charid charno charnumber > balloon balloonno balloonnumber bubble bubbleno bubblenumber \
+        "characteristicid characteristicno characteristicnumber charid charno charnumber \
+        > characteristic char > balloon balloonno balloonnumber bubble bubbleno bubblenumber \
         > characteristicname dimension dim dimensionname dimno dimid > feature featurename featureno \
         > element elementname > id > item itemno > name",
     ),
@@ -136,7 +136,7 @@ pub(super) const FIELDS: [(Field, &str, &str); 32] = [
     (
         Detail,
         "detail",
-        "balloon bubble characteristic dimension dim id item name type featuretype characteristictype \
+        "balloon bubble characteristic char dimension dim id item name type featuretype characteristictype \
         dimensiontype idsymbol symbol referencelocation reflocation zone sheet drawingzone \
         characteristicdesignator designator class classification criticality key operation op group group1 group2 \
         group3 group4 group5 group6 group7 group8 group9 group10 groupname2 datum datuma datumb datumc \

@@ -16,7 +16,8 @@ const LABELS: [Field; 11] = [Part, PartNumber, Unit, Gauge, By, At, Verdict, Con
 const HARMLESS: &str = "report inspection export exported generated created printed prepared approved reviewed signed \
     signature date time page sheet form title file filename source version software program routine plan project \
     customer supplier company organization department plant site line station shift machine cmm probe temperature \
-    humidity material description name drawing order po fair fai author user contact address phone stats sep period";
+    humidity material description name drawing order po fair fai author user contact address phone stats sep period \
+    quantity qty operation";
 /// Unless its label is understood, text with one of these words may bear on the results.
 const BEARING: &str = "tol tolerance tolerances limit limits unit units inch inches mm µm um microns thou metric \
     imperial scale offset deviation deviations result status verdict disposition";

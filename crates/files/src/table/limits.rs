@@ -97,7 +97,11 @@ impl Numbers {
     }
 
     pub fn required(&self, row: &Row, judging: Judging) -> Result<Required, Error> {
-        let nominal = self.number(row, Field::Nominal)?;
+        // A first article form has its nominal as the requirement, with the tolerances beside it.
+        let written =
+            row.stated(Field::Requirement).filter(|_| TOLERANCES.iter().any(|&field| row.headings.has(field)));
+        let written = written.and_then(|text| self.marks.read(text.trim_start_matches(['Ø', '⌀', 'R', ' '])).ok()?);
+        let nominal = self.number(row, Field::Nominal)?.or(written);
         let stated = Limits { lower: self.number(row, Field::Lower)?, upper: self.number(row, Field::Upper)? };
         if let (Some(nominal), Some(lower), None) = (nominal, stated.lower, stated.upper)
             && number::sign(lower).is_lt()
@@ -111,6 +115,9 @@ impl Numbers {
         let mut required = Required { nominal, limits, ..Required::default() };
         for field in [Field::ToleranceText, Field::Requirement, Field::Description] {
             self.add_words(row, field, &mut required, judging)?;
+        }
+        if required.limits.is_open() {
+            self.add_words(row, Field::Remark, &mut required, judging)?;
         }
         self.fill_blank_side(row, &mut required, judging)?;
         required.limits = required.limits.checked().map_err(|cause| row.error(cause))?;
@@ -159,7 +166,8 @@ impl Numbers {
     /// Adds the limits that a cell gives in words. They must agree with those of the other columns.
     fn add_words(&self, row: &Row, field: Field, required: &mut Required, judging: Judging) -> Result<(), Error> {
         let Some(text) = row.stated(field) else { return Ok(()) };
-        let read = |text: &str| self.callout(text, field != Field::Description).map_err(|cause| row.error(cause));
+        let is_requirement = matches!(field, Field::Requirement | Field::ToleranceText);
+        let read = |text: &str| self.callout(text, is_requirement).map_err(|cause| row.error(cause));
         let is_offset =
             field == Field::ToleranceText && (text.starts_with(['±', '+', '-', '−', '0']) || text.len() <= 4);
         let callout = match row.stated(Field::Nominal).or(row.stated(Field::Requirement)).filter(|_| is_offset) {

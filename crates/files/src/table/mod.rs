@@ -42,7 +42,12 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             row.check_named_as(part)?;
         }
         let name = [serial, number, Some(&characteristic), named.feature, sample];
-        features.of_feature(row, &name, &[Field::Detail, Field::Description, Field::Requirement], "feature")?;
+        features.of_feature(
+            row,
+            &name,
+            &[Field::Detail, Field::Description, Field::Requirement, Field::Remark],
+            "feature",
+        )?;
         if parts.len() < 2 {
             parts.insert([serial, number].map(|name| name.map(str::to_owned)));
         }

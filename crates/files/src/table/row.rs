@@ -13,6 +13,8 @@ use crate::text::filled;
 use crate::words::{self, Verdict};
 use crate::{Error, number, sheet};
 
+/// Unlike `no go` or `rework`, these are never the name of a check or an operation.
+const PLAIN_FAILS: &str = "fail failed nok ng reject rejected scrap oot";
 const TOTALS: &str = "total totals subtotal grandtotal sum average mean";
 
 pub(super) struct Row<'a> {
@@ -120,6 +122,12 @@ impl<'a> Row<'a> {
 
     /// Refuses anything in a column that is not understood.
     pub fn check_columns(&self) -> Result<(), Error> {
+        let is_a_fail = |(_, text): &(usize, &str)| words::listed(PLAIN_FAILS, &text.to_lowercase());
+        if let Some((at, text)) = self.all(Field::Detail).chain(self.all(Field::Piece)).find(is_a_fail) {
+            let title = self.headings.title(at);
+            let fix = format!("if it is one, give --column verdict={}; {}", quoted(&title), or_ignore(&title));
+            return Err(self.error(format_args!("{} looks like a verdict; {fix}", quoted(text))));
+        }
         let is_unread = |&at: &usize| {
             let text = self.cells.get(at).and_then(filled).filter(|text| !words::is_nothing(text));
             // Data frames write their row numbers first, under no heading.

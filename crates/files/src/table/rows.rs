@@ -38,6 +38,10 @@ fn records(text: &str, separator: u8) -> impl Iterator<Item = (usize, StringReco
     })
 }
 
+fn is_end(cell: &str) -> bool {
+    words::listed("end endofreport endoffile endofdata", &words::split(cell).concat())
+}
+
 fn is_number(cell: &str) -> bool {
     let cell = cell.trim();
     !cell.is_empty()
@@ -96,7 +100,7 @@ impl<'a> Table<'a> {
             let line = self.lines.at(end - raw.len());
             let at_line = |cause| Error::at(line, cause);
             start = end;
-            if width(&cells) == 0 || width(&cells) == 1 && cells[0].trim().eq_ignore_ascii_case("end") {
+            if width(&cells) == 0 || width(&cells) == 1 && is_end(&cells[0]) {
                 continue;
             }
             let may_be_header = end == self.body_offset || end > self.body_offset && !cells.iter().any(is_number);

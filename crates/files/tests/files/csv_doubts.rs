@@ -45,6 +45,8 @@ fn limits_are_read_however_the_table_gives_them() {
         ("Char,Nominal,±,Value\nweb,4.00,10%,@\n", "3.59", "3.60"),
         ("Char,Nominal,Tolerance,Value\nweb,4.00,+0.1/-0.2,@\n", "4.15", "3.85"),
         ("Char,Nominal,Tol,Value\npin,6,h7,@\n", "6.001", "5.990"),
+        ("Char,Requirement,+Tol,-Tol,Results\n1,Ø4.00,0.1,-0.1,@\nEnd of report\n", "4.2", "4.0"),
+        ("Char No.,Characteristic,Value,Note\n1,web,@,max 4.1\n", "4.2", "4.0"),
         ("Char,Min,Max,Value\nweb,3.9,4.1,@\n", "4.2", "4.0"),
         ("Char,Nominal,+Tol,Bonus,Value\npos,0,0.2,0.05,@\n", "0.26", "0.24"),
         ("Char,Nominal,+Tol,-Tol,Bonus,Value\nhole,5,0.1,-0.1,0.2,@\n", "5.2", "5.1"),
@@ -110,6 +112,7 @@ fn a_column_that_is_not_known_refuses_the_file_once_it_holds_anything() {
     assert!(!stops(&convert("a.csv", text, &ignoring("befund", for_part("S1")))));
     assert!(stops(&convert("a.csv", text, &with_column("failed=Befund", "S1"))));
     assert_eq!(read("Char,Value,Befund\npin,5,\n", "value"), ["5"]);
+    refused("Char,Value,Class\npin,5,NOK\n", "\"NOK\" looks like a verdict");
     refused("Char,,Value\npin,FAIL,5\n", "--ignore \"column 2\"");
     refused("Char,Value,Value 2\npin,5,9\n", "\"Value 2\"");
 }
@@ -121,6 +124,7 @@ fn features_and_axes_are_kept_apart() {
     // So a later file with only the other feature cannot answer the rework of the first.
     assert_eq!(holes("pin,right,2\n"), ["pin right"]);
     assert_eq!(read("Dim,Axis,Meas\nL1,X,1\nL1,Y,2\nD2,M,3\n", "characteristic sample"), ["L1.X _", "L1.Y _", "D2 _"]);
+    refused("Char,Value,Note\npin,1.0,front\npin,2.0,rear\n", "differ in \"Note\"");
     let described = "Char,Description,Value\npin,front,1\npin,rear,2\n";
     refused(described, "line 3: this row and line 2 differ in \"Description\"");
     assert_eq!(
