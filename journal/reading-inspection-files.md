@@ -44,7 +44,7 @@ The sign of `-Tol` has two conventions, and `+0.2` with `0.1` is sensible in bot
 nominal). One row with a negative number, or with a positive one that would leave no zone, settles the file.
 Decimal marks are settled the same way, from the cells that are not in doubt.
 
-An unknown column is only a warning, unless it has "tol" or "limit" in its heading and limits are missing. That
+The rule in this paragraph was later [turned round](readers-fail-closed.md). An unknown column is only a warning, unless it has "tol" or "limit" in its heading and limits are missing. That
 guard proved itself when the files were rewritten as people and spreadsheets save them (166 variants of 5 files): one
 variant's `-Tol` lost its sign, and it was refused instead of loading with no lower limits. 140 gave the
 expected patches and 16 were refused with a cause. Six had a value spoiled on purpose, and gave a flag or, for an empty

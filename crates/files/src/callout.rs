@@ -56,7 +56,7 @@ static FORMS: LazyLock<Vec<(Form, Regex)>> = LazyLock::new(|| {
         (Form::Fit, r"(?<a>#)~(?<letters>js|z[abc]|[a-hjkmnpr-vz])(?<grade>[0-9]{1,2})\b"),
         (Form::MinThenMax, r"(?<a>-?#)~min\b[.,;/\s]*(?<b>-?#)~max\b"),
         (Form::MinThenMax, r"\bmin[.:\s]*(?<a>-?#)~[,;/\s]*max[.:\s]*(?<b>-?#)~"),
-        (Form::AtMost, r"(?<a>-?#)~(?:(?:r[az]\s*)?max(?:imum)?(?:\s*(?:tir|fim))?|(?:tir|fim)(?:\s*max)?)\b"),
+        (Form::AtMost, r"(?<a>-?#)~(?:(?:r[az]\s*)?max(?:imum)?(?:\s*(?:tir|fim))?|(?:tir|fim|r[az])(?:\s*max)?)\b"),
         (Form::AtMost, r"(?:\bmax(?:imum)?[.:]?|\bnmt|≤|<=)\s*(?<a>-?#)~"),
         (Form::AtLeast, r"(?<a>-?#)~min(?:imum)?\b"),
         (Form::AtLeast, r"(?:\bmin(?:imum)?[.:]?|\bnlt|≥|>=)\s*(?<a>-?#)~"),

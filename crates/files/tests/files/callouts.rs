@@ -34,6 +34,7 @@ fn each_form_of_callout_gives_its_limits() {
         ("0.8 MAX", "_ 0.8 _"),
         ("Wall min. 1.2 mm", "1.2 _ mm"),
         ("Ra ≤ 1.6 µm", "_ 1.6 µm"),
+        ("63 Ra", "_ 63 _"),
         ("Ra 3.2", "_ 3.2 _"),
         (".002 TIR", "_ 0.002 _"),
         ("Flatness 0.05", "_ 0.05 _"),
