@@ -113,8 +113,11 @@ impl Checker {
 
     /// Whether the node has a clone, or has lost a disk.
     pub fn has_other_lives(&self, node: NodeId) -> bool {
-        let Machine { writer, losses, .. } = &self.machines[&node];
-        *losses > 0 || self.machines.values().filter(|it| it.writer == *writer).count() > 1
+        self.machines[&node].losses > 0 || self.has_clone(node)
+    }
+
+    pub fn has_clone(&self, node: NodeId) -> bool {
+        self.machines.values().filter(|it| it.writer == self.machines[&node].writer).count() > 1
     }
 
     /// How many sealed packs there have been, and how many of them have entries.

@@ -126,8 +126,7 @@ impl Checker {
         let (held, mut excuses, since_ms) = (&machine.holdings, BTreeSet::new(), Some(machine.started_ms));
         let was_split = self.keepers.split_ms.is_some_and(|split_ms| split_ms + RECONNECT_MS >= machine.started_ms);
         let names_keepers = held.log.iter().any(|it| it.declares_keepers && it.writer() == Some(machine.writer));
-        let is_cloned =
-            |node: &NodeId| self.plants().filter(|(_, it)| it.writer == self.machines[node].writer).count() > 1;
+        let is_cloned = |node: &NodeId| self.has_clone(*node);
         let own = self.keepers.copied.iter().filter(|copied| copied.plant == node);
         for copied in own.filter(|copied| !held.seals.contains(&copied.tick)) {
             let has_lost = |holder: &NodeId| copied.lacked_ms.get(holder).copied() >= since_ms;

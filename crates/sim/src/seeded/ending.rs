@@ -49,6 +49,7 @@ impl Run {
         } else {
             self.go_quiet();
             self.measure_syncs();
+            self.check_promptness();
         }
         for node in self.world.nodes() {
             self.check.check_reads(&self.world, node);
@@ -138,7 +139,7 @@ impl Run {
         answer.take().expect("all calls have finished")
     }
 
-    fn finish_calls(&mut self, poll_ms: u64) {
+    pub(super) fn finish_calls(&mut self, poll_ms: u64) {
         let deadline_ms = self.world.now_ms() + CONVERGE_MS_MAX;
         while let Some((node, _)) = self.calls.first() {
             demand!("P8", self.world.now_ms() < deadline_ms, "{node} never answers a call");
@@ -153,7 +154,7 @@ impl Run {
         tablets
     }
 
-    fn converge(&mut self) {
+    pub(super) fn converge(&mut self) {
         let (started_ms, mut sync_ms) = (self.world.now_ms(), 0);
         self.finish_calls(POLL_MS);
         while let Some(reason) = self.check.unconverged(&self.world) {

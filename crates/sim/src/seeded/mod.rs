@@ -8,6 +8,7 @@ mod lost_cause;
 mod mending;
 mod orders;
 mod patches;
+mod prompt;
 mod shape;
 mod work;
 

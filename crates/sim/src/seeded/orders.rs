@@ -64,14 +64,19 @@ impl Run {
     }
 
     pub(super) fn order_new(&mut self, plant: NodeId, steps: Vec<Value>) {
-        let key = self.work.orders.len().to_string();
-        let mut order = json!({"key": key, "by": "quality", "steps": steps});
+        let mut order = json!({"steps": steps});
         if self.one_in(10) {
             order["min_copies"] = json!(self.rng.u8(2..4));
         }
         if steps.iter().any(|step| step["kind"] == "release") && self.one_in(8) {
             order["allow_stale"] = json!(true);
         }
+        self.order_as_is(plant, order);
+    }
+
+    /// Gives it a key and a sender, and no options.
+    pub(super) fn order_as_is(&mut self, plant: NodeId, mut order: Value) {
+        (order["key"], order["by"]) = (json!(self.work.orders.len().to_string()), json!("quality"));
         self.work.orders.push(order);
         self.send_order(plant, self.work.orders.len() - 1);
     }
@@ -79,7 +84,7 @@ impl Run {
     /// Only a failure or a hold can stand in the way of this release.
     pub(super) fn order_release(&mut self, plant: NodeId, part: &str) {
         let revise = json!({"kind": "revise", "part": part, "revision": "1", "characteristics": []});
-        self.order_new(plant, vec![revise, json!({"kind": "release", "part": part})]);
+        self.order_as_is(plant, json!({"steps": [revise, {"kind": "release", "part": part}]}));
     }
 
     /// Most often the latest, which its first plant may not have answered yet.

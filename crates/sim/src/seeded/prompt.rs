@@ -1,0 +1,49 @@
+//! A fleet that has come through its faults is as quick as a new one.
+//!
+//! Plants keep comparing histories, so a fleet whose relays are broken still converges, only slowly. This shows it.
+
+use super::Run;
+use crate::Timing;
+use crate::check::demand;
+use serde_json::json;
+
+/// The most links that a tick crosses: to its site's relay, to another site, and within that one.
+const HOPS: u64 = 3;
+/// For the gap between ticks, the jobs, and the sweeps.
+const SLACK_MS: u64 = 100;
+/// A few rounds of reports on who has a shift.
+const SETTLE_MS: u64 = 2_000;
+
+impl Run {
+    pub(super) fn check_promptness(&mut self) {
+        if self.plants.iter().any(|plant| self.check.has_clone(*plant)) {
+            return;
+        }
+        self.world.timing = Timing { job_ms: 1, stall_ms: 1, bytes_per_ms: 100_000, ..self.world.timing };
+        // Jobs that were drawn with the old timing end.
+        self.run_for(2_000);
+        let (plant, plants) = (self.plants[self.rng.usize(..self.plants.len())], self.plants.clone());
+        let gather_ms = plants.iter().map(|it| self.world.config(*it).tuning.relay_gather_ms).max().unwrap_or(0);
+        let crossing_ms =
+            HOPS * (self.world.timing.latency_ms + self.world.timing.jitter_ms + 2 * gather_ms) + SLACK_MS;
+
+        self.order_as_is(plant, json!({"steps": [{"kind": "hold", "part": "prompt", "ref": "H", "text": "wait"}]}));
+        self.run_for(crossing_ms);
+        let late = plants.iter().find(|it| self.world.read(**it, "prompt").is_err());
+        demand!("prompt", late.is_none(), "a hold of {plant} is not at {late:?} after {crossing_ms} ms");
+
+        let tablet = self.tablets[self.rng.usize(..self.tablets.len())];
+        let mut patches = self.bulk("shift");
+        patches.push(self.failure("shift"));
+        self.record_new(tablet, patches, Vec::new());
+        self.sync(tablet, plant);
+        self.finish_calls(1);
+        // It is rejected, but only once the shift with the failure has got to every plant.
+        self.order_release(plant, "shift");
+        let limit_ms = 4 * crossing_ms + SETTLE_MS;
+        self.run_for(limit_ms);
+        demand!("prompt", self.calls.is_empty(), "an order at {plant} still waits for a shift after {limit_ms} ms");
+        self.check.tally.add("fleets that ended prompt", 1);
+        self.converge();
+    }
+}
