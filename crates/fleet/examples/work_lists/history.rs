@@ -117,9 +117,15 @@ pub fn measure(
     Ok((identity, runs))
 }
 
-pub fn admit(store: &Store, packs: &[Pack]) -> Result<()> {
-    let (outcome, _) = store.admit(&store.verify_packs(packs, Source::Own)?)?;
-    ensure!(outcome == Outcome::Ready, "the store did not admit the history: {outcome:?}");
+/// In one commit. A large suffix would get a file of its own, which a tick or a reference shift does not.
+pub fn admit(store: &Store, suffixes: &[Vec<Pack>]) -> Result<()> {
+    let mut writer = store.writer();
+    for packs in suffixes {
+        let outcome = writer.add(&store.verify_packs(packs, Source::Own)?)?;
+        ensure!(outcome == Outcome::Ready, "the store did not admit the history: {outcome:?}");
+    }
+    writer.commit()?;
+    drop(writer);
     while store.needs_maintenance() {
         store.maintain()?;
     }
@@ -147,15 +153,16 @@ pub fn play(workload: &Workload, store: &Store, listed: &BTreeSet<Part>, until_s
     }
     let due_us = |tablet| (workload.reconnect_due_us(0, tablet), tablet);
     let mut tablets: BTreeMap<_, _> = (0..workload.shape.tablets).map(|tablet| (due_us(tablet), ())).collect();
-    let mut packs = Vec::new();
+    let mut suffixes = Vec::new();
     for step in 1..=i64::from(until_s) * 1_000_000 / STEP_US {
         fleet.now_us = step * STEP_US;
         for (_, (tip, plant, orders)) in (0..).zip(&mut plants).filter(|(n, _)| *n == 0 || (n + step) % 2 == 0) {
             let due = Vec::from_iter(std::iter::from_fn(|| orders.next_if(|order| order.due_us < fleet.now_us)));
             if due.iter().flat_map(|order| &order.steps).any(|step| listed.contains(&step.part)) {
                 fleet.plant = plant.id();
-                packs.extend(seal_suffix(plant, *tip, fleet.tick(workload, &due)?, false)?);
+                let packs = seal_suffix(plant, *tip, fleet.tick(workload, &due)?, false)?;
                 *tip = packs.last().and_then(Pack::seal).map(Seal::tip);
+                suffixes.push(packs);
             }
         }
         while let Some(first) = tablets.first_entry().filter(|first| first.key().0 < fleet.now_us) {
@@ -163,10 +170,10 @@ pub fn play(workload: &Workload, store: &Store, listed: &BTreeSet<Part>, until_s
             let visits = Vec::from_iter(workload.visits(0, tablet).iter().map(|it| (it.part, it.measurements)));
             let (identity, runs) = measure(workload, tablet, &visits, &known)?;
             runs.iter().try_for_each(|run| fleet.add(run, SHIFT_DELAY_US))?;
-            packs.extend(seal_suffix(&identity, None, runs.into_iter().map(Item::Run), false)?);
+            suffixes.push(seal_suffix(&identity, None, runs.into_iter().map(Item::Run), false)?);
         }
         if step * STEP_US % 1_000_000 == 0 {
-            admit(store, &std::mem::take(&mut packs))?;
+            admit(store, &std::mem::take(&mut suffixes))?;
         }
     }
     Ok(())

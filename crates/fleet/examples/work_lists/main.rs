@@ -79,7 +79,10 @@ fn make(workload: &Workload, args: &Args, tablets: &[u32], data: &Path) -> Resul
             let visits = Vec::from_iter((0..parts).map(|serial| (Part::Serial(serial), 1)));
             for writer in 0..writers {
                 let (identity, runs) = history::measure(workload, writer, &visits, &history::Known::new())?;
-                history::admit(plant.store(), &seal_suffix(&identity, None, runs.into_iter().map(Item::Run), false)?)?;
+                history::admit(
+                    plant.store(),
+                    &[seal_suffix(&identity, None, runs.into_iter().map(Item::Run), false)?],
+                )?;
             }
             return tablets.iter().try_for_each(|tablet| create(Node::Tablet(*tablet)).map(drop));
         }
@@ -90,7 +93,7 @@ fn make(workload: &Workload, args: &Args, tablets: &[u32], data: &Path) -> Resul
         |lot: u32| Part::Serial((u64::from(lot) * u64::from(workload.shape.parts()) / u64::from(earlier.lots)) as u32);
     earlier.left_out =
         (0..earlier.lots).filter(|lot| listed.range(first_of(*lot)..first_of(lot + 1)).next().is_none()).collect();
-    earlier.make(std::thread::available_parallelism()?.get(), |packs| history::admit(plant.store(), &packs))?;
+    earlier.make(std::thread::available_parallelism()?.get(), |packs| history::admit(plant.store(), &[packs]))?;
     for tablet in tablets {
         prepare(workload, &plant, &create(Node::Tablet(*tablet))?, *tablet)?;
     }
@@ -128,8 +131,8 @@ async fn start(args: &Args, node: Node, scratch: &Path) -> Result<Process> {
 async fn settle(process: &Process) -> Result<()> {
     loop {
         let before_ms = cpu_ms(process)?;
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        if cpu_ms(process)? < before_ms + 10.0 {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        if cpu_ms(process)? < before_ms + 20.0 {
             return Ok(());
         }
     }
