@@ -77,6 +77,10 @@ impl Dialler {
         self.unsaved = true;
     }
 
+    pub fn address_of(&self, plant: WriterId) -> Option<&str> {
+        self.plants.get(&plant).map(String::as_str)
+    }
+
     pub fn addresses(&self) -> Vec<(WriterId, String)> {
         self.plants.iter().map(|(writer, address)| (*writer, address.clone())).collect()
     }

@@ -35,7 +35,7 @@ pub struct Synced {
 pub(crate) struct Sync {
     pub address: String,
     pub reply: Reply<Synced>,
-    called_ms: u64,
+    pub called_ms: u64,
     pub saved_ms: Option<u64>,
 }
 
@@ -131,9 +131,14 @@ impl Exchange {
         if self.owed.dialling.len() + self.link_ids(|link| link.opening.sync.is_some()).len() >= SYNCS_MAX {
             return reply(Err(Problem::deferred(format!("{SYNCS_MAX} syncs are under way already"))));
         }
-        let link = self.dial(&address);
-        self.owed.dialling.insert(link, Sync { address, reply, called_ms: self.now.steady_ms, saved_ms: None });
+        self.dial_for(Sync { address, reply, called_ms: self.now.steady_ms, saved_ms: None });
         self.seal_now();
+    }
+
+    pub(crate) fn dial_for(&mut self, sync: Sync) -> LinkId {
+        let link = self.dial(&sync.address);
+        self.owed.dialling.insert(link, sync);
+        link
     }
 
     /// Notes a tip that this node lacks. False if the peer is past its limit, and its link has been closed.
@@ -328,6 +333,6 @@ impl Exchange {
             saved_ms: sync.saved_ms.unwrap_or(self.now.steady_ms) - sync.called_ms,
         };
         self.hang_up(id, "the exchange is over");
-        (sync.reply)(problem.map_or(Ok(synced), Err));
+        self.end_sync(id, sync, problem.map_or(Ok(synced), Err));
     }
 }

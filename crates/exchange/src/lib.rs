@@ -8,6 +8,7 @@
 //! | `dial`, `link` | finding peers, greeting them, noticing that they are gone |
 //! | `offer`, `fetch` | offering suffixes, finding the chains that differ, and fetching what is lacking |
 //! | `follow`, `watch` | a work list, on the tablet and on the node that serves it |
+//! | `referral` | sending a busy plant's tablets to others at its site |
 //! | `download`, `staging`, `upload`, `source` | moving bytes, with flow control and resumption |
 //! | `causal` | the order of packs in a tablet's file |
 //! | `intake`, `parcel` | admitting suffixes, or shelving them to be carried |
@@ -39,6 +40,7 @@ mod offer;
 mod parcel;
 mod photo;
 mod problem;
+mod referral;
 mod relay;
 mod roster;
 mod sealing;
@@ -136,6 +138,8 @@ pub struct Exchange {
     vouching: vouch::Vouching,
     watches: watch::Watches,
     follower: follow::Follower,
+    loads: referral::Loads,
+    detours: referral::Detours,
     photos: photo::Photos,
     refusals: VecDeque<RefusalStatus>,
     witnesses: Vec<Witness>,
@@ -184,6 +188,8 @@ impl Exchange {
             touch: None,
             vouching: vouch::Vouching::new(&*host),
             follower: Default::default(),
+            loads: Default::default(),
+            detours: Default::default(),
             photos: Default::default(),
             refusals: VecDeque::new(),
             witnesses: Vec::new(),
@@ -224,6 +230,7 @@ impl Exchange {
             self.sweep_lone();
             self.sweep_watches();
             self.sweep_follows();
+            self.sweep_referrals();
             self.sweep_downloads();
             self.sweep_carried();
             self.sweep_photos();
@@ -246,7 +253,7 @@ impl Exchange {
 
     /// When to call [`Exchange::advance`] if nothing else happens.
     pub fn wake_ms(&self) -> u64 {
-        let idle = self.links.is_empty() && self.dialler.is_idle() && self.held.is_idle();
+        let idle = self.links.is_empty() && self.dialler.is_idle() && self.detours.is_idle() && self.held.is_idle();
         let sweep_ms = self.swept_ms + if idle { PAUSE_MS } else { self.sweep_ms() };
         let touch_ms = self.touch.as_ref().and_then(|touch| touch.wake_ms());
         [self.intake.wake_ms(), self.relay.wake_ms(), touch_ms].into_iter().flatten().fold(sweep_ms, u64::min)

@@ -85,6 +85,13 @@ pub(crate) enum Message {
     Question(Question),
     /// About a work list, from the node that serves it.
     Response(Response),
+    /// In place of a plant's hello: the tablet is to make this sync with another plant at the same site.
+    Referral {
+        mate: WriterId,
+        address: String,
+    },
+    /// How many tablets' syncs wait for the sender, which tells the plants at its site.
+    Queue(u64),
     /// The sender has dealt with everything that the receiver held when the link opened.
     Level {
         entries: u64,
@@ -139,6 +146,8 @@ cbor_enum!(Message, "a kind of message" {
     17 => Cancel(transfer),
     50 => Question(question),
     51 => Response(response),
+    52 => Referral { mate, address },
+    53 => Queue(syncs),
     19 => Level { entries, problem, tips },
     20 => Ready(tips),
     21 => Vouches,
@@ -162,11 +171,13 @@ pub(crate) struct Hello {
     pub whole: Option<Hash>,
     /// The link is for one exchange only.
     pub once: bool,
+    /// The sender is a tablet that would follow a [`Message::Referral`].
+    pub may_be_referred: bool,
     pub standing: Standing,
     pub listen: Option<String>,
     pub offers: Vec<Offer>,
 }
-cbor_struct!(Hello { start, whole, once, standing, listen, offers });
+cbor_struct!(Hello { start, whole, once, may_be_referred, standing, listen, offers });
 
 /// One node of the trie of tips.
 #[derive(Debug, Clone, PartialEq, Eq)]

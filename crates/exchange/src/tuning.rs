@@ -95,6 +95,8 @@ tuning! {
     list_refresh_ms: 200, 20..=400;
     /// The wait before a connected tablet asks again after a request has failed.
     list_retry_ms: 2_000, 200..=2_500;
+    /// How long a tablet waits for the plant that it was referred to, beyond twice the time that the first plant took.
+    referral_patience_ms: 500, 50..=2_000;
 }
 
 #[cfg(test)]

@@ -165,7 +165,7 @@ impl Follower {
     }
 
     /// Whether the peer has yet to be told this list.
-    fn is_new_to(&self, peer: WriterId, list: &Arc<WorkList>) -> bool {
+    pub fn is_new_to(&self, peer: WriterId, list: &Arc<WorkList>) -> bool {
         let known = self.peers.get(&peer).and_then(|memory| memory.token.as_ref());
         known.is_none_or(|(_, known)| !Arc::ptr_eq(known, list)) && !parts(list).is_empty()
     }

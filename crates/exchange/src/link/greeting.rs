@@ -19,14 +19,18 @@ impl Exchange {
     fn send_hello(&mut self, id: LinkId, theirs: &[Offer]) {
         let (offers, standing) = (self.opening_offers(id, theirs), self.standing_for(id));
         let whole = self.is_whole().then(|| self.chains(|chains| chains.history_hash()));
+        let may_be_referred = self.may_be_referred(id);
         let link = self.links.get_mut(&id).expect("the caller found the link");
-        link.spoke = true;
+        (link.spoke, link.may_be_referred) = (true, may_be_referred);
         let listen = self.config.advertise.clone().filter(|_| link.peer.role() == Role::Plant && !link.once);
-        let hello = Hello { start: self.start, whole, once: link.once, standing, listen, offers };
+        let hello = Hello { start: self.start, whole, once: link.once, may_be_referred, standing, listen, offers };
         self.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
     }
 
     pub(super) fn on_hello(&mut self, id: LinkId, hello: Hello) {
+        if hello.may_be_referred && self.refer(id) {
+            return;
+        }
         let both_whole = hello.whole.filter(|_| self.is_whole());
         let link = self.links.get_mut(&id).expect("the caller found the link");
         (link.greeted, link.peer_start, link.peer_ready) = (true, hello.start, hello.standing.ready);

@@ -53,6 +53,10 @@ pub(crate) struct Link {
     pub behind: Behind,
     /// What `hops` was when the peer last asked for lanes.
     pub asked_hops: u64,
+    /// This node's hello said that it would follow a referral.
+    pub may_be_referred: bool,
+    /// The peer has been referred, so all else that it has sent is ignored.
+    pub is_referred: bool,
     pub vouch: Vouch,
     /// The peer's questions about causes that are being looked up.
     pub needs: usize,
@@ -121,6 +125,8 @@ impl Exchange {
             opening,
             behind: Behind::default(),
             asked_hops: 0,
+            may_be_referred: false,
+            is_referred: false,
             vouch: Vouch::default(),
             needs: 0,
         };
@@ -128,6 +134,7 @@ impl Exchange {
         self.owed.stir(id);
         self.on_link_opened();
         self.close_if_revoked(id);
+        self.close_if_not_mate(id);
     }
 
     /// A link has ended, or a dial has failed.
@@ -137,7 +144,8 @@ impl Exchange {
         let sync = self.owed.take_sync(id);
         let Some(mut link) = link else {
             if let Some(sync) = sync {
-                (sync.reply)(Err(Problem::Unreachable(format!("{}: {reason}", sync.address))));
+                let problem = Problem::Unreachable(format!("{}: {reason}", sync.address));
+                self.end_sync(id, sync, Err(problem));
             }
             return;
         };
@@ -146,7 +154,7 @@ impl Exchange {
         }
         if let Some(sync) = link.opening.sync.take() {
             let problem = Problem::Unreachable(format!("the link to {} ended early: {reason}", sync.address));
-            (sync.reply)(Err(link.opening.problem.take().unwrap_or(problem)));
+            self.end_sync(id, sync, Err(link.opening.problem.take().unwrap_or(problem)));
         }
         self.mesh.retain(|other| *other != id);
         self.is_place_stale |= link.mesh;
@@ -157,6 +165,7 @@ impl Exchange {
         self.abandon_uploads(id);
         self.abandon_follow(id);
         self.watches.forget_link(id);
+        self.loads.forget_link(id);
         self.host.set_connected(!self.links.is_empty());
     }
 

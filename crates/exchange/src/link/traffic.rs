@@ -98,6 +98,9 @@ impl Exchange {
             self.hang_up(id, &format!("the peer said: {reason}"));
             return Ok(());
         }
+        if link.is_referred {
+            return Ok(());
+        }
         if !link.greeted && link.bytes_received > EARLY_BYTES_MAX {
             return Err("too many messages came early");
         }
@@ -114,6 +117,7 @@ impl Exchange {
         match message {
             Message::Hello { hello, .. } if !link.greeted => self.on_hello(id, hello),
             Message::Hello { .. } | Message::Bye(_) => return Err("one hello was expected"),
+            Message::Referral { mate, address } if !link.greeted => self.on_referral(id, mate, address)?,
             _ if !link.greeted => return Err("a hello was expected"),
             Message::Ping { sent_ms, ready } => {
                 link.peer_ready = ready;
@@ -133,6 +137,7 @@ impl Exchange {
             }
             Message::Route(route) if link.mesh => self.on_route(id, route),
             Message::Place(place) if link.mesh => self.on_place(id, place),
+            Message::Queue(syncs) if link.mesh => self.loads.on_report(id, syncs),
             Message::Introduced if link.mesh => link.vouch.introduced = true,
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
             Message::Ready(tips) if link.mesh => self.on_peer_ready(id, tips)?,
@@ -157,6 +162,8 @@ impl Exchange {
             | Message::Place(_)
             | Message::Ready(_)
             | Message::Vouches
+            | Message::Referral { .. }
+            | Message::Queue(_)
             | Message::Introduced => {
                 return Err("this message is not for this kind of link");
             }

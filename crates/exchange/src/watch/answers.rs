@@ -24,7 +24,7 @@ enum Speed {
 }
 
 /// For each speed, how many steps may run at once, and as what.
-const TURNS: [(Speed, usize, Class); 2] = [(Speed::Quick, 4, Class::Bulk), (Speed::Long, 2, Class::Heavy)];
+const TURNS: [(Speed, usize, Class); 2] = [(Speed::Quick, 4, Class::Hurried), (Speed::Long, 2, Class::Heavy)];
 
 /// Lower goes first. An answer that is midway through a batch holds memory, so it goes before any that is not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,6 +89,11 @@ pub(super) struct Answers {
 impl Answers {
     pub fn is_serving(&self, link: LinkId) -> bool {
         self.serving.contains_key(&link)
+    }
+
+    pub fn is_working_for(&self, link: LinkId) -> bool {
+        let has_work = |it: &Serving| matches!(it.state, State::Running) || self.runnable.contains(&(it.place, link));
+        self.serving.get(&link).is_some_and(has_work)
     }
 
     pub fn count_for(&self, tablet: WriterId) -> usize {
@@ -261,7 +266,7 @@ mod tests {
         let [mut first, _second] = [(); 2].map(|()| answers.next_task().unwrap().1);
         assert!(answers.next_task().is_none());
         ask(&mut answers, 9, 1);
-        assert!(matches!(answers.next_task(), Some((Class::Bulk, Task { link: LinkId(9), .. }))));
+        assert!(matches!(answers.next_task(), Some((Class::Hurried, Task { link: LinkId(9), .. }))));
         for _ in 0..TURN_STEPS {
             assert_eq!(first.link, LinkId(0));
             make(&mut answers, first, Bytes::from_static(b"x"), false);

@@ -101,6 +101,11 @@ impl Watches {
         self.tell_changed(listeners);
     }
 
+    /// Whether an answer on this link is being made, or waits for its turn.
+    pub fn is_working_for(&self, link: LinkId) -> bool {
+        self.answers.is_working_for(link)
+    }
+
     pub fn forget_link(&mut self, link: LinkId) {
         self.statements.remove(&link);
         self.answers.forget(link);

@@ -6,6 +6,7 @@ mod founding;
 mod hard_cases;
 mod in_touch;
 mod keepers;
+mod referrals;
 mod regressions;
 mod scripted;
 mod seeds;

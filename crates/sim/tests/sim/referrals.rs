@@ -1,0 +1,68 @@
+//! A plant at which many tablets arrive at once shares them with its site.
+
+use serde_json::json;
+use std::collections::BTreeMap;
+use twinlaw_sim::{NodeId, Site, World};
+
+const TABLETS: usize = 60;
+
+/// Three plants at one site and one far away, and tablets that each have a patch and a list.
+fn fleet() -> (World, Vec<NodeId>, Vec<NodeId>) {
+    let mut world = World::new(3);
+    let plants = world.add_sites(&[(Site(0), 3), (Site(40), 1)]);
+    world.run_until_quiet();
+    let hold =
+        json!({"key": "h", "by": "quality", "steps": [{"kind": "hold", "part": "A", "ref": "H", "text": "wait"}]});
+    world.order(plants[0], &hold.to_string()).unwrap();
+    let tablets = Vec::from_iter((0..TABLETS).map(|index| world.add_tablet(&format!("tablet-{index}"), &[])));
+    world.place(&tablets, Site(5));
+    for tablet in &tablets {
+        world.follow(*tablet, &["A"]).unwrap();
+        world.record(*tablet, r#"{"kind":"count","part":"B","counter":"n","delta":1}"#).unwrap();
+    }
+    world.run_until_quiet();
+    (world, plants, tablets)
+}
+
+/// Has all tablets sync with the first plant at once. Returns how many each plant served, and the time that it took.
+fn flood(world: &mut World, plants: &[NodeId], tablets: &[NodeId]) -> (BTreeMap<String, usize>, u64) {
+    let (began_ms, mut served) = (world.now_ms(), BTreeMap::new());
+    let syncs = Vec::from_iter(tablets.iter().map(|tablet| world.begin_sync(*tablet, plants[0])));
+    syncs.into_iter().for_each(|sync| *served.entry(world.wait(sync).unwrap().peer).or_default() += 1);
+    let time_ms = world.now_ms() - began_ms;
+    tablets.iter().for_each(|tablet| assert_eq!(world.read(*tablet, "A").unwrap()["status"], "held"));
+    world.run_until_quiet();
+    assert_eq!(world.read(plants[3], "B").unwrap()["counters"]["n"], TABLETS.to_string());
+    (served, time_ms)
+}
+
+#[test]
+fn a_flood_is_shared_over_the_site_and_no_further() {
+    let (mut world, plants, tablets) = fleet();
+    let (served, _) = flood(&mut world, &plants, &tablets);
+    let near = plants[..3].iter().map(|plant| served[world.identity(*plant).enrolment().name()]);
+    assert!(near.clone().sum::<usize>() == TABLETS && near.min() >= Some(TABLETS / 6), "{served:?}");
+}
+
+#[test]
+fn tablets_that_come_one_by_one_stay_and_so_do_those_that_the_plant_knows() {
+    let (mut world, plants, tablets) = fleet();
+    let home = world.identity(plants[0]).enrolment().name().to_owned();
+    tablets.iter().for_each(|tablet| assert_eq!(world.sync(*tablet, plants[0]).unwrap().peer, home));
+    tablets.iter().for_each(|tablet| _ = world.record(*tablet, r#"{"kind":"note","part":"C","text":"more"}"#).unwrap());
+    assert_eq!(flood(&mut world, &plants, &tablets).0, [(home, TABLETS)].into());
+}
+
+#[test]
+fn a_tablet_that_cannot_reach_the_mate_comes_back_and_does_not_try_again() {
+    let (mut world, plants, tablets) = fleet();
+    tablets.iter().for_each(|tablet| plants[1..].iter().for_each(|mate| world.cut(*tablet, *mate)));
+    let (served, first_ms) = flood(&mut world, &plants, &tablets);
+    assert!(served.len() == 1 && (500..2_000).contains(&first_ms), "{served:?} in {first_ms} ms");
+    // Each flood teaches most of those that have not tried yet.
+    let mut again = |part: usize| {
+        tablets.iter().for_each(|tablet| world.follow(*tablet, &["A", &part.to_string()]).unwrap());
+        flood(&mut world, &plants, &tablets).1
+    };
+    assert!((0..12).any(|part| again(part) < 500));
+}
