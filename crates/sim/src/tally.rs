@@ -9,6 +9,10 @@ impl Tally {
         *self.0.entry(what).or_default() += count;
     }
 
+    pub fn count(&self, what: &str) -> usize {
+        self.0.get(what).copied().unwrap_or(0)
+    }
+
     pub fn merge(&mut self, other: &Tally) {
         other.iter().for_each(|(what, count)| self.add(what, count));
     }

@@ -103,6 +103,7 @@ impl Checker {
         self.ledger.ticks.insert(tick);
         self.tally.add(if accepted { "orders accepted" } else { "orders rejected" }, 1);
         self.tally.add("orders that waited for patches", answer.waited.into());
+        self.tally.add("releases that waited to be in touch", answer.waited_for_touch.into());
         self.check_copies(plant, answer);
         self.check_not_hurried(plant, sent_ms, answer);
     }

@@ -7,17 +7,32 @@
 use super::{Checker, demand};
 use crate::NodeId;
 use std::collections::BTreeSet;
-use twinlaw_history::{SealId, WriterId};
+use twinlaw_history::{KeyId, SealId, WriterId};
 
 const BEFORE_MS: u64 = 5_000;
+const WAIT_MS: u64 = 30_000;
 
 impl Checker {
+    fn plant_writers(&self) -> BTreeSet<WriterId> {
+        self.plants().map(|(_, plant)| plant.writer).collect()
+    }
+
     /// Whether a majority of the plants have held the tick from that time on. A plant counts only with all its clones.
     fn has_majority_since(&self, tick: SealId, since_ms: u64) -> bool {
-        let all: BTreeSet<WriterId> = self.plants().map(|(_, plant)| plant.writer).collect();
+        let all = self.plant_writers();
         let lacking = self.plants().filter(|(_, it)| it.held_from_ms.get(&tick).is_none_or(|ms| *ms > since_ms));
         let lacking: BTreeSet<WriterId> = lacking.map(|(_, plant)| plant.writer).collect();
         2 * (all.len() - lacking.len()) > all.len()
+    }
+
+    /// Only a release is refused for being out of touch, only after its wait, and only if a fault is behind it.
+    pub fn check_out_of_touch(&mut self, plant: NodeId, key: KeyId, sent_ms: u64, now_ms: u64) {
+        let (writers, first_sent_ms) = (self.plant_writers().len(), self.first_sent_ms_of_release(key));
+        let has_waited = first_sent_ms.is_some_and(|first_ms| first_ms + WAIT_MS <= now_ms);
+        demand!("P9", has_waited && writers > 2, "{plant} refused the order with key {key:?} as out of touch");
+        let is_calm = self.reach.are_all_linked_since(sent_ms) && self.reach.overloaded_until_ms <= sent_ms;
+        demand!("P9", !is_calm, "{plant} is out of touch, though every plant has been in reach since {sent_ms} ms");
+        self.tally.add("releases refused as out of touch", 1);
     }
 
     /// The plant has accepted a release of the part, in a job that it handed out at `decided_ms`.

@@ -40,7 +40,6 @@ pub(super) struct PackFacts {
     pub runs: Vec<RunFacts>,
     /// Its plans and photos.
     pub blobs: Vec<Thing>,
-    pub declares_keepers: bool,
 }
 
 impl RunFacts {
@@ -85,7 +84,6 @@ impl PackFacts {
                 Item::Foreign { run, .. } => facts.runs.push(RunFacts::of(run, true)),
                 Item::Plan(bytes) => facts.blobs.push(Domain::Plan.hash(bytes)),
                 Item::Photo(bytes) => facts.blobs.push(Domain::Photo.hash(bytes)),
-                Item::Keepers(_) => facts.declares_keepers = true,
                 _ => {}
             }
         }

@@ -11,9 +11,6 @@ use std::rc::Rc;
 use twinlaw_history::SealId;
 use twinlaw_runtime::OrderAnswer;
 
-/// Plants find each other again within this long of a fault's end.
-const RECONNECT_MS: u64 = 8_000;
-
 /// A tick that its own plant said was on other plants.
 struct Copied {
     plant: NodeId,
@@ -31,14 +28,17 @@ struct Copied {
 #[derive(Default)]
 pub(super) struct Keepers {
     copied: Vec<Copied>,
-    /// The last time that some plant was out of another's reach.
-    split_ms: Option<u64>,
     rolled_back: BTreeMap<NodeId, bool>,
 }
 
 impl Checker {
-    pub fn on_plants_split(&mut self, now_ms: u64) {
-        self.keepers.split_ms = Some(now_ms);
+    /// An operator is needed only once no plant has a disk on which it was ready. A clone's cannot speak for its twin.
+    pub fn on_founded_again(&mut self) {
+        let established = self.plants().find(|(node, it)| it.is_established && !self.has_clone(*node)).map(|it| it.0);
+        demand!("P8", established.is_none(), "the plants wait for an operator, though {established:?} has its disk");
+        // It may now count fewer plants than there are.
+        self.reach.is_formed = false;
+        self.tally.add("fleets that an operator founds again", 1);
     }
 
     /// What a tick and those before it in its chain build on, and do not bring.
@@ -124,8 +124,6 @@ impl Checker {
         world.nodes().for_each(|holder| self.note_lacking(holder, world.now_ms()));
         let machine = &self.machines[&node];
         let (held, mut excuses, since_ms) = (&machine.holdings, BTreeSet::new(), Some(machine.started_ms));
-        let was_split = self.keepers.split_ms.is_some_and(|split_ms| split_ms + RECONNECT_MS >= machine.started_ms);
-        let names_keepers = held.log.iter().any(|it| it.declares_keepers && it.writer() == Some(machine.writer));
         let is_cloned = |node: &NodeId| self.has_clone(*node);
         let own = self.keepers.copied.iter().filter(|copied| copied.plant == node);
         for copied in own.filter(|copied| !held.seals.contains(&copied.tick)) {
@@ -143,9 +141,6 @@ impl Checker {
                 "excused: starts without an order, since every plant with one of its causes lost a disk or has a clone"
             } else if copied.lacked_unawares_ms >= since_ms {
                 "excused: starts without an order, since a keeper's disk was rolled back unawares"
-            } else if was_split && !names_keepers && known.is_empty() {
-                demand!("founding", false, "{node} is ready without {tick:?}, which {left:?} keep");
-                "excused: starts without an order, since no plant in reach knew that its holders exist"
             } else {
                 let (now_ms, cloned) = (world.now_ms(), is_cloned(&node) || copied.holders.iter().any(is_cloned));
                 demand!(

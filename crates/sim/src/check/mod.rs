@@ -77,6 +77,8 @@ struct Machine {
     seen: (u64, u64),
     started_ms: u64,
     was_ready: bool,
+    /// It has been ready since its disk was last replaced.
+    is_established: bool,
 }
 
 impl Machine {
@@ -123,6 +125,7 @@ impl Checker {
             seen: (0, 0),
             started_ms: 0,
             was_ready: false,
+            is_established: false,
         };
         self.machines.insert(node, machine);
     }
@@ -149,6 +152,7 @@ impl Checker {
         if self.machines[&node].role == Role::Plant {
             self.note_shelved_failures(world, node);
             if world.replica(node).is_ready() && !std::mem::replace(&mut self.machine(node).was_ready, true) {
+                self.machine(node).is_established = true;
                 self.on_ready(world, node);
             }
         }

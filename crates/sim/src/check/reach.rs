@@ -17,6 +17,8 @@ pub(crate) struct Reach {
     plants: Vec<NodeId>,
     /// Every plant has been linked with every other, so all count the same fleet.
     pub is_formed: bool,
+    /// Some node's jobs were slowed until then.
+    pub overloaded_until_ms: u64,
 }
 
 impl Reach {

@@ -62,6 +62,10 @@ impl Checker {
         self.releases.orders.entry(key).or_insert(new).may_be_stale |= order["allow_stale"] == true;
     }
 
+    pub(super) fn first_sent_ms_of_release(&self, key: KeyId) -> Option<u64> {
+        self.releases.orders.get(&key).filter(|order| !order.releases.is_empty()).map(|order| order.first_sent_ms)
+    }
+
     /// The parts with a failure or a hold that is certainly open, and that is on some plant's shelf.
     pub fn parts_stopped_from_shelves(&self) -> BTreeSet<String> {
         let shelves = self.plants().flat_map(|(_, plant)| plant.holdings.shelved_with_causes());

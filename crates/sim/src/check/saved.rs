@@ -73,6 +73,7 @@ impl Checker {
         let machine = self.machine(node);
         (machine.holdings, machine.saved) = (kept.holdings, kept.saved);
         (machine.is_whole, machine.losses) = (kept.is_whole || machine.role == Role::Plant, machine.losses + 1);
+        machine.is_established = false;
         machine.forget_what_is_gone();
         self.note_losses();
     }

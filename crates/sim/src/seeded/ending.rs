@@ -186,12 +186,12 @@ impl Run {
         let is_beyond_help =
             |lost: &NodeId| is_lost(lost) && self.plants.iter().all(|it| is_lost(it) || id(it) == id(lost));
         if let Some(plant) = self.plants.iter().copied().find(is_beyond_help) {
+            self.check.on_founded_again();
             self.world.kill(plant);
             self.check.observe(&self.world, plant);
             self.world.config(plant).start_alone = true;
             self.start(plant);
             self.world.config(plant).start_alone = false;
-            self.check.tally.add("fleets that an operator founds again", 1);
         }
     }
 
@@ -282,6 +282,8 @@ impl Run {
         }
         let packs = self.check.packs();
         sync(self);
+        // It goes on offering a pack that it has let go of until the job that removes it has ended.
+        self.run_for(2 * self.world.timing.stall_ms + 2 * self.world.timing.job_ms);
         // What no second plant is known to have is offered at every sync.
         let carried = self.world.replica(tablet).store().shelf().list().len();
         let (level, snapshot) = (sync(self), self.world.replica(tablet).store().snapshot());

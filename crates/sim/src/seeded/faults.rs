@@ -63,7 +63,6 @@ pub(super) struct Faults {
     pub marked: BTreeMap<NodeId, Vec<NodeId>>,
     backups: BTreeMap<NodeId, Replacement>,
     clones: usize,
-    were_split: bool,
 }
 
 impl Run {
@@ -85,16 +84,6 @@ impl Run {
 
     pub(super) fn note_splits(&mut self) {
         self.check.reach.look(&self.world, &self.plants, &self.faults.failing);
-        let is_out = |plant: &NodeId| {
-            let is_cut = self.plants.iter().any(|other| self.world.is_cut(*plant, *other));
-            let is_failing = self.faults.failing.contains(plant);
-            is_cut || is_failing || self.world.is_paused(*plant)
-        };
-        let is_down = |plant: &&NodeId| !self.world.is_running(**plant);
-        let are_split = self.plants.iter().any(is_out) || self.plants.iter().any(|plant| is_down(&plant));
-        if std::mem::replace(&mut self.faults.were_split, are_split) || are_split {
-            self.check.on_plants_split(self.world.now_ms());
-        }
     }
 
     pub(super) fn plan_start(&mut self, node: NodeId) {
@@ -160,7 +149,6 @@ impl Run {
             self.world.drop_connections(node, other);
             self.check.reach.part(node, other);
         }
-        self.check.on_plants_split(self.world.now_ms());
         Some(())
     }
 
@@ -175,7 +163,13 @@ impl Run {
     fn overload(&mut self) -> Option<()> {
         let (node, by_ms) = (self.victim(), self.rng.u64(200..2_000));
         self.world.slow_down(node, by_ms);
-        self.end_later(move |run| run.world.slow_down(node, 0));
+        self.check.reach.overloaded_until_ms = u64::MAX;
+        self.end_later(move |run| {
+            run.world.slow_down(node, 0);
+            if run.world.nodes().all(|node| !run.world.is_slowed(node)) {
+                run.check.reach.overloaded_until_ms = run.world.now_ms() + 2 * by_ms;
+            }
+        });
         Some(())
     }
 

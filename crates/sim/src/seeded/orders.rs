@@ -7,7 +7,7 @@ use twinlaw_history::entry::key_id;
 use twinlaw_runtime::Code;
 
 const USUAL_ERRORS: &[Code] =
-    &[Code::Stopping, Code::CatchingUp, Code::TooFewCopies, Code::OutOfTouch, Code::Deferred, Code::BasisNotHeld];
+    &[Code::Stopping, Code::CatchingUp, Code::TooFewCopies, Code::Deferred, Code::BasisNotHeld];
 
 impl Run {
     fn revision(&mut self, part: &str) -> Value {
@@ -106,6 +106,9 @@ impl Run {
                 Ok(answer) => {
                     run.check.on_order_answered(plant, key, sent_ms, &answer);
                     run.maybe_strike(plant);
+                }
+                Err(error) if error.kind() == Code::OutOfTouch => {
+                    run.check.check_out_of_touch(plant, key, sent_ms, run.world.now_ms());
                 }
                 Err(error) => run.check.check_error(plant, &error, USUAL_ERRORS),
             }

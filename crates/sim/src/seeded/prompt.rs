@@ -32,6 +32,7 @@ impl Run {
         let late = plants.iter().find(|it| self.world.read(**it, "prompt").is_err());
         demand!("prompt", late.is_none(), "a hold of {plant} is not at {late:?} after {crossing_ms} ms");
 
+        let waits = self.check.tally.count("releases that waited to be in touch");
         let tablet = self.tablets[self.rng.usize(..self.tablets.len())];
         let mut patches = self.bulk("shift");
         patches.push(self.failure("shift"));
@@ -43,6 +44,8 @@ impl Run {
         let limit_ms = 4 * crossing_ms + SETTLE_MS;
         self.run_for(limit_ms);
         demand!("prompt", self.calls.is_empty(), "an order at {plant} still waits for a shift after {limit_ms} ms");
+        let has_waited = self.check.tally.count("releases that waited to be in touch") > waits;
+        demand!("prompt", !has_waited, "a release at {plant} waited to be in touch");
         self.check.tally.add("fleets that ended prompt", 1);
         self.converge();
     }

@@ -95,10 +95,10 @@ impl Run {
         self.draw_sites();
         let is_mesh = self.rng.bool();
         for (index, plant) in self.plants.clone().into_iter().enumerate().filter(|_| plants > 1) {
-            // Each is given a peer, as a plant that may lose its disk must be, and together they form a tree.
+            // In a tree the first plant often has no peer, like that of a fleet that grew from one.
             let peers = match (is_mesh, index) {
                 (true, _) => self.plants.clone(),
-                (false, 0) => vec![self.plants[1]],
+                (false, 0) => self.plants[1..1 + self.rng.usize(..2)].to_vec(),
                 (false, _) => vec![self.plants[self.rng.usize(..index)]],
             };
             self.world.set_peers(plant, &peers);

@@ -68,6 +68,10 @@ impl World {
         self.nodes[node.0].slowed_ms = by_ms;
     }
 
+    pub fn is_slowed(&self, node: NodeId) -> bool {
+        self.nodes[node.0].slowed_ms > 0
+    }
+
     /// A build that is too old is played by a node to which the patches of one part, if
     /// they come uncompressed, seem to be of the next schema. With no part, it has been upgraded.
     pub fn cannot_read(&mut self, node: NodeId, part: Option<&str>) {

@@ -26,7 +26,7 @@ fn run_from(first: u64) {
         tally.merge(&twinlaw_sim::run(seed).tally);
     }
     for wanted in EXERCISED {
-        assert!(tally.iter().any(|(what, count)| what == *wanted && count > 0), "no seed had {wanted}");
+        assert!(tally.count(wanted) > 0, "no seed had {wanted}");
     }
 }
 
