@@ -146,7 +146,8 @@ impl Exchange {
             let writer = link.peer.id();
             target.writer == Some(writer) && (writer != self.me || target.start == Some(link.peer_start))
         };
-        let linked = |target: &Target| self.links.values().any(|link| !link.once && reaches(link, target));
+        let stands = |link: &Link| !link.once && !link.is_half_open(now_ms);
+        let linked = |target: &Target| self.links.values().any(|link| stands(link) && reaches(link, target));
         let due = self.dialler.targets.iter().filter(|(_, target)| target.link.is_none() && target.due_ms <= now_ms);
         let due = due.filter(|(_, it)| it.configured || !it.writer.is_some_and(|writer| self.view.is_revoked(writer)));
         let (covered, due): (Vec<_>, Vec<_>) = due

@@ -67,6 +67,11 @@ impl Link {
         if self.mesh { self.pulse.unanswered_ms(now_ms) < PLANT_SILENT_MS } else { !self.is_dead(now_ms) }
     }
 
+    /// Its peer may have given up on the handshake, and then neither end would dial again until it timed out.
+    pub fn is_half_open(&self, now_ms: u64) -> bool {
+        !self.greeted && now_ms > self.opened_ms + PLANT_DEAD_MS
+    }
+
     fn is_dead(&self, now_ms: u64) -> bool {
         match self.mesh {
             true => self.pulse.unanswered_ms(now_ms) > PLANT_DEAD_MS,

@@ -213,3 +213,24 @@ fn the_file_of_a_tablet_that_has_just_stopped_following_everything_is_valid() {
         assert_eq!(cycles(&world, north, "A"), "1");
     });
 }
+
+/// Each plant accepts the other's dial, and a cut then makes both dials time out.
+#[test]
+fn two_plants_with_half_open_links_soon_dial_each_other_again() {
+    under_many_timers(|mut world| {
+        let [north, south] = ["north", "south"].map(|name| world.enrol(name, Role::Plant));
+        world.set_distance(north, south, 100);
+        for (plant, peer) in [(north, south), (south, north)] {
+            world.set_peers(plant, &[peer]);
+            world.start(plant).unwrap();
+        }
+        world.run_until_quiet();
+        [north, south].into_iter().for_each(|plant| world.restart(plant));
+        // A dial goes at the first sweep. It is accepted after three crossings, and the dialler knows after a fourth.
+        world.run_for(world.tuning.sweep_ms + 350);
+        world.cut(north, south);
+        world.run_for(500);
+        world.heal();
+        assert!(world.run_until(10_000, |world| world.replica(north).is_ready()));
+    });
+}
