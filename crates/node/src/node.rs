@@ -101,11 +101,12 @@ async fn run(mut settings: Settings) -> Result<(), NodeError> {
 }
 
 /// No peer has a copy of the packs that a tablet's lanes came in. Only a start can cut them out of the log, after which
-/// the lanes are fetched again, and nobody looks after a tablet's process. A plant keeps serving what it can read.
+/// the lanes are fetched again, and nobody looks after a tablet's process. A plant keeps serving what it can read,
+/// unless it can no longer commit.
 async fn needs_reopening(replica: &Replica) {
     let store = replica.store();
     let is_due = || store.damage().iter().any(|damage| damage.pack.is_none()) && !store.needs_maintenance();
-    while replica.role() != Role::Tablet || !is_due() {
+    while !(store.is_stuck() || (replica.role() == Role::Tablet && is_due())) {
         tokio::time::sleep(DAMAGE_POLL_TIME).await;
     }
 }
@@ -130,7 +131,7 @@ async fn run_once(
     let running = Running { api: server.local_address(), listen, pid: std::process::id() };
 
     let replica = Arc::new(folder.open_replica()?);
-    let _published = running.publish(folder.path())?;
+    let _published = replica.with_reserve(|| running.publish(folder.path()))?;
     let mut config = settings.runtime.clone();
     config.advertise = config.advertise.or(listen.map(|listen| listen.to_string()));
     let (transport, driver) = Transport::new(&identity);

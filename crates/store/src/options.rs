@@ -9,6 +9,10 @@ pub mod limits {
     /// A suffix's bytes before compression: this many, and this many more for each of its own.
     pub const SUFFIX_RAW_BYTES: u64 = 1 << 30;
     pub const SUFFIX_RAW_FACTOR: u64 = 64;
+    /// That limit is for each shift or tick in a suffix. The whole may hold this many times as much.
+    pub const SUFFIX_RAW_SHIFTS: u64 = 16;
+    /// Memory for a suffix that is being written to a file, when the node's own disk has no room for it.
+    pub const OUTGOING_MEMORY_BYTES: u64 = 256 << 20;
     /// Memory for what is known of a verified suffix: about 110 bytes a run, so about four million runs.
     pub const SUFFIX_FACT_BYTES: u64 = 512 << 20;
     /// Branches of one writer's chain.

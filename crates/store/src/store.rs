@@ -9,6 +9,7 @@ use crate::upkeep::{self, Checkpoint, Maintainer, Salvage};
 use crate::*;
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 const LOG_NAME: &str = "log";
@@ -16,6 +17,8 @@ const LOG_NAME: &str = "log";
 const MAX_CHECKPOINTS_BEHIND: u64 = 4;
 /// How often a large suffix is prepared again outside the lock, before that is done inside.
 const MAX_PREPARATIONS: usize = 3;
+/// How many times maintenance finds the index waiting for a peer's copy of a pack, before the store stops waiting.
+const MAX_STALLS: u64 = 20;
 
 /// One node's history. Any number of threads may share it.
 pub struct Store {
@@ -28,6 +31,8 @@ pub struct Store {
     maintainer: Mutex<Maintainer>,
     committer: Mutex<Committer>,
     latest: RwLock<Snapshot>,
+    /// How many times in a row a damaged record has kept the index from being rebuilt.
+    stalls: AtomicU64,
 }
 
 impl Store {
@@ -80,7 +85,8 @@ impl Store {
         let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at };
         let committer = Mutex::new(Committer::new(Appender::recover(log.clone(), &scan)?, &options));
         let (maintainer, latest) = (Mutex::new(maintainer), RwLock::new(held));
-        let store = Store { disk, options, temporaries, shelf, recovery, maintainer, committer, latest };
+        let store =
+            Store { disk, options, temporaries, shelf, recovery, maintainer, committer, latest, stalls: 0.into() };
         if let Some(position) = cut_at {
             tracing::error!(position = position.0, "the log was damaged, and what is lost must come from peers");
         }
@@ -113,6 +119,11 @@ impl Store {
         Spool::new(self.temporaries.clone(), self.options.large_suffix_bytes)
     }
 
+    /// A spool for what is to leave this node. If the disk is full, it keeps more than usual in memory.
+    pub fn outgoing_spool(&self) -> Spool {
+        self.spool().or_in_memory(limits::OUTGOING_MEMORY_BYTES)
+    }
+
     /// Checks everything about a suffix but its causes, holding no lock. Fails with [`Error::Refused`], or with
     /// [`Error::Missing`] if a writer's enrolment is neither held nor earlier in the suffix.
     pub fn verify(&self, spool: impl Into<Arc<Spool>>, source: Source) -> Result<Verified> {
@@ -125,7 +136,8 @@ impl Store {
         packs: impl IntoIterator<Item = &'a twinlaw_history::Pack>,
         source: Source,
     ) -> Result<Verified> {
-        let mut spool = self.spool();
+        // They are in memory already, and a tablet whose disk is full has room for only one more copy of them.
+        let mut spool = Spool::in_memory();
         packs.into_iter().try_for_each(|pack| spool.append_pack(pack.bytes()))?;
         self.verify(spool, source)
     }
@@ -172,6 +184,13 @@ impl Store {
         self.latest.read().shared.packs.log.repaired_bits.load(Relaxed)
     }
 
+    /// Whether commits will fail until the store is opened again. The index is damaged, and so is a record that it must be
+    /// rebuilt from, which no peer has mended. A start cuts that record out of the log.
+    pub fn is_stuck(&self) -> bool {
+        let stalls = self.stalls.load(Relaxed);
+        stalls >= MAX_STALLS || (stalls > 0 && self.damage().iter().any(|damage| damage.pack.is_none()))
+    }
+
     pub fn needs_maintenance(&self) -> bool {
         let held = self.snapshot();
         let pending =
@@ -179,6 +198,7 @@ impl Store {
         held.shared.index_damaged.load(Relaxed)
             || upkeep::is_due(held.state(), self.options.checkpoint_bytes)
             || self.shelf.needs_compaction()
+            || self.temporaries.has_litter()
             || self.maintainer.try_lock().is_some_and(pending)
     }
 
@@ -191,13 +211,22 @@ impl Store {
     /// with a pause after an error. It takes the commit lock for moments, so never call it while holding a [`Writer`].
     /// The exception is rebuilding a damaged index, which holds that lock throughout.
     pub fn maintain(&self) -> Result<()> {
+        self.temporaries.remove_litter();
         let mut maintainer = self.maintainer.lock();
         if self.must_abandon(&maintainer) {
             Checkpoint::remove(&*self.disk)?;
             maintainer.abandoned = true;
         }
         if self.latest.read().shared.index_damaged.load(Relaxed) {
-            return self.rebuild(&mut maintainer);
+            // A rebuild holds up commits while it reads the log, so it is not begun again in vain.
+            let waiting = self.damage().pop().filter(|_| self.stalls.load(Relaxed) > 0);
+            let rebuilt = waiting.map_or_else(|| self.rebuild(&mut maintainer), |damage| Err(Error::Damaged(damage)));
+            match rebuilt {
+                Ok(()) => self.stalls.store(0, Relaxed),
+                Err(Error::Damaged(_)) => _ = self.stalls.fetch_add(1, Relaxed),
+                Err(_) => {}
+            }
+            return rebuilt;
         }
         maintainer.step(&self.snapshot(), &mut |change| {
             let _between_commits = self.committer.lock();

@@ -4,10 +4,10 @@ use super::{Target, entries};
 use crate::client::Client;
 use crate::output::words;
 use crate::progress;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::path::PathBuf;
-use twinlaw_runtime::folder::DataFolder;
+use twinlaw_runtime::folder::{DataFolder, Manifest};
 
 /// Copy a node, running or not, to a new folder. The copy holds the node's key
 #[derive(clap::Args)]
@@ -25,7 +25,15 @@ impl Backup {
         let manifest = match Client::find(&data)? {
             Some(node) => {
                 let asked = json!({ "path": path.to_str().context("the backup's path is not UTF-8")? });
-                format.checked(progress::of_job(&node, || node.post_json("/v1/backup", &asked)))?.json()?
+                let answer = progress::of_job(&node, || node.post_json("/v1/backup", &asked));
+                let manifest = format.checked(answer)?.json()?;
+                ensure!(
+                    path.join(Manifest::FILE).try_exists().unwrap_or(true),
+                    "the node wrote the backup, but it is not at {}: the node sees another folder there, as under systemd's \
+                     PrivateTmp, which may be thrown away. Choose a folder that both see",
+                    path.display()
+                );
+                manifest
             }
             None => {
                 let folder = DataFolder::open(&data)?;

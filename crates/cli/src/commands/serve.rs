@@ -10,6 +10,8 @@ use twinlaw_runtime::folder::DataFolder;
 
 /// Run a node, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
+// The later of two values counts, so that a service's options can override its unit's.
+#[command(args_override_self = true)]
 pub struct Serve {
     /// The node's data folder
     #[arg(long, value_name = "DIR")]

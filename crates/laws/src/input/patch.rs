@@ -111,6 +111,16 @@ impl Draft {
         self.reads_state
     }
 
+    /// Whether checking or writing it looks at the lane's patches. If not, a state with only the orders will do.
+    pub fn reads_patches(&self, state: &State) -> bool {
+        self.reads_state || state.has_long_list()
+    }
+
+    /// Whether it adds to a counter, so that saving it twice changes a reading.
+    pub fn is_count(&self) -> bool {
+        matches!(self.decoded().body, Body::Count { .. })
+    }
+
     /// Refuses a `correct` whose target `state` shows to be no measurement. Anything else gets at most a warning.
     pub fn check(&self, state: &State) -> Result<Option<Warning>, BadInput> {
         let part = || self.part.clone();

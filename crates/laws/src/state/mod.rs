@@ -81,6 +81,11 @@ impl State {
         self.entries
     }
 
+    /// Counts patches that are not folded. The state is then good only for drafts that [read none](crate::Draft::reads_patches).
+    pub fn pass_over(&mut self, patches: u64) {
+        self.entries += patches;
+    }
+
     /// About how much memory it holds, apart from its plans, and counting all that it shares with clones.
     pub fn size_bytes(&self) -> usize {
         let assessment = self.derived.assessment.get().map_or(0, Assessment::size_bytes);

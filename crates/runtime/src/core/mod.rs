@@ -9,6 +9,7 @@ mod keepers;
 mod plant;
 mod queue;
 mod releases;
+mod rest;
 mod retiring;
 mod revoked;
 mod start;
@@ -62,6 +63,7 @@ pub struct Core {
     out: VecDeque<Output>,
     /// None while the store's upkeep is running.
     upkeep_due_ms: Option<u64>,
+    rested_ms: u64,
 }
 
 impl From<Problem> for Error {
@@ -92,7 +94,17 @@ impl Core {
         let exchange = Exchange::new(Arc::new(host::Host(replica.clone())), peers, seed, now);
         let plant = plant::Plant::new(now);
         let clock = releases::Clock::Told(Arc::new(now.steady_ms.into()));
-        Core { replica, config, exchange, plant, now, clock, out: VecDeque::new(), upkeep_due_ms: Some(0) }
+        Core {
+            replica,
+            config,
+            exchange,
+            plant,
+            now,
+            clock,
+            out: VecDeque::new(),
+            upkeep_due_ms: Some(0),
+            rested_ms: 0,
+        }
     }
 
     pub fn replica(&self) -> &Arc<Replica> {
@@ -168,6 +180,7 @@ impl Core {
             self.take_from_exchange();
         }
         self.advance_upkeep();
+        self.advance_rest();
     }
 
     /// When to call [`Core::advance`] if nothing else happens.

@@ -55,7 +55,7 @@ pub struct Recovery {
 impl Recovery {
     fn of(replica: &Replica) -> Recovery {
         let (found, repaired_bits) = (replica.store().recovery(), replica.store().repaired_bits());
-        let journal = replica.tablet.iter().flat_map(|tablet| tablet.losses.clone()).collect();
+        let journal = replica.journal_losses().to_vec();
         Recovery { torn_bytes: found.torn_bytes, cut_at: found.cut_at.map(|at| at.0), repaired_bits, journal }
     }
 }

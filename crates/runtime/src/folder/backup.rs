@@ -15,7 +15,6 @@ use std::sync::Arc;
 use twinlaw_history::Hash;
 use twinlaw_store::RealDisk;
 
-const MANIFEST: &str = "backup.json";
 const DATA: &str = "data";
 /// What a backup takes from the data folder as it lies. The store is copied by the replica, which can hold it still.
 const SETTINGS: [&str; 6] = [files::KEY, ENROLMENT, "api-token", "tokens", "api-cert.pem", "api-key.pem"];
@@ -33,16 +32,20 @@ pub struct Manifest {
     pub files: BTreeMap<PathBuf, Hash>,
 }
 
+impl Manifest {
+    pub const FILE: &str = "backup.json";
+}
+
 impl DataFolder {
     /// Copies this folder, whose replica is open, with all that was acknowledged before the call.
     pub fn back_up(&self, replica: &Replica, backup: &Path, report: Report<'_>) -> Result<Manifest> {
         // A folder with a key is another node's, or a fleet's.
-        files::require_absent(backup, &[MANIFEST, DATA, files::KEY])?;
+        files::require_absent(backup, &[Manifest::FILE, DATA, files::KEY])?;
         let copy = DataFolder { path: backup.join(DATA) };
         files::make_folder(&copy.path)?;
         let written = self.copy_to(&copy, replica, report).and_then(|manifest| {
             let text = serde_json::to_vec_pretty(&manifest).expect("the node names its files in ASCII");
-            Ok(files::write_new(&backup.join(MANIFEST), &text).map(|()| manifest)?)
+            Ok(files::write_new(&backup.join(Manifest::FILE), &text).map(|()| manifest)?)
         });
         written.inspect_err(|_| drop(fs::remove_dir_all(&copy.path)))
     }
@@ -66,7 +69,7 @@ impl DataFolder {
 
     /// Makes a data folder from a backup. It is checked in a draft, so a bad backup leaves nothing that would start.
     pub fn restore(backup: &Path, path: &Path, report: Report<'_>) -> Result<Manifest> {
-        let listed = backup.join(MANIFEST);
+        let listed = backup.join(Manifest::FILE);
         let text = fs::read(&listed).map_err(FolderError::at(&listed))?;
         let manifest: Manifest = serde_json::from_slice(&text).map_err(|cause| FolderError::damaged(&listed, cause))?;
         DataFolder::require_vacant(path)?;

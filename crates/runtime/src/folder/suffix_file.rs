@@ -2,7 +2,6 @@
 //! would be admitted as if it were whole.
 
 use crate::{Contents, Replica, Result};
-use std::fs::File;
 use std::io::{Seek, Write};
 use std::sync::Arc;
 
@@ -25,7 +24,7 @@ pub fn holding(suffix: &[u8]) -> Vec<u8> {
 }
 
 /// Fills an empty file, and leaves it ready to be read from its start. Returns its size in bytes.
-pub fn write(replica: &Arc<Replica>, contents: &Contents, mut file: &File) -> Result<u64> {
+pub fn write(replica: &Arc<Replica>, contents: &Contents, mut file: impl Write + Seek) -> Result<u64> {
     file.write_all(&[0; FIRST_LINE_BYTES]).map_err(twinlaw_store::Error::from)?;
     let suffix_bytes = replica.write_suffix(contents, &mut file)?;
     let finished = file.rewind().and_then(|()| file.write_all(first_line(suffix_bytes).as_bytes()));

@@ -24,7 +24,12 @@ impl Replica {
         snapshot.copy_to(&*target)?;
 
         // The copy writes no entries, so it needs no nonce of its own.
-        let copy = Replica::open(target, self.identity.clone(), 0, Options { cache_bytes: 0, ..self.options.clone() })?;
+        let copy = Replica::open(
+            target.clone(),
+            self.identity.clone(),
+            0,
+            Options { cache_bytes: 0, ..self.options.clone() },
+        )?;
         copy.set_work_list((*self.work_list()).clone())?;
         let mut notes = self.notes.lock().clone();
         notes.retain(|key, _| !super::UNCOPIED_NOTES.contains(&key.as_str()));
@@ -44,6 +49,7 @@ impl Replica {
                 copy.admit(&[Arc::new(copy.store.verify(spool, Source::Own)?)])?;
             }
         }
+        target.reserve(0).map_err(twinlaw_store::Error::from)?;
         Ok(BackedUp { entries: copy.entries(), history_hash: copy.history_hash()? })
     }
 }

@@ -29,6 +29,8 @@ pub(crate) type Handle<T> = Arc<Mutex<T>>;
 /// The most recently used lanes, up to a bound in bytes. Its own lock is never held while a lane's is taken.
 pub(crate) struct LaneCache<T> {
     bound_bytes: usize,
+    /// How much more it may hold of lanes that are in use. [`LaneCache::rest`] takes that back.
+    busy_bytes: usize,
     slots: Mutex<Slots<T>>,
 }
 
@@ -58,6 +60,8 @@ struct Slots<T> {
     by_part: HashMap<Arc<str>, Slot<T>>,
     ranks: [Rank; 3],
     uses: u64,
+    /// `uses` at the last rest.
+    rested: u64,
 }
 
 impl<T> Slots<T> {
@@ -77,19 +81,51 @@ impl<T> Slots<T> {
         self.by_part.insert(part, Slot { lane, kind, size_bytes, used: self.uses });
     }
 
-    fn next_to_go(&self, bound_bytes: usize) -> Option<Arc<str>> {
+    fn size_bytes(&self) -> usize {
+        self.ranks.iter().map(|rank| rank.size_bytes).sum()
+    }
+
+    fn next_to_go(&self, bound_bytes: usize, busy_bytes: usize) -> Option<Arc<str>> {
         let [short, long, giants] = &self.ranks;
-        let spent = |used: u64| giants.by_use.len() > GIANTS_MAX || self.uses - used > GIANT_IDLE_USES_MAX;
-        let giant = giants.by_use.first_key_value().filter(|(used, _)| spent(**used));
+        let are_many = giants.by_use.len() > GIANTS_MAX && giants.size_bytes > busy_bytes;
+        let giant =
+            giants.by_use.first_key_value().filter(|(used, _)| are_many || self.uses - *used > GIANT_IDLE_USES_MAX);
         let oldest_short = short.by_use.first_key_value().filter(|_| short.size_bytes > bound_bytes / 16);
-        let oldest_long = long.by_use.first_key_value().filter(|_| short.size_bytes + long.size_bytes > bound_bytes);
-        giant.or(oldest_short).or(oldest_long).map(|(_, part)| part.clone())
+        let is_full = short.size_bytes + long.size_bytes > bound_bytes + busy_bytes / 4;
+        giant.or(oldest_short).or(long.by_use.first_key_value().filter(|_| is_full)).map(|(_, part)| part.clone())
+    }
+
+    /// The lane to let go at a rest: one that has not been used since the last, while more than the bound is held.
+    fn next_idle(&self, bound_bytes: usize) -> Option<Arc<str>> {
+        let oldest = self.ranks.iter().rev().filter_map(|rank| rank.by_use.first_key_value());
+        let idle = oldest.filter(|(used, _)| **used <= self.rested).map(|(_, part)| part.clone());
+        idle.take(usize::from(self.size_bytes() > bound_bytes)).next()
     }
 }
 
 impl<T: Cached> LaneCache<T> {
     pub fn new(bound_bytes: usize) -> Self {
-        LaneCache { bound_bytes, slots: Mutex::default() }
+        LaneCache { bound_bytes, busy_bytes: 0, slots: Mutex::default() }
+    }
+
+    /// Lets it hold up to this much of giants while they are in use, and a quarter as much more of other lanes.
+    pub fn while_busy(self, busy_bytes: usize) -> Self {
+        LaneCache { busy_bytes, ..self }
+    }
+
+    pub fn can_rest(&self) -> bool {
+        self.slots.lock().size_bytes() > self.bound_bytes
+    }
+
+    /// Comes back to its bound, giants included, as far as lanes have not been used since the last call.
+    pub fn rest(&self) {
+        let (mut dropped, mut slots) = (Vec::new(), self.slots.lock());
+        while let Some(part) = slots.next_idle(self.bound_bytes) {
+            dropped.push(slots.remove(&part));
+        }
+        slots.rested = slots.uses;
+        slots.by_part.shrink_to_fit();
+        drop(slots);
     }
 
     /// The lane if it is here. That alone does not count as a use.
@@ -127,7 +163,7 @@ impl<T: Cached> LaneCache<T> {
             if size_bytes > self.bound_bytes / 2 { Kind::Giant } else { ordinary },
         );
         dropped.push(earlier);
-        while let Some(part) = slots.next_to_go(self.bound_bytes) {
+        while let Some(part) = slots.next_to_go(self.bound_bytes, self.busy_bytes) {
             dropped.push(slots.remove(&part));
         }
         drop(slots);
@@ -137,7 +173,7 @@ impl<T: Cached> LaneCache<T> {
     /// How many lanes it has, and about how many bytes they take.
     pub fn load(&self) -> (usize, usize) {
         let slots = self.slots.lock();
-        (slots.by_part.len(), slots.ranks.iter().map(|rank| rank.size_bytes).sum())
+        (slots.by_part.len(), slots.size_bytes())
     }
 }
 
@@ -179,6 +215,22 @@ mod tests {
         }
         assert!(cache.peek("busy").is_some() && cache.peek("cold 999").is_some());
         assert!(cache.peek("cold 0").is_none());
+    }
+
+    #[test]
+    fn many_giants_stay_while_they_are_used_and_go_at_rest() {
+        let cache = LaneCache::new(BOUND_BYTES).while_busy(100 * BOUND_BYTES);
+        let use_giants = |count| (0..count).for_each(|index| use_lane(&cache, &format!("giant {index}"), BOUND_BYTES));
+        use_lane(&cache, "small", 10_000);
+        use_giants(20);
+        cache.rest();
+        assert_eq!(cache.load().0, 21);
+        use_giants(2);
+        use_lane(&cache, "small", 10_000);
+        cache.rest();
+        assert_eq!(cache.load().0, 3);
+        cache.rest();
+        assert!(cache.peek("small").is_some() && !cache.can_rest());
     }
 
     #[test]

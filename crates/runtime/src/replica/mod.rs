@@ -27,7 +27,7 @@ pub(crate) use view::View;
 
 use crate::plant::FoldedLane;
 use crate::recall::Catalogue;
-use crate::tablet::{Tablet, work_list};
+use crate::tablet::{Brief, Tablet, work_list};
 use crate::{Code, Error, Result, WorkList};
 use parking_lot::Mutex;
 use sha2::Digest;
@@ -42,6 +42,9 @@ pub struct Options {
     pub cache_bytes: usize,
     /// The size at which a tablet that is offline seals its journal.
     pub journal_bytes: u64,
+    /// The size at which it also ends its shift there. That is far past any real shift, and keeps each suffix of a long
+    /// backlog within what a plant admits at once.
+    pub shift_bytes: u64,
     /// Whether a running plant catalogues its parts in the background. If not, the first listing does it.
     pub catalogue_ahead: bool,
     pub store: twinlaw_store::Options,
@@ -57,10 +60,12 @@ impl Options {
             Role::Tablet => (4 << 20, twinlaw_store::Options::tablet(identity.fleet(), seed)),
             _ => (128 << 20, twinlaw_store::Options::plant(identity.fleet(), seed)),
         };
-        Options { cache_bytes, journal_bytes: 4 << 20, catalogue_ahead: true, store }
+        Options { cache_bytes, journal_bytes: 4 << 20, shift_bytes: 256 << 20, catalogue_ahead: true, store }
     }
 }
 
+/// While a tablet uses very large lanes, it may keep this many times [`Options::cache_bytes`] of them.
+const BUSY_CACHE_FACTOR: usize = 64;
 /// A plant's scheduler has this many times [`Options::cache_bytes`] for its folded lanes.
 const FOLDED_CACHE_FACTOR: usize = 9;
 
@@ -76,6 +81,7 @@ pub struct Replica {
     ready: AtomicBool,
     reason_to_wait: Mutex<String>,
     pub(crate) lanes: cache::LaneCache<CachedLane>,
+    pub(crate) briefs: cache::LaneCache<Brief>,
     pub(crate) folded: cache::LaneCache<FoldedLane>,
     blocks: cache::LaneCache<excerpt::Blocks>,
     pub(crate) catalogue: Mutex<Catalogue>,
@@ -109,12 +115,14 @@ impl Replica {
         let open_tablet =
             || open_tablet().or_else(|_| store.maintain().map_err(Error::from).and_then(|()| open_tablet()));
         let (tablet, snapshot) = (is_tablet.then(open_tablet).transpose()?, store.snapshot());
+        let busy_bytes = if is_tablet { options.cache_bytes * BUSY_CACHE_FACTOR } else { 0 };
         Ok(Replica {
             tablet,
             nonce: seed.to_be_bytes(),
             ready: AtomicBool::new(is_tablet),
             reason_to_wait: Mutex::new("starting".to_owned()),
-            lanes: cache::LaneCache::new(options.cache_bytes),
+            lanes: cache::LaneCache::new(options.cache_bytes).while_busy(busy_bytes),
+            briefs: cache::LaneCache::new(options.cache_bytes).while_busy(busy_bytes),
             folded: cache::LaneCache::new(options.cache_bytes * FOLDED_CACHE_FACTOR),
             blocks: cache::LaneCache::new(options.cache_bytes),
             catalogue: Mutex::new(Catalogue::new(disk.clone(), options.cache_bytes / 32)),
@@ -166,6 +174,18 @@ impl Replica {
     pub fn require_ready(&self) -> Result<()> {
         let refuse = |reason| Err(Error::new(Code::CatchingUp, format!("this plant is catching up: {reason}")));
         self.waiting_for().map_or(Ok(()), refuse)
+    }
+
+    /// Whether a tablet holds more in memory than it should while it is idle.
+    pub fn can_rest(&self) -> bool {
+        self.tablet.is_some() && (self.lanes.can_rest() || self.briefs.can_rest() || self.blocks.can_rest())
+    }
+
+    /// Lets go of that, unless it has been used since the last call.
+    pub fn rest(&self) {
+        self.lanes.rest();
+        self.briefs.rest();
+        self.blocks.rest();
     }
 
     /// How many lanes are in memory, and about how many bytes they take.

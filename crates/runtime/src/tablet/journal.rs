@@ -1,8 +1,9 @@
 //! The file that makes a patch durable before it is sealed.
 
+use super::reserve::Reserve;
 use super::unsealed::{Record, Unsealed};
-use crate::Result;
 use crate::replica::possible_twins;
+use crate::{Code, Error, Result};
 use std::cell::Cell;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
@@ -12,9 +13,12 @@ use twinlaw_store::{Disk, LogPosition, RecordFile, Snapshot};
 const FILE: &str = "journal";
 /// Emptying the file costs several fsyncs, so a connected tablet does not do it for every patch that it seals.
 const STALE_BYTES_MAX: u64 = 16 << 10;
+/// With this, no shift can pass the limits of a suffix. One call of the greatest size fits in an empty journal.
+const SIZE_BYTES_MAX: u64 = 384 << 20;
 
 pub(crate) struct Journal {
     file: RecordFile,
+    pub(super) reserve: Reserve,
     pub unsealed: Unsealed,
     entries: u64,
     /// The bytes of the file's records that the store does not have yet.
@@ -35,16 +39,34 @@ impl Journal {
         life: (WriterId, Nonce),
         snapshot: &Snapshot,
     ) -> Result<(Journal, Vec<String>)> {
-        let (mut file, records) = RecordFile::open(disk, FILE)?;
-        let (unsealed, losses) = super::recover::recover(life, records, file.gaps(), snapshot)?;
-        if !losses.is_empty() {
-            losses.iter().for_each(|loss| tracing::error!("{loss}"));
-            // The new ids must be the same at every later start, since patches will build on them.
-            file.replace(&encoded(&unsealed.records()?))?;
-        }
+        let mut reserve = Reserve::new(disk.clone());
+        let read = || {
+            let (mut file, records) = RecordFile::open(disk.clone(), FILE)?;
+            let (unsealed, moved) = super::recover::recover(life, records, file.gaps(), snapshot)?;
+            if moved.is_some() || !file.gaps().is_empty() {
+                // The new ids must be the same at every later start, since patches will build on them.
+                file.replace(&encoded(&unsealed.records()?))?;
+            }
+            Result::<_>::Ok((file, unsealed, moved))
+        };
+        let (file, unsealed, moved) = match read() {
+            Err(error) if error.kind() == Code::DiskFull => {
+                reserve.release();
+                read()?
+            }
+            read => read?,
+        };
+        let mut losses = super::recover::unreadable_patches(&RecordFile::damaged_copies(&*disk, FILE)?);
+        losses.extend(moved);
+        losses.iter().for_each(|loss| tracing::error!("{loss}"));
         let entries = unsealed.lanes.values().map(|lane| lane.entries()).sum();
         let size_bytes = if unsealed.is_empty() { 0 } else { file.size_bytes() };
-        Ok((Journal { file, unsealed, entries, size_bytes, writes: 1, no_twins_at: Cell::default() }, losses))
+        reserve.fit(size_bytes);
+        Ok((Journal { file, reserve, unsealed, entries, size_bytes, writes: 1, no_twins_at: Cell::default() }, losses))
+    }
+
+    pub(super) fn fit_reserve(&mut self) {
+        self.reserve.fit(self.size_bytes);
     }
 
     pub fn entries(&self) -> u64 {
@@ -79,9 +101,17 @@ impl Journal {
         if records.is_empty() {
             return Ok(());
         }
-        let before_bytes = self.file.size_bytes();
-        self.file.append(&encoded(records))?;
-        self.size_bytes += self.file.size_bytes() - before_bytes;
+        let records = encoded(records);
+        let size_bytes = self.size_bytes + records.iter().map(|record| record.len() as u64).sum::<u64>();
+        if size_bytes > SIZE_BYTES_MAX {
+            let detail =
+                format!("at most {SIZE_BYTES_MAX} bytes of patches may wait to be sealed: send fewer at a time");
+            return Err(Error::new(Code::TooLarge, detail));
+        }
+        // Nothing is acknowledged that could not also be sealed.
+        self.reserve.grow(size_bytes)?;
+        self.file.append(&records).inspect_err(|_| self.fit_reserve())?;
+        self.size_bytes = size_bytes;
         self.writes += 1;
         for (part, lane) in &mut change.lanes {
             lane.write = self.writes;
@@ -94,10 +124,16 @@ impl Journal {
     /// Forgets everything, now that the store has it.
     pub(super) fn reset(&mut self) {
         (self.unsealed, self.entries, self.size_bytes) = (Unsealed::default(), 0, 0);
+        if self.file.size_bytes() <= STALE_BYTES_MAX {
+            return;
+        }
+        let mut emptied = self.file.replace(&encoded(&[]));
+        if matches!(emptied, Err(twinlaw_store::Error::Full(_))) {
+            self.reserve.release();
+            emptied = self.file.replace(&encoded(&[]));
+        }
         // Records that stay do no harm: a later reset drops them, and a start passes over them.
-        if self.file.size_bytes() > STALE_BYTES_MAX
-            && let Err(error) = self.file.replace(&encoded(&[]))
-        {
+        if let Err(error) = emptied {
             tracing::warn!(%error, "the journal keeps records that are already sealed");
         }
     }

@@ -1,10 +1,13 @@
 //! The merge runtime: a tablet saves patches in its journal, and seals them into packs for an exchange.
 
+mod brief;
+mod desk;
 mod group;
 mod journal;
 mod keys;
 mod record;
 mod recover;
+mod reserve;
 mod seal;
 mod stage;
 mod unsealed;
@@ -14,6 +17,7 @@ pub(crate) mod work_list;
 pub use record::{RECORD_BYTES_MAX, Recorded};
 pub use work_list::WORK_LIST_PARTS_MAX;
 
+pub(crate) use brief::Brief;
 pub(crate) use journal::Journal;
 pub(crate) use unsealed::UnsealedLane;
 
@@ -28,9 +32,11 @@ use twinlaw_store::{Disk, Snapshot};
 pub(crate) struct Tablet {
     pub journal: Mutex<Journal>,
     /// What this start could not read of the journal, or had to change in it.
-    pub losses: Vec<String>,
+    losses: Vec<String>,
     calls: group::Group<record::Call, Result<Recorded>>,
     connected: AtomicBool,
+    /// Changed under the journal's lock, and read without it.
+    needs_seal: AtomicBool,
     /// Held while the work list is written, so that its readers need not wait for the disk.
     following: Mutex<()>,
 }
@@ -39,6 +45,8 @@ impl Tablet {
     pub fn open(disk: Arc<dyn Disk>, life: (WriterId, Nonce), snapshot: &Snapshot) -> Result<Tablet> {
         let (journal, losses) = Journal::open(disk, life, snapshot)?;
         Ok(Tablet {
+            // If the store cannot tell, sealing will report why.
+            needs_seal: AtomicBool::new(seal::has_work(&journal, snapshot).unwrap_or(true)),
             journal: Mutex::new(journal),
             losses,
             calls: group::Group::new(),
@@ -58,6 +66,24 @@ impl Replica {
         if let Some(tablet) = &self.tablet {
             tablet.connected.store(connected, Ordering::Relaxed);
         }
+    }
+
+    /// Makes a small write outside the store that a start needs. If that fails on a tablet, it is tried again with the
+    /// room that is kept for sealing, since a tablet that cannot start cannot deliver.
+    pub fn with_reserve<T, E>(&self, write: impl Fn() -> Result<T, E>) -> Result<T, E> {
+        write().or_else(|error| {
+            let Some(tablet) = &self.tablet else { return Err(error) };
+            let mut journal = tablet.journal.lock();
+            journal.reserve.release();
+            let written = write();
+            journal.fit_reserve();
+            written
+        })
+    }
+
+    /// What a tablet could not read of its journal, or had to change in it at this start.
+    pub fn journal_losses(&self) -> &[String] {
+        self.tablet.as_ref().map_or(&[], |tablet| &tablet.losses)
     }
 
     pub fn unsealed_entries(&self) -> u64 {

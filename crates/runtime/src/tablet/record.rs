@@ -1,6 +1,7 @@
 //! Saving patches. Calls that arrive while the disk is busy share the next fsync.
 
 use super::keys::Key;
+use super::seal::Occasion;
 use super::stage::Stage;
 use super::{Journal, Tablet};
 use crate::{Code, Error, Replica, Result};
@@ -51,6 +52,7 @@ impl Replica {
         let answers: Vec<_> = calls.into_iter().map(|call| stage.add(call)).collect();
         let (change, records) = stage.finish();
         let saved = journal.append(change, &records);
+        tablet.needs_seal.fetch_or(!journal.unsealed.is_empty(), Ordering::Release);
         self.seal_at_limit(tablet, &mut journal);
         // The next write follows at once, and would otherwise get in ahead of reads that are waiting.
         MutexGuard::unlock_fair(journal);
@@ -64,7 +66,7 @@ impl Replica {
             return;
         }
         // The patches are saved either way. The next call tries again.
-        if let Err(error) = self.seal_journal(journal, Vec::new(), true) {
+        if let Err(error) = self.seal_journal(tablet, journal, &[], Occasion::Limit) {
             tracing::warn!(%error, "the journal is past its size limit and cannot be sealed");
         }
     }

@@ -18,7 +18,7 @@ fn unreadable(cause: impl std::fmt::Display) -> Error {
     Error::unreadable("the journal", cause)
 }
 
-/// What the store does not have yet, with all its runs closed, and a line for each kind of loss.
+/// What the store does not have yet, with all its runs closed, and a line about the patches that got new ids.
 ///
 /// A crash between a seal's commit and the journal's reset leaves both with the same things. The store's stand.
 pub(super) fn recover(
@@ -26,7 +26,7 @@ pub(super) fn recover(
     records: Vec<Vec<u8>>,
     gaps: &[Gap],
     snapshot: &Snapshot,
-) -> Result<(Unsealed, Vec<String>)> {
+) -> Result<(Unsealed, Option<String>)> {
     let (mut unsealed, mut lanes) = (Unsealed::default(), BTreeMap::<String, Vec<Vec<u8>>>::new());
     for (index, record) in records.iter().enumerate() {
         match Record::from_cbor(record).map_err(unreadable)? {
@@ -65,7 +65,7 @@ pub(super) fn recover(
         }
         unsealed.lanes.extend((!lane.closed.is_empty()).then_some((part, lane)));
     }
-    Ok((unsealed, report(gaps, &moved)))
+    Ok((unsealed, (!moved.is_empty()).then(|| new_ids(&moved))))
 }
 
 /// A run's limits hold only for the entries that were really added to it, and a later run's header may be in the gap.
@@ -92,20 +92,19 @@ fn with_parents(run: &Run, parents: Basis) -> Result<Run> {
     Ok(moved.finish()?)
 }
 
-fn report(gaps: &[Gap], moved: &[String]) -> Vec<String> {
-    let lost = gaps.iter().map(|gap| {
+/// A line for each copy of damaged bytes. It is given at every start until someone removes the copy, or a restart could
+/// hide the loss.
+pub(super) fn unreadable_patches(copies: &[String]) -> Vec<String> {
+    let line = |copy| {
         format!(
-            "some saved patches cannot be read, so record them again: their bytes are in store/{}, and later patches \
-             about the same parts have new ids",
-            gap.copy
+            "some saved patches cannot be read, so record them again: what is left of them is in store/{copy}, and later \
+             patches about the same parts have new ids. Remove that file to clear this report at the next start"
         )
-    });
+    };
+    copies.iter().map(line).collect()
+}
+
+fn new_ids(moved: &[String]) -> String {
     let named = &moved[..moved.len().min(NAMED_MAX)];
-    let moved = (!moved.is_empty()).then(|| {
-        format!(
-            "unsent patches built on entries that are lost here, and have new ids, in {} parts: {named:?}",
-            moved.len()
-        )
-    });
-    lost.chain(moved).collect()
+    format!("unsent patches built on entries that are lost here, and have new ids, in {} parts: {named:?}", moved.len())
 }

@@ -1,30 +1,42 @@
 //! Moves the journal's content into the store, as the next packs of the tablet's chain.
 
-use super::Journal;
-use crate::{Error, Replica, Result, Sealed};
+use super::{Journal, Tablet};
+use crate::{Code, Error, Replica, Result, Sealed};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Item, Tip, Witness, seal_suffix, unsealed_suffix};
 use twinlaw_store::Snapshot;
 
 /// The memo that holds the last own seal if it says that more follows. Idempotency keys' memos have longer names.
 const OPEN_SEAL: &[u8] = b"open seal";
+/// The memo that holds the [weight](super::unsealed::Unsealed::weight_bytes) of the shift that such a seal leaves open.
+const OPEN_WEIGHT: &[u8] = b"open weight";
+
+/// Why a journal is sealed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Occasion {
+    /// It is at its size limit. The shift goes on, unless it has grown too heavy.
+    Limit,
+    Exchange,
+}
 
 impl Replica {
     /// Seals all that is unsealed, and `witnesses`, so that the chain ends in a seal that any node can admit.
     /// It returns `None` if there was nothing to do.
     pub fn seal(&self, witnesses: Vec<Witness>) -> Result<Option<Sealed>> {
-        let mut journal = self.tablet("a plant seals its ticks as it commits them")?.journal.lock();
-        if witnesses.is_empty() && !self.has_work(&journal)? {
+        let tablet = self.tablet("a plant seals its ticks as it commits them")?;
+        let mut journal = tablet.journal.lock();
+        if witnesses.is_empty() && !has_work(&journal, &self.store().snapshot())? {
+            tablet.needs_seal.store(false, Ordering::Release);
             return Ok(None);
         }
-        self.seal_journal(&mut journal, witnesses, false).map(Some)
+        self.seal_journal(tablet, &mut journal, &witnesses, Occasion::Exchange).map(Some)
     }
 
-    /// Whether something is saved here that cannot be offered until [`Replica::seal`] is called.
+    /// Whether something is saved here that cannot be offered until [`Replica::seal`] is called. It never waits.
     pub fn needs_seal(&self) -> bool {
-        // If the store cannot tell, sealing will report why.
-        self.tablet.as_ref().is_some_and(|tablet| self.has_work(&tablet.journal.lock()).unwrap_or(true))
+        self.tablet.as_ref().is_some_and(|tablet| tablet.needs_seal.load(Ordering::Acquire))
     }
 
     /// Call this before a peer sees lanes as of `snapshot`. If it built on a shift that was still open, the rest of
@@ -34,21 +46,44 @@ impl Replica {
         if is_open { self.seal(Vec::new()).map(drop) } else { Ok(()) }
     }
 
-    fn has_work(&self, journal: &Journal) -> Result<bool> {
-        Ok(!journal.unsealed.is_empty() || open_seal(&self.store().snapshot())?.is_some())
+    pub(super) fn seal_journal(
+        &self,
+        tablet: &Tablet,
+        journal: &mut Journal,
+        witnesses: &[Witness],
+        occasion: Occasion,
+    ) -> Result<Sealed> {
+        let mut sealed = self.commit_journal(journal, witnesses, occasion);
+        if sealed.as_ref().is_err_and(|error| error.kind() == Code::DiskFull) {
+            match occasion {
+                // The seal that ends the shift must still find room.
+                Occasion::Limit => journal.reserve.fit(0),
+                Occasion::Exchange => journal.reserve.release(),
+            }
+            sealed = self.commit_journal(journal, witnesses, occasion);
+        }
+        if let Ok((_, is_open)) = sealed {
+            journal.reset();
+            tablet.needs_seal.store(is_open, Ordering::Release);
+        }
+        journal.fit_reserve();
+        sealed.map(|(sealed, _)| sealed)
     }
 
-    /// `more` marks the last seal as one that no other node may stop at.
-    pub(super) fn seal_journal(&self, journal: &mut Journal, witnesses: Vec<Witness>, more: bool) -> Result<Sealed> {
-        let (mut chain, snapshot) = (self.chain.lock(), self.store().snapshot());
+    /// Also says whether the last seal is one that no other node may stop at.
+    fn commit_journal(&self, journal: &Journal, witnesses: &[Witness], occasion: Occasion) -> Result<(Sealed, bool)> {
+        let (mut chain, snapshot, unsealed) = (self.chain.lock(), self.store().snapshot(), &journal.unsealed);
+        let open = open_seal(&snapshot)?;
+        let open_bytes = if open.is_some() { open_weight_bytes(&snapshot)? } else { 0 };
+        let weight_bytes = open_bytes.saturating_add(unsealed.weight_bytes());
+        let more = occasion == Occasion::Limit && weight_bytes < self.options.shift_bytes;
         // A branch that was left open must be the one that goes on, even if another life's is longer.
-        let previous = chain.or(open_seal(&snapshot)?).or_else(|| self.best_own_tip(&snapshot));
-        let unsealed = &journal.unsealed;
+        let previous = chain.or(open).or_else(|| self.best_own_tip(&snapshot));
         let mut items = Vec::new();
         for lane in unsealed.lanes.values() {
             items.extend(lane.runs()?.into_iter().map(|run| Item::Run(Arc::unwrap_or_clone(run))));
         }
-        items.extend(witnesses.into_iter().map(Item::Witness));
+        items.extend(witnesses.iter().cloned().map(Item::Witness));
         let mut packs = seal_suffix(&self.identity, previous, items, more)?;
         let tip = packs.last().and_then(|pack| pack.seal()).expect("a suffix has a sealed pack").tip();
         let photos = unsealed.photos.values().map(|bytes| Ok(Item::Photo(bytes.clone())));
@@ -57,24 +92,34 @@ impl Replica {
             Result::<()>::Ok(())
         })?;
         let suffix = self.stage_own(&packs)?;
+        drop(packs);
 
         let mut writer = self.store().writer();
         for (key, memo) in &unsealed.keys {
             writer.memo(&key.0, memo)?;
         }
-        if more || open_seal(&snapshot)?.is_some() {
+        if more || open.is_some() {
             writer.memo(OPEN_SEAL, &more.then_some(tip).to_cbor())?;
         }
+        if more {
+            writer.memo(OPEN_WEIGHT, &weight_bytes.to_cbor())?;
+        }
         let sealed = self.commit_own(&mut writer, suffix, tip)?;
-        drop(writer);
         *chain = Some(tip);
-        let photos = unsealed.photos.keys().copied().collect();
-        journal.reset();
-        Ok(Sealed { photos, ..sealed })
+        Ok((Sealed { photos: unsealed.photos.keys().copied().collect(), ..sealed }, more))
     }
+}
+
+pub(super) fn has_work(journal: &Journal, snapshot: &Snapshot) -> Result<bool> {
+    Ok(!journal.unsealed.is_empty() || open_seal(snapshot)?.is_some())
 }
 
 fn open_seal(snapshot: &Snapshot) -> Result<Option<Tip>> {
     let Some(bytes) = snapshot.memo(OPEN_SEAL)? else { return Ok(None) };
     Codec::from_cbor(&bytes).map_err(|cause| Error::unreadable("the memo of the last seal", cause))
+}
+
+/// Release 0.1.0 kept no weight, so a shift that it left open is ended at the next seal.
+fn open_weight_bytes(snapshot: &Snapshot) -> Result<u64> {
+    Ok(snapshot.memo(OPEN_WEIGHT)?.and_then(|bytes| u64::from_cbor(&bytes).ok()).unwrap_or(u64::MAX))
 }

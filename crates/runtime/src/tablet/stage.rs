@@ -1,16 +1,16 @@
 //! Turns calls into runs and journal records, without yet changing what anyone can read.
 
+use super::desk::Desk;
 use super::keys::{Key, Memo, Span};
 use super::record::{Call, Recorded};
 use super::unsealed::{Record, Unsealed, UnsealedLane};
 use crate::read::extended;
-use crate::replica::View;
 use crate::{Code, Error, Replica, Result};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Entry, Time};
-use twinlaw_history::{Basis, EffectId, EntryId, Header, limits};
+use twinlaw_history::{Basis, EntryId, Header, Nonce, limits};
 use twinlaw_laws::{Draft, Warning, seen_for};
 use twinlaw_store::Snapshot;
 
@@ -42,7 +42,9 @@ struct Share {
 }
 
 /// The drafts of each part, with their places in the call.
-fn by_part(drafts: &[Draft]) -> BTreeMap<&str, Vec<(usize, &Draft)>> {
+type ByPart<'a> = BTreeMap<&'a str, Vec<(usize, &'a Draft)>>;
+
+fn by_part(drafts: &[Draft]) -> ByPart<'_> {
     let mut parts = BTreeMap::<_, Vec<_>>::new();
     drafts.iter().enumerate().for_each(|(index, draft)| parts.entry(&*draft.part).or_default().push((index, draft)));
     parts
@@ -65,10 +67,17 @@ impl<'a> Stage<'a> {
         if let Some(memo) = call.key.map(|key| self.memo(key)).transpose()?.flatten() {
             return self.repeat(&call.drafts, memo);
         }
+        let (parts, mark) = (by_part(&call.drafts), call.key.and_then(|key| key.mark(&call.drafts)));
+        if let Some(mark) = mark
+            && self.has_mark(&parts, mark)?
+        {
+            return self.repeat_by_mark(&call.drafts, mark);
+        }
         let mut share = Share { ids: vec![EntryId::default(); call.drafts.len()], ..Share::default() };
-        for (part, drafts) in by_part(&call.drafts) {
-            self.replica.with_lane(part, &self.snapshot, |cached| {
-                self.write_lane(&mut share, &mut cached.all, part, &drafts, call.now)
+        let nonce = mark.unwrap_or(self.replica.nonce);
+        for (part, drafts) in parts {
+            self.replica.with_desk((part, self.lane(part)), &self.snapshot, &drafts, |desk| {
+                self.write_lane(&mut share, desk, part, &drafts, (nonce, call.now))
             })?;
             if share.spans.len() > CALL_RUNS_MAX {
                 let detail = format!("one call writes at most {CALL_RUNS_MAX} runs, and each part takes at least one");
@@ -91,35 +100,32 @@ impl<'a> Stage<'a> {
         Ok(Recorded { ids: share.ids, warnings: listed(share.warnings), repeated: false })
     }
 
-    /// Each patch is folded into the cached state as it is written, since the next may depend on it. If they are not
-    /// saved after all, [`View::state`] finds that out.
     fn write_lane(
         &self,
         share: &mut Share,
-        view: &mut View,
+        mut desk: Desk<'_>,
         part: &str,
         drafts: &[(usize, &Draft)],
-        now: Time,
+        (nonce, now): (Nonce, Time),
     ) -> Result<()> {
         let mut lane = self.lane(part).cloned().unwrap_or_default();
-        view.state(self.replica, self.lane(part))?;
-        let life = (self.replica.identity.id(), self.replica.nonce);
-        let stored_runs = view.lane().runs().len();
+        let life = (self.replica.identity.id(), nonce);
         for (place, (index, draft)) in drafts.iter().enumerate() {
-            if let Some(warning) = draft.check(view.current())? {
+            if let Some(warning) = draft.check(desk.state())? {
                 share.warnings.entry(warning).or_insert(draft.line);
             }
-            let open = lane.open.as_ref();
-            if open.is_none_or(|open| {
-                open.stored_runs != stored_runs || !draft.fits(view.current(), &open.seen) || open.is_full()
-            }) {
+            let open = lane.open.as_ref().filter(|open| open.stored_last == desk.stored_last);
+            if open.is_none_or(|open| open.nonce != nonce || !draft.fits(desk.state(), &open.seen) || open.is_full()) {
+                let is_current = open.is_some();
                 share.records.extend(lane.take_record(part));
-                let seen = seen_for(view.current(), drafts[place..].iter().map(|(_, draft)| *draft));
-                self.begin_run(&mut lane, view, part, seen)?;
+                lane.close()?;
+                let parents = if is_current { lane.last.into_iter().collect() } else { parents(&desk, &lane) };
+                let seen = seen_for(desk.state(), drafts[place..].iter().map(|(_, draft)| *draft));
+                lane.begin(life.0, Header { part: part.to_owned(), nonce, parents, seen }, desk.stored_last);
             }
-            let (begins_run, patch) = (lane.is_at_start(), draft.patch(view.current(), now));
+            let (begins_run, patch) = (lane.is_at_start(), draft.patch(desk.state(), now));
             let last = lane.push(&Entry::Patch(patch.clone()));
-            view.push(&life, &lane.open.as_ref().expect("a run has begun").seen, last, patch, begins_run);
+            desk.push(&life, &lane.open.as_ref().expect("a run has begun").seen, last, patch, begins_run);
             share.ids[*index] = last.id;
             match share.spans.last_mut().filter(|_| place > 0 && !begins_run) {
                 Some(span) => *span = Span { last, count: span.count + 1 },
@@ -128,22 +134,6 @@ impl<'a> Stage<'a> {
         }
         share.records.extend(lane.take_record(part));
         share.change.lanes.insert(part.to_owned(), lane);
-        Ok(())
-    }
-
-    fn begin_run(&self, lane: &mut UnsealedLane, view: &View, part: &str, seen: Vec<EffectId>) -> Result<()> {
-        let stored_runs = view.lane().runs().len();
-        let parents: Basis = if lane.open.as_ref().is_some_and(|open| open.stored_runs == stored_runs) {
-            lane.last.into_iter().collect()
-        } else {
-            // A tablet cannot join. Past the limit it builds on its own last patch and the highest other heads.
-            let heads = extended(view.lane(), Some(lane))?.heads();
-            let own = lane.last.filter(|_| heads.positions().len() >= limits::RUN_PARENTS);
-            heads.positions().iter().rev().take(limits::RUN_PARENTS - 1).copied().chain(own).collect()
-        };
-        lane.close()?;
-        let header = Header { part: part.to_owned(), nonce: self.replica.nonce, parents, seen };
-        lane.begin(self.replica.identity.id(), header, stored_runs);
         Ok(())
     }
 
@@ -177,6 +167,43 @@ impl<'a> Stage<'a> {
         }
         Ok(Recorded { ids, warnings: Vec::new(), repeated: true })
     }
+
+    /// Whether a life of this tablet has saved the call with this [mark](Key::mark). One run shows it, since a call is
+    /// saved whole.
+    fn has_mark(&self, parts: &ByPart<'_>, mark: Nonce) -> Result<bool> {
+        for part in parts.keys() {
+            if self.replica.with_brief(part, &self.snapshot, |brief| Ok(brief.has_own_run(&mark)))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// As [`Stage::repeat`], for a call whose memo is lost.
+    fn repeat_by_mark(&self, drafts: &[Draft], mark: Nonce) -> Result<Recorded> {
+        let (mut ids, me) = (vec![EntryId::default(); drafts.len()], self.replica.identity.id());
+        for (part, drafts) in by_part(drafts) {
+            let found = self.replica.with_passing_lane(part, &self.snapshot, |cached| {
+                let runs = cached.all.lane().runs().iter().map(|held| &held.run);
+                let marked = runs.filter(|run| run.writer() == me && run.header().nonce == mark);
+                Ok(Vec::from_iter(marked.flat_map(|run| run.entries()).map(|(at, _)| at.id).take(drafts.len())))
+            })?;
+            if found.len() < drafts.len() {
+                let detail = format!(
+                    "this tablet saved these patches before it was restored, so they are not saved again. To get their \
+                     ids, follow part {part:?} and sync"
+                );
+                return Err(Error::new(Code::BasisNotHeld, detail));
+            }
+            drafts.iter().zip(found).for_each(|((index, _), id)| ids[*index] = id);
+        }
+        Ok(Recorded { ids, warnings: Vec::new(), repeated: true })
+    }
+}
+
+/// A tablet cannot join. Past the limit it builds on its own last patch and the highest other heads.
+fn parents(desk: &Desk<'_>, lane: &UnsealedLane) -> Basis {
+    desk.heads(lane).into_iter().rev().take(limits::RUN_PARENTS - 1).chain(lane.last).collect()
 }
 
 fn listed(warnings: BTreeMap<Warning, usize>) -> Vec<String> {

@@ -5,10 +5,15 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::entry::Entry;
-use twinlaw_history::{EffectId, Header, KeyId, PhotoId, Position, Run, RunBuilder, WriterId, cbor_enum, limits};
+use twinlaw_history::{
+    EffectId, Header, KeyId, Nonce, PhotoId, Position, Run, RunBuilder, WriterId, cbor_enum, limits,
+};
+use twinlaw_store::RunPlace;
 
 /// A run takes no more patches once it has this many bytes. The largest patch still fits within the format's limit.
 const RUN_TARGET_BYTES: usize = 1 << 20;
+/// What a run adds to a shift's weight: about four times the memory that a plant needs to verify it.
+const RUN_WEIGHT_BYTES: usize = 512;
 
 /// One record of the journal.
 #[derive(Debug)]
@@ -46,8 +51,9 @@ pub(super) struct OpenRun {
     /// How many of its bytes have been put in records.
     recorded_bytes: usize,
     pub seen: Vec<EffectId>,
-    /// How many runs the store had in this lane when it began.
-    pub stored_runs: usize,
+    pub nonce: Nonce,
+    /// The lane's last run in the store when it began.
+    pub stored_last: Option<RunPlace>,
 }
 
 impl OpenRun {
@@ -77,10 +83,10 @@ impl UnsealedLane {
         counts.map(u64::from).sum()
     }
 
-    pub(super) fn begin(&mut self, writer: WriterId, header: Header, stored_runs: usize) {
+    pub(super) fn begin(&mut self, writer: WriterId, header: Header, stored_last: Option<RunPlace>) {
         assert!(self.open.is_none(), "the open run is closed first");
         let builder = RunBuilder::new(writer, &header);
-        self.open = Some(OpenRun { builder, recorded_bytes: 0, seen: header.seen, stored_runs });
+        self.open = Some(OpenRun { builder, recorded_bytes: 0, seen: header.seen, nonce: header.nonce, stored_last });
     }
 
     /// Whether the next patch is the first of its run.
@@ -135,6 +141,17 @@ impl Unsealed {
         self.lanes.extend(change.lanes);
         self.photos.extend(change.photos);
         self.keys.extend(change.keys);
+    }
+
+    /// How far this takes a shift toward the limits of a suffix. Photos count by half: they are in the shift's suffix only
+    /// when it is carried, and then leave room enough.
+    pub(super) fn weight_bytes(&self) -> u64 {
+        let runs = self.lanes.values().flat_map(|lane| {
+            let open = lane.open.iter().map(|open| open.builder.bytes().len());
+            lane.closed.iter().map(|run| run.bytes().len()).chain(open)
+        });
+        let photos = self.photos.values().map(|photo| photo.len() / 2);
+        runs.map(|size_bytes| size_bytes + RUN_WEIGHT_BYTES).chain(photos).sum::<usize>() as u64
     }
 
     pub fn is_empty(&self) -> bool {

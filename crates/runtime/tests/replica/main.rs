@@ -1,6 +1,7 @@
 //! Replicas on disks in memory, with history carried between them by hand.
 
 mod answers;
+mod delivering;
 mod excerpts;
 mod journal;
 mod random;

@@ -212,13 +212,14 @@ fn a_tablets_feed_has_its_unsealed_patches() {
 }
 
 #[test]
-fn the_cache_keeps_to_its_bound_and_a_larger_lane_still_reads() {
+fn the_cache_comes_back_to_its_bound_and_a_larger_lane_still_reads() {
     const BOUND_BYTES: usize = 100_000;
     let site = Site::new();
     let tablet = site.node(Role::Tablet, |options| options.cache_bytes = BOUND_BYTES);
     let names: Vec<_> = (0..500).map(|index| format!("P{index}")).collect();
     record(&tablet, &names.iter().map(|part| measure(part, "1")).collect::<Vec<_>>());
     assert!(names.iter().all(|part| read(&tablet, part)["entries"] == 1));
+    (0..2).for_each(|_| tablet.rest());
     assert!((BOUND_BYTES / 2..=BOUND_BYTES).contains(&tablet.cached_lanes().1));
     record(&tablet, &vec![measure("giant", "1"); 20_000]);
     tablet.seal(Vec::new()).unwrap();

@@ -184,3 +184,33 @@ fn the_work_list_and_notes_survive_a_power_loss() {
     tablet.set_work_list(WorkList::All).unwrap();
     assert_eq!(*site.restart(tablet).work_list(), WorkList::All);
 }
+
+/// One life of the tablet reads each part before it writes, and so writes on whole lanes. The other has only briefs.
+#[test]
+fn patches_need_no_lane_in_memory_and_come_out_the_same_without_one() {
+    let site = Site::new();
+    let (plant, other, tablet) = (site.plant(), site.tablet(), site.tablet());
+    site.accept(&plant, &[revise("A")]);
+    record(&other, &[measure("A", "1"), measure("B", "1")]);
+    send(&other, &plant);
+    fetch(&tablet, &plant, &["A", "B"]);
+    let [reading, writing] = [(); 2].map(|()| {
+        Replica::open(std::sync::Arc::new(tablet.disk.snapshot()), tablet.identity().clone(), 7, tablet.options.clone())
+            .unwrap()
+    });
+    let unknown = json!({ "kind": "measure", "part": "A", "characteristic": "C9", "value": "1" });
+    let body =
+        lines(&[measure("A", "3"), unknown, measure("B", "1"), measure("C", "1"), measure("C", "1"), count("A")]);
+    for round in 0..4 {
+        ["A", "B", "C"].into_iter().for_each(|part| drop(reading.reading(part, &At::Latest)));
+        let [first, second] = [&reading, &writing].map(|life| life.record(&body, None, NOW_MS).unwrap());
+        assert_eq!((first.warnings.is_empty(), first), (false, second));
+        site.accept(&plant, &[hold("A", &format!("H{round}"))]);
+        for life in [&reading, &writing] {
+            (round == 2).then(|| life.seal(Vec::new()).unwrap());
+            let all = [LaneRequest { part: "A".to_owned(), ..LaneRequest::default() }];
+            admit(life, verified(life, plant.excerpt(&plant.store().snapshot(), &all).unwrap().spool));
+        }
+    }
+    assert_eq!(writing.cached_lanes().0, 0);
+}

@@ -63,6 +63,10 @@ impl<T: Disk> Disk for Guarded<T> {
         self.used_to("sync its folder").sync_folder()
     }
 
+    fn reserve(&self, size_bytes: u64) -> Result<()> {
+        self.used_to("keep room").reserve(size_bytes)
+    }
+
     fn map(&self, name: &str) -> Result<Bytes> {
         self.used_to("map a file").map(name)
     }

@@ -34,6 +34,12 @@ pub trait Disk: Send + Sync {
 
     fn sync_folder(&self) -> io::Result<()>;
 
+    /// Keeps this much room from all other use, also by other programs, in place of what was kept before. If there is
+    /// not enough, it keeps what there is and fails. A disk that cannot keep room does nothing.
+    fn reserve(&self, _size_bytes: u64) -> io::Result<()> {
+        Ok(())
+    }
+
     /// The bytes of a file that will never be written again, without reading them in advance where the disk can.
     fn map(&self, name: &str) -> io::Result<Bytes>;
 }

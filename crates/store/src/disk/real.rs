@@ -8,6 +8,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const LOCK_FILE: &str = "lock";
+const RESERVE_FILE: &str = "reserve";
+/// What cannot be reserved at once is reserved in pieces of this size.
+const RESERVE_PIECE_BYTES: usize = 16 << 10;
 const UNMAPPED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 
 /// A folder of the operating system's, locked against other processes for as long as this value lives.
@@ -72,7 +75,8 @@ impl Disk for RealDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for entry in fs::read_dir(&self.path)? {
-            names.extend(entry?.file_name().into_string().ok().filter(|name| name != LOCK_FILE));
+            names
+                .extend(entry?.file_name().into_string().ok().filter(|name| name != LOCK_FILE && name != RESERVE_FILE));
         }
         names.sort_unstable();
         Ok(names)
@@ -80,6 +84,21 @@ impl Disk for RealDisk {
 
     fn sync_folder(&self) -> io::Result<()> {
         self.folder.sync_all()
+    }
+
+    fn reserve(&self, size_bytes: u64) -> io::Result<()> {
+        self.at(RESERVE_FILE, |path| {
+            let file = writable().create(true).open(path)?;
+            let held_bytes = file.size_bytes()?;
+            if size_bytes <= held_bytes {
+                return file.set_len(size_bytes);
+            }
+            if rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, size_bytes).is_ok() {
+                return Ok(());
+            }
+            let zeros = [0; RESERVE_PIECE_BYTES];
+            (held_bytes..size_bytes).step_by(zeros.len()).try_for_each(|offset| file.write_all_at(&zeros, offset))
+        })
     }
 
     #[allow(unsafe_code)]

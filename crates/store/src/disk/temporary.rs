@@ -1,6 +1,7 @@
-//! Files that are removed when dropped, or at the next start.
+//! Files that are removed soon after they are dropped, or at the next start.
 
 use super::{Disk, File};
+use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,6 +12,8 @@ const PREFIX: &str = "temporary.";
 pub(crate) struct Temporaries {
     disk: Arc<dyn Disk>,
     next: AtomicU64,
+    /// The names of those that were dropped. Removing a file may block, and any thread may be the last to hold one.
+    litter: Mutex<Vec<String>>,
 }
 
 impl Temporaries {
@@ -19,25 +22,42 @@ impl Temporaries {
         for name in disk.list()?.iter().filter(|name| name.starts_with(PREFIX)) {
             disk.remove(name)?;
         }
-        Ok(Temporaries { disk, next: AtomicU64::new(0) })
+        Ok(Temporaries { disk, next: AtomicU64::new(0), litter: Mutex::default() })
     }
 
-    pub fn create(&self) -> io::Result<Temporary> {
+    pub fn create(self: &Arc<Self>) -> io::Result<Temporary> {
+        self.remove_litter();
         let name = format!("{PREFIX}{}", self.next.fetch_add(1, Ordering::Relaxed));
-        Ok(Temporary { file: self.disk.create(&name)?, disk: self.disk.clone(), name: Some(name) })
+        Ok(Temporary { file: self.disk.create(&name)?, owner: self.clone(), name: Some(name) })
+    }
+
+    pub fn has_litter(&self) -> bool {
+        !self.litter.lock().is_empty()
+    }
+
+    pub fn remove_litter(&self) {
+        let names = std::mem::take(&mut *self.litter.lock());
+        // If this fails, the next start removes it.
+        names.iter().for_each(|name| drop(self.disk.remove(name)));
+    }
+}
+
+impl Drop for Temporaries {
+    fn drop(&mut self) {
+        self.remove_litter();
     }
 }
 
 pub(crate) struct Temporary {
     pub file: Arc<dyn File>,
-    disk: Arc<dyn Disk>,
+    owner: Arc<Temporaries>,
     name: Option<String>,
 }
 
 impl Temporary {
     /// Gives the file a lasting name. Syncing the file before, and the folder after, is the caller's job.
     pub fn keep_as(mut self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.disk.rename(self.name.as_ref().expect("it is named until it is kept"), name)?;
+        self.owner.disk.rename(self.name.as_ref().expect("it is named until it is kept"), name)?;
         self.name = None;
         Ok(self.file.clone())
     }
@@ -45,9 +65,6 @@ impl Temporary {
 
 impl Drop for Temporary {
     fn drop(&mut self) {
-        if let Some(name) = &self.name {
-            // If this fails, the next start removes it.
-            let _ = self.disk.remove(name);
-        }
+        self.owner.litter.lock().extend(self.name.take());
     }
 }

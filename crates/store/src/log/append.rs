@@ -1,5 +1,6 @@
 //! The writing side of a log.
 
+use super::acknowledged::Acknowledged;
 use super::frame::{self, Kind};
 use super::{End, Log, Scan};
 use crate::disk::{self, COPY_BYTES, File, Temporary};
@@ -49,6 +50,7 @@ impl Staged {
 pub(crate) struct Appender {
     log: Arc<Log>,
     committed: End,
+    acknowledged: Acknowledged,
     /// The end of the open batch.
     end: End,
     /// Bytes that are not this batch's may lie past the last commit. They must be gone for good before it starts:
@@ -70,8 +72,9 @@ impl Appender {
                 file.sync()?;
             }
         }
-        let mut appender =
-            Appender { log, committed: scan.end, end: scan.end, littered: true, room_end: 0, buffer: Vec::new() };
+        let (end, buffer) = (scan.end, Vec::new());
+        let acknowledged = Acknowledged::open(&*log.disk, &log.name, log.acknowledged, end.position)?;
+        let mut appender = Appender { log, committed: end, acknowledged, end, littered: true, room_end: 0, buffer };
         match appender.clear_litter() {
             // The first batch will try again.
             Ok(()) | Err(Error::Full(_)) => Ok(appender),
@@ -209,6 +212,7 @@ impl Appender {
         self.make_room()?;
         self.sync()?;
         self.committed = self.end;
+        self.acknowledged.note(self.end.position);
         self.mark();
         Ok(self.committed)
     }

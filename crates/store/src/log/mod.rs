@@ -4,6 +4,7 @@
 //! A log is a row of files, each named for the position of its first byte. No record spans two files.
 
 mod abridged;
+mod acknowledged;
 mod append;
 mod dictionary;
 mod frame;
@@ -53,6 +54,8 @@ pub(crate) struct Log {
     /// to the same file, and the appender's own sync would not say so.
     lost_writes: Mutex<bool>,
     pub repaired_bits: AtomicU64,
+    /// How far an earlier process had acknowledged it, at least.
+    acknowledged: u64,
     /// By position; none for one that is lost. Readers share the lock, so that none waits for one of low priority.
     dictionaries: RwLock<BTreeMap<u64, Arc<Option<Vec<u8>>>>>,
 }
@@ -72,6 +75,7 @@ impl Log {
             };
         }
         let log = Arc::new(Log {
+            acknowledged: acknowledged::read(&*disk, name)?,
             disk,
             name: name.to_owned(),
             files: RwLock::new(files),
@@ -153,9 +157,8 @@ impl Log {
         self.copy_out(&name, range).map(|()| name)
     }
 
-    /// Copies what follows the last commit, in place of any earlier such copy, and returns its size. It looks like a
-    /// torn tail, but damage that reaches the end of the log looks the same. A full disk must not stop a recovery, so
-    /// the copy may fail.
+    /// Copies what follows the last commit, in place of any earlier such copy, and returns its size. A full disk
+    /// must not stop a recovery, so the copy may fail.
     pub fn keep_tail(&self, last: End) -> Result<u64> {
         let (name, tail) = (format!("torn-{}", self.name), last.position..u64::MAX);
         let written_bytes = self.size_of(tail.clone())? - self.room_bytes(tail.clone())?;

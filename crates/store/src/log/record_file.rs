@@ -65,6 +65,11 @@ impl RecordFile {
         &self.gaps
     }
 
+    /// The files that keep what this or an earlier start could not read.
+    pub fn damaged_copies(disk: &dyn Disk, name: &str) -> Result<Vec<String>> {
+        Ok(disk.list()?.into_iter().filter(|file| file.starts_with(&format!("damaged-{name}"))).collect())
+    }
+
     /// Durably adds all of the records, or none. After an error it can be called again.
     pub fn append(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
         let size_bytes = size_of_all(records)?;

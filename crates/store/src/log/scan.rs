@@ -36,7 +36,8 @@ pub(crate) struct Batch {
 pub(crate) enum Ending {
     /// Anything after the last commit was never acknowledged.
     Tail,
-    /// A batch that was once durable cannot be read. The range runs from its start to the next mark.
+    /// A batch that was once durable cannot be read. The range runs from its start to the next mark, or with none
+    /// to where the log was acknowledged.
     Damage(Range<u64>),
 }
 
@@ -96,7 +97,9 @@ impl<'a> Scan<'a> {
             position = after;
         }
         self.stopped_at = position;
-        Ok(Err(self.log.mark_after(position)?.map_or(Ending::Tail, |mark| Ending::Damage(self.next..mark))))
+        let acknowledged = Some(self.log.acknowledged).filter(|end| *end > self.next && self.limit == u64::MAX);
+        let damage_end = self.log.mark_after(position)?.or(acknowledged);
+        Ok(Err(damage_end.map_or(Ending::Tail, |end| Ending::Damage(self.next..end))))
     }
 }
 

@@ -15,7 +15,12 @@ impl Snapshot {
         if let Some(damage) = self.shared.damage.lock().get(&position) {
             return Error::Damaged(*damage);
         }
-        match self.sealed_at(position) {
+        let pack = match self.sealed_at(position) {
+            // The index cannot be rebuilt until this pack is mended.
+            Err(Error::IndexDamaged) => self.seal_in_head(position),
+            pack => pack,
+        };
+        match pack {
             Ok(pack) => {
                 let damage = Damage { position, pack };
                 tracing::error!("{damage}");
@@ -42,27 +47,46 @@ impl Snapshot {
         Ok(None)
     }
 
+    /// Which seal is at a position, told without the index, if the damage has spared the start of its pack.
+    fn seal_in_head(&self, position: LogPosition) -> Result<Option<(WriterId, Tip)>> {
+        Ok(self.shared.packs.open(position)?.and_then(|pack| pack.head.seal().map(|seal| (seal.writer, seal.tip()))))
+    }
+
     /// Writes any of a suffix's packs that are held but damaged over their damaged records.
     pub(crate) fn mend(&self, suffix: &Verified) -> Result<()> {
         if self.shared.damage.lock().is_empty() {
             return Ok(());
         }
         for (index, pack) in suffix.facts().packs.iter().enumerate() {
-            let Some(row) = pack.seal.map(|seal| self.seal_row(seal.writer, seal.tip)).transpose()?.flatten() else {
-                continue;
+            let Some(seal) = pack.seal.map(|seal| (seal.writer, seal.tip)) else { continue };
+            let row = match self.seal_row(seal.0, seal.1) {
+                Err(Error::IndexDamaged) => None,
+                row => row?,
             };
             let mut damage = self.shared.damage.lock();
-            let Some(found) = damage.get_mut(&row.position()) else { continue };
+            let is_it = |it: &&mut Damage| row.map_or(it.pack == Some(seal), |row| row.position() == it.position);
+            let Some(found) = damage.values_mut().find(is_it) else { continue };
+            let (position, bytes) = (found.position, suffix.pack_bytes(index)?);
+            let record = match row.map(|row| self.record_like(&row, bytes.clone())) {
+                None | Some(Err(Error::IndexDamaged)) => self.record_like_head(position, bytes)?,
+                Some(record) => record?,
+            };
             // If the copy's frames were made anew it cannot take the same place, and the next start deals with the damage.
-            if let Some((kind, payload)) = self.record_like(&row, suffix.pack_bytes(index)?)? {
-                self.shared.packs.log.mend(row.position().0, kind, &payload)?;
-                damage.remove(&row.position());
+            if let Some((kind, payload)) = record {
+                self.shared.packs.log.mend(position.0, kind, &payload)?;
+                damage.remove(&position);
                 self.shared.packs.forget();
             } else {
                 found.pack = None;
             }
         }
         Ok(())
+    }
+
+    /// A record for this pack, if the one at `position` has a sound header that says it is as long.
+    fn record_like_head(&self, position: LogPosition, pack: Bytes) -> Result<Option<(Kind, Bytes)>> {
+        let header = self.shared.packs.log.head(position.0)?.map(|(header, _)| header);
+        Ok((header == Some(Header { kind: Kind::Data, payload_bytes: pack.len() })).then_some((Kind::Data, pack)))
     }
 
     /// A record for this pack that is as long as the one that a seal's row points to. Packs are forwarded as they are,

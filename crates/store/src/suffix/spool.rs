@@ -11,6 +11,8 @@ pub(super) const LENGTH_BYTES: u64 = 4;
 pub struct Spool {
     /// Where to spill, and past how many bytes in memory.
     spill: Option<(Arc<Temporaries>, u64)>,
+    /// The most that stays in memory if the disk is full.
+    overflow_bytes: u64,
     /// The first bytes, and how many they are.
     spilled: Option<(Temporary, u64)>,
     /// The rest.
@@ -23,7 +25,11 @@ impl Spool {
     }
 
     pub(crate) fn in_memory() -> Spool {
-        Spool { spill: None, spilled: None, recent: Vec::new() }
+        Spool { spill: None, overflow_bytes: 0, spilled: None, recent: Vec::new() }
+    }
+
+    pub(crate) fn or_in_memory(self, overflow_bytes: u64) -> Spool {
+        Spool { overflow_bytes, ..self }
     }
 
     fn spilled_bytes(&self) -> u64 {
@@ -61,12 +67,21 @@ impl Spool {
     fn append_all(&mut self, pieces: &[&[u8]]) -> Result<()> {
         let added_bytes: u64 = pieces.iter().map(|piece| piece.len() as u64).sum();
         Error::check_limit("bytes in a suffix", self.len() + added_bytes, limits::SUFFIX_BYTES)?;
-        let Some((temporaries, _)) =
-            self.spill.as_ref().filter(|(_, limit)| self.recent.len() as u64 + added_bytes > *limit)
-        else {
-            pieces.iter().for_each(|piece| self.recent.extend_from_slice(piece));
-            return Ok(());
-        };
+        let memory_bytes = self.recent.len() as u64 + added_bytes;
+        if let Some((temporaries, _)) = self.spill.clone().filter(|(_, limit)| memory_bytes > *limit) {
+            match self.write_out(&temporaries, pieces) {
+                Err(Error::Full(_)) if memory_bytes <= self.overflow_bytes => {
+                    self.spill = Some((temporaries, self.overflow_bytes));
+                }
+                written => return written,
+            }
+        }
+        pieces.iter().for_each(|piece| self.recent.extend_from_slice(piece));
+        Ok(())
+    }
+
+    /// Moves what is in memory to the file, and adds `pieces` there.
+    fn write_out(&mut self, temporaries: &Arc<Temporaries>, pieces: &[&[u8]]) -> Result<()> {
         let (temporary, size_bytes) = match &mut self.spilled {
             Some(spilled) => spilled,
             none => none.insert((temporaries.create()?, 0)),
@@ -101,11 +116,14 @@ impl Spool {
 
     /// What its packs' heads say that they hold before compression. Nothing else is read.
     pub fn raw_bytes(&self, fleet: FleetId) -> Result<u64> {
-        self.spans_from(0).try_fold(0, |raw_bytes, span| {
+        self.heads(fleet).map(|head| Ok(raw_bytes_of(&head?))).sum()
+    }
+
+    pub(super) fn heads(&self, fleet: FleetId) -> impl Iterator<Item = Result<PackHead>> {
+        self.spans_from(0).map(move |span| {
             let (offset, len) = span?;
             let head_len = PackHead::len_from(&self.read(offset, len.min(9))?, len).map_err(Refusal::from)?;
-            let head = PackHead::parse(&self.read(offset, len.min(head_len))?, fleet).map_err(Refusal::from)?;
-            Ok(raw_bytes + raw_bytes_of(&head))
+            Ok(PackHead::parse(&self.read(offset, len.min(head_len))?, fleet).map_err(Refusal::from)?)
         })
     }
 

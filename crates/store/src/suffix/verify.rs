@@ -2,7 +2,7 @@
 
 use super::{Facts, Link, SealFacts, Spool, SuffixId, Verified};
 use crate::{Error, Missing, Result, Snapshot, limits};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::*;
 
@@ -40,6 +40,23 @@ pub(super) fn raw_bytes_limit(size_bytes: u64) -> u64 {
     limits::SUFFIX_RAW_BYTES + limits::SUFFIX_RAW_FACTOR * size_bytes
 }
 
+/// A file may hold a tablet's whole backlog, so the limit is for each shift in it, with a wider one for the whole.
+fn check_raw_bytes(spool: &Spool, fleet: FleetId) -> Result<()> {
+    let (what, limit) = ("bytes before compression in a suffix of this size", raw_bytes_limit(spool.len()));
+    let (mut shift_bytes, mut all_bytes, mut ends) = (0, 0, BTreeSet::new());
+    for head in spool.heads(fleet) {
+        let head = head?;
+        let raw_bytes = super::spool::raw_bytes_of(&head);
+        (shift_bytes, all_bytes) = (shift_bytes + raw_bytes, all_bytes + raw_bytes);
+        Error::check_limit(what, shift_bytes, limit)?;
+        Error::check_limit(what, all_bytes, limit + (limits::SUFFIX_RAW_SHIFTS - 1) * limits::SUFFIX_RAW_BYTES)?;
+        if head.seal().is_some_and(|seal| !seal.more && ends.insert(seal.id())) {
+            shift_bytes = 0;
+        }
+    }
+    Ok(())
+}
+
 pub(crate) fn verify(held: &Snapshot, spool: Arc<Spool>, source: Source) -> Result<Verified> {
     let mut verifier = Verifier::new(held.clone());
     let mut is_limited = source == Source::Peer;
@@ -47,8 +64,7 @@ pub(crate) fn verify(held: &Snapshot, spool: Arc<Spool>, source: Source) -> Resu
         let pack = Pack::parse(span.and_then(|(offset, len)| spool.read(offset, len))?, held.fleet())?;
         // One pack cannot pass this limit, and a suffix of one pack is the common case.
         if verifier.facts.end() > 0 && std::mem::take(&mut is_limited) {
-            let what = "bytes before compression in a suffix of this size";
-            Error::check_limit(what, spool.raw_bytes(held.fleet())?, raw_bytes_limit(spool.len()))?;
+            check_raw_bytes(&spool, held.fleet())?;
         }
         verifier.pack(&pack, source)?;
     }

@@ -185,7 +185,9 @@ fn a_damaged_unsealed_pack_is_dropped_at_the_next_start() {
 fn a_spool_that_changes_after_it_was_verified_is_not_logged() {
     let ((disk, store), mut tablet) = (fresh(), tablet(1));
     let run = tablet.patches("a", &[], 3000);
-    let suffix = store.verify_packs([&tablet.seal([run])], Source::Peer).unwrap();
+    let mut spool = store.spool();
+    spool.append_pack(tablet.seal([run]).bytes()).unwrap();
+    let suffix = store.verify(spool, Source::Peer).unwrap();
     disk.flip_bit(&names(&disk, "temporary")[0], 8000);
     assert!(matches!(store.admit(&suffix), Err(Error::DamagedFile(_))));
     assert_eq!(store.snapshot().entries(), 0);
@@ -220,7 +222,62 @@ fn what_looks_like_a_torn_tail_is_reported_and_kept() {
     assert_eq!((open(&scene.disk).recovery().torn_bytes, names(&scene.disk, "torn-")), (0, vec![]));
     let size_bytes = scene.disk.map(&names(&scene.disk, "log.")[0]).unwrap().len() as u64;
     scribble(&scene.disk, "log", size_bytes - 14);
+    // A write that is cut short is never noted as acknowledged.
+    scene.disk.remove("end-of-log").unwrap();
     assert_eq!(open(&scene.disk).recovery().torn_bytes, size_bytes - scene.positions[4].0);
     let (kept, pack) = (scene.disk.map("torn-log").unwrap(), scene.packs[4].bytes());
     assert!(kept.windows(pack.len()).any(|window| window == pack));
+}
+
+#[test]
+fn damage_to_the_very_end_of_the_log_is_not_taken_for_a_torn_tail() {
+    let scene = scene(5, false);
+    let name = &names(&scene.disk, "log.")[0];
+    let size_bytes = scene.disk.map(name).unwrap().len() as u64;
+    for end in [size_bytes - 14, scene.positions[4].0] {
+        let disk = scene.disk.snapshot();
+        disk.open(name).unwrap().write_at(end, &vec![0; (size_bytes - end) as usize]).unwrap();
+        assert!(open(&disk).recovery().cut_at.is_some());
+        disk.power_loss();
+        assert_eq!(open(&disk).recovery().cut_at, None, "it has been dealt with");
+    }
+}
+
+/// Damages the last segment of the index, and the first pack from this byte on. Returns a store that has met both.
+fn with_index_and_pack_damaged(scene: &Scene, offset: u64) -> Store {
+    for name in names(&scene.disk, "index.segment") {
+        let size_bytes = scene.disk.map(&name).unwrap().len() as u64;
+        (0..size_bytes).step_by(64).for_each(|byte| scene.disk.flip_bit(&name, 8 * byte));
+    }
+    scribble(&scene.disk, "log", scene.positions[0].0 + offset);
+    let store = open(&scene.disk);
+    assert!(matches!(scene.check(&store), Err(Error::IndexDamaged)));
+    assert!(matches!(store.maintain(), Err(Error::Damaged(_))));
+    store
+}
+
+#[test]
+fn a_peers_copy_mends_a_pack_that_a_damaged_index_must_be_rebuilt_from() {
+    let scene = scene(3000, true);
+    let store = with_index_and_pack_damaged(&scene, 9000);
+    assert_eq!(store.damage()[0].pack, Some((scene.packs[0].seal().unwrap().writer, tip(&scene.packs[0]))));
+    assert!(!store.is_stuck());
+    drop(store.admit(&store.verify_packs([&scene.packs[0]], Source::Peer).unwrap()));
+    settle(&store);
+    scene.check(&store).unwrap();
+}
+
+#[test]
+fn a_store_whose_index_cannot_be_rebuilt_asks_to_be_opened_again() {
+    // The first has lost the head that names the pack. For the second, no peer has a copy.
+    for (offset, tries) in [(20, 0), (9000, 20)] {
+        let scene = scene(3000, true);
+        let store = with_index_and_pack_damaged(&scene, offset);
+        (0..tries).for_each(|_| assert!(store.maintain().is_err()));
+        assert!(store.is_stuck());
+        drop(store);
+        let store = open(&scene.disk);
+        assert_eq!(offer(&store, &scene.packs), Outcome::Ready);
+        scene.check(&store).unwrap();
+    }
 }

@@ -83,6 +83,7 @@ fn a_spool_reads_back_what_was_appended_and_leaves_nothing() {
     disk.heal();
     assert_eq!(names(&disk, "temporary").len(), 1);
     drop(spool);
+    settle(&store);
     assert_eq!(names(&disk, "temporary").len(), 0);
 }
 

@@ -10,10 +10,12 @@ use axum::extract::State;
 use axum::response::IntoResponse;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
+use std::io::Cursor;
 use tokio_util::io::ReaderStream;
 use twinlaw_runtime::folder::{FolderError, suffix_file};
-use twinlaw_runtime::{Adoption, Contents, FrontierFile, Imported, Runtime, Synced};
+use twinlaw_runtime::{Adoption, Code, Contents, FrontierFile, Imported, Runtime, Synced};
 use twinlaw_store::Spool;
+use twinlaw_store::limits::OUTGOING_MEMORY_BYTES;
 
 /// A suffix goes to and from the disk in pieces of this size.
 const PIECE_BYTES: usize = 256 << 10;
@@ -62,12 +64,25 @@ async fn send(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<im
             Wanted { .. } => return Err(Problem::bad_input("`causes` does not go with `after`")),
         };
         report("writing", 0, 0);
-        let file = tempfile::tempfile_in(folder.path()).map_err(FolderError::at(folder.path()))?;
-        let size_bytes = suffix_file::write(runtime.replica(), &contents, &file)?;
-        Ok((file, size_bytes))
+        let on_disk = || {
+            let file = tempfile::tempfile_in(folder.path()).map_err(FolderError::at(folder.path()))?;
+            let size_bytes = suffix_file::write(runtime.replica(), &contents, &file)?;
+            let pieces = ReaderStream::with_capacity(tokio::fs::File::from_std(file), PIECE_BYTES);
+            twinlaw_runtime::Result::<_>::Ok((Body::from_stream(pieces), size_bytes))
+        };
+        match on_disk() {
+            // A tablet whose disk is full must still be able to hand over its patches.
+            Err(error) if error.kind() == Code::DiskFull => {
+                let mut bytes = vec![0; OUTGOING_MEMORY_BYTES as usize];
+                let written = suffix_file::write(runtime.replica(), &contents, Cursor::new(&mut bytes[..]));
+                let size_bytes = written.map_err(|_| error)?;
+                bytes.truncate(size_bytes as usize);
+                Ok((bytes.into(), size_bytes))
+            }
+            written => Ok(written?),
+        }
     };
-    let (file, size_bytes) = api.long_jobs.run(write).await?;
-    let body = Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), PIECE_BYTES));
+    let (body, size_bytes) = api.long_jobs.run(write).await?;
     Ok(([("content-length", size_bytes)], typed("application/octet-stream", body)))
 }
 

@@ -3,10 +3,11 @@
 use super::{Tally, Verification, list};
 use crate::{Code, Error, Result};
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::Plan;
-use twinlaw_history::{Invalid, Lane, Outline, PlanId, vouch};
+use twinlaw_history::{Invalid, Lane, LaneRun, Outline, PlanId, vouch};
 use twinlaw_laws::{Archive, Check, Rejudge};
 use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
@@ -98,13 +99,23 @@ impl<'a> Lanes<'a> {
     }
 
     /// Checks that each of a lane's runs has a proof or is vouched for.
+    ///
+    /// A peer that is behind may send runs that are held already, and the packs that vouch for them are then not logged
+    /// again. So a run is judged where it first stands, and one that brings no entry needs nothing.
     pub fn check_vouching(&self, part: &str) -> Result<()> {
         let snapshot = self.archive.snapshot;
-        let runs = snapshot.load_proven(part, &snapshot.lane(part, LogPosition::default())?)?;
-        let outlines: Vec<_> = runs.iter().map(|(run, _)| Outline::from(run)).collect();
-        vouch(&outlines, |index, vouched| match runs[index].1.is_some() {
-            false if !vouched => Err(Invalid::Unproven.into()),
-            has_proof => Ok(has_proof),
+        let (mut lane, mut proven) = (Lane::default(), BTreeSet::new());
+        for (run, proof) in snapshot.load_proven(part, &snapshot.lane(part, LogPosition::default())?)? {
+            proven.extend(proof.map(|_| run.last()));
+            lane.add(Arc::new(run));
+        }
+        let outlines: Vec<_> = lane.runs().iter().map(|held| Outline::from(&*held.run)).collect();
+        vouch(&outlines, |index, vouched| {
+            let LaneRun { run, held, .. } = &lane.runs()[index];
+            match proven.contains(&run.last()) {
+                false if !vouched && *held < run.count() => Err(Invalid::Unproven.into()),
+                has_proof => Ok(has_proof),
+            }
         })
     }
 }

@@ -42,6 +42,7 @@ struct Folder {
     fail_from: Option<u64>,
     fail_next_sync: bool,
     capacity_bytes: Option<u64>,
+    reserved_bytes: u64,
 }
 
 impl Folder {
@@ -71,7 +72,7 @@ impl Folder {
     }
 
     fn used_bytes(&self) -> u64 {
-        self.visible.values().map(|inode| inode.lock().visible.len() as u64).sum()
+        self.reserved_bytes + self.visible.values().map(|inode| inode.lock().visible.len() as u64).sum::<u64>()
     }
 }
 
@@ -91,6 +92,7 @@ impl MemoryDisk {
             fail_from: None,
             fail_next_sync: false,
             capacity_bytes: None,
+            reserved_bytes: 0,
         })))
     }
 
@@ -133,6 +135,14 @@ impl Disk for MemoryDisk {
         folder.durable = folder.visible.clone();
         folder.unsynced.clear();
         Ok(())
+    }
+
+    fn reserve(&self, size_bytes: u64) -> io::Result<()> {
+        let mut folder = self.0.lock();
+        let free_bytes =
+            folder.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(folder.used_bytes()));
+        folder.reserved_bytes = size_bytes.min(folder.reserved_bytes.saturating_add(free_bytes));
+        if folder.reserved_bytes == size_bytes { Ok(()) } else { Err(ErrorKind::StorageFull.into()) }
     }
 
     /// A copy, so a bit that is flipped later shows only in later maps.

@@ -1,0 +1,16 @@
+//! Giving back the memory that a tablet took while it was busy.
+
+use super::Core;
+use twinlaw_exchange::Class;
+
+/// What has not been used for between one and two of these times is let go.
+const REST_MS: u64 = 1_500;
+
+impl Core {
+    pub(super) fn advance_rest(&mut self) {
+        if self.now.steady_ms >= self.rested_ms + REST_MS && self.replica.can_rest() {
+            self.rested_ms = self.now.steady_ms;
+            self.job(Class::Heavy, |replica| replica.rest(), |_, ()| {});
+        }
+    }
+}

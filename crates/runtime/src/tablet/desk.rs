@@ -1,0 +1,79 @@
+//! What a call writes one part's patches on: the whole lane, or only its brief.
+
+use super::brief::Brief;
+use super::unsealed::UnsealedLane;
+use crate::replica::View;
+use crate::{Replica, Result};
+use std::collections::BTreeSet;
+use twinlaw_history::entry::Patch;
+use twinlaw_history::{EffectId, Position};
+use twinlaw_laws::{Draft, Life, State};
+use twinlaw_store::{RunPlace, Snapshot};
+
+pub(super) struct Desk<'a> {
+    /// The lane's last run in the store. While it stays the same, an open run can go on.
+    pub stored_last: Option<RunPlace>,
+    sheet: Sheet<'a>,
+}
+
+enum Sheet<'a> {
+    Whole(&'a mut View),
+    Brief(&'a Brief, State),
+}
+
+impl Desk<'_> {
+    pub fn state(&self) -> &State {
+        match &self.sheet {
+            Sheet::Whole(view) => view.current(),
+            Sheet::Brief(_, state) => state,
+        }
+    }
+
+    /// The heads of the stored lane together with the tablet's unsealed runs, whose open one must be closed.
+    pub fn heads(&self, unsealed: &UnsealedLane) -> BTreeSet<Position> {
+        let stored = match &self.sheet {
+            Sheet::Whole(view) => view.lane().heads(),
+            Sheet::Brief(brief, _) => brief.heads(),
+        };
+        let mut heads: BTreeSet<_> = stored.positions().iter().copied().chain(unsealed.last).collect();
+        unsealed.closed.iter().flat_map(|run| run.parents()).for_each(|parent| _ = heads.remove(parent));
+        heads
+    }
+
+    /// Takes in the next patch, since the one after it may depend on it. If they are not saved after all, [`View::state`]
+    /// finds that out.
+    pub fn push(&mut self, life: &Life, seen: &[EffectId], position: Position, patch: Patch<'_>, begins_run: bool) {
+        match &mut self.sheet {
+            Sheet::Whole(view) => view.push(life, seen, position, patch, begins_run),
+            Sheet::Brief(_, state) => state.pass_over(1),
+        }
+    }
+}
+
+impl Replica {
+    /// Calls `write` with what these drafts need. A lane that readers have folded is kept up to date for them.
+    pub(super) fn with_desk(
+        &self,
+        (part, unsealed): (&str, Option<&UnsealedLane>),
+        snapshot: &Snapshot,
+        drafts: &[(usize, &Draft)],
+        mut write: impl FnMut(Desk<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let is_read = self.lanes.peek(part).is_some_and(|lane| lane.lock().all.current().entries() > 0);
+        let on_brief = |brief: &Brief| {
+            if drafts.iter().any(|(_, draft)| draft.reads_patches(&brief.state)) {
+                return Ok(false);
+            }
+            let mut state = brief.state.clone();
+            state.pass_over(unsealed.map_or(0, |_| 1));
+            write(Desk { stored_last: brief.last, sheet: Sheet::Brief(brief, state) }).map(|()| true)
+        };
+        if !is_read && self.with_brief(part, snapshot, on_brief)? {
+            return Ok(());
+        }
+        self.with_lane(part, snapshot, |cached| {
+            cached.all.state(self, unsealed)?;
+            write(Desk { stored_last: cached.places.last().copied(), sheet: Sheet::Whole(&mut cached.all) })
+        })
+    }
+}

@@ -1,0 +1,127 @@
+//! A tablet can hand over all that it acknowledged, and says so if damage has taken some of it.
+
+use crate::site::*;
+use serde_json::{Value, json};
+use std::sync::Arc;
+use twinlaw_history::Role;
+use twinlaw_runtime::*;
+use twinlaw_store::{Disk, MemoryDisk};
+
+/// A note that hardly compresses.
+fn noise(rng: &mut fastrand::Rng, size_bytes: usize) -> Value {
+    json!({"kind": "note", "part": "A", "text": String::from_iter((0..size_bytes).map(|_| rng.alphanumeric()))})
+}
+
+#[test]
+fn a_tablet_that_has_filled_its_disk_can_seal_all_that_it_acknowledged() {
+    for (capacity_bytes, journal_bytes) in [(3 << 20, 4 << 20), (3 << 20, 300_000), (5 << 20, 2 << 20)] {
+        let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
+        let (tablet, plant) = (site.node(Role::Tablet, |options| options.journal_bytes = journal_bytes), site.plant());
+        tablet.disk.set_capacity(Some(capacity_bytes));
+        let mut saved = 0;
+        for size_bytes in [100_000, 3_000, 30] {
+            while tablet.record(&lines(&[noise(&mut rng, size_bytes)]), None, NOW_MS).is_ok() {
+                saved += 1;
+            }
+        }
+        tablet.seal(Vec::new()).unwrap();
+        send(&tablet, &plant);
+        assert!(saved > 10 && plant.entries() == saved);
+    }
+}
+
+#[test]
+fn a_tablet_whose_disk_another_program_has_filled_starts_and_writes_its_file() {
+    let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
+    let (tablet, plant) = (site.tablet(), site.plant());
+    record(&tablet, &Vec::from_iter((0..30).map(|_| noise(&mut rng, 100_000))));
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+    let (identity, Node { disk, options, replica }) = (tablet.identity().clone(), tablet);
+    drop(replica);
+    let tablet = Arc::new(site.open(disk.clone(), identity, options).replica);
+    tablet.seal(Vec::new()).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+
+    let (mut file, mut spool) = (Vec::new(), plant.store().spool());
+    tablet.write_suffix(&Contents::Everything, &mut file).unwrap();
+    spool.append(&file).unwrap();
+    admit(&plant, verified(&plant, spool));
+    assert_eq!(plant.entries(), 30);
+}
+
+#[test]
+fn a_long_backlog_is_cut_into_shifts_also_across_restarts() {
+    let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
+    let mut tablet = site.node(Role::Tablet, |options| (options.journal_bytes, options.shift_bytes) = (1, 25_000));
+    for _ in 0..7 {
+        record(&tablet, &[noise(&mut rng, 10_000)]);
+        tablet = site.restart(tablet);
+    }
+    let packs = tablet.store().snapshot().missing(&[(tablet.identity().id(), Vec::new())]);
+    assert_eq!(Vec::from_iter(packs.map(|pack| pack.unwrap().more)), [true, true, false, true, true, false, true]);
+}
+
+/// The plant that is behind cannot tell what the tablet has of the long lane, and sends its own part again. The packs with
+/// the proofs bring nothing, and are not logged.
+#[test]
+fn a_tablet_that_has_synced_with_a_plant_that_is_behind_is_sound_and_so_is_its_backup() {
+    let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
+    let (ahead, behind, tablet) = (site.plant(), site.plant(), site.tablet());
+    for number in 0..400 {
+        let text = String::from_iter((0..2000).map(|_| rng.alphanumeric()));
+        site.accept(&ahead, &[json!({"kind": "hold", "part": "long", "ref": number.to_string(), "text": text})]);
+        if number == 300 {
+            send(&ahead, &behind);
+        }
+    }
+    site.accept(&behind, &[hold("A", "H")]);
+    fetch(&tablet, &ahead, &["long"]);
+    let anew = ["A", "long"].map(|part| LaneRequest { part: part.to_owned(), ..LaneRequest::default() });
+    admit(&tablet, verified(&tablet, behind.excerpt(&behind.store().snapshot(), &anew).unwrap().spool));
+    assert!(assert_sound(&tablet).runs > 401, "some runs are in its log twice");
+
+    let disk = MemoryDisk::new(1);
+    tablet.backup(Arc::new(disk.clone())).unwrap();
+    assert_sound(&site.open(disk, tablet.identity().clone(), tablet.options.clone()));
+}
+
+#[test]
+fn a_patch_that_damage_took_from_the_end_of_the_journal_is_reported_until_someone_has_looked() {
+    let site = Site::new();
+    let tablet = site.tablet();
+    record(&tablet, &[count("A")]);
+    let name = tablet.disk.list().unwrap().into_iter().find(|name| name.starts_with("journal.")).unwrap();
+    let before = tablet.disk.map(&name).unwrap();
+    record(&tablet, &[count("B")]);
+    tablet.disk.create(&name).unwrap().write_at(0, &before).unwrap();
+
+    let tablet = site.copy(&tablet);
+    assert_eq!((tablet.entries(), tablet.journal_losses().len()), (1, 1));
+    let tablet = site.restart(tablet);
+    assert_eq!(tablet.journal_losses().len(), 1);
+    let copy = tablet.disk.list().unwrap().into_iter().find(|name| name.starts_with("damaged-")).unwrap();
+    tablet.disk.remove(&copy).unwrap();
+    assert_eq!(site.copy(&tablet).journal_losses().len(), 0);
+}
+
+#[test]
+fn a_call_counts_once_though_a_restore_took_the_memory_of_its_key() {
+    for patches in [vec![count("A")], vec![measure("A", "1"), measure("B", "1"), measure("A", "2")]] {
+        let site = Site::new();
+        let (tablet, plant) = (site.tablet(), site.plant());
+        let call = |tablet: &Replica, key| tablet.record(&lines(&patches), Some(key), NOW_MS + site.next() as i64);
+        record(&tablet, &[measure("A", "1")]);
+        let restored = site.copy(&tablet);
+        let first = call(&tablet, "file").unwrap();
+        record(&tablet, &[measure("A", "1")]);
+        send(&tablet, &plant);
+
+        fetch(&restored, &plant, &["A"]);
+        if patches.len() > 1 {
+            assert_eq!(call(&restored, "file").unwrap_err().kind(), Code::BasisNotHeld, "it lacks the id in B");
+            fetch(&restored, &plant, &["B"]);
+        }
+        assert_eq!(call(&restored, "file").unwrap(), Recorded { ids: first.ids, warnings: Vec::new(), repeated: true });
+        assert!(!call(&restored, "another file").unwrap().repeated);
+    }
+}
