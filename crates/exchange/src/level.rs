@@ -67,9 +67,16 @@ pub(crate) struct Opening {
     pub level_sent: bool,
     pub caught_up: bool,
     peer_level: Option<(u64, Option<Problem>)>,
+    /// How often the peer has said so, less how often it has taken that back. The two can overtake each other.
+    standing_levels: i64,
 }
 
 impl Opening {
+    /// The peer has found more to deal with, and will say again when it is level.
+    pub fn forget_peer_level(&mut self) {
+        self.standing_levels -= 1;
+    }
+
     /// The peer has admitted all that this node held when the link opened.
     pub fn is_peer_level(&self) -> bool {
         matches!(self.peer_level, Some((_, None)))
@@ -261,6 +268,7 @@ impl Exchange {
             self.note_refusal(Some(id), true, reason);
         }
         self.links.entry(id).and_modify(|link| link.opening.peer_level = Some((entries, problem)));
+        self.links.entry(id).and_modify(|link| link.opening.standing_levels += 1);
         if self.is_whole() && !tips.is_empty() {
             self.on_shown(id, tips, true);
             self.start_stream(id);
@@ -281,7 +289,7 @@ impl Exchange {
     }
 
     fn finish_opening(&mut self, id: LinkId) {
-        if self.awaits_causes(id) || self.awaits_second_copy(id) {
+        if self.awaits_tablet(id) || self.awaits_second_copy(id) {
             return;
         }
         let (whole, fetching) = (self.is_whole(), self.photos.is_fetching_on(id));
@@ -314,7 +322,9 @@ impl Exchange {
             self.send(id, &level);
         }
         let link = self.links.get_mut(&id).expect("sending leaves the link open");
-        let Some((sent, theirs)) = link.opening.peer_level.clone() else { return };
+        let Some((sent, theirs)) = link.opening.peer_level.clone().filter(|_| link.opening.standing_levels > 0) else {
+            return;
+        };
         let Some(sync) = link.opening.sync.take() else { return };
         let problem = match (link.opening.problem.take(), theirs) {
             (_, Some(Problem::Refused(reason))) => Some(Problem::Refused(format!("by {}: {reason}", link.peer.name()))),

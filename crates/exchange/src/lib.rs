@@ -59,7 +59,7 @@ mod watch;
 pub use carry::Delivered;
 pub use dial::KnownPlant;
 pub use fetch::compare::converse;
-pub use held::{Adopted, Deferred, DeferredStatus, Orphans};
+pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
 pub use intake::Imported;
 pub use level::Synced;
 pub use link::PlantLink;

@@ -102,6 +102,8 @@ pub(crate) enum Message {
     Ready(Vec<Tip>),
     /// The sender has come to hold those tips, and now [vouches](Standing::vouches) for the receiver.
     Vouches,
+    /// About history that is held and not admitted.
+    Held(crate::held::Talk),
     /// The sender has named every plant that it knows of.
     Introduced,
     /// Plants that have been linked to the fleet: all of them as a link opens, and later those that change.
@@ -152,6 +154,7 @@ cbor_enum!(Message, "a kind of message" {
     20 => Ready(tips),
     21 => Vouches,
     22 => Introduced,
+    30 => Held(talk),
     40 => Roster(members),
     60 => AwaitsPhotos { writer, tip },
     61 => CopyPhotos { writer, tip },
@@ -249,6 +252,8 @@ pub(crate) enum Want {
     Photos(Vec<PhotoId>),
     /// These lanes beyond their locators, with proofs, for a suffix that the asker has had to defer.
     Causes(crate::held::Lanes),
+    /// The suffixes with these names, which the peer has listed as stuck.
+    Stuck(Vec<Hash>),
     /// One pack, to mend a damaged copy.
     Pack {
         writer: WriterId,
@@ -257,7 +262,7 @@ pub(crate) enum Want {
 }
 cbor_enum!(Want, "a kind of want" {
     0 => Chains { chains, shelf }, 2 => Photos(ids), 3 => Pack { writer, tip },
-    4 => Causes(lanes),
+    4 => Causes(lanes), 30 => Stuck(names),
 });
 
 impl Want {
@@ -271,6 +276,7 @@ impl Want {
                 size_of_val(&lanes[..])
                     + lanes.iter().map(|(part, held)| part.len() + size_of_val(&held[..])).sum::<usize>()
             }
+            Want::Stuck(names) => size_of_val(&names[..]),
             Want::Photos(ids) => size_of_val(&ids[..]),
             Want::Pack { .. } => 0,
         }

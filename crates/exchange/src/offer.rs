@@ -128,9 +128,6 @@ impl Exchange {
         if mesh && matches!(&outcome, Outcome::Problem(problem) if problem.is_lasting()) {
             self.out.push_back(Output::Notice(Notice::CannotKeep(peer)));
         }
-        if mesh && peer == writer && matches!(outcome, Outcome::Shelved(_)) {
-            self.on_shelved_by_writer((writer, tip));
-        }
         if let Outcome::Problem(Problem::Refused(reason)) = &outcome {
             self.note_refusal(Some(id), true, reason);
         }

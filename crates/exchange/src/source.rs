@@ -16,7 +16,9 @@ pub(crate) type Pieces = Box<dyn Iterator<Item = Result<Piece, Error>> + Send>;
 
 pub(crate) const READ_BYTES: u64 = 256 << 10;
 
-fn fallible<I: IntoIterator<Item = Result<Piece, Error>, IntoIter: Send + 'static>>(made: Result<I, Error>) -> Pieces {
+pub(crate) fn fallible<I: IntoIterator<Item = Result<Piece, Error>, IntoIter: Send + 'static>>(
+    made: Result<I, Error>,
+) -> Pieces {
     match made {
         Ok(pieces) => Box::new(pieces.into_iter()),
         Err(error) => Box::new(iter::once(Err(error))),

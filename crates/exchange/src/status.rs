@@ -15,11 +15,11 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The latest refusals, by this node and of it.
     pub refusals: Vec<RefusalStatus>,
-    /// The first waiting suffix of each chain.
+    /// The first waiting suffix of each chain, and loose lanes whose packs have not come.
     pub deferred: Vec<DeferredStatus>,
-    /// Suffixes with a cause that no node has given. Their other runs have been adopted, and nothing waits for them.
+    /// Suffixes with a cause that their writer and every plant lack. Nothing of them is shown until an operator acts.
     pub stranded: Vec<DeferredStatus>,
-    /// Entries that this plant has adopted by itself since it started.
+    /// Entries that this plant has adopted from its shelf since it started.
     pub adopted: u64,
     /// Their parts, up to 1,000. Each may show a piece of a shift or an order.
     pub adopted_parts: Vec<String>,

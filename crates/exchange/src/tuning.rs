@@ -75,6 +75,18 @@ tuning! {
     grace_ms: 250, 50..=500;
 
     // History that is held but not admitted.
+    /// How long a suffix waits on the shelf before it counts as stuck, and is copied to the other plants.
+    stuck_ms: 1_000, 200..=3_000;
+    /// The gap between looks at what is stuck.
+    stuck_look_ms: 500, 100..=1_000;
+    /// The wait before a peer that may have a missing pack is asked again, or a failed copy is fetched again.
+    inquire_again_ms: 2_000, 500..=4_000;
+    /// Each plant but the first waits from one to three times this before it adopts, so that mostly one adopts for all.
+    adopt_stagger_ms: 1_500, 0..=3_000;
+    /// How long the packs of a large suffix's causes are given to come, before its tablet is asked for their lanes.
+    causes_grace_ms: 300, 0..=1_000;
+    /// The wait before a connected tablet is asked again for lanes that it did not give.
+    causes_again_ms: 10_000, 2_000..=15_000;
 
     // Starting, keepers and being in touch.
     /// How often a plant looks at which plants could keep its ticks.

@@ -154,6 +154,7 @@ impl Exchange {
                 Box::new(logged.chain(source::shelved_photos(host.clone(), ids.clone())))
             }),
             Want::Causes(lanes) => self.causes_for(lanes),
+            Want::Stuck(names) => self.stuck_for(names),
             Want::Pack { writer, tip } => Box::new(move || source::pack(&snapshot, writer, tip)),
             Want::Chains { mut chains, shelf } => {
                 let carrier = !link.peer_whole;

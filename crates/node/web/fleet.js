@@ -37,10 +37,10 @@ const refusalCells = ({ peer, by_peer, reason, count, last_at_ms }) => [
 ];
 
 /** @type {(suffix: Deferred) => Child[]} */
-const deferredCells = ({ writer, entries, missing, durable, waited_ms }) => [
+const deferredCells = ({ writer, entries, missing, awaits, durable, waited_ms }) => [
   name(writer),
   figure(number(entries)),
-  el("div", "prose", missing),
+  el("div", "prose", awaits.length > 0 ? `${missing}, from ${awaits.join(" or ")}` : missing),
   figure(duration(waited_ms)),
   durable ? pill("good", "saved here") : pill("warn", "not saved here"),
 ];

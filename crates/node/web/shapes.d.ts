@@ -87,7 +87,14 @@ export type Peer = {
 
 export type Refusal = { peer: string | null; by_peer: boolean; reason: string; count: number; last_at_ms: number };
 
-export type Deferred = { writer: string; entries: number; missing: string; durable: boolean; waited_ms: number };
+export type Deferred = {
+  writer: string;
+  entries: number;
+  missing: string;
+  awaits: string[];
+  durable: boolean;
+  waited_ms: number;
+};
 
 export type Fork = { name: string; tips: { number: number; id: string }[] };
 

@@ -134,7 +134,7 @@ pub struct Adopt {
     /// Lanes with their proofs: an export, or what `twinlaw send --causes` wrote
     #[arg(required_unless_present = "name")]
     file: Option<PathBuf>,
-    /// Also adopt the deferred suffixes of this node, whose chain has a gap that nothing can fill
+    /// Say that what this node has lost is gone for good, and adopt whatever of its history can be read without it
     #[arg(long)]
     name: Option<String>,
 }

@@ -103,9 +103,13 @@ fn describe_peer(peer: &Value) -> [String; 6] {
     [name, role, address, state.into(), round_trip, problem]
 }
 
-fn describe_deferred(suffix: &Value) -> [String; 3] {
-    let waited = format!("has waited {} s for {}", number(&suffix["waited_ms"]) / 1000, words(&suffix["missing"]));
-    [words(&suffix["writer"]), entries(&suffix["entries"]), waited]
+fn describe_deferred(suffix: &Value) -> [String; 4] {
+    let mut waited = format!("has waited {} s for {}", number(&suffix["waited_ms"]) / 1000, words(&suffix["missing"]));
+    let awaited: Vec<_> = suffix["awaits"].as_array().into_iter().flatten().map(words).collect();
+    if !awaited.is_empty() {
+        waited += &format!(", and awaits {}", awaited.join(", "));
+    }
+    [words(&suffix["writer"]), entries(&suffix["entries"]), waited, format!("id {}", words(&suffix["id"]))]
 }
 
 fn describe_refusal(refusal: &Value) -> [String; 3] {

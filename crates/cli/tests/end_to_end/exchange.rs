@@ -150,21 +150,28 @@ fn a_plant_adopts_a_cause_that_is_gone_for_good() {
     site.run("adopt --data bay-1 causes").fails(&["wrong-role"]);
     graz.call("POST", "/v1/adopt", std::fs::read(site.path("causes")).unwrap()).json();
     assert_eq!(site.run("adopt --data graz causes --json").json()["outcome"], "known");
-    assert_eq!(graz.reading("P"), tablet.reading("P"));
     tablet.sync(&graz).json();
-    assert_eq!(graz.status()["deferred"], json!([]));
+    assert_eq!(graz.reading("P"), tablet.reading("P"));
+    eventually("the loose lane was dropped", || (graz.status()["deferred"] == json!([])).then_some(()));
 }
 
 #[test]
 fn a_plant_adopts_a_lost_cause_by_itself_after_the_tablet_is_gone_too() {
     let site = Site::new();
     let (graz, tablet) = with_a_lost_cause(&site);
-    let reading = tablet.reading("P");
+    let holds = tablet.reading("P")["holds"].take();
     drop(tablet);
+    eventually("lyon was awaited", || (graz.status()["deferred"][0]["awaits"] == json!(["lyon"])).then_some(()));
+    assert!(site.run("status --data graz").ok().contains("awaits lyon"));
 
     std::fs::remove_dir_all(site.path("lyon")).unwrap();
     let rebuilt = site.plant("lyon", &[&graz]);
     eventually("the plant adopted", || (graz.status()["deferred"] == json!([])).then_some(()));
     converge(&[&graz, &rebuilt]);
-    assert_eq!((rebuilt.reading("P"), graz.status()["adopted"].take()), (reading, json!(2)));
+    let mut reading = rebuilt.reading("P");
+    assert_eq!(
+        (reading["holds"].take(), reading["entries"].take()),
+        (holds, json!(5)),
+        "the hold, its mark and the note"
+    );
 }

@@ -102,12 +102,13 @@ fn an_adopted_cause_reaches_every_node_and_counts_once_if_its_pack_turns_up() {
     converge(&[&graz, &turin]);
     site.run("follow --data bay-2 P").ok();
     reader.sync(&turin).json();
+    tablet.sync(&turin).json();
     assert_eq!(reader.reading("P"), tablet.reading("P"));
     let release = turin.call("POST", "/v1/orders", order("k2", json!({ "kind": "release", "part": "P" }))).json();
     assert_eq!(release["verdict"], "rejected");
 
     lyon.sync(&turin).json();
-    assert_eq!([&lyon, &turin].map(|plant| plant.status()["entries"].take()), [6, 6]);
+    assert_eq!([&lyon, &turin].map(|plant| plant.status()["entries"].take()), [10, 10]);
     assert_eq!(lyon.reading("P"), turin.reading("P"));
     for name in ["lyon", "turin", "bay-2"] {
         site.run(&format!("verify --data {name}")).ok();
@@ -128,6 +129,7 @@ fn a_receipt_is_adopted_though_the_other_lane_of_its_order_is_lost() {
     site.run("send --data bay-1 --causes --output causes").ok();
     site.run("adopt --data graz causes").ok();
     eventually("the suffix was admitted", || (graz.status()["deferred"] == json!([])).then_some(()));
+    tablet.sync(&graz).json();
     assert_eq!(graz.reading("P"), tablet.reading("P"));
     assert_eq!(site.run("verify --data graz --json").json()["unchecked_receipt_count"], 1);
 }
@@ -144,7 +146,8 @@ pub fn chain_with_a_gap(site: &Site) -> (Node, Node) {
     });
     writer.record(&[measure("P", "bore", "10.1"), note("Q", "second shift")]);
     carrier.sync(&writer).json();
-    carrier.sync(&graz).is_problem(503, "deferred", &["pack 1"]);
+    carrier.sync(&graz).json();
+    assert!(graz.status()["deferred"][0]["missing"].as_str().unwrap().starts_with("pack 1"));
     site.run("send --data bay-2 --causes --output causes").ok();
     (graz, carrier)
 }
@@ -154,9 +157,10 @@ fn a_chain_with_a_gap_is_adopted_and_its_writer_enrols_again() {
     let site = Site::new();
     let (graz, carrier) = chain_with_a_gap(&site);
     site.run("adopt --data graz --name bay-9").fails(&["bay-9"]);
-    site.run("adopt --data graz --name bay-1").fails(&["\"P\""]);
-    assert_eq!(site.run("adopt --data graz causes --name bay-1 --json").json()["entries"], 3);
+    assert_eq!(site.run("adopt --data graz --name bay-1 --json").json()["entries"], 3);
     assert_eq!(graz.status()["deferred"], json!([]));
+    site.run("follow --data bay-2 P Q").ok();
+    carrier.sync(&graz).json();
     assert_eq!(["P", "Q"].map(|part| graz.reading(part)), ["P", "Q"].map(|part| carrier.reading(part)));
 
     // The carrier still has the pack. That must not fail its every sync, or bring the deferral back.
@@ -164,7 +168,7 @@ fn a_chain_with_a_gap_is_adopted_and_its_writer_enrols_again() {
     assert_eq!(carrier.sync(&graz).json()["sent"], 1);
     drop(graz);
     let graz = site.serve("graz", "");
-    assert_eq!(graz.status()["deferred"], json!([]));
+    eventually("the suffix was seen to be adopted", || (graz.status()["deferred"] == json!([])).then_some(()));
 
     site.run("enrol fleet --role tablet --name bay-1 --data again").ok();
     let again = site.serve("again", "");
@@ -172,6 +176,6 @@ fn a_chain_with_a_gap_is_adopted_and_its_writer_enrols_again() {
     again.sync(&graz).json();
     again.record(&[note("P", "a new life")]);
     again.sync(&graz).json();
-    assert_eq!(graz.reading("P")["entries"], 4);
+    assert_eq!(graz.reading("P")["entries"], 6);
     site.run("verify --data graz").ok();
 }

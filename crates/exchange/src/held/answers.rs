@@ -1,5 +1,6 @@
 //! What a peer is told of a tip that it hands over, and what it is offered from the shelf.
 
+use super::room::Waiting;
 use crate::message::{ChainTip, Outcome};
 use crate::{Exchange, LinkId, Problem};
 use std::collections::BTreeSet;
@@ -41,26 +42,35 @@ impl Exchange {
 
     /// As [`Exchange::outcome_of`], for one peer.
     pub(crate) fn outcome_for(&self, id: LinkId, writer: WriterId, tip: Tip) -> Option<Outcome> {
-        match self.outcome_of(writer, tip)? {
-            Outcome::Shelved(None) if self.may_fill_gap(id, (writer, tip)) => None,
-            Outcome::Shelved(Some(_)) if self.is_given_up_for_plant(id, (writer, tip)) => Some(Outcome::Shelved(None)),
-            Outcome::Shelved(Some(problem)) if self.was_left_unsupported(id, writer, tip) => {
-                // A tablet that carries a suffix without its causes must not have every sync fail for ever.
-                Some(if self.is_beyond_help(id, (writer, tip)) {
-                    Outcome::Shelved(None)
-                } else {
-                    Outcome::Problem(problem)
-                })
-            }
-            outcome => Some(outcome),
+        let (outcome, room) = (self.outcome_of(writer, tip), &self.held.room);
+        let is_held = matches!(outcome, Some(Outcome::Held { .. }));
+        let Some(waiting) = room.get(&(writer, tip)).filter(|it| it.is_shelved() && !is_held) else { return outcome };
+        let is_after_gap = !matches!(outcome, Some(Outcome::Shelved(Some(_))));
+        // A writer that has kept its disk has its whole chain. A tablet that only carries the chain offers its end, and
+        // may or may not have the rest. So each start of either is asked once.
+        if is_after_gap && self.filler(id, writer).is_some_and(|start| !waiting.unfilled_by.contains(&start)) {
+            return None;
         }
-    }
-
-    /// A writer that has kept its disk has its whole chain, and can fill a gap that an adoption went round. A tablet
-    /// that only carries the chain offers its end, and may or may not have the rest. So each start is asked once.
-    fn may_fill_gap(&self, id: LinkId, tip: ChainTip) -> bool {
-        let Some(start) = self.filler(id, tip.0) else { return false };
-        self.held.room.get(&tip).is_some_and(|waiting| !waiting.unfilled_by.contains(&start))
+        let (line, problem) = (|| room.line((writer, tip)), Problem::missing(waiting.missing()));
+        let Some((tablet, link)) = self.tablet_at(id).zip(self.links.get(&id)) else {
+            return outcome.map(|it| if line().all(Waiting::is_given_up) { Outcome::Shelved(None) } else { it });
+        };
+        let is_unasked = |it: &Waiting| it.lacks_support() && it.asked_ms(tablet).is_none_or(|ms| ms < link.opened_ms);
+        let has_lost_some = is_after_gap || line().any(Waiting::lacks_support);
+        let is_over = line().all(Waiting::is_given_up) || (has_lost_some && self.role == Role::Tablet);
+        Some(if line().any(is_unasked) {
+            // This is put off until the tablet has been asked for the causes, and then worked out again.
+            Outcome::Shelved(Some(problem))
+        } else if has_lost_some && self.held.causes.has_failed(id) {
+            Outcome::Problem(problem)
+        } else if tablet != writer || is_over {
+            // It can do no more, and its syncs must not fail for as long as another node is awaited.
+            Outcome::Shelved(None)
+        } else if has_lost_some {
+            Outcome::Problem(problem)
+        } else {
+            Outcome::Shelved(Some(problem))
+        })
     }
 
     /// The peer's start, if it is one to ask about a gap in this writer's chain.

@@ -1,87 +1,62 @@
-//! Fetching and holding the causes of deferred suffixes, so that none depends on another node's disk.
+//! Fetching from a tablet the runs that this node lacks, and holding them as *loose lanes*.
 //!
-//! A tablet has the ancestors of its runs, with proofs. A whole-history node that must defer a suffix asks for the
-//! lanes in which it lacks something, and shelves them before it says that the suffix is saved. They are never
-//! admitted: nearly always their packs come, and they are dropped. If not, see [`crate::held::orphans`].
+//! A tablet has its lanes with proofs, but not their packs. A whole-history node asks for the lanes in which a suffix
+//! from that tablet lacks a cause, and a plant also for those in which the tablet is ahead of it. They are on the shelf
+//! before the exchange ends. They are never admitted: nearly always their packs come, and they are dropped.
 
+use super::Held;
+use super::ahead::Start;
+use super::room::{Stage, Waiting, key_of};
+use super::survey::{Lanes, is_loose, resting_on, survey};
 use crate::download::Purpose;
-use crate::held::leftovers::Leftovers;
-use crate::held::room::Waiting;
-use crate::held::support::{Lanes, survey};
 use crate::message::{ChainTip, Want};
 use crate::upload::Recipe;
 use crate::{Class, Exchange, Host, LaneRequest, LinkId, Problem, source};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Hash, Pack, Role, Tip, WriterId};
+use twinlaw_history::{Hash, Pack, Role, WriterId};
 use twinlaw_store::{Error, Source, Spool, Verified};
 
 /// The causes of a suffix with more lanes than this may cost as much as the suffix, so their packs get a moment first.
 const FEW_LANES: usize = 256;
-const GRACE_MS: u64 = 300;
-/// After this long, every tablet that comes is asked once, and not only one that hands the suffix over.
-const ASK_ALL_MS: u64 = 3_000;
-const ASKING_ALL_MAX: usize = 4;
-/// More than this are a backlog, as after a split, and a survey compares each with all others. So each look takes only a
-/// sample of those that are first in their lines.
-const LACKING_MAX: usize = 256;
-const SAMPLE: usize = 32;
-/// How soon a connected tablet is asked again for what it did not give.
-const ASK_AGAIN_MS: u64 = 10_000;
-/// Limits on the causes that one tablet is giving, and on all that are held.
+/// Positions in one want, counting each lane as 32 more, for its name.
+const PAGE_POSITIONS: usize = 100_000;
+/// Limits on what one tablet is giving, and on all loose lanes.
 const ANSWER_BYTES_MAX: u64 = 256 << 20;
 const ANSWER_SUFFIXES_MAX: u64 = 1_024;
-const HELD_BYTES_MAX: u64 = 1 << 30;
-
-/// What is known of the causes of one waiting suffix.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct Support {
-    /// Each is in the log or on the shelf. This stays true for as long as the suffix waits.
-    pub is_held: bool,
-    /// The tablets that were asked, and when.
-    asked_ms: BTreeMap<WriterId, u64>,
-    /// Its own writer has answered without them, or has gone on in another branch, and so has lost its disk.
-    pub writer_lacks: bool,
-    /// Some cause is taken to be on no disk, and all else in the suffix has been adopted.
-    pub is_given_up: bool,
-    /// When to look again, without asking anyone.
-    survey_ms: u64,
-}
-
-impl Support {
-    /// A tablet may still bring the cause, which ends this.
-    pub fn is_stranded(&self) -> bool {
-        self.is_given_up && !self.is_held
-    }
-}
+const LOOSE_BYTES_MAX: u64 = 1 << 30;
 
 #[derive(Default)]
 struct Asking {
     /// The chains that the tablet has handed over, and that were not in the log.
     writers: BTreeSet<WriterId>,
-    /// The suffixes that it is being asked about.
-    batch: Vec<ChainTip>,
-    pages: Vec<Lanes>,
-    answers: Vec<Spool>,
+    round: Option<Round>,
     /// Its last answer did not come whole, or could not be shelved.
     failed: bool,
 }
 
-#[derive(Default)]
-pub(crate) struct Causes {
-    /// Unsealed suffixes of lanes. Each has all the ancestors of its runs that the log lacked.
-    pub held: BTreeMap<Hash, Arc<Verified>>,
-    links: BTreeMap<LinkId, Asking>,
-    /// Suffixes that have long lacked a cause.
-    lacking: Vec<ChainTip>,
-    /// Jobs that rely on `held`. Nothing is dropped from it meanwhile.
-    jobs: usize,
-    /// Dropped causes are leaving the shelf. A job that put the same ones meanwhile would lose them.
-    pub dropping: bool,
-    pub leftovers: Leftovers,
+/// What a tablet is being asked about.
+struct Round {
+    tablet: Start,
+    batch: Vec<ChainTip>,
+    heads: Lanes,
+    pages: Vec<Lanes>,
+    answers: Vec<Spool>,
 }
 
-/// Whether a suffix from the shelf is causes, and not packs.
+#[derive(Default)]
+pub(super) struct Causes {
+    /// Each with the time that it came. Each has all the ancestors of its runs that its first holder's log lacked.
+    loose: BTreeMap<Hash, (Arc<Verified>, u64)>,
+    loose_bytes: u64,
+    links: BTreeMap<LinkId, Asking>,
+    /// For each tablet, how many rounds are about lanes in which it is ahead, and the links that wait for those.
+    giving: BTreeMap<WriterId, (usize, BTreeSet<LinkId>)>,
+    /// The suffixes that have come so far in the transfer on each link.
+    arrived: BTreeMap<LinkId, Vec<Spool>>,
+}
+
+/// Whether a suffix from the shelf is loose lanes, and not packs.
 pub(crate) fn is_causes(host: &dyn Host, spool: &Spool) -> bool {
     let mut has_runs = false;
     let mut is_unsealed =
@@ -90,28 +65,88 @@ pub(crate) fn is_causes(host: &dyn Host, spool: &Spool) -> bool {
     packs.all(|pack| pack.is_some_and(&mut is_unsealed)) && has_runs
 }
 
-fn shelve(host: &dyn Host, answers: Vec<Spool>) -> Result<Vec<Arc<Verified>>, Error> {
-    let answers = answers.into_iter().filter(|answer| is_causes(host, answer));
-    let causes = answers.map(|answer| host.store().verify(answer, Source::Peer).map(Arc::new));
-    let causes = causes.collect::<Result<Vec<_>, _>>()?;
-    host.store().shelf().put(&causes.iter().map(|it| &**it).collect::<Vec<_>>())?;
-    Ok(causes)
+/// Shelves those of the loose lanes that have an entry which the log lacks, and returns them.
+pub(super) fn shelve_loose(host: &dyn Host, mut lanes: Vec<Arc<Verified>>) -> Result<Vec<Arc<Verified>>, Error> {
+    let log = host.store().snapshot();
+    lanes.retain(|lanes| is_loose(lanes) && !log.holds_entries(lanes).unwrap_or(false));
+    host.store().shelf().put(&Vec::from_iter(lanes.iter().map(|lanes| &**lanes)))?;
+    Ok(lanes)
 }
 
-fn lacks_support(waiting: &Waiting) -> bool {
-    waiting.is_open() && !waiting.support.is_held
+/// The wants for these lanes, each with a locator of what the log has there.
+fn pages(host: &dyn Host, parts: BTreeSet<&String>) -> Result<Vec<Lanes>, Error> {
+    let (mut pages, mut room) = (Vec::<Lanes>::new(), 0_usize);
+    for part in parts {
+        let held = host.locator(part).map_err(std::io::Error::other)?;
+        if room == 0 {
+            pages.push(Vec::new());
+            room = PAGE_POSITIONS;
+        }
+        room = room.saturating_sub(held.len() + 32);
+        pages.last_mut().expect("a page was just added").push((part.clone(), held));
+    }
+    Ok(pages)
+}
+
+fn weight(lanes: &Verified) -> u64 {
+    lanes.size_bytes() + lanes.fact_bytes()
 }
 
 impl Causes {
-    pub fn add_answer(&mut self, id: LinkId, answer: Spool) -> Result<(), Problem> {
-        let held_bytes: u64 = self.held.values().map(|causes| causes.size_bytes() + causes.fact_bytes()).sum();
-        let Some(Asking { answers, .. }) = self.links.get_mut(&id) else { return Ok(()) };
-        let size_bytes = answer.len() + answers.iter().map(Spool::len).sum::<u64>();
+    /// The loose lanes that have been here since this time or longer.
+    pub fn loose_since(&self, latest_ms: u64) -> impl Iterator<Item = &Arc<Verified>> {
+        self.loose.values().filter(move |(_, since_ms)| *since_ms <= latest_ms).map(|(lanes, _)| lanes)
+    }
+
+    pub fn since_ms(&self, id: Hash) -> Option<u64> {
+        self.loose.get(&id).map(|(_, since_ms)| *since_ms)
+    }
+
+    pub fn forget_loose(&mut self) {
+        (self.loose, self.loose_bytes) = Default::default();
+    }
+
+    /// Whether the last answer on this link did not come whole, or could not be shelved.
+    pub fn has_failed(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|asking| asking.failed)
+    }
+
+    /// Whether the tablet is giving lanes on some link. If so, `link` is stirred when it has.
+    pub fn waits_for_other_link(&mut self, tablet: WriterId, link: LinkId) -> bool {
+        self.giving.get_mut(&tablet).map(|(_, waiting)| waiting.insert(link)).is_some()
+    }
+
+    fn end_giving(&mut self, tablet: WriterId) -> BTreeSet<LinkId> {
+        let (rounds, waiting) = self.giving.remove(&tablet).expect("the round was counted");
+        self.giving.extend((rounds > 1).then(|| (tablet, (rounds - 1, BTreeSet::new()))));
+        waiting
+    }
+
+    pub fn add_answer(&mut self, link: LinkId, answer: Spool) -> Result<(), Problem> {
+        let arrived = self.arrived.entry(link).or_default();
+        let round = self.links.get(&link).and_then(|asking| asking.round.as_ref());
+        let earlier = arrived.iter().chain(round.iter().flat_map(|round| &round.answers));
+        let (count, size_bytes) = earlier.fold((1, answer.len()), |(count, sum), it| (count + 1, sum + it.len()));
+        // What another plant has stuck was within these limits there.
+        let size_bytes = if round.is_some() { size_bytes } else { 0 };
         Error::check_limit("bytes of one tablet's causes", size_bytes, ANSWER_BYTES_MAX)
-            .and(Error::check_limit("suffixes of one tablet's causes", answers.len() as u64 + 1, ANSWER_SUFFIXES_MAX))
-            .and(Error::check_limit("bytes of held causes", held_bytes + size_bytes, HELD_BYTES_MAX))
-            .map(|()| answers.push(answer))
+            .and(Error::check_limit("suffixes of one tablet's causes", count, ANSWER_SUFFIXES_MAX))
+            .and(Error::check_limit(
+                "bytes of held causes",
+                round.map_or(0, |_| self.loose_bytes) + size_bytes,
+                LOOSE_BYTES_MAX,
+            ))
+            .map(|()| arrived.push(answer))
             .map_err(|error| Problem::of_store(&error))
+    }
+}
+
+impl Held {
+    pub(super) fn drop_loose(&mut self, id: Hash) {
+        if let Some((lanes, _)) = self.causes.loose.remove(&id) {
+            self.causes.loose_bytes -= weight(&lanes);
+            self.room.by_part.remove(&lanes);
+        }
     }
 }
 
@@ -123,179 +158,172 @@ impl Exchange {
         }
     }
 
-    /// Whether the tablet on this link was asked for the causes of its chain through `tip`, and some are still lacking.
-    pub(crate) fn was_left_unsupported(&self, id: LinkId, writer: WriterId, tip: Tip) -> bool {
-        let Some(link) = self.links.get(&id) else { return false };
-        let was_asked = |it: &Waiting| it.support.asked_ms.get(&link.peer.id()).is_some_and(|ms| *ms >= link.opened_ms);
-        let mut lacking = self.held.room.line((writer, tip)).filter(|waiting| lacks_support(waiting)).peekable();
-        lacking.peek().is_some() && lacking.all(was_asked)
-    }
-
-    /// Whether this node has all of the suffix that it can get from the tablet on this link, and that will not do.
-    pub(crate) fn is_beyond_help(&self, id: LinkId, tip: ChainTip) -> bool {
-        let has_answered = self.held.causes.links.get(&id).is_some_and(|asking| !asking.failed);
-        has_answered && self.held.room.line(tip).all(|waiting| !waiting.is_open() || waiting.support.is_given_up)
-    }
-
-    /// Asks the tablet on this link for causes, if there are any to ask for. True until they are on the shelf.
+    /// Asks the tablet on this link for lanes, if there are any to ask for. True until they are on the shelf.
     pub(crate) fn awaits_causes(&mut self, id: LinkId) -> bool {
-        let (Some(tablet), false) = (self.tablet_at(id), self.held.room.is_empty()) else { return false };
-        let (link, now_ms, asking) = (&self.links[&id], self.now.steady_ms, self.held.causes.links.get(&id));
-        if asking.is_some_and(|asking| !asking.batch.is_empty()) {
+        let (Some(tablet), held) = (self.tablet_at(id), &self.held) else { return false };
+        let (link, now_ms, asking) = (&self.links[&id], self.now.steady_ms, held.causes.links.get(&id));
+        if asking.is_some_and(|asking| asking.round.is_some()) {
             return true;
         }
         // A whole-history tablet has the causes' packs. Any other is asked at once, in case it does not come again.
         if !link.greeted || link.opening.comparing || (link.peer_whole && link.opening.owed > 0) {
             return false;
         }
-        let asked_ms = |waiting: &Waiting| waiting.support.asked_ms.get(&tablet).copied();
-        let is_due =
-            |waiting: &Waiting| asked_ms(waiting).is_none_or(|ms| ms < link.opened_ms || ms + ASK_AGAIN_MS < now_ms);
-        let handed =
-            asking.into_iter().flat_map(|asking| &asking.writers).flat_map(|writer| self.held.room.of(*writer));
-        let mut batch: BTreeMap<_, _> = handed.filter(|(_, it)| lacks_support(it) && is_due(it)).collect();
-        let under_way = || self.held.causes.links.values().filter(|asking| !asking.batch.is_empty()).count();
-        if !self.held.causes.lacking.is_empty() && under_way() < ASKING_ALL_MAX {
-            let lacking = self.held.causes.lacking.iter().filter_map(|key| Some((key, self.held.room.get(key)?)));
-            batch.extend(lacking.filter(|(_, it)| lacks_support(it) && asked_ms(it).is_none()));
+        let tuning = self.config.tuning;
+        let is_due = |waiting: &Waiting| {
+            waiting.asked_ms(tablet).is_none_or(|ms| ms < link.opened_ms || ms + tuning.causes_again_ms < now_ms)
+        };
+        let handed = asking.into_iter().flat_map(|asking| &asking.writers).flat_map(|writer| held.room.of(*writer));
+        let batch: BTreeMap<_, _> = handed.filter(|(_, it)| it.lacks_support() && is_due(it)).collect();
+        let is_early = |it: &&Waiting| {
+            now_ms < it.since_ms + tuning.causes_grace_ms && it.suffix().parts().nth(FEW_LANES).is_some()
+        };
+        if batch.values().any(is_early) {
+            return true;
         }
-        let is_early = |it: &&Waiting| now_ms < it.since_ms + GRACE_MS && it.suffix().parts().nth(FEW_LANES).is_some();
-        if batch.is_empty() || batch.values().any(is_early) || self.held.causes.dropping {
-            return !batch.is_empty();
+        let (batch, tablet): (Vec<_>, _) = (batch.into_keys().copied().collect(), (tablet, link.peer_start));
+        // Until its packs are in, the tablet is ahead by its own runs.
+        let has_handed = link.opening.owed == 0;
+        let heads = if has_handed { self.held.ahead.take(tablet, id, link.once, now_ms) } else { Vec::new() };
+        if batch.is_empty() && heads.is_empty() {
+            return false;
         }
-        let batch: Vec<_> = batch.into_keys().copied().collect();
-        self.held.causes.links.entry(id).or_default().batch = batch.clone();
-        self.survey(batch, Vec::new(), move |exchange, pages| {
-            let Some(asking) = exchange.held.causes.links.get_mut(&id) else { return };
-            (asking.failed, asking.pages) = (pages.is_none(), pages.unwrap_or_default());
-            exchange.on_causes_fetched(id, None);
-        });
+        if !heads.is_empty() {
+            self.held.causes.giving.entry(tablet.0).or_default().0 += 1;
+        }
+        let round = Round { tablet, batch, heads, pages: Vec::new(), answers: Vec::new() };
+        let asking = self.held.causes.links.entry(id).or_default();
+        (asking.round, asking.failed) = (Some(round), false);
+        self.survey_round(id, true);
         true
     }
 
-    /// Shelves `answers`, and notes which of `batch` have all their causes. `then` gets the lanes that the others lack,
-    /// or none after an error.
-    fn survey(
-        &mut self,
-        batch: Vec<ChainTip>,
-        answers: Vec<Spool>,
-        then: impl FnOnce(&mut Exchange, Option<Vec<Lanes>>) + Send + 'static,
-    ) {
-        let suffix = |key: ChainTip| Some((key, self.held.room.get(&key)?.suffix().clone()));
-        let (keys, suffixes): (Vec<_>, Vec<_>) = batch.into_iter().filter_map(suffix).unzip();
-        let supported = self.held.room.all().filter(|(_, waiting)| waiting.is_open() && waiting.support.is_held);
-        let mut holders: Vec<_> =
-            self.held.causes.held.values().chain(supported.map(|(_, it)| it.suffix())).cloned().collect();
-        let work = move |host: &dyn Host| match shelve(host, answers) {
-            Ok(new) => {
-                holders.extend(new.iter().cloned());
-                (new, survey(host, &suffixes, holders))
-            }
-            Err(error) => (Vec::new(), Err(error)),
-        };
-        self.held.causes.jobs += 1;
-        self.job(Class::Heavy, work, move |exchange, (new, survey)| {
-            exchange.held.causes.jobs -= 1;
-            new.into_iter().for_each(|causes| exchange.hold_causes(causes));
-            let survey = survey.inspect_err(|error| tracing::warn!(%error, "a suffix's causes cannot be held")).ok();
-            for (key, is_held) in keys.iter().zip(survey.iter().flat_map(|survey| &survey.supported)) {
-                exchange.held.room.get_mut(key).into_iter().for_each(|waiting| waiting.support.is_held |= is_held);
-            }
-            then(exchange, survey.map(|survey| survey.lacking));
-        });
+    fn round(&mut self, id: LinkId) -> &mut Round {
+        self.held.causes.links.get_mut(&id).and_then(|asking| asking.round.as_mut()).expect("a round stays to its end")
     }
 
-    /// Ticks are judged against causes too, so a plant releases no part while they show a failure for it.
-    pub(crate) fn hold_causes(&mut self, causes: Arc<Verified>) {
+    /// Shelves the round's answers, and notes which of its suffixes have all their causes. If it `goes_on`, the lanes
+    /// that are still lacking are then asked for.
+    fn survey_round(&mut self, id: LinkId, goes_on: bool) {
+        let Round { batch, heads, answers, .. } = self.round(id);
+        let (batch, heads, answers) = (batch.clone(), heads.clone(), std::mem::take(answers));
+        let room = &self.held.room;
+        let suffix = |key: ChainTip| Some((key, room.get(&key)?.suffix().clone()));
+        let (keys, suffixes): (Vec<_>, Vec<_>) = batch.into_iter().filter_map(suffix).unzip();
+        let parts = suffixes.iter().flat_map(|it| it.parts()).chain(heads.iter().map(|(part, _)| part.as_str()));
+        let is_supported = |it: &Arc<Verified>| {
+            key_of(it).is_none_or(|key| room.get(&key).is_some_and(|it| it.stage() == Stage::Supported))
+        };
+        let others = parts.flat_map(|part| room.by_part.touching(part)).filter(is_supported);
+        let mut others: Vec<_> = BTreeMap::from_iter(others.map(|it| (it.id(), it))).into_values().collect();
+        let mut new = Vec::new();
+        let work = move |host: &dyn Host, new: &mut Vec<_>| {
+            let answers = answers.into_iter().filter(|answer| is_causes(host, answer));
+            let lanes = answers.map(|answer| host.store().verify(answer, Source::Peer).map(Arc::new));
+            *new = shelve_loose(host, lanes.collect::<Result<_, _>>()?)?;
+            others.extend(new.iter().cloned());
+            let findings = survey(host, &suffixes, &others, &heads)?;
+            let parts = findings.iter().flat_map(|finding| &finding.bare_parts).filter(|_| goes_on);
+            Ok::<_, Error>((resting_on(&findings, |it| !it.bare_parts.is_empty()), pages(host, parts.collect())?))
+        };
+        self.job(
+            Class::Bulk,
+            move |host| (work(host, &mut new), new),
+            move |exchange, (found, new)| {
+                new.into_iter().for_each(|lanes| exchange.hold_loose(lanes));
+                let (is_bare, pages) = match found {
+                    Ok(found) => found,
+                    Err(error) => return exchange.end_round(id, Some(Problem::of_store(&error))),
+                };
+                for (key, _) in keys.iter().zip(is_bare).filter(|(_, is_bare)| !is_bare) {
+                    exchange.held.room.set_stage(key, Stage::Supported);
+                }
+                exchange.round(id).pages = pages;
+                exchange.ask_next_page(id, None);
+            },
+        );
+    }
+
+    /// Ticks are judged against loose lanes too, so a plant releases no part while they show a failure for it.
+    pub(super) fn hold_loose(&mut self, lanes: Arc<Verified>) {
         if !self.is_whole() {
             // The work list changed meanwhile, and a work-list tablet admits lanes.
-            self.reread(causes.id());
-        } else if !self.held.causes.held.contains_key(&causes.id()) {
-            self.held.room.by_part.add(&causes);
-            self.held.causes.held.insert(causes.id(), causes);
+            self.reread(lanes.id());
+        } else if !self.held.causes.loose.contains_key(&lanes.id()) {
+            self.held.room.by_part.add(&lanes);
+            self.held.causes.loose_bytes += weight(&lanes);
+            self.held.causes.loose.insert(lanes.id(), (lanes, self.now.steady_ms));
         }
+    }
+
+    /// A transfer of loose lanes, or of what another plant has stuck, has ended.
+    pub(crate) fn on_causes_fetched(&mut self, id: LinkId, problem: Option<Problem>) {
+        let arrived = self.held.causes.arrived.remove(&id).unwrap_or_default();
+        if self.held.copies.is_fetching_on(id) {
+            return self.on_copies_fetched(arrived, problem);
+        }
+        self.round(id).answers.extend(arrived);
+        self.ask_next_page(id, problem);
     }
 
     /// Asks for the next page of lanes, or shelves what has come.
-    pub(crate) fn on_causes_fetched(&mut self, id: LinkId, problem: Option<Problem>) {
-        let Some(asking) = self.held.causes.links.get_mut(&id) else { return };
-        problem
-            .iter()
-            .for_each(|problem| tracing::warn!(%problem, "a tablet did not give the causes it was asked for"));
-        asking.failed |= problem.is_some();
-        if let Some(page) = asking.pages.pop().filter(|_| problem.is_none() && self.links.contains_key(&id)) {
-            self.download(id, Want::Causes(page), Purpose::Causes);
-            return;
+    fn ask_next_page(&mut self, id: LinkId, mut problem: Option<Problem>) {
+        if let Some(page) = self.round(id).pages.pop().filter(|_| problem.is_none()) {
+            if self.links.contains_key(&id) {
+                self.download(id, Want::Causes(page), Purpose::Causes);
+                return;
+            }
+            problem = Some(Problem::Unreachable("the link ended".to_owned()));
         }
-        let (batch, answers) = (asking.batch.clone(), std::mem::take(&mut asking.answers));
-        match answers.is_empty() {
-            true => self.end_asking(id),
-            false => self.survey(batch, answers, move |exchange, lacking| {
-                exchange.held.causes.links.entry(id).and_modify(|asking| asking.failed |= lacking.is_none());
-                exchange.end_asking(id);
-            }),
+        if self.round(id).answers.is_empty() {
+            return self.end_round(id, problem);
         }
+        problem.into_iter().for_each(|problem| self.fail_round(id, &problem));
+        self.survey_round(id, false);
     }
 
-    fn end_asking(&mut self, id: LinkId) {
-        let tablet = self.tablet_at(id);
-        let Some(asking) = self.held.causes.links.get_mut(&id) else { return };
-        for key in std::mem::take(&mut asking.batch) {
-            let Some((tablet, Waiting { support, .. })) = tablet.zip(self.held.room.get_mut(&key)) else { continue };
-            support.asked_ms.insert(tablet, self.now.steady_ms);
-            support.writer_lacks |= tablet == key.0 && !asking.failed && !support.is_held;
+    fn fail_round(&mut self, id: LinkId, problem: &Problem) {
+        tracing::warn!(%problem, "the lanes that a tablet was asked for are not saved");
+        self.note_problem(
+            id,
+            &Problem::deferred(format!("runs that only this tablet may have are not saved: {problem}")),
+        );
+        self.held.causes.links.entry(id).and_modify(|asking| asking.failed = true);
+    }
+
+    fn end_round(&mut self, id: LinkId, problem: Option<Problem>) {
+        problem.into_iter().for_each(|problem| self.fail_round(id, &problem));
+        let (now_ms, asking) = (self.now.steady_ms, self.held.causes.links.get_mut(&id).expect("a round keeps it"));
+        let Round { tablet, batch, heads, .. } = asking.round.take().expect("a round ends once");
+        batch.iter().for_each(|key| self.held.room.note_asked(key, tablet.0, now_ms));
+        let has_failed = asking.failed;
+        if !heads.is_empty() {
+            self.held.causes.end_giving(tablet.0).into_iter().for_each(|other| self.owed.stir(other));
+        }
+        if has_failed {
+            self.held.ahead.put_back(tablet, id, heads, now_ms + self.config.tuning.causes_again_ms);
         }
         self.owed.stir(id);
     }
 
     /// Lets links go on that were held up by a grace, or whose suffixes have been admitted meanwhile.
-    pub(crate) fn sweep_askings(&mut self) {
+    pub(super) fn sweep_askings(&mut self) {
+        self.held.ahead.due_links(self.now.steady_ms).for_each(|id| self.owed.stir(id));
         self.held.causes.links.retain(|id, asking| {
             let waits = |writer: &WriterId| self.held.room.of(*writer).next().is_some();
-            if !asking.batch.is_empty() || asking.writers.iter().any(waits) {
+            if asking.writers.iter().any(waits) {
                 self.owed.stir(*id);
             }
             asking.writers.retain(|writer| waits(writer) || self.owed.has(*writer, *id));
-            !asking.batch.is_empty() || (!asking.writers.is_empty() && self.links.contains_key(id))
+            asking.round.is_some() || (!asking.writers.is_empty() && self.links.contains_key(id))
         });
     }
 
-    /// Looks again at the suffixes that have long lacked a cause, and drops the causes that none needs.
-    pub(crate) fn tend_causes(&mut self) {
-        let now_ms = self.now.steady_ms;
-        let if_old = |(key, it): (&ChainTip, &Waiting)| {
-            (lacks_support(it) && now_ms >= it.since_ms + ASK_ALL_MS).then_some(*key)
-        };
-        self.held.causes.lacking = self.held.room.all().filter_map(if_old).collect();
-        if self.held.causes.lacking.len() > LACKING_MAX {
-            self.held.causes.lacking = self.rng.choose_multiple(self.held.room.heads().filter_map(if_old), SAMPLE);
-        }
-        if !self.held.causes.lacking.is_empty() {
-            self.link_ids(|link| !link.mesh).into_iter().for_each(|id| self.owed.stir(id));
-        }
-        if self.held.causes.jobs > 0 || self.held.causes.dropping || !self.has_started() {
-            return;
-        }
-        let mut due = self.held.causes.lacking.clone();
-        due.retain(|key| {
-            let Waiting { support, since_ms, .. } = self.held.room.get_mut(key).expect("it was just listed");
-            let is_due = now_ms >= support.survey_ms;
-            support.survey_ms = if is_due { now_ms + (now_ms - *since_ms) / 4 } else { support.survey_ms };
-            is_due
-        });
-        if self.held.causes.links.values().all(|asking| asking.batch.is_empty()) {
-            self.drop_causes();
-        }
-        if !due.is_empty() {
-            self.survey(due, Vec::new(), |_, _| {});
-        }
-    }
-
-    /// The answer to a want of causes: the lanes in the log, and any that a whole-history tablet holds as causes itself.
+    /// The answer to a want of causes: the lanes in the log, and any loose ones that a whole-history tablet holds.
     pub(crate) fn causes_for(&self, lanes: Lanes) -> Recipe {
         let lanes: BTreeMap<_, _> = lanes.into_iter().filter(|_| self.role == Role::Tablet).collect();
-        let held = self.held.causes.held.values().filter(|causes| lanes.keys().any(|part| causes.touches(part)));
-        let (host, held): (_, Vec<_>) = (self.host.clone(), held.map(|causes| causes.id()).collect());
+        let held = self.held.causes.loose_since(u64::MAX).filter(|loose| lanes.keys().any(|part| loose.touches(part)));
+        let (host, held): (_, Vec<_>) = (self.host.clone(), held.map(|loose| loose.id()).collect());
         let request = |(part, theirs)| LaneRequest { part, theirs, ..LaneRequest::default() };
         let requests: Vec<_> = lanes.into_iter().map(request).collect();
         Box::new(move || match host.excerpt(&host.store().snapshot(), &requests, &mut Default::default()) {

@@ -4,8 +4,7 @@
 //! plant goes on without it. A note says so, or each later start would have to hear them all again.
 
 use crate::link::Link;
-use crate::message::ChainTip;
-use crate::{Class, Exchange, Host, LinkId};
+use crate::{Class, Exchange, Host};
 use std::collections::BTreeSet;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Role, Tip};
@@ -45,19 +44,6 @@ impl Exchange {
     /// Whether what one of its own waiting ticks lacked has just come.
     pub fn is_admitting_own(&self) -> bool {
         self.awaits_retry(self.me)
-    }
-
-    /// A plant has answered that it could only shelve these ticks of its own, so it will not bring their causes.
-    pub(crate) fn on_shelved_by_writer(&mut self, end: ChainTip) {
-        let mut next = Some(end);
-        while let Some(waiting) = next.and_then(|key| self.held.room.get_mut(&key)) {
-            (waiting.support.writer_lacks, next) = (true, waiting.awaited());
-        }
-    }
-
-    /// Whether a plant that offers this chain can do no more for it.
-    pub(crate) fn is_given_up_for_plant(&self, link: LinkId, end: ChainTip) -> bool {
-        self.tablet_at(link).is_none() && self.held.room.line(end).all(|it| it.is_adopted() || it.support.is_stranded())
     }
 
     pub(crate) fn sweep_kept(&mut self) {

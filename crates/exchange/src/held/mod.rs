@@ -5,31 +5,41 @@
 //! | `room`, `waiting` | suffixes that lack a cause, and trying them again when it comes |
 //! | `shelf` | what is on the shelf: reading it at a start, and letting go |
 //! | `answers` | what a peer is told of a suffix that is held |
-//! | `causes`, `support`, `leftovers` | lanes that a tablet gave because their packs are missing |
-//! | `orphans` | when to adopt those |
+//! | `causes`, `ahead`, `heads` | fetching from a tablet the runs whose packs are missing, as loose lanes |
+//! | `stuck`, `survey` | what has waited too long to be merely late, and what it lacks |
+//! | `copies` | getting that onto the shelf of every plant |
+//! | `inquiry`, `talk` | finding out whether a missing pack is gone for good |
+//! | `orphans` | what to adopt once it is |
 //! | `kept` | a plant's own ticks from before it lost its disk |
 //! | `report` | the status |
 
+mod ahead;
 mod answers;
 mod causes;
+mod copies;
+mod heads;
+mod inquiry;
 mod kept;
-mod leftovers;
 mod orphans;
 mod report;
 mod room;
 mod shelf;
-mod support;
+mod stuck;
+mod survey;
+mod talk;
 mod waiting;
 
 pub(crate) use causes::is_causes;
 pub use orphans::{Adopted, Orphans};
 pub use report::DeferredStatus;
 pub(crate) use report::HeldStatus;
-pub use room::Deferred;
 pub(crate) use room::is_compound;
-pub(crate) use support::Lanes;
+pub use room::{Deferred, name_of};
+pub(crate) use survey::Lanes;
+pub(crate) use talk::Talk;
 
 use crate::{Commit, Exchange, Host, LinkId, Problem};
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Tip, WriterId};
 use twinlaw_store::{Missing, Spool};
 
@@ -38,14 +48,36 @@ pub(crate) struct Held {
     retries: waiting::Retries,
     shelf: shelf::Shelf,
     causes: causes::Causes,
+    ahead: ahead::Ahead,
+    stuck: stuck::Stuck,
+    copies: copies::Copies,
+    inquiry: inquiry::Inquiry,
+    /// The links whose question about missing packs is being answered.
+    answering: BTreeSet<LinkId>,
+    /// The links on which this tablet has stated its loose heads, and whether the plant has noted them.
+    stated: BTreeMap<LinkId, bool>,
     vigil: orphans::Vigil,
     forgone: kept::Forgone,
 }
 
 impl Held {
     pub fn new(host: &dyn Host) -> Self {
-        let (room, retries, shelf, causes, vigil) = Default::default();
-        Held { room, retries, shelf, causes, vigil, forgone: kept::Forgone::new(host) }
+        let (room, retries, shelf, causes, ahead, stuck, copies, inquiry, answering, stated, vigil) =
+            Default::default();
+        Held {
+            room,
+            retries,
+            shelf,
+            causes,
+            ahead,
+            stuck,
+            copies,
+            inquiry,
+            answering,
+            stated,
+            vigil,
+            forgone: kept::Forgone::new(host),
+        }
     }
 
     /// Whether no suffix waits for a cause.
@@ -78,7 +110,7 @@ impl Held {
         self.room.keep_all(writer, link);
     }
 
-    /// Takes one suffix of a tablet's answer to a want of causes.
+    /// Takes one suffix of the answer to a want of causes or of stuck suffixes.
     pub fn add_causes(&mut self, link: LinkId, answer: Spool) -> Result<(), Problem> {
         self.causes.add_answer(link, answer)
     }
@@ -96,23 +128,28 @@ impl Held {
 impl Exchange {
     /// Call this for every commit, in log order.
     pub(crate) fn tell_held(&mut self, commit: &Commit) {
-        self.note_other_life(commit);
-        if commit.suffix.has_adoptions() {
-            self.on_adoption();
-        }
+        self.held.stuck.on_commit(commit.suffix.has_adoptions());
         self.held.retries.due = true;
+    }
+
+    /// Panics if the indexes of held history disagree with it. It reads all of it, so it is for tests.
+    pub fn check_invariants(&self) {
+        self.held.room.check_invariants(self.held.causes.loose_since(u64::MAX));
     }
 
     pub(crate) fn sweep_held(&mut self) {
         self.sweep_waiting();
         self.sweep_shelf();
         self.sweep_kept();
-        self.sweep_orphans();
+        self.sweep_askings();
+        self.sweep_stuck();
+        self.fetch_copies();
     }
 
     /// A tablet's work list has changed its kind, so what it carried may now be admitted, or the other way round.
     pub(crate) fn reload_held(&mut self) {
         self.held.room = Default::default();
+        self.held.causes.forget_loose();
         self.load_shelf();
     }
 }

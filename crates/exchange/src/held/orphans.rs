@@ -1,222 +1,235 @@
-//! Deciding when a deferred suffix has waited long enough for the packs of its causes, so that a plant adopts them.
+//! Deciding what a plant adopts.
 //!
-//! An adoption does no harm if the packs come later, but until then it shows only some lanes of their shifts and
-//! orders. So a plant waits until every other plant has had time to send them, or long for one that is out of reach.
+//! An adoption shows runs without the rest of their shift or order, or without the packs before theirs. So nothing is
+//! adopted while any pack that it lacks, or that something under it lacks, may still come. See [`super::inquiry`].
 
-use crate::held::room::Waiting;
-use crate::message::ChainTip;
-use crate::{Class, Commit, Exchange, Host};
-use std::collections::{BTreeMap, BTreeSet};
+use super::inquiry::{Doubt, Party};
+use super::room::{Stage, key_of};
+use super::survey::{below, is_loose, resting_on};
+use crate::Exchange;
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use twinlaw_history::{Role, WriterId};
-use twinlaw_store::Verified;
+use twinlaw_history::{Enrolment, Hash, Role, WriterId};
+use twinlaw_store::{Missing, Verified};
 
-/// How long a suffix waits while every plant is in reach, and how long at most. One that lacks a cause waits the longest,
-/// since its writer may yet bring it.
-const ALL_IN_REACH_MS: u64 = 15_000;
-const PATIENCE_MS: u64 = 600_000;
-/// Each plant waits up to this much longer, so that of those that hold one suffix, most see another's adoption first.
-const STAGGER_MS: u64 = 3_000;
-/// The gap between looks, and that after an adoption, which may allow the next.
-const LOOK_MS: u64 = 1_000;
-const AGAIN_MS: u64 = 100;
-/// The suffixes that one adoption is for. They may rest on younger ones, so it doubles while nothing comes of it.
-const BATCH_BYTES: u64 = 8 << 20;
-const BATCH_DOUBLINGS_MAX: u32 = 3;
 /// The most adopted parts that the status names.
 const NAMED_PARTS_MAX: usize = 1_000;
 
-/// What a plant holds unadmitted, when some of it has waited too long.
+/// What a plant may adopt, since every pack that it lacks is gone for good.
+#[derive(Default)]
 pub struct Orphans {
-    /// Suffixes whose causes should be adopted now.
-    pub overdue: Vec<Arc<Verified>>,
-    /// Others whose causes are all here. They will be admitted or adopted whole in their turn.
-    pub later: Vec<Arc<Verified>>,
-    /// Lanes with proofs.
-    pub causes: Vec<Arc<Verified>>,
-    /// Writers whose packs are on their way.
-    pub coming: BTreeSet<WriterId>,
-    /// The overdue suffixes lack a cause that no node has given. Their other runs should be adopted without it.
-    pub in_pieces: bool,
+    /// Loose lanes. Any run in them may be adopted, unless a suffix in `sealed` has it.
+    pub loose: Vec<Arc<Verified>>,
+    /// All sealed suffixes that are stuck, each chain's in order.
+    pub sealed: Vec<Arc<Verified>>,
+    /// Those of them that follow a gap in their chain. Each is adopted whole or not at all.
+    pub after_gap: Vec<Arc<Verified>>,
+    /// Those that follow no gap, and have all their causes here. One is adopted, whole, only if its causes cannot be
+    /// adopted without it.
+    pub supported: Vec<Arc<Verified>>,
+    /// Those of which an operator wants whatever can be read.
+    pub in_pieces: Vec<Arc<Verified>>,
 }
 
 /// What came of some [`Orphans`].
 pub enum Adopted {
-    Entries { count: u64, parts: BTreeSet<String> },
+    Entries {
+        count: u64,
+        parts: BTreeSet<String>,
+    },
     Nothing,
+    /// A suffix is about to be admitted, which may change what is left to adopt.
+    Later,
     Failed,
 }
 
 #[derive(Default)]
-pub(crate) struct Vigil {
-    /// Since when every plant has been in reach, as far as this was looked at.
-    in_reach_ms: Option<u64>,
-    stagger_ms: u64,
-    look_ms: u64,
-    /// A look or an adoption is under way.
-    busy: bool,
-    due: Option<Orphans>,
-    /// The suffixes that are being adopted in pieces.
-    giving_up: Vec<ChainTip>,
-    /// An adoption has come since the stranded suffixes were tried. More of their runs may have their causes now.
-    pub has_news: bool,
-    /// Tries since the last adoption.
-    fruitless: u32,
-    pub adopted_entries: u64,
-    pub adopted_parts: BTreeSet<String>,
+pub(super) struct Vigil {
+    /// The writers of which an operator has said that what they lost is gone for good, until that has been acted on.
+    word: BTreeSet<WriterId>,
+    /// Whether acting on it went well, until the runtime takes that.
+    word_outcome: Option<bool>,
+    /// When to adopt, once there is something to.
+    due_ms: Option<u64>,
+    orphans: Option<Orphans>,
+    /// What the adoption under way is for.
+    trying: Option<BTreeSet<Hash>>,
+    /// What has been tried in vain since the last survey.
+    tried: BTreeSet<Hash>,
+    adopted_entries: u64,
+    adopted_parts: BTreeSet<String>,
+}
+
+impl Vigil {
+    pub fn is_busy(&self) -> bool {
+        self.trying.is_some()
+    }
+
+    pub fn has_word(&self) -> bool {
+        !self.word.is_empty()
+    }
+
+    pub fn is_given_up(&self, suffix: &Verified) -> bool {
+        self.has_word() && suffix.seals().iter().any(|seal| self.word.contains(&seal.writer))
+    }
+
+    pub fn on_survey(&mut self) {
+        self.tried.clear();
+    }
+
+    pub fn fail_word(&mut self) {
+        self.end_word(false);
+    }
+
+    fn end_word(&mut self, is_done: bool) {
+        if !std::mem::take(&mut self.word).is_empty() {
+            self.word_outcome = Some(is_done);
+        }
+    }
+
+    /// The entries that this start has adopted, and some of their parts.
+    pub fn adopted(&self) -> (u64, Vec<String>) {
+        (self.adopted_entries, self.adopted_parts.iter().cloned().collect())
+    }
 }
 
 impl Exchange {
     /// The caller adopts what it can of them, and then calls [`Exchange::orphans_done`].
     pub fn take_orphans(&mut self) -> Option<Orphans> {
-        self.held.vigil.due.take()
+        self.held.vigil.orphans.take()
     }
 
     pub fn orphans_done(&mut self, adopted: Adopted) {
         let vigil = &mut self.held.vigil;
-        let giving_up = std::mem::take(&mut vigil.giving_up);
-        (vigil.busy, vigil.fruitless, vigil.look_ms) =
-            (false, vigil.fruitless.saturating_add(1), self.now.steady_ms + LOOK_MS);
+        let tried = vigil.trying.take().unwrap_or_default();
         match adopted {
             Adopted::Entries { count, parts } => {
-                tracing::warn!(entries = count, parts = parts.len(), "adopted entries whose packs did not come");
-                (vigil.fruitless, vigil.look_ms) = (0, self.now.steady_ms + AGAIN_MS);
+                tracing::warn!(entries = count, parts = parts.len(), "adopted entries whose packs are gone for good");
                 vigil.adopted_entries += count;
-                for part in parts {
-                    if vigil.adopted_parts.len() < NAMED_PARTS_MAX {
-                        vigil.adopted_parts.insert(part);
-                    }
-                }
+                let room = NAMED_PARTS_MAX - vigil.adopted_parts.len();
+                vigil.adopted_parts.extend(parts.into_iter().take(room));
+                self.held.stuck.on_commit(true);
+                self.held.stuck.look_at_once();
             }
             Adopted::Nothing => {
-                for key in giving_up {
-                    self.held.room.get_mut(&key).into_iter().for_each(|waiting| waiting.support.is_given_up = true);
+                (vigil.tried, vigil.due_ms) = (tried, None);
+                vigil.end_word(true);
+            }
+            Adopted::Later => {}
+            Adopted::Failed => {
+                vigil.due_ms = None;
+                vigil.end_word(false);
+            }
+        }
+    }
+
+    /// The writers with this name or id that have a suffix held here, or a missing pack.
+    pub fn held_writers(&self, name: &str) -> BTreeSet<WriterId> {
+        let waiting = self.held.room.all().filter(|(_, waiting)| waiting.stage() != Stage::Adopted);
+        let suffixes = waiting.map(|(_, waiting)| waiting.suffix()).chain(self.held.causes.loose_since(u64::MAX));
+        let mut found = BTreeSet::new();
+        for suffix in suffixes {
+            let sealers = suffix.seals().iter().filter_map(|seal| self.view.enrolment(seal.writer));
+            let is_named = |it: &&Enrolment| it.name() == name || it.id().to_string() == name;
+            found.extend(sealers.chain(suffix.enrolments()).filter(is_named).map(Enrolment::id));
+        }
+        found
+    }
+
+    /// An operator says that the packs which these writers lost are gone for good, and so are the causes that their
+    /// suffixes lack. [`Exchange::take_given_up`] tells when all that survives has been adopted.
+    pub fn give_up(&mut self, writers: BTreeSet<WriterId>) {
+        self.held.vigil.word.extend(writers);
+        self.held.stuck.on_commit(true);
+        self.held.stuck.look_at_once();
+    }
+
+    /// Some once after [`Exchange::give_up`]: false if an adoption failed.
+    pub fn take_given_up(&mut self) -> Option<bool> {
+        self.held.vigil.word_outcome.take()
+    }
+
+    /// The plants that may have a missing pack, and have no link to this one. By name, since one may have been replaced.
+    pub(super) fn absent_plants(&self) -> BTreeSet<&str> {
+        let enrolled = self.view.enrolments().chain(self.held.stuck.suffixes().flat_map(|it| it.enrolments()));
+        let enrolled = enrolled.filter(|it| it.role() == Role::Plant && !self.is_gone(it.id())).map(Enrolment::name);
+        let mut absent: BTreeSet<_> = enrolled.chain(self.counted_plants().values().map(String::as_str)).collect();
+        absent.remove(self.host.identity().enrolment().name());
+        self.plants().filter(|plant| plant.responsive).for_each(|plant| _ = absent.remove(plant.enrolment.name()));
+        absent
+    }
+
+    /// Asks for the missing packs, and concludes what it can.
+    pub(super) fn seek_packs(&mut self) {
+        let plants = BTreeSet::from_iter(self.link_ids(|link| link.mesh && link.greeted));
+        self.held.inquiry.set_links(plants.clone(), |id| self.links.contains_key(id));
+        self.held.inquiry.give_up(&self.held.vigil.word);
+        // A plant that is catching up may not know of all the others yet.
+        if self.held.inquiry.is_empty() || !self.host.is_ready() {
+            return;
+        }
+        let has_all = self.absent_plants().is_empty() && !self.held.copies.is_behind();
+        let (unlisted, revoked) = (self.unlisted_writers(), BTreeSet::from_iter(self.view.revoked()));
+        self.held.inquiry.conclude(has_all, |writer| revoked.contains(&writer), |writer| unlisted.contains(&writer));
+        plants.into_iter().for_each(|id| _ = self.inquire(id, Party::Plant));
+        for id in self.link_ids(|link| !link.mesh && link.opening.level_sent) {
+            self.tablet_at(id).into_iter().for_each(|tablet| _ = self.inquire(id, Party::Tablet(tablet)));
+        }
+    }
+
+    /// For each stuck suffix, whether a pack that it needs may still come, and whether it needs a run that is not here.
+    pub(super) fn prospects(&self) -> Vec<(bool, bool)> {
+        let (findings, inquiry) = (self.held.stuck.findings(), &self.held.inquiry);
+        let is_open = resting_on(findings, |it| it.lacks.iter().any(|lack| inquiry.doubt(lack) != Some(&Doubt::Gone)));
+        is_open.into_iter().zip(resting_on(findings, |it| !it.bare_parts.is_empty())).collect()
+    }
+
+    pub(super) fn gather_orphans(&mut self) {
+        let (suffixes, prospects) = (Vec::from_iter(self.held.stuck.suffixes().cloned()), self.prospects());
+        let given_up = (0..suffixes.len()).filter(|index| self.held.vigil.is_given_up(&suffixes[*index]));
+        let given_up = below(self.held.stuck.findings(), given_up);
+        let (mut orphans, mut trying) = (Orphans::default(), BTreeSet::new());
+        for (index, (suffix, (is_open, is_bare))) in suffixes.into_iter().zip(prospects).enumerate() {
+            let waiting = key_of(&suffix).and_then(|key| Some((key, self.held.room.get(&key)?)));
+            orphans.sealed.extend((!is_loose(&suffix)).then(|| suffix.clone()));
+            let is_given_up = given_up.contains(&index);
+            let kind = match waiting {
+                Some((key, it)) if is_open && !is_given_up && it.stage() == Stage::Stranded => {
+                    self.held.room.set_stage(&key, Stage::Shelved);
+                    continue;
                 }
-                self.note_stranded();
-            }
-            Adopted::Failed => {}
+                _ if is_open && !is_given_up => continue,
+                None if is_loose(&suffix) => &mut orphans.loose,
+                None => continue,
+                Some((key, _)) if is_bare => {
+                    self.held.room.set_stage(&key, Stage::Stranded);
+                    if is_given_up { &mut orphans.in_pieces } else { continue }
+                }
+                Some((key, _)) if self.is_after_gap(key) => &mut orphans.after_gap,
+                Some(_) => &mut orphans.supported,
+            };
+            trying.insert(suffix.id());
+            kind.push(suffix);
         }
-    }
-
-    /// A tablet whose chain grows on another branch while its suffix waits has lost its disk, and may never come here again.
-    pub(crate) fn note_other_life(&mut self, Commit { suffix, .. }: &Commit) {
-        let Some(seal) = suffix.seals().last().filter(|seal| seal.role == Role::Tablet) else { return };
-        // One that waits for an entry or a plan is next in its own branch, so that is not the one that grew.
-        let passed = self.held.room.of(seal.writer).filter(|(_, it)| it.is_open() && it.awaited().is_none());
-        for key in passed.map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.held.room.get_mut(&key).into_iter().for_each(|waiting| waiting.support.writer_lacks = true);
-        }
-    }
-
-    fn note_stranded(&self) {
-        let stranded = self.held.room.all().filter(|(_, waiting)| waiting.support.is_stranded());
-        let ids = stranded.map(|(_, waiting)| waiting.suffix().id()).chain(self.held.causes.leftovers.ids());
-        self.held.room.by_part.set_stranded(ids.collect());
-    }
-
-    /// Whether each plant that could have the packs has shown what it holds. By name, since one may have been replaced.
-    fn has_heard_all_plants(&self) -> bool {
-        let heard = self.links.values().filter(|link| link.mesh && link.opening.level_sent);
-        let heard: BTreeSet<_> =
-            heard.filter(|link| link.is_responsive(self.now.steady_ms)).map(|link| link.peer.name()).collect();
-        let known = self.view.enrolments().chain(self.held.causes.held.values().flat_map(|causes| causes.enrolments()));
-        let mut plants = known.filter(|it| it.role() == Role::Plant && !self.view.is_revoked(it.id()));
-        plants.all(|plant| plant.name() == self.host.identity().enrolment().name() || heard.contains(plant.name()))
-    }
-
-    pub(crate) fn sweep_orphans(&mut self) {
-        self.sweep_askings();
-        let now_ms = self.now.steady_ms;
-        // What a lagging plant lacks is in the stream that it is fetching.
-        if now_ms < self.held.vigil.look_ms || self.held.vigil.busy || self.is_lagging() {
+        let (now_ms, has_word) = (self.now.steady_ms, self.held.vigil.has_word());
+        if !self.host.is_ready() || (!has_word && trying.is_subset(&self.held.vigil.tried)) {
+            self.held.vigil.due_ms = None;
             return;
         }
-        self.held.vigil.look_ms = now_ms + LOOK_MS;
-        self.tend_causes();
-        self.note_stranded();
-        let is_waiting = self.held.room.all().any(|(_, waiting)| waiting.is_open());
-        // A tablet adopts nothing. It only has to notice when a plant has.
-        if !is_waiting || (self.role == Role::Plant && !self.has_heard_all_plants()) {
-            self.held.vigil.in_reach_ms = None;
-        } else if self.held.vigil.in_reach_ms.is_none() {
-            (self.held.vigil.in_reach_ms, self.held.vigil.stagger_ms) = (Some(now_ms), self.rng.u64(..STAGGER_MS));
-        }
-        let is_overdue = |waiting: &Waiting| {
-            let soonest_ms =
-                self.held.vigil.in_reach_ms.map_or(u64::MAX, |ms| ms.max(waiting.since_ms) + ALL_IN_REACH_MS);
-            now_ms >= soonest_ms.min(waiting.since_ms + PATIENCE_MS) + self.held.vigil.stagger_ms
-        };
-        let mut overdue: Vec<_> = self.held.room.all().filter(|(_, it)| it.is_open() && is_overdue(it)).collect();
-        overdue.sort_by_key(|(_, waiting)| waiting.since_ms);
-        // One whose cause has just come is about to be admitted, and need not be adopted as well.
-        if overdue.is_empty() || overdue.iter().any(|(_, it)| self.view.holds(it.missing()).unwrap_or(false)) {
-            return;
-        }
-        let overdue: Vec<_> = overdue.into_iter().map(|(key, waiting)| (*key, waiting.suffix().clone())).collect();
-        let find_held = move |host: &dyn Host| {
-            let snapshot = host.store().snapshot();
-            let is_held = |(key, suffix): (_, Arc<Verified>)| (key, snapshot.holds_entries(&suffix).unwrap_or(false));
-            overdue.into_iter().map(is_held).partition::<Vec<_>, _>(|(_, is_held)| *is_held)
-        };
-        self.held.vigil.busy = true;
-        self.job(Class::Bulk, find_held, |exchange, (held, unheld)| {
-            held.into_iter().for_each(|(key, _)| exchange.held.room.set_adopted(&key));
-            exchange.gather_orphans(unheld.into_iter().map(|(key, _)| key).collect());
+        // Every plant has the same on its shelf, and may conclude at the same moment. Mostly the first adopts for all.
+        let is_first = self.plants().all(|plant| plant.enrolment.id() >= self.me);
+        let stagger_ms = self.config.tuning.adopt_stagger_ms;
+        let due_ms = self.held.vigil.due_ms.get_or_insert_with(|| match is_first {
+            true => now_ms,
+            false => now_ms + self.rng.u64(stagger_ms..=3 * stagger_ms),
         });
+        if has_word || now_ms >= *due_ms {
+            (self.held.vigil.trying, self.held.vigil.orphans) = (Some(trying), Some(orphans));
+        }
     }
 
-    /// Whether an overdue suffix's writer will not bring the causes that it lacks.
-    fn is_hopeless(&self, waiting: &Waiting) -> bool {
-        let is_own = self.role == Role::Plant && waiting.suffix().seals().iter().all(|seal| seal.writer == self.me);
-        let ahead = waiting.awaited().and_then(|key| self.held.room.get(&key));
-        waiting.support.writer_lacks
-            || is_own
-            || self.is_back_without(waiting)
-            || ahead.is_some_and(|ahead| ahead.support.is_stranded())
-            || self.now.steady_ms >= waiting.since_ms + PATIENCE_MS
-    }
-
-    /// Whether this tick came before a link to its plant opened, and was not among all that the plant held then. Ticks
-    /// behind a gap are not offered to their writer, so it never says that it lacks them.
-    fn is_back_without(&self, waiting: &Waiting) -> bool {
-        let mut later =
-            self.mesh.iter().filter_map(|id| self.links.get(id)).filter(|link| link.opened_ms > waiting.since_ms);
-        let is_writer = |writer| waiting.suffix().seals().iter().all(|seal| seal.writer == writer);
-        later.any(|link| is_writer(link.peer.id()) && link.peer_ready && link.opening.caught_up)
-    }
-
-    /// `overdue` is oldest first.
-    fn gather_orphans(&mut self, overdue: Vec<ChainTip>) {
-        let is_supported = |waiting: &Waiting| waiting.is_open() && waiting.support.is_held;
-        let has_news = std::mem::take(&mut self.held.vigil.has_news);
-        let is_lost =
-            |it: &Waiting| !it.support.is_held && if it.support.is_given_up { has_news } else { self.is_hopeless(it) };
-        let overdue = overdue.iter().filter_map(|key| Some((*key, self.held.room.get(key)?)));
-        let in_pieces = overdue.clone().any(|(_, waiting)| is_lost(waiting));
-        let (mut batch, mut size_bytes) = (BTreeMap::new(), 0);
-        for (key, waiting) in overdue.filter(|(_, it)| if in_pieces { is_lost(it) } else { is_supported(it) }) {
-            if size_bytes < BATCH_BYTES << self.held.vigil.fruitless.min(BATCH_DOUBLINGS_MAX) {
-                size_bytes += waiting.suffix().size_bytes();
-                batch.insert(key, waiting.suffix().clone());
-            }
-        }
-        if batch.is_empty() || !self.host.is_ready() {
-            self.held.vigil.busy = false;
-            return;
-        }
-        self.held.vigil.giving_up = batch.keys().copied().filter(|_| in_pieces).collect();
-        if self.role != Role::Plant {
-            return self.orphans_done(Adopted::Nothing);
-        }
-        let later = self.held.room.all().filter(|(key, waiting)| is_supported(waiting) && !batch.contains_key(key));
-        let causes: Vec<_> = self.held.causes.held.values().cloned().collect();
-        let writers = self.view.enrolments().chain(causes.iter().flat_map(|it| it.enrolments())).map(|it| it.id());
-        self.held.vigil.due = Some(Orphans {
-            later: later.map(|(_, waiting)| waiting.suffix().clone()).collect(),
-            coming: writers.filter(|writer| !in_pieces && self.pulls.is_coming(*writer)).collect(),
-            overdue: batch.into_values().collect(),
-            causes,
-            in_pieces,
-        });
+    fn is_after_gap(&self, key: crate::message::ChainTip) -> bool {
+        matches!(self.held.room.missing(key.0, key.1), Some(Missing::Seal { .. }))
+            && !self.gapless(key.0, false).contains(key.1)
     }
 }

@@ -1,12 +1,17 @@
 //! What the status says of history that is held and not admitted.
 
-use super::room::Waiting;
+use super::inquiry::Doubt;
+use super::room::{Stage, Waiting, name_of};
+use super::survey::below;
 use crate::Exchange;
 use crate::message::ChainTip;
 use serde::Serialize;
-use twinlaw_history::Tip;
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::{Tip, WriterId};
+use twinlaw_store::Verified;
 
 const SUFFIXES_MAX: usize = 100;
+const NAMES_MAX: usize = 20;
 
 /// See [`crate::Status`].
 pub(crate) struct HeldStatus {
@@ -19,10 +24,19 @@ pub(crate) struct HeldStatus {
 
 #[derive(Debug, Clone, Serialize)]
 pub struct DeferredStatus {
+    /// The same at every plant. A `clear` step names it.
+    pub id: String,
+    /// For loose lanes, these two name one of the packs that their runs are from.
     pub writer: String,
     pub seal: Tip,
+    /// It is runs that a tablet gave without their packs.
+    pub loose: bool,
     pub entries: u64,
+    /// Up to 20 of its parts.
+    pub parts: Vec<String>,
     pub missing: String,
+    /// Up to 20 of the tablets and plants that may have a pack which it needs, and have yet to say that they do not.
+    pub awaits: Vec<String>,
     pub durable: bool,
     /// Its causes are on the shelf too, so a plant can adopt them without any other node.
     pub causes_held: bool,
@@ -30,33 +44,85 @@ pub struct DeferredStatus {
 }
 
 impl Exchange {
-    fn describe(&self, (writer, seal): ChainTip, waiting: &Waiting) -> DeferredStatus {
-        let writer = waiting.suffix().seals().last().map_or(writer, |seal| seal.writer);
-        let enrolment = waiting.suffix().enrolment(writer).or_else(|| self.view.enrolment(writer));
+    fn writer_name(&self, writer: WriterId, suffix: &Verified) -> String {
+        let elsewhere = || self.held.stuck.suffixes().find_map(|other| other.enrolment(writer));
+        let enrolment = suffix.enrolment(writer).or_else(|| self.view.enrolment(writer)).or_else(elsewhere);
+        enrolment.map_or_else(|| writer.to_string(), |it| it.name().to_owned())
+    }
+
+    /// Who has yet to deny a pack that this stuck suffix needs. Tablets come first.
+    fn awaited_for(&self, index: usize, suffix: &Verified, absent: &BTreeSet<&str>) -> Vec<String> {
+        let (findings, mut writers, mut plants) = (self.held.stuck.findings(), BTreeSet::new(), BTreeSet::new());
+        let mut denials = BTreeSet::new();
+        for lack in below(findings, [index]).into_iter().flat_map(|index| &findings[index].lacks) {
+            match self.held.inquiry.doubt(lack) {
+                Some(Doubt::Writer) => _ = writers.insert(lack.writer),
+                Some(Doubt::Plants(denied)) => _ = denials.insert(denied),
+                Some(Doubt::Gone) | None => {}
+            }
+        }
+        if self.role == twinlaw_history::Role::Plant && !(writers.is_empty() && denials.is_empty()) {
+            let linked = self.links.iter().filter(|(id, link)| link.mesh && denials.iter().any(|it| !it.contains(id)));
+            plants.extend(absent.iter().copied().chain(linked.map(|(_, link)| link.peer.name())));
+        }
+        let writers = writers.into_iter().map(|writer| self.writer_name(writer, suffix));
+        writers.chain(plants.into_iter().map(str::to_owned)).take(NAMES_MAX).collect()
+    }
+
+    fn describe(&self, suffix: &Verified, (writer, seal): ChainTip, since_ms: u64) -> DeferredStatus {
+        let mut parts: Vec<_> = suffix.parts().take(NAMES_MAX).map(str::to_owned).collect();
+        parts.sort();
         DeferredStatus {
-            writer: enrolment.map_or_else(|| writer.to_string(), |it| it.name().to_owned()),
+            id: name_of(suffix).to_string(),
+            writer: self.writer_name(suffix.seals().last().map_or(writer, |seal| seal.writer), suffix),
             seal,
-            entries: waiting.suffix().entries(),
-            missing: waiting.missing().to_string(),
-            durable: waiting.is_shelved(),
-            causes_held: waiting.support.is_held,
-            waited_ms: self.now.steady_ms - waiting.since_ms,
+            loose: suffix.seals().is_empty(),
+            entries: suffix.entries(),
+            parts,
+            missing: String::new(),
+            awaits: Vec::new(),
+            durable: true,
+            causes_held: false,
+            waited_ms: self.now.steady_ms - since_ms,
         }
     }
 
     pub(crate) fn held_status(&self) -> HeldStatus {
-        let is_awaited = |waiting: &Waiting| !waiting.is_adopted() && !waiting.support.is_stranded();
-        let is_behind = |it: &Waiting| it.awaited().and_then(|key| self.held.room.get(&key)).is_some_and(is_awaited);
-        let list = |wanted: &dyn Fn(&Waiting) -> bool| {
-            let listed = self.held.room.all().filter(|(_, waiting)| wanted(waiting)).take(SUFFIXES_MAX);
-            listed.map(|(key, waiting)| self.describe(*key, waiting)).collect()
+        let (room, stuck) = (&self.held.room, &self.held.stuck);
+        let places: BTreeMap<_, _> = stuck.suffixes().enumerate().map(|(index, it)| (it.id(), index)).collect();
+        let absent = if places.is_empty() { BTreeSet::new() } else { self.absent_plants() };
+        let awaits = |suffix: &Verified| {
+            places.get(&suffix.id()).map_or(Vec::new(), |index| self.awaited_for(*index, suffix, &absent))
         };
-        HeldStatus {
-            deferred: list(&|waiting| is_awaited(waiting) && !is_behind(waiting)),
-            stranded: list(&|waiting| !waiting.is_adopted() && waiting.support.is_stranded()),
-            adopted: self.held.vigil.adopted_entries,
-            adopted_parts: self.held.vigil.adopted_parts.iter().cloned().collect(),
-            shelved: self.held.shelf.len(),
+        let is_awaited = |waiting: &Waiting| !matches!(waiting.stage(), Stage::Adopted | Stage::Stranded);
+        let is_behind = |it: &Waiting| it.awaited().and_then(|key| room.get(&key)).is_some_and(is_awaited);
+        let list = |wanted: &dyn Fn(&Waiting) -> bool| -> Vec<_> {
+            let describe = |(key, waiting): (&ChainTip, &Waiting)| DeferredStatus {
+                missing: waiting.missing().to_string(),
+                awaits: awaits(waiting.suffix()),
+                durable: waiting.is_shelved(),
+                causes_held: waiting.stage() == Stage::Supported,
+                ..self.describe(waiting.suffix(), *key, waiting.since_ms)
+            };
+            room.all().filter(|(_, waiting)| wanted(waiting)).take(SUFFIXES_MAX).map(describe).collect()
+        };
+        let mut deferred = list(&|waiting| is_awaited(waiting) && !is_behind(waiting));
+        let mut stranded = list(&|waiting| waiting.stage() == Stage::Stranded);
+        for ((suffix, finding), (is_open, is_bare)) in stuck.suffixes().zip(stuck.findings()).zip(self.prospects()) {
+            // Loose lanes that lack no pack only repeat a suffix that is listed.
+            let since_ms = self.held.causes.since_ms(suffix.id());
+            let Some(((seal, lack), since_ms)) = finding.seal.zip(finding.lacks.first()).zip(since_ms) else {
+                continue;
+            };
+            let list = if !is_open && is_bare { &mut stranded } else { &mut deferred };
+            list.extend((list.len() < SUFFIXES_MAX).then(|| DeferredStatus {
+                missing: lack.what.to_string(),
+                awaits: awaits(suffix),
+                causes_held: !is_bare,
+                ..self.describe(suffix, seal, since_ms)
+            }));
         }
+        let (adopted, adopted_parts) = self.held.vigil.adopted();
+        HeldStatus { deferred, stranded, adopted, adopted_parts, shelved: self.held.shelf.len() }
     }
 }

@@ -128,9 +128,13 @@ impl Shelf {
         ends.filter(|end| self.ends.get(end).is_some_and(|shelved| shelved.id == id)).collect()
     }
 
-    fn remove(&mut self, id: Hash) {
+    fn forget(&mut self, id: Hash) {
         self.ends_in(id).iter().for_each(|end| _ = self.ends.remove(end));
         self.ends_of.remove(&id);
+    }
+
+    fn remove(&mut self, id: Hash) {
+        self.forget(id);
         self.unwanted.insert(id);
     }
 }
@@ -140,7 +144,6 @@ impl Exchange {
     pub(crate) fn load_shelf(&mut self) {
         self.held.shelf.unloaded = self.host.store().shelf().list().iter().rev().map(|shelved| shelved.id).collect();
         self.held.shelf.loading = true;
-        self.held.causes.held.clear();
         if self.held.shelf.current.is_none() {
             self.load_next_shelved();
         }
@@ -180,13 +183,13 @@ impl Exchange {
             }
             exchange.on_shelved_read(problem.as_ref());
             if let Ok(Some(Loaded::Causes(causes))) = loaded {
-                exchange.hold_causes(causes.into());
+                exchange.hold_loose(causes.into());
             }
             exchange.load_next_shelved();
         });
     }
 
-    /// Whether the shelf has been read, so that [`Exchange::deferred`] is complete.
+    /// Whether the shelf has been read, so that [`Exchange::deferred_by_part`] is complete.
     pub fn has_started(&self) -> bool {
         !self.held.shelf.loading && !self.held.shelf.unread.values().any(|unknown| *unknown)
     }
@@ -197,8 +200,16 @@ impl Exchange {
         }
     }
 
+    /// A suffix that is shelved again while it is being removed may be found there, and then go after all.
+    fn forget_if_removed(&mut self, id: Hash) {
+        if !self.host.store().shelf().contains(id) {
+            self.held.shelf.forget(id);
+        }
+    }
+
     pub(crate) fn on_carried(&mut self, suffix: &Verified, origin: Origin) {
         self.held.shelf.shelved(suffix);
+        self.forget_if_removed(suffix.id());
         let writers: BTreeSet<_> = suffix.seals().iter().map(|seal| seal.writer).collect();
         writers.into_iter().for_each(|writer| self.settle_owed(writer));
         self.follow_carried(suffix, origin.link);
@@ -217,8 +228,9 @@ impl Exchange {
         }
         if !self.held.shelf.unwanted.is_empty() && !std::mem::replace(&mut self.held.shelf.removing, true) {
             let unwanted = Vec::from_iter(std::mem::take(&mut self.held.shelf.unwanted));
-            let remove = move |host: &dyn Host| host.store().shelf().remove(&unwanted);
-            self.job(Class::Bulk, remove, |exchange, removed| {
+            let remove = move |host: &dyn Host| (host.store().shelf().remove(&unwanted), unwanted);
+            self.job(Class::Bulk, remove, |exchange, (removed, ids)| {
+                ids.into_iter().for_each(|id| exchange.forget_if_removed(id));
                 exchange.held.shelf.removing = false;
                 removed.err().inspect(|error| tracing::warn!(%error, "could not tidy the shelf"));
             });

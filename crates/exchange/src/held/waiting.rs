@@ -1,6 +1,6 @@
 //! Verified suffixes that lack a cause. Each is admitted by itself when its cause comes.
 
-use crate::held::room::{Gapless, Times, Waiting, is_compound, key_of};
+use crate::held::room::{Gapless, Times, Waiting, is_compound, key_of, name_of};
 use crate::intake::{self, Fate, Origin};
 use crate::message::{ChainTip, Message, Offer, OfferKind, Outcome};
 use crate::{Class, Deferred, Exchange};
@@ -39,17 +39,7 @@ pub(crate) struct Retries {
 }
 
 impl Exchange {
-    /// All that this node holds and has not admitted for lack of a cause.
-    pub fn deferred(&self) -> Vec<Arc<Verified>> {
-        self.held
-            .room
-            .all()
-            .filter(|(_, waiting)| !waiting.is_adopted())
-            .map(|(_, waiting)| waiting.suffix().clone())
-            .collect()
-    }
-
-    /// The same by part, for the scheduler.
+    /// All that this node holds and has not admitted, by part, for the scheduler.
     pub fn deferred_by_part(&self) -> Deferred {
         self.held.room.by_part.clone()
     }
@@ -59,11 +49,11 @@ impl Exchange {
         !self.held.room.is_empty() && self.now.steady_ms <= self.held.retries.deferred_ms + 2 * ASK_MS
     }
 
-    /// An order waits for these deferred suffixes: ask every plant for their causes, not only their senders.
+    /// An order waits for the deferred suffixes with these names: ask every plant for their causes, not only their senders.
     pub fn hurry_deferred(&mut self, ids: &[Hash]) {
         let now_ms = self.now.steady_ms;
         let unasked = |waiting: &Waiting| {
-            waiting.origin.handed && waiting.ask_ms <= now_ms && ids.contains(&waiting.suffix().id())
+            waiting.origin.handed && waiting.ask_ms <= now_ms && ids.contains(&name_of(waiting.suffix()))
         };
         for key in
             self.held.room.heads().filter(|(_, waiting)| unasked(waiting)).map(|(key, _)| *key).collect::<Vec<_>>()
@@ -77,29 +67,9 @@ impl Exchange {
 
     /// A deferred suffix could not be read.
     pub fn reread_deferred(&mut self) {
-        self.deferred().iter().for_each(|suffix| self.reread(suffix.id()));
-    }
-
-    /// A suffix that only lacked a parent is admitted by itself after an adoption. One after a gap never will be.
-    fn note_if_adopted(&mut self, key: ChainTip) {
-        let Some(waiting) = self.held.room.get(&key).filter(|it| it.is_open()) else { return };
-        let (snapshot, Missing::Seal { writer, .. }) = (self.host.store().snapshot(), waiting.missing()) else {
-            return;
-        };
-        if snapshot.has_adopted(*writer).unwrap_or(false) && snapshot.holds_entries(waiting.suffix()).unwrap_or(false) {
-            self.held.room.set_adopted(&key);
-        }
-    }
-
-    pub(crate) fn on_adoption(&mut self) {
-        self.held.vigil.has_news = true;
-        self.held
-            .room
-            .all()
-            .map(|(key, _)| *key)
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|key| self.note_if_adopted(key));
+        let waiting = self.held.room.all().filter(|(_, it)| !it.is_adopted()).map(|(_, it)| it.suffix());
+        let ids: Vec<_> = waiting.chain(self.held.causes.loose_since(u64::MAX)).map(|suffix| suffix.id()).collect();
+        ids.into_iter().for_each(|id| self.reread(id));
     }
 
     /// Whether the cause of one of this writer's waiting suffixes has come.
@@ -123,7 +93,6 @@ impl Exchange {
         }
         // The cause may have been committed since the job looked.
         (self.held.retries.due, self.held.retries.deferred_ms) = (true, now_ms);
-        self.note_if_adopted(key);
         if shelved && !is_compound(&suffix) {
             self.held.shelf.shelved(&suffix);
             self.settle_owed(key.0);

@@ -1,6 +1,7 @@
 //! A link's messages: sending them, and handing each that comes to the module that deals with it.
 
 use super::IS_REVOKED;
+use crate::held::Talk;
 use crate::message::{Message, PROTOCOL_VERSION};
 use crate::{Channel, Command, Exchange, LinkId, Output};
 use bytes::Bytes;
@@ -11,6 +12,7 @@ fn channel(message: &Message) -> Channel {
     match message {
         Message::Resumed(_) | Message::Data { .. } | Message::End { .. } | Message::Response(_) => Channel::Bulk,
         Message::Route(route) if route.suffix.is_some() => Channel::Bulk,
+        Message::Held(Talk::NotLevel | Talk::HeadsNoted) => Channel::Bulk,
         _ => Channel::Urgent,
     }
 }
@@ -168,6 +170,7 @@ impl Exchange {
                 return Err("this message is not for this kind of link");
             }
             Message::Offers(offers) => offers.into_iter().for_each(|offer| self.on_offer(id, offer)),
+            Message::Held(talk) => self.on_talk(id, talk)?,
             Message::Need(missing) => self.on_need(id, missing),
             Message::Outcome { writer, tip, outcome } => self.on_outcome(id, writer, tip, outcome),
             Message::Question(question) => self.on_question(id, question)?,

@@ -51,7 +51,7 @@ impl Exchange {
                     self.send_bytes(id, Channel::Bulk, encode(hops, &Message::Response(response)));
                 }
                 Action::Close(id, reason) => self.close(id, reason),
-                Action::Ahead(id, lanes) => tracing::debug!(link = id.0, lanes = lanes.len(), "a tablet is ahead"),
+                Action::Ahead(id, lanes) => self.on_lanes_ahead(id, lanes),
             }
         }
     }

@@ -118,6 +118,11 @@ impl twinlaw_exchange::Host for Host {
         plain(self.0.locator(part))
     }
 
+    fn loose_heads(&self) -> Result<Vec<(String, Vec<Position>)>, String> {
+        let lanes = plain(self.0.loose_heads(&self.0.reader()))?;
+        Ok(lanes.into_iter().map(|(part, heads)| (part, heads.positions().to_vec())).collect())
+    }
+
     fn needs_seal(&self) -> bool {
         self.0.needs_seal()
     }

@@ -8,7 +8,7 @@ use super::releases::Releases;
 use super::retiring::Retirements;
 use super::start::Start;
 use crate::{Answer, Code, Decision, Error, Result, TickInput, TickOutput, WaitingOrder, Warmed};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_exchange::{Class, Notice, Now};
@@ -32,6 +32,8 @@ const DEFERRED_WAIT_MS_MAX: u64 = 30_000;
 /// One failure is enough to change a verdict, so of the suffixes that an order may be waiting for, only the oldest
 /// jump the queue at first, and one more after each of these.
 const HURRY_MORE_MS: u64 = 250;
+/// The deferred suffixes that a refusal names, so that an operator can clear them.
+const NAMED_SUFFIXES_MAX: usize = 20;
 const WITNESS_MS: u64 = 60_000;
 /// After a tick fails, the plant's own work rests for this long.
 pub(super) const FAILURE_REST_MS: u64 = 1_000;
@@ -57,7 +59,7 @@ pub(super) struct Plant {
     blocked: Blocked,
     pub releases: Releases,
     pub retirements: Retirements,
-    pub adoptions: VecDeque<super::adopt::Prepared>,
+    pub adoptions: super::adopt::Adoptions,
     ticking: bool,
     wake_ms: Option<u64>,
     next_tick_ms: u64,
@@ -263,6 +265,8 @@ impl Core {
                         > if deferred.is_empty() { SPREADING_WAIT_MS_MAX } else { DEFERRED_WAIT_MS_MAX } =>
                 {
                     let what = if deferred.is_empty() { "still spreading" } else { "deferred (see the status)" };
+                    let ids: String = deferred.iter().take(NAMED_SUFFIXES_MAX).map(|id| format!(", {id}")).collect();
+                    let what = format!("{what}{}", ids.replacen(", ", ", in suffix ", 1));
                     let detail = format!("this order's verdict depends on patches that are {what}; it has no receipt");
                     submitted.answer(Err(Error::new(Code::Deferred, detail)));
                 }

@@ -11,6 +11,7 @@ use crate::{Code, Error, Replica, Result};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use twinlaw_exchange::name_of;
 use twinlaw_history::entry::{Entry, Time};
 use twinlaw_history::{Basis, Hash, Header, Run, RunBuilder, limits};
 use twinlaw_laws::{JudgeError, Judgement, Lanes, Order, Since, Stamp, State, judge, since};
@@ -52,8 +53,8 @@ struct OpenLane {
     heads: Basis,
     /// This tick has accepted an order here.
     is_changed: bool,
-    /// All that the plant holds beyond the settled lane is stranded.
-    is_stranded: bool,
+    /// All that the plant holds beyond the settled lane is stuck.
+    is_stuck: bool,
     /// This tick's runs that are not yet in the standings. Most lanes are not opened again, and never fold them.
     unfolded: Vec<(Arc<Run>, Option<Arc<Order>>)>,
 }
@@ -91,9 +92,11 @@ impl<'a> Bench<'a> {
 
     fn open(&mut self, part: &str) -> Result<&OpenLane> {
         if !self.lanes.contains_key(part) {
-            let suffixes = self.input.deferred.touching(part);
-            let is_stranded = suffixes.iter().all(|suffix| self.input.deferred.is_stranded(suffix));
+            let deferred = &self.input.deferred;
             let lane = self.with_lane(part, |lane, moment, unsettled| {
+                let mut suffixes = deferred.touching(part);
+                suffixes.retain(|suffix| !lane.settled().state.has_cleared(&name_of(suffix)));
+                let is_stuck = suffixes.iter().all(|suffix| deferred.is_stuck(suffix));
                 let (settled, differs) = (lane.settled().clone(), !unsettled.is_empty() || !suffixes.is_empty());
                 let is_spreading = !unsettled.is_empty();
                 let widest = lane.widest(part, moment, &suffixes)?;
@@ -103,8 +106,8 @@ impl<'a> Bench<'a> {
                     heads: settled.heads(),
                     settled,
                     unsettled,
-                    deferred: suffixes.iter().map(|suffix| suffix.id()).collect(),
-                    is_stranded: is_stranded && !is_spreading,
+                    deferred: suffixes.iter().map(|suffix| name_of(suffix)).collect(),
+                    is_stuck: is_stuck && !is_spreading,
                     is_changed: false,
                     unfolded: Vec::new(),
                 })
@@ -133,7 +136,7 @@ impl<'a> Bench<'a> {
                 (Err(JudgeError::Lanes(_)), _) => true,
                 (_, Err(JudgeError::Lanes(error))) => return Err(error),
                 // What may never be read stops only a release, and only if it may speak against it.
-                (ours, widest) if source.lanes().all(|lane| lane.is_stranded) => {
+                (ours, widest) if source.lanes().all(|lane| lane.is_stuck) => {
                     let releases = ours.as_ref().is_ok_and(|it| it.answer.is_accepted() && waiting.releases());
                     !releases || (!is_unknown(&source) && widest.is_ok_and(|it| it.answer.is_accepted()))
                 }
@@ -233,7 +236,7 @@ impl Lanes for Source<'_, '_> {
     fn since(&mut self, part: &str, basis: &Basis) -> Result<Since> {
         let (lane, Moment { replica, snapshot, .. }) = (&self.bench.lanes[part], &self.bench.moment);
         // This tick's runs are left out, but then no caller can have named them.
-        let found = match self.widest && lane.widest.is_some() && !lane.is_stranded {
+        let found = match self.widest && lane.widest.is_some() && !lane.is_stuck {
             false if *basis == lane.heads => Since::Unchanged,
             false => replica.with_lane(part, snapshot, |cached| Ok(since(cached.all.lane(), &lane.heads, basis)))?,
             true => {

@@ -3,6 +3,7 @@
 mod bench;
 mod folded;
 mod order;
+mod pieces;
 mod repeats;
 mod revocation;
 mod standing;

@@ -64,7 +64,7 @@ pub enum Answer {
     /// It has no receipt, and gets none from this tick.
     Failed(Error),
     /// Runs that are still spreading would change its receipt. They are in these of the tick's unsettled ranges, by
-    /// index, and in the deferred suffixes with these ids.
+    /// index, and in the deferred suffixes with these names.
     Waiting {
         unsettled: Vec<usize>,
         deferred: Vec<Hash>,

@@ -75,8 +75,8 @@ impl Replica {
         Ok(!cursor.map_or(Ok(false), |cursor| snapshot.continues(&cursor))?)
     }
 
-    /// By part, the entries that a whole-history node's chains do not name: loose heads, and the ends of unsealed runs.
-    pub(crate) fn beyond_chains(&self, reader: &Reader<'_>) -> Result<BTreeMap<String, Basis>> {
+    /// By part, the heads that end no run of a sealed pack.
+    pub(crate) fn loose_heads(&self, reader: &Reader<'_>) -> Result<BTreeMap<String, Basis>> {
         let mut lanes = BTreeMap::new();
         if self.may_have_loose_heads(&reader.snapshot)? {
             // The reader holds the journal's lock, so callers come one at a time, each with a later snapshot.
@@ -88,6 +88,12 @@ impl Replica {
                 let _ = self.set_note(NOTE, Some(reader.snapshot.cursor().to_string().as_bytes()));
             }
         }
+        Ok(lanes)
+    }
+
+    /// By part, the entries that a whole-history node's chains do not name: loose heads, and the ends of unsealed runs.
+    pub(crate) fn beyond_chains(&self, reader: &Reader<'_>) -> Result<BTreeMap<String, Basis>> {
+        let mut lanes = self.loose_heads(reader)?;
         for part in reader.unsealed_parts(0) {
             let (ends, unsealed) = (lanes.entry(part.to_owned()).or_default(), reader.unsealed_ends(part)?);
             *ends = ends.positions().iter().chain(unsealed.positions()).copied().collect();

@@ -154,7 +154,10 @@ fn a_release_waits_for_a_failure_that_is_deferred() {
         .answers;
     assert_eq!(
         (&answers[0], gist(&answers[1])),
-        (&Answer::Waiting { unsettled: Vec::new(), deferred: vec![shifts[1][0].id()] }, "accepted")
+        (
+            &Answer::Waiting { unsettled: Vec::new(), deferred: vec![twinlaw_exchange::name_of(&shifts[1][0])] },
+            "accepted"
+        )
     );
     assert_eq!(read(&plant, "A")["status"], "in-work", "no read shows a deferred run");
 

@@ -209,7 +209,9 @@ impl Run {
         if !(self.one_in(3) && self.adopt(plant, tablet)) {
             let deadline_ms = self.world.now_ms() + ADOPT_MS_MAX;
             while self.check.is_stranded(tablet) && self.world.now_ms() < deadline_ms {
-                self.run_for(POLL_MS);
+                // The writer of a missing pack is asked for it only when it syncs.
+                self.offline_tablets().into_iter().for_each(|tablet| self.sync(tablet, plant));
+                self.run_for(REBUILD_MS);
             }
         }
         self.converge();

@@ -35,11 +35,19 @@ fn what_a_tablet_seals_later_follows_and_one_plant_adopts_for_all() {
 }
 
 #[test]
-fn nothing_is_adopted_in_a_split_of_nine_minutes() {
+fn nothing_is_adopted_however_long_a_plant_is_out_of_reach_and_the_status_names_it() {
     let mut fleet = with_orphans();
     fleet.hand_over(fleet.tablet, fleet.south);
-    fleet.world.run_for(540_000);
-    assert!(fleet.world.status(fleet.south).unwrap().exchange.deferred[0].causes_held);
+    fleet.world.run_for(LONG_MS);
+    for plant in [fleet.south, fleet.west] {
+        let deferred = fleet.world.status(plant).unwrap().exchange.deferred;
+        let listed = deferred.iter().map(|it| (it.writer.as_str(), it.loose, it.causes_held, it.awaits.join(" ")));
+        assert_eq!(
+            Vec::from_iter(listed),
+            [("tablet", false, true, "north".into()), ("north", true, true, "north".into())]
+        );
+        assert_eq!(cycles(&fleet.world, plant, "B"), "");
+    }
     fleet.world.heal();
     fleet.world.run_for(ADOPTED_MS);
     fleet.assert_shift_is_read();
@@ -47,10 +55,11 @@ fn nothing_is_adopted_in_a_split_of_nine_minutes() {
 }
 
 #[test]
-fn a_plant_out_of_reach_is_not_waited_for_without_end_and_its_pack_then_counts_once() {
+fn an_operator_can_give_up_on_a_plant_and_its_pack_then_counts_once_if_it_comes() {
     let mut fleet = with_orphans();
     fleet.hand_over(fleet.tablet, fleet.south);
-    fleet.world.run_for(PATIENCE_MS);
+    assert_eq!(give_up(&mut fleet.world, fleet.south, "north"), 2);
+    fleet.world.run_for(ADOPTED_MS);
     assert_eq!(cycles(&fleet.world, fleet.west, "A"), "1");
     let reading = fleet.world.read(fleet.west, "A");
     fleet.world.heal();
@@ -68,7 +77,7 @@ fn a_carrier_brings_the_causes_too() {
         drop(fleet.world.sync(fleet.tablet, carrier));
         fleet.world.wipe(fleet.tablet);
         fleet.destroy_north();
-        fleet.hand_over(carrier, fleet.south);
+        fleet.world.sync(carrier, fleet.south).unwrap();
         fleet.world.run_for(ADOPTED_MS);
         fleet.assert_shift_is_read();
         fleet.world.sync(carrier, fleet.south).unwrap();
@@ -88,8 +97,8 @@ fn any_tablet_with_the_lane_can_rescue_a_file() {
     fleet.world.run_for(ADOPTED_MS);
     assert!(!fleet.world.status(fleet.south).unwrap().exchange.deferred[0].causes_held);
     assert_eq!(cycles(&fleet.world, fleet.south, "B"), "", "no piece of a shift is adopted");
-    fleet.world.sync(reader, fleet.south).unwrap();
-    fleet.world.run_for(5_000);
+    fleet.world.sync(reader, fleet.west).unwrap();
+    fleet.world.run_for(ADOPTED_MS);
     fleet.assert_shift_is_read();
 }
 
@@ -117,6 +126,8 @@ fn a_wiped_tablet_that_carries_its_own_packs_from_after_a_gap_syncs_again() {
     assert!(world.sync(tablet, north).unwrap_err().to_string().contains("pack 1 of writer"));
 
     world.run_for(ADOPTED_MS);
+    drop(world.sync(tablet, south));
+    world.run_for(ADOPTED_MS);
     assert_eq!(cycles(&world, south, "A"), "2");
     count(&mut world, tablet, "A");
     for plant in [north, north, south] {
@@ -127,15 +138,19 @@ fn a_wiped_tablet_that_carries_its_own_packs_from_after_a_gap_syncs_again() {
 }
 
 #[test]
-fn a_suffix_whose_cause_is_on_no_disk_holds_up_neither_its_carrier_nor_its_other_parts() {
+fn a_suffix_whose_cause_is_on_no_disk_does_not_hold_up_its_carrier_and_is_shown_in_part_only_for_an_operator() {
     let mut fleet = with_orphans();
     let (carrier, mut file) = (fleet.world.add_tablet("carrier", &[]), Vec::new());
     fleet.world.replica(fleet.tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
     fleet.world.import(carrier, &file).unwrap();
     fleet.world.wipe(fleet.tablet);
     fleet.destroy_north();
-    fleet.hand_over(carrier, fleet.south);
-    fleet.world.run_for(PATIENCE_MS);
+    fleet.world.sync(carrier, fleet.south).unwrap();
+    fleet.world.run_for(LONG_MS);
+    assert_eq!(cycles(&fleet.world, fleet.south, "B"), "");
+    assert_eq!(fleet.world.status(fleet.west).unwrap().exchange.deferred[0].awaits, ["tablet"]);
+    assert_eq!(give_up(&mut fleet.world, fleet.south, "tablet"), 1);
+    fleet.world.run_for(ADOPTED_MS);
     assert_eq!([cycles(&fleet.world, fleet.west, "A"), cycles(&fleet.world, fleet.west, "B")], ["", "1"]);
     fleet.world.sync(carrier, fleet.south).unwrap();
     let status = fleet.world.status(fleet.south).unwrap().exchange;
@@ -151,7 +166,7 @@ fn a_retry_is_not_answered_from_one_adopted_side_of_its_order() {
     fleet.world.sync(fleet.tablet, fleet.north).unwrap();
     count(&mut fleet.world, fleet.tablet, "A");
     fleet.hand_over(fleet.tablet, fleet.south);
-    fleet.world.run_for(PATIENCE_MS);
+    give_up(&mut fleet.world, fleet.south, "north");
     let error = fleet.world.order(fleet.south, &order).unwrap_err();
     assert!(error.to_string().contains(r#"its receipt for part "C" is not held"#), "{error}");
     fleet.world.heal();
@@ -179,16 +194,18 @@ fn a_suffix_without_its_causes_does_not_hold_up_another_in_the_same_lane() {
 }
 
 #[test]
-fn the_rest_of_a_shift_is_read_as_soon_as_its_writer_turns_out_to_have_lost_the_cause_too() {
+fn a_shift_is_stranded_whole_once_its_writer_turns_out_to_have_lost_the_cause_too() {
     let (mut fleet, mut file) = (with_orphans(), Vec::new());
     fleet.world.replica(fleet.tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
     fleet.world.import(fleet.south, &file).unwrap_err();
     lose_disk(&mut fleet.world, fleet.tablet);
     fleet.destroy_north();
     fleet.world.run_for(5_000);
-    fleet.world.sync(fleet.tablet, fleet.south).unwrap();
-    fleet.world.run_for(ADOPTED_MS);
-    assert_eq!([cycles(&fleet.world, fleet.west, "A"), cycles(&fleet.world, fleet.west, "B")], ["", "1"]);
+    fleet.world.sync(fleet.tablet, fleet.west).unwrap();
+    fleet.world.run_for(LONG_MS);
+    assert_eq!([cycles(&fleet.world, fleet.west, "A"), cycles(&fleet.world, fleet.west, "B")], ["", ""]);
+    let status = fleet.world.status(fleet.west).unwrap().exchange;
+    assert_eq!((status.deferred.len(), status.stranded.len()), (0, 1));
 }
 
 /// A carrier offers only the end of a chain, and here the plant has that end already.
@@ -211,7 +228,9 @@ fn a_carrier_is_asked_for_the_packs_before_an_adopted_suffix() {
     [north, south, tablet].into_iter().for_each(|node| world.wipe(node));
     world.config(north).start_alone = true; // No plant has kept its disk.
     [north, south].into_iter().for_each(|node| world.start(node).unwrap());
-    assert_eq!(world.sync(has_second, north).unwrap_err().kind(), Code::Deferred);
+    world.sync(has_second, north).unwrap();
+    world.run_for(ADOPTED_MS);
+    give_up(&mut world, north, "tablet");
     world.run_for(ADOPTED_MS);
     assert_eq!([cycles(&world, south, "A"), cycles(&world, south, "B")], ["", "1"]);
     world.sync(has_both, north).unwrap();

@@ -15,3 +15,4 @@ mod split_fleet;
 mod spreading;
 mod storm;
 mod stranded;
+mod whole_or_nothing;

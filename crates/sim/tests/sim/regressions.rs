@@ -144,6 +144,7 @@ fn the_runs_of_a_stranded_tick_are_read_once_their_own_causes_are() {
         assert!(!world.status(south).unwrap().exchange.stranded.is_empty());
 
         drop(world.sync(tablet, south));
+        give_up(world, south, "north");
         world.run_for(SETTLED_MS);
         assert_eq!(world.read(south, "C").unwrap()["holds"].as_array().unwrap().len(), 3);
         assert_eq!(world.status(south).unwrap().exchange.deferred.len(), 0);

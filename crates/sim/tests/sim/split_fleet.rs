@@ -1,11 +1,11 @@
 //! Three plants, one of them cut off, for the tests of missing causes.
 
-use twinlaw_runtime::Code;
+use twinlaw_runtime::{Adoption, Code};
 use twinlaw_sim::{NodeId, World};
 
-/// Past the wait for a pack while every plant is in reach, and past the longest wait.
+/// Enough to find that a pack is gone for good, and far longer than any timer.
 pub const ADOPTED_MS: u64 = 25_000;
-pub const PATIENCE_MS: u64 = 610_000;
+pub const LONG_MS: u64 = 900_000;
 
 pub fn hold(part: &str) -> String {
     format!(r#"{{"key":"{part}","by":"quality","steps":[{{"kind":"hold","part":"{part}","ref":"H","text":"check"}}]}}"#)
@@ -22,6 +22,11 @@ pub fn cycles(world: &World, node: NodeId, part: &str) -> String {
 pub fn lose_disk(world: &mut World, node: NodeId) {
     world.wipe(node);
     world.start(node).unwrap();
+}
+
+/// An operator says that what this writer lost is gone for good. Returns the entries that the plant adopts.
+pub fn give_up(world: &mut World, plant: NodeId, name: &str) -> u64 {
+    world.adopt(plant, Adoption { lanes: None, name: Some(name.to_owned()) }).unwrap().entries
 }
 
 pub struct Fleet {

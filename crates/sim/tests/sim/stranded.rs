@@ -55,7 +55,7 @@ fn a_kept_tick_whose_cause_is_on_no_plant_keeps_none_from_starting_and_is_read_w
         let status = world.status(plant).unwrap().exchange;
         assert_eq!((status.deferred.len(), status.stranded[0].writer.as_str()), (0, "west"));
     }
-    assert_eq!(world.read(north, "C").unwrap()["status"], "held", "what does not build on the lost cause is adopted");
+    assert_eq!(world.read(north, "C").unwrap_err().kind(), Code::NoSuchPart, "no side of the order is shown alone");
     world.sync(south, west).unwrap();
 
     world.kill(north);
@@ -129,7 +129,7 @@ fn a_stranded_suffix_stops_only_a_release_that_it_speaks_against() {
         world.wipe(tablet);
         fleet.destroy_north();
         let world = &mut fleet.world;
-        world.run_for(PATIENCE_MS);
+        world.run_for(ADOPTED_MS);
         let revise = json!({"kind": "revise", "part": "A", "revision": "1", "characteristics": []});
         world.order(south, &order("plan", json!([revise]))).unwrap();
         let basis = world.read(south, "A").unwrap()["basis"].clone();
@@ -138,20 +138,6 @@ fn a_stranded_suffix_stops_only_a_release_that_it_speaks_against() {
         assert_eq!(answer, if fails { Err(Code::Deferred) } else { Ok(()) });
         assert_eq!(world.read(south, "A").unwrap()["status"] == "released", !fails);
     }
-}
-
-#[test]
-fn a_suffix_is_soon_stranded_once_its_writer_has_begun_again_at_another_plant() {
-    let (mut fleet, mut file) = (with_orphans(), Vec::new());
-    fleet.world.replica(fleet.tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
-    fleet.world.import(fleet.south, &file).unwrap_err();
-    lose_disk(&mut fleet.world, fleet.tablet);
-    fleet.destroy_north();
-    count(&mut fleet.world, fleet.tablet, "C");
-    fleet.world.sync(fleet.tablet, fleet.west).unwrap();
-    fleet.world.run_for(ADOPTED_MS);
-    assert_eq!(cycles(&fleet.world, fleet.west, "B"), "1");
-    assert_eq!(fleet.world.status(fleet.south).unwrap().exchange.stranded.len(), 1);
 }
 
 /// A keeper offers their writer no ticks that are behind a gap, and this one writes nothing more.
@@ -172,6 +158,9 @@ fn ticks_behind_a_gap_are_soon_stranded_once_their_plant_is_back_without_them() 
     let world = &mut fleet.world;
     world.run_for(ADOPTED_MS);
     let status = world.status(south).unwrap().exchange;
-    assert_eq!((status.deferred.len(), status.stranded.len()), (0, 2));
+    assert_eq!((status.deferred.len(), status.stranded.len()), (0, 3));
+    give_up(world, south, "north");
+    world.run_for(ADOPTED_MS);
+    assert_eq!(world.status(south).unwrap().exchange.stranded.len(), 2);
     assert_eq!(world.read(north, "D").unwrap()["status"], "held");
 }

@@ -15,13 +15,23 @@ impl Deferred {
         self.0.read().expect("a panic ends the process").get(part).cloned().unwrap_or_default()
     }
 
-    /// Whether a cause of this one is taken to be on no disk, so that waiting for it is of no use.
-    pub fn is_stranded(&self, suffix: &Verified) -> bool {
+    /// Whether it has waited too long to be merely late, so that no order but a release should wait for it.
+    pub fn is_stuck(&self, suffix: &Verified) -> bool {
         self.1.read().expect("a panic ends the process").contains(&suffix.id())
     }
 
-    pub(crate) fn set_stranded(&self, ids: BTreeSet<Hash>) {
+    pub(crate) fn set_stuck(&self, ids: BTreeSet<Hash>) {
         *self.1.write().expect("a panic ends the process") = ids;
+    }
+
+    pub(crate) fn is_exactly<'a>(&self, suffixes: impl Iterator<Item = &'a Arc<Verified>>) -> bool {
+        let (by_part, mut count) = (self.0.read().expect("a panic ends the process"), 0);
+        let mut pairs = suffixes.flat_map(|suffix| suffix.parts().map(move |part| (part, suffix)));
+        let has_all = pairs.all(|(part, suffix)| {
+            count += 1;
+            by_part.get(part).is_some_and(|listed| listed.iter().any(|it| Arc::ptr_eq(it, suffix)))
+        });
+        has_all && count == by_part.values().map(Vec::len).sum::<usize>()
     }
 
     pub(crate) fn add(&self, suffix: &Arc<Verified>) {

@@ -1,19 +1,21 @@
 //! The suffixes that wait for a cause, arranged so that no routine step has to look at all of them.
 
 mod deferred;
+mod invariants;
+mod stage;
 mod stretches;
 
 pub use deferred::Deferred;
+pub(crate) use stage::Stage;
 pub(crate) use stretches::Gapless;
 
 use crate::LinkId;
-use crate::held::causes::Support;
 use crate::intake::Origin;
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Role, Tip, WriterId};
+use twinlaw_history::{Hash, Role, Tip, WriterId};
 use twinlaw_store::{Missing, Verified};
 
 /// Limits on suffixes that wait in memory only. Their sender still has them.
@@ -26,13 +28,12 @@ const ALL_BYTES_MAX: u64 = 1 << 30;
 pub(crate) struct Waiting {
     suffix: Arc<Verified>,
     missing: Missing,
-    /// Its chain has a gap, and its runs have been adopted. It stays, so that nobody need hand it over again.
-    adopted: bool,
-    pub support: Support,
-    /// The latest starts of tablets that were asked for the packs of that gap, and did not have them.
+    stage: Stage,
+    /// The tablets that were asked for its causes, and when.
+    asked_ms: BTreeMap<WriterId, u64>,
+    /// The latest starts of tablets that were asked for the packs of a gap before it, and did not have them.
     pub unfilled_by: Vec<u64>,
     pub origin: Origin,
-    shelved: bool,
     pub since_ms: u64,
     /// When to ask for its cause.
     pub ask_ms: u64,
@@ -52,22 +53,42 @@ impl Waiting {
         &self.missing
     }
 
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    pub fn asked_ms(&self, tablet: WriterId) -> Option<u64> {
+        self.asked_ms.get(&tablet).copied()
+    }
+
+    /// It is durable, and a tablet may have a cause of it that this node does not.
+    pub fn lacks_support(&self) -> bool {
+        matches!(self.stage, Stage::Shelved | Stage::Stranded)
+    }
+
+    /// No wait will make more of it readable.
+    pub fn is_given_up(&self) -> bool {
+        matches!(self.stage, Stage::Stranded | Stage::Adopted)
+    }
+
     pub fn is_shelved(&self) -> bool {
-        self.shelved
+        self.stage != Stage::InMemory
     }
 
     pub fn is_adopted(&self) -> bool {
-        self.adopted
+        self.stage == Stage::Adopted
     }
 
     /// It is durable, and has yet to be read.
     pub fn is_open(&self) -> bool {
-        self.shelved && !self.adopted
+        self.is_shelved() && !self.is_adopted()
     }
 
     /// Another waiting tick may have what such a one lacks.
     pub fn is_tick_lacking_entry(&self) -> bool {
-        !self.adopted && self.awaited().is_none() && self.suffix.seals().iter().all(|seal| seal.role == Role::Plant)
+        !self.is_adopted()
+            && self.awaited().is_none()
+            && self.suffix.seals().iter().all(|seal| seal.role == Role::Plant)
     }
 
     /// The seal that it waits for, if that is what it lacks.
@@ -89,6 +110,12 @@ pub(crate) fn is_compound(suffix: &Verified) -> bool {
 pub(crate) fn key_of(suffix: &Verified) -> Option<ChainTip> {
     let seal = suffix.seals().last()?;
     Some((if is_compound(suffix) { WriterId(suffix.id().0) } else { seal.writer }, seal.tip))
+}
+
+/// What every plant calls a held suffix: the id of its last seal if it is one shift or tick, since copies of that differ
+/// in what comes with the packs, and otherwise its own id.
+pub fn name_of(suffix: &Verified) -> Hash {
+    suffix.seals().last().filter(|_| !is_compound(suffix)).map_or(suffix.id(), |seal| Hash(seal.tip.id.0))
 }
 
 /// By [`key_of`].
@@ -118,7 +145,9 @@ impl Room {
     /// The totals that a suffix counts in.
     fn totals(&mut self, waiting: &Waiting) -> impl Iterator<Item = &mut u64> {
         let tablets = waiting.origin.tablet.map(|tablet| self.tablets_bytes.entry(tablet).or_default());
-        [Some(&mut self.bytes), (!waiting.shelved).then_some(&mut self.unshelved_bytes), tablets].into_iter().flatten()
+        [Some(&mut self.bytes), (!waiting.is_shelved()).then_some(&mut self.unshelved_bytes), tablets]
+            .into_iter()
+            .flatten()
     }
 
     /// Those that wait in memory only.
@@ -129,7 +158,8 @@ impl Room {
     /// Notes that a suffix is on the shelf now, and returns it if it still waits.
     pub fn set_shelved(&mut self, key: ChainTip) -> Option<&Waiting> {
         let waiting = self.waiting.get_mut(&key)?;
-        if !std::mem::replace(&mut waiting.shelved, true) {
+        if !waiting.is_shelved() {
+            waiting.stage = Stage::Shelved;
             self.unshelved_bytes -= waiting.size_bytes();
             self.unshelved.remove(&key);
             self.unkept.remove(&key);
@@ -164,12 +194,24 @@ impl Room {
         self.get(&(writer, tip)).is_some() && self.line((writer, tip)).all(Waiting::is_adopted)
     }
 
-    /// Its runs are in the log now, so no tick need look at it.
-    pub fn set_adopted(&mut self, key: &ChainTip) {
-        if let Some(waiting) = self.waiting.get_mut(key).filter(|waiting| !waiting.adopted) {
-            waiting.adopted = true;
-            self.by_part.remove(&waiting.suffix);
+    /// Moves a suffix on between the stages after [`Stage::InMemory`]. One in memory is only dropped once it is adopted.
+    pub fn set_stage(&mut self, key: &ChainTip, stage: Stage) {
+        assert_ne!(stage, Stage::InMemory, "nothing leaves the shelf while it waits");
+        match self.waiting.get_mut(key) {
+            Some(waiting) if waiting.is_open() => {
+                waiting.stage = stage;
+                // Its runs are in the log now, so no tick need look at it.
+                if stage == Stage::Adopted {
+                    self.by_part.remove(&waiting.suffix);
+                }
+            }
+            Some(waiting) if !waiting.is_shelved() && stage == Stage::Adopted => self.remove(key),
+            _ => {}
         }
+    }
+
+    pub fn note_asked(&mut self, key: &ChainTip, tablet: WriterId, now_ms: u64) {
+        self.waiting.entry(*key).and_modify(|waiting| _ = waiting.asked_ms.insert(tablet, now_ms));
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&ChainTip, &Waiting)> {
@@ -217,39 +259,42 @@ impl Room {
         let mut new = Waiting {
             suffix,
             missing,
-            adopted: false,
-            support: Support::default(),
+            stage: if shelved { Stage::Shelved } else { Stage::InMemory },
+            asked_ms: BTreeMap::new(),
             unfilled_by: Vec::new(),
             origin,
-            shelved,
             since_ms: times.now_ms,
             ask_ms: times.ask_ms,
         };
         if let Some(old) = self.waiting.get(&key) {
             // Another copy may have other bytes. The one on the shelf counts.
             if !shelved {
-                (new.suffix, new.shelved) = (old.suffix.clone(), old.shelved);
+                new.suffix = old.suffix.clone();
+            }
+            if old.is_shelved() {
+                new.stage = old.stage;
             }
             new.origin = if origin.keep { origin } else { old.origin };
             new.ask_ms = if new.missing == old.missing { old.ask_ms } else { new.ask_ms };
-            (new.since_ms, new.support, new.unfilled_by) = (old.since_ms, old.support.clone(), old.unfilled_by.clone());
+            (new.since_ms, new.asked_ms, new.unfilled_by) =
+                (old.since_ms, old.asked_ms.clone(), old.unfilled_by.clone());
         } else if !shelved && (self.unshelved_bytes >= ROOM_BYTES_MAX || self.waiting.len() >= ROOM_SUFFIXES_MAX) {
             return false;
         }
         // Added before the old one goes, so that a tick never finds neither.
-        let is_same = self.waiting.get(&key).is_some_and(|old| !old.adopted && Arc::ptr_eq(&old.suffix, &new.suffix));
-        if !is_same {
+        let is_same = self.waiting.get(&key).is_some_and(|old| Arc::ptr_eq(&old.suffix, &new.suffix));
+        if !is_same && !new.is_adopted() {
             self.by_part.add(&new.suffix);
         }
-        if let Some(old) = self.unlink(&key).filter(|old| !is_same && !old.adopted) {
+        if let Some(old) = self.unlink(&key).filter(|old| !is_same && !old.is_adopted()) {
             self.by_part.remove(&old.suffix);
         }
         self.totals(&new).for_each(|total| *total += new.size_bytes());
         self.followers.extend(new.awaited().map(|awaited| (awaited, key)));
         self.heads.extend(new.awaited().is_none_or(|awaited| !self.waiting.contains_key(&awaited)).then_some(key));
         self.followers_of(key).iter().for_each(|follower| _ = self.heads.remove(follower));
-        self.unkept.extend((new.origin.keep && !new.shelved).then_some(key));
-        self.unshelved.extend((!new.shelved).then_some(key));
+        self.unkept.extend((new.origin.keep && !new.is_shelved()).then_some(key));
+        self.unshelved.extend((!new.is_shelved()).then_some(key));
         self.waiting.insert(key, new);
         self.mend_stretches(key);
         true
@@ -268,7 +313,7 @@ impl Room {
     }
 
     pub fn remove(&mut self, key: &ChainTip) {
-        if let Some(old) = self.unlink(key).filter(|old| !old.adopted) {
+        if let Some(old) = self.unlink(key).filter(|old| !old.is_adopted()) {
             self.by_part.remove(&old.suffix);
         }
     }

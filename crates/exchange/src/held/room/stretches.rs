@@ -40,7 +40,7 @@ impl Room {
         while let Some(start) = starts.next() {
             let first = &self.waiting[start];
             let follows = |before: Tip| found.contains(before) || is_logged(before);
-            if (first.shelved || !durable) && previous_of(&first.suffix, writer).is_none_or(follows) {
+            if (first.is_shelved() || !durable) && previous_of(&first.suffix, writer).is_none_or(follows) {
                 let end = starts.peek().map_or(Included((writer, LAST_TIP)), |next| Excluded(**next));
                 let last = self.waiting.range((Included(*start), end)).next_back().expect("it has its start").0;
                 found.stretches.push((start.1, last.1));
@@ -56,7 +56,7 @@ impl Room {
         for (key, waiting) in self.waiting.range(changed..).take(2) {
             let goes_on = |((writer, tip), earlier): (&ChainTip, &Waiting)| {
                 *writer == key.0
-                    && earlier.shelved == waiting.shelved
+                    && earlier.is_shelved() == waiting.is_shelved()
                     && previous_of(&waiting.suffix, key.0) == Some(*tip)
             };
             match before.is_some_and(goes_on) {
@@ -71,7 +71,7 @@ impl Room {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::held::room::Times;
+    use crate::held::room::{Stage, Times};
     use std::sync::Arc;
     use twinlaw_history::{Identity, Item, PlanId, Role, SecretKey, seal_suffix};
     use twinlaw_store::{MemoryDisk, Missing, Options, Source, Store, Verified};
@@ -101,15 +101,17 @@ mod tests {
             for _ in 0..400 {
                 let (tip, suffix) = rng.choice(&ticks).unwrap().clone();
                 let (missing, times) = (Missing::Plan(PlanId([0; 32])), Times { now_ms: 0, ask_ms: 0 });
-                match rng.u8(..10) {
+                match rng.u8(..12) {
                     0 => room.remove(&(writer, tip)),
-                    1..4 => _ = room.set_shelved((writer, tip)),
+                    1 => room.set_stage(&(writer, tip), *rng.choice(&[Stage::Stranded, Stage::Adopted]).unwrap()),
+                    2..5 => _ = room.set_shelved((writer, tip)),
                     _ => assert!(room.put(suffix, missing, Default::default(), rng.bool(), times)),
                 }
+                room.check_invariants([].into_iter());
                 let (durable, logged) = (rng.bool(), rng.u64(..5));
                 let is_logged = |tip: Tip| tip.number.0 <= logged;
                 let mut walked = Vec::new();
-                for ((_, tip), waiting) in room.of(writer).filter(|(_, waiting)| waiting.shelved || !durable) {
+                for ((_, tip), waiting) in room.of(writer).filter(|(_, waiting)| waiting.is_shelved() || !durable) {
                     if previous_of(&waiting.suffix, writer).is_none_or(|it| walked.contains(&it) || is_logged(it)) {
                         walked.push(*tip);
                     }

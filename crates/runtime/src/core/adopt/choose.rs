@@ -1,60 +1,128 @@
-//! Choosing the least that a plant must adopt by itself, so that its overdue suffixes are read.
+//! Choosing the runs of the next adoption, among those whose missing packs are gone for good.
 
 use super::stock::{Lane, Stock, key};
 use crate::{Replica, Result};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use twinlaw_exchange::Orphans;
-use twinlaw_history::{Item, Outline, Pack, PlanId, Position, Run, vouch};
-use twinlaw_store::Missing;
+use twinlaw_history::{EntryId, Item, Outline, Pack, Position, Run, Tip, WriterId, vouch};
+use twinlaw_store::{Missing, Outcome, Verified};
 
-/// Entries, by part.
-type Wanted = BTreeMap<String, BTreeSet<Position>>;
+/// One adoption takes no further suffixes once they have this many bytes.
+const BATCH_BYTES: u64 = 8 << 20;
 
-/// The items of the next adoption. There are none if nothing can be done yet.
+type Suffixes = [Arc<Verified>];
+
+/// The items of the next adoption, which are none if there is nothing left to adopt. There is no answer while a suffix
+/// is about to be admitted.
 ///
-/// Causes go first, and the suffixes are then admitted under their own seals. When no cause is left to adopt, what
-/// still waits is behind a gap in its chain, or names a lane that is lost, and is adopted itself, whole.
-pub(super) fn choose(replica: &Replica, orphans: &Orphans) -> Result<Vec<Item>> {
-    for adopts_suffixes in [false, true] {
-        let mut stock = Stock::new(replica);
-        orphans.causes.iter().try_for_each(|causes| stock.add_shelved(causes).map(drop))?;
-        let overdue = orphans.overdue.iter().map(|suffix| stock.add_shelved(suffix)).collect::<Result<Vec<_>>>()?;
-        if !adopts_suffixes {
-            overdue.iter().flatten().for_each(|run| remove(&mut stock, run));
-        }
-        for suffix in &orphans.later {
-            let shares_lanes = stock.lanes.keys().any(|part| suffix.touches(part));
-            for bytes in suffix.spool().packs().filter(|_| shares_lanes) {
-                let items = Pack::parse(bytes?, stock.snapshot.fleet())?.items()?;
-                items.iter().filter_map(Item::run).for_each(|run| remove(&mut stock, run));
-            }
-        }
-        for lane in stock.lanes.values_mut() {
-            lane.retain(|_, (run, _)| !orphans.coming.contains(&run.writer()));
-        }
-        keep_admissible(&mut stock)?;
-
-        let is_stocked = |run: &Run| stock.lanes.get(run.part()).is_some_and(|lane| lane.contains_key(&key(run)));
-        let (mut wanted, mut plans) = (Wanted::new(), BTreeSet::<PlanId>::new());
-        let is_chosen = |runs: &&Vec<Run>| !adopts_suffixes || orphans.in_pieces || runs.iter().all(is_stocked);
-        for run in overdue.iter().filter(is_chosen).flatten() {
-            wanted.entry(run.part().to_owned()).or_default().extend(run.parents().iter().copied().chain([run.last()]));
-            plans.extend(&run.summary().plans);
-        }
-        for (part, lane) in &mut stock.lanes {
-            keep_ancestors(lane, wanted.remove(part).unwrap_or_default());
-            plans.extend(lane.values().flat_map(|(run, _)| &run.summary().plans));
-        }
-        stock.plans.retain(|id, _| plans.contains(id));
-        if !stock.plans.is_empty() || stock.lanes.values().any(|lane| !lane.is_empty()) {
-            return stock.into_items();
+/// Loose runs go first, and what builds on them is then admitted under its own seal. A sealed suffix is adopted only
+/// when that cannot be: it follows a gap, or a loose run has no proof but a later run in that suffix.
+pub(super) fn choose(replica: &Replica, orphans: &Orphans) -> Result<Option<Vec<Item>>> {
+    let Orphans { loose, after_gap, supported, in_pieces, .. } = orphans;
+    let snapshot = replica.store().snapshot();
+    for suffix in after_gap.iter().chain(supported).chain(in_pieces) {
+        if !matches!(snapshot.check(suffix)?, Outcome::Deferred(_)) {
+            return Ok(None);
         }
     }
-    Ok(Vec::new())
+    for batch in batches(loose) {
+        let (stock, _) = admissible(replica, orphans, batch, &[])?;
+        if !stock.is_empty() {
+            return stock.into_items().map(Some);
+        }
+    }
+    let is_whole = |suffix: &&Arc<Verified>| after_gap.iter().chain(supported).any(|it| Arc::ptr_eq(it, suffix));
+    let all_whole: Vec<_> = orphans.sealed.iter().filter(is_whole).cloned().collect();
+    for suffixes in [after_gap, &all_whole] {
+        if let Some(stock) = whole(replica, orphans, suffixes)? {
+            return stock.into_items().map(Some);
+        }
+    }
+    for batch in batches(in_pieces) {
+        let (stock, _) = admissible(replica, orphans, &beside(loose, batch), batch)?;
+        if !stock.is_empty() {
+            return stock.into_items().map(Some);
+        }
+    }
+    Ok(Some(Vec::new()))
 }
 
-fn remove(stock: &mut Stock<'_>, run: &Run) {
-    stock.lanes.get_mut(run.part()).map(|lane| lane.remove(&key(run)));
+fn batches(mut suffixes: &Suffixes) -> impl Iterator<Item = &Suffixes> {
+    std::iter::from_fn(move || {
+        let mut size_bytes = 0;
+        let has_room = |suffix: &&Arc<Verified>| {
+            size_bytes += suffix.size_bytes();
+            size_bytes - suffix.size_bytes() < BATCH_BYTES
+        };
+        suffixes.split_off(..suffixes.iter().take_while(has_room).count()).filter(|batch| !batch.is_empty())
+    })
+}
+
+/// The loose lanes that share a part with these suffixes.
+fn beside(loose: &Suffixes, suffixes: &Suffixes) -> Vec<Arc<Verified>> {
+    let parts: BTreeSet<_> = suffixes.iter().flat_map(|suffix| suffix.parts()).collect();
+    loose.iter().filter(|lanes| lanes.parts().any(|part| parts.contains(part))).cloned().collect()
+}
+
+/// Some of `suffixes` that can be adopted whole, none of which follows one that cannot.
+fn whole<'a>(replica: &'a Replica, orphans: &Orphans, suffixes: &Suffixes) -> Result<Option<Stock<'a>>> {
+    let ends = |suffix: &Arc<Verified>| Vec::from_iter(suffix.seals().iter().map(|seal| (seal.writer, seal.tip)));
+    let mut left_out: BTreeSet<(WriterId, Tip)> = orphans.sealed.iter().flat_map(ends).collect();
+    for batch in batches(suffixes) {
+        let mut batch = batch.to_vec();
+        batch.iter().flat_map(ends).for_each(|end| _ = left_out.remove(&end));
+        while !batch.is_empty() {
+            let (stock, is_whole) = admissible(replica, orphans, &beside(&orphans.loose, &batch), &batch)?;
+            let (count, mut is_whole) = (batch.len(), is_whole.into_iter());
+            batch.retain(|suffix| {
+                let mut before = suffix.seals().iter().filter_map(|seal| Some((seal.writer, seal.previous?)));
+                let stays = is_whole.next() == Some(true) && !before.any(|end| left_out.contains(&end));
+                left_out.extend(ends(suffix).into_iter().filter(|_| !stays));
+                stays
+            });
+            if batch.len() == count {
+                return Ok(Some(stock).filter(|stock| !stock.is_empty()));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// The runs of `loose` and `sealed` that the store would admit, and for each of `sealed` whether that is all of its
+/// runs. A run of any other suffix that is held is left out, since its pack is not lost.
+fn admissible<'a>(
+    replica: &'a Replica,
+    orphans: &Orphans,
+    loose: &Suffixes,
+    sealed: &Suffixes,
+) -> Result<(Stock<'a>, Vec<bool>)> {
+    let mut stock = Stock::new(replica);
+    loose.iter().try_for_each(|lanes| stock.add_shelved(lanes).map(drop))?;
+    for suffix in &orphans.sealed {
+        let shares_lanes = suffix.parts().any(|part| stock.lanes.contains_key(part));
+        for bytes in suffix.spool().packs().filter(|_| shares_lanes) {
+            for run in Pack::parse(bytes?, stock.snapshot.fleet())?.items()?.iter().filter_map(Item::run) {
+                // A loose run may be only the start of it, which its writer sealed in another life.
+                let is_in_run = |(_, last): &(_, Position), _: &mut _| run.count_through(*last).is_some();
+                let twins =
+                    (run.first_height(), Position { height: run.first_height(), id: EntryId([0; 32]) })..=key(run);
+                stock
+                    .lanes
+                    .get_mut(run.part())
+                    .into_iter()
+                    .for_each(|lane| lane.extract_if(twins.clone(), is_in_run).for_each(drop));
+            }
+        }
+    }
+    let runs = sealed.iter().map(|suffix| stock.add_shelved(suffix)).collect::<Result<Vec<_>>>()?;
+    keep_admissible(&mut stock)?;
+    let cited: BTreeSet<_> =
+        stock.lanes.values().flat_map(Lane::values).flat_map(|(run, _)| &run.summary().plans).collect();
+    stock.plans.retain(|id, _| cited.contains(id));
+    let is_stocked = |run: &Run| stock.lanes.get(run.part()).is_some_and(|lane| lane.contains_key(&key(run)));
+    let is_whole = runs.iter().map(|runs| runs.iter().all(is_stocked)).collect();
+    Ok((stock, is_whole))
 }
 
 /// The entries of a run that another may build on: any patch, but of an order only the receipt.
@@ -110,18 +178,4 @@ fn unvouched(lane: &Lane) -> BTreeSet<Position> {
         Ok::<_, std::convert::Infallible>(proof.is_some())
     });
     found
-}
-
-/// Cuts a lane down to the runs of `wanted` and their ancestors, unless it takes a later run to vouch for one of those.
-fn keep_ancestors(lane: &mut Lane, mut wanted: BTreeSet<Position>) {
-    let mut ancestors = Lane::new();
-    for (key, proven @ (run, _)) in lane.iter().rev() {
-        if ends(run).iter().any(|end| wanted.contains(end)) {
-            wanted.extend(run.parents());
-            ancestors.insert(*key, proven.clone());
-        }
-    }
-    if unvouched(&ancestors).is_empty() {
-        *lane = ancestors;
-    }
 }

@@ -1,99 +1,154 @@
-//! Adopting runs whose own pack is gone for good: a plant seals them, with their proofs, in a tick of its own. It does
-//! so by itself for the causes of its deferred suffixes, and for anything else when an operator asks.
+//! Adopting runs whose own pack is gone for good: a plant seals them, with their proofs, in a tick of its own, and marks
+//! them there as pieces. It does so by itself once nobody is left who could have the pack, or when an operator says so.
 
 mod choose;
 mod stock;
 
 use super::{Core, Reply};
 use crate::{Code, Error, Replica, Result, TickInput};
-use std::sync::Arc;
+use std::collections::{BTreeSet, VecDeque};
 use twinlaw_exchange::{Adopted, Class, Imported};
-use twinlaw_history::Item;
-use twinlaw_store::{Spool, Verified};
+use twinlaw_history::{Item, WriterId};
+use twinlaw_store::Spool;
 
 /// What to adopt. Runs that the plant holds already are left out.
 #[derive(Default)]
 pub struct Adoption {
     /// Lanes with proofs: an export, or a tablet's file of causes.
     pub lanes: Option<Spool>,
-    /// Also the deferred suffixes of the writer with this name, whose chain has a gap that nothing can fill.
+    /// What the writer with this name has lost is gone for good. The plant adopts what it holds of those packs, and
+    /// whatever can be read of that writer's deferred or stranded suffixes, with all that they rest on.
     pub name: Option<String>,
+}
+
+/// An operator's call.
+struct Call {
+    writers: BTreeSet<WriterId>,
+    entries: u64,
+    reply: Reply<Imported>,
+}
+
+impl Call {
+    fn answer(self) {
+        (self.reply)(Ok(Imported {
+            outcome: if self.entries > 0 { "admitted" } else { "known" },
+            entries: self.entries,
+        }));
+    }
 }
 
 pub(super) struct Prepared {
     items: Vec<Item>,
-    /// None if nobody asked for it.
-    reply: Option<Reply<Imported>>,
+    /// None if the exchange chose it.
+    call: Option<Call>,
 }
 
-fn prepare(replica: &Replica, lanes: Option<Spool>, deferred: &[Arc<Verified>]) -> Result<Vec<Item>> {
+#[derive(Default)]
+pub(super) struct Adoptions {
+    prepared: VecDeque<Prepared>,
+    /// The calls whose writers the exchange has been told to give up.
+    calls: Vec<Call>,
+    error: Option<Error>,
+}
+
+impl Adoptions {
+    /// The next to commit. Each takes the place of a tick.
+    pub fn pop_front(&mut self) -> Option<Prepared> {
+        self.prepared.pop_front()
+    }
+}
+
+fn prepare(replica: &Replica, lanes: Option<Spool>) -> Result<Vec<Item>> {
     let mut stock = stock::Stock::new(replica);
     lanes.iter().try_for_each(|lanes| stock.add(lanes).map(drop))?;
-    deferred.iter().try_for_each(|suffix| stock.add_shelved(suffix).map(drop))?;
     stock.into_items()
 }
 
 impl Core {
-    pub fn adopt(&mut self, adoption: Adoption, reply: Reply<Imported>) {
-        let deferred = self.check_ready_plant("adoptions").and_then(|()| self.deferred_of(adoption.name.as_deref()));
-        let deferred = match deferred {
-            Ok(deferred) => deferred,
+    pub fn adopt(&mut self, Adoption { lanes, name }: Adoption, reply: Reply<Imported>) {
+        let writers = match self.check_ready_plant("adoptions").and_then(|()| self.held_writers(name.as_deref())) {
+            Ok(writers) => writers,
             Err(error) => return reply(Err(error)),
         };
-        let work = move |replica: &Replica| prepare(replica, adoption.lanes, &deferred);
-        self.job(Class::Heavy, work, |core, items| match items {
-            Ok(items) => core.plant.adoptions.push_back(Prepared { items, reply: Some(reply) }),
-            Err(error) => reply(Err(error)),
-        });
+        self.job(
+            Class::Heavy,
+            move |replica| prepare(replica, lanes),
+            |core, items| match items {
+                Ok(items) => {
+                    let call = Some(Call { writers, entries: 0, reply });
+                    core.plant.adoptions.prepared.push_back(Prepared { items, call });
+                }
+                Err(error) => reply(Err(error)),
+            },
+        );
+    }
+
+    fn held_writers(&self, name: Option<&str>) -> Result<BTreeSet<WriterId>> {
+        let Some(name) = name else { return Ok(BTreeSet::new()) };
+        let none = || Error::new(Code::BadInput, format!("this plant holds no deferred suffix of {name:?}"));
+        Some(self.exchange.held_writers(name)).filter(|writers| !writers.is_empty()).ok_or_else(none)
     }
 
     pub(super) fn adopt_orphans(&mut self) {
+        self.answer_adoption_calls();
         let Some(orphans) = self.exchange.take_orphans() else { return };
         let work = move |replica: &Replica| choose::choose(replica, &orphans);
         self.job(Class::Heavy, work, |core, items| match items {
-            Ok(items) if !items.is_empty() => core.plant.adoptions.push_back(Prepared { items, reply: None }),
-            Ok(_) => core.exchange.orphans_done(Adopted::Nothing),
-            Err(error) => {
-                tracing::warn!(%error, "orphans cannot be adopted");
-                core.exchange.orphans_done(Adopted::Failed);
-            }
+            Ok(None) => core.exchange.orphans_done(Adopted::Later),
+            Ok(Some(items)) if items.is_empty() => core.exchange.orphans_done(Adopted::Nothing),
+            Ok(Some(items)) => core.plant.adoptions.prepared.push_back(Prepared { items, call: None }),
+            Err(error) => core.on_adoption_failed(error),
         });
     }
 
-    fn deferred_of(&mut self, name: Option<&str>) -> Result<Vec<Arc<Verified>>> {
-        let Some(name) = name else { return Ok(Vec::new()) };
-        let snapshot = self.replica.store().snapshot();
-        let mut found = Vec::new();
-        for suffix in self.exchange.deferred().iter() {
-            let Some(seal) = suffix.seals().last() else { continue };
-            let writer = snapshot.enrolment(seal.writer).or_else(|| suffix.enrolment(seal.writer)).map(|it| it.name());
-            if writer == Some(name) || seal.writer.to_string() == name {
-                found.push(suffix.clone());
-            }
-        }
-        if found.is_empty() {
-            return Err(Error::new(Code::BadInput, format!("this plant holds no deferred suffix of {name:?}")));
-        }
-        Ok(found)
+    fn on_adoption_failed(&mut self, error: Error) {
+        tracing::warn!(%error, "orphans cannot be adopted");
+        self.plant.adoptions.error = Some(error);
+        self.exchange.orphans_done(Adopted::Failed);
     }
 
-    pub(super) fn commit_adoption(&mut self, Prepared { items, reply }: Prepared) {
-        let entries = items.iter().filter_map(Item::run).map(|run| u64::from(run.count())).sum();
-        let parts = items.iter().filter_map(Item::run).map(|run| run.part().to_owned()).collect();
-        let input = TickInput { extras: items, now_ms: self.now.wall_ms, ..TickInput::default() };
-        self.job(
-            Class::Bulk,
-            |replica| replica.tick(input),
-            move |core, output| {
-                core.end_tick(&output, None);
-                let outcome = if entries > 0 { "admitted" } else { "known" };
-                match reply {
-                    Some(reply) => reply(output.map(|_| Imported { outcome, entries })),
-                    None => core
-                        .exchange
-                        .orphans_done(output.map_or(Adopted::Failed, |_| Adopted::Entries { count: entries, parts })),
+    fn answer_adoption_calls(&mut self) {
+        let (adoptions, is_done) = (&mut self.plant.adoptions, self.exchange.take_given_up());
+        let unreadable = || Error::new(Code::Damaged, "a deferred suffix cannot be read: see the log");
+        let error = adoptions.error.take();
+        for call in adoptions.calls.extract_if(.., |_| is_done.is_some()) {
+            match is_done {
+                Some(true) => call.answer(),
+                _ => (call.reply)(Err(error.clone().unwrap_or_else(unreadable))),
+            }
+        }
+    }
+
+    pub(super) fn commit_adoption(&mut self, Prepared { mut items, call }: Prepared) {
+        let now_ms = self.now.wall_ms;
+        let commit = move |replica: &Replica| {
+            // Some may have come since they were chosen, as in another plant's adoption.
+            let log = replica.store().snapshot();
+            items.retain(|it| it.run().is_none_or(|run| !matches!(log.find(run.part(), run.last()), Ok(Some(_)))));
+            let entries = items.iter().filter_map(Item::run).map(|run| u64::from(run.count())).sum();
+            let parts = items.iter().filter_map(Item::run).map(|run| run.part().to_owned()).collect();
+            let output = replica.mark_pieces(&items, now_ms).and_then(|marks| {
+                let extras = items.into_iter().chain(marks).filter(|_| entries > 0).collect();
+                replica.tick(TickInput { extras, now_ms, ..TickInput::default() })
+            });
+            (output, entries, parts)
+        };
+        self.job(Class::Bulk, commit, move |core, (output, entries, parts)| {
+            core.end_tick(&output, None);
+            match (call, output) {
+                (Some(call), Err(error)) => (call.reply)(Err(error)),
+                (Some(call), Ok(_)) if call.writers.is_empty() => Call { entries, ..call }.answer(),
+                (Some(call), Ok(_)) => {
+                    core.answer_adoption_calls();
+                    core.exchange.give_up(call.writers.clone());
+                    core.plant.adoptions.calls.push(Call { entries, ..call });
                 }
-            },
-        );
+                (None, Err(error)) => core.on_adoption_failed(error),
+                (None, Ok(_)) => {
+                    core.plant.adoptions.calls.iter_mut().for_each(|call| call.entries += entries);
+                    core.exchange.orphans_done(Adopted::Entries { count: entries, parts });
+                }
+            }
+        });
     }
 }

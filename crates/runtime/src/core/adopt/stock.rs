@@ -31,6 +31,10 @@ impl<'a> Stock<'a> {
         Stock { replica, snapshot: replica.store().snapshot(), lanes, plans, enrolments, photos, size_bytes: 0 }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.lanes.values().all(Lane::is_empty)
+    }
+
     /// Returns the runs of the suffix that the log lacks.
     pub fn add_shelved(&mut self, suffix: &Verified) -> Result<Vec<Run>> {
         // The shelf's copy has checksums, and the one that was staged may have lain there for days without.

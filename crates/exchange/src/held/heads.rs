@@ -1,0 +1,77 @@
+//! Keeping an exchange with a tablet open until the plant has all that only this tablet may have.
+//!
+//! A tablet states its heads with its work list. One that follows everything compares chains instead, so it states
+//! the heads that no chain names apart. It has such heads if it once had a list.
+
+use super::inquiry::Party;
+use super::survey::Lanes;
+use super::talk::Talk;
+use crate::{Class, Exchange, LinkId, Problem};
+use twinlaw_history::Role;
+
+/// The lanes in one message.
+const PAGE_LANES: usize = 1_000;
+
+impl Exchange {
+    /// The tablet on this link has stated these heads, which the log may lack. Call it before the answer ends.
+    pub(crate) fn on_lanes_ahead(&mut self, id: LinkId, heads: Lanes) {
+        let Some(tablet) = self.tablet_at(id).filter(|_| self.role == Role::Plant && !heads.is_empty()) else { return };
+        let due_ms = self.now.steady_ms + self.config.tuning.stuck_ms;
+        self.held.ahead.add((tablet, self.links[&id].peer_start), id, heads, due_ms);
+        // A sync states nothing that the tablet has just stated on another link.
+        for id in self.link_ids(|link| link.once && link.peer.id() == tablet) {
+            if self.links.get_mut(&id).is_some_and(|link| std::mem::take(&mut link.opening.level_sent)) {
+                self.tell(id, Talk::NotLevel);
+            }
+            self.owed.stir(id);
+        }
+    }
+
+    /// Whether the exchange on this link must stay open, for lanes that a tablet is to give or for its word on its
+    /// missing packs.
+    pub(crate) fn awaits_tablet(&mut self, id: LinkId) -> bool {
+        if self.awaits_causes(id) {
+            return true;
+        }
+        // Until then a pack may yet come, either way.
+        let is_done = |link: &&crate::link::Link| link.greeted && !link.opening.comparing && link.opening.owed == 0;
+        let Some(link) = self.links.get(&id).filter(is_done) else { return false };
+        match (self.role, link.peer.role(), link.peer.id()) {
+            (Role::Plant, Role::Tablet, tablet) => {
+                self.held.causes.waits_for_other_link(tablet, id) || self.inquire(id, Party::Tablet(tablet))
+            }
+            (Role::Tablet, Role::Plant, _) if self.is_whole() => self.state_loose_heads(id),
+            _ => false,
+        }
+    }
+
+    /// True until the plant has noted them.
+    fn state_loose_heads(&mut self, id: LinkId) -> bool {
+        if let Some(is_noted) = self.held.stated.get(&id) {
+            return !is_noted;
+        }
+        self.held.stated.retain(|id, _| self.links.contains_key(id));
+        self.held.stated.insert(id, false);
+        self.job(
+            Class::Bulk,
+            |host| host.loose_heads(),
+            move |exchange, heads| match heads {
+                Ok(heads) if heads.is_empty() => exchange.on_heads_noted(id),
+                Ok(heads) => {
+                    let pages = heads.chunks(PAGE_LANES).chain([&[][..]]);
+                    pages.for_each(|page| exchange.tell(id, Talk::Heads(page.to_vec())));
+                }
+                Err(reason) => {
+                    exchange.note_problem(id, &Problem::deferred(reason));
+                    exchange.on_heads_noted(id);
+                }
+            },
+        );
+        true
+    }
+
+    pub(super) fn on_heads_noted(&mut self, id: LinkId) {
+        self.held.stated.entry(id).and_modify(|is_noted| *is_noted = true);
+        self.owed.stir(id);
+    }
+}

@@ -1,0 +1,178 @@
+//! Looking now and then at what has waited too long to be merely late.
+//!
+//! A held suffix is *stuck* once it has waited a moment on the shelf, unless it came from the log of a plant that is
+//! still in reach. So the thousands of ticks that wait in a storm never are. Only what is stuck is surveyed, copied to
+//! other plants and asked about.
+
+use super::copies::Listed;
+use super::room::{Stage, Waiting, is_compound, key_of, name_of};
+use super::survey::{Finding, is_loose, resting_on, survey};
+use crate::{Class, Exchange, Host};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use twinlaw_history::{Hash, Role, WriterId};
+use twinlaw_store::{Error, Missing, Verified};
+
+/// A survey reads all that is stuck, so the next look waits a millisecond for each of this many bytes.
+const SURVEYED_BYTES_PER_MS: u64 = 4 << 10;
+/// A survey is made again after this long even if no change was noticed, as when an entry came in a twin of its pack.
+const SURVEY_MS_MAX: u64 = 60_000;
+
+#[derive(Default)]
+pub(super) struct Stuck {
+    /// What the last survey was of, with sealed suffixes first, and what it found for each.
+    suffixes: Vec<Arc<Verified>>,
+    findings: Vec<Finding>,
+    ids: BTreeSet<Hash>,
+    surveyed_ms: u64,
+    look_ms: u64,
+    is_busy: bool,
+    /// The log has grown since the last look, and it has grown by an adoption.
+    has_grown: bool,
+    is_stale: bool,
+}
+
+impl Stuck {
+    pub fn suffixes(&self) -> impl Iterator<Item = &Arc<Verified>> {
+        self.suffixes.iter()
+    }
+
+    pub fn findings(&self) -> &[Finding] {
+        &self.findings
+    }
+
+    pub fn on_commit(&mut self, has_adoptions: bool) {
+        (self.has_grown, self.is_stale) = (true, self.is_stale || has_adoptions);
+    }
+
+    pub fn look_at_once(&mut self) {
+        self.look_ms = 0;
+    }
+}
+
+/// Surveys, unless none of `lacks` has come. Loose lanes leave the shelf once the log has all their entries.
+fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<Vec<Missing>>) -> Result<Option<Vec<Finding>>, Error> {
+    let log = host.store().snapshot();
+    if lacks.is_some_and(|lacks| !lacks.iter().any(|lack| log.holds(lack).unwrap_or(true))) {
+        return Ok(None);
+    }
+    let mut findings = survey(host, stuck, &[], &Vec::new())?;
+    findings.truncate(stuck.len());
+    let done = stuck.iter().zip(&findings).filter(|(suffix, finding)| finding.is_logged && is_loose(suffix));
+    host.store().shelf().remove(&Vec::from_iter(done.map(|(suffix, _)| suffix.id())))?;
+    Ok(Some(findings))
+}
+
+impl Exchange {
+    /// What came later than this may be merely late. An operator's word is acted on with all that is here.
+    fn stuck_since_ms(&self) -> u64 {
+        self.now.steady_ms.saturating_sub(if self.held.vigil.has_word() { 0 } else { self.config.tuning.stuck_ms })
+    }
+
+    fn is_stuck(&self, writer: WriterId, waiting: &Waiting) -> bool {
+        // A plant's own ticks may have come from the sender's shelf.
+        let sender = waiting.origin.link.filter(|_| writer != self.me).and_then(|id| self.links.get(&id));
+        let is_late = waiting.since_ms > self.stuck_since_ms()
+            || sender.is_some_and(|link| link.mesh && link.is_responsive(self.now.steady_ms));
+        let is_given_up = || self.held.vigil.is_given_up(waiting.suffix());
+        waiting.stage() != Stage::Adopted && ((waiting.is_shelved() && !is_late) || is_given_up())
+    }
+
+    /// The writers of the sealed suffixes that wait here, and that the last survey knew nothing of.
+    pub(super) fn unlisted_writers(&self) -> BTreeSet<WriterId> {
+        let is_unlisted =
+            |it: &&Waiting| it.stage() != Stage::Adopted && !self.held.stuck.ids.contains(&it.suffix().id());
+        let unlisted = self.held.room.all().map(|(_, waiting)| waiting).filter(is_unlisted);
+        unlisted.flat_map(|waiting| waiting.suffix().seals()).map(|seal| seal.writer).collect()
+    }
+
+    pub(super) fn sweep_stuck(&mut self) {
+        let (now_ms, tuning, last) = (self.now.steady_ms, self.config.tuning, &self.held.stuck);
+        // What a lagging plant lacks is in the stream that it is fetching.
+        if now_ms < last.look_ms
+            || last.is_busy
+            || self.held.vigil.is_busy()
+            || self.is_lagging()
+            || !self.has_started()
+        {
+            return;
+        }
+        if cfg!(debug_assertions) {
+            self.check_invariants();
+        }
+        let sealed = self.held.room.all().filter(|((writer, _), waiting)| self.is_stuck(*writer, waiting));
+        let stuck =
+            sealed.map(|(_, waiting)| waiting.suffix()).chain(self.held.causes.loose_since(self.stuck_since_ms()));
+        let stuck: Vec<_> = stuck.cloned().collect();
+        let ids: BTreeSet<_> = stuck.iter().map(|suffix| suffix.id()).collect();
+        let is_old = !ids.is_empty() && now_ms >= last.surveyed_ms + SURVEY_MS_MAX;
+        let must_survey = is_old || last.is_stale || ids != last.ids;
+        self.held.stuck.look_ms = now_ms + tuning.stuck_look_ms;
+        self.held.copies.keep_links(|id| self.links.contains_key(id));
+        if !(std::mem::take(&mut self.held.stuck.has_grown) && !ids.is_empty() || must_survey) {
+            return self.act_on_survey();
+        }
+        self.held.room.by_part.set_stuck(ids.clone());
+        let lacks = self.held.stuck.findings.iter().flat_map(|finding| &finding.lacks).map(|lack| lack.what.clone());
+        let lacks = (!must_survey).then(|| lacks.collect());
+        (self.held.stuck.is_busy, self.held.stuck.is_stale) = (true, false);
+        self.job(
+            Class::Bulk,
+            move |host| (look(host, &stuck, lacks), stuck),
+            |exchange, (found, stuck)| {
+                exchange.held.stuck.is_busy = false;
+                match found {
+                    Ok(Some(findings)) => exchange.on_survey(stuck, ids, findings),
+                    Ok(None) => exchange.act_on_survey(),
+                    Err(error) => {
+                        tracing::warn!(%error, "what is stuck on the shelf cannot be surveyed");
+                        exchange.held.stuck.is_stale = true;
+                        exchange.reread_deferred();
+                        exchange.held.vigil.fail_word();
+                    }
+                }
+            },
+        );
+    }
+
+    fn on_survey(&mut self, suffixes: Vec<Arc<Verified>>, ids: BTreeSet<Hash>, findings: Vec<Finding>) {
+        let (now_ms, held) = (self.now.steady_ms, &mut self.held);
+        let is_bare = resting_on(&findings, |finding| !finding.bare_parts.is_empty());
+        for ((suffix, finding), is_bare) in suffixes.iter().zip(&findings).zip(is_bare) {
+            match key_of(suffix) {
+                None if finding.is_logged => held.drop_loose(suffix.id()),
+                Some(key) if finding.is_logged => held.room.set_stage(&key, Stage::Adopted),
+                Some(key) if !is_bare => held.room.set_stage(&key, Stage::Supported),
+                _ => {}
+            }
+        }
+        if findings.iter().any(|finding| finding.is_logged) {
+            // What rested on those must be seen without them.
+            held.stuck.is_stale = true;
+            return held.stuck.look_at_once();
+        }
+        held.inquiry.set_lacks(findings.iter().flat_map(|finding| &finding.lacks));
+        let list = |suffix: &Arc<Verified>| {
+            let end = key_of(suffix).filter(|_| !is_compound(suffix));
+            Listed { name: name_of(suffix), end, size_bytes: suffix.size_bytes() }
+        };
+        held.copies.set_stuck(suffixes.iter().map(list));
+        held.vigil.on_survey();
+        let size_bytes: u64 = suffixes.iter().map(|suffix| suffix.size_bytes()).sum();
+        let stuck = &mut held.stuck;
+        stuck.look_ms = stuck.look_ms.max(now_ms + size_bytes / SURVEYED_BYTES_PER_MS);
+        (stuck.suffixes, stuck.ids, stuck.findings, stuck.surveyed_ms) = (suffixes, ids, findings, now_ms);
+        self.act_on_survey();
+    }
+
+    /// A tablet adopts nothing. It only has to notice when a plant has.
+    fn act_on_survey(&mut self) {
+        if self.role == Role::Plant && (!self.held.stuck.ids.is_empty() || self.held.vigil.has_word()) {
+            self.list_stuck();
+            self.seek_packs();
+            if !self.held.stuck.is_stale {
+                self.gather_orphans();
+            }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! The messages about held history, and this node's answer when it is asked whether it lacks a pack.
+
+use super::copies::Listed;
+use super::inquiry::{ASKED_MAX, Party};
+use super::survey::Lanes;
+use crate::message::Message;
+use crate::{Class, Exchange, Host, LinkId};
+use twinlaw_history::{Role, WriterId, cbor_enum};
+use twinlaw_store::Missing;
+
+#[derive(Debug, Clone)]
+pub(crate) enum Talk {
+    /// The sender is a plant, and has these stuck on its shelf.
+    Stuck(Vec<Listed>),
+    /// Asks whether the receiver lacks the packs that hold these, each with its writer.
+    Ask(Vec<(WriterId, Missing)>),
+    /// True for each that the sender is sure to lack.
+    Denied(Vec<bool>),
+    /// Takes back the sender's [`Message::Level`], since the receiver has shown runs that the sender lacks. It goes on
+    /// the bulk channel, so that the end of the answer to a work list cannot overtake it.
+    NotLevel,
+    /// Some of the heads at a whole-history tablet that no chain names. An empty list ends them.
+    Heads(Lanes),
+    /// The sender has taken back its [`Message::Level`], if those heads are a reason to.
+    HeadsNoted,
+}
+cbor_enum!(Talk, "a kind of message about held history" {
+    0 => Stuck(listed), 1 => Ask(packs), 2 => Denied(flags), 3 => NotLevel, 4 => Heads(lanes), 5 => HeadsNoted,
+});
+
+impl Exchange {
+    pub(super) fn tell(&mut self, link: LinkId, talk: Talk) {
+        self.send(link, &Message::Held(talk));
+    }
+
+    pub(crate) fn on_talk(&mut self, id: LinkId, talk: Talk) -> Result<(), &'static str> {
+        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
+        match talk {
+            Talk::Stuck(listed) if link.mesh => self.held.copies.on_listed(id, listed),
+            Talk::Ask(packs) if link.peer.role() == Role::Plant && packs.len() <= ASKED_MAX => {
+                return self.on_asked(id, packs);
+            }
+            Talk::Denied(denied) => {
+                self.held.inquiry.on_answer(id, &denied, self.now.steady_ms + self.config.tuning.inquire_again_ms);
+                self.owed.stir(id);
+            }
+            Talk::NotLevel if !link.mesh => link.opening.forget_peer_level(),
+            Talk::Heads(heads) if heads.is_empty() => self.tell(id, Talk::HeadsNoted),
+            Talk::Heads(heads) => self.on_lanes_ahead(id, heads),
+            Talk::HeadsNoted => self.on_heads_noted(id),
+            Talk::Stuck(_) | Talk::Ask(_) | Talk::NotLevel => return Err("this message is not for this kind of link"),
+        }
+        Ok(())
+    }
+
+    /// Asks about the missing packs that this peer has yet to deny. True until it has answered.
+    pub(super) fn inquire(&mut self, link: LinkId, party: Party) -> bool {
+        if let Some(packs) = self.held.inquiry.question(link, party, self.now.steady_ms) {
+            self.tell(link, Talk::Ask(packs));
+        }
+        self.held.inquiry.is_asking(link)
+    }
+
+    fn on_asked(&mut self, id: LinkId, packs: Vec<(WriterId, Missing)>) -> Result<(), &'static str> {
+        if !self.held.answering.insert(id) {
+            return Err("a question came before the last one was answered");
+        }
+        // A tablet has handed over its whole shelf before it is asked. A plant lists only what is stuck.
+        let unsure = (self.role == Role::Plant).then(|| self.unlisted_writers());
+        let is_silent = self.role == Role::Plant && !(self.has_started() && self.has_listed_all(id));
+        let look = move |host: &dyn Host| {
+            let log = host.store().snapshot();
+            let is_lacked = |(writer, what): &(WriterId, Missing)| {
+                !is_silent
+                    && unsure.as_ref().is_none_or(|unsure| !unsure.contains(writer))
+                    && log.holder(what).is_ok_and(|holder| holder.is_none())
+            };
+            packs.iter().map(is_lacked).collect()
+        };
+        self.job(Class::Bulk, look, move |exchange, denied| {
+            exchange.held.answering.remove(&id);
+            exchange.tell(id, Talk::Denied(denied));
+        });
+        Ok(())
+    }
+}

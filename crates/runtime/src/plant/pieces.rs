@@ -1,0 +1,62 @@
+//! The orders with which a plant marks the runs that it adopts, in the same tick, so that none is ever shown unmarked.
+
+use crate::{Error, Replica, Result};
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::entry::limits::MAX_IDS;
+use twinlaw_history::entry::{Action, Step, Time};
+use twinlaw_history::{Basis, Domain, Hash, Item, Run, limits};
+use twinlaw_laws::{Lanes, Order, Since, Stamp, State, judge};
+
+/// Stands for the person and the token in these orders.
+const AUTHORITY: &str = "adoption";
+const TEXT: &str =
+    "adopted without their pack, so other entries of that shift or order, or of earlier ones, may be lost";
+
+/// A mark builds on just the runs that it names. Its receipt is the same whatever the lane's state.
+struct Above(Basis);
+
+impl Lanes for Above {
+    type Error = Infallible;
+
+    fn lane(&mut self, _: &str) -> Result<(State, Basis), Infallible> {
+        Ok((State::default(), self.0.clone()))
+    }
+
+    fn since(&mut self, _: &str, _: &Basis) -> Result<Since, Infallible> {
+        unreachable!("a mark expects no basis")
+    }
+}
+
+/// Its key is new, since one start of one plant adopts a run only once.
+fn mark(adopter: &Replica, part: &str, runs: &[&Run]) -> Order {
+    let mut by_writer = BTreeMap::<_, BTreeSet<_>>::new();
+    runs.iter().for_each(|run| _ = by_writer.entry(run.writer()).or_default().insert(run.last().id));
+    let ids: Vec<u8> = by_writer.values().flatten().flat_map(|id| id.0).collect();
+    let key = format!("{AUTHORITY}/{}", Hash(Domain::Key.hash(&[adopter.nonce.to_cbor(), ids].concat())));
+    let steps = by_writer.into_iter().map(|(writer, runs)| {
+        let action = Action::Piece { writer, runs: Vec::from_iter(runs), text: TEXT.to_owned() };
+        (part.to_owned(), Step { action, part: None, expect: None })
+    });
+    Order::new(key, AUTHORITY.to_owned(), steps.collect(), [])
+}
+
+impl Replica {
+    /// The runs that mark those in `adopted` as pieces, to be sealed after them. Each lane's must be in a causal order.
+    pub(crate) fn mark_pieces(&self, adopted: &[Item], now_ms: i64) -> Result<Vec<Item>> {
+        let mut lanes = BTreeMap::<_, Vec<_>>::new();
+        adopted.iter().filter_map(Item::run).for_each(|run| lanes.entry(run.part()).or_default().push(run));
+        let stamp = Stamp { at: Time::saturating_from_unix_ms(now_ms), token: AUTHORITY, root: self.root_seal() };
+        let mut marks = Vec::new();
+        for runs in lanes.values().flat_map(|runs| runs.chunks(MAX_IDS.min(limits::RUN_PARENTS))) {
+            let parents: BTreeSet<_> = runs.iter().flat_map(|run| run.parents()).collect();
+            let mut heads = Above(runs.iter().map(|run| run.last()).filter(|last| !parents.contains(last)).collect());
+            let judgement = judge(&mark(self, runs[0].part(), runs), &stamp, &mut heads);
+            for write in judgement.map_err(|error| Error::unreadable("an adoption's mark", error))?.writes {
+                marks.push(Item::Run(write.into_run(self.identity.id(), self.nonce)?));
+            }
+        }
+        Ok(marks)
+    }
+}
