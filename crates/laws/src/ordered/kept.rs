@@ -31,6 +31,8 @@ pub(super) struct Kept {
     marks: BTreeMap<Position, Mark>,
     /// The one that was last asked for.
     last_mark: Option<Mark>,
+    /// Some basis was not above the one before it. Until then, no other mark is of use.
+    has_gone_back: bool,
     /// Built when first needed.
     siblings: Option<BTreeMap<OrderId, Vec<Arc<Sibling>>>>,
 }
@@ -46,7 +48,14 @@ pub(super) struct Sibling {
 
 impl Kept {
     pub fn new(lane: Arc<Lane>) -> Self {
-        Kept { lane, cursors: Vec::new(), marks: BTreeMap::new(), last_mark: None, siblings: None }
+        Kept {
+            lane,
+            cursors: Vec::new(),
+            marks: BTreeMap::new(),
+            last_mark: None,
+            has_gone_back: false,
+            siblings: None,
+        }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -97,7 +106,8 @@ impl Kept {
                 mark.state.fold(&run, range, plans)?;
             }
             mark.runs_since_kept += 1;
-            if let Some(top) = mark.tops.last().filter(|_| mark.runs_since_kept >= MARK_RUNS.max(mark.tops.len())) {
+            let is_due = self.has_gone_back && mark.runs_since_kept >= MARK_RUNS.max(mark.tops.len());
+            if let Some(top) = mark.tops.last().filter(|_| is_due) {
                 mark.runs_since_kept = 0;
                 self.marks.entry(*top).or_insert_with(|| mark.clone());
             }
@@ -112,11 +122,11 @@ impl Kept {
         let mut below = below.zip(1_usize..).filter(|(_, place)| place.is_power_of_two()).map(|it| it.0).peekable();
         let is_nearer =
             |last: &Mark| (below.peek().and_then(|mark| mark.tops.last())..=top).contains(&last.tops.last());
-        let last = self.last_mark.take().filter(is_nearer);
-        let mut marks = last.into_iter().chain(below.cloned()).chain([Mark::default()]);
-        marks.find_map(|mark| {
-            gained(&self.lane, basis, &mark.tops.iter().copied().collect()).map(|gained| (mark, gained))
-        })
+        let leading_on = |mark: Mark| Some((gained(&self.lane, basis, &mark.tops.iter().copied().collect())?, mark));
+        let last = Some(self.last_mark.take().unwrap_or_default()).filter(is_nearer).and_then(leading_on);
+        self.has_gone_back |= last.is_none();
+        let (gained, mark) = last.or_else(|| below.cloned().chain([Mark::default()]).find_map(leading_on))?;
+        Some((mark, gained))
     }
 
     /// This lane's run of `order`, written on `parents` together with `other`.

@@ -6,6 +6,7 @@
 use super::evidence::{Evidence, NONE, Subject};
 use super::examiner::{Examiner, Fate};
 use super::samples::{self, Counts, Samples};
+use super::values::Values;
 use super::{Map, SortedMap, SortedSet, adjust};
 use std::sync::Arc;
 use twinlaw_history::entry::Decimal;
@@ -18,6 +19,11 @@ pub(crate) struct Assessment {
     pub samples: Arc<Samples>,
     /// How many counting measurements each gauge made.
     by_gauge: Arc<Vec<u32>>,
+    /// How many counting measurements are unjudged.
+    pub unjudged: u32,
+    /// By characteristic, for those whose limits a revision has moved, with their size in bytes.
+    values: Map<u32, Values>,
+    values_bytes: usize,
     /// How many measurements answer each rework of each finding.
     answers: Map<(EffectId, EntryId), u32>,
     pub open: SortedMap<EntryId, Subject>,
@@ -128,6 +134,7 @@ impl Assessment {
                 continue;
             }
             count(&mut tally.unjudged, examined.is_unjudged(laws));
+            count(&mut self.unjudged, examined.is_unjudged(laws));
             count(&mut tally.failing, examined.fails);
             match share {
                 Share::Add => tally.shown.add(evidence, index, value),
@@ -180,7 +187,7 @@ impl Assessment {
 
     /// Its tallies are counted with the evidence.
     pub fn size_bytes(&self) -> usize {
-        self.open.size() * 128 + self.samples.size_bytes()
+        self.open.size() * 128 + self.samples.size_bytes() + self.values_bytes
     }
 
     pub fn tally(&self, characteristic: u32) -> Tally {
@@ -191,6 +198,17 @@ impl Assessment {
     pub fn awaiting(&self, characteristic: u32, sample: Option<u32>) -> impl Iterator<Item = &EntryId> {
         let [first, last] = [0, 0xff].map(|byte| (characteristic, sample, EntryId([byte; 32])));
         self.awaiting.range(first..=last).map(|(.., finding)| finding)
+    }
+
+    /// The rows of a characteristic with a value, their own or a fix's, between either pair of numbers.
+    pub fn rows_between(&mut self, evidence: &Evidence, characteristic: u32, pairs: &[(Decimal, Decimal)]) -> Vec<u32> {
+        let mut values = self.values.get(&characteristic).cloned().unwrap_or_default();
+        self.values_bytes -= values.size_bytes();
+        values.catch_up(evidence, characteristic);
+        self.values_bytes += values.size_bytes();
+        let rows = super::ascending(pairs.iter().flat_map(|(a, b)| values.between(*a, *b))).collect();
+        self.values.insert_mut(characteristic, values);
+        rows
     }
 
     pub fn counting_by_gauge(&self, gauge: u32) -> u32 {

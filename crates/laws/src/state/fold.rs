@@ -8,11 +8,12 @@ use super::decisions::{Decisions, Effect};
 use super::examiner::Examiner;
 use super::patches::{Patches, life_of, patches_of};
 use super::sieve::{Derived, Sifted};
-use super::trial::has_limits;
 use super::{Life, State, ascending};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use twinlaw_history::entry::{Action, Body, Entry, Law, Outcome, Patch, Plan, Receipt, Submission, Voided, effect_id};
+use twinlaw_history::entry::{
+    Action, Body, Characteristic, Decimal, Entry, Law, Outcome, Patch, Plan, Receipt, Submission, Voided, effect_id,
+};
 use twinlaw_history::{Basis, EffectId, Lane, LaneRun, PlanId, Position, Run};
 
 /// Finds a plan by its id.
@@ -177,7 +178,7 @@ impl State {
 
     /// Brings the assessment from before an effect up to date and keeps it, unless starting again is as cheap.
     pub(super) fn reassess(&mut self, mut assessment: Assessment, effect: &Effect, before: &Decisions) {
-        let Some(rows) = self.rows_affected(effect, before, &assessment) else { return };
+        let Some(rows) = self.rows_affected(effect, before, &mut assessment) else { return };
         // Starting again when it is next asked for costs no more, and several revisions may come before that.
         if rows.len() > self.evidence.rows.len() / 2 {
             return;
@@ -194,7 +195,7 @@ impl State {
     }
 
     /// The rows whose meaning an effect just changed, or `None` if runs that saw it were folded before it.
-    fn rows_affected(&self, effect: &Effect, before: &Decisions, assessment: &Assessment) -> Option<Vec<u32>> {
+    fn rows_affected(&self, effect: &Effect, before: &Decisions, assessment: &mut Assessment) -> Option<Vec<u32>> {
         let (evidence, after, id) = (&*self.evidence, &*self.decisions, &effect.id);
         let plan_of = |decisions: &Decisions| decisions.revisions.get(id).map(|revision| revision.plan_id);
         let is_news = plan_of(before) != plan_of(after) || before.reworks.get(id) != after.reworks.get(id);
@@ -204,19 +205,18 @@ impl State {
         Some(match &effect.step.action {
             Action::Revise { .. } => {
                 let (old, new) = (before.plans_in_force(), after.plans_in_force());
-                let demands = |plans: &[&'_ Plan], name: &str| {
-                    let lines = plans.iter().filter_map(|plan| plan.get(name));
-                    lines
-                        .map(|line| (line.lower, line.upper, line.unit.clone(), line.required && !has_limits(line)))
-                        .collect::<Vec<_>>()
-                };
                 let names = old.iter().chain(&new).flat_map(|plan| plan.characteristics()).map(|line| &*line.name);
                 let measured = ascending(names.filter_map(|name| evidence.characteristics.get_index_of(name)));
-                let changed = measured.map(|index| index as u32).filter(|index| {
-                    let name = evidence.name(*index);
-                    demands(&old, name) != demands(&new, name)
-                });
-                changed.flat_map(|index| evidence.rows_of(index)).collect()
+                let mut rows = Vec::new();
+                for index in measured.map(|index| index as u32) {
+                    let name = evidence.name(index);
+                    match moved_limits(lines(&old, name), lines(&new, name)) {
+                        Some(moves) if moves.is_empty() => {}
+                        Some(moves) => rows.extend(assessment.rows_between(evidence, index, &moves)),
+                        None => rows.extend(evidence.rows_of(index)),
+                    }
+                }
+                rows
             }
             Action::Void { what: Voided::Measurements(ids), .. } => {
                 ids.iter().filter_map(|id| evidence.row_of(id)).collect()
@@ -260,5 +260,32 @@ impl State {
 
     fn keep_assessment(&mut self, assessment: Assessment) {
         Arc::make_mut(&mut self.derived).assessment = OnceLock::from(assessment);
+    }
+}
+
+fn lines<'a>(plans: &[&'a Plan], name: &str) -> impl Iterator<Item = &'a Characteristic> {
+    plans.iter().filter_map(|plan| plan.get(name))
+}
+
+/// Each limit that differs between two lists of lines, as it was and as it is. `None` if they ask for anything else
+/// that is different, so that any measurement may be judged otherwise.
+fn moved_limits<'a>(
+    mut old: impl Iterator<Item = &'a Characteristic>,
+    mut new: impl Iterator<Item = &'a Characteristic>,
+) -> Option<Vec<(Decimal, Decimal)>> {
+    let rest = |line: &'a Characteristic| {
+        let limits = [line.lower.is_some(), line.upper.is_some()];
+        (&line.unit, limits, line.required && limits == [false; 2])
+    };
+    let mut moves = Vec::new();
+    loop {
+        match (old.next(), new.next()) {
+            (None, None) => return Some(moves),
+            (Some(old), Some(new)) if rest(old) == rest(new) => {
+                let limits = [old.lower.zip(new.lower), old.upper.zip(new.upper)];
+                moves.extend(limits.into_iter().flatten().filter(|(old, new)| old != new));
+            }
+            _ => return None,
+        }
     }
 }

@@ -20,6 +20,7 @@ mod status;
 mod support;
 mod tags;
 mod trial;
+mod values;
 mod voids;
 
 pub(crate) use decisions::{Effect, Release};

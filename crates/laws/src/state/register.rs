@@ -85,6 +85,11 @@ impl<V> Register<V> {
         self.effects.get(effect).map(|node| &node.value)
     }
 
+    /// How many effects it has, standing or not.
+    pub fn count(&self) -> usize {
+        self.effects.size()
+    }
+
     /// The standing groups, in no fixed order. Nearly always each has one member.
     pub fn groups(&self) -> impl Iterator<Item = impl Iterator<Item = (EffectId, &V)> + Clone> {
         self.standing.iter().map(|group| group.iter().map(|id| (*id, &self.effects[id].value)))

@@ -19,6 +19,9 @@ use twinlaw_history::cbor::Reader;
 use twinlaw_history::entry::{Body, Entry, Outcome, Plan, Sketch};
 use twinlaw_history::{EffectId, Run};
 
+/// A lane with more revisions is folded in full, which is kept up through each further one.
+const REVISIONS_MAX: usize = 64;
+
 /// What the decisions mean for one run's measurements.
 struct Mesh<'a> {
     /// Of the plans that judge them, in [`Passed`].
@@ -180,7 +183,8 @@ impl State {
     /// None if anything names a passing measurement: a void by id, a correction or a disposition.
     fn sift(&self) -> Option<Sifted> {
         let (decisions, mut waiting) = (&self.decisions, self.evidence.waiting().iter());
-        let empty = decisions.voided.is_empty().then(Sifted::default)?;
+        let is_worth_it = decisions.revisions.count() <= REVISIONS_MAX;
+        let empty = (is_worth_it && decisions.voided.is_empty()).then(Sifted::default)?;
         let sifted = waiting.try_fold(empty, |sifted, (run, range)| sifted.add(decisions, run, range.clone()))?;
         decisions.dispositions.keys().all(|finding| sifted.evidence.subject(finding).is_some()).then_some(sifted)
     }

@@ -36,14 +36,16 @@ impl State {
 
     /// The characteristics with a counting value that nothing judges, though something must.
     pub(crate) fn unjudged(&self) -> impl Iterator<Item = (&str, u32)> {
-        self.characteristics().filter(|(_, index)| self.assessment().tally(*index).unjudged > 0)
+        let all = (self.assessment().unjudged > 0).then(|| self.characteristics()).into_iter().flatten();
+        all.filter(|(_, index)| self.assessment().tally(*index).unjudged > 0)
     }
 
     /// Those of them that make a standing release an escape. Under laws 1 none does.
     pub(crate) fn unjudged_against<'a>(&'a self, id: EffectId, release: &Release) -> impl Iterator<Item = &'a str> {
         let (evidence, mut examiner) = (&*self.evidence, self.examiner());
-        let plans = self.decisions.plans_of(&release.revisions);
-        let unjudged = (self.laws() > Laws::One && !plans.is_empty()).then(|| self.unjudged());
+        let is_possible = self.laws() > Laws::One && self.assessment().unjudged > 0;
+        let plans = if is_possible { self.decisions.plans_of(&release.revisions) } else { Vec::new() };
+        let unjudged = (!plans.is_empty()).then(|| self.unjudged());
         let against = unjudged.into_iter().flatten().filter(move |(name, index)| {
             evidence.rows_of(*index).map(|row| evidence.row(row)).any(|row| {
                 // A later revision may have dropped the line that the release went by.

@@ -7,7 +7,7 @@ use super::evidence::IndexSet;
 use crate::Laws;
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{EntryId, Height, Nonce, Position, WriterId};
 
 /// A writer from one start to the next.
@@ -21,8 +21,8 @@ const LISTED_IN_FULL_MAX: usize = 32;
 pub(crate) struct Tags {
     names: IndexSet<Box<str>>,
     lives: IndexSet<Life>,
-    /// By tag: how many of its adds are `unlisted`.
-    unlisted_counts: Vec<u32>,
+    /// By tag: how many of its adds are `unlisted`. A tag with none is left out.
+    unlisted_counts: BTreeMap<u32, u32>,
     /// The adds that no `untag` lists, each with its life and height.
     unlisted: HashMap<(u32, EntryId), (u32, Height), FixedState>,
     /// What an `untag` listed while it was not in `unlisted`.
@@ -43,7 +43,7 @@ impl Tags {
             return self.raise_floor(tag, life, position.height);
         }
         self.unlisted.insert((tag, position.id), (life, position.height));
-        self.unlisted_counts[tag as usize] += 1;
+        *self.unlisted_counts.entry(tag).or_default() += 1;
         if self.floors.get(&(tag, life)) <= Some(&position.height) {
             self.live.insert((tag, life, position));
         }
@@ -56,7 +56,8 @@ impl Tags {
                 self.listed_early.insert((tag, id));
                 continue;
             };
-            self.unlisted_counts[tag as usize] -= 1;
+            self.unlisted_counts.entry(tag).and_modify(|count| *count -= 1);
+            self.unlisted_counts.extract_if(tag..=tag, |_, count| *count == 0).for_each(drop);
             self.live.remove(&(tag, life, Position { height, id }));
             self.raise_floor(tag, life, height);
         }
@@ -72,7 +73,6 @@ impl Tags {
     fn intern(&mut self, name: &str) -> u32 {
         self.names.get_index_of(name).unwrap_or_else(|| {
             self.name_bytes += name.len();
-            self.unlisted_counts.push(0);
             self.names.insert_full(name.into()).0
         }) as u32
     }
@@ -83,10 +83,8 @@ impl Tags {
 
     /// In no fixed order.
     pub fn present(&self, laws: Laws) -> impl Iterator<Item = &str> {
-        let is_present = move |tag: u32| {
-            self.unlisted_counts[tag as usize] > 0 && (laws == Laws::One || self.live_adds(tag).next().is_some())
-        };
-        self.names.iter().zip(0..).filter(move |(_, tag)| is_present(*tag)).map(|(name, _)| &**name)
+        let is_present = move |tag: &&u32| laws == Laws::One || self.live_adds(**tag).next().is_some();
+        self.unlisted_counts.keys().filter(is_present).map(|tag| &*self.names[*tag as usize])
     }
 
     /// What an `untag` must list to remove a tag, ascending.
