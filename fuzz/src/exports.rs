@@ -82,7 +82,13 @@ pub fn open(input: &[u8]) -> Option<()> {
         }
     }
     let ((at_ms, part), (basis, lanes)) = claim?;
-    let file = write_export(&PLANTS[0], Claim { at_ms, part, basis, lanes }, &sightings, &suffix).unwrap();
+    let file = write_export(
+        &PLANTS[0],
+        Claim { laws: twinlaw_laws::Laws::NEWEST, at_ms, part, basis, lanes },
+        &sightings,
+        &suffix,
+    )
+    .unwrap();
     Dossier::open(file.into(), Some(ROOT.fleet())).ok().map(|dossier| _ = explain(&dossier))
 }
 
@@ -90,7 +96,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let seeds = |node: &twinlaw_runtime::Replica| {
         let file =
             node.export(&ExportRequest { part: "P".into(), at: At::Latest, photos: true, now_ms: NOW_MS }).unwrap();
-        let Claim { at_ms, part, basis, lanes } = Dossier::open(file.clone().into(), None).unwrap().claim().clone();
+        let Claim { at_ms, part, basis, lanes, .. } = Dossier::open(file.clone().into(), None).unwrap().claim().clone();
         let mut rest = Bytes::copy_from_slice(&file["twinlaw export 1\n".len()..]);
         let [_, sightings] = [(); 2].map(|()| take_pack(&mut rest).unwrap());
         let sightings = Vec::<Sighting>::from_cbor(&sightings).unwrap().to_cbor();

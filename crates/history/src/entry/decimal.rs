@@ -100,13 +100,24 @@ impl std::str::FromStr for Decimal {
 
 impl fmt::Display for Decimal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (sign, size) = (if self.integer < 0 { "-" } else { "" }, self.integer.unsigned_abs());
-        let places = usize::from(self.scale);
-        match 10u128.checked_pow(self.scale.into()) {
-            Some(1) => write!(f, "{sign}{size}"),
-            Some(one) => write!(f, "{sign}{}.{:0places$}", size / one, size % one),
-            None => write!(f, "{sign}0.{size:0places$}"),
+        // From the last digit back. A sign, a zero and a point come before the most places.
+        let (mut text, mut start) = ([0; Self::MAX_SCALE as usize + 3], Self::MAX_SCALE as usize + 3);
+        let mut put = |byte| {
+            start -= 1;
+            text[start] = byte;
+        };
+        let (mut rest, mut digits) = (self.integer.unsigned_abs(), 0);
+        while rest > 0 || digits <= self.scale {
+            if digits == self.scale && digits > 0 {
+                put(b'.');
+            }
+            put(b'0' + (rest % 10) as u8);
+            (rest, digits) = (rest / 10, digits + 1);
         }
+        if self.integer < 0 {
+            put(b'-');
+        }
+        f.write_str(std::str::from_utf8(&text[start..]).expect("digits are ASCII"))
     }
 }
 

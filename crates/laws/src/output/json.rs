@@ -72,17 +72,24 @@ impl Json<'_> {
 /// UTF-16 orders text as UTF-8 does, unless the first difference is between characters from U+E000 on.
 #[inline]
 fn by_utf16(a: &str, b: &str) -> Ordering {
-    match a.bytes().zip(b.bytes()).find(|(a, b)| a != b) {
+    let (ours, theirs) = (a.as_bytes(), b.as_bytes());
+    match (0..ours.len().min(theirs.len())).find(|at| ours[*at] != theirs[*at]).map(|at| (ours[at], theirs[at])) {
         None => a.len().cmp(&b.len()),
         Some((0xee.., 0xee..)) => a.encode_utf16().cmp(b.encode_utf16()),
         Some((a, b)) => a.cmp(&b),
     }
 }
 
-/// The library escapes exactly what RFC 8785 does, in the same way.
+/// The library escapes exactly what RFC 8785 does, in the same way. Nearly all text has nothing to escape.
 #[inline]
 fn write_text(out: &mut Vec<u8>, text: &str) -> std::io::Result<()> {
-    Ok(serde_json::to_writer(out, text)?)
+    if text.bytes().any(|byte| byte < b' ' || byte == b'"' || byte == b'\\') {
+        return Ok(serde_json::to_writer(out, text)?);
+    }
+    out.push(b'"');
+    out.extend_from_slice(text.as_bytes());
+    out.push(b'"');
+    Ok(())
 }
 
 fn separated<T>(

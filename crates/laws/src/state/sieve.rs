@@ -9,9 +9,8 @@
 use super::assessment::Assessment;
 use super::decisions::{Decisions, Effect};
 use super::patches::{Patches, life_of, patch};
-use super::trial::Trial;
+use super::trial::{breaks, has_limits};
 use super::{State, ascending};
-use crate::Laws;
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -74,17 +73,18 @@ impl Passed {
         if places.is_empty() {
             return true;
         }
-        let (mut met, mut trial) = (None, Trial::new(measure.value, None, (None, None)));
+        let mut met = None;
         for &place in places {
             let plan = &self.0[place].0;
             let Some(line) = plan.index_of(measure.characteristic) else { continue };
-            trial.put(&plan.characteristics()[line], measure.unit);
+            let demands = &plan.characteristics()[line];
+            let may_be_unjudged = !has_limits(demands) && demands.required && !measure.judges_itself;
+            if may_be_unjudged || breaks(demands, measure.value, measure.unit) {
+                return false;
+            }
             met = Some((place, line));
         }
-        let is_unjudged = !measure.judges_itself && trial.is_unjudged(Laws::NEWEST);
-        let Some((place, line)) = met.filter(|_| !trial.fails && !is_unjudged && !mesh.bears_on_a_void(measure)) else {
-            return false;
-        };
+        let Some((place, line)) = met.filter(|_| !mesh.bears_on_a_void(measure)) else { return false };
         let mark = &mut self.0[place].1[line];
         *mark = *mark || mesh.counts(measure);
         true

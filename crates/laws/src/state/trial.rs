@@ -39,8 +39,7 @@ impl Trial {
     /// Puts it to a line of a plan that is no longer in force. Its limits still hold, and it requires nothing.
     #[inline]
     pub fn put_replaced(&mut self, line: &Characteristic, unit: Option<&[u8]>) {
-        self.fails |=
-            has_other_unit(line, unit) || self.value.is_some_and(|it| it.is_outside((line.lower, line.upper)));
+        self.fails |= breaks(line, self.value, unit);
         self.has_line = true;
         self.has_line_with_limits |= has_limits(line);
     }
@@ -73,6 +72,12 @@ impl Trial {
             _ => "reference",
         }
     }
+}
+
+/// Whether a value or its unit fails a line.
+#[inline]
+pub(super) fn breaks(line: &Characteristic, value: Option<Decimal>, unit: Option<&[u8]>) -> bool {
+    has_other_unit(line, unit) || value.is_some_and(|value| value.is_outside((line.lower, line.upper)))
 }
 
 #[inline]
