@@ -13,6 +13,7 @@ mod exchange;
 #[cfg(target_os = "linux")]
 mod guards;
 mod harness;
+mod large_orders;
 mod lifecycle;
 mod mistakes;
 mod openapi;

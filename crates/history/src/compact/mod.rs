@@ -23,7 +23,7 @@ use columns::{Column, Columns, Cursors};
 use foldhash::HashMap;
 
 /// The most that the runs of one chunk may take, with their proofs. It leaves room for the largest run.
-pub const CHUNK_BYTES_MAX: usize = 16 << 20;
+pub const CHUNK_BYTES_MAX: usize = limits::ORDER_RUN_BYTES + (8 << 20);
 pub const CHUNK_RUNS_MAX: usize = 16_384;
 
 const MALFORMED: Invalid = Invalid::Broken("a chunk of an answer is malformed");
@@ -188,7 +188,7 @@ impl<'a> Decoder<'a> {
             if !measurements.decode(from, bytes)? {
                 values.values(from, earlier, bytes)?;
             }
-            (bytes.len() <= limits::RUN_BYTES).then_some(())?;
+            (bytes.len() <= limits::ORDER_RUN_BYTES).then_some(())?;
         }
         Some((*self.writers.get(writer)?, bytes.clone()))
     }

@@ -156,7 +156,7 @@ impl Decoder {
     }
 
     pub fn values(&mut self, from: &mut Cursors<'_>, earlier: &[Proven], bytes: &mut Vec<u8>) -> Option<()> {
-        while bytes.len() <= limits::RUN_BYTES {
+        while bytes.len() <= limits::ORDER_RUN_BYTES {
             let (text, mut len) = (from.rest(Column::Text), 0);
             while !matches!(*text.get(len)?, NEW_ID..=TIME | END) {
                 len += token_len(&text[len..])?;

@@ -6,7 +6,7 @@ use crate::cbor::{Codec, Malformed, Reader};
 /// The fields of a measurement that a plan or a search looks at. Text is left as its bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Sketch<'a> {
-    pub at: Time,
+    at_ms: i64,
     pub characteristic: &'a [u8],
     pub value: Option<Decimal>,
     pub gauge: Option<&'a [u8]>,
@@ -26,10 +26,14 @@ impl<'a> Sketch<'a> {
         Some(Sketch::read(r).expect("a run's entries were checked when it was parsed"))
     }
 
+    pub fn at(&self) -> Time {
+        Time::saturating_from_unix_ms(self.at_ms)
+    }
+
     #[inline(always)]
     fn read(r: &mut Reader<'a>) -> Result<Sketch<'a>, Malformed> {
         let fields = r.array()?;
-        let (_kind, at, _person) = (r.uint()?, Time::decode(r)?, text(r, true)?);
+        let (_kind, at_ms, _person) = (r.uint()?, r.int()?, text(r, true)?);
         let (characteristic, value) = (r.text_bytes()?, decimal(r, true)?);
         let (gauge, unit) = (text(r, fields > 5)?, text(r, fields > 6)?);
         let (mut fails_itself, mut judges_itself, mut has_sample) = (false, false, false);
@@ -41,7 +45,7 @@ impl<'a> Sketch<'a> {
             judges_itself = verdict.is_some() || limits != (None, None);
             fails_itself = verdict == Some(super::Verdict::Fail) || value.is_some_and(|value| value.is_outside(limits));
         }
-        Ok(Sketch { at, characteristic, value, gauge, unit, fails_itself, judges_itself, has_sample })
+        Ok(Sketch { at_ms, characteristic, value, gauge, unit, fails_itself, judges_itself, has_sample })
     }
 }
 
@@ -81,7 +85,7 @@ mod tests {
             let bytes = Entry::Patch(Patch { at: Time::saturating_from_unix_ms(-1), by, source, body }).to_cbor();
             let is_outside = has(0) && (has(5) && integer < 1 || has(6) && integer > 9);
             let expected = Sketch {
-                at: Time::saturating_from_unix_ms(-1),
+                at_ms: -1,
                 judges_itself: measure.verdict.is_some() || has(5) || has(6),
                 has_sample: has(4),
                 characteristic: "Ø17".as_bytes(),

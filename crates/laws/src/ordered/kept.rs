@@ -15,6 +15,8 @@ const MAX_CURSORS: usize = 64;
 const MARK_RUNS: usize = 8;
 const MARK_BYTES: usize = 12 << 10;
 
+const SHORT_ENTRIES_MAX: u64 = 1024;
+
 /// What the orders under some entries put in force.
 #[derive(Clone, Default)]
 struct Mark {
@@ -56,6 +58,10 @@ impl Kept {
             has_gone_back: false,
             siblings: None,
         }
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.lane.entries() <= SHORT_ENTRIES_MAX
     }
 
     pub fn size_bytes(&self) -> usize {

@@ -38,7 +38,7 @@ impl From<MissingPlan> for Check {
 /// Checks receipts, and keeps the lanes and states that it needed.
 ///
 /// The bases that one plant builds on only grow. So when a lane's receipts are checked in causal order, each entry is
-/// folded once for each plant and not once for each receipt. The archive is asked once for each lane: to free memory,
+/// folded once for each plant and not once for each receipt. The archive is asked once for each long lane: to free memory,
 /// or to see newer history, start a new `Rejudge`.
 #[derive(Default)]
 pub struct Rejudge {
@@ -216,6 +216,12 @@ impl<A: Archive> World for Retrial<'_, A> {
     /// its own.
     fn state(&mut self, part: &str, need: Need) -> Result<State, Check> {
         let key = (part.to_owned(), need);
+        if need == Need::Everything && !self.basis_of(part)?.1 {
+            // A release may read 100,000 components. Short lanes are cheap to fold again, so none of them is kept.
+            let state = self.load(part, need)?.state;
+            self.rejudge.lanes.extract_if(key.0.clone()..=key.0, |_, kept| kept.is_short()).for_each(drop);
+            return Ok(state);
+        }
         if !self.open.contains_key(&key) {
             let progress = self.load(part, key.1)?;
             self.open.insert(key.clone(), progress);

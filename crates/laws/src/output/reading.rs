@@ -82,25 +82,25 @@ fn measurements(state: &State) -> Fields<'_> {
         let shown = assessment.shown(&examiner, index);
         let last = evidence.row(shown.last?);
         let ((value, verdict), (min, max)) = (evidence.corrected(last), shown.range.unzip());
+        let (tally, (lower, upper)) = (assessment.tally(index), evidence.limits_of(last));
+        // In the order that they are written in, which saves sorting them.
         let mut summary = fields! {
-            "count": assessment.tally(index).counts.counting,
+            "count": tally.counts.counting,
+            "failing": tally.failing,
             "id": last.position.id,
+            "lower": lower,
             "max": max,
             "min": min,
+            "result": examiner.examine_corrected(last).result(),
+            "sample": evidence.label(last.sample),
             "unit": evidence.label(last.unit),
+            "upper": upper,
             "value": value,
             "verdict": verdict,
         };
-        summary.extend(added_by_laws_2(state, || {
-            let (lower, upper) = evidence.limits_of(last);
-            fields! {
-                "failing": assessment.tally(index).failing,
-                "lower": lower,
-                "result": examiner.examine_corrected(last).result(),
-                "sample": evidence.label(last.sample),
-                "upper": upper,
-            }
-        }));
+        if state.laws() == Laws::One {
+            summary.retain(|(key, _)| !["failing", "lower", "result", "sample", "upper"].contains(key));
+        }
         Some((name, summary.into()))
     });
     measured.collect()

@@ -289,3 +289,30 @@ fn moved_limits<'a>(
         }
     }
 }
+
+#[cfg(all(test, feature = "testing"))]
+mod tests {
+    use super::*;
+    use crate::Archive;
+    use crate::testing::Site;
+    use serde_json::json;
+
+    #[test]
+    fn a_moved_limit_touches_only_the_values_that_it_passes_over() {
+        let revise = |upper: &str| {
+            let line = json!({"characteristic": "C", "lower": "0", "upper": upper});
+            let step = json!({"kind": "revise", "part": "P", "revision": upper, "characteristics": [line]});
+            json!({"key": upper, "by": "quality", "steps": [step]}).to_string()
+        };
+        let mut site = Site::default();
+        site.order(&revise("2000"));
+        let measure = |n: u32| json!({"kind": "measure", "part": "P", "characteristic": "C", "value": n.to_string()});
+        (0..1000).for_each(|n| _ = site.record(&measure(n).to_string()));
+        let before = site.state("P");
+        site.order(&revise("996.5"));
+        let (submission, receipt) = order_of(site.log.last().unwrap()).unwrap();
+        let (_, effect) = effects_of("P", &submission, &receipt, &|id: &_| site.plan(id), 0..1).unwrap().remove(0);
+        let rows = site.state("P").rows_affected(&effect, &before.decisions, &mut before.assessment().clone());
+        assert_eq!(rows, Some(vec![997, 998, 999]));
+    }
+}

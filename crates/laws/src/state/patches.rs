@@ -15,7 +15,7 @@ const WAITING_PATCHES_MAX: usize = 16 << 10;
 pub(crate) struct Patches {
     waiting: Vec<(Arc<Run>, Range<usize>)>,
     waiting_patches: usize,
-    folded: OnceLock<Evidence>,
+    folded: OnceLock<Box<Evidence>>,
 }
 
 /// The patches of a tablet's run at `range`.
@@ -77,7 +77,7 @@ impl Patches {
 
     /// The runs are their lane's, and are counted there.
     pub fn size_bytes(&self) -> usize {
-        size_of_val(&self.waiting[..]) + self.folded.get().map_or(0, Evidence::size_bytes)
+        size_of_val(&self.waiting[..]) + self.folded.get().map_or(0, |evidence| evidence.size_bytes())
     }
 }
 
@@ -87,7 +87,7 @@ impl Deref for Patches {
     #[inline]
     fn deref(&self) -> &Evidence {
         self.folded.get_or_init(|| {
-            let mut evidence = Evidence::default();
+            let mut evidence = Box::<Evidence>::default();
             evidence.rows.reserve(self.waiting_patches);
             for (run, range) in &self.waiting {
                 let (life, view) = (life_of(run), evidence.view(&run.header().seen));

@@ -35,14 +35,14 @@ impl Mesh<'_> {
     #[inline]
     fn counts(&self, measure: &Sketch<'_>) -> bool {
         let gauge = measure.gauge.filter(|_| !self.decisions.voided_gauges.is_empty());
-        !gauge.is_some_and(|gauge| self.decisions.voids(&String::from_utf8_lossy(gauge), self.seen, measure.at))
+        !gauge.is_some_and(|gauge| self.decisions.voids(&String::from_utf8_lossy(gauge), self.seen, measure.at()))
     }
 
     /// Whether it may be what a void took from a release, or what replaces that, in a way that a mark cannot show.
     #[inline]
     fn bears_on_a_void(&self, measure: &Sketch<'_>) -> bool {
-        !self.decisions.voided_gauges.is_empty()
-            && (measure.has_sample || (measure.judges_itself && !self.counts(measure)))
+        (measure.has_sample && !self.decisions.voided_gauges.is_empty())
+            || (measure.judges_itself && !self.counts(measure))
     }
 }
 

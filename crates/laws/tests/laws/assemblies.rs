@@ -1,6 +1,10 @@
 //! Installs, and orders over several lanes.
 
 use crate::*;
+use std::cell::Cell;
+use std::sync::Arc;
+use twinlaw_history::entry::Plan;
+use twinlaw_history::{Lane, PlanId};
 use twinlaw_laws::{Archive, Check, Rejudge, deep};
 
 fn install(part: &str, assembly: &str) -> Value {
@@ -153,4 +157,31 @@ fn an_order_over_many_parts_costs_each_lane_its_own_share() {
         site.log.iter().map(|run| run.bytes().len()).sum::<usize>() / count
     };
     assert!(bytes_each(1000) <= bytes_each(100) + 4);
+}
+
+#[test]
+fn an_assembly_is_not_folded_again_for_each_component_whose_receipt_is_checked() {
+    /// A plan is looked up each time that its revision is folded.
+    struct Counting<'a>(&'a Site, Cell<usize>);
+    impl Archive for Counting<'_> {
+        fn lane(&self, part: &str) -> Option<Arc<Lane>> {
+            self.0.lane(part)
+        }
+
+        fn plan(&self, id: &PlanId) -> Option<Arc<Plan>> {
+            self.1.update(|count| count + 1);
+            self.0.plan(id)
+        }
+    }
+    let (mut site, mut parts) = (site(1), Vec::from_iter((0..500).map(|n| format!("S{n}"))));
+    fastrand::Rng::with_seed(1).shuffle(&mut parts);
+    for part in &parts {
+        site.accept(revise("2"));
+        site.accept(install(part, P));
+    }
+    let (archive, mut rejudge) = (Counting(&site, Cell::new(0)), Rejudge::default());
+    for lane in site.parts().filter_map(|part| site.lane(part)) {
+        lane.runs().iter().for_each(|held| assert_eq!(rejudge.check(&held.run, &archive), Check::True));
+    }
+    assert!(archive.1.get() < 500 * 8, "{}", archive.1.get());
 }
