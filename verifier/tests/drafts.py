@@ -9,7 +9,7 @@ from typing import Any
 
 from nacl.signing import SigningKey
 
-from twinlaw_verifier.format import cbor, exports, hashes, lanes, packs, runs
+from twinlaw_verifier.format import cbor, exports, hashes, lanes, packs, runs, statements
 from twinlaw_verifier.format.enrolments import Role, Writer
 from twinlaw_verifier.format.fields import Id
 from twinlaw_verifier.format.runs import Run
@@ -81,7 +81,8 @@ class Draft:
     def __init__(self, data: bytes) -> None:
         self.export = exports.parse(data)
         reader = cbor.Reader(data)
-        reader.take(len(exports.FIRST_LINE))
+        self.version = self.export.version
+        reader.take(len(statements.first_line(self.version)))
         self.body: Tree = thaw(cbor.decode(reader.sized(len(data))))[0]
         self.sightings = thaw(cbor.decode(reader.sized(len(data))))
         self.packs: list[Pack] = []
@@ -126,5 +127,5 @@ class Draft:
     def to_bytes(self, rest: bytes | None = None) -> bytes:
         rest = self.rest() if rest is None else rest
         body = [*self.body[:-1], hashes.sha256(rest)]
-        signature = sign(self.export.statement.exporter, hashes.of_value("t", body))
-        return exports.FIRST_LINE + sized(cbor.encode([body, signature])) + rest
+        signature = sign(self.export.statement.exporter, statements.id_of(body, self.version))
+        return statements.first_line(self.version) + sized(cbor.encode([body, signature])) + rest

@@ -11,6 +11,8 @@ from twinlaw_verifier.format.receipts import (
     Held,
     Lifted,
     Moved,
+    Noted,
+    RecallsEnded,
     Rejection,
     Released,
     Revised,
@@ -19,12 +21,13 @@ from twinlaw_verifier.format.receipts import (
 from twinlaw_verifier.format.records import Record
 from twinlaw_verifier.format.submissions import Install, Remove, Step
 from twinlaw_verifier.laws import ordered
+from twinlaw_verifier.laws.cursors import Cursor
 from twinlaw_verifier.laws.effects import Copy
 from twinlaw_verifier.laws.states import State
 
 from .drafts import Tree
 
-_OUTCOMES = [Revised, Held, Lifted, Disposed, Voided, Released, Moved]
+_OUTCOMES = [Revised, Held, Lifted, Disposed, Voided, Released, Moved, Noted, RecallsEnded]
 
 
 def record(*fields: object) -> Tree:
@@ -43,11 +46,13 @@ class _Share:
 
 def _parsed(order: Id, index: int, part: str, stored: Tree) -> Step:
     fields = cbor.decode(cbor.encode(["", "", [stored], order, [index]]))
-    return submissions.parse(Record(fields), part).steps[0]
+    return submissions.parse(Record(fields), part, schema=2).steps[0]
 
 
 def shares(
     states: dict[str, State],
+    at: int,
+    allow_stale: bool,
     claimed_id: Id | None,
     key: str,
     steps: list[tuple[str, Tree, Basis | None]],
@@ -62,7 +67,10 @@ def shares(
         reads.add(part)
         earlier = written.get(part, _Share()).copies
         pending = [copy for copy in earlier if copy.step.index < index]
-        return State(part, states[part].lane, states[part].basis, states[part].plans, pending)
+        before = states[part]
+        cursor = Cursor(part, before.cursor.lane, before.plans)
+        cursor.move(before.cursor.basis, pending, len(pending))
+        return State(cursor, before.laws)
 
     for index, (part, own, expect) in enumerate(steps):
         step = _parsed(order, index, part, record(*own, None, expect))
@@ -74,7 +82,7 @@ def shares(
             if isinstance(judged, Rejection):
                 rejection = judged
             elif judged is not None:
-                written[lane].copies.append(Copy(step, judged))
+                written[lane].copies.append(Copy(step, judged, at))
             if lane in (part, assembly) or not isinstance(judged, Rejection | None):
                 written[lane].indexes.append(index)
                 written[lane].reads |= reads
@@ -87,9 +95,11 @@ def shares(
         ]
         several = [order, share.indexes] if claimed_id or len(written) > 1 else []
         others = share.reads | ({steps[rejection.step][0]} if rejection else set())
-        named = [[part, states[part].basis, part in written] for part in sorted(others - {lane})]
-        outcomes = [[_OUTCOMES.index(type(out)), *astuple(out)] for _, out in share.copies]
+        named = [
+            [part, states[part].cursor.basis, part in written] for part in sorted(others - {lane})
+        ]
+        outcomes = [[_OUTCOMES.index(type(out)), *astuple(out)] for _, out, _ in share.copies]
         verdict = rejection and astuple(rejection)
-        receipt = record(8, 1, "test", outcomes, None, named or None, verdict)
+        receipt = record(8, at, "test", outcomes, None, named or None, verdict, allow_stale or None)
         found[lane] = [[7, key, "quality", stored, *several], receipt]
     return found

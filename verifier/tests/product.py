@@ -1,11 +1,14 @@
 """The twinlaw command as a black box, beside this verifier."""
 
+import json
 import re
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+from twinlaw_verifier.caveats import caveats
 from twinlaw_verifier.laws.readings import reading
+from twinlaw_verifier.laws.states import State
 from twinlaw_verifier.laws.trails import trail
 from twinlaw_verifier.refusal import Refusal
 from twinlaw_verifier.replay import replay
@@ -14,13 +17,30 @@ from twinlaw_verifier.replay import replay
 TIMEOUT_S = 30
 
 
+# Each caveat's facts, in the words that both programs use.
+_CAVEATS = [
+    r"held (\d+) entr\w+ beyond this basis\W+with those, the part reads ([\w-]+)",
+    r"worst component, \W(.*)\W, (reads [\w-]+|is not in the file)",
+    r"by laws 2, (?:the part|its component \W(.*)\W) reads worse: ([\w-]+)",
+    r"piece of a lost shift or order, in (\d+) run",
+    r"cites (\d+) photos?, and the file has (\d+)",
+    r"exporter has been revoked",
+    r"(\d+) entr\w+ in part \W(.*)\W, by '?([\w-]+)",
+]
+
+
 @dataclass(frozen=True)
 class Verdict:
-    """Each receipt that is not among the true ones is unchecked."""
+    """By the export's own laws, then by the others. A receipt that is not true is unchecked."""
 
-    reading: bytes
+    readings: list[bytes]
+    caveats: list[list[list[object]]]
     trail: bytes
     true_receipts: int
+
+
+def _facts(remarks: str) -> list[list[object]]:
+    return [sorted(re.findall(pattern, remarks, re.IGNORECASE)) for pattern in _CAVEATS]
 
 
 @dataclass(frozen=True)
@@ -36,16 +56,22 @@ class Twinlaw:
 
     def verdict(self, path: Path) -> Verdict | str:
         """A refusal is its reason."""
-        first = subprocess.run(
-            [self.command, "replay", path], capture_output=True, timeout=TIMEOUT_S
-        )
+        first = self._replay(path)
         if first.returncode != 0:
             assert (first.returncode, first.stdout) == (1, b""), first.stderr
             return first.stderr.decode()
-        arguments = [self.command, "replay", str(path), "--trail"]
-        second = subprocess.run(arguments, capture_output=True, check=True, timeout=TIMEOUT_S)
+        both = [first, self._replay(path, "--laws", str(3 - json.loads(first.stdout)["laws"]))]
         (true_receipts,) = re.findall(rb"judged (\d+) receipts? true", first.stderr)
-        return Verdict(first.stdout, second.stdout, int(true_receipts))
+        return Verdict(
+            readings=[each.stdout for each in both],
+            caveats=[_facts(each.stderr.decode()) for each in both],
+            trail=self._replay(path, "--trail").stdout,
+            true_receipts=int(true_receipts),
+        )
+
+    def _replay(self, path: Path, *options: str) -> subprocess.CompletedProcess[bytes]:
+        arguments = [self.command, "replay", str(path), *options]
+        return subprocess.run(arguments, capture_output=True, timeout=TIMEOUT_S)
 
     def agrees_on(self, data: bytes, name: str) -> bool:
         """Returns whether both accept it. A file that they disagree on is left in the folder."""
@@ -63,4 +89,10 @@ def verdict(data: bytes) -> Verdict | str:
         result = replay(data)
     except Refusal as refusal:
         return str(refusal)
-    return Verdict(reading(result.state), trail(result.state), result.true_receipts)
+    both = [result.state, State(result.state.cursor, 3 - result.state.laws)]
+    return Verdict(
+        readings=[reading(state) for state in both],
+        caveats=[_facts("\n".join(caveats(result.export, state))) for state in both],
+        trail=trail(result.state),
+        true_receipts=result.true_receipts,
+    )

@@ -1,5 +1,7 @@
 """Small exports, written entry by entry."""
 
+from collections.abc import Iterable
+
 from twinlaw_verifier.format import cbor, lanes, plans
 from twinlaw_verifier.format.enrolments import Role
 from twinlaw_verifier.format.fields import Basis, Id
@@ -18,10 +20,11 @@ HELD: Tree = [1, []]
 
 
 class Sketch:
-    """Starts with the writers of the test fleet, and no lanes."""
+    """Starts with the writers of the test fleet, and no lanes. Its orders and file have `laws`."""
 
-    def __init__(self) -> None:
+    def __init__(self, laws: int = 1) -> None:
         self.draft = Draft((VECTORS / "valid/contested.export").read_bytes())
+        self.draft.version = self.laws = laws
         self.draft.sightings = []
         self.draft.set_runs([[2, EMPTY_PLAN]])
         self.items = self.draft.packs[-1].items
@@ -32,8 +35,18 @@ class Sketch:
     def heads(self, part: str) -> Basis:
         return lanes.heads([e for run in self.runs if run.part == part for e in run.entries])
 
-    def write(self, writer: Id, part: str, entries: Tree, parents: Basis | None = None) -> Run:
-        header: Tree = [1, part, bytes(8), self.heads(part) if parents is None else parents, []]
+    def write(
+        self,
+        writer: Id,
+        part: str,
+        entries: Tree,
+        parents: Basis | None = None,
+        *,
+        schema: int = 1,
+        seen: Iterable[Id] = (),
+    ) -> Run:
+        parents = self.heads(part) if parents is None else parents
+        header: Tree = [schema, part, bytes(8), parents, sorted(seen)]
         data = b"".join(map(cbor.encode, [header, *entries]))
         self.runs.append(claimed_run(writer, [header, *entries]))
         self.items.append(self.draft.proven(writer, data))
@@ -54,7 +67,7 @@ class Sketch:
         """`shared` is the order id and indexes of an order that touches several lanes."""
         submission = [7, "key", "quality", steps, *(shared or [])]
         receipt = record(8, at, "test", outcomes, None, named, rejection)
-        return self.write(self.plant, part, [submission, receipt], parents)
+        return self.write(self.plant, part, [submission, receipt], parents, schema=self.laws)
 
     def add_pack(self, stored: bytes) -> None:
         self.draft.packs.append(Pack(None, [], stored))

@@ -2,6 +2,7 @@
 
 They reach what honest twinlaw nodes never write: patches that claim to have seen anything,
 corrections of any entry, parents that are not heads, and different orders under one order id.
+Each order is judged by laws 1 or laws 2, and most stories have both.
 """
 
 from random import Random
@@ -12,33 +13,44 @@ from twinlaw_verifier.format.fields import Basis, Id, Position
 from twinlaw_verifier.format.patches import Tag
 from twinlaw_verifier.format.runs import Run
 from twinlaw_verifier.format.submissions import Submission
+from twinlaw_verifier.laws.cursors import Cursor
 from twinlaw_verifier.laws.evidence import patches_of
 from twinlaw_verifier.laws.states import State
 
 from .drafts import Draft, Pack, Tree
 from .plant import record, shares
 
-PARTS = ["A", "B", "C"]
+PARTS = ["A", "B", "C", "D", "E", "F"]
+GAUGES = ["G", "G", "G", "H"]
+# Few, so that the times of values, voids and the ends of recalls often tie.
+TIMES = [0, 1, 1000, 1001]
 CHARACTERISTICS = ["\uff23", "\U0001d402"]  # UTF-8 and UTF-16 put these in opposite orders.
 _PLAN_LINES: list[Tree] = [
     [],
     [[CHARACTERISTICS[0], True, [0, 1], [1, 20], "mm"]],
     [[CHARACTERISTICS[0], False, None, [0, 3]], [CHARACTERISTICS[1], True]],
     [[name, False] for name in CHARACTERISTICS],
+    [[CHARACTERISTICS[0], False, [0, 0], [0, 5]], [CHARACTERISTICS[1], True, None, [0, 5]]],
+    [[CHARACTERISTICS[0], True, None, None, "mm"], [CHARACTERISTICS[1], False, None, None, "in"]],
 ]
 PLANS = list(map(cbor.encode, _PLAN_LINES))
 VALUES = [[0, 1], [1, 15], [2, 150], [3, 2000], [1, 25], [2, -5], [0, 4]]
 # How many lanes a story has, and the weight of each kind of step. Contests are rare unless a story
 # dwells on a few kinds.
 THEMES = [
-    (1, [1, 1, 1, 1, 1, 1, 0, 0]),
-    (1, [0, 0, 0, 1, 0, 0, 0, 0]),
-    (1, [1, 0, 0, 1, 0, 4, 0, 0]),
-    (1, [2, 2, 1, 0, 0, 4, 0, 0]),
-    (3, [0, 0, 0, 0, 0, 0, 1, 1]),
-    (3, [1, 0, 0, 1, 0, 2, 2, 1]),
-    (3, [1, 1, 1, 1, 1, 1, 1, 1]),
+    (1, [1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 1]),
+    (1, [0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0]),
+    (1, [1, 0, 0, 1, 0, 4, 0, 0, 0, 0, 0, 0, 0]),
+    (1, [2, 2, 1, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0]),
+    (1, [1, 0, 0, 1, 4, 2, 0, 0, 0, 0, 0, 0, 4]),
+    (1, [2, 0, 0, 0, 2, 1, 0, 0, 0, 0, 0, 0, 2]),
+    (1, [0, 0, 0, 0, 1, 0, 0, 0, 1, 1, 3, 3, 3]),
+    (3, [0, 0, 0, 0, 0, 0, 1, 1, 0, 0, 0, 0, 0]),
+    (6, [0, 0, 0, 0, 0, 0, 6, 1, 0, 0, 0, 0, 0]),
+    (3, [1, 0, 0, 1, 0, 2, 2, 1, 0, 0, 0, 0, 0]),
+    (3, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]),
 ]
+KINDS_IN_SCHEMA = {1: 8, 2: 13}
 
 
 def _promise(state: State, parts: list[str]) -> list[float]:
@@ -54,6 +66,7 @@ def _promise(state: State, parts: list[str]) -> list[float]:
         5 if revised else 0.2,
         2 if len(parts) > 1 and not effects.installed_in() else 0.2,
         2 if effects.installed_in() else 0.1,
+        *[0.5] * 5,
     ]
 
 
@@ -68,6 +81,10 @@ class Story:
         self.known: dict[Id, set[Position]] = {id: set() for id in draft.export.writers}
         self.runs: list[Run] = []
         self.items: list[Tree] = []
+        self.lives = [random.randbytes(8) for _ in range(random.choice([1, 2, 8]))]
+        self.laws = random.choice([[1], [2], [2], [1, 2], [1, 2], [1, 2]])
+        self.values = random.choice([[*VALUES[:4], *VALUES], VALUES[:4]])
+        self.verdicts = random.choice([[None] * 5 + [0, 0, 1], [None, 0], [None, 0, 0, 0]])
         self.shared_id_chance = random.choice([0, 0, 0.2, 0.6])
         self.orders: list[tuple[Id | None, str, list[tuple[str, Tree, Basis | None]]]] = []
 
@@ -76,8 +93,10 @@ class Story:
         lane_count, step_weights = random.choice(THEMES)
         parts = PARTS[:lane_count]
         patch_weights = [6, *(random.choice([0, 0, 1]) for _ in range(6))]
+        if random.random() < 0.1:
+            patch_weights = [0, 0, 0, 2, 1, 0, 0]
         sync_chance = random.choice([0.15, 0.4, 0.8])
-        patch_chance = random.choice([0.05, 0.2, 0.4])
+        patch_chance = random.choice([0.05, 0.2, 0.4, 0.6])
         for _ in range(random.randint(10, 60)):
             role = Role.TABLET if random.random() < patch_chance else Role.PLANT
             writer = random.choice(self.draft.writers(role)).id
@@ -87,23 +106,27 @@ class Story:
                 self._patches(writer, random.choice(parts), patch_weights)
             else:
                 self._order(writer, parts, step_weights)
+        self.draft.version = random.choice([1, 2])
         self.draft.sightings = []
         self.draft.set_runs(self.items)
         self.draft.packs.append(Pack(None, [[2, plan] for plan in PLANS], None))
         self.draft.state_heads(self.runs, random.choice(self.runs).part)
         return self.draft.to_bytes()
 
-    def _state(self, writer: Id, part: str) -> State:
+    def _state(self, writer: Id, part: str, laws: int) -> State:
         lane = self.lanes[part]
-        known = lane.under(self.known[writer] & lane.entries.keys())
+        cursor = Cursor(part, lane, self.plans)
+        cursor.move(tuple(self.known[writer] & lane.entries.keys()))
+        known = cursor.entries()
         basis = set(lanes.heads(known))
         others = [entry.position for entry in known if not isinstance(entry.body, Submission)]
         if others and self.random.random() < 0.05:
             basis.add(self.random.choice(others))
-        return State(part, lane, tuple(sorted(basis)), self.plans)
+        cursor.move(tuple(sorted(basis)))
+        return State(cursor, laws)
 
     def _write(self, writer: Id, state: State, nonce: bytes, seen: list[Id], entries: Tree) -> None:
-        header: Tree = [1, state.part, nonce, state.basis, seen]
+        header: Tree = [state.laws, state.part, nonce, state.cursor.basis, seen]
         data = b"".join(map(cbor.encode, [header, *entries]))
         run = runs.parse(writer, data)
         self.lanes[state.part].add(run)
@@ -117,30 +140,38 @@ class Story:
     def _any_entry(self, state: State) -> Id:
         return self.random.choice([entry.id for entry in state.entries] or [bytes(32)])
 
+    def _any_measurement(self, state: State) -> Id:
+        """Or now and then another entry."""
+        ids = [measurement.entry.id for measurement in state.evidence.measurements]
+        return self.random.choice([self._any_entry(state), *ids])
+
     def _patches(self, writer: Id, part: str, weights: list[int]) -> None:
-        state = self._state(writer, part)
+        state = self._state(writer, part, laws=1)  # Patches are always of schema 1.
         effects = state.effects
         seen = [
             *effects.revisions.standing,
             *effects.ended_releases(),
             *self._some([*effects.changes]),
         ]
-        seen += filter(None, [effects.mark("G")])
+        seen += filter(None, (voiding.mark for voiding in state.evidence.voidings.values()))
+        pick = self.random.choice
         kinds = self.random.choices(range(7), weights, k=self.random.randint(1, 3))
-        patches = [record(kind, 0, None, *self._patch(kind, state)) for kind in kinds]
-        self._write(writer, state, self.random.randbytes(8), self._some(seen), patches)
+        patches = [record(kind, pick(TIMES), None, *self._patch(kind, state)) for kind in kinds]
+        self._write(writer, state, pick(self.lives), self._some(seen), patches)
 
     def _patch(self, kind: int, state: State) -> Tree:
         pick = self.random.choice
-        value, verdict = pick([*VALUES[:4], *VALUES, None]), pick([None] * 5 + [0, 0, 1])
+        value, verdict = pick([*self.values, None]), pick(self.verdicts)
         characteristic, tag = pick(CHARACTERISTICS), pick(["hot", "new"])
         unit, limit = pick([None, "mm"] * 4 + ["in"]), pick([None] * 6 + VALUES[:2])
         limits = pick([[limit, None], [None, limit]])
         judged = 0 if value is None and verdict is None else verdict
         adds = self._some([entry.id for entry, _ in patches_of(state.entries, Tag)])
-        target = pick([self._any_entry(state), *state.evidence.measurements])
+        adds = pick([adds, adds[:1], adds[:2]])
+        target = self._any_measurement(state)
+        gauge, sample = pick([None, *GAUGES]), pick([None, None, "1", "2"])
         own_fields: list[Tree] = [
-            [characteristic, value, pick([None, "G"]), unit, judged, pick([None, "1"]), *limits],
+            [characteristic, value, gauge, unit, judged, sample, *limits],
             ["dent", "", pick([None, "R1", "R2"]), None, pick([None, characteristic])],
             ["a note"],
             [tag],
@@ -155,30 +186,41 @@ class Story:
         evidence = state.evidence
         findings = [self._any_entry(state), *evidence.findings, *list(evidence.open_findings) * 3]
         finding = pick([*(id.hex() for id in findings), pick(findings).hex().upper(), "R1"])
-        measurement = pick([self._any_entry(state), *evidence.measurements])
+        measurement, gauge, text = self._any_measurement(state), pick(GAUGES), pick("xy")
+        some_id = pick([bytes(32), bytes([1]) * 32])
         own_fields: list[Tree] = [
             [pick("12"), pick(list(self.plans))],
             [pick(["H1", "H2"]), pick("xy")],
             [pick(["H1", *(id.hex() for id in state.effects.open_holds())])],
             [finding, pick([0, 0, 1, 1, 2, 4, 4, 3]), None],
-            pick([["", [measurement], None], ["", None, "G"]]),
+            pick([["", [measurement], None], [text, None, gauge]]),
             [pick([None, "CoC-1", "CoC-2"])],
             [pick([*parts, *sorted({*parts} - {state.part}) * 3])],
             [pick([pick(parts), *sorted(state.effects.installed_in()) * 3])],
+            [some_id, sorted({self._any_entry(state), self._any_entry(state)}), text],
+            [some_id, text],
+            [gauge, text],
+            [gauge, text],
+            [text, gauge, some_id, pick([None, None, *TIMES])],
         ]
         return [kind, *own_fields[kind]]
 
     def _order(self, writer: Id, parts: list[str], weights: list[int]) -> None:
         random = self.random
-        states = {part: self._state(writer, part) for part in parts}
-        if self.orders and random.random() < 0.25:
-            order = random.choice(self.orders[-3:])
+        laws = random.choice(self.laws)
+        kinds = range(KINDS_IN_SCHEMA[laws])
+        states = {part: self._state(writer, part, laws) for part in parts}
+        retries = [
+            each for each in self.orders[-3:] if all(own[0] in kinds for _, own, _ in each[2])
+        ]
+        if retries and random.random() < 0.25:
+            order = random.choice(retries)
         else:
             steps = []
             for _ in range(random.choice([1, 1, 1, 2, 3])):
                 state = states[random.choice(parts)]
                 odds = [a * b for a, b in zip(weights, _promise(state, parts), strict=True)]
-                (kind,) = random.choices(range(8), odds)
+                (kind,) = random.choices(kinds, odds[: len(kinds)])
                 earlier = [run.last.position for run in self.runs if run.part == state.part]
                 expect = tuple(earlier[-random.randint(1, 3) :][:1])
                 wanted = expect if random.random() < 0.1 else None
@@ -187,5 +229,6 @@ class Story:
             order = (claimed, f"key-{len(self.orders)}", steps)
             self.orders.append(order)
         nonce = random.randbytes(8)
-        for part, entries in shares(states, *order).items():
+        allow_stale = laws >= 2 and random.random() < 0.1
+        for part, entries in shares(states, random.choice(TIMES), allow_stale, *order).items():
             self._write(writer, states[part], nonce, [], entries)

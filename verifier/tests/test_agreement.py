@@ -1,10 +1,11 @@
 """twinlaw and this verifier must refuse the same files, and read the others alike."""
 
+from dataclasses import replace
 from random import Random
 
 from . import damage
 from .drafts import Draft
-from .product import Twinlaw, verdict
+from .product import Twinlaw, Verdict, verdict
 from .stories import Story
 from .test_vectors import INVALID, VALID, VECTORS
 
@@ -43,4 +44,7 @@ def test_signing_again_changes_nothing(twinlaw: Twinlaw) -> None:
     assert draft.to_bytes() == data
     draft.set_runs([draft.proven(writer, run) for _, writer, run, _ in draft.items(1)])
     assert twinlaw.agrees_on(draft.to_bytes(), "signed-again")
-    assert verdict(draft.to_bytes()) == verdict(data)
+    ours, published = verdict(draft.to_bytes()), verdict(data)
+    assert isinstance(ours, Verdict) and isinstance(published, Verdict)
+    # The new seals are all number 1, so the revocation distrusts none of them.
+    assert replace(ours, caveats=published.caveats) == published

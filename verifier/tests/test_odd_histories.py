@@ -125,7 +125,7 @@ def test_a_hold_that_saw_the_release_end_is_no_escape(twinlaw: Twinlaw) -> None:
             sketch.order("A", [HOLD], [[1, release]])
         else:
             sketch.order("A", [HOLD], [HELD], parents=before)
-        assert replay(sketch.to_bytes()).state.status() == status
+        assert replay(sketch.to_bytes()).state.status == status
         assert twinlaw.agrees_on(sketch.to_bytes(), "ended")
 
 
@@ -137,5 +137,5 @@ def test_a_looser_revision_does_not_answer_a_rework(twinlaw: Twinlaw) -> None:
     first = _effect(sketch.order("A", [[0, "1", plans.parse(tight).id]], [[0, [], []]]))
     sketch.order("A", [[3, measured.hex(), 1]], [[3, measured, [], []]])
     sketch.order("A", [[0, "2", EMPTY_PLAN_ID]], [[0, [first], []]])
-    assert replay(sketch.to_bytes()).state.status() == "nonconforming"
+    assert replay(sketch.to_bytes()).state.status == "nonconforming"
     assert twinlaw.agrees_on(sketch.to_bytes(), "looser")

@@ -8,15 +8,16 @@ import pytest
 from twinlaw_verifier.__main__ import main
 
 VECTORS = Path(__file__).parents[2] / "vectors"
-VALID = sorted(VECTORS.glob("valid/*.export"))
-INVALID = sorted(VECTORS.glob("invalid/*.export"))
+VALID = sorted(VECTORS.glob("**/valid/*.export"))
+INVALID = sorted(VECTORS.glob("**/invalid/*.export"))
+RELEASED = sorted(VECTORS.glob("before-laws-2/*.export"))
 FLEET = "7f34ecd2c7e0223c3815a255c66306c6934c854adc44f2e178f08eda82ad3e9f"
 
 Capture = pytest.CaptureFixture[bytes]
 
 
 def test_the_vectors_are_there() -> None:
-    assert VALID and INVALID
+    assert VALID and INVALID and RELEASED
 
 
 @pytest.mark.parametrize("path", VALID, ids=lambda path: path.stem)
@@ -31,6 +32,22 @@ def test_valid(path: Path, capsysbinary: Capture) -> None:
 
     assert main([str(path), "--trail"]) == 0
     assert capsysbinary.readouterr().out == path.with_suffix(".trail.jsonl").read_bytes()
+
+
+@pytest.mark.parametrize("path", VALID, ids=lambda path: path.stem)
+def test_valid_by_the_other_laws(path: Path, capsysbinary: Capture) -> None:
+    laws = 2 if path.read_bytes().startswith(b"twinlaw export 1") else 1
+    folder = VECTORS / "laws-2/of-version-1" if path.parent == VECTORS / "valid" else path.parent
+    assert main([str(path), "--laws", str(laws)]) == 0
+    assert capsysbinary.readouterr().out == (folder / f"{path.stem}.laws-{laws}.json").read_bytes()
+
+
+@pytest.mark.parametrize("path", RELEASED, ids=lambda path: path.stem)
+def test_exports_of_the_first_release(path: Path, capsysbinary: Capture) -> None:
+    assert main([str(path)]) == 0
+    reading, notes = capsysbinary.readouterr()
+    assert reading == path.with_suffix(".reading.json").read_bytes()
+    assert (b"by laws 2, the part reads worse: escape" in notes) == (path.stem == "bare")
 
 
 @pytest.mark.parametrize("path", INVALID, ids=lambda path: path.stem)

@@ -6,7 +6,8 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from .format.exports import FILE_BYTES_MAX
+from .caveats import caveats
+from .format.exports import FILE_BYTES_MAX, VERSIONS
 from .format.fields import basis_text
 from .laws.readings import reading
 from .laws.trails import trail
@@ -21,13 +22,15 @@ def _fleet_id(text: str) -> bytes:
 
 
 def _notes(result: Replay, fleet_given: bool) -> list[str]:
-    statement = result.statement
+    statement = result.export.statement
     trust = "as given" if fleet_given else "on the file's own word; check it with --fleet"
     return [
         f"fleet {statement.exporter.fleet.hex()}, {trust}",
         f"exported by {statement.exporter.name!r}",
-        f"complete only up to basis {basis_text(statement.basis)}",
         f"receipts judged true: {result.true_receipts}",
+        f"part {statement.part!r} reads {result.state.status}",
+        f"complete only up to basis {basis_text(statement.basis)}",
+        *caveats(result.export, result.state),
         *(f"unchecked: receipt {id.hex()} needs what the file lacks" for id in result.unchecked),
     ]
 
@@ -40,10 +43,13 @@ def main(arguments: Sequence[str] | None = None) -> int:
     parser.add_argument("file", type=Path, help="an export")
     parser.add_argument("--fleet", type=_fleet_id, metavar="ID", help="refuse any other fleet")
     parser.add_argument("--trail", action="store_true", help="print the trail instead")
+    parser.add_argument(
+        "--laws", type=int, choices=VERSIONS, help="read by these laws, not the export's own"
+    )
     options = parser.parse_args(arguments)
     try:
         with options.file.open("rb") as file:
-            result = replay(file.read(FILE_BYTES_MAX + 1), options.fleet)
+            result = replay(file.read(FILE_BYTES_MAX + 1), options.fleet, options.laws)
     except OSError as error:
         print(f"cannot read {options.file}: {error.strerror}", file=sys.stderr)
         return 2

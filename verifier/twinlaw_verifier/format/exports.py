@@ -9,7 +9,7 @@ from . import cbor, fields, items, lanes, packs, seals, statements
 from .cbor import Value
 from .enrolments import Role, Writer
 from .fields import GIB, MIB, Id
-from .items import ForeignRun
+from .items import ForeignRun, Photo, Revocation
 from .lanes import Lane
 from .packs import Pack
 from .plans import Plan
@@ -19,7 +19,7 @@ from .statements import Statement
 
 T = TypeVar("T")
 
-FIRST_LINE = b"twinlaw export 1\n"
+VERSIONS = (1, 2)
 FILE_BYTES_MAX = GIB
 SECTION_BYTES_MAX = 64 * MIB
 PACKS_MAX = 2**18
@@ -29,10 +29,16 @@ ITEMS_MAX = 2**22
 
 @dataclass(frozen=True)
 class Export:
+    """`version` is also the number of the laws that its reading goes by."""
+
+    version: int
     statement: Statement
     writers: dict[Id, Writer]
     plans: dict[Id, Plan]
     lanes: dict[str, Lane]
+    runs: list[ForeignRun]
+    revocations: list[Revocation]
+    photos: set[Id]
 
     def lane(self, part: str) -> Lane:
         """An empty one if the file does not carry it."""
@@ -52,21 +58,27 @@ class Export:
 
 def parse(data: bytes) -> Export:
     require(len(data) <= FILE_BYTES_MAX, "the file is larger than 1 GiB")
-    require(data.startswith(FIRST_LINE), "the file is not a twinlaw export of version 1")
+    version = next((n for n in VERSIONS if data.startswith(statements.first_line(n))), None)
+    if version is None:
+        raise Refusal("the file is not a twinlaw export of version 1 or 2")
     reader = cbor.Reader(data)
-    reader.take(len(FIRST_LINE))
+    reader.take(len(statements.first_line(version)))
     with within("statement"):
         signed = cbor.decode(reader.sized(SECTION_BYTES_MAX))
-        statement = statements.parse(signed, data[reader.offset :])
+        statement = statements.parse(signed, version, data[reader.offset :])
     with within("sightings"):
         sightings = fields.array(cbor.decode(reader.sized(SECTION_BYTES_MAX)))
     suffix = _suffix(reader, statement.exporter.fleet)
 
     export = Export(
+        version,
         statement,
         writers={writer.id: writer for _, writer in _each(suffix, Writer)},
         plans={plan.id: plan for _, plan in _each(suffix, Plan)},
         lanes={part: Lane() for part in statement.heads},
+        runs=[run for _, run in _each(suffix, ForeignRun)],
+        revocations=[revocation for _, revocation in _each(suffix, Revocation)],
+        photos={photo.id for _, photo in _each(suffix, Photo)},
     )
     _check_root_chains(export, suffix)
     for place, item in _each(suffix, ForeignRun):
@@ -137,10 +149,11 @@ def _add_run(export: Export, item: ForeignRun) -> None:
 
 
 def _check_vouching(export: Export, suffix: list[Pack]) -> None:
+    unproven = {(item.run.part, item.run.writer) for item in export.runs if item.seal is None}
     proven: dict[tuple[str, Id], list[Run]] = {}
-    for _, item in _each(suffix, ForeignRun):
-        if item.seal is not None:
-            proven.setdefault((item.run.part, item.run.writer), []).append(item.run)
+    for item in export.runs:
+        if item.seal is not None and (key := (item.run.part, item.run.writer)) in unproven:
+            proven.setdefault(key, []).append(item.run)
     vouched = {key: export.lanes[key[0]].vouched_for(runs) for key, runs in proven.items()}
     for place, item in _each(suffix, ForeignRun):
         run = item.run

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from ..refusal import Refusal, require
-from . import enrolments, fields, plans, runs, seals
+from . import enrolments, fields, hashes, plans, runs, seals
 from .cbor import Value
 from .enrolments import Writer
 from .fields import Id
@@ -24,15 +24,23 @@ class ForeignRun:
 
 @dataclass(frozen=True)
 class Photo:
-    """No reading needs its bytes."""
+    id: Id
 
 
 @dataclass(frozen=True)
-class Decree:
-    """No decree changes what is valid in an export, or any reading."""
+class Revocation:
+    """`last` is the number and id of the last seal to trust. It changes no reading."""
+
+    writer: Id
+    last: tuple[int, Id] | None
 
 
-Item: TypeAlias = ForeignRun | Plan | Photo | Writer | Decree
+@dataclass(frozen=True)
+class SchemaDecree:
+    """It changes nothing in an export."""
+
+
+Item: TypeAlias = ForeignRun | Plan | Photo | Writer | Revocation | SchemaDecree
 
 
 def parse(value: Value, fleet: Id, sealed: bool) -> Item:
@@ -49,7 +57,7 @@ def parse(value: Value, fleet: Id, sealed: bool) -> Item:
             return plans.parse(fields.blob(data))
         case 3, (data,) if not sealed:
             require(len(fields.blob(data)) <= PHOTO_BYTES_MAX, "the photo is too large")
-            return Photo()
+            return Photo(hashes.of_bytes("b", fields.blob(data)))
         case 4, (enrolment,):
             enrolled = enrolments.parse(enrolment)
             require(enrolled.fleet == fleet, f"{enrolled.name!r} is enrolled in another fleet")
@@ -61,16 +69,15 @@ def parse(value: Value, fleet: Id, sealed: bool) -> Item:
             raise Refusal(f"{place} may hold no item of kind {kind} with {len(rest)} fields")
 
 
-def _decree(value: Value) -> Decree:
+def _decree(value: Value) -> Revocation | SchemaDecree:
     match fields.tagged(value):
         case 0, (writer, last):
-            fields.optional(tip, last)
-            fields.b32(writer)
+            return Revocation(fields.b32(writer), fields.optional(tip, last))
         case 1, (schema,):
             fields.unsigned(schema)
+            return SchemaDecree()
         case _:
             raise Refusal("unknown decree")
-    return Decree()
 
 
 def tip(value: Value) -> tuple[int, Id]:

@@ -34,16 +34,9 @@ class Lane:
     def holds(self, basis: Basis) -> bool:
         return all(position in self.entries for position in basis)
 
-    def under(self, basis: Iterable[Position]) -> list[Entry]:
-        """The entries that `basis` names, by position. A submission stands for its receipts."""
-        found: set[Position] = set()
-        waiting = [each for named in basis for each in self._receipts.get(named, [named])]
-        while waiting:
-            entry = self.entries[waiting.pop()]
-            if entry.position not in found:
-                found.add(entry.position)
-                waiting += entry.parents
-        return [self.entries[position] for position in sorted(found)]
+    def ends(self, basis: Basis) -> list[Position]:
+        """The positions of `basis`, where a submission stands for its receipts."""
+        return [each for named in basis for each in self._receipts.get(named, [named])]
 
     def vouched_for(self, vouchers: Iterable[Run]) -> set[Id]:
         """The last ids of the runs that `vouchers` lead to, from last entry to last entry."""
@@ -55,3 +48,40 @@ class Lane:
                     found.add(parent.id)
                     waiting.append(self.runs[parent.id])
         return found
+
+
+class Cut:
+    """The entries of a lane that a basis names. It moves to another at the cost of the difference.
+
+    An entry is in the cut while the basis or another entry of the cut refers to it.
+    """
+
+    def __init__(self, lane: Lane) -> None:
+        self._lane = lane
+        self._ends: list[Position] = []
+        self._referrers: dict[Position, int] = {}
+
+    def __contains__(self, position: Position) -> bool:
+        return position in self._referrers
+
+    def entries(self) -> list[Entry]:
+        """By position."""
+        return [self._lane.entries[position] for position in sorted(self._referrers)]
+
+    def move(self, basis: Basis) -> tuple[list[Entry], list[Entry]]:
+        """Returns the entries that it gained, and those that it lost."""
+        before, self._ends = self._ends, self._lane.ends(basis)
+        return self._refer(self._ends, 1), self._refer(before, -1)
+
+    def _refer(self, positions: Iterable[Position], sign: int) -> list[Entry]:
+        changed = []
+        waiting = list(positions)
+        while waiting:
+            position = waiting.pop()
+            before = self._referrers.pop(position, 0)
+            if after := before + sign:
+                self._referrers[position] = after
+            if 0 in (before, after):
+                changed.append(self._lane.entries[position])
+                waiting += changed[-1].parents
+        return changed

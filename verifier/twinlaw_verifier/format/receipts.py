@@ -55,7 +55,19 @@ class Moved:
     ends: tuple[Id, ...]
 
 
-Outcome: TypeAlias = Revised | Held | Lifted | Disposed | Voided | Released | Moved
+@dataclass(frozen=True)
+class Noted:
+    pass
+
+
+@dataclass(frozen=True)
+class RecallsEnded:
+    recalls: tuple[Id, ...]
+
+
+Outcome: TypeAlias = (
+    Revised | Held | Lifted | Disposed | Voided | Released | Moved | Noted | RecallsEnded
+)
 Blocker: TypeAlias = Id | str
 
 _OUTCOME_OF: dict[type, type] = {
@@ -67,6 +79,10 @@ _OUTCOME_OF: dict[type, type] = {
     submissions.Release: Released,
     submissions.Install: Moved,
     submissions.Remove: Moved,
+    submissions.Piece: Noted,
+    submissions.Clear: Noted,
+    submissions.Recall: Noted,
+    submissions.EndRecall: RecallsEnded,
 }
 
 
@@ -87,6 +103,7 @@ class Reason(Word):
     ALREADY_INSTALLED = 13
     NOT_INSTALLED = 14
     CYCLE = 15
+    NO_SUCH_RECALL = 16
 
 
 @dataclass(frozen=True)
@@ -106,15 +123,17 @@ class NamedLane:
 
 @dataclass(frozen=True)
 class Receipt:
-    """`submission` is the entry before it, which it answers."""
+    """`submission` is the entry before it, which it answers. `laws` is its run's schema."""
 
     submission: Submission
+    laws: int
     at: int
     token: str
     outcomes: tuple[Outcome, ...]
     root: int | None
     named: tuple[NamedLane, ...]
     rejection: Rejection | None
+    allow_stale: bool | None
 
 
 def blocker_order(blocker: Blocker) -> tuple[bool, Blocker]:
@@ -122,16 +141,21 @@ def blocker_order(blocker: Blocker) -> tuple[bool, Blocker]:
     return isinstance(blocker, str), blocker
 
 
-def parse(record: Record, submission: Submission) -> Receipt:
+def parse(record: Record, submission: Submission, schema: int) -> Receipt:
     receipt = Receipt(
         submission,
+        laws=schema,
         at=record.take(time),
         token=record.take(name),
         outcomes=fields.each(_outcome, record.take(fields.array)),
         root=record.maybe(fields.height),
         named=record.maybe(_named) or (),
         rejection=record.maybe(_rejection),
+        allow_stale=record.maybe(fields.boolean) if schema >= 2 else None,
     )
+    require(receipt.allow_stale is not False, "allow_stale is false rather than absent")
+    if receipt.rejection is not None and receipt.rejection.reason is Reason.NO_SUCH_RECALL:
+        require(schema >= 2, "schema 1 has no reason 16")
     wanted = [
         _OUTCOME_OF[type(step.action)]
         for step in submission.steps
@@ -158,6 +182,10 @@ def _outcome(value: Value) -> Outcome:
             return Released(ids(replaces), ids(revisions), ids(covers), fields.u32(changes))
         case 6, (replaces, ends):
             return Moved(ids(replaces), ids(ends))
+        case 7, ():
+            return Noted()
+        case 8, (recalls,):
+            return RecallsEnded(ids(recalls))
         case kind, rest:
             raise Refusal(f"no outcome is of kind {kind} with {len(rest)} fields")
 

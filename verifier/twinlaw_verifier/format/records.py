@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
 from fractions import Fraction
+from functools import cached_property
 from typing import TypeVar
 
 from ..refusal import Refusal, require
@@ -66,7 +67,7 @@ class Decimal:
     scale: int
     integer: int
 
-    @property
+    @cached_property
     def number(self) -> Fraction:
         return Fraction(self.integer, 10**self.scale)
 

@@ -14,7 +14,7 @@ from .receipts import Receipt
 from .records import Record
 from .submissions import Revise, Submission
 
-RUN_BYTES_MAX = 8 * MIB
+RUN_BYTES_MAX_BY_SCHEMA = {1: 8 * MIB, 2: 32 * MIB}
 PARENTS_MAX = 16_384
 ENTRIES_MAX = 65_535
 
@@ -29,12 +29,13 @@ Body: TypeAlias = Patch | Submission | Receipt | Join
 
 @dataclass(frozen=True)
 class Entry:
-    """`seen` is from the header of its run, and `first` says whether it starts that run."""
+    """`nonce` and `seen` are from its run's header. `first` says whether it starts that run."""
 
     id: Id
     height: int
     parents: Basis
     writer: Id
+    nonce: bytes
     seen: frozenset[Id]
     first: bool
     body: Body
@@ -70,11 +71,12 @@ class Run:
 
 
 def parse(writer: Id, data: bytes) -> Run:
-    require(len(data) <= RUN_BYTES_MAX, "the run is too large")
     reader = cbor.Reader(data)
     with within("header"):
         header = reader.value()
-        fields.version(fields.tagged(header)[0], "schema")
+        schema = fields.tagged(header)[0]
+        require(schema in RUN_BYTES_MAX_BY_SCHEMA, f"unknown schema {schema}")
+        require(len(data) <= RUN_BYTES_MAX_BY_SCHEMA[schema], "the run is too large")
         _, part_value, nonce_value, parents_value, seen_value = fields.array(header, 5)
         part = fields.text(part_value, 1, 1024)
         nonce = fields.blob(nonce_value, 8)
@@ -88,24 +90,26 @@ def parse(writer: Id, data: bytes) -> Run:
         with within(f"entry {len(found)}"):
             require(len(found) < ENTRIES_MAX, "too many entries")
             start = reader.offset
-            body = _body(reader.value(), part, found[-1].body if found else None)
+            body = _body(reader.value(), part, schema, found[-1].body if found else None)
             hasher.update(data[start : reader.offset])
             height = 1 + max((parent.height for parent in parents), default=0)
             require(height <= HEIGHT_MAX, "its height is past the limit")
-        found.append(Entry(hasher.digest(), height, parents, writer, seen, not found, body))
+        found.append(Entry(hasher.digest(), height, parents, writer, nonce, seen, not found, body))
         parents = (found[-1].position,)
-    return Run(writer, _role([entry.body for entry in found]), part, nonce, tuple(found))
+    role = _role([entry.body for entry in found])
+    require(schema == 1 or isinstance(found[0].body, Submission), "schema 2 is for orders alone")
+    return Run(writer, role, part, nonce, tuple(found))
 
 
-def _body(value: Value, part: str, before: Body | None) -> Body:
+def _body(value: Value, part: str, schema: int, before: Body | None) -> Body:
     record = Record(value)
     match record.take(fields.unsigned):
         case 7:
-            return record.finish(submissions.parse(record, part))
+            return record.finish(submissions.parse(record, part, schema))
         case 8:
             if not isinstance(before, Submission):
                 raise Refusal("a receipt does not follow a submission")
-            return record.finish(receipts.parse(record, before))
+            return record.finish(receipts.parse(record, before, schema))
         case 9:
             return record.finish(Join())
         case kind:

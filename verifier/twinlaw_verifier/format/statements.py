@@ -3,10 +3,10 @@
 from dataclasses import dataclass
 
 from ..refusal import require
-from . import enrolments, fields, hashes
+from . import cbor, enrolments, fields, hashes
 from .cbor import Value
 from .enrolments import Role, Writer
-from .fields import Basis
+from .fields import Basis, Id
 
 
 @dataclass(frozen=True)
@@ -17,13 +17,22 @@ class Statement:
     heads: dict[str, Basis]
 
 
-def parse(value: Value, rest: bytes) -> Statement:
+def first_line(version: int) -> bytes:
+    return b"twinlaw export %d\n" % version
+
+
+def id_of(body: Value, version: int) -> Id:
+    covered = first_line(version) if version >= 2 else b""
+    return hashes.of_bytes("t", covered + cbor.encode(body))
+
+
+def parse(value: Value, version: int, rest: bytes) -> Statement:
     """`rest` is every byte of the file after the statement."""
     body, signature = fields.array(value, 2)
     enrolment, at, part, basis, lanes_value, rest_hash = fields.array(body, 6)
     exporter = enrolments.parse(enrolment)
     require(exporter.role is not Role.ROOT, "a root may not export")
-    exporter.require_signed(hashes.of_value("t", body), fields.blob(signature, 64))
+    exporter.require_signed(id_of(body, version), fields.blob(signature, 64))
     require(hashes.sha256(rest) == rest_hash, "the rest of the file is not what was signed")
     fields.integer(at)
 

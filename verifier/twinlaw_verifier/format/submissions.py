@@ -7,7 +7,7 @@ from ..refusal import Refusal, require
 from . import fields, hashes
 from .cbor import Value
 from .fields import Basis, Id
-from .records import LIST_ITEMS_MAX, Disposition, Record, disposition, entry_ids, name, prose
+from .records import LIST_ITEMS_MAX, Disposition, Record, disposition, entry_ids, name, prose, time
 
 
 @dataclass(frozen=True)
@@ -39,6 +39,8 @@ class Void:
     text: str
     measurements: tuple[Id, ...] | None
     gauge: str | None
+    recall: Id | None = None
+    before: int | None = None
 
 
 @dataclass(frozen=True)
@@ -56,7 +58,45 @@ class Remove:
     assembly: str
 
 
-Action: TypeAlias = Revise | Hold | Lift | Dispose | Void | Release | Install | Remove
+@dataclass(frozen=True)
+class Piece:
+    writer: Id
+    runs: tuple[Id, ...]
+    text: str
+
+
+@dataclass(frozen=True)
+class Clear:
+    suffix: Id
+    text: str
+
+
+@dataclass(frozen=True)
+class Recall:
+    gauge: str
+    text: str
+
+
+@dataclass(frozen=True)
+class EndRecall:
+    gauge: str
+    text: str
+
+
+Action: TypeAlias = (
+    Revise
+    | Hold
+    | Lift
+    | Dispose
+    | Void
+    | Release
+    | Install
+    | Remove
+    | Piece
+    | Clear
+    | Recall
+    | EndRecall
+)
 
 
 @dataclass(frozen=True)
@@ -92,9 +132,9 @@ class _StoredStep:
         return (*self.head, part) if self.expect is None else (*self.head, part, self.expect)
 
 
-def parse(record: Record, lane: str) -> Submission:
+def parse(record: Record, lane: str, schema: int) -> Submission:
     key, by = record.take(name), record.take(name)
-    stored = fields.each(_step, record.take(fields.array))
+    stored = fields.each(lambda step: _step(step, schema), record.take(fields.array))
     require(1 <= len(stored) <= LIST_ITEMS_MAX, "a submission has 1 to 100,000 steps")
     order, listed = record.maybe(fields.b32), record.maybe(_indexes)
     require((order is None) == (listed is None), "an order id and indexes go together")
@@ -122,9 +162,9 @@ def _indexes(value: Value) -> tuple[int, ...]:
     return indexes
 
 
-def _step(value: Value) -> _StoredStep:
+def _step(value: Value, schema: int) -> _StoredStep:
     record = Record(value)
-    action = _action(record)
+    action = _action(record, schema)
     head = (record.values + (None,) * record.taken)[: record.taken]
     step = _StoredStep(head, action, record.maybe(name), record.maybe(fields.basis))
     moves = isinstance(action, Install | Remove)
@@ -132,7 +172,7 @@ def _step(value: Value) -> _StoredStep:
     return record.finish(step)
 
 
-def _action(record: Record) -> Action:
+def _action(record: Record, schema: int) -> Action:
     take, maybe = record.take, record.maybe
     match take(fields.unsigned):
         case 0:
@@ -154,5 +194,17 @@ def _action(record: Record) -> Action:
             return Install(take(name))
         case 7:
             return Remove(take(name))
+        case 8 if schema >= 2:
+            piece = Piece(take(fields.b32), take(entry_ids), take(prose))
+            require(piece.runs != (), "a piece has no runs")
+            return piece
+        case 9 if schema >= 2:
+            return Clear(take(fields.b32), take(prose))
+        case 10 if schema >= 2:
+            return Recall(take(name), take(prose))
+        case 11 if schema >= 2:
+            return EndRecall(take(name), take(prose))
+        case 12 if schema >= 2:
+            return Void(take(prose), None, take(name), take(fields.b32), maybe(time))
         case kind:
-            raise Refusal(f"unknown kind of step {kind}")
+            raise Refusal(f"schema {schema} has no step of kind {kind}")

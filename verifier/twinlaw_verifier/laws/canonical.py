@@ -1,7 +1,9 @@
 """The canonical JSON of readings and trails: laws.md, "The reading"."""
 
 import json
+import re
 from collections.abc import Mapping
+from datetime import datetime, timedelta
 
 from ..format.records import Decimal, Word
 
@@ -17,7 +19,14 @@ def own_fields(record: object) -> dict[str, object]:
 
 
 def kind(record: object) -> str:
-    return type(record).__name__.lower()
+    return re.sub("(?<=.)(?=[A-Z])", "-", type(record).__name__).lower()
+
+
+def time(unix_ms: int | None) -> str | None:
+    if unix_ms is None:
+        return None
+    instant = datetime(1970, 1, 1) + timedelta(milliseconds=unix_ms)
+    return instant.isoformat(timespec="milliseconds" if unix_ms % 1000 else "seconds") + "Z"
 
 
 def dumps(value: object) -> bytes:

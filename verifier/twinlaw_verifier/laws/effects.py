@@ -1,27 +1,55 @@
 """What the accepted orders of a lane did, before any patch is looked at."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from ..format.fields import Id
-from ..format.receipts import Disposed, Held, Lifted, Moved, Outcome, Receipt, Released, Revised
+from ..format.receipts import (
+    Disposed,
+    Held,
+    Lifted,
+    Moved,
+    Outcome,
+    RecallsEnded,
+    Receipt,
+    Released,
+    Revised,
+)
 from ..format.records import Disposition
-from ..format.submissions import Dispose, Hold, Install, Release, Remove, Revise, Step, Void
+from ..format.submissions import (
+    Clear,
+    Dispose,
+    Hold,
+    Install,
+    Piece,
+    Recall,
+    Release,
+    Remove,
+    Revise,
+    Step,
+    Void,
+)
+from .bags import Bag, Bags, keep_if
+from .gauges import Gauges
 from .registers import Register
 
 NEEDS_ANSWER = {Disposition.REWORK, Disposition.REPAIR}
 
 
 class Copy(NamedTuple):
+    """`at` is its receipt's."""
+
     step: Step
     outcome: Outcome
+    at: int
 
 
 def copies(receipt: Receipt) -> list[Copy]:
     """The steps that have outcomes. In a rejected order, those are the first few."""
-    return list(map(Copy, receipt.submission.steps, receipt.outcomes))
+    passed = zip(receipt.submission.steps, receipt.outcomes, strict=False)
+    return [Copy(step, outcome, receipt.at) for step, outcome in passed]
 
 
 @dataclass(frozen=True)
@@ -38,63 +66,94 @@ class ReleaseValue:
     changes: int
 
 
-def _least(texts: list[str | None]) -> str | None:
+def _least(texts: Collection[str | None]) -> str | None:
     return None if None in texts else min(text for text in texts if text is not None)
 
 
 class Effects:
-    def __init__(self, part: str, all_copies: Iterable[Copy]) -> None:
+    """Copies come with the sign 1 and go with -1, and neither costs more in a longer lane."""
+
+    def __init__(self, part: str) -> None:
         self.part = part
         self.revisions = Register[tuple[str, Id]]()
         self.releases = Register[tuple[Release, Released]]()
-        self.dispositions = defaultdict[Id, Register[Disposition]](Register)
         self.placement = Register[str | None]()
         self.moves = defaultdict[str, Register[bool]](Register)
-        self.scrapped: set[Id] = set()
-        self.voided: set[Id] = set()
-        self.changes: set[Id] = set()
-        self._holds = defaultdict[Id, list[tuple[Hold, Held]]](list)
-        self._gauge_voids = defaultdict[str, set[Id]](set)
-        self._lifted: set[Id] = set()
-        self._ended: set[Id] = set()
-        self._covered: set[Id] = set()
-        for step, outcome in all_copies:
-            self._add(step, outcome)
+        self.components: set[str] = set()
+        self.scrapped = Bag[Id]()
+        self.voided = Bag[Id]()
+        self.gauges = Gauges()
+        self.changes = Bag[Id]()
+        self.pieces = Bag[Piece]()
+        self.cleared = Bag[Id]()
+        self._dispositions = defaultdict[Id, Register[Disposition]](Register)
+        self._holds = Bags[Id, tuple[Hold, Held]]()
+        self._lifted = Bag[Id]()
+        self._open_holds: set[Id] = set()
+        self._ended = Bag[Id]()
+        self._covered = Bag[Id]()
+        self._uncovered: set[Id] = set()
 
-    def _add(self, step: Step, outcome: Outcome) -> None:
-        action = step.action
+    def change(self, copy: Copy, sign: int) -> None:
+        step, action, outcome = copy.step, copy.step.action, copy.outcome
         if isinstance(action, Revise) and isinstance(outcome, Revised):
-            self.revisions.add(step.id, (action.revision, action.plan), outcome.replaces)
-            self._add_change(step.id, outcome.ends)
+            self.revisions.change(step.id, (action.revision, action.plan), outcome.replaces, sign)
+            self._count_as_change(step.id, outcome.ends, sign)
         elif isinstance(action, Hold) and isinstance(outcome, Held):
-            self._holds[step.id].append((action, outcome))
+            self._holds.change(step.id, (action, outcome), sign)
+            self._settle_hold(step.id)
         elif isinstance(outcome, Lifted):
-            self._lifted.add(outcome.hold)
+            self._lifted.change([outcome.hold], sign)
+            self._settle_hold(outcome.hold)
         elif isinstance(action, Dispose) and isinstance(outcome, Disposed):
-            self.dispositions[outcome.finding].add(step.id, action.verdict, outcome.replaces)
+            register = self._dispositions[outcome.finding]
+            register.change(step.id, action.verdict, outcome.replaces, sign)
             if action.verdict is Disposition.SCRAP:
-                self.scrapped.add(outcome.finding)
+                self.scrapped.change([outcome.finding], sign)
             if action.verdict in NEEDS_ANSWER:
-                self._add_change(step.id, outcome.ends)
+                self._count_as_change(step.id, outcome.ends, sign)
         elif isinstance(action, Void):
-            self.voided.update(action.measurements or ())
+            self.voided.change(action.measurements or (), sign)
             if action.gauge is not None:
-                self._gauge_voids[action.gauge].add(step.id)
+                self.gauges.voids.change(action.gauge, (step.id, action, copy.at), sign)
         elif isinstance(action, Release) and isinstance(outcome, Released):
-            self.releases.add(step.id, (action, outcome), outcome.replaces)
-            self._covered.update(outcome.covers)
+            self.releases.change(step.id, (action, outcome), outcome.replaces, sign)
+            self._covered.change(outcome.covers, sign)
+            self._settle_changes(outcome.covers)
+        elif isinstance(action, Piece):
+            self.pieces.change([action], sign)
+        elif isinstance(action, Clear):
+            self.cleared.change([action.suffix], sign)
+        elif isinstance(action, Recall):
+            self.gauges.begin_recall(step.id, action, sign)
+        elif isinstance(outcome, RecallsEnded):
+            self.gauges.end_recalls(outcome.recalls, copy.at, sign)
         else:
             assert isinstance(action, Install | Remove) and isinstance(outcome, Moved)
-            assembly = action.assembly if isinstance(action, Install) else None
-            if step.part == self.part:
-                self.placement.add(step.id, assembly, outcome.replaces)
-            else:
-                self.moves[step.part].add(step.id, assembly == self.part, outcome.replaces)
-                self._add_change(step.id, outcome.ends)
+            self._move(
+                step, action.assembly if isinstance(action, Install) else None, outcome, sign
+            )
 
-    def _add_change(self, effect: Id, ends: Iterable[Id]) -> None:
-        self.changes.add(effect)
-        self._ended.update(ends)
+    def _move(self, step: Step, assembly: str | None, outcome: Moved, sign: int) -> None:
+        if step.part == self.part:
+            self.placement.change(step.id, assembly, outcome.replaces, sign)
+            return
+        moves = self.moves[step.part]
+        moves.change(step.id, assembly == self.part, outcome.replaces, sign)
+        keep_if(self.components, step.part, any(all(moves.copies[id]) for id in moves.standing))
+        self._count_as_change(step.id, outcome.ends, sign)
+
+    def _count_as_change(self, effect: Id, ends: Iterable[Id], sign: int) -> None:
+        self.changes.change([effect], sign)
+        self._ended.change(ends, sign)
+        self._settle_changes([effect])
+
+    def _settle_changes(self, ids: Iterable[Id]) -> None:
+        for id in ids:
+            keep_if(self._uncovered, id, id in self.changes and id not in self._covered)
+
+    def _settle_hold(self, id: Id) -> None:
+        keep_if(self._open_holds, id, id in self._holds and id not in self._lifted)
 
     def revision(self, effect: Id) -> tuple[str, Id]:
         """Its name and its plan's id."""
@@ -121,10 +180,11 @@ class Effects:
         return tuple(id for id in self.releases.standing if id in self._ended)
 
     def uncovered_changes(self) -> tuple[Id, ...]:
-        return tuple(sorted(self.changes - self._covered))
+        return tuple(sorted(self._uncovered))
 
     def standing_dispositions(self, finding: Id) -> dict[Id, Disposition]:
-        register = self.dispositions.get(finding, Register())
+        if (register := self._dispositions.get(finding)) is None:
+            return {}
         return {id: min(register.copies[id]) for id in register.standing}
 
     def assembly(self, effect: Id) -> str | None:
@@ -135,26 +195,16 @@ class Effects:
         assemblies = map(self.assembly, self.placement.standing)
         return {assembly for assembly in assemblies if assembly is not None}
 
-    def components(self) -> set[str]:
-        return {
-            part
-            for part, moves in self.moves.items()
-            if any(all(moves.copies[id]) for id in moves.standing)
-        }
+    def is_open_hold(self, id: Id) -> bool:
+        return id in self._open_holds
 
     def open_holds(self) -> dict[Id, HoldValue]:
         holds = {}
-        for id in sorted(self._holds.keys() - self._lifted):
+        for id in sorted(self._open_holds):
             ref, text = min((hold.ref, hold.text) for hold, _ in self._holds[id])
             saw = frozenset.intersection(*(frozenset(held.ended) for _, held in self._holds[id]))
             holds[id] = HoldValue(ref, text, saw)
         return holds
 
-    def mark(self, gauge: str | None) -> Id | None:
-        """None if the gauge has no void."""
-        if gauge is None or gauge not in self._gauge_voids:
-            return None
-        mark = 0
-        for id in self._gauge_voids[gauge]:
-            mark ^= int.from_bytes(id, "big")
-        return mark.to_bytes(32, "big")
+    def open_holds_with_ref(self, ref: str) -> list[Id]:
+        return [id for id, hold in self.open_holds().items() if hold.ref == ref]

@@ -1,17 +1,20 @@
 """What the patches of a lane show: laws.md, "Measurements" and "Findings"."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeVar
 
 from ..format.fields import Id
 from ..format.patches import Correct, Flag, Measure, Patch
-from ..format.plans import Line, Plan
+from ..format.plans import Line
 from ..format.records import Decimal, Verdict
 from ..format.runs import Entry
-from .effects import NEEDS_ANSWER, Effects
+from .cursors import Cursor
+from .effects import NEEDS_ANSWER
+from .gauges import Voiding
+from .measurements import Break, Fate, Measurement, broken, has_limits, is_fix
 
 T = TypeVar("T")
 
@@ -20,17 +23,6 @@ def patches_of(entries: Iterable[Entry], kind: type[T]) -> Iterator[tuple[Entry,
     for entry in entries:
         if isinstance(entry.body, Patch) and isinstance(entry.body.content, kind):
             yield entry, entry.body.content
-
-
-@dataclass(frozen=True)
-class Measurement:
-    """`value` and `verdict` are the corrected ones."""
-
-    entry: Entry
-    own: Measure
-    value: Decimal | None
-    verdict: Verdict | None
-    counts: bool
 
 
 @dataclass(frozen=True)
@@ -48,117 +40,162 @@ class Finding:
         return None if self.measure is None else self.measure.characteristic
 
 
-def _is_fix(correct: Correct) -> bool:
-    return correct.value is not None or correct.verdict is not None
-
-
-def _outside(value: Decimal | None, limits: Measure | Line) -> bool:
-    if value is None:
-        return False
-    below = limits.lower is not None and value.number < limits.lower.number
-    above = limits.upper is not None and value.number > limits.upper.number
-    return below or above
-
-
-def _has_limit(limits: Measure | Line) -> bool:
-    return limits.lower is not None or limits.upper is not None
+def _by_characteristic(measurements: Iterable[Measurement]) -> dict[str, list[Measurement]]:
+    found: dict[str, list[Measurement]] = {}
+    for measurement in measurements:
+        found.setdefault(measurement.own.characteristic, []).append(measurement)
+    return found
 
 
 class Evidence:
-    """`entries` are by position, and so is every collection here."""
+    """It holds until the cursor moves. Its collections are by position, and made when asked for."""
 
-    def __init__(
-        self, entries: Sequence[Entry], effects: Effects, plans: Mapping[Id, Plan]
-    ) -> None:
-        self._entries = entries
-        self._effects = effects
-        self._plans = plans
+    def __init__(self, cursor: Cursor, laws: int) -> None:
+        self._patches = cursor.patches
+        self._effects = cursor.effects
+        self._plans = cursor.plans
+        self._laws = laws
+        self._judging: dict[frozenset[Id], list[Id]] = {}
 
     @cached_property
-    def measurements(self) -> dict[Id, Measurement]:
+    def _entries(self) -> list[Entry]:
+        return sorted(self._patches.values(), key=lambda entry: entry.position)
+
+    def measure(self, id: Id) -> Measure | None:
+        found = patches_of(filter(None, [self._patches.get(id)]), Measure)
+        return next((measure for _, measure in found), None)
+
+    @cached_property
+    def voidings(self) -> dict[str, Voiding]:
+        gauges = self._effects.gauges
+        return {gauge: gauges.voiding(gauge, self._laws) for gauge in gauges.voids}
+
+    @cached_property
+    def measurements(self) -> list[Measurement]:
         corrections = defaultdict[Id, list[Correct]](list)
         for _, correct in patches_of(self._entries, Correct):
             corrections[correct.target].append(correct)
-        return {
-            entry.id: self._corrected(entry, measure, corrections[entry.id])
+        return [
+            self._corrected(entry, measure, corrections[entry.id])
             for entry, measure in patches_of(self._entries, Measure)
-        }
+        ]
 
     def _corrected(self, entry: Entry, own: Measure, corrections: list[Correct]) -> Measurement:
         value, verdict = own.value, own.verdict
-        for fix in filter(_is_fix, corrections):
+        for fix in filter(is_fix, corrections):
             value = value if fix.value is None else fix.value
             verdict = fix.verdict
-        withdrawn = not all(map(_is_fix, corrections))
-        mark = self._effects.mark(own.gauge)
-        voided = entry.id in self._effects.voided or (mark is not None and mark not in entry.seen)
-        return Measurement(entry, own, value, verdict, counts=not withdrawn and not voided)
+        return Measurement(entry, own, value, verdict, self._fate(entry, own, corrections))
+
+    def _fate(self, entry: Entry, own: Measure, corrections: list[Correct]) -> Fate:
+        assert isinstance(entry.body, Patch)
+        if not all(map(is_fix, corrections)):
+            return Fate.WITHDRAWN
+        if entry.id in self._effects.voided:
+            return Fate.VOIDED_BY_ID
+        if own.gauge in self.voidings and self.voidings[own.gauge].strikes(entry, entry.body.at):
+            return Fate.VOIDED_BY_GAUGE
+        return Fate.COUNTS
 
     @cached_property
     def counting(self) -> dict[str, list[Measurement]]:
-        """By characteristic."""
-        found: dict[str, list[Measurement]] = {}
-        for measurement in self.measurements.values():
-            if measurement.counts:
-                found.setdefault(measurement.own.characteristic, []).append(measurement)
-        return found
+        return _by_characteristic(each for each in self.measurements if each.fate is Fate.COUNTS)
 
-    def _lines(self, characteristic: str, seen: Iterable[Id]) -> list[Line]:
-        """A characteristic's lines in the plans that `seen` names and in those in force."""
-        ids = self._effects.plans_named(seen) | self._effects.plans_in_force()
-        lines = (self._plans[id].lines.get(characteristic) for id in ids)
-        return [line for line in lines if line is not None]
+    @cached_property
+    def voided(self) -> dict[str, list[Measurement]]:
+        fates = (Fate.VOIDED_BY_ID, Fate.VOIDED_BY_GAUGE)
+        return _by_characteristic(each for each in self.measurements if each.fate in fates)
+
+    @cached_property
+    def _in_force(self) -> set[Id]:
+        return self._effects.plans_in_force()
+
+    def _lines(self, characteristic: str, seen: frozenset[Id]) -> dict[Id, Line]:
+        """A characteristic's lines in the plans that `seen` names or that are in force, by plan."""
+        if seen not in self._judging:
+            self._judging[seen] = sorted(self._effects.plans_named(seen) | self._in_force)
+        lines = ((id, self._plans[id].lines.get(characteristic)) for id in self._judging[seen])
+        return {id: line for id, line in lines if line is not None}
+
+    def _own_lines(self, measurement: Measurement) -> list[Line]:
+        return list(self._lines(measurement.own.characteristic, measurement.entry.seen).values())
+
+    def breaks(self, measure: Measure, value: Decimal | None, seen: frozenset[Id]) -> list[Break]:
+        """What `value` fails, as a value of `measure`."""
+        found = [broken(measure, value, None, None)]
+        for plan, line in self._lines(measure.characteristic, seen).items():
+            found.append(broken(line, value, measure.unit, plan))
+        return list(filter(None, found))
 
     def _fail(
-        self, measure: Measure | None, result: Measure | Correct | Measurement, seen: Iterable[Id]
+        self, measure: Measure | None, result: Measure | Correct | Measurement, seen: frozenset[Id]
     ) -> bool:
         """Whether the value and verdict of `result` fail for `measure`."""
         if result.verdict is Verdict.FAIL:
             return True
-        if measure is None:
+        return measure is not None and bool(self.breaks(measure, result.value, seen))
+
+    def passes(self, measurement: Measurement) -> bool:
+        return not self._fail(measurement.own, measurement, measurement.entry.seen)
+
+    def is_judged(self, measurement: Measurement) -> bool:
+        return measurement.judges_itself or any(map(has_limits, self._own_lines(measurement)))
+
+    def is_unjudged(self, measurement: Measurement) -> bool:
+        if self.is_judged(measurement):
             return False
-        return _outside(result.value, measure) or any(
-            _outside(result.value, line)
-            or (line.unit is not None and measure.unit is not None and line.unit != measure.unit)
-            for line in self._lines(measure.characteristic, seen)
-        )
+        in_force = self._lines(measurement.own.characteristic, frozenset()).values()
+        required = self._laws >= 2 and any(line.required for line in in_force)
+        return required or not self._own_lines(measurement)
+
+    @cached_property
+    def unjudged(self) -> dict[str, list[Measurement]]:
+        counting = (each for found in self.counting.values() for each in found)
+        return _by_characteristic(filter(self.is_unjudged, counting))
 
     def unmeasured(self, plans: Iterable[Id]) -> set[str]:
-        return {
-            line.characteristic
-            for id in plans
-            for line in self._plans[id].lines.values()
-            if line.required
-            and not any(
-                measurement.value is not None or not _has_limit(line)
-                for measurement in self.counting.get(line.characteristic, [])
-            )
-        }
+        found: set[str] = set()
+        for lines in (self._plans[id].lines for id in plans):
+            found.update(name for name, line in lines.items() if self._is_unmet(line))
+            if self._laws >= 2:
+                found.update(filter(self._is_unreplaced, self.voided.keys() - lines.keys()))
+        return found
 
-    def unjudged(self) -> set[str]:
-        return {
-            characteristic
-            for characteristic, measurements in self.counting.items()
-            for measurement in measurements
-            if measurement.verdict is None
-            and not _has_limit(measurement.own)
-            and not self._lines(characteristic, measurement.entry.seen)
-        }
+    def _is_unmet(self, line: Line) -> bool:
+        if not line.required:
+            return False
+        counting = self.counting.get(line.characteristic, [])
+        voided = self.voided.get(line.characteristic, []) if self._laws >= 2 else []
+        met = {each.own.sample for each in counting if each.meets(line)}
+        return not met or bool({each.own.sample for each in voided} - {None} - met)
+
+    def _is_unreplaced(self, characteristic: str) -> bool:
+        """For a characteristic that the plan has no line for."""
+        samples = {each.own.sample for each in self.counting.get(characteristic, [])}
+        return any(
+            not samples if each.own.sample is None else each.own.sample not in samples
+            for each in self.voided[characteristic]
+            if each.fate is Fate.VOIDED_BY_GAUGE and each.judges_itself
+        )
+
+    def _finding(self, entry: Entry) -> Finding | None:
+        assert isinstance(entry.body, Patch)
+        patch = entry.body.content
+        if isinstance(patch, Flag):
+            return Finding(entry, patch, None)
+        if isinstance(patch, Measure) or (isinstance(patch, Correct) and is_fix(patch)):
+            measure = self.measure(patch.target) if isinstance(patch, Correct) else patch
+            disposed = self._effects.standing_dispositions(entry.id)
+            if disposed or self._fail(measure, patch, entry.seen):
+                return Finding(entry, patch, measure)
+        return None
+
+    def is_finding(self, id: Id) -> bool:
+        return id in self._patches and self._finding(self._patches[id]) is not None
 
     @cached_property
     def findings(self) -> dict[Id, Finding]:
-        found = {}
-        for entry, patch in patches_of(self._entries, object):
-            if isinstance(patch, Flag):
-                found[entry.id] = Finding(entry, patch, None)
-            elif isinstance(patch, Measure) or (isinstance(patch, Correct) and _is_fix(patch)):
-                target = self.measurements.get(
-                    patch.target if isinstance(patch, Correct) else entry.id
-                )
-                measure = None if target is None else target.own
-                if entry.id in self._effects.dispositions or self._fail(measure, patch, entry.seen):
-                    found[entry.id] = Finding(entry, patch, measure)
-        return found
+        return {found.entry.id: found for found in filter(None, map(self._finding, self._entries))}
 
     def is_disputed(self, finding: Id) -> bool:
         verdicts = set(self._effects.standing_dispositions(finding).values())
@@ -179,16 +216,30 @@ class Evidence:
             for effect, verdict in standing.items()
         )
 
+    def _can_answer(self, measurement: Measurement) -> bool:
+        return (
+            measurement.fate is Fate.COUNTS
+            and self.passes(measurement)
+            and all(map(measurement.meets, self._own_lines(measurement)))
+            and (self._laws < 2 or self.is_judged(measurement))
+        )
+
+    @cached_property
+    def _answers(self) -> dict[Id, list[dict[str, list[Measurement]]]]:
+        """For each id, the measurements that saw it and can answer, in a group for each `seen`."""
+        by_sight = defaultdict[frozenset[Id], list[Measurement]](list)
+        for measurement in filter(self._can_answer, self.measurements):
+            by_sight[measurement.entry.seen].append(measurement)
+        found: dict[Id, list[dict[str, list[Measurement]]]] = {}
+        for seen, measurements in by_sight.items():
+            group = _by_characteristic(measurements)
+            for id in seen:
+                found.setdefault(id, []).append(group)
+        return found
+
     def _is_answered(self, finding: Finding, effect: Id) -> bool:
-        if finding.characteristic is None:
-            return False
-        return any(
-            effect in answer.entry.seen
-            and (finding.measure is None or finding.measure.sample == answer.own.sample)
-            and not self._fail(answer.own, answer, answer.entry.seen)
-            and (
-                answer.value is not None
-                or not any(map(_has_limit, self._lines(finding.characteristic, answer.entry.seen)))
-            )
-            for answer in self.counting.get(finding.characteristic, [])
+        return finding.characteristic is not None and any(
+            finding.measure is None or finding.measure.sample == answer.own.sample
+            for group in self._answers.get(effect, [])
+            for answer in group.get(finding.characteristic, [])
         )

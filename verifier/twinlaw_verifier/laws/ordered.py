@@ -1,11 +1,12 @@
 """Judging one step: laws.md, "The ordered law"."""
 
 import re
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections import deque
+from collections.abc import Callable, Collection, Iterable
 from typing import TypeAlias, assert_never
 
 from ..format.fields import Basis, Id
-from ..format.patches import Flag, Patch
+from ..format.patches import Patch
 from ..format.receipts import (
     BLOCKERS_MAX,
     Blocker,
@@ -13,8 +14,10 @@ from ..format.receipts import (
     Held,
     Lifted,
     Moved,
+    Noted,
     Outcome,
     Reason,
+    RecallsEnded,
     Rejection,
     Released,
     Revised,
@@ -22,11 +25,25 @@ from ..format.receipts import (
     blocker_order,
 )
 from ..format.records import LIST_ITEMS_MAX
-from ..format.submissions import Dispose, Hold, Install, Lift, Release, Remove, Revise, Step, Void
+from ..format.submissions import (
+    Clear,
+    Dispose,
+    EndRecall,
+    Hold,
+    Install,
+    Lift,
+    Piece,
+    Recall,
+    Release,
+    Remove,
+    Revise,
+    Step,
+    Void,
+)
+from .cursors import accepted_receipt
 from .effects import NEEDS_ANSWER
-from .evidence import patches_of
 from .registers import Register, reached
-from .states import State, accepted_receipt
+from .states import State
 
 Read: TypeAlias = Callable[[str], State]
 """A part as the step finds it. It is called for exactly the lanes that the step reads."""
@@ -56,12 +73,11 @@ def judge(step: Step, lane: str, read: Read) -> Outcome | Rejection | None:
 
 
 def _check_expect(state: State, expect: Basis) -> None:
-    if {entry.position for entry in state.entries} >= set(expect):
-        expected = {entry.id for entry in state.lane.under(expect)}
-        later = [entry for entry in state.entries if entry.id not in expected]
+    if state.cursor.holds(expect):
+        later = state.cursor.beyond(expect)
         if not any(isinstance(entry.body, Patch) or accepted_receipt(entry) for entry in later):
             return
-    raise _Fails(Reason.CHANGED, [head.id for head in state.basis if head not in expect])
+    raise _Fails(Reason.CHANGED, [head.id for head in {*state.cursor.basis} - {*expect}])
 
 
 def _outcome(step: Step, state: State, lane: str, read: Read) -> Outcome | None:
@@ -72,13 +88,13 @@ def _outcome(step: Step, state: State, lane: str, read: Read) -> Outcome | None:
         case Hold():
             return Held(effects.ended_releases())
         case Lift():
-            refs = {id: hold.ref for id, hold in effects.open_holds().items()}
-            return Lifted(_resolve(action.hold, refs, refs, Reason.NO_SUCH_HOLD))
+            by_ref = effects.open_holds_with_ref
+            return Lifted(_resolve(action.hold, effects.is_open_hold, by_ref, Reason.NO_SUCH_HOLD))
         case Dispose():
             return _dispose(action, state)
         case Void():
-            listed = set(action.measurements or ())
-            _fail_if_any(Reason.NO_SUCH_MEASUREMENT, listed - state.evidence.measurements.keys())
+            others = [id for id in action.measurements or () if state.evidence.measure(id) is None]
+            _fail_if_any(Reason.NO_SUCH_MEASUREMENT, others)
             return Voided()
         case Release():
             return _release(state, read)
@@ -86,14 +102,23 @@ def _outcome(step: Step, state: State, lane: str, read: Read) -> Outcome | None:
             return _moved(state, action.assembly, _install(action, state, read), lane, read)
         case Remove():
             return _moved(state, action.assembly, _remove(action, state), lane, read)
+        case Piece() | Clear() | Recall():
+            return Noted()
+        case EndRecall():
+            ended = effects.gauges.open_recalls(action.gauge)
+            if not ended:
+                raise _Fails(Reason.NO_SUCH_RECALL, [action.gauge])
+            return RecallsEnded(ended)
         case _:
             assert_never(action)
 
 
-def _resolve(text: str, ids: Collection[Id], refs: Mapping[Id, str | None], missing: Reason) -> Id:
-    if re.fullmatch("[0-9a-fA-F]{64}", text) and bytes.fromhex(text) in ids:
+def _resolve(
+    text: str, is_id: Callable[[Id], bool], with_ref: Callable[[str], list[Id]], missing: Reason
+) -> Id:
+    if re.fullmatch("[0-9a-fA-F]{64}", text) and is_id(bytes.fromhex(text)):
         return bytes.fromhex(text)
-    found = [id for id, ref in refs.items() if ref == text]
+    found = with_ref(text)
     if not found:
         raise _Fails(missing, [text])
     if len(found) > 1:
@@ -102,9 +127,10 @@ def _resolve(text: str, ids: Collection[Id], refs: Mapping[Id, str | None], miss
 
 
 def _dispose(action: Dispose, state: State) -> Disposed:
-    refs = {entry.id: flag.ref for entry, flag in patches_of(state.entries, Flag)}
-    finding = _resolve(action.finding, state.evidence.findings, refs, Reason.NO_SUCH_FINDING)
-    _fail_if_any(Reason.SCRAPPED, {finding} & state.effects.scrapped)
+    by_ref = state.cursor.flags_with_ref
+    finding = _resolve(action.finding, state.evidence.is_finding, by_ref, Reason.NO_SUCH_FINDING)
+    if finding in state.effects.scrapped:
+        raise _Fails(Reason.SCRAPPED, [finding])
     ends = state.effects.live_releases() if action.verdict in NEEDS_ANSWER else ()
     return Disposed(finding, tuple(state.effects.standing_dispositions(finding)), ends)
 
@@ -112,17 +138,17 @@ def _dispose(action: Dispose, state: State) -> Disposed:
 def _release(state: State, read: Read) -> Released:
     effects, evidence = state.effects, state.evidence
     _fail_if_any(Reason.SCRAPPED, effects.scrapped)
-    _fail_if_any(Reason.CONTESTED, [id for contest in state.contests() for id in contest.sides])
+    _fail_if_any(Reason.CONTESTED, [id for contest in state.contests for id in contest.sides])
     _fail_if_any(Reason.OPEN_HOLD, effects.open_holds())
     _fail_if_any(Reason.OPEN_FINDING, evidence.open_findings)
     if not effects.revisions.standing:
         raise _Fails(Reason.NO_REVISION, [])
     _fail_if_any(Reason.MISSING_MEASUREMENT, evidence.unmeasured(effects.plans_in_force()))
-    _fail_if_any(Reason.UNJUDGED_VALUE, evidence.unjudged())
-    components = reached(state.part, lambda part: read(part).effects.components())
+    _fail_if_any(Reason.UNJUDGED_VALUE, evidence.unjudged)
+    components = reached(state.part, lambda part: read(part).effects.components)
     _fail_if_any(
         Reason.COMPONENT_NOT_RELEASED,
-        [part for part in components if part == state.part or read(part).status() != "released"],
+        [part for part in components if part == state.part or read(part).status != "released"],
     )
     return Released(
         replaces=effects.releases.standing,
@@ -134,14 +160,48 @@ def _release(state: State, read: Read) -> Released:
 
 def _install(action: Install, state: State, read: Read) -> tuple[Id, ...]:
     """What it replaces in the part's placement."""
-    both = [state, read(action.assembly)]
+    assembly = read(action.assembly)
+    both = [state, assembly]
     _fail_if_any(Reason.SCRAPPED, [each.part for each in both if each.effects.scrapped])
     if not state.has_installation_contest():
         _fail_if_any(Reason.ALREADY_INSTALLED, state.effects.installed_in())
-    above = reached(action.assembly, lambda part: read(part).effects.installed_in())
-    if state.part == action.assembly or state.part in above:
+    search = _cycle_from_both_ends if state.laws >= 2 else _cycle_from_above
+    if search(state, assembly, read):
         raise _Fails(Reason.CYCLE, [action.assembly])
     return state.effects.placement.standing
+
+
+def _cycle_from_above(state: State, assembly: State, read: Read) -> bool:
+    above = reached(assembly.part, lambda part: read(part).effects.installed_in())
+    return state.part == assembly.part or state.part in above
+
+
+class _Queue:
+    """Takes each part once, and never its own start."""
+
+    def __init__(self, start: str, first: Iterable[str]) -> None:
+        self.parts = deque[str]()
+        self._taken = {start}
+        self.add(first)
+
+    def add(self, parts: Iterable[str]) -> None:
+        new = set(parts) - self._taken
+        self._taken |= new
+        self.parts += sorted(new)
+
+
+def _cycle_from_both_ends(state: State, assembly: State, read: Read) -> bool:
+    if state.part == assembly.part:
+        return True
+    upper = _Queue(assembly.part, assembly.effects.installed_in())
+    lower = _Queue(state.part, state.effects.components if upper.parts else ())
+    while lower.parts and upper.parts:
+        below, above = lower.parts.popleft(), upper.parts.popleft()
+        if below == assembly.part or above == state.part:
+            return True
+        lower.add(read(below).effects.components)
+        upper.add(read(above).effects.installed_in())
+    return False
 
 
 def _remove(action: Remove, state: State) -> tuple[Id, ...]:

@@ -6,7 +6,8 @@ from ..format import hashes, lanes
 from ..format.fields import Id, basis_text
 from ..format.patches import Correct, Count, Flag, Tag, Untag
 from . import canonical
-from .evidence import Finding, Measurement, patches_of
+from .evidence import Finding, patches_of
+from .measurements import Measurement
 from .states import State
 
 
@@ -16,25 +17,62 @@ def reading(state: State) -> bytes:
     holds = effects.open_holds().items()
     return canonical.dumps(
         {
-            "laws": 1,
+            **(_added_by_laws_2(state) if state.laws >= 2 else {}),
+            "laws": state.laws,
             "part": state.part,
             "basis": basis_text(heads),
             "history_hash": hashes.of_value("h", heads),
             "entries": len(state.entries),
-            "status": state.status(),
+            "status": state.status,
             "revisions": [_revision(state, id) for id in effects.revisions.standing],
             "releases": [_release(state, id) for id in effects.releases.standing],
-            "measurements": {name: _summary(found) for name, found in evidence.counting.items()},
+            "measurements": {
+                name: _summary(state, found) for name, found in evidence.counting.items()
+            },
             "open_findings": [_finding(state, found) for found in evidence.open_findings.values()],
             "scrapped": sorted(effects.scrapped),
             "holds": [{"id": id, "ref": hold.ref, "text": hold.text} for id, hold in holds],
-            "contests": [contest._asdict() for contest in state.contests()],
+            "contests": [contest._asdict() for contest in state.contests],
             "tags": _tags(state),
             "counters": _counters(state),
             "installed_in": sorted(effects.installed_in()),
-            "components": sorted(effects.components()),
+            "components": sorted(effects.components),
         }
     )
+
+
+def _added_by_laws_2(state: State) -> dict[str, object]:
+    effects, evidence = state.effects, state.evidence
+    scrapped = [found for id, found in evidence.findings.items() if id in effects.scrapped]
+    gauges = sorted(evidence.voidings.items())
+    pieces = {(run, piece.writer) for piece in effects.pieces for run in piece.runs}
+    return {
+        "scrapped_findings": [_finding(state, found) for found in scrapped],
+        "unjudged": sorted(evidence.unjudged),
+        "voided": {name: _voided(state, name) for name in evidence.voided},
+        "voided_gauges": [
+            {
+                "gauge": gauge,
+                "before": canonical.time(voiding.cut_off),
+                "recalled": voiding.recalled,
+                "text": voiding.text,
+            }
+            for gauge, voiding in gauges
+        ],
+        "pieces": [{"run": run, "writer": writer} for run, writer in sorted(pieces)],
+        "cleared": sorted(effects.cleared),
+        "recalls": [
+            {"id": id, "gauge": gauge, "text": text, "ended": canonical.time(ended)}
+            for id, (gauge, text, ended) in effects.gauges.recalls().items()
+        ],
+    }
+
+
+def _voided(state: State, characteristic: str) -> dict[str, object]:
+    voided = state.evidence.voided[characteristic]
+    counting = state.evidence.counting.get(characteristic, [])
+    lost = {each.own.sample for each in voided} - {each.own.sample for each in counting}
+    return {"count": len(voided), "samples": sorted(each for each in lost if each is not None)}
 
 
 def _revision(state: State, id: Id) -> dict[str, object]:
@@ -51,14 +89,15 @@ def _release(state: State, id: Id) -> dict[str, object]:
         "ended": id in state.effects.ended_releases(),
         "revisions": sorted(release.revisions),
         "unmeasured": sorted(state.unmeasured_at(id)),
+        **({"unjudged": sorted(state.unjudged_at(id))} if state.laws >= 2 else {}),
     }
 
 
-def _summary(measurements: list[Measurement]) -> dict[str, object]:
+def _summary(state: State, measurements: list[Measurement]) -> dict[str, object]:
     last = measurements[-1]
     values = [measurement.value for measurement in measurements if measurement.value is not None]
     values.sort(key=lambda value: (value.number, value.scale))
-    return {
+    shown: dict[str, object] = {
         "count": len(measurements),
         "id": last.entry.id,
         "unit": last.own.unit,
@@ -67,6 +106,19 @@ def _summary(measurements: list[Measurement]) -> dict[str, object]:
         "min": values[0] if values else None,
         "max": values[-1] if values else None,
     }
+    if state.laws >= 2:
+        shown.update(sample=last.own.sample, lower=last.own.lower, upper=last.own.upper)
+        failing = sum(not state.evidence.passes(each) for each in measurements)
+        shown.update(result=_result(state, last), failing=failing)
+    return shown
+
+
+def _result(state: State, measurement: Measurement) -> str:
+    if not state.evidence.passes(measurement):
+        return "fail"
+    if state.evidence.is_judged(measurement):
+        return "pass"
+    return "unjudged" if state.evidence.is_unjudged(measurement) else "reference"
 
 
 def _finding(state: State, finding: Finding) -> dict[str, object]:
@@ -85,17 +137,29 @@ def _finding(state: State, finding: Finding) -> dict[str, object]:
         shown.update(value=patch.value, verdict=patch.verdict)
     if isinstance(patch, Correct):
         shown.update(target=patch.target)
-    if finding.measure is not None:
-        shown.update(sample=finding.measure.sample, unit=finding.measure.unit)
+    if (measure := finding.measure) is not None and not isinstance(patch, Flag):
+        shown.update(sample=measure.sample, unit=measure.unit)
+        if state.laws >= 2:
+            breaks = state.evidence.breaks(measure, patch.value, entry.seen)
+            shown.update(lower=measure.lower, upper=measure.upper, breaks=breaks)
     return canonical.present(shown)
 
 
 def _tags(state: State) -> list[str]:
-    added = {(patch.tag, entry.id) for entry, patch in patches_of(state.entries, Tag)}
-    removed = {
-        (patch.tag, id) for _, patch in patches_of(state.entries, Untag) for id in patch.adds
+    listed = {(patch.tag, id) for _, patch in patches_of(state.entries, Untag) for id in patch.adds}
+    adds = [(patch.tag, entry) for entry, patch in patches_of(state.entries, Tag)]
+    highest_listed = {
+        (tag, entry.writer, entry.nonce): entry.height
+        for tag, entry in adds
+        if state.laws >= 2 and (tag, entry.id) in listed
     }
-    return sorted({tag for tag, _ in added - removed})
+    present = {
+        tag
+        for tag, entry in adds
+        if (tag, entry.id) not in listed
+        and entry.height >= highest_listed.get((tag, entry.writer, entry.nonce), 0)
+    }
+    return sorted(present)
 
 
 def _counters(state: State) -> dict[str, str]:

@@ -1,12 +1,12 @@
 """Effects that replace others of their kind: laws.md, "Standing"."""
 
-from collections.abc import Callable, Iterable
-from functools import cached_property
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Generic, TypeVar
 
 from ..format.fields import Id
+from .bags import Bags, keep_if
 
-T = TypeVar("T")
+T = TypeVar("T", bound=Hashable)
 Node = TypeVar("Node", str, bytes)
 
 
@@ -25,31 +25,40 @@ def reached(start: Node, neighbours: Callable[[Node], Iterable[Node]]) -> set[No
 
 
 class Register(Generic[T]):
-    """Add every copy before asking what stands."""
+    """Copies come with the sign 1, and go with -1."""
 
     def __init__(self) -> None:
-        self.copies: dict[Id, list[T]] = {}
-        self._replaces: dict[Id, set[Id]] = {}
+        self.copies = Bags[Id, T]()
+        self._replaces = Bags[Id, Id]()
+        self._replaced_by = Bags[Id, Id]()
+        self._unreplaced: set[Id] = set()
+        # Effects that are on a cycle, or once were. No other can stand once it is replaced.
+        self._circled: set[Id] = set()
 
-    def add(self, effect: Id, value: T, replaces: Iterable[Id]) -> None:
-        self.copies.setdefault(effect, []).append(value)
-        self._replaces.setdefault(effect, set()).update(replaces)
+    def change(self, effect: Id, value: T, replaces: Sequence[Id], sign: int) -> None:
+        self.copies.change(effect, value, sign)
+        for id in replaces:
+            self._replaces.change(effect, id, sign)
+            self._replaced_by.change(id, effect, sign)
+        for id in (effect, *replaces):
+            keep_if(self._unreplaced, id, id in self.copies and id not in self._replaced_by)
+        if sign > 0 and effect in self._replaced_by:
+            self._circled |= self._cycle_through(effect, lambda _: True)
 
-    @cached_property
+    def _cycle_through(self, effect: Id, may_pass: Callable[[Id], bool]) -> set[Id]:
+        """The effects that both reach `effect` and are reached from it."""
+        above = reached(effect, lambda id: filter(may_pass, self._replaced_by[id]))
+        return reached(effect, lambda id: above.intersection(self._replaces[id]))
+
+    @property
     def groups(self) -> set[frozenset[Id]]:
-        replaced_by: dict[Id, set[Id]] = {effect: set() for effect in self.copies}
-        replaces = {effect: ids & self.copies.keys() for effect, ids in self._replaces.items()}
-        for effect, older in replaces.items():
-            for id in older:
-                replaced_by[id].add(effect)
-
-        groups = set()
-        for effect in self.copies:
-            above = reached(effect, replaced_by.__getitem__)
-            if above <= reached(effect, replaces.__getitem__):
-                groups.add(frozenset(above | {effect}))
+        groups = {frozenset([effect]) for effect in self._unreplaced}
+        for effect in self._circled:
+            cycle = self._cycle_through(effect, self._circled.__contains__)
+            if cycle and all(cycle.issuperset(self._replaced_by[id]) for id in cycle):
+                groups.add(frozenset(cycle))
         return groups
 
-    @cached_property
+    @property
     def standing(self) -> tuple[Id, ...]:
         return tuple(sorted(effect for group in self.groups for effect in group))

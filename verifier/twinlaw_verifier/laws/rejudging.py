@@ -1,7 +1,8 @@
 """laws.md, "Judging a receipt again"."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from functools import cache, partial
 
 from ..format.exports import Export
@@ -11,6 +12,7 @@ from ..format.runs import Run
 from ..format.submissions import Install, Remove, Step
 from ..refusal import Refusal, require, within
 from . import canonical, ordered
+from .cursors import Cursor
 from .effects import copies
 from .states import State
 
@@ -20,18 +22,49 @@ class _Unchecked(Exception):
 
 
 def judge_again(export: Export) -> dict[Id, bool]:
-    """Refuses a false receipt. Gives each other receipt's id, with False if it is unchecked."""
-    checked = {}
-    for part, lane in export.lanes.items():
-        for id, run in lane.runs.items():
-            if isinstance(run.last.body, Receipt):
-                with within(f"lane {part!r}: receipt {id.hex()} is false"):
-                    checked[id] = _Share(export, run, run.last.body).check()
+    """Refuses a false receipt. Gives each other receipt's id, with False if it is unchecked.
+
+    Each lane has one cursor. Any order of judging gives the same answers, but this one keeps the
+    cursors' moves short: it follows history forward, and takes an order's steps in turn in all
+    its lanes at once.
+    """
+    court = _Court(export)
+    orders = defaultdict[tuple[Id, bytes, Id], list[_Share]](list)
+    for run in _along_history(export):
+        if (share := court.shares.get(run.last.id)) is not None:
+            orders[share.order].append(share)
+
+    checked: dict[Id, bool] = {}
+    for shares in orders.values():
+        checks = [(index, share, check) for share in shares for index, check in share.checks()]
+        for _, share, check in sorted(checks, key=lambda each: each[0]):
+            id = share.run.last.id
+            with within(f"lane {share.run.part!r}: receipt {id.hex()} is false"):
+                checked[id] = _ran(check) and checked.get(id, True)
     return checked
 
 
-def _step_at(receipt: Receipt, index: int) -> Step | None:
-    return next((step for step in receipt.submission.steps if step.index == index), None)
+def _along_history(export: Export) -> Iterator[Run]:
+    """Each run after its parents and the bases that it names, one branch as far as it goes."""
+    runs = {item.run.last.id: item.run for item in export.runs}
+    run_of = {entry.id: id for id, run in runs.items() for entry in run.entries}
+    lacks, followers = {}, defaultdict[Id, list[Id]](list)
+    for id, run in runs.items():
+        named = run.last.body.named if isinstance(run.last.body, Receipt) else ()
+        positions = [*run.parents, *(position for lane in named for position in lane.basis)]
+        earlier = {run_of[position.id] for position in positions if position.id in run_of}
+        lacks[id] = len(earlier)
+        for other in earlier:
+            followers[other].append(id)
+    ready = [id for id in runs if lacks[id] == 0]
+    while ready:
+        id = ready.pop()
+        yield runs.pop(id)
+        for follower in followers[id]:
+            lacks[follower] -= 1
+            if lacks[follower] == 0:
+                ready.append(follower)
+    assert not runs, "ids are hashes, so no run follows itself"
 
 
 def _ran(check: Callable[[], None]) -> bool:
@@ -42,44 +75,78 @@ def _ran(check: Callable[[], None]) -> bool:
     return True
 
 
-@dataclass(frozen=True)
+class _Court:
+    """What the judgements of one export share."""
+
+    def __init__(self, export: Export) -> None:
+        self._export = export
+        self._states: dict[str, State] = {}
+        self.siblings: dict[tuple[tuple[Id, bytes, Id], str, Basis], _Share] = {}
+        self.shares: dict[Id, _Share] = {}
+        for run in (item.run for item in export.runs):
+            if isinstance(run.last.body, Receipt):
+                share = self.shares[run.last.id] = _Share(self, run, run.last.body)
+                if share.receipt.submission.spans_lanes:
+                    self.siblings.setdefault((share.order, run.part, run.parents), share)
+
+    def state(
+        self, part: str, basis: Basis, share: "_Share | None", index: int, laws: int
+    ) -> State:
+        """The lane at `basis`, with the steps of `share` before `index` in effect."""
+        lane = self._export.lane(part)
+        if part not in self._states:
+            self._states[part] = State(Cursor(part, lane, self._export.plans), laws)
+        cursor = self._states[part].cursor
+        if basis is not cursor.basis and not lane.holds(basis):
+            raise _Unchecked
+        recorded = share.copies if share else ()
+        before = bisect_left(recorded, index, key=lambda copy: copy.step.index)
+        if cursor.move(basis, recorded, before) or self._states[part].laws != laws:
+            self._states[part] = State(cursor, laws)
+        return self._states[part]
+
+
 class _Share:
     """One lane's share of an order."""
 
-    export: Export
-    run: Run
-    receipt: Receipt
+    def __init__(self, court: _Court, run: Run, receipt: Receipt) -> None:
+        self._court = court
+        self.run = run
+        self.receipt = receipt
+        self.order = (run.writer, run.nonce, receipt.submission.order)
+        self.copies = copies(receipt)
+        self._steps = {step.index: step for step in receipt.submission.steps}
+        self._named = {lane.part: lane for lane in receipt.named if lane.part != run.part}
 
-    def check(self) -> bool:
-        """False if it is unchecked. Every step is tried, since a false one outranks that."""
-        checks = [partial(self._check_step, *copy) for copy in copies(self.receipt)]
-        if self.receipt.rejection is not None:
-            checks.append(partial(self._check_rejection, self.receipt.rejection))
-        ran = [_ran(check) for check in checks]
-        return all(ran)
+    def checks(self) -> Iterator[tuple[int, Callable[[], None]]]:
+        """With their steps' indexes. All are run, since a false one outranks an unchecked one."""
+        for step, outcome, _ in self.copies:
+            yield step.index, partial(self._check_step, step, outcome)
+        if (rejection := self.receipt.rejection) is not None:
+            yield rejection.step, partial(self._check_rejection, rejection)
 
     def _check_step(self, step: Step, recorded: Outcome | Rejection) -> None:
         with within(f"step {step.index}"):
-            targets = {step.part}
+            targets = [step.part]
             if isinstance(step.action, Install | Remove):
-                targets.add(step.action.assembly)
-            for named in self.receipt.named:
-                unwritten = named.part in targets - {self.run.part} and not named.written
-                require(not unwritten, f"it was not written to {named.part!r}")
+                targets.append(step.action.assembly)
+            for named in filter(None, map(self._named.get, targets)):
+                require(named.written, f"it was not written to {named.part!r}")
             read = cache(partial(self._state_before, step.index))
             judged = ordered.judge(step, self.run.part, read)
             require(judged is not None, "it does not belong in this lane")
-            require(judged == recorded, f"the law gives {_describe(judged)}")
+            if judged != recorded:
+                raise Refusal(f"the law gives {_describe(judged)}")
 
     def _check_rejection(self, rejection: Rejection) -> None:
         """A failing step in another lane is left to the sibling there, which is judged in turn."""
-        if (step := _step_at(self.receipt, rejection.step)) is not None:
-            self._check_step(step, rejection)
+        if rejection.step in self._steps:
+            self._check_step(self._steps[rejection.step], rejection)
             return
         lacking = False
-        for named in self.receipt.named:
+        for named in self._named.values():
             try:
-                if named.written and _step_at(self._sibling(named), rejection.step):
+                if named.written and rejection.step in self._sibling(named)._steps:
                     return
             except _Unchecked:
                 lacking = True
@@ -89,35 +156,19 @@ class _Share:
 
     def _state_before(self, index: int, part: str) -> State:
         """The lane of `part`, as the step at `index` finds it."""
-        basis: Basis
         if part == self.run.part:
-            basis, recorded = self.run.parents, copies(self.receipt)
-        else:
-            named = next((lane for lane in self.receipt.named if lane.part == part), None)
-            if named is None:
-                raise Refusal(f"it reads {part!r}, which the receipt does not name")
-            basis = named.basis
-            recorded = copies(self._sibling(named)) if named.written else []
-        lane = self.export.lane(part)
-        if not lane.holds(basis):
-            raise _Unchecked
-        pending = [copy for copy in recorded if copy.step.index < index]
-        return State(part, lane, basis, self.export.plans, pending)
+            return self._court.state(part, self.run.parents, self, index, self.receipt.laws)
+        if (named := self._named.get(part)) is None:
+            raise Refusal(f"it reads {part!r}, which the receipt does not name")
+        sibling = self._sibling(named) if named.written else None
+        return self._court.state(part, named.basis, sibling, index, self.receipt.laws)
 
-    def _sibling(self, named: NamedLane) -> Receipt:
-        wanted = (self.run.writer, self.run.nonce, named.basis)
-        for run in self.export.lane(named.part).runs.values():
-            other = run.last.body
-            if (
-                (run.writer, run.nonce, run.parents) == wanted
-                and isinstance(other, Receipt)
-                and other.submission.spans_lanes
-                and other.submission.order == self.receipt.submission.order
-            ):
-                same = other.rejection == self.receipt.rejection
-                require(same, f"its sibling in {named.part!r} has another verdict")
-                return other
-        raise _Unchecked
+    def _sibling(self, named: NamedLane) -> "_Share":
+        if (sibling := self._court.siblings.get((self.order, named.part, named.basis))) is None:
+            raise _Unchecked
+        same = sibling.receipt.rejection == self.receipt.rejection
+        require(same, f"its sibling in {named.part!r} has another verdict")
+        return sibling
 
 
 def _describe(judged: Outcome | Rejection | None) -> str:

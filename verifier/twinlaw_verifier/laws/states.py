@@ -1,15 +1,16 @@
 """A part as a set of entries leaves it: laws.md, "Releases", "Contests" and "Status"."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Sequence
+from functools import cached_property
 from typing import NamedTuple
 
+from ..format.exports import Export
 from ..format.fields import Basis, Id
-from ..format.lanes import Lane
-from ..format.plans import Plan
-from ..format.receipts import Receipt
 from ..format.runs import Entry
-from .effects import Copy, Effects, copies
+from .cursors import Cursor
 from .evidence import Evidence
+
+WORST_FIRST = ["escape", "scrapped", "contested", "held", "nonconforming", "in-work", "released"]
 
 
 class Contest(NamedTuple):
@@ -18,39 +19,50 @@ class Contest(NamedTuple):
     sides: Sequence[Id]
 
 
-def accepted_receipt(entry: Entry) -> Receipt | None:
-    body = entry.body
-    return body if isinstance(body, Receipt) and body.rejection is None else None
+def state_at(export: Export, part: str, basis: Basis, laws: int) -> "State":
+    cursor = Cursor(part, export.lane(part), export.plans)
+    cursor.move(basis)
+    return State(cursor, laws)
 
 
 class State:
-    """The entries of `lane` under `basis`. `pending` are the earlier steps of an order."""
+    """What is under `cursor`, by one number of the laws. It holds until the cursor moves."""
 
-    def __init__(
-        self,
-        part: str,
-        lane: Lane,
-        basis: Basis,
-        plans: Mapping[Id, Plan],
-        pending: Iterable[Copy] = (),
-    ) -> None:
-        entries = lane.under(basis)
-        receipts = filter(None, map(accepted_receipt, entries))
-        committed = [copy for receipt in receipts for copy in copies(receipt)]
-        self.part = part
-        self.lane = lane
-        self.basis = basis
-        self.entries = entries
-        self.plans = plans
-        self.effects = Effects(part, [*committed, *pending])
-        self.evidence = Evidence(entries, self.effects, plans)
+    def __init__(self, cursor: Cursor, laws: int) -> None:
+        self.cursor = cursor
+        self.laws = laws
+        self.part = cursor.part
+        self.plans = cursor.plans
+        self.effects = cursor.effects
+        self.evidence = Evidence(cursor, laws)
+
+    @cached_property
+    def entries(self) -> list[Entry]:
+        """By position."""
+        return self.cursor.entries()
+
+    def _plans_named_by(self, release: Id) -> set[Id]:
+        return self.effects.plans_named(self.effects.release(release).revisions)
 
     def unmeasured_at(self, release: Id) -> set[str]:
-        revisions = self.effects.release(release).revisions
-        return self.evidence.unmeasured(self.effects.plans_named(revisions))
+        return self.evidence.unmeasured(self._plans_named_by(release))
+
+    def unjudged_at(self, release: Id) -> set[str]:
+        """The characteristics with a value that stands unjudged against the release."""
+        live = release in self.effects.live_releases()
+        plans = [self.plans[id] for id in self._plans_named_by(release)]
+        return {
+            characteristic
+            for characteristic, measurements in self.evidence.unjudged.items()
+            for measurement in measurements
+            if (live or release not in measurement.entry.seen)
+            and not all(map(measurement.is_accepted_by, plans))
+        }
 
     def _makes_escape(self, release: Id) -> bool:
         if self.effects.scrapped or self.unmeasured_at(release):
+            return True
+        if self.laws >= 2 and self.unjudged_at(release):
             return True
         sights = [finding.entry.seen for finding in self.evidence.open_findings.values()]
         sights += [hold.saw for hold in self.effects.open_holds().values()]
@@ -72,6 +84,7 @@ class State:
         stale = not all(map(saw_every_change, self.effects.live_releases()))
         return stale or any(map(saw_every_change, self.effects.ended_releases()))
 
+    @cached_property
     def contests(self) -> list[Contest]:
         effects = self.effects
         found = []
@@ -79,6 +92,9 @@ class State:
             found.append(Contest("revision", None, effects.revisions.standing))
         if self.has_installation_contest():
             found.append(Contest("installation", None, effects.placement.standing))
+        if self.laws >= 2 and (both := effects.installed_in() & effects.components):
+            moves = [id for part in both for id in effects.moves[part].standing]
+            found.append(Contest("cycle", None, sorted({*effects.placement.standing, *moves})))
         if self._has_release_contest():
             sides = {*effects.releases.standing, *effects.uncovered_changes()}
             found.append(Contest("release", None, sorted(sides)))
@@ -86,12 +102,13 @@ class State:
             found.append(Contest("disposition", id, sorted(effects.standing_dispositions(id))))
         return found
 
+    @cached_property
     def status(self) -> str:
         if any(map(self._makes_escape, self.effects.releases.standing)):
             return "escape"
         if self.effects.scrapped:
             return "scrapped"
-        if self.contests():
+        if self.contests:
             return "contested"
         if self.effects.open_holds():
             return "held"

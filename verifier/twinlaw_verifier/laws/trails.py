@@ -1,13 +1,11 @@
 """laws.md, "The trail"."""
 
-from datetime import datetime, timedelta
-
 from ..format.fields import basis_text
 from ..format.patches import Patch
 from ..format.receipts import Receipt
 from ..format.runs import Entry
-from ..format.submissions import Step, Submission
-from .canonical import dumps, kind, own_fields, present
+from ..format.submissions import Step, Submission, Void
+from .canonical import dumps, kind, own_fields, present, time
 from .states import State
 
 
@@ -27,7 +25,7 @@ def _line(part: str, entry: Entry) -> dict[str, object]:
         "seen": sorted(entry.seen) if entry.first and entry.seen else None,
     }
     if isinstance(body, Patch):
-        line.update(own_fields(body.content), at=_time(body.at), by=body.by, source=body.source)
+        line.update(own_fields(body.content), at=time(body.at), by=body.by, source=body.source)
     elif isinstance(body, Submission):
         line.update(order=body.order, key=body.key, by=body.by, steps=list(map(_step, body.steps)))
     elif isinstance(body, Receipt):
@@ -38,6 +36,8 @@ def _line(part: str, entry: Entry) -> dict[str, object]:
 def _step(step: Step) -> dict[str, object]:
     shown = own_fields(step.action)
     shown.update(id=step.id, index=step.index, kind=kind(step.action), part=step.part)
+    if isinstance(step.action, Void) and step.action.before is not None:
+        shown.update(before=time(step.action.before))
     if step.expect is not None:
         shown.update(expect=basis_text(step.expect))
     return shown
@@ -47,10 +47,12 @@ def _receipt(receipt: Receipt) -> dict[str, object]:
     shown: dict[str, object] = {
         "order": receipt.submission.order,
         "key": receipt.submission.key,
-        "at": _time(receipt.at),
+        "at": time(receipt.at),
         "token": receipt.token,
         "root": receipt.root,
         "verdict": "accepted",
+        "laws": receipt.laws if receipt.laws >= 2 else None,
+        "allow_stale": receipt.allow_stale,
         "outcomes": receipt.outcomes,
         "named": [own_fields(lane) | {"basis": basis_text(lane.basis)} for lane in receipt.named],
     }
@@ -63,8 +65,3 @@ def _receipt(receipt: Receipt) -> dict[str, object]:
             blocked_count=rejection.count,
         )
     return shown
-
-
-def _time(unix_ms: int) -> str:
-    instant = datetime(1970, 1, 1) + timedelta(milliseconds=unix_ms)
-    return instant.isoformat(timespec="milliseconds" if unix_ms % 1000 else "seconds") + "Z"

@@ -1,0 +1,94 @@
+"""What an auditor must know beside the reading: auditing.md, "Replay it"."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from .format.exports import Export
+from .format.items import ForeignRun, Revocation
+from .format.patches import Flag, Note
+from .laws import deep
+from .laws.evidence import patches_of
+from .laws.states import WORST_FIRST, State, state_at
+
+
+def caveats(export: Export, state: State) -> Iterator[str]:
+    """`state` is the export's part at its basis."""
+    components = deep.component_statuses(export, state)
+    yield from _old_basis(export, state)
+    yield from _worst_component(export, components)
+    if state.laws == 1:
+        yield from _worse_by_laws_2(export, state, components)
+    if runs := {run for piece in state.effects.pieces for run in piece.runs}:
+        where = _count(len(runs), "run", "runs")
+        yield f"it holds a piece of a lost shift or order, in {where}; the rest of that is gone"
+    yield from _photos(export, state)
+    yield from _revocations(export)
+
+
+def _count(number: int, one: str, several: str) -> str:
+    return f"{number} {one if number == 1 else several}"
+
+
+def _old_basis(export: Export, state: State) -> Iterator[str]:
+    if later := len(export.lanes[state.part].entries) - len(state.entries):
+        latest = state_at(export, state.part, export.statement.heads[state.part], state.laws)
+        held, status = _count(later, "entry", "entries"), latest.status
+        yield f"the exporter held {held} beyond this basis; with those, the part reads {status}"
+
+
+def _worst(statuses: dict[str, str]) -> str:
+    return min(statuses, key=lambda part: (WORST_FIRST.index(statuses[part]), part))
+
+
+def _is_worse(status: str, other: str) -> bool:
+    return WORST_FIRST.index(status) < WORST_FIRST.index(other)
+
+
+def _worst_component(export: Export, components: dict[str, str]) -> Iterator[str]:
+    if components:
+        worst = _worst(components)
+        how = f"reads {components[worst]}" if worst in export.lanes else "is not in the file"
+        yield f"its worst component, {worst!r}, {how}"
+
+
+def _worse_by_laws_2(export: Export, state: State, components: dict[str, str]) -> Iterator[str]:
+    newer = State(state.cursor, 2)
+    if _is_worse(newer.status, state.status):
+        yield f"this reading is by laws 1; by laws 2, the part reads worse: {newer.status}"
+    statuses = deep.component_statuses(export, newer).items()
+    if worse := {part: status for part, status in statuses if _is_worse(status, components[part])}:
+        worst = _worst(worse)
+        yield f"by laws 2, its component {worst!r} reads worse: {worse[worst]}"
+
+
+def _photos(export: Export, state: State) -> Iterator[str]:
+    patches = (patch for _, patch in patches_of(state.entries, object))
+    attachments = (patch.attachment for patch in patches if isinstance(patch, Flag | Note))
+    if cited := {attachment.photo for attachment in attachments if attachment is not None}:
+        photos = _count(len(cited), "photo", "photos")
+        yield f"it cites {photos}, and the file has {len(cited & export.photos)}"
+
+
+def _is_trusted(item: ForeignRun, revocation: Revocation) -> bool:
+    if item.seal is None or revocation.last is None:
+        return False
+    return item.seal.number < revocation.last[0] or item.seal.id == revocation.last[1]
+
+
+def _revocations(export: Export) -> Iterator[str]:
+    revoked: dict[bytes, list[Revocation]] = {}
+    for revocation in export.revocations:
+        revoked.setdefault(revocation.writer, []).append(revocation)
+    if export.statement.exporter.id in revoked:
+        yield "the exporter has been revoked; ask another node for the export"
+    entries = {
+        (item.run.part, item.run.writer, entry.id)
+        for item in export.runs
+        if not all(_is_trusted(item, each) for each in revoked.get(item.run.writer, []))
+        for entry in item.run.entries
+    }
+    counts = Counter((part, writer) for part, writer, _ in entries)
+    for (part, writer), count in sorted(counts.items()):
+        which = f"{_count(count, 'entry', 'entries')} in part {part!r}"
+        name = export.writers[writer].name
+        yield f"sealed after a revoked writer's last trusted seal: {which}, by {name!r}"

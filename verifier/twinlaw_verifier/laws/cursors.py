@@ -1,0 +1,78 @@
+"""A lane at a basis, which moves to another basis at the cost of what differs."""
+
+from collections.abc import Mapping, Sequence
+
+from ..format.fields import Basis, Id
+from ..format.lanes import Cut, Lane
+from ..format.patches import Flag, Patch
+from ..format.plans import Plan
+from ..format.receipts import Receipt
+from ..format.runs import Entry
+from .bags import Bags
+from .effects import Copy, Effects, copies
+
+
+def accepted_receipt(entry: Entry) -> Receipt | None:
+    body = entry.body
+    return body if isinstance(body, Receipt) and body.rejection is None else None
+
+
+class Cursor:
+    """`patches` and `effects` are those under `basis`. It starts at the empty one."""
+
+    def __init__(self, part: str, lane: Lane, plans: Mapping[Id, Plan]) -> None:
+        self.part = part
+        self.lane = lane
+        self.plans = plans
+        self.basis: Basis = ()
+        self.patches: dict[Id, Entry] = {}
+        self.effects = Effects(part)
+        self._cut = Cut(lane)
+        self._flags = Bags[str, Id]()
+        self._pending: Sequence[Copy] = ()
+        self._pending_count = 0
+
+    def move(self, basis: Basis, pending: Sequence[Copy] = (), count: int = 0) -> bool:
+        """Also puts the first `count` steps of an order in effect. False if nothing changed."""
+        kept = min(count, self._pending_count) if pending is self._pending else 0
+        undone, done = self._pending[kept : self._pending_count], pending[kept:count]
+        gained, lost = ([], []) if basis == self.basis else self._cut.move(basis)
+        self.basis, self._pending, self._pending_count = basis, pending, count
+        for copy in undone:
+            self.effects.change(copy, -1)
+        for entry in lost:
+            self._change(entry, -1)
+        for entry in sorted(gained, key=lambda entry: entry.position):
+            self._change(entry, 1)
+        for copy in done:
+            self.effects.change(copy, 1)
+        return any([undone, lost, gained, done])
+
+    def _change(self, entry: Entry, sign: int) -> None:
+        if (receipt := accepted_receipt(entry)) is not None:
+            for copy in copies(receipt):
+                self.effects.change(copy, sign)
+        elif isinstance(entry.body, Patch):
+            if sign > 0:
+                self.patches[entry.id] = entry
+            else:
+                del self.patches[entry.id]
+            content = entry.body.content
+            if isinstance(content, Flag) and content.ref is not None:
+                self._flags.change(content.ref, entry.id, sign)
+
+    def entries(self) -> list[Entry]:
+        """By position."""
+        return self._cut.entries()
+
+    def flags_with_ref(self, ref: str) -> list[Id]:
+        return list(self._flags[ref])
+
+    def holds(self, basis: Basis) -> bool:
+        return all(position in self._cut for position in basis)
+
+    def beyond(self, basis: Basis) -> list[Entry]:
+        """The entries here that `basis` does not name."""
+        _, lost = self._cut.move(basis)
+        self._cut.move(self.basis)
+        return lost

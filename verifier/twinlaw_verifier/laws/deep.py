@@ -1,0 +1,46 @@
+"""An assembly with its components at any depth: laws.md, "Status"."""
+
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from graphlib import CycleError, TopologicalSorter
+
+from ..format.exports import Export
+from .registers import reached
+from .states import WORST_FIRST, State, state_at
+
+
+def component_statuses(export: Export, top: State) -> dict[str, str]:
+    """Each component is read at all that the exporter held of it."""
+    states = {top.part: top}
+
+    def components(part: str) -> set[str]:
+        if part not in states:
+            states[part] = state_at(export, part, export.statement.heads.get(part, ()), top.laws)
+        return states[part].effects.components
+
+    reached(top.part, components)
+    found = {part: state.status for part, state in states.items()}
+    if top.laws >= 2:
+        for part in _between_cycles({part: components(part) for part in states}):
+            found[part] = min(found[part], "contested", key=WORST_FIRST.index)
+    del found[top.part]
+    return found
+
+
+def _between_cycles(below: Mapping[str, Collection[str]]) -> set[str]:
+    above: dict[str, list[str]] = {part: [] for part in below}
+    for part, components in below.items():
+        for component in components:
+            above[component].append(part)
+    return _reaching_a_cycle(below) & _reaching_a_cycle(above)
+
+
+def _reaching_a_cycle(edges: Mapping[str, Collection[str]]) -> set[str]:
+    """What is left when parts that lead nowhere are taken away, again and again."""
+    sorter, left = TopologicalSorter(edges), set(edges)
+    with suppress(CycleError):
+        sorter.prepare()
+    while ready := sorter.get_ready():
+        left.difference_update(ready)
+        sorter.done(*ready)
+    return left

@@ -1,0 +1,76 @@
+"""One measurement with its corrections, and what a limit makes of it: laws.md, "Measurements"."""
+
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from ..format.fields import Id
+from ..format.patches import Correct, Measure
+from ..format.plans import Line, Plan
+from ..format.records import Decimal, Verdict
+from ..format.runs import Entry
+
+
+class Fate(Enum):
+    WITHDRAWN = auto()
+    VOIDED_BY_ID = auto()
+    VOIDED_BY_GAUGE = auto()
+    COUNTS = auto()
+
+
+@dataclass(frozen=True)
+class Break:
+    """The limits and the unit that a value fails, in one plan or among its own."""
+
+    lower: Decimal | None
+    upper: Decimal | None
+    unit: str | None
+    plan: Id | None
+
+
+def is_fix(correct: Correct) -> bool:
+    return correct.value is not None or correct.verdict is not None
+
+
+def has_limits(limits: Measure | Line) -> bool:
+    return limits.lower is not None or limits.upper is not None
+
+
+def broken(
+    limits: Measure | Line, value: Decimal | None, unit: str | None, plan: Id | None
+) -> Break | None:
+    lower, upper = limits.lower, limits.upper
+    below = value is not None and lower is not None and value.number < lower.number
+    above = value is not None and upper is not None and value.number > upper.number
+    other_unit = unit is not None and limits.unit not in (None, unit)
+    if not (below or above or other_unit):
+        return None
+    return Break(
+        lower if below else None,
+        upper if above else None,
+        limits.unit if other_unit else None,
+        plan,
+    )
+
+
+@dataclass(frozen=True)
+class Measurement:
+    """`value` and `verdict` are the corrected ones."""
+
+    entry: Entry
+    own: Measure
+    value: Decimal | None
+    verdict: Verdict | None
+    fate: Fate
+
+    @property
+    def judges_itself(self) -> bool:
+        return self.verdict is not None or has_limits(self.own)
+
+    def meets(self, line: Line) -> bool:
+        return self.value is not None or not has_limits(line)
+
+    def is_accepted_by(self, plan: Plan) -> bool:
+        line = plan.lines.get(self.own.characteristic)
+        if line is None or (line.required and not has_limits(line)):
+            return False
+        return broken(line, self.value, self.own.unit, plan.id) is None
