@@ -8,12 +8,18 @@ use std::sync::Arc;
 use twinlaw_history::{Item, Pack, PackBuilder, Role};
 use twinlaw_store::{Error, Source, Spool, Verified};
 
-/// Unsealed packs go with the seal after them, or with the last. Each parcel gets its writers' enrolments.
+/// A photo goes with the first parcel that cites it, since it is let go with its parcel. Other unsealed packs go with the
+/// seal after them, or with the last. Each parcel gets its writers' enrolments.
 fn cut(host: &dyn Host, suffix: &Verified) -> Result<Vec<Arc<Verified>>, Error> {
     let (store, mut spools, mut open) = (host.store(), Vec::<Spool>::new(), BTreeSet::new());
     let (mut seals, mut ended) = (suffix.seals().iter(), true);
     let (fleet, mut enrolments, mut introduced) = (host.identity().fleet(), BTreeMap::new(), BTreeSet::new());
-    for bytes in suffix.spool().packs() {
+    let (citers, mut photos, mut parcel_of_seal) = (suffix.photo_citers(), Vec::new(), Vec::new());
+    for (index, bytes) in suffix.spool().packs().enumerate() {
+        if let Some(citers) = citers.get(&index) {
+            photos.push((index, citers));
+            continue;
+        }
         let pack = Pack::parse(bytes?, fleet)?;
         if std::mem::take(&mut ended) {
             spools.push(store.spool());
@@ -32,9 +38,16 @@ fn cut(host: &dyn Host, suffix: &Verified) -> Result<Vec<Arc<Verified>>, Error> 
         }
         spool.append_pack(pack.bytes())?;
         if let Some(seal) = pack.seal().and_then(|_| seals.next()) {
+            parcel_of_seal.push(spools.len() - 1);
             open.retain(|tip| Some(*tip) != seal.previous);
             open.extend(seal.more.then_some(seal.tip));
             ended = open.is_empty() && seals.len() > 0;
+        }
+    }
+    for (index, citers) in photos {
+        let pack = suffix.pack_bytes(index)?;
+        for parcel in BTreeSet::from_iter(citers.iter().map(|seal| parcel_of_seal[*seal])) {
+            spools[parcel].append_pack(&pack)?;
         }
     }
     spools.into_iter().map(|spool| store.verify(spool, Source::Peer).map(Arc::new)).collect()

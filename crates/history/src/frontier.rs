@@ -94,6 +94,12 @@ impl<L: Leaf> Frontier<L> {
         self.hash(Prefix::default())
     }
 
+    /// Works out every hash, and forgets the leaves. Before the next hash, a bucket that changes must be set whole again.
+    pub fn keep_only_hashes(&mut self) {
+        self.history_hash();
+        self.leaves.clear();
+    }
+
     /// All zeros for an empty node, other than the root.
     pub fn hash(&mut self, prefix: Prefix) -> Hash {
         if let Some(hash) = self.hashes.get(&prefix) {

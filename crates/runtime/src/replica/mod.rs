@@ -7,7 +7,9 @@ mod cache;
 mod cached_lane;
 mod commit;
 mod excerpt;
+mod heads_file;
 mod history_hash;
+mod lane_heads;
 mod loose;
 mod notes;
 mod plans;
@@ -89,7 +91,7 @@ pub struct Replica {
     ledger: Mutex<commit::Ledger>,
     /// The last seal made in this life. Its lock is held from choosing a seal's number until the seal is committed.
     pub(crate) chain: Mutex<Option<Tip>>,
-    lane_heads: Mutex<history_hash::LaneHeads>,
+    lane_heads: Mutex<lane_heads::LaneHeads>,
     loose: Mutex<loose::LooseHeads>,
     notes: Mutex<notes::Notes>,
     pub(crate) work_list: Mutex<Arc<WorkList>>,

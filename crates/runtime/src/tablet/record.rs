@@ -14,6 +14,8 @@ use twinlaw_laws::{Draft, parse_patches};
 
 /// The most bytes of JSON Lines in one call.
 pub const RECORD_BYTES_MAX: usize = 256 << 20;
+/// The most patches in one call. Each takes about 300 bytes of memory until the call is answered.
+const RECORD_PATCHES_MAX: usize = 1_000_000;
 /// A connected tablet leaves sealing to its caller until the journal is this many times its size limit.
 const CONNECTED_JOURNAL_FACTOR: u64 = 8;
 
@@ -39,6 +41,12 @@ impl Replica {
         let tablet = self.tablet("this node is a plant, which takes orders: record patches at a tablet")?;
         if json_lines.len() > RECORD_BYTES_MAX {
             let detail = format!("one call records at most {RECORD_BYTES_MAX} bytes, not {}", json_lines.len());
+            return Err(Error::new(Code::TooLarge, detail));
+        }
+        // They are counted before any is parsed. No patch is shorter than 16 bytes.
+        let lines = || json_lines.split(|byte| *byte == b'\n').filter(|line| !line.trim_ascii().is_empty());
+        if json_lines.len() > 16 * RECORD_PATCHES_MAX && lines().nth(RECORD_PATCHES_MAX).is_some() {
+            let detail = format!("one call records at most {RECORD_PATCHES_MAX} patches: send them in several");
             return Err(Error::new(Code::TooLarge, detail));
         }
         let key = key.map(|key| Key::new(key, json_lines)).transpose()?;

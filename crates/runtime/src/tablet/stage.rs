@@ -17,9 +17,8 @@ use twinlaw_store::Snapshot;
 /// The most different warnings that one answer lists.
 const WARNINGS_MAX: usize = 100;
 
-/// The most runs that one call writes to. That keeps its key's memo, and a journal that it fills, within what the
-/// store can take in one commit.
-const CALL_RUNS_MAX: usize = 1_000_000;
+/// The most parts that one call writes to. Each takes about 1.5 KiB of memory until it is sealed.
+const CALL_PARTS_MAX: usize = 200_000;
 
 /// The calls of one write.
 pub(super) struct Stage<'a> {
@@ -68,6 +67,11 @@ impl<'a> Stage<'a> {
             return self.repeat(&call.drafts, memo);
         }
         let (parts, mark) = (by_part(&call.drafts), call.key.and_then(|key| key.mark(&call.drafts)));
+        if parts.len() > CALL_PARTS_MAX {
+            let detail =
+                format!("one call writes to at most {CALL_PARTS_MAX} parts, not {}: send them in several", parts.len());
+            return Err(Error::new(Code::TooLarge, detail));
+        }
         if let Some(mark) = mark
             && self.has_mark(&parts, mark)?
         {
@@ -79,10 +83,6 @@ impl<'a> Stage<'a> {
             self.replica.with_desk((part, self.lane(part)), &self.snapshot, &drafts, |desk| {
                 self.write_lane(&mut share, desk, part, &drafts, (nonce, call.now))
             })?;
-            if share.spans.len() > CALL_RUNS_MAX {
-                let detail = format!("one call writes at most {CALL_RUNS_MAX} runs, and each part takes at least one");
-                return Err(Error::new(Code::TooLarge, detail));
-            }
         }
         for (id, bytes) in call.drafts.iter_mut().filter_map(|draft| draft.photo.take()) {
             let bytes = Bytes::from(bytes);

@@ -2,7 +2,7 @@ use crate::site::*;
 use std::sync::Arc;
 use twinlaw_history::{Decree, Item, Pack, seal_suffix};
 use twinlaw_runtime::*;
-use twinlaw_store::{Snapshot, Source, read_file, replace_file};
+use twinlaw_store::{Disk, Snapshot, Source};
 
 /// A letter for each item: an enrolment, a plan, a run with a proof (R) or one without (r).
 fn shape(site: &Site, excerpt: &Excerpt) -> String {
@@ -101,23 +101,33 @@ fn saved_heads_give_the_hash_that_the_lanes_do() {
     let [earlier, other] = [site.copy(&tablet), site.copy(&tablet)];
     record(&tablet, &[count("P1"), count("unsealed")]);
     tablet.history_hash().unwrap();
-    let saved = read_file(&tablet.disk, "lane-heads").unwrap().expect("a thousand lanes are worth saving");
+    let saved = tablet.disk.map("lane-heads").expect("a thousand lanes are worth saving");
 
     record(&tablet, &[count("P2")]);
     tablet.seal(Vec::new()).unwrap();
     record(&other, &patches("Q"));
     other.seal(Vec::new()).unwrap();
     other.history_hash().unwrap();
-    let foreign = read_file(&other.disk, "lane-heads").unwrap().unwrap();
-    // A log that has grown, one whose journal is gone, another life's file, and noise.
-    for (node, file) in [(&tablet, &saved), (&earlier, &saved), (&tablet, &foreign), (&earlier, &foreign)] {
+    let foreign = other.disk.map("lane-heads").unwrap();
+    let mut damaged = saved.to_vec();
+    damaged[20_000] ^= 1;
+    let damaged = damaged.into();
+    // A log that has grown, one whose journal is gone, another life's file, a damaged one, and noise.
+    for (node, file) in
+        [(&tablet, &saved), (&earlier, &saved), (&tablet, &foreign), (&earlier, &foreign), (&tablet, &damaged)]
+    {
         let [with, without] = [&file[..], b"noise"].map(|file| {
             let copy = site.copy(node);
-            replace_file(&copy.disk, "lane-heads", file).unwrap();
+            copy.disk.create("lane-heads").unwrap().write_at(0, file).unwrap();
             copy.history_hash().unwrap()
         });
         assert_eq!(with, without);
     }
+    let mut lanes = twinlaw_history::LaneFrontier::default();
+    for part in (0..1000).map(|index| format!("P{index}")).chain(["unsealed".to_owned()]) {
+        lanes.set(<sha2::Sha256 as sha2::Digest>::digest(&part).into(), tablet.sealed_heads(&part).unwrap());
+    }
+    assert_eq!(tablet.history_hash().unwrap(), lanes.history_hash());
 }
 
 #[test]

@@ -214,3 +214,16 @@ fn patches_need_no_lane_in_memory_and_come_out_the_same_without_one() {
     }
     assert_eq!(writing.cached_lanes().0, 0);
 }
+
+#[test]
+fn a_call_with_too_many_patches_or_parts_is_refused_and_saves_nothing() {
+    let tablet = Site::new().tablet();
+    let tag = |part: usize| format!("{{\"kind\":\"tag\",\"part\":\"{part}\",\"tag\":\"t\"}}\n");
+    // The first line would be refused too, if it were parsed.
+    let patches = "not a patch\n".to_owned() + &tag(0).repeat(1_000_000);
+    for (body, limit) in [(patches, "1000000 patches"), (String::from_iter((0..=200_000).map(tag)), "200000 parts")] {
+        let error = tablet.record(body.as_bytes(), None, NOW_MS).unwrap_err();
+        assert!(error.kind() == Code::TooLarge && error.to_string().contains(limit), "{error}");
+    }
+    assert_eq!(tablet.entries(), 0);
+}

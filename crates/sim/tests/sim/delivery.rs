@@ -148,3 +148,26 @@ fn a_restored_tablet_with_two_branches_says_when_both_are_at_a_plant() {
     world.replica(tablet).seal(Vec::new()).unwrap();
     assert_eq!(unsent(&mut world, tablet), 1, "it is on the shorter branch");
 }
+
+/// The file has the photographer's pack after the one that it builds on, and so away from its photo.
+#[test]
+fn a_carrier_keeps_a_photo_from_a_file_with_the_pack_that_cites_it() {
+    let (mut world, [north, _]) = fleet();
+    let [first, second, carrier] = ["first", "second", "carrier"].map(|name| world.add_tablet(name, &[]));
+    world.record(first, COUNT).unwrap();
+    world.sync(first, second).unwrap();
+    let (photo, mut file) = (photograph(&mut world, second, 1), Vec::new());
+    world.replica(second).write_suffix(&Contents::Everything, &mut file).unwrap();
+    world.import(carrier, &file).unwrap();
+    world.wipe(second);
+    world.sync(first, north).unwrap();
+    world.run_until_quiet();
+    // The plant takes nothing more, but says that two plants have the first pack.
+    world.disk(north).fail_after(0);
+    assert!(world.sync(carrier, north).is_err());
+    world.run_until_quiet();
+    assert_eq!(carried(&world, carrier), 1);
+    world.heal_disk(north);
+    world.sync(carrier, north).unwrap();
+    assert!(has_photo(&world, north, photo));
+}

@@ -1,5 +1,6 @@
 use super::{Facts, Mention, RunFacts, Spool};
 use crate::{Error, Result};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::{Enrolment, Hash, Pack, Refusal, Role, Run, Tip, WriterId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -62,6 +63,25 @@ impl Verified {
         let loose = packs.filter(|(_, pack)| pack.seal.is_none() && pack.first_run.is_none());
         let photos = loose.filter(|(_, pack)| pack.mentions.iter().any(|(_, it)| matches!(it, Mention::Photo(_))));
         photos.map(|(index, _)| self.pack_bytes(index))
+    }
+
+    /// For each unsealed pack with photos that its sealed packs cite: the pack's index, and the index among
+    /// [`Verified::seals`] of the first seal to cite each photo.
+    pub fn photo_citers(&self) -> BTreeMap<usize, Vec<usize>> {
+        let (packs, mut first, mut citers) = (&self.facts().packs, BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (seal, pack) in packs.iter().filter(|pack| pack.seal.is_some()).enumerate() {
+            for (_, mention) in &pack.mentions {
+                let Mention::CitedPhoto(photo, _) = mention else { continue };
+                first.entry(*photo).or_insert(seal);
+            }
+        }
+        for (index, pack) in packs.iter().enumerate().filter(|(_, pack)| pack.seal.is_none()) {
+            for (_, mention) in &pack.mentions {
+                let Mention::Photo(photo) = mention else { continue };
+                first.get(photo).into_iter().for_each(|seal| citers.entry(index).or_default().push(*seal));
+            }
+        }
+        citers
     }
 
     /// A writer's enrolment, if it brings it.
@@ -146,7 +166,8 @@ impl Verified {
         Ok(runs)
     }
 
-    pub(crate) fn pack_bytes(&self, index: usize) -> Result<bytes::Bytes> {
+    /// The pack with this index in the suffix.
+    pub fn pack_bytes(&self, index: usize) -> Result<bytes::Bytes> {
         let pack = &self.facts().packs[index];
         let bytes = self.0.spool.read(pack.offset, pack.len)?;
         if xxh3_64(&bytes) == pack.checksum { Ok(bytes) } else { Err(Error::DamagedFile("of a spooled suffix".into())) }
