@@ -6,7 +6,7 @@ from collections import defaultdict
 
 from .record import Call, Record
 
-SOONEST_S = 15
+SOONEST_S = 1
 """No plant adopts by itself sooner after its start."""
 NAMED_PARTS_MAX = 1000
 

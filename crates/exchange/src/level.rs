@@ -72,6 +72,11 @@ pub(crate) struct Opening {
 }
 
 impl Opening {
+    /// As [`Opening::is_peer_level`], and nothing has gone wrong here or been taken back there.
+    pub fn is_still_level(&self) -> bool {
+        self.is_peer_level() && self.standing_levels > 0 && self.problem.is_none()
+    }
+
     /// The peer has found more to deal with, and will say again when it is level.
     pub fn forget_peer_level(&mut self) {
         self.standing_levels -= 1;

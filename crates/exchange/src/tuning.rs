@@ -77,6 +77,8 @@ tuning! {
     // History that is held but not admitted.
     /// How long a suffix waits on the shelf before it counts as stuck, and is copied to the other plants.
     stuck_ms: 1_000, 200..=3_000;
+    /// The same for one that came from a plant which is still in reach.
+    stuck_from_plant_ms: 20_000, 5_000..=30_000;
     /// The gap between looks at what is stuck.
     stuck_look_ms: 500, 100..=1_000;
     /// The wait before a peer that may have a missing pack is asked again, or a failed copy is fetched again.

@@ -4,7 +4,7 @@
 //! can be asked for the missing packs at whichever plant it next meets.
 
 use super::causes::shelve_loose;
-use super::room::name_of;
+use super::room::{is_compound, key_of, name_of};
 use super::survey::is_loose;
 use super::talk::Talk;
 use crate::download::Purpose;
@@ -33,6 +33,16 @@ pub(crate) struct Listed {
 }
 cbor_struct!(Listed { name, end, size_bytes });
 
+impl Listed {
+    pub(super) fn of(suffix: &Verified) -> Listed {
+        Listed {
+            name: name_of(suffix),
+            end: key_of(suffix).filter(|_| !is_compound(suffix)),
+            size_bytes: suffix.size_bytes(),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Copies {
     /// What is stuck here, numbered as it came, and the last number that each link has been told of.
@@ -43,6 +53,9 @@ pub(super) struct Copies {
     wanted: BTreeMap<Hash, (Listed, BTreeSet<LinkId>)>,
     /// What has been fetched already. It may have left the shelf again, since the log had it.
     seen: BTreeSet<Hash>,
+    /// The links whose first list has ended, and those of them from which all of it has been fetched.
+    listed: BTreeSet<LinkId>,
+    copied: BTreeSet<LinkId>,
     fetch: Option<(LinkId, Vec<Hash>)>,
     rest_ms: u64,
 }
@@ -77,12 +90,26 @@ impl Copies {
         Some(list)
     }
 
+    /// An empty list ends what the peer had when the link opened.
     pub fn on_listed(&mut self, link: LinkId, list: Vec<Listed>) {
+        if list.is_empty() {
+            self.listed.insert(link);
+            self.note_copied();
+        }
         for listed in list.into_iter().filter(|listed| !self.seen.contains(&listed.name)) {
             if self.wanted.len() < NAMES_MAX {
                 self.wanted.entry(listed.name).or_insert((listed, BTreeSet::new())).1.insert(link);
             }
         }
+    }
+
+    fn note_copied(&mut self) {
+        let is_copied = |link: &LinkId| !self.wanted.values().any(|(_, holders)| holders.contains(link));
+        self.copied.extend(self.listed.extract_if(.., is_copied));
+    }
+
+    pub fn has_copied(&self, link: LinkId) -> bool {
+        self.copied.contains(&link)
     }
 
     /// Whether another plant may have something stuck that this one lacks.
@@ -96,6 +123,8 @@ impl Copies {
 
     pub fn keep_links(&mut self, is_up: impl Fn(&LinkId) -> bool) {
         self.told.retain(|link, _| is_up(link));
+        self.listed.retain(&is_up);
+        self.copied.retain(&is_up);
         self.wanted.retain(|_, (_, holders)| {
             holders.retain(&is_up);
             !holders.is_empty()
@@ -196,7 +225,18 @@ impl Exchange {
         self.held.copies.untold(link).next().is_none()
     }
 
+    /// A plant that is starting must not release a part before it has what others hold against that. So it is told of
+    /// all that may be stuck, without waiting to see whether it is.
+    pub(crate) fn list_for_start(&mut self, id: LinkId) {
+        if self.links.get(&id).is_some_and(|link| !link.peer_ready) {
+            let list = Vec::from_iter(self.held_since(u64::MAX).map(|suffix| Listed::of(suffix)));
+            list.chunks(BATCH_SUFFIXES).for_each(|list| self.tell(id, Talk::Stuck(list.to_vec())));
+        }
+        self.tell(id, Talk::Stuck(Vec::new()));
+    }
+
     pub(super) fn fetch_copies(&mut self) {
+        self.held.copies.note_copied();
         let (now_ms, copies) = (self.now.steady_ms, &self.held.copies);
         // What a lagging plant lacks is mostly in the stream that it is fetching.
         if !copies.is_behind() || copies.fetch.is_some() || now_ms < copies.rest_ms || self.is_lagging() {
@@ -232,7 +272,7 @@ impl Exchange {
     /// The answer to a want of stuck suffixes: those of them that still are.
     pub(crate) fn stuck_for(&self, names: Vec<Hash>) -> Recipe {
         let (host, names) = (self.host.clone(), BTreeSet::from_iter(names));
-        let suffixes: Vec<_> = self.held.stuck.suffixes().filter(|it| names.contains(&name_of(it))).cloned().collect();
+        let suffixes: Vec<_> = self.held_since(u64::MAX).filter(|it| names.contains(&name_of(it))).cloned().collect();
         Box::new(move || {
             let host = host.clone();
             let send =

@@ -1,12 +1,13 @@
 //! Keeping an exchange with a tablet open until the plant has all that only this tablet may have.
 //!
 //! A tablet states its heads with its work list. One that follows everything compares chains instead, so it states
-//! the heads that no chain names apart. It has such heads if it once had a list.
+//! the heads that no chain names apart. It has such heads if it once had a list. The same goes for the
+//! [unconfirmed](super::unconfirmed) parts of a tablet that has one.
 
 use super::inquiry::Party;
 use super::survey::Lanes;
 use super::talk::Talk;
-use crate::{Class, Exchange, LinkId, Problem};
+use crate::{Class, Exchange, Host, LinkId, Problem};
 use twinlaw_history::Role;
 
 /// The lanes in one message.
@@ -40,33 +41,41 @@ impl Exchange {
             (Role::Plant, Role::Tablet, tablet) => {
                 self.held.causes.waits_for_other_link(tablet, id) || self.inquire(id, Party::Tablet(tablet))
             }
-            (Role::Tablet, Role::Plant, _) if self.is_whole() => self.state_loose_heads(id),
+            (Role::Tablet, Role::Plant, _) if self.is_whole() => self.state_heads(id),
+            (Role::Tablet, Role::Plant, _) if link.opening.is_peer_level() && !self.held.unconfirmed.is_empty() => {
+                let is_waiting = self.state_heads(id);
+                if !is_waiting && self.links[&id].opening.is_still_level() {
+                    self.held.unconfirmed.on_level(id);
+                }
+                is_waiting
+            }
             _ => false,
         }
     }
 
     /// True until the plant has noted them.
-    fn state_loose_heads(&mut self, id: LinkId) -> bool {
+    fn state_heads(&mut self, id: LinkId) -> bool {
         if let Some(is_noted) = self.held.stated.get(&id) {
             return !is_noted;
         }
         self.held.stated.retain(|id, _| self.links.contains_key(id));
         self.held.stated.insert(id, false);
-        self.job(
-            Class::Bulk,
-            |host| host.loose_heads(),
-            move |exchange, heads| match heads {
-                Ok(heads) if heads.is_empty() => exchange.on_heads_noted(id),
-                Ok(heads) => {
-                    let pages = heads.chunks(PAGE_LANES).chain([&[][..]]);
-                    pages.for_each(|page| exchange.tell(id, Talk::Heads(page.to_vec())));
-                }
-                Err(reason) => {
-                    exchange.note_problem(id, &Problem::deferred(reason));
-                    exchange.on_heads_noted(id);
-                }
-            },
-        );
+        let parts = (!self.is_whole()).then(|| self.held.unconfirmed.state(id));
+        let find = |host: &dyn Host| match parts {
+            Some(parts) => parts.into_iter().map(|part| host.locator(&part).map(|held| (part, held))).collect(),
+            None => host.loose_heads(),
+        };
+        self.job(Class::Bulk, find, move |exchange, heads| match heads {
+            Ok(heads) if heads.is_empty() => exchange.on_heads_noted(id),
+            Ok(heads) => {
+                let pages = heads.chunks(PAGE_LANES).chain([&[][..]]);
+                pages.for_each(|page| exchange.tell(id, Talk::Heads(page.to_vec())));
+            }
+            Err(reason) => {
+                exchange.note_problem(id, &Problem::deferred(reason));
+                exchange.on_heads_noted(id);
+            }
+        });
         true
     }
 

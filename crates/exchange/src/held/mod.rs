@@ -6,6 +6,7 @@
 //! | `shelf` | what is on the shelf: reading it at a start, and letting go |
 //! | `answers` | what a peer is told of a suffix that is held |
 //! | `causes`, `ahead`, `heads` | fetching from a tablet the runs whose packs are missing, as loose lanes |
+//! | `unconfirmed` | the parts that a tablet has fetched from a plant that was alone |
 //! | `stuck`, `survey` | what has waited too long to be merely late, and what it lacks |
 //! | `copies` | getting that onto the shelf of every plant |
 //! | `inquiry`, `talk` | finding out whether a missing pack is gone for good |
@@ -27,6 +28,7 @@ mod shelf;
 mod stuck;
 mod survey;
 mod talk;
+mod unconfirmed;
 mod waiting;
 
 pub(crate) use causes::is_causes;
@@ -56,6 +58,7 @@ pub(crate) struct Held {
     answering: BTreeSet<LinkId>,
     /// The links on which this tablet has stated its loose heads, and whether the plant has noted them.
     stated: BTreeMap<LinkId, bool>,
+    unconfirmed: unconfirmed::Unconfirmed,
     vigil: orphans::Vigil,
     forgone: kept::Forgone,
 }
@@ -75,6 +78,7 @@ impl Held {
             inquiry,
             answering,
             stated,
+            unconfirmed: unconfirmed::Unconfirmed::new(host),
             vigil,
             forgone: kept::Forgone::new(host),
         }
@@ -115,6 +119,11 @@ impl Held {
         self.causes.add_answer(link, answer)
     }
 
+    /// Whether this plant has all that was stuck at the plant on this link when it opened.
+    pub fn has_copied(&self, link: LinkId) -> bool {
+        self.copies.has_copied(link)
+    }
+
     pub fn shelf(&self) -> &shelf::Shelf {
         &self.shelf
     }
@@ -143,6 +152,7 @@ impl Exchange {
         self.sweep_kept();
         self.sweep_askings();
         self.sweep_stuck();
+        self.save_unconfirmed();
         self.fetch_copies();
     }
 

@@ -1,12 +1,13 @@
 //! Looking now and then at what has waited too long to be merely late.
 //!
-//! A held suffix is *stuck* once it has waited a moment on the shelf, unless it came from the log of a plant that is
-//! still in reach. So the thousands of ticks that wait in a storm never are. Only what is stuck is surveyed, copied to
+//! A held suffix is *stuck* once it has waited a moment on the shelf. If it came from a plant that is still in reach,
+//! which nearly always has its causes, it waits much longer. So the thousands of ticks that wait in a storm are not. Only what is stuck is surveyed, copied to
 //! other plants and asked about.
 
 use super::copies::Listed;
-use super::room::{Stage, Waiting, is_compound, key_of, name_of};
+use super::room::{Stage, Waiting, key_of};
 use super::survey::{Finding, is_loose, resting_on, survey};
+use crate::message::ChainTip;
 use crate::{Class, Exchange, Host};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -64,18 +65,19 @@ fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<Vec<Missing>>) -
 }
 
 impl Exchange {
-    /// What came later than this may be merely late. An operator's word is acted on with all that is here.
-    fn stuck_since_ms(&self) -> u64 {
-        self.now.steady_ms.saturating_sub(if self.held.vigil.has_word() { 0 } else { self.config.tuning.stuck_ms })
-    }
-
-    fn is_stuck(&self, writer: WriterId, waiting: &Waiting) -> bool {
-        // A plant's own ticks may have come from the sender's shelf.
-        let sender = waiting.origin.link.filter(|_| writer != self.me).and_then(|id| self.links.get(&id));
-        let is_late = waiting.since_ms > self.stuck_since_ms()
-            || sender.is_some_and(|link| link.mesh && link.is_responsive(self.now.steady_ms));
-        let is_given_up = || self.held.vigil.is_given_up(waiting.suffix());
-        waiting.stage() != Stage::Adopted && ((waiting.is_shelved() && !is_late) || is_given_up())
+    /// What is stuck, if all that came by `latest_ms` has waited long enough. Sealed suffixes come first.
+    pub(super) fn held_since(&self, latest_ms: u64) -> impl Iterator<Item = &Arc<Verified>> {
+        let is_stuck = move |((writer, _), waiting): &(&ChainTip, &Waiting)| {
+            // A plant's own ticks may have come from the sender's shelf.
+            let sender = waiting.origin.link.filter(|_| *writer != self.me).and_then(|id| self.links.get(&id));
+            let is_from_plant = sender.is_some_and(|link| link.mesh && link.is_responsive(self.now.steady_ms));
+            let is_late = waiting.since_ms > latest_ms
+                || (is_from_plant && self.now.steady_ms < waiting.since_ms + self.config.tuning.stuck_from_plant_ms);
+            let is_given_up = || self.held.vigil.is_given_up(waiting.suffix());
+            waiting.stage() != Stage::Adopted && ((waiting.is_shelved() && !is_late) || is_given_up())
+        };
+        let sealed = self.held.room.all().filter(is_stuck).map(|(_, waiting)| waiting.suffix());
+        sealed.chain(self.held.causes.loose_since(latest_ms))
     }
 
     /// The writers of the sealed suffixes that wait here, and that the last survey knew nothing of.
@@ -100,10 +102,9 @@ impl Exchange {
         if cfg!(debug_assertions) {
             self.check_invariants();
         }
-        let sealed = self.held.room.all().filter(|((writer, _), waiting)| self.is_stuck(*writer, waiting));
-        let stuck =
-            sealed.map(|(_, waiting)| waiting.suffix()).chain(self.held.causes.loose_since(self.stuck_since_ms()));
-        let stuck: Vec<_> = stuck.cloned().collect();
+        // An operator's word is acted on with all that is here.
+        let patience_ms = if self.held.vigil.has_word() { 0 } else { tuning.stuck_ms };
+        let stuck: Vec<_> = self.held_since(now_ms.saturating_sub(patience_ms)).cloned().collect();
         let ids: BTreeSet<_> = stuck.iter().map(|suffix| suffix.id()).collect();
         let is_old = !ids.is_empty() && now_ms >= last.surveyed_ms + SURVEY_MS_MAX;
         let must_survey = is_old || last.is_stale || ids != last.ids;
@@ -152,11 +153,7 @@ impl Exchange {
             return held.stuck.look_at_once();
         }
         held.inquiry.set_lacks(findings.iter().flat_map(|finding| &finding.lacks));
-        let list = |suffix: &Arc<Verified>| {
-            let end = key_of(suffix).filter(|_| !is_compound(suffix));
-            Listed { name: name_of(suffix), end, size_bytes: suffix.size_bytes() }
-        };
-        held.copies.set_stuck(suffixes.iter().map(list));
+        held.copies.set_stuck(suffixes.iter().map(|suffix| Listed::of(suffix)));
         held.vigil.on_survey();
         let size_bytes: u64 = suffixes.iter().map(|suffix| suffix.size_bytes()).sum();
         let stuck = &mut held.stuck;

@@ -10,7 +10,7 @@ use twinlaw_store::Missing;
 
 #[derive(Debug, Clone)]
 pub(crate) enum Talk {
-    /// The sender is a plant, and has these stuck on its shelf.
+    /// The sender is a plant, and has these stuck on its shelf. An empty list ends those that it had when the link opened.
     Stuck(Vec<Listed>),
     /// Asks whether the receiver lacks the packs that hold these, each with its writer.
     Ask(Vec<(WriterId, Missing)>),
@@ -19,13 +19,15 @@ pub(crate) enum Talk {
     /// Takes back the sender's [`Message::Level`], since the receiver has shown runs that the sender lacks. It goes on
     /// the bulk channel, so that the end of the answer to a work list cannot overtake it.
     NotLevel,
-    /// Some of the heads at a whole-history tablet that no chain names. An empty list ends them.
+    /// Some of the heads that a tablet has outside its work list or its chains. An empty list ends them.
     Heads(Lanes),
     /// The sender has taken back its [`Message::Level`], if those heads are a reason to.
     HeadsNoted,
+    /// The sender is a plant with no other in reach.
+    Alone,
 }
 cbor_enum!(Talk, "a kind of message about held history" {
-    0 => Stuck(listed), 1 => Ask(packs), 2 => Denied(flags), 3 => NotLevel, 4 => Heads(lanes), 5 => HeadsNoted,
+    0 => Stuck(listed), 1 => Ask(packs), 2 => Denied(flags), 3 => NotLevel, 4 => Heads(lanes), 5 => HeadsNoted, 6 => Alone,
 });
 
 impl Exchange {
@@ -47,6 +49,7 @@ impl Exchange {
             Talk::NotLevel if !link.mesh => link.opening.forget_peer_level(),
             Talk::Heads(heads) if heads.is_empty() => self.tell(id, Talk::HeadsNoted),
             Talk::Heads(heads) => self.on_lanes_ahead(id, heads),
+            Talk::Alone => self.on_plant_alone(id),
             Talk::HeadsNoted => self.on_heads_noted(id),
             Talk::Stuck(_) | Talk::Ask(_) | Talk::NotLevel => return Err("this message is not for this kind of link"),
         }

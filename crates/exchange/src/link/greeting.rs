@@ -62,7 +62,9 @@ impl Exchange {
             self.join_mesh(id);
             self.begin_vouching(id);
             self.begin_touch(id);
+            self.list_for_start(id);
         }
+        self.say_if_alone(id);
         hello.offers.into_iter().for_each(|offer| self.on_offer(id, offer));
         if let Some(hash) = both_whole.filter(|_| listener) {
             self.on_history_hash(id, hash, true);

@@ -213,7 +213,7 @@ impl Exchange {
             heard_ms: link.pulse.heard_ms(),
             responsive: link.is_responsive(self.now.steady_ms),
             ready: link.peer_ready,
-            caught_up: link.opening.caught_up && link.vouch.introduced,
+            caught_up: link.opening.caught_up && link.vouch.introduced && self.held.has_copied(*id),
             standing: link.vouch.theirs,
         })
     }

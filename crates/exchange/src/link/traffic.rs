@@ -173,7 +173,10 @@ impl Exchange {
             Message::Held(talk) => self.on_talk(id, talk)?,
             Message::Need(missing) => self.on_need(id, missing),
             Message::Outcome { writer, tip, outcome } => self.on_outcome(id, writer, tip, outcome),
-            Message::Question(question) => self.on_question(id, question)?,
+            Message::Question(question) => {
+                self.say_if_alone(id);
+                self.on_question(id, question)?
+            }
             Message::Response(response) => self.on_response(id, response)?,
             Message::Want { transfer, want, staged } => self.on_want(id, transfer, want, staged)?,
             Message::Resumed(transfer) => self.on_resumed(id, transfer),

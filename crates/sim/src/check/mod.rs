@@ -47,7 +47,7 @@ use twinlaw_runtime::WorkList;
 
 /// The checkers whose fixes are still being made. Each fails a seed only if `CHECK` names it.
 pub(crate) fn is_pending(checker: &str) -> bool {
-    ["held", "jobs", "full"].contains(&checker) && !std::env::var("CHECK").is_ok_and(|names| names.contains(checker))
+    ["jobs", "full"].contains(&checker) && !std::env::var("CHECK").is_ok_and(|names| names.contains(checker))
 }
 
 /// Panics with the name of the promise that is broken.

@@ -154,6 +154,38 @@ fn a_tablet_that_has_come_to_follow_everything_gives_what_only_it_has() {
 }
 
 #[test]
+fn a_tablet_gives_what_it_got_from_a_plant_that_was_alone_though_its_list_has_changed() {
+    let Fleet { mut world, north, south, tablet, .. } = split_fleet();
+    revise_a(&mut world, south);
+    world.order(north, &hold("A")).unwrap();
+    world.sync(tablet, north).unwrap();
+    world.run_for(100);
+    world.follow(tablet, &["C"]).unwrap();
+    world.restart(tablet);
+    world.sync(tablet, north).unwrap();
+    let first = world.sync(tablet, south).unwrap();
+    assert_eq!(release_a(&mut world, south).unwrap_err().kind(), Code::Deferred);
+    assert!(first.round_trips > 2 && world.sync(tablet, south).unwrap().round_trips == 1, "they are stated once");
+}
+
+#[test]
+fn a_wiped_plant_has_what_is_stuck_at_the_others_before_it_takes_an_order() {
+    let Fleet { mut world, north, south, west, tablet } = split_fleet();
+    let fourth = world.add_plant("fourth", &[south]);
+    world.cut(north, fourth);
+    revise_a(&mut world, south);
+    world.order(north, &hold("A")).unwrap();
+    world.sync(tablet, north).unwrap();
+    world.sync(tablet, south).unwrap();
+    world.run_for(10_000);
+    world.set_peers(west, &[south]);
+    lose_disk(&mut world, west);
+    assert!(world.run_until(30_000, |world| world.replica(west).is_ready()));
+    assert_eq!(world.replica(west).store().shelf().list().len(), 1);
+    assert_eq!(release_a(&mut world, west).unwrap_err().kind(), Code::Deferred);
+}
+
+#[test]
 fn an_unreadable_failure_stops_the_release_at_every_plant_until_an_order_clears_it() {
     let (mut fleet, mut file) = (with_orphans(), Vec::new());
     let Fleet { ref mut world, north, south, west, tablet } = fleet;
