@@ -98,7 +98,7 @@ impl Exchange {
         (!thorough || (self.is_flooded() && !self.is_plant(writer))) && self.pulls.is_coming(writer)
     }
 
-    fn is_flooded(&self) -> bool {
+    pub(crate) fn is_flooded(&self) -> bool {
         self.pulls.len() + self.holders.len() > FLOOD_SUFFIXES
     }
 

@@ -3,6 +3,8 @@
 //! It is gone once its writer has said that it lacks the pack, and after that every plant has. The order matters: a
 //! tablet may hand its pack to a plant that has just denied it, and then lose its disk. A plant may do the same, so the
 //! plants' denials count only if no link to a plant has opened since. No amount of waiting stands in for an answer.
+//!
+//! A plant asks others only after the writer has denied, so its question also tells them that. A tablet may never meet them.
 
 use super::survey::Lack;
 use crate::LinkId;
@@ -12,6 +14,8 @@ use twinlaw_store::Missing;
 
 /// The packs that one question names.
 pub(super) const ASKED_MAX: usize = 4_096;
+/// Past this many, what other plants have told is forgotten.
+const HEARD_MAX: usize = 100_000;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum Doubt {
@@ -19,7 +23,8 @@ pub(super) enum Doubt {
     Writer,
     /// The plants on these links have denied it.
     Plants(BTreeSet<LinkId>),
-    Gone,
+    /// The plants on these links know that its writer has denied it.
+    Gone(BTreeSet<LinkId>),
 }
 
 /// Whom a question is for.
@@ -39,6 +44,8 @@ struct Question {
 #[derive(Default)]
 pub(super) struct Inquiry {
     doubts: BTreeMap<Lack, Doubt>,
+    /// What other plants have asked about. This one may find that it lacks the same only later.
+    heard: BTreeSet<(WriterId, Missing)>,
     plants: BTreeSet<LinkId>,
     questions: BTreeMap<LinkId, Question>,
 }
@@ -55,6 +62,18 @@ impl Inquiry {
         self.doubts.get(lack)
     }
 
+    pub fn is_gone(&self, lack: &Lack) -> bool {
+        matches!(self.doubts.get(lack), Some(Doubt::Gone(_)))
+    }
+
+    /// Another plant asks about these, so their writers have denied them.
+    pub fn on_asked(&mut self, packs: &[(WriterId, Missing)]) {
+        if self.heard.len() > HEARD_MAX {
+            self.heard.clear();
+        }
+        self.heard.extend(packs.iter().cloned());
+    }
+
     pub fn is_empty(&self) -> bool {
         self.doubts.is_empty()
     }
@@ -63,8 +82,10 @@ impl Inquiry {
     pub fn set_links(&mut self, plants: BTreeSet<LinkId>, is_up: impl Fn(&LinkId) -> bool) {
         if !plants.is_subset(&self.plants) {
             for doubt in self.doubts.values_mut() {
-                if let Doubt::Plants(denied) = doubt {
-                    denied.clear();
+                match doubt {
+                    Doubt::Plants(denied) => denied.clear(),
+                    Doubt::Gone(told) => told.retain(|link| plants.contains(link)),
+                    Doubt::Writer => {}
                 }
             }
             let to_plants = self.questions.iter_mut().filter(|(link, _)| self.plants.contains(link));
@@ -87,7 +108,8 @@ impl Inquiry {
                 theirs.filter(|(_, doubt)| **doubt == Doubt::Writer).take(ASKED_MAX).collect()
             }
             Party::Plant => {
-                let is_open = |doubt: &Doubt| matches!(doubt, Doubt::Plants(denied) if !denied.contains(&link));
+                let is_open =
+                    |doubt: &Doubt| matches!(doubt, Doubt::Plants(done) | Doubt::Gone(done) if !done.contains(&link));
                 self.doubts.iter().filter(|(_, doubt)| is_open(doubt)).take(ASKED_MAX).collect()
             }
         };
@@ -108,7 +130,7 @@ impl Inquiry {
         for (lack, _) in question.open.take().into_iter().flatten().zip(denied).filter(|(_, denied)| **denied) {
             match self.doubts.get_mut(&lack) {
                 Some(doubt @ Doubt::Writer) if !is_plant => *doubt = Doubt::Plants(BTreeSet::new()),
-                Some(Doubt::Plants(denied)) if is_plant => _ = denied.insert(link),
+                Some(Doubt::Plants(done) | Doubt::Gone(done)) if is_plant => _ = done.insert(link),
                 _ => {}
             }
         }
@@ -122,13 +144,15 @@ impl Inquiry {
         may_be_here: impl Fn(WriterId) -> bool,
     ) {
         for (lack, doubt) in &mut self.doubts {
-            if *doubt == Doubt::Writer && is_revoked(lack.writer) {
+            if *doubt == Doubt::Writer
+                && (is_revoked(lack.writer) || self.heard.contains(&(lack.writer, lack.what.clone())))
+            {
                 *doubt = Doubt::Plants(BTreeSet::new());
             }
             if matches!(doubt, Doubt::Plants(denied) if has_all_plants && self.plants.is_subset(denied))
                 && !may_be_here(lack.writer)
             {
-                *doubt = Doubt::Gone;
+                *doubt = Doubt::Gone(self.plants.clone());
             }
         }
     }
@@ -136,7 +160,8 @@ impl Inquiry {
     /// An operator says that what these writers lost is gone for good.
     pub fn give_up(&mut self, writers: &BTreeSet<WriterId>) {
         let theirs = self.doubts.iter_mut().filter(|(lack, _)| writers.contains(&lack.writer));
-        theirs.for_each(|(_, doubt)| *doubt = Doubt::Gone);
+        let open = theirs.filter(|(_, doubt)| !matches!(doubt, Doubt::Gone(_)));
+        open.for_each(|(_, doubt)| *doubt = Doubt::Gone(BTreeSet::new()));
     }
 }
 
@@ -165,7 +190,7 @@ mod tests {
 
     fn is_gone(inquiry: &mut Inquiry, lack: &Lack) -> bool {
         inquiry.conclude(true, |_| false, |_| false);
-        inquiry.doubt(lack) == Some(&Doubt::Gone)
+        inquiry.is_gone(lack)
     }
 
     #[test]
@@ -179,7 +204,7 @@ mod tests {
         deny(&mut inquiry, SOUTH, Party::Plant);
         inquiry.conclude(false, |_| false, |_| false);
         inquiry.conclude(true, |_| false, |_| true);
-        assert_ne!(inquiry.doubt(&lack), Some(&Doubt::Gone), "a plant has no link, or this one may have the pack");
+        assert!(!inquiry.is_gone(&lack), "a plant has no link, or this one may have the pack");
         assert!(is_gone(&mut inquiry, &lack));
     }
 

@@ -3,7 +3,7 @@
 //! An adoption shows runs without the rest of their shift or order, or without the packs before theirs. So nothing is
 //! adopted while any pack that it lacks, or that something under it lacks, may still come. See [`super::inquiry`].
 
-use super::inquiry::{Doubt, Party};
+use super::inquiry::Party;
 use super::room::{Stage, key_of};
 use super::survey::{below, is_loose, resting_on};
 use crate::Exchange;
@@ -180,7 +180,7 @@ impl Exchange {
     /// For each stuck suffix, whether a pack that it needs may still come, and whether it needs a run that is not here.
     pub(super) fn prospects(&self) -> Vec<(bool, bool)> {
         let (findings, inquiry) = (self.held.stuck.findings(), &self.held.inquiry);
-        let is_open = resting_on(findings, |it| it.lacks.iter().any(|lack| inquiry.doubt(lack) != Some(&Doubt::Gone)));
+        let is_open = resting_on(findings, |it| it.lacks.iter().any(|lack| !inquiry.is_gone(lack)));
         is_open.into_iter().zip(resting_on(findings, |it| !it.bare_parts.is_empty())).collect()
     }
 

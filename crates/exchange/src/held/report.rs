@@ -58,7 +58,7 @@ impl Exchange {
             match self.held.inquiry.doubt(lack) {
                 Some(Doubt::Writer) => _ = writers.insert(lack.writer),
                 Some(Doubt::Plants(denied)) => _ = denials.insert(denied),
-                Some(Doubt::Gone) | None => {}
+                Some(Doubt::Gone(_)) | None => {}
             }
         }
         if self.role == twinlaw_history::Role::Plant && !(writers.is_empty() && denials.is_empty()) {

@@ -1,6 +1,6 @@
 //! Looking now and then at what has waited too long to be merely late.
 //!
-//! A held suffix is *stuck* once it has waited a moment on the shelf. If it came from a plant that is still in reach,
+//! A held suffix is *stuck* once it has waited a moment on the shelf. If it came from a plant that is in reach,
 //! which nearly always has its causes, it waits much longer. So the thousands of ticks that wait in a storm are not. Only what is stuck is surveyed, copied to
 //! other plants and asked about.
 
@@ -67,12 +67,17 @@ fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<Vec<Missing>>) -
 impl Exchange {
     /// What is stuck, if all that came by `latest_ms` has waited long enough. Sealed suffixes come first.
     pub(super) fn held_since(&self, latest_ms: u64) -> impl Iterator<Item = &Arc<Verified>> {
+        let now_ms = self.now.steady_ms;
+        let plants = self.plants().filter(|it| !self.held.room.is_empty() && it.responsive);
+        let in_reach = BTreeSet::from_iter(plants.map(|it| it.enrolment.id()));
         let is_stuck = move |((writer, _), waiting): &(&ChainTip, &Waiting)| {
             // A plant's own ticks may have come from the sender's shelf.
             let sender = waiting.origin.link.filter(|_| *writer != self.me).and_then(|id| self.links.get(&id));
-            let is_from_plant = sender.is_some_and(|link| link.mesh && link.is_responsive(self.now.steady_ms));
+            let has_help = in_reach.contains(writer)
+                || sender.is_some_and(|link| link.mesh && link.is_responsive(now_ms))
+                || waiting.awaited().is_some_and(|(writer, _)| self.pulls.is_coming(writer));
             let is_late = waiting.since_ms > latest_ms
-                || (is_from_plant && self.now.steady_ms < waiting.since_ms + self.config.tuning.stuck_from_plant_ms);
+                || (has_help && now_ms < waiting.since_ms + self.config.tuning.stuck_from_plant_ms);
             let is_given_up = || self.held.vigil.is_given_up(waiting.suffix());
             waiting.stage() != Stage::Adopted && ((waiting.is_shelved() && !is_late) || is_given_up())
         };
@@ -90,11 +95,12 @@ impl Exchange {
 
     pub(super) fn sweep_stuck(&mut self) {
         let (now_ms, tuning, last) = (self.now.steady_ms, self.config.tuning, &self.held.stuck);
-        // What a lagging plant lacks is in the stream that it is fetching.
+        // What a lagging or flooded plant lacks is among all that it has yet to fetch.
         if now_ms < last.look_ms
             || last.is_busy
             || self.held.vigil.is_busy()
             || self.is_lagging()
+            || (self.is_flooded() && !self.held.vigil.has_word())
             || !self.has_started()
         {
             return;

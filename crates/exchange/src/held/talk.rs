@@ -68,6 +68,9 @@ impl Exchange {
         if !self.held.answering.insert(id) {
             return Err("a question came before the last one was answered");
         }
+        if self.role == Role::Plant {
+            self.held.inquiry.on_asked(&packs);
+        }
         // A tablet has handed over its whole shelf before it is asked. A plant lists only what is stuck.
         let unsure = (self.role == Role::Plant).then(|| self.unlisted_writers());
         let is_silent = self.role == Role::Plant && !(self.has_started() && self.has_listed_all(id));

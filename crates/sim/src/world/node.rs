@@ -47,7 +47,6 @@ pub(super) struct Running {
     backlog: Vec<Task>,
     /// Jobs that have run, and whose results the core has yet to see.
     unapplied: usize,
-    job_handed_out_ms: u64,
     links_accepted: u64,
 }
 
@@ -70,6 +69,8 @@ pub(super) struct Node {
     /// Bytes of its peers' messages that it takes for others.
     pub misreads: Option<(Vec<u8>, Vec<u8>)>,
     life: u64,
+    /// It outlasts the process, since what a job wrote just before a crash is seen only at the next start.
+    job_handed_out_ms: u64,
     pub running: Option<Running>,
 }
 
@@ -125,6 +126,7 @@ impl World {
             doomed_after: None,
             misreads: None,
             life: 0,
+            job_handed_out_ms: 0,
             running: None,
         });
         node
@@ -180,9 +182,9 @@ impl World {
         self.nodes[node.0].running.as_ref().is_some_and(|running| running.unapplied == 0)
     }
 
-    /// When the core of a running node handed out the job that ran last.
+    /// When the core of a node handed out the job that ran last.
     pub fn job_handed_out_ms(&self, node: NodeId) -> u64 {
-        self.nodes[node.0].running.as_ref().expect("the node is running").job_handed_out_ms
+        self.nodes[node.0].job_handed_out_ms
     }
 
     /// The data of a node that is running. Do not keep it past a crash.
@@ -218,7 +220,6 @@ impl World {
                 paused_until_ms: 0,
                 backlog: Vec::new(),
                 unapplied: 0,
-                job_handed_out_ms: self.now_ms,
                 links_accepted: 0,
             });
         });
@@ -285,7 +286,7 @@ impl World {
             }
             Task::Run(job, handed_out_ms) => {
                 running.unapplied += 1;
-                running.job_handed_out_ms = handed_out_ms;
+                self.nodes[node.0].job_handed_out_ms = handed_out_ms;
                 let (done, delay_ms) = ((job.run)(), self.job_delay_ms(node));
                 self.schedule(delay_ms, Event::Task(process, Task::Apply(done)));
             }

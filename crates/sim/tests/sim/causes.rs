@@ -204,8 +204,12 @@ fn a_shift_is_stranded_whole_once_its_writer_turns_out_to_have_lost_the_cause_to
     fleet.world.sync(fleet.tablet, fleet.west).unwrap();
     fleet.world.run_for(LONG_MS);
     assert_eq!([cycles(&fleet.world, fleet.west, "A"), cycles(&fleet.world, fleet.west, "B")], ["", ""]);
-    let status = fleet.world.status(fleet.west).unwrap().exchange;
-    assert_eq!((status.deferred.len(), status.stranded.len()), (0, 1));
+    fleet.world.restart(fleet.north);
+    fleet.world.run_for(ADOPTED_MS);
+    for plant in [fleet.west, fleet.south, fleet.north] {
+        let status = fleet.world.status(plant).unwrap().exchange;
+        assert_eq!((status.deferred.len(), status.stranded.len()), (0, 1), "also where the tablet has not been");
+    }
 }
 
 /// A carrier offers only the end of a chain, and here the plant has that end already.
