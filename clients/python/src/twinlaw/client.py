@@ -58,7 +58,13 @@ class Client:
         return cast(Recorded, json.loads(self.call("POST", "/v1/patches", lines, headers)))
 
     def order(
-        self, steps: Iterable[Step], *, key: str, by: str, min_copies: int | None = None, allow_stale: bool | None = None
+        self,
+        steps: Iterable[Step],
+        *,
+        key: str,
+        by: str,
+        min_copies: int | None = None,
+        allow_stale: bool | None = None,
     ) -> OrderAnswer:
         """A rejected order is an answer and raises nothing, so look at `verdict`."""
         body = _given(key=key, by=by, steps=list(steps), min_copies=min_copies, allow_stale=allow_stale)
