@@ -79,11 +79,17 @@ codes! {
 pub struct Error {
     kind: Code,
     detail: String,
+    retry_after_ms: u64,
 }
 
 impl Error {
     pub fn new(kind: Code, detail: impl Into<String>) -> Self {
-        Error { kind, detail: detail.into() }
+        Error { kind, detail: detail.into(), retry_after_ms: RETRY_AFTER_MS }
+    }
+
+    /// For a 503 whose cause is expected to last this long.
+    pub(crate) fn lasting(self, duration_ms: u64) -> Self {
+        Error { retry_after_ms: duration_ms.max(RETRY_AFTER_MS), ..self }
     }
 
     pub fn kind(&self) -> Code {
@@ -103,7 +109,7 @@ impl Error {
     }
 
     pub fn retry_after_ms(&self) -> Option<u64> {
-        (self.kind.status() == 503).then_some(RETRY_AFTER_MS)
+        (self.kind.status() == 503).then_some(self.retry_after_ms)
     }
 
     /// For one of the node's own files, whose checksum held but whose content makes no sense.

@@ -82,7 +82,7 @@ impl<'a> Node<'a> {
                 Answer::Decided(_) => {}
                 Answer::Waiting { .. } | Answer::Later => self.blocked.push(order),
                 Answer::Failed(error) => bail!(error),
-                Answer::OutOfTouch => bail!("a plant on its own is always in touch"),
+                Answer::OutOfTouch | Answer::Cold => bail!("the core alone asks for {answer:?}"),
             }
         }
         let Some(tick) = output.tick else { return Ok(None) };

@@ -2,6 +2,7 @@
 
 mod access;
 mod certificate;
+mod door;
 mod input;
 mod limits;
 mod metrics;

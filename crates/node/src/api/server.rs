@@ -1,9 +1,10 @@
 //! The API's sockets and connections.
 
+use super::door::Door;
 use super::problem::Problem;
 use super::{Api, ApiSecurity, limits, routes};
+use crate::NodeError;
 use crate::node::bind;
-use crate::{NodeError, listener};
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -60,8 +61,9 @@ impl Server {
         let shared = Arc::new(Connections { router: routes::router(&api), tls: self.tls, stopping: SetOnce::new() });
         let slots = Arc::new(Semaphore::new(limits::CONNECTIONS));
         let accept_from = async |listener: Option<(TcpListener, SocketAddr)>| {
-            while let Some((listener, _)) = &listener {
-                let (socket, remote, slot) = listener::accept(listener, &slots).await;
+            let mut door = listener.as_ref().map(|(listener, _)| Door::new(listener, &slots));
+            while let Some(door) = &mut door {
+                let (socket, remote, slot) = door.next(|| api.runtime.is_swamped()).await;
                 let shared = shared.clone();
                 tokio::spawn(async move {
                     shared.serve(socket, remote).await;

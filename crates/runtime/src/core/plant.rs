@@ -3,11 +3,11 @@
 use super::Core;
 use super::blocked::Blocked;
 use super::keepers::{Declaration, Keepers};
-use super::queue::{ORDERS_MAX, QUEUED_BYTES_MAX, Queue, Submitted};
+use super::queue::{Joins, LARGE_ORDER_BYTES, ORDERS_MAX, Pressure, QUEUED_BYTES_MAX, Queue, Submitted};
 use super::releases::Releases;
 use super::retiring::Retirements;
 use super::start::Start;
-use crate::{Answer, Code, Decision, Error, Result, TickInput, TickOutput, WaitingOrder, Warmed};
+use crate::{Answer, Code, Decision, Error, Replica, Result, TickInput, TickOutput, WaitingOrder, Warmed};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ const TICK_JOINS_MAX: usize = 1_000;
 const TICK_GAP_US_PER_PLANT: u64 = 1_000;
 const TICK_GAP_MS_MAX: u64 = 10;
 /// This many orders are worth a signature, and do not wait out the gap.
-const TICK_WORTHY_ORDERS: usize = 16;
+const TICK_WORTHY_ORDERS: usize = 32;
 /// Blocked orders that one tick judges again, so that they cannot make it long for the others.
 const TICK_REJUDGED_MAX: usize = 32;
 /// A blocked order is given up after so long.
@@ -56,6 +56,8 @@ pub(super) struct Plant {
     pub keepers: Keepers,
     pub start: Start,
     pub queue: Queue,
+    pub joins: Joins,
+    pressure: Pressure,
     blocked: Blocked,
     pub releases: Releases,
     pub retirements: Retirements,
@@ -63,6 +65,8 @@ pub(super) struct Plant {
     ticking: bool,
     wake_ms: Option<u64>,
     next_tick_ms: u64,
+    /// The last tick had several orders, so more will most likely come before the next.
+    was_shared: bool,
     pub rest_until_ms: u64,
     witnessed_ms: u64,
     /// Entries have come since the last witness of the whole history.
@@ -83,7 +87,7 @@ impl Plant {
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
-        [self.wake_ms, self.keepers.wake_ms(), self.queue.wake_ms(), self.releases.wake_ms()]
+        [self.wake_ms, self.keepers.wake_ms(), self.joins.wake_ms(), self.releases.wake_ms()]
             .into_iter()
             .flatten()
             .min()
@@ -113,10 +117,34 @@ impl Core {
     pub(super) fn check_room(&mut self, order: &WaitingOrder) -> Result<()> {
         let size_bytes =
             self.plant.queue.size_bytes() + self.plant.blocked.size_bytes() + self.plant.releases.size_bytes();
-        if self.plant.unanswered() >= ORDERS_MAX || size_bytes > QUEUED_BYTES_MAX {
+        // Other orders leave room for ordinary holds.
+        let share = if order.is_hold() && order.size_bytes() < LARGE_ORDER_BYTES { 2 } else { 1 };
+        if self.plant.unanswered() >= share * ORDERS_MAX || size_bytes > share * QUEUED_BYTES_MAX {
             return Err(Error::new(Code::Busy, "too many orders are waiting at this plant"));
         }
+        let (plant, now_ms) = (&mut self.plant, self.now.steady_ms);
+        plant.pressure.observe(plant.queue.asked(), 0, now_ms);
+        if let Some(wait_ms) = (!order.is_hold()).then(|| plant.pressure.refuse(now_ms)).flatten() {
+            let detail = "this plant gets more orders than it can decide, and has not taken this one";
+            return Err(Error::new(Code::Busy, detail).lasting(wait_ms));
+        }
         self.check_copies_in_reach(order)
+    }
+
+    /// How many orders can come before the core would do anything sooner than [`Core::wake_ms`] or a job's end.
+    pub fn orders_that_can_wait(&self) -> usize {
+        let plant = &self.plant;
+        match (plant.ticking, plant.wake_ms == Some(plant.next_tick_ms)) {
+            _ if plant.queue.warms_all(self.now.steady_ms) => 0,
+            (true, _) => TICK_ORDERS_MAX,
+            (false, true) => TICK_WORTHY_ORDERS.saturating_sub(plant.queue.len() + 1),
+            (false, false) => 0,
+        }
+    }
+
+    /// Whether more orders are queued than refusing some would leave.
+    pub fn is_swamped(&self) -> bool {
+        self.plant.pressure.is_swamped()
     }
 
     pub(super) fn on_notice(&mut self, notice: Notice) {
@@ -130,7 +158,7 @@ impl Core {
             Notice::CannotKeep(keeper) => plant.keepers.cannot_keep(keeper),
             Notice::Settled { start, parts } => {
                 start.into_iter().for_each(|start| plant.blocked.settled(start));
-                plant.queue.consider_joins(parts);
+                plant.joins.consider(parts);
             }
             Notice::Committed(commit) => {
                 plant.moved |= commit.new_entries > 0;
@@ -152,7 +180,10 @@ impl Core {
         self.look_for_revoked_entries();
         self.resume_releases();
         self.warm_queue();
+        self.sift_joins();
         let plant = &mut self.plant;
+        plant.pressure.observe_keepers(plant.keepers.uncopied(), plant.keepers.lag_ms(now_ms));
+        plant.pressure.observe(plant.queue.asked(), 0, now_ms);
         if plant.ticking {
             return;
         }
@@ -161,12 +192,12 @@ impl Core {
             return self.commit_adoption(adoption);
         }
         let witness_due = plant.moved && now_ms >= plant.witnessed_ms + WITNESS_MS;
-        let own_work = witness_due || plant.queue.has_joins() || self.exchange.has_witnesses();
-        let has_orders =
-            plant.queue.ready_orders() > 0 || plant.blocked.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
+        let own_work = witness_due || plant.joins.has_due() || self.exchange.has_witnesses();
+        let has_orders = plant.queue.has_due() || plant.blocked.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
         let wanted = has_orders || (own_work && now_ms >= plant.rest_until_ms);
-        if now_ms < plant.next_tick_ms && plant.queue.ready_orders() < TICK_WORTHY_ORDERS {
-            plant.wake_ms = Some(plant.next_tick_ms);
+        if now_ms < plant.next_tick_ms && !(has_orders && plant.queue.len() >= TICK_WORTHY_ORDERS) {
+            let is_expected = has_orders || own_work || plant.was_shared;
+            plant.wake_ms = is_expected.then_some(plant.next_tick_ms).or(plant.blocked.due_ms());
             return;
         }
         match self.keepers_to_declare(has_orders) {
@@ -187,11 +218,13 @@ impl Core {
         (plant.ticking, plant.next_tick_ms) = (true, self.now.steady_ms + gap_ms);
         let due: Vec<_> =
             std::iter::from_fn(|| plant.blocked.take_due(self.now.steady_ms)).take(TICK_REJUDGED_MAX).collect();
-        due.into_iter().rev().for_each(|blocked| plant.queue.put_back(blocked));
-        let (orders, joins) = plant.queue.take(TICK_ORDERS_MAX, TICK_JOINS_MAX, self.now.steady_ms);
+        due.into_iter().for_each(|blocked| plant.queue.resubmit(blocked, self.now.steady_ms));
+        let (orders, joins) = (plant.queue.take(TICK_ORDERS_MAX), plant.joins.take(TICK_JOINS_MAX, self.now.steady_ms));
+        plant.pressure.observe(plant.queue.asked(), orders.len(), self.now.steady_ms);
+        plant.was_shared = orders.len() > 1;
         let given = Given { orders, unsettled: self.exchange.unsettled(), keepers };
-        let input = TickInput {
-            orders: given.orders.iter().map(|submitted| submitted.order.clone()).collect(),
+        let mut input = TickInput {
+            orders: given.orders.iter().map(|it| it.order.for_tick(it.warmed.is_some())).collect(),
             unsettled: given.unsettled.clone(),
             deferred: self.exchange.deferred_by_part(),
             warmed: given.warmed(),
@@ -201,7 +234,16 @@ impl Core {
             releases_stopped: self.releases_stopped(),
             now_ms: self.now.wall_ms,
         };
-        self.job(Class::Urgent, |replica| replica.tick(input), |core, output| core.on_tick(given, output));
+        let clock = self.clock.clone();
+        let tick = move |replica: &Replica| {
+            let began_ms = clock.steady_ms();
+            input.warmed.push(Arc::new(replica.preload(&input)));
+            (clock.steady_ms() - began_ms, replica.tick(input))
+        };
+        self.job(Class::Urgent, tick, |core, (loading_ms, output)| {
+            core.note_loading(given.orders.len(), loading_ms);
+            core.on_tick(given, output);
+        });
     }
 
     /// Whether the root has switched on a schema that this build cannot read.
@@ -248,10 +290,13 @@ impl Core {
             Ok(output) => output.answers,
             Err(error) => return given.orders.into_iter().for_each(|submitted| submitted.answer(Err(error.clone()))),
         };
-        let (now_ms, mut later) = (self.now.steady_ms, Vec::new());
+        let now_ms = self.now.steady_ms;
         for (mut submitted, answer) in given.orders.into_iter().zip(answers) {
             match answer {
-                Answer::Decided(decision) => self.await_copies(Submitted { warmed: None, ..submitted }, decision),
+                Answer::Decided(decision) => {
+                    submitted.warmed = None;
+                    self.await_copies(submitted, decision);
+                }
                 Answer::Failed(error) => {
                     if error.kind() == Code::Damaged {
                         self.exchange.reread_deferred();
@@ -259,7 +304,12 @@ impl Core {
                     submitted.answer(Err(error));
                 }
                 Answer::OutOfTouch => self.await_touch(submitted),
-                Answer::Later => later.push(submitted),
+                Answer::Later => self.plant.queue.put_back(submitted, false),
+                Answer::Cold => {
+                    // It has waited out one gap already.
+                    self.plant.next_tick_ms = now_ms;
+                    self.plant.queue.put_back(submitted, true);
+                }
                 Answer::Waiting { deferred, .. }
                     if now_ms - submitted.since_ms
                         > if deferred.is_empty() { SPREADING_WAIT_MS_MAX } else { DEFERRED_WAIT_MS_MAX } =>
@@ -279,10 +329,10 @@ impl Core {
                     self.exchange.hurry(&spreading[..hurried.min(spreading.len())]);
                     self.exchange.hurry_deferred(&deferred);
                     submitted.waited = true;
+                    submitted.warmed = submitted.warmed.take().filter(|_| !submitted.is_large());
                     self.plant.blocked.add(submitted, spreading, others, now_ms);
                 }
             }
         }
-        later.into_iter().rev().for_each(|submitted| self.plant.queue.put_back(submitted));
     }
 }

@@ -26,7 +26,7 @@ impl Clock {
         }
     }
 
-    fn steady_ms(&self) -> u64 {
+    pub fn steady_ms(&self) -> u64 {
         match self {
             Clock::Told(told) => told.load(Relaxed),
             Clock::Since(zero) => zero.elapsed().as_millis() as u64,
@@ -81,10 +81,11 @@ impl Core {
             );
             return submitted.answer(Err(Error::new(Code::OutOfTouch, detail)));
         }
+        submitted.warmed = None;
         let releases = &mut self.plant.releases;
         releases.size_bytes += submitted.order.size_bytes();
         let place = releases.waiting.partition_point(|(earlier_ms, _)| *earlier_ms <= due_ms);
-        releases.waiting.insert(place, (due_ms, Submitted { warmed: None, ..submitted }));
+        releases.waiting.insert(place, (due_ms, submitted));
     }
 
     /// One whose time is up goes to a tick too, since it may have got a receipt meanwhile under the same key.
@@ -96,7 +97,7 @@ impl Core {
         let (is_in_touch, plant) = (now_ms < self.exchange.in_touch_until_ms(), &mut self.plant);
         while let Some((_, submitted)) = plant.releases.waiting.pop_front_if(|it| is_in_touch || it.0 <= now_ms) {
             plant.releases.size_bytes -= submitted.order.size_bytes();
-            plant.queue.resubmit(submitted);
+            plant.queue.resubmit(submitted, now_ms);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Runs a [`Core`] on threads: one for the state machine, and a pool for each class of job.
 
 mod cataloguer;
+mod inbox;
 pub(crate) mod pool;
 mod schedule;
 mod workers;
@@ -12,7 +13,7 @@ use cataloguer::Cataloguer;
 use parking_lot::{Mutex, RwLock};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
@@ -41,9 +42,16 @@ enum Input {
 
 type Listeners = RwLock<Vec<Box<dyn Fn() + Send + Sync>>>;
 
+#[derive(Default)]
+struct Orders {
+    inbox: inbox::Inbox,
+    is_swamped: AtomicBool,
+}
+
 struct Shared {
     replica: Arc<Replica>,
     inputs: Sender<Input>,
+    orders: Arc<Orders>,
     listeners: Arc<Listeners>,
     links: AtomicU64,
     thread: Mutex<Option<JoinHandle<()>>>,
@@ -89,7 +97,15 @@ impl Runtime {
         let seed = RandomState::new().hash_one(replica.identity().id());
         let mut core = Core::new(replica.clone(), config, seed, Now { steady_ms: 0, wall_ms: wall_ms() });
         core.set_clock(started);
-        let driver = Driver { core, started, network, inputs: inputs.clone(), listeners: listeners.clone() };
+        let orders = Arc::<Orders>::default();
+        let driver = Driver {
+            core,
+            started,
+            network,
+            orders: orders.clone(),
+            inputs: inputs.clone(),
+            listeners: listeners.clone(),
+        };
         let catalogues = replica.role() == Role::Plant && replica.options.catalogue_ahead;
         let cataloguer = catalogues.then(|| Cataloguer::start(replica.clone()));
         let thread = pool::spawn("core", move || {
@@ -99,6 +115,7 @@ impl Runtime {
         Runtime(Arc::new(Shared {
             replica,
             inputs,
+            orders,
             listeners,
             links: AtomicU64::new(1),
             thread: Mutex::new(Some(thread)),
@@ -145,9 +162,21 @@ impl Runtime {
     /// Parses the order on the caller's thread, and answers once it has a receipt and its copies.
     pub fn order(&self, json: &[u8], token_name: &str, reply: Reply<OrderAnswer>) {
         match WaitingOrder::parse(json, token_name) {
-            Ok(order) => self.ask(reply, |core, reply| core.order(order, reply)),
+            Ok(order) => self.submit(order, reply),
             Err(error) => reply(Err(error)),
         }
+    }
+
+    /// The same for an order that is parsed already.
+    pub fn submit(&self, order: WaitingOrder, reply: Reply<OrderAnswer>) {
+        if self.0.orders.inbox.post(order, pledged(reply)) {
+            self.call(|_| {});
+        }
+    }
+
+    /// Whether orders come faster than the plant can decide or refuse them, so that no more clients should be let in.
+    pub fn is_swamped(&self) -> bool {
+        self.0.orders.is_swamped.load(Relaxed)
     }
 
     pub fn sync(&self, peer: Option<String>, reply: Reply<Synced>) {
@@ -211,6 +240,7 @@ struct Driver {
     core: Core,
     started: Instant,
     network: Arc<dyn Network>,
+    orders: Arc<Orders>,
     inputs: Sender<Input>,
     listeners: Arc<Listeners>,
 }
@@ -224,10 +254,12 @@ impl Driver {
             for input in first.into_iter().chain(receiver.try_iter()).take(BATCH_INPUTS) {
                 match input {
                     Input::Call(call) => call(&mut self.core),
-                    Input::Stop => return,
+                    Input::Stop => return self.orders.inbox.close(),
                 }
             }
+            self.orders.inbox.take().into_iter().for_each(|(order, reply)| self.core.order(order, reply));
             self.core.advance();
+            self.orders.is_swamped.store(self.core.is_swamped(), Relaxed);
             while let Some(output) = self.core.poll() {
                 match output {
                     Output::Network(Command::Dial { link, address }) => self.network.dial(link, &address),
@@ -242,9 +274,9 @@ impl Driver {
                     }
                 }
             }
-            first = receiver
-                .recv_timeout(Duration::from_millis(self.core.wake_ms()).saturating_sub(self.started.elapsed()))
-                .ok();
+            let sleep = Duration::from_millis(self.core.wake_ms()).saturating_sub(self.started.elapsed());
+            let may_sleep = self.orders.inbox.may_sleep(self.core.orders_that_can_wait());
+            first = may_sleep.then(|| receiver.recv_timeout(sleep).ok()).flatten();
         }
     }
 }

@@ -22,6 +22,9 @@ pub(super) type Handles = BTreeMap<String, Handle<FoldedLane>>;
 /// A lane gets a join once it has more settled heads than this. Joins do not count, so none sets off another.
 const HEADS_MAX: usize = 8;
 
+/// How long an order that has not been warmed waits for a lane's lock.
+const LOCK_WAIT: std::time::Duration = std::time::Duration::from_millis(1);
+
 pub(super) struct Bench<'a> {
     moment: Moment<'a>,
     input: &'a TickInput,
@@ -70,7 +73,8 @@ impl OpenLane {
 
 impl<'a> Bench<'a> {
     pub fn new(replica: &'a Replica, input: &'a TickInput, snapshot: Snapshot, handles: Handles) -> Self {
-        let moment = Moment { replica, snapshot, unsettled: Unsettled::new(&input.unsettled) };
+        let moment =
+            Moment { replica, snapshot, unsettled: Unsettled::new(&input.unsettled), budget: Default::default() };
         Bench { moment, input, handles, lanes: BTreeMap::new(), runs: Vec::new() }
     }
 
@@ -87,7 +91,16 @@ impl<'a> Bench<'a> {
     ) -> Result<T> {
         let (moment, cache) = (&self.moment, &self.moment.replica.folded);
         let handle = self.handles.entry(part.to_owned()).or_insert_with(|| cache.handle(part));
+        // Whoever has the lane's lock may be loading it.
+        let is_busy = moment.budget.is_limited() && handle.try_lock_for(LOCK_WAIT).is_none();
+        if is_busy { moment.budget.spend_any() } else { moment.budget.spend(1) }?;
         cache.with(part, handle, |lane| lane.refresh(part, moment, None).and_then(|ranges| work(lane, moment, ranges)))
+    }
+
+    /// Loads the lanes that an order names, as far as its budget goes.
+    pub fn preload(&mut self, waiting: &WaitingOrder) -> Result<()> {
+        self.moment.budget.begin_order(true);
+        waiting.order.parts().try_for_each(|part| self.with_lane(part, |_, _, _| Ok(())))
     }
 
     fn open(&mut self, part: &str) -> Result<&OpenLane> {
@@ -123,6 +136,7 @@ impl<'a> Bench<'a> {
 
     /// Judges an order on the settled lanes, unless all that the plant holds would judge it otherwise.
     pub fn judge(&mut self, waiting: &WaitingOrder) -> Result<Judged> {
+        self.moment.budget.begin_order(waiting.is_unwarmed);
         let at = Time::saturating_from_unix_ms(self.input.now_ms);
         let stamp = Stamp { at, token: &waiting.token_name, root: self.moment.replica.root_seal() };
         let mut source = Source { bench: self, widest: false, read: BTreeSet::new() };
@@ -182,6 +196,7 @@ impl<'a> Bench<'a> {
 
     /// Writes a join if the lane has too many settled heads.
     pub fn consider_join(&mut self, part: &str) -> Result<()> {
+        self.moment.budget.begin_order(false);
         let heads = self.with_lane(part, |lane, _, _| {
             Ok((lane.settled().heads_but_joins() > HEADS_MAX).then(|| lane.settled().heads()))
         })?;
@@ -234,7 +249,10 @@ impl Lanes for Source<'_, '_> {
     }
 
     fn since(&mut self, part: &str, basis: &Basis) -> Result<Since> {
-        let (lane, Moment { replica, snapshot, .. }) = (&self.bench.lanes[part], &self.bench.moment);
+        let (lane, Moment { replica, snapshot, budget, .. }) = (&self.bench.lanes[part], &self.bench.moment);
+        if *basis != lane.heads || self.widest {
+            budget.spend_any()?;
+        }
         // This tick's runs are left out, but then no caller can have named them.
         let found = match self.widest && lane.widest.is_some() && !lane.is_stuck {
             false if *basis == lane.heads => Since::Unchanged,

@@ -6,6 +6,7 @@
 
 mod reading;
 
+use super::budget::{Budget, is_cold};
 use super::repeats::Repeats;
 use super::standing::{Standing, is_tablets};
 use crate::replica::{Cached, load_in_batches};
@@ -100,6 +101,7 @@ pub(super) struct Moment<'a> {
     pub replica: &'a Replica,
     pub snapshot: Snapshot,
     pub unsettled: Unsettled,
+    pub budget: Budget,
 }
 
 impl FoldedLane {
@@ -116,7 +118,10 @@ impl FoldedLane {
     ) -> Result<BTreeSet<usize>> {
         self.schedule(&moment.unsettled);
         let refreshed = self.load(part, moment, at_hand).and_then(|()| self.settle(moment));
-        refreshed.inspect_err(|_| *self = FoldedLane::default())
+        if refreshed.as_ref().is_err_and(|error| !is_cold(error)) {
+            *self = FoldedLane::default();
+        }
+        refreshed
     }
 
     fn load(&mut self, part: &str, moment: &Moment<'_>, at_hand: Option<(LogPosition, &[Arc<Run>])>) -> Result<()> {
@@ -125,6 +130,7 @@ impl FoldedLane {
             return Ok(());
         }
         let places = snapshot.lane(part, self.through)?;
+        moment.budget.spend_on(&places)?;
         match at_hand.filter(|(after, runs)| *after == self.through && runs.len() == places.len()) {
             Some((_, runs)) => places.iter().zip(runs).try_for_each(|(at, run)| self.add(moment, *at, run.clone()))?,
             None => load_in_batches(snapshot, part, &places, |place, run| self.add(moment, place, run))?,

@@ -1,6 +1,7 @@
 //! The ordered runtime: a plant's scheduler decides waiting orders, and commits them with their receipts as one tick.
 
 mod bench;
+mod budget;
 mod folded;
 mod order;
 mod pieces;

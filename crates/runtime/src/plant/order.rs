@@ -3,7 +3,8 @@
 use crate::{Code, Error, Result};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::hash::BuildHasher;
+use std::sync::{Arc, Weak};
 use twinlaw_history::entry::Action;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 use twinlaw_history::{Basis, Hash, OrderId, Run, SealId, Tip, WriterId};
@@ -19,6 +20,12 @@ pub struct WaitingOrder {
     pub(super) order: Arc<Order>,
     pub(super) token_name: Arc<str>,
     size_bytes: usize,
+    is_hold: bool,
+    /// Of the parts that it names, ascending.
+    part_hashes: Arc<[u64]>,
+    client: Option<Weak<()>>,
+    /// A tick loads only a little for it, and otherwise answers [`Answer::Cold`].
+    pub(super) is_unwarmed: bool,
 }
 
 impl WaitingOrder {
@@ -31,7 +38,36 @@ impl WaitingOrder {
         if !(1..=MAX_NAME_BYTES).contains(&token_name.len()) {
             return Err(Error::new(Code::BadInput, format!("a token's name has 1 to {MAX_NAME_BYTES} bytes")));
         }
-        Ok(WaitingOrder { order: Arc::new(Order::parse(json)?), token_name: token_name.into(), size_bytes: json.len() })
+        Ok(WaitingOrder::new(Order::parse(json)?, token_name, json.len()))
+    }
+
+    pub(super) fn new(order: Order, token_name: &str, size_bytes: usize) -> WaitingOrder {
+        let hasher = foldhash::quality::FixedState::default();
+        let part_hashes = BTreeSet::from_iter(order.parts().map(|part| hasher.hash_one(part))).into_iter().collect();
+        let (is_hold, order, token_name) = (order.is_only_holds(), Arc::new(order), token_name.into());
+        WaitingOrder { order, token_name, size_bytes, is_hold, part_hashes, client: None, is_unwarmed: false }
+    }
+
+    /// The order is wanted for as long as `client` is not dropped.
+    pub fn for_client(self, client: &Arc<()>) -> WaitingOrder {
+        WaitingOrder { client: Some(Arc::downgrade(client)), ..self }
+    }
+
+    pub(crate) fn is_abandoned(&self) -> bool {
+        self.client.as_ref().is_some_and(|client| client.strong_count() == 0)
+    }
+
+    /// A clone for a tick.
+    pub(crate) fn for_tick(&self, is_warmed: bool) -> WaitingOrder {
+        WaitingOrder { is_unwarmed: !is_warmed, ..self.clone() }
+    }
+
+    pub(crate) fn part_hashes(&self) -> &[u64] {
+        &self.part_hashes
+    }
+
+    pub fn key(&self) -> &str {
+        self.order.key()
     }
 
     pub fn id(&self) -> OrderId {
@@ -44,7 +80,7 @@ impl WaitingOrder {
 
     /// Whether all its steps are holds.
     pub fn is_hold(&self) -> bool {
-        self.order.is_only_holds()
+        self.is_hold
     }
 
     /// The size of its JSON.
@@ -71,7 +107,9 @@ pub enum Answer {
     },
     /// It is a release, and the plant may lack orders that the fleet has long had.
     OutOfTouch,
-    /// The tick was full.
+    /// Its lanes would take long to load, so it must be [warmed](crate::Replica::warm) first.
+    Cold,
+    /// The tick was full, or an earlier order on one of its parts is cold.
     Later,
 }
 

@@ -148,8 +148,12 @@ impl Shift {
     /// Checks both standings, and returns the settled part of the lane.
     fn check(&self) -> Lane {
         let (plant, logged) = (&self.plant, self.logged());
-        let moment =
-            Moment { replica: plant, snapshot: plant.store().snapshot(), unsettled: Unsettled::new(&self.unsettled) };
+        let moment = Moment {
+            replica: plant,
+            snapshot: plant.store().snapshot(),
+            unsettled: Unsettled::new(&self.unsettled),
+            budget: Default::default(),
+        };
         let (waits_for, settled, widest) = plant.folded.with(PART, &plant.folded.handle(PART), |lane| {
             let waits_for = lane.refresh(PART, &moment, None).unwrap();
             (waits_for, lane.settled().clone(), lane.widest(PART, &moment, &self.deferred).unwrap().unwrap().clone())

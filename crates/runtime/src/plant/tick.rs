@@ -1,6 +1,7 @@
 //! One tick, from waiting orders to a committed pack.
 
 use super::bench::{Bench, Handles, Judged};
+use super::budget::is_cold;
 use super::folded::{Moment, Unsettled};
 use super::order::key_reused;
 use super::{Answer, Decision, WaitingOrder};
@@ -40,6 +41,7 @@ pub struct TickInput {
 }
 
 /// Lanes that are loaded and folded. They stay in memory for as long as this does.
+#[derive(Default)]
 pub struct Warmed {
     handles: Handles,
     /// The keys under which the log had no order before this place.
@@ -69,12 +71,27 @@ struct Batch<'a> {
     unused_keys: BTreeMap<KeyId, LogPosition>,
     releases_stopped: bool,
     out_of_touch: bool,
+    /// The parts of orders that must wait for a later tick.
+    put_off: BTreeSet<u64>,
     written: BTreeMap<KeyId, (twinlaw_laws::Answer, Vec<Arc<Run>>)>,
     plans: BTreeMap<PlanId, Item>,
     size_bytes: usize,
 }
 
 impl Batch<'_> {
+    fn answer(&mut self, waiting: &WaitingOrder) -> Pending {
+        let answer = match waiting.part_hashes().iter().any(|part| self.put_off.contains(part)) {
+            true => Answer::Later,
+            false => match self.decide(waiting) {
+                Ok(pending) => return pending,
+                Err(error) if is_cold(&error) => Answer::Cold,
+                Err(error) => return Pending::Final(Answer::Failed(error)),
+            },
+        };
+        self.put_off.extend(waiting.part_hashes());
+        Pending::Final(answer)
+    }
+
     fn decide(&mut self, waiting: &WaitingOrder) -> Result<Pending> {
         let order = &waiting.order;
         if let Some((answer, runs)) = self.written.get(&order.key_id()) {
@@ -144,12 +161,12 @@ impl Replica {
             unused_keys: input.warmed.iter().flat_map(|warmed| &warmed.unused_keys).copied().collect(),
             releases_stopped: input.releases_stopped,
             out_of_touch: input.out_of_touch.as_ref().is_some_and(|test| test()),
+            put_off: BTreeSet::new(),
             written: BTreeMap::new(),
             plans: BTreeMap::new(),
             size_bytes: 0,
         };
-        let decide = |order| batch.decide(order).unwrap_or_else(|error| Pending::Final(Answer::Failed(error)));
-        let pending: Vec<_> = input.orders.iter().map(decide).collect();
+        let pending: Vec<_> = input.orders.iter().map(|order| batch.answer(order)).collect();
         let Batch { mut bench, plans, .. } = batch;
         let merged: BTreeSet<_> = bench.runs.iter().map(|run| run.part().to_owned()).collect();
         for part in joins.into_iter().filter(|part| !merged.contains(*part)) {
@@ -171,7 +188,12 @@ impl Replica {
         }
         let after = writer.snapshot().clone();
         drop(writer);
-        let after = Moment { replica: self, snapshot: after, unsettled: Unsettled::new(&input.unsettled) };
+        let after = Moment {
+            replica: self,
+            snapshot: after,
+            unsettled: Unsettled::new(&input.unsettled),
+            budget: Default::default(),
+        };
         hand_over(runs, &handles, snapshot.position(), &after);
 
         let answers = pending.into_iter().map(|pending| match pending {
@@ -195,14 +217,21 @@ impl Replica {
             bench.may_need_join(part).unwrap_or(false) && bench.consider_join(part).is_ok() && bench.runs.len() > before
         };
         let joins = input.joins.iter().filter(wants_join).cloned().collect();
-        let is_unused = |key: &KeyId| snapshot.may_have_order(*key, LogPosition::default()).is_ok_and(|has| !has);
-        let unused_keys = input.orders.iter().map(|waiting| waiting.order.key_id()).filter(is_unused);
-        Warmed {
-            handles: bench.finish().1,
-            unused_keys: unused_keys.map(|key| (key, snapshot.position())).collect(),
-            joins,
-        }
+        Warmed { handles: bench.finish().1, unused_keys: unused_keys(&snapshot, input.orders.iter()), joins }
     }
+
+    /// Loads the short lanes that a tick's unwarmed orders name, so that imports need not wait for the disk meanwhile.
+    pub fn preload(&self, input: &TickInput) -> Warmed {
+        let (snapshot, orders) = (self.store().snapshot(), input.orders.iter().filter(|order| order.is_unwarmed));
+        let mut bench = Bench::new(self, input, snapshot.clone(), BTreeMap::new());
+        orders.clone().for_each(|order| drop(bench.preload(order)));
+        Warmed { handles: bench.finish().1, unused_keys: unused_keys(&snapshot, orders), joins: Vec::new() }
+    }
+}
+
+fn unused_keys<'a>(snapshot: &Snapshot, orders: impl Iterator<Item = &'a WaitingOrder>) -> Vec<(KeyId, LogPosition)> {
+    let is_unused = |key: &KeyId| snapshot.may_have_order(*key, LogPosition::default()).is_ok_and(|has| !has);
+    orders.map(|waiting| waiting.order.key_id()).filter(is_unused).map(|key| (key, snapshot.position())).collect()
 }
 
 /// Gives the cached lanes a tick's runs, which saves each of them decoding the tick again.

@@ -9,7 +9,8 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Json, Router};
-use twinlaw_runtime::{ORDER_BYTES_MAX, OrderAnswer, RECORD_BYTES_MAX, Runtime};
+use std::sync::Arc;
+use twinlaw_runtime::{ORDER_BYTES_MAX, OrderAnswer, RECORD_BYTES_MAX, Runtime, WaitingOrder};
 
 pub(super) fn routes() -> Router<Api> {
     Router::new().route("/v1/patches", post(patches)).route("/v1/orders", post(order))
@@ -42,16 +43,14 @@ async fn order(
     Extension(caller): Extension<Caller>,
     body: Upload<ORDER_BYTES_MAX>,
 ) -> Answer<Json<OrderAnswer>> {
-    let (reply, answer) = work::reply();
     // An ordinary order is parsed in less time than a change of threads would take.
-    if body.bytes().len() <= limits::FREE_BODY_BYTES {
-        api.runtime.order(body.bytes(), &caller.name, reply);
+    let order = if body.bytes().len() <= limits::FREE_BODY_BYTES {
+        WaitingOrder::parse(body.bytes(), &caller.name)?
     } else {
-        let submit = move |runtime: &Runtime| {
-            runtime.order(body.bytes(), &caller.name, reply);
-            Ok(())
-        };
-        api.writes.run(submit).await?;
-    }
+        api.writes.run(move |_| Ok(WaitingOrder::parse(body.bytes(), &caller.name)?)).await?
+    };
+    // If the client hangs up, this future is dropped and `client` with it.
+    let (client, (reply, answer)) = (Arc::new(()), work::reply());
+    api.runtime.submit(order.for_client(&client), reply);
     answer.await.map(Json)
 }

@@ -77,6 +77,19 @@ impl Keepers {
         self.uncopied.orders()
     }
 
+    /// How much longer than its quorum's round trip the oldest answer has waited. Keepers that have fallen silent are
+    /// about to be replaced or given up, so they are no sign of overload.
+    pub fn lag_ms(&self, now_ms: u64) -> u64 {
+        if self.uncopied() == 0 {
+            return 0;
+        }
+        let keepers = &self.lists.now.keepers;
+        let heard = keepers.iter().filter_map(|id| self.reach.get(*id)).filter(|keeper| keeper.responsive);
+        let round_trips: BTreeSet<_> = heard.map(|keeper| (keeper.round_trip_ms.unwrap_or(0), keeper.id)).collect();
+        let slowest = round_trips.into_iter().nth(quorum(keepers.len()) - 1);
+        slowest.map_or(0, |(round_trip_ms, _)| self.uncopied.longest_wait_ms(now_ms).saturating_sub(round_trip_ms))
+    }
+
     pub fn wake_ms(&self) -> Option<u64> {
         (self.uncopied() > 0).then_some(self.look_ms)
     }

@@ -30,8 +30,12 @@ impl FoldedLane {
     fn latest(&mut self, part: &str, replica: &Replica, snapshot: &Snapshot) -> Result<Option<Latest<'_>>> {
         if self.through < snapshot.position() {
             let unsettled = self.is_scheduled.then_some(LogPosition(0)..LogPosition(u64::MAX));
-            let moment =
-                Moment { replica, snapshot: snapshot.clone(), unsettled: Unsettled::new(unsettled.as_slice()) };
+            let moment = Moment {
+                replica,
+                snapshot: snapshot.clone(),
+                unsettled: Unsettled::new(unsettled.as_slice()),
+                budget: Default::default(),
+            };
             self.load(part, &moment, None).inspect_err(|_| *self = FoldedLane::default())?;
         }
         let whole = self.whole.as_ref().unwrap_or(&self.settled);

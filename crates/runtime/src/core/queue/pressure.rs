@@ -1,0 +1,104 @@
+//! How long a new order would wait in the queue, and whether to refuse it for that.
+//!
+//! The wait is the queue's length over the rate at which ticks have lately taken orders, and the time by which keepers lag.
+//! A burst is served however long it is. Only a queue that stays long means that more is coming than the plant can do, and then it is kept short, so
+//! that the orders which are taken are answered while their clients still wait.
+
+/// A queue this short is no sign of overload, since it may be a few clients with slow orders. It is two full ticks.
+pub(super) const SHORT_QUEUE: usize = 256;
+/// Overload begins when the wait has been over this for `STANDING_MS`.
+const WAIT_MS_MAX: u64 = 100;
+const STANDING_MS: u64 = 500;
+/// In overload the wait is kept to this. It ends when nothing has been refused for `CALM_MS`.
+const WAIT_MS_AIM: u64 = 40;
+const CALM_MS: u64 = 1_000;
+/// The rate is measured over about this much time in which orders were waiting.
+const MEMORY_MS: f64 = 250.0;
+/// The longest wait that a refusal names.
+const RETRY_MS_MAX: u64 = 10_000;
+
+#[derive(Debug, Default)]
+pub(in crate::core) struct Pressure {
+    queued: usize,
+    keepers_lag_ms: u64,
+    is_swamped: bool,
+    /// The orders that ticks have taken, and the time in which any was queued. Both fade.
+    taken: f64,
+    busy_ms: f64,
+    seen_ms: u64,
+    long_since_ms: Option<u64>,
+    overloaded_until_ms: u64,
+}
+
+impl Pressure {
+    /// Call this whenever time has passed or the queue has changed. `taken` orders have just gone to a tick.
+    pub fn observe(&mut self, queued: usize, taken: usize, now_ms: u64) {
+        if self.queued > 0 && now_ms > self.seen_ms {
+            let passed_ms = (now_ms - self.seen_ms) as f64;
+            let fade = MEMORY_MS / (MEMORY_MS + passed_ms);
+            (self.taken, self.busy_ms) = (self.taken * fade, (self.busy_ms + passed_ms) * fade);
+        }
+        (self.queued, self.seen_ms, self.taken) = (queued, now_ms, self.taken + taken as f64);
+        self.is_swamped = self.wait_ms() > if self.is_swamped { WAIT_MS_AIM } else { 3 * WAIT_MS_AIM / 2 };
+        self.long_since_ms = (self.wait_ms() > WAIT_MS_MAX).then(|| self.long_since_ms.unwrap_or(now_ms));
+    }
+
+    /// `uncopied` orders wait for keepers that are working, and the oldest has for `lag_ms` more than a round trip.
+    pub fn observe_keepers(&mut self, uncopied: usize, lag_ms: u64) {
+        self.keepers_lag_ms = if uncopied > SHORT_QUEUE { lag_ms } else { 0 };
+    }
+
+    fn wait_ms(&self) -> u64 {
+        let queued = if self.queued > SHORT_QUEUE { self.queued } else { 0 };
+        (queued as f64 * self.busy_ms / self.taken.max(1.0)) as u64 + self.keepers_lag_ms
+    }
+
+    /// Whether the queue is longer than refusals would leave it, as when it is all holds.
+    pub fn is_swamped(&self) -> bool {
+        self.is_swamped
+    }
+
+    /// If an order that is not a hold should be refused now, in how long it may be sent again.
+    pub fn refuse(&mut self, now_ms: u64) -> Option<u64> {
+        let is_standing = self.long_since_ms.is_some_and(|since_ms| now_ms >= since_ms + STANDING_MS);
+        let refuses = self.wait_ms() > WAIT_MS_AIM && (is_standing || now_ms < self.overloaded_until_ms);
+        refuses.then(|| {
+            self.overloaded_until_ms = now_ms + CALM_MS;
+            self.wait_ms().min(RETRY_MS_MAX)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A plant that takes 100 orders every 10 ms. Returns how many it took and refused, and its last queue's length.
+    fn run(duration_ms: u64, offered: impl Fn(u64) -> usize) -> (usize, usize, usize) {
+        let (mut pressure, mut queued, mut served, mut refused) = (Pressure::default(), 0, 0, 0);
+        for now_ms in 0..duration_ms {
+            for _ in 0..offered(now_ms) {
+                pressure.observe(queued, 0, now_ms);
+                *(if pressure.refuse(now_ms).is_some() { &mut refused } else { &mut queued }) += 1;
+            }
+            let taken = if now_ms % 10 == 0 { queued.min(100) } else { 0 };
+            (queued, served) = (queued - taken, served + taken);
+            pressure.observe(queued, taken, now_ms);
+        }
+        (served, refused, queued)
+    }
+
+    #[test]
+    fn past_capacity_the_queue_stays_short_and_ticks_stay_full() {
+        for offered in [11, 20, 100] {
+            let (served, refused, queued) = run(20_000, |_| offered);
+            assert!(served > 199_000 && refused > 0 && queued < 500, "{offered}: {served} {refused} {queued}");
+        }
+    }
+
+    #[test]
+    fn nothing_is_refused_below_capacity_or_in_a_burst() {
+        assert_eq!(run(20_000, |_| 9).1, 0);
+        assert_eq!(run(20_000, |now_ms| if now_ms % 5_000 == 100 { 3_000 } else { 1 }).1, 0);
+    }
+}

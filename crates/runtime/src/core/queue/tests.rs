@@ -1,0 +1,85 @@
+use super::*;
+
+fn order(key: &str, kind: &str, parts: &[&str], padding: usize) -> WaitingOrder {
+    let fields = if kind == "hold" { r#","ref":"H","text":"check""# } else { "" };
+    let steps: Vec<_> = parts.iter().map(|part| format!(r#"{{"kind":"{kind}","part":"{part}"{fields}}}"#)).collect();
+    let json = format!(r#"{{"key":"{key}","by":"q","steps":[{}]}}{}"#, steps.join(","), " ".repeat(padding));
+    WaitingOrder::parse(json.as_bytes(), "token").unwrap()
+}
+
+fn keys(orders: &[Submitted]) -> Vec<&str> {
+    orders.iter().map(|submitted| submitted.order.key()).collect()
+}
+
+#[test]
+fn holds_pass_other_orders_but_never_one_on_the_same_part() {
+    let mut queue = Queue::default();
+    let orders = [("a", "release", "A"), ("b", "release", "B"), ("hold-a", "hold", "A"), ("hold-c", "hold", "C")];
+    orders.into_iter().for_each(|(key, kind, part)| queue.submit(order(key, kind, &[part], 0), None, 0));
+    assert_eq!(keys(&queue.take(8)), ["hold-c", "a", "hold-a", "b"]);
+}
+
+#[test]
+fn a_flood_of_holds_leaves_room_for_the_oldest() {
+    let mut queue = Queue::default();
+    queue.submit(order("old", "release", &["A"], 0), None, 0);
+    (0..100).for_each(|index| queue.submit(order("hold", "hold", &[&index.to_string()], 0), None, 0));
+    assert_eq!(keys(&queue.take(8))[6..], ["hold", "old"]);
+}
+
+#[test]
+fn an_order_whose_client_has_gone_is_dropped_and_a_hold_only_from_a_long_queue() {
+    for (others, left) in [(0, 1), (pressure::SHORT_QUEUE, 0)] {
+        let mut queue = Queue::default();
+        for kind in ["hold", "release"] {
+            queue.submit(order("gone", kind, &["A"], 0).for_client(&Arc::new(())), Some(Box::new(drop)), 0);
+        }
+        (0..others).for_each(|_| queue.submit(order("waits", "release", &["B"], 0), Some(Box::new(drop)), 0));
+        assert_eq!(keys(&queue.take(1_000)).iter().filter(|key| **key == "gone").count(), left);
+        assert_eq!((queue.len(), queue.size_bytes()), (0, 0));
+    }
+}
+
+#[test]
+fn one_very_large_order_is_warm_at_a_time_and_holds_up_no_small_one() {
+    let mut queue = Queue::default();
+    ["A", "B"].into_iter().for_each(|part| queue.submit(order(part, "hold", &[part], 3 << 20), None, 0));
+    queue.submit(order("small", "release", &["C"], 0), None, 0);
+    let first = queue.take_cold();
+    assert_eq!((first.len(), queue.take_cold().len()), (1, 0));
+    assert_eq!(keys(&queue.take(8)), ["small"]);
+    queue.on_warmed(&[first[0].0], &Arc::default());
+    assert!(queue.take_cold().is_empty());
+    assert_eq!(keys(&queue.take(8)), ["A"]);
+    assert_eq!(queue.take_cold()[0].1.key(), "B");
+}
+
+#[test]
+fn each_parts_orders_are_decided_in_turn_however_they_are_warmed_and_put_back() {
+    for seed in 0..50 {
+        let (mut rng, mut queue) = (fastrand::Rng::with_seed(seed), Queue::default());
+        let (mut warming, mut last, mut decided) = (Vec::new(), BTreeMap::new(), 0);
+        for step in 0..2_000 {
+            if step < 300 {
+                let parts = [0, 1].map(|_| rng.u8(..12).to_string());
+                let (kind, padding) =
+                    (["hold", "release"][rng.usize(..2)], LARGE_ORDER_BYTES * usize::from(rng.u8(..9) == 0));
+                queue.submit(order("key", kind, &[&parts[0], &parts[1]], padding), None, 0);
+            }
+            warming.extend(queue.take_cold().into_iter().map(|(ticket, _)| ticket));
+            queue.on_warmed(&Vec::from_iter(warming.extract_if(.., |_| rng.bool())), &Arc::default());
+            let mut taken = queue.take(rng.usize(..8));
+            for submitted in taken.split_off(rng.usize(..=taken.len())) {
+                let is_cold = submitted.warmed.is_none() && rng.bool();
+                queue.put_back(submitted, is_cold);
+            }
+            for submitted in taken {
+                for part in submitted.order.part_hashes() {
+                    assert!(last.insert(*part, submitted.ticket) < Some(submitted.ticket), "seed {seed}");
+                }
+                decided += 1;
+            }
+        }
+        assert_eq!((decided, queue.lines.len(), queue.warm_large_bytes), (300, 0, 0), "seed {seed}");
+    }
+}
