@@ -188,7 +188,7 @@ impl Exchange {
             touch: None,
             vouching: vouch::Vouching::new(&*host),
             follower: Default::default(),
-            loads: Default::default(),
+            loads: referral::Loads::new(config.tuning.referral_queue),
             detours: Default::default(),
             photos: Default::default(),
             refusals: VecDeque::new(),

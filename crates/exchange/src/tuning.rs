@@ -111,6 +111,8 @@ tuning! {
     list_retry_ms: 2_000, 200..=2_500;
     /// How long a tablet waits for the plant that it was referred to, beyond twice the time that the first plant took.
     referral_patience_ms: 500, 50..=2_000;
+    /// Not a time: a plant refers no tablet while fewer syncs than this wait for it.
+    referral_queue: 8, 1..=8;
 }
 
 #[cfg(test)]

@@ -10,8 +10,6 @@ use crate::LinkId;
 use std::collections::{BTreeMap, VecDeque};
 use twinlaw_history::WriterId;
 
-/// A plant refers no tablet while fewer syncs than this wait for it.
-const QUEUE_MIN: u64 = 8;
 /// A plant with far more orders than its mates has less time for tablets, so each of its syncs counts this many times.
 const BUSY_WEIGHT: u64 = 4;
 /// For this long, a tablet that was referred may not show in its new plant's report.
@@ -27,8 +25,9 @@ struct Mate {
 }
 
 /// A plant's side.
-#[derive(Default)]
 pub(crate) struct Loads {
+    /// It refers no tablet while fewer syncs than this wait for it.
+    queue_min: u64,
     mates: BTreeMap<LinkId, Mate>,
     reported: u64,
 }
@@ -38,6 +37,10 @@ fn weighed(queue: u64, is_busy: bool) -> u64 {
 }
 
 impl Loads {
+    pub fn new(queue_min: u64) -> Loads {
+        Loads { queue_min, mates: BTreeMap::new(), reported: 0 }
+    }
+
     pub fn on_report(&mut self, link: LinkId, queue: u64) {
         self.mates.entry(link).or_default().queue = queue;
     }
@@ -48,7 +51,7 @@ impl Loads {
 
     /// What to tell the mates, if it has changed. A short queue counts as none, so a quiet site says nothing.
     fn report(&mut self, queue: u64) -> Option<u64> {
-        let queue = if queue < QUEUE_MIN / 2 { 0 } else { queue };
+        let queue = if queue < self.queue_min / 2 { 0 } else { queue };
         (std::mem::replace(&mut self.reported, queue) != queue).then_some(queue)
     }
 
@@ -66,7 +69,7 @@ impl Loads {
             (weighed(mate.queue.saturating_add(mate.referred_ms.len() as u64), is_busy), link)
         };
         let (theirs, link) = mates.map(weigh).min()?;
-        let is_better = queue >= QUEUE_MIN && theirs.saturating_add(QUEUE_MIN / 2) < weighed(queue, is_busy);
+        let is_better = queue >= self.queue_min && theirs.saturating_add(self.queue_min / 2) < weighed(queue, is_busy);
         is_better.then(|| self.mates.entry(link).or_default().referred_ms.push_back(now_ms)).map(|()| link)
     }
 }
@@ -127,7 +130,7 @@ mod tests {
 
     /// Where 600 tablets go that come in one second, when none is served meanwhile. The plant itself is first.
     fn shared_out(is_busy: bool, mut queues: [u64; 4]) -> [u64; 4] {
-        let mut loads = Loads::default();
+        let mut loads = Loads::new(8);
         for tablet in 0..600 {
             if tablet % 30 == 0 {
                 (1..4).for_each(|mate| loads.on_report(LinkId(mate), queues[mate as usize]));
@@ -148,8 +151,8 @@ mod tests {
 
     #[test]
     fn a_plant_that_keeps_up_refers_nobody_and_says_nothing() {
-        let mut loads = Loads::default();
-        assert_eq!(loads.choose(QUEUE_MIN - 1, true, [(LinkId(1), false)].into_iter(), 0), None);
+        let mut loads = Loads::new(8);
+        assert_eq!(loads.choose(7, true, [(LinkId(1), false)].into_iter(), 0), None);
         assert_eq!([1, 3, 20, 20, 2, 0].map(|queue| loads.report(queue)), [None, None, Some(20), None, Some(0), None]);
     }
 }

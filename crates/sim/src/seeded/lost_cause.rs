@@ -1,7 +1,6 @@
 //! Faults that are aimed at the only copy of a cause. Those that are drawn one by one seldom meet in the right moment.
 
 use super::Run;
-use crate::NodeId;
 use serde_json::json;
 use twinlaw_runtime::WorkList;
 
@@ -80,9 +79,5 @@ impl Run {
             run.sync_if_awake(reader, other);
         });
         Some(())
-    }
-
-    fn sync_if_awake(&mut self, tablet: NodeId, plant: NodeId) {
-        self.awake([tablet]).into_iter().for_each(|tablet| self.sync(tablet, plant));
     }
 }

@@ -3,6 +3,7 @@
 use super::Run;
 use super::shape::Action;
 use crate::NodeId;
+use std::collections::BTreeMap;
 use twinlaw_history::{Decree, Item, Tip, WriterId, seal_suffix};
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Code, Contents, WorkList};
@@ -15,6 +16,7 @@ pub(super) const ACTIONS: &[(usize, Action)] = &[
     (2, ("work: order again", Run::order_again)),
     (2, ("work: release against a failure", Run::race_release)),
     (7, ("work: sync with a plant", Run::sync_with_plant)),
+    (1, ("work: all sync at once", Run::change_shift)),
     (3, ("work: sync with any node", Run::sync_with_any)),
     (2, ("work: change a work list", Run::change_work_list)),
     (5, ("work: read", Run::read)),
@@ -62,13 +64,20 @@ impl Run {
 
     pub(super) fn sync(&mut self, node: NodeId, peer: NodeId) {
         tracing::info!(ms = self.world.now_ms(), "{node} syncs with {peer}");
-        let (expected, pending) =
-            (self.check.expect_of_sync(&self.world, node, peer), self.world.begin_sync(node, peer));
+        // The peer may refer it to another plant.
+        let expect = |plant: &NodeId| Some((*plant, self.check.expect_of_sync(&self.world, node, *plant)?));
+        let mut expected: BTreeMap<_, _> = self.plants.iter().filter_map(expect).collect();
+        let pending = self.world.begin_sync(node, peer);
         self.when(node, pending, move |run, answer| {
             tracing::info!(ms = run.world.now_ms(), "{node} synced with {peer}: {answer:?}");
             match answer {
-                Ok(_) => {
+                Ok(synced) => {
+                    let has_answered = |plant: &NodeId| run.world.identity(*plant).enrolment().name() == synced.peer;
+                    let mate = run.plants.iter().copied().find(|it| has_answered(it) && !run.check.has_clone(*it));
+                    let plant = if has_answered(&peer) { Some(peer) } else { mate };
                     run.check.tally.add("syncs that ended level", 1);
+                    run.check.tally.add("syncs that were referred", (plant != Some(peer)).into());
+                    let expected = plant.and_then(|plant| expected.remove(&plant));
                     expected.into_iter().for_each(|expected| run.check.on_synced(&run.world, expected));
                 }
                 Err(error) => run.check.check_error(node, &error, &[Code::Stopping, Code::Unreachable, Code::Deferred]),
@@ -80,6 +89,19 @@ impl Run {
         let (tablet, plant) = (self.awake(self.tablets.clone())?, self.pick(&self.plants.clone())?);
         self.sync(tablet, plant);
         Some(())
+    }
+
+    fn change_shift(&mut self) -> Option<()> {
+        let plant = self.pick(&self.plants.clone())?;
+        for tablet in self.tablets.clone() {
+            let delay_ms = self.rng.u64(..=self.world.timing.latency_ms);
+            self.later(delay_ms, move |run| run.sync_if_awake(tablet, plant));
+        }
+        Some(())
+    }
+
+    pub(super) fn sync_if_awake(&mut self, tablet: NodeId, plant: NodeId) {
+        self.awake([tablet]).into_iter().for_each(|tablet| self.sync(tablet, plant));
     }
 
     fn sync_with_any(&mut self) -> Option<()> {

@@ -298,6 +298,7 @@ impl World {
     fn advance(&mut self, process: Process) {
         let running = self.nodes[process.node.0].running.as_mut().expect("only a running node has tasks");
         on_core(|| running.core.advance());
+        running.core.exchange().check_invariants();
         running.advance_ms = u64::MAX;
         let wake_ms = running.started_ms + running.core.wake_ms();
         for output in std::iter::from_fn(|| running.core.poll()).collect::<Vec<_>>() {
