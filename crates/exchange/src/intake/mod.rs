@@ -218,7 +218,7 @@ impl Exchange {
             let spool = arrival.spool();
             bytes += cost(spool);
             // A tablet's suffix that is short only because it compresses well must not take the threads of ticks.
-            let is_short = tablet.is_some() && spool.len() <= URGENT_BYTES;
+            let is_short = tablet.is_some() && spool.in_memory_bytes().is_some() && spool.len() <= URGENT_BYTES;
             let raw_bytes = if is_short { spool.raw_bytes(fleet).unwrap_or(0) } else { 0 };
             work_bytes += spool.len().max(raw_bytes / USUAL_COMPRESSION);
             spools.push(arrival);

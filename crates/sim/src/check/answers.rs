@@ -71,6 +71,10 @@ impl Checker {
         _ = if failing { self.calls.failing.insert(node) } else { self.calls.failing.remove(&node) };
     }
 
+    pub(super) fn has_failed(&self, node: NodeId) -> bool {
+        self.calls.failing.contains(&node)
+    }
+
     pub fn on_damaged(&mut self, node: NodeId, file: &str) {
         self.calls.staging_damaged |= file.starts_with("temporary");
         self.calls.damaged.insert(node);

@@ -75,7 +75,7 @@ impl Checker {
                 return Some(format!("{node} lacks the photo {photo:?}"));
             }
         }
-        self.left_behind(world).filter(|_| !super::is_pending("held"))
+        self.left_behind(world)
     }
 
     /// A run that some plant lacks even on its shelf, though another plant has it there, or a tablet shows it.

@@ -45,18 +45,16 @@ use std::rc::Rc;
 use twinlaw_history::{EntryId, Role, SealId, WriterId};
 use twinlaw_runtime::WorkList;
 
-/// The checkers whose fixes are still being made. Each fails a seed only if `CHECK` names it.
-pub(crate) fn is_pending(checker: &str) -> bool {
-    ["jobs", "full"].contains(&checker) && !std::env::var("CHECK").is_ok_and(|names| names.contains(checker))
-}
-
 /// Panics with the name of the promise that is broken.
 macro_rules! demand {
     ($promise:literal, $holds:expr, $($why:tt)+) => {
-        assert!($holds || $crate::check::is_pending($promise), "{}: {}", $promise, format_args!($($why)+))
+        assert!($holds, "{}: {}", $promise, format_args!($($why)+))
     };
 }
 pub(crate) use demand;
+
+/// A healthy node has written a note within this long, even if it is overloaded.
+const NOTED_MS: u64 = 8_000;
 
 /// What is known of one node, whether it is running or not.
 struct Machine {
@@ -75,8 +73,8 @@ struct Machine {
     /// The start, and the count of its disk's operations, at the last look.
     seen: (u64, u64),
     started_ms: u64,
-    was_ready: bool,
-    /// It has been ready since its disk was last replaced.
+    ready_ms: Option<u64>,
+    /// It has been ready since its disk was last replaced, for long enough to note that there.
     is_established: bool,
 }
 
@@ -123,7 +121,7 @@ impl Checker {
             losses: 0,
             seen: (0, 0),
             started_ms: 0,
-            was_ready: false,
+            ready_ms: None,
             is_established: false,
         };
         self.machines.insert(node, machine);
@@ -150,10 +148,12 @@ impl Checker {
         }
         if self.machines[&node].role == Role::Plant {
             self.note_shelved_failures(world, node);
-            if world.replica(node).is_ready() && !std::mem::replace(&mut self.machine(node).was_ready, true) {
-                self.machine(node).is_established = true;
+            if world.replica(node).is_ready() && self.machines[&node].ready_ms.is_none() {
+                self.machine(node).ready_ms = Some(world.now_ms());
                 self.on_ready(world, node);
             }
+            let has_had_time = self.machines[&node].ready_ms.is_some_and(|ms| ms + NOTED_MS <= world.now_ms());
+            self.machine(node).is_established |= has_had_time && !self.has_failed(node) && world.has_no_jobs(node);
         }
     }
 
@@ -162,7 +162,7 @@ impl Checker {
         let was_whole = std::mem::replace(&mut machine.is_whole, *replica.work_list() == WorkList::All);
         let earlier = restarted.then(|| std::mem::take(&mut machine.holdings));
         if restarted {
-            (machine.started_ms, machine.was_ready) = (world.now_ms(), false);
+            (machine.started_ms, machine.ready_ms) = (world.now_ms(), None);
         }
         let mut unshelved = machine.holdings.read_shelf(replica, world.disk(node), &mut self.catalogue);
         let (mut new_packs, is_tablet) = (Vec::new(), machine.role == Role::Tablet);

@@ -63,6 +63,10 @@ impl Checker {
         &self.machines[&node].saved
     }
 
+    pub fn has_logged(&self, node: NodeId, ids: &[EntryId]) -> bool {
+        ids.iter().all(|id| self.machines[&node].holdings.things.contains(&id.0))
+    }
+
     pub fn kept(&self, node: NodeId) -> Kept {
         let Machine { holdings, saved, is_whole, .. } = &self.machines[&node];
         Kept { holdings: holdings.clone(), saved: saved.clone(), is_whole: *is_whole }

@@ -266,8 +266,7 @@ impl Run {
         self.world.restore(node, &disk);
         self.check.on_rolled_back(node, is_image);
         self.check.on_restored(node, kept);
-        // A tablet cannot know the keys of calls that it has forgotten.
-        self.work.calls.retain(|batch| batch.tablet != node);
+        self.work.calls.iter_mut().filter(|batch| batch.tablet == node).for_each(|batch| batch.is_forgotten = true);
     }
 
     /// It is running, and nothing is wrong with its disk.

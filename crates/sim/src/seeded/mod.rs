@@ -127,6 +127,10 @@ impl Run {
                 }
             }
         }
+        // A real node opens its store again by itself.
+        if self.world.is_running(node) && self.world.replica(node).store().is_stuck() {
+            self.world.kill(node);
+        }
         if !self.world.is_running(node) && self.starting.insert(node) {
             self.plan_start(node);
         }

@@ -17,6 +17,8 @@ pub(super) struct Batch {
     photos: Vec<PhotoId>,
     /// The ids that it was given, if it has been acknowledged.
     ids: Option<Vec<EntryId>>,
+    /// The tablet has lost a disk since.
+    pub is_forgotten: bool,
 }
 
 impl Run {
@@ -91,19 +93,29 @@ impl Run {
     pub(super) fn record_new(&mut self, tablet: NodeId, mut patches: Vec<Value>, photos: Vec<PhotoId>) {
         let key = self.check.number_call(patches.len()).to_string();
         patches.iter_mut().for_each(|patch| patch["by"] = json!(key));
-        self.work.calls.push(Batch { tablet, key, patches, photos, ids: None });
+        self.work.calls.push(Batch { tablet, key, patches, photos, ids: None, is_forgotten: false });
         self.send_batch(self.work.calls.len() - 1);
     }
 
     /// A client that got an error, or lost its answer, sends the same call again.
     pub(super) fn record_again(&mut self) -> Option<()> {
-        let unanswered = self.work.calls.iter().rposition(|batch| batch.ids.is_none());
-        let index = unanswered.or_else(|| self.rng.choice(0..self.work.calls.len()))?;
+        let unanswered = self.work.calls.iter().rposition(|batch| batch.ids.is_none() && !batch.is_forgotten);
+        // A tablet can know a call that it has forgotten only once it has fetched the call's patches back.
+        let is_back = |batch: &Batch| {
+            batch.ids.as_ref().is_some_and(|ids| ids.len() > 1 && self.check.has_logged(batch.tablet, ids))
+        };
+        let known = |is_forgotten: bool| {
+            let calls = self.work.calls.iter().enumerate().filter(move |(_, it)| it.is_forgotten == is_forgotten);
+            Vec::from_iter(calls.filter(|(_, it)| !it.is_forgotten || is_back(it)).map(|(index, _)| index))
+        };
+        let (remembered, back) = (known(false), known(true));
+        let index = unanswered.or_else(|| self.pick(&back)).or_else(|| self.pick(&remembered))?;
+        self.check.tally.add("calls made again after a lost disk", back.contains(&index).into());
         self.awake([self.work.calls[index].tablet]).map(|_| self.send_batch(index))
     }
 
     fn send_batch(&mut self, index: usize) {
-        let Batch { tablet, key, patches, photos, ids } = self.work.calls[index].clone();
+        let Batch { tablet, key, patches, photos, ids, .. } = self.work.calls[index].clone();
         let lines: String = patches.iter().map(|patch| format!("{patch}\n")).collect();
         let answer = self.world.record_with_key(tablet, &lines, Some(&key));
         tracing::info!("{tablet} records call {key} of {} bytes: {:?}", lines.len(), answer.as_ref().map(|it| &it.ids));

@@ -146,6 +146,7 @@ impl Run {
         let (options, rng) = (self.world.options(node), &mut self.rng);
         options.cache_bytes = among(rng, &[0, 20_000, options.cache_bytes, options.cache_bytes]);
         options.journal_bytes = among(rng, &[200, 3_000, options.journal_bytes]);
+        options.shift_bytes = among(rng, &[5_000, options.shift_bytes, options.shift_bytes]);
         let store = &mut options.store;
         store.checkpoint_bytes = among(rng, &[2_000, 20_000, store.checkpoint_bytes]);
         store.first_dictionary_packs = store.first_dictionary_packs.min(store.checkpoint_bytes as usize / 1_000);

@@ -47,6 +47,8 @@ pub(super) struct Running {
     backlog: Vec<Task>,
     /// Jobs that have run, and whose results the core has yet to see.
     unapplied: usize,
+    /// Those, and the ones that have yet to run.
+    jobs: usize,
     links_accepted: u64,
 }
 
@@ -182,6 +184,11 @@ impl World {
         self.nodes[node.0].running.as_ref().is_some_and(|running| running.unapplied == 0)
     }
 
+    /// Whether the node is running, and every job that it has handed out has ended.
+    pub fn has_no_jobs(&self, node: NodeId) -> bool {
+        self.nodes[node.0].running.as_ref().is_some_and(|running| running.jobs == 0)
+    }
+
     /// When the core of a node handed out the job that ran last.
     pub fn job_handed_out_ms(&self, node: NodeId) -> u64 {
         self.nodes[node.0].job_handed_out_ms
@@ -220,6 +227,7 @@ impl World {
                 paused_until_ms: 0,
                 backlog: Vec::new(),
                 unapplied: 0,
+                jobs: 0,
                 links_accepted: 0,
             });
         });
@@ -276,6 +284,7 @@ impl World {
         }
         running.core.set_time(Now { steady_ms: now_ms - running.started_ms, wall_ms });
         running.unapplied -= usize::from(matches!(task, Task::Apply(_)));
+        running.jobs -= usize::from(matches!(task, Task::Apply(_)));
         match task {
             Task::Advance if now_ms >= running.advance_ms => self.advance(process),
             Task::Advance | Task::Resume => return false,
@@ -301,7 +310,9 @@ impl World {
         running.core.exchange().check_invariants();
         running.advance_ms = u64::MAX;
         let wake_ms = running.started_ms + running.core.wake_ms();
-        for output in std::iter::from_fn(|| running.core.poll()).collect::<Vec<_>>() {
+        let outputs: Vec<_> = std::iter::from_fn(|| running.core.poll()).collect();
+        running.jobs += outputs.iter().filter(|output| matches!(output, Output::Job(_))).count();
+        for output in outputs {
             match output {
                 Output::Network(command) => self.carry_out(process, command),
                 Output::Committed => self.committed_ms = self.now_ms,
