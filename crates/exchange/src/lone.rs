@@ -6,16 +6,12 @@
 use crate::level::FIRST_TIP;
 use crate::message::{ChainTip, Message};
 use crate::offer::hand;
-use crate::{Commit, Exchange, LinkId};
+use crate::{Commit, Exchange, LinkId, Tuning};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::{Role, SealNumber, Tip, WriterId};
 use twinlaw_store::{SealFacts, Verified};
 
-/// Past this many, and for a large suffix, every later tick is taken to build on it.
-const REMEMBERED_MAX: usize = 256;
-/// Past this many, a suffix also stands for the one before it, so there is at most one more for each branch of a chain.
-const SEPARATE_MAX: usize = 4_096;
 /// How often the nearest plant is asked about them, and about how many.
 const ASK_MS: u64 = 1_000;
 const ASKED_MAX: usize = 256;
@@ -53,14 +49,16 @@ impl Exchange {
         let is_fetched = |tip: Tip| self.held.missing(self.me, tip).is_some() || self.pulls.is_coming(self.me);
         let is_new_tick = |seal: &&SealFacts| seal.writer == self.me && self.host.is_ready() && !is_fetched(seal.tip);
         let (own, lone) = (suffix.seals().first().filter(is_new_tick), &mut self.lone.suffixes);
-        let is_remembered = lone.len() < REMEMBERED_MAX && suffix.size_bytes() <= crate::spread::PUSH_BYTES_MAX;
+        let Tuning { lone_remembered, lone_separate, .. } = self.config.tuning;
+        let is_remembered =
+            lone.len() < lone_remembered as usize && suffix.size_bytes() <= crate::spread::PUSH_BYTES_MAX;
         for seal in suffix.seals().iter().filter(|seal| own.is_none() || seal.writer != self.me) {
-            let earlier = seal.previous.filter(|_| lone.len() >= SEPARATE_MAX);
+            let earlier = seal.previous.filter(|_| lone.len() >= lone_separate as usize);
             let earlier = earlier.and_then(|previous| lone.remove(&(seal.writer, previous)));
             let contents = (is_remembered && earlier.is_none()).then(|| suffix.clone());
             let needed_from =
                 if seal.writer == self.me { SealNumber(0) } else { earlier.map_or(UNNEEDED, |it| it.needed_from) };
-            if !seal.more || needed_from != UNNEEDED || lone.len() >= SEPARATE_MAX {
+            if !seal.more || needed_from != UNNEEDED || lone.len() >= lone_separate as usize {
                 // A file may repeat a suffix that is here already.
                 let new = Suffix { contents, needed_from, is_repeated: false, since_ms: self.now.steady_ms };
                 let known = lone.entry((seal.writer, seal.tip)).and_modify(|it| it.is_repeated = true).or_insert(new);

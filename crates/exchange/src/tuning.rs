@@ -111,7 +111,21 @@ tuning! {
     list_retry_ms: 2_000, 200..=2_500;
     /// How long a tablet waits for the plant that it was referred to, beyond twice the time that the first plant took.
     referral_patience_ms: 500, 50..=2_000;
-    /// Not a time: a plant refers no tablet while fewer syncs than this wait for it.
+
+    // Thresholds, past which a plant works in another way. Low ones bring that on in a small fleet.
+    /// A plant that is more ticks behind than this fetches them as one stream from one peer.
+    lag_ticks: 4_000, 4..=4_000;
+    /// A plant's chain that is more packs behind than this is not fetched alone for a tick's sake.
+    pull_seals: 200, 1..=200;
+    /// More suffixes than this on their way are a flood.
+    flood_suffixes: 64, 0..=64;
+    /// With more bytes than this spreading, no shift is sent unasked.
+    flood_bytes: 33_554_432, 0..=33_554_432;
+    /// Past this many suffixes that no other plant has, every later tick is taken to build on the next.
+    lone_remembered: 256, 0..=256;
+    /// Past this many of them, each also stands for the one before it in its chain.
+    lone_separate: 4_096, 1..=4_096;
+    /// A plant refers no tablet to a site mate while fewer syncs than this wait for it.
     referral_queue: 8, 1..=8;
 }
 

@@ -9,13 +9,6 @@ use crate::message::ChainTip;
 use std::collections::BTreeMap;
 use twinlaw_history::{Role, WriterId};
 
-/// Some seconds of a large fleet's ticks.
-const LAG_TICKS: usize = 4_000;
-/// A plant's chain that is further behind than this is not pulled alone for a tick's sake.
-const PULL_SEALS_MAX: u64 = 200;
-/// Time for the next comparison to show whether the plant is still far behind.
-const LAG_MS: u64 = 700;
-
 impl Exchange {
     pub(crate) fn is_lagging(&self) -> bool {
         self.now.steady_ms < self.lagging_until_ms
@@ -35,18 +28,18 @@ impl Exchange {
     }
 
     pub(crate) fn is_too_far_to_pull(&self, tip: ChainTip) -> bool {
-        self.is_plant(tip.0) && self.seals_behind(tip) > PULL_SEALS_MAX
+        self.is_plant(tip.0) && self.seals_behind(tip) > self.config.tuning.pull_seals
     }
 
     /// Whether reaching all these tips, which are in order, is a long catch-up.
     pub(crate) fn are_far<'a>(&self, tips: impl IntoIterator<Item = &'a ChainTip>) -> bool {
         let latest = BTreeMap::from_iter(tips.into_iter().copied());
-        latest.into_iter().fold(0, |sum, tip| self.seals_behind(tip).saturating_add(sum)) > LAG_TICKS as u64
+        latest.into_iter().fold(0, |sum, tip| self.seals_behind(tip).saturating_add(sum)) > self.config.tuning.lag_ticks
     }
 
     pub(crate) fn sweep_lag(&mut self) {
         let is_far = |id| self.links.get(id).is_some_and(|link| link.behind.is_streaming_far());
-        let is_swamped = self.role == Role::Plant && self.held.in_memory() > LAG_TICKS;
+        let is_swamped = self.role == Role::Plant && self.held.in_memory() as u64 > self.config.tuning.lag_ticks;
         if !is_swamped && !self.mesh.iter().any(is_far) {
             return;
         }
@@ -58,6 +51,7 @@ impl Exchange {
             // Without a tick that it is to keep, this plant could not answer for that writer's later ones either.
             self.drop_waiting(|waiting| waiting.origin.tablet.is_none() && (is_swamped || !waiting.origin.keep));
         }
-        self.lagging_until_ms = self.now.steady_ms + LAG_MS;
+        // Time for the next comparison to show whether the plant is still far behind.
+        self.lagging_until_ms = self.now.steady_ms + 2 * self.config.tuning.probe_ms + 2 * self.config.tuning.sweep_ms;
     }
 }

@@ -14,8 +14,6 @@ use twinlaw_history::{Role, Tip, WriterId};
 /// gap is at least this for each of those.
 const PROBE_MS_PER_SUFFIX: u64 = 4;
 const PROBE_MS_MAX: u64 = 15_000;
-/// More suffixes than this on their way are a flood.
-const FLOOD_SUFFIXES: usize = 64;
 const RECOMPARES_MAX: u32 = 3;
 const BACKOFF_MAX_MS: u64 = 30_000;
 
@@ -99,7 +97,7 @@ impl Exchange {
     }
 
     pub(crate) fn is_flooded(&self) -> bool {
-        self.pulls.len() + self.holders.len() > FLOOD_SUFFIXES
+        (self.pulls.len() + self.holders.len()) as u64 > self.config.tuning.flood_suffixes
     }
 
     pub(crate) fn on_compared(&mut self, id: LinkId, opening: bool) {

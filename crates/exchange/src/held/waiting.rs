@@ -75,7 +75,7 @@ impl Exchange {
     /// Whether the cause of one of this writer's waiting suffixes has come.
     pub(crate) fn awaits_retry(&self, writer: WriterId) -> bool {
         let snapshot = self.host.store().snapshot();
-        self.held.room.of(writer).any(|(_, waiting)| snapshot.holds(waiting.missing()).unwrap_or(false))
+        self.held.room.of(writer).any(|(_, waiting)| snapshot.may_hold(waiting.missing()).unwrap_or(false))
     }
 
     /// The waiting suffixes that go on from this writer's chain in the log with no gap. With `durable`, one that is
@@ -112,7 +112,7 @@ impl Exchange {
         let (mut ready, mut hopeful) = ([Vec::new(), Vec::new()], Vec::new());
         for ((writer, tip), waiting) in room.heads() {
             let moot = snapshot.holds_seal(*writer, *tip).unwrap_or(false);
-            if moot || snapshot.holds(waiting.missing()).unwrap_or(false) {
+            if moot || snapshot.may_hold(waiting.missing()).unwrap_or(false) {
                 ready[usize::from(is_large(waiting))].push((*writer, *tip));
             } else if !is_large(waiting) && (now_ms < waiting.since_ms + 1_000 || waiting.is_tick_lacking_entry()) {
                 hopeful.push((*writer, *tip));

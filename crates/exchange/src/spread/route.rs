@@ -14,9 +14,6 @@ use std::cmp::Reverse;
 use twinlaw_history::cbor_struct;
 use twinlaw_store::Verified;
 
-/// With more than this spreading, some plant is not keeping up, and nothing is sent unasked.
-const FLOOD_BYTES: u64 = 32 << 20;
-
 #[derive(Debug, Clone)]
 pub(crate) struct Route {
     pub tip: ChainTip,
@@ -31,7 +28,8 @@ cbor_struct!(Route { tip, from, targets, suffix });
 impl Exchange {
     pub(super) fn start_route(&mut self, tip: ChainTip, suffix: &Verified) {
         let targets = self.sites.in_reach().map(|(_, plant)| plant.member).collect();
-        let has_room = self.holders.bytes() <= FLOOD_BYTES && self.pulls.line(Haste::Routed).next().is_none();
+        let has_room =
+            self.holders.bytes() <= self.config.tuning.flood_bytes && self.pulls.line(Haste::Routed).next().is_none();
         let suffix = has_room.then(|| unasked_bytes(suffix)).flatten();
         self.pass_along(Route { tip, from: self.start, targets, suffix }, true);
     }

@@ -29,6 +29,8 @@ struct Copied {
 pub(super) struct Keepers {
     copied: Vec<Copied>,
     rolled_back: BTreeMap<NodeId, bool>,
+    /// The plants that have no peer, and whose disks were replaced by copies from before they had heard of another plant.
+    from_when_alone: BTreeSet<NodeId>,
 }
 
 impl Checker {
@@ -106,7 +108,12 @@ impl Checker {
     }
 
     /// The node's disk has been replaced by a copy, which may be one that it cannot tell from a disk that is current.
-    pub fn on_rolled_back(&mut self, node: NodeId, unawares: bool) {
+    pub fn on_rolled_back(&mut self, node: NodeId, unawares: bool, was_alone: bool) {
+        _ = if was_alone {
+            self.keepers.from_when_alone.insert(node)
+        } else {
+            self.keepers.from_when_alone.remove(&node)
+        };
         self.keepers.rolled_back.insert(node, unawares);
     }
 
@@ -141,6 +148,8 @@ impl Checker {
                 "excused: starts without an order, since every plant with one of its causes lost a disk or has a clone"
             } else if copied.lacked_unawares_ms >= since_ms {
                 "excused: starts without an order, since a keeper's disk was rolled back unawares"
+            } else if self.keepers.from_when_alone.contains(&node) && known.is_empty() {
+                "excused: starts without an order, since its disk was put back to when it was a fleet of one"
             } else {
                 let (now_ms, cloned) = (world.now_ms(), is_cloned(&node) || copied.holders.iter().any(is_cloned));
                 demand!(

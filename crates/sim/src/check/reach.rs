@@ -15,6 +15,8 @@ pub(crate) struct Reach {
     /// The pairs that a fault has ever come between.
     struck: BTreeSet<(NodeId, NodeId)>,
     plants: Vec<NodeId>,
+    /// The plants that have been linked with another.
+    met: BTreeSet<NodeId>,
     /// Every plant has been linked with every other, so all count the same fleet.
     pub is_formed: bool,
     /// Some node's jobs were slowed until then.
@@ -36,6 +38,8 @@ impl Reach {
                 self.linked_from_ms.entry((a, b)).or_insert(world.now_ms() + wait_ms);
             }
         }
+        let linked = self.linked_from_ms.iter().filter(|(_, from_ms)| **from_ms <= world.now_ms());
+        self.met.extend(linked.flat_map(|((a, b), _)| [*a, *b]));
         self.is_formed |= self.are_all_linked_since(world.now_ms());
     }
 
@@ -47,6 +51,10 @@ impl Reach {
     pub fn part(&mut self, a: NodeId, b: NodeId) {
         self.linked_from_ms.remove(&(a.min(b), a.max(b)));
         self.struck.insert((a.min(b), a.max(b)));
+    }
+
+    pub fn has_met_any(&self, plant: NodeId) -> bool {
+        self.met.contains(&plant)
     }
 
     pub fn are_linked_since(&self, a: NodeId, b: NodeId, since_ms: u64) -> bool {

@@ -43,11 +43,13 @@ struct Replacement {
     kept: Kept,
     /// It is an image of the whole disk, so nothing on it shows that it is old.
     is_image: bool,
+    /// It is from when the node had no peer, and had not long been linked with any plant.
+    was_alone: bool,
 }
 
 impl Replacement {
     fn empty() -> Self {
-        Replacement { disk: MemoryDisk::new(0), kept: Kept::default(), is_image: false }
+        Replacement { disk: MemoryDisk::new(0), kept: Kept::default(), is_image: false, was_alone: false }
     }
 }
 
@@ -258,13 +260,13 @@ impl Run {
         Some(())
     }
 
-    fn replace_disk(&mut self, node: NodeId, Replacement { disk, kept, is_image }: Replacement) {
+    fn replace_disk(&mut self, node: NodeId, Replacement { disk, kept, is_image, was_alone }: Replacement) {
         tracing::info!(ms = self.world.now_ms(), "{node} loses its disk");
         self.world.crash(node);
         // Answers that it has given are checked against the disk that gave them.
         self.look_at(node);
         self.world.restore(node, &disk);
-        self.check.on_rolled_back(node, is_image);
+        self.check.on_rolled_back(node, is_image, was_alone);
         self.check.on_restored(node, kept);
         self.work.calls.iter_mut().filter(|batch| batch.tablet == node).for_each(|batch| batch.is_forgotten = true);
     }
@@ -283,7 +285,8 @@ impl Run {
         }
         let is_image = !(self.is_sound(node) && self.rng.bool());
         let disk = if is_image { self.world.backup(node) } else { self.world.run_backup(node) };
-        let backup = Replacement { disk, kept: self.check.kept(node), is_image };
+        let was_alone = self.world.config(node).peers.is_empty() && !self.check.reach.has_met_any(node);
+        let backup = Replacement { disk, kept: self.check.kept(node), is_image, was_alone };
         self.faults.backups.insert(node, backup.clone());
         let age_ms = self.rng.u64(..8_000);
         self.later(age_ms, move |run| run.replace_disk(node, backup));

@@ -162,7 +162,10 @@ impl World {
 /// Leaves about this share of the timers at their defaults. The others are as often at an end of their range as within it.
 pub fn draw_tuning(rng: &mut Rng, kept_percent: u8) -> Tuning {
     Tuning::choose(|timer| {
-        let within = rng.u64(timer.sound.clone());
+        // Evenly on a logarithmic scale.
+        let (start, span) = (*timer.sound.start(), timer.sound.end() - timer.sound.start());
+        let longest = span >> rng.u32(..=span.max(1).ilog2());
+        let within = start + rng.u64(..=longest);
         let drawn = [*timer.sound.start(), within, within, *timer.sound.end()][rng.usize(..4)];
         if rng.u8(..100) < kept_percent { timer.default } else { drawn }
     })

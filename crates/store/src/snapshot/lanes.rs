@@ -103,13 +103,8 @@ impl Snapshot {
         if let Some(place) = self.run_ending_with(part, entry)? {
             return Ok(Some(place));
         }
-        let (name, height) = (part.as_bytes(), entry.height.0);
-        // Only the run's bytes can show an entry in its middle. A deferred suffix asks for the same entry again and
-        // again, so each run is loaded for it once.
-        let sought = (self.keys().key(Topic::Run, name), entry);
-        let searched = self.shared.absent.lock().get(&sought).copied().unwrap_or_default();
-        let higher = self.rows(Topic::Run, name, height + 1..=height + limits::RUN_ENTRIES as u64, searched)?;
-        for place in higher.iter().filter(|row| row.first_height() <= height).map(RunPlace::of) {
+        let (sought, higher) = self.unsearched(part, entry)?;
+        for place in higher.iter().filter(|row| row.first_height() <= entry.height.0).map(RunPlace::of) {
             if self.load(part, &[place])?.iter().any(|run| run.count_through(entry).is_some()) {
                 return Ok(Some(place));
             }
@@ -122,6 +117,23 @@ impl Snapshot {
             absent.insert(sought, self.position());
         }
         Ok(None)
+    }
+
+    /// Only a run's bytes can show an entry in its middle. A deferred suffix asks for the same entry again and again, so
+    /// each run is loaded for it once. These runs end above the entry, and have not been.
+    fn unsearched(&self, part: &str, entry: Position) -> Result<((u64, Position), Vec<Row>)> {
+        let (name, height) = (part.as_bytes(), entry.height.0);
+        let sought = (self.keys().key(Topic::Run, name), entry);
+        let searched = self.shared.absent.lock().get(&sought).copied().unwrap_or_default();
+        Ok((sought, self.rows(Topic::Run, name, height + 1..=height + limits::RUN_ENTRIES as u64, searched)?))
+    }
+
+    /// As [`Snapshot::holds`], but from the index alone. It is also true of an entry that may be in the middle of a run,
+    /// until a search or an admission has looked there.
+    pub fn may_hold(&self, cause: &crate::Missing) -> Result<bool> {
+        let crate::Missing::Entry { part, position } = cause else { return self.holds(cause) };
+        Ok(self.run_ending_with(part, *position)?.is_some()
+            || self.unsearched(part, *position)?.1.iter().any(|row| row.first_height() <= position.height.0))
     }
 
     pub(crate) fn ends_run_at_another_height(&self, part: &str, entry: Position) -> Result<bool> {
