@@ -218,7 +218,10 @@ impl Exchange {
             Ok(Some(suffix)) if matches!(download.purpose, Purpose::Causes) => {
                 download.problem = self.held.add_causes(download.link, suffix).err().or(download.problem.take());
             }
-            Ok(Some(suffix)) => self.intake.push(Source::Transfer(transfer), suffix, None),
+            Ok(Some(suffix)) => {
+                self.intake.push(Source::Transfer(transfer), suffix, None);
+                self.pulls.stir();
+            }
             Ok(None) => {}
             Err(error) => {
                 download.problem.get_or_insert(Problem::of_store(&error));

@@ -15,6 +15,7 @@
 //! | `held` | all history that is held and not admitted |
 //! | `sealing`, `carry` | a tablet's own packs, and those that it carries |
 //! | `sites`, `relay`, `spread` | the tree of plants, and sending ticks and shifts to every plant |
+//! | `tempo` | how long an order waits for others to share its tick |
 //! | `holders` | when every plant has a large suffix, so that ticks do not build on it too early |
 //! | `lone` | whether a tick's causes are on another plant |
 //! | `roster` | the plants that count |
@@ -50,6 +51,7 @@ mod source;
 mod spread;
 mod staging;
 mod status;
+mod tempo;
 mod touch;
 mod tuning;
 mod upload;
@@ -132,6 +134,7 @@ pub struct Exchange {
     share: sites::Share,
     is_place_stale: bool,
     relay: relay::Relay,
+    tempo: tempo::Tempo,
     holders: holders::Holders,
     /// None at a tablet.
     touch: Option<Box<touch::Touch>>,
@@ -183,7 +186,8 @@ impl Exchange {
             sites: sites::Sites::new(host.identity().id(), start),
             share: Default::default(),
             is_place_stale: false,
-            relay: Default::default(),
+            relay: relay::Relay::new(start),
+            tempo: Default::default(),
             holders: Default::default(),
             touch: None,
             vouching: vouch::Vouching::new(&*host),

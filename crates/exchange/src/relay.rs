@@ -2,34 +2,49 @@
 //!
 //! A packet costs its two ends more than the tick in it does. So all that a plant has for one neighbour within a few
 //! milliseconds goes in one message, and nothing is checked on the way: each plant verifies what it admits.
+//!
+//! When the tree changes, what was on its way through an old neighbour may be lost, and every later tick would wait
+//! for it. So a plant sends a new neighbour its last few seconds again, and drops what it has seen before.
 
 use crate::LinkId;
 use crate::message::{ChainTip, Message, Offer};
 use crate::sites::{Member, Tree};
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use foldhash::HashMap;
+use std::collections::{BTreeMap, VecDeque};
 use twinlaw_history::{cbor_enum, cbor_struct};
 
-/// No tree is this deep. It ends a parcel's way while plants that are changing places form a loop.
-const HOPS_MAX: u64 = 12;
+/// What is sent again to a new neighbour: longer than it takes to notice that an old one is dead.
+const RECENT_MS: u64 = 2_500;
+const RECENT_BYTES_MAX: usize = 16 << 20;
+/// How long a parcel is known again, at least.
+const SEEN_MS: u64 = 10_000;
 const MESSAGE_BYTES: usize = 1 << 20;
 const MESSAGE_ITEMS: usize = 10_000;
 
 #[derive(Debug, Clone)]
 pub(crate) enum Cargo {
-    /// A suffix that `from` has in its log, and has sent straight to `keepers` as well.
-    Suffix { from: Member, keepers: Vec<Member>, bytes: Bytes },
+    /// A suffix that its first sender has in its log, and has sent straight to `keepers` as well.
+    Suffix { keepers: Vec<Member>, bytes: Bytes },
     /// An order waits for this suffix to reach every plant.
     Hurry(ChainTip),
 }
-cbor_enum!(Cargo, "a kind of cargo" { 0 => Suffix { from, keepers, bytes }, 1 => Hurry(tip) });
+cbor_enum!(Cargo, "a kind of cargo" { 0 => Suffix { keepers, bytes }, 1 => Hurry(tip) });
 
 #[derive(Debug, Clone)]
 pub(crate) struct Parcel {
-    pub hops: u64,
+    /// Its first sender, which numbers its parcels.
+    pub from: Member,
+    number: u64,
     pub cargo: Cargo,
 }
-cbor_struct!(Parcel { hops, cargo });
+cbor_struct!(Parcel { from, number, cargo });
+
+impl Parcel {
+    fn size_bytes(&self) -> usize {
+        size_of::<Parcel>() + if let Cargo::Suffix { bytes, .. } = &self.cargo { bytes.len() } else { 0 }
+    }
+}
 
 /// What waits for one neighbour.
 #[derive(Debug, Default)]
@@ -41,6 +56,14 @@ struct Bundle {
 
 #[derive(Debug, Default)]
 pub(crate) struct Relay {
+    me: Member,
+    published: u64,
+    /// With when each came, and whether it is from this plant's own branch.
+    recent: VecDeque<(u64, bool, Parcel)>,
+    recent_bytes: usize,
+    /// The same of each parcel by its name, in two generations.
+    seen: [HashMap<(Member, u64), bool>; 2],
+    generation_ms: u64,
     /// By neighbour, and by whether that is this plant's parent.
     bundles: BTreeMap<(LinkId, bool), Vec<Bundle>>,
     due_ms: u64,
@@ -49,6 +72,10 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
+    pub fn new(me: Member) -> Relay {
+        Relay { me, ..Relay::default() }
+    }
+
     fn bundle(&mut self, tree: &Tree, link: LinkId) -> &mut Bundle {
         let bundles = self.bundles.entry((link, tree.parent == Some(link))).or_default();
         let has_room = |it: &Bundle| it.bytes < MESSAGE_BYTES && it.parcels.len() + it.offers.len() < MESSAGE_ITEMS;
@@ -61,23 +88,61 @@ impl Relay {
     fn pack(&mut self, tree: &Tree, links: impl Iterator<Item = LinkId>, parcel: &Parcel) {
         for link in links {
             let bundle = self.bundle(tree, link);
-            bundle.bytes += if let Cargo::Suffix { bytes, .. } = &parcel.cargo { bytes.len() } else { 0 };
+            bundle.bytes += parcel.size_bytes();
             bundle.parcels.push(parcel.clone());
         }
     }
 
+    fn remember(&mut self, parcel: &Parcel, up: bool, now_ms: u64) {
+        if now_ms >= self.generation_ms + SEEN_MS {
+            (self.seen, self.generation_ms) = ([HashMap::default(), std::mem::take(&mut self.seen[0])], now_ms);
+        }
+        self.seen[0].insert((parcel.from, parcel.number), up);
+        self.recent_bytes += parcel.size_bytes();
+        self.recent.push_back((now_ms, up, parcel.clone()));
+        self.forget(now_ms);
+    }
+
+    fn forget(&mut self, now_ms: u64) {
+        while let Some((.., old)) = self
+            .recent
+            .pop_front_if(|(came_ms, ..)| now_ms > *came_ms + RECENT_MS || self.recent_bytes > RECENT_BYTES_MAX)
+        {
+            self.recent_bytes -= old.size_bytes();
+        }
+    }
+
     /// Starts something on its way to every plant.
-    pub fn publish(&mut self, tree: &Tree, cargo: Cargo) {
-        self.pack(tree, tree.neighbours(), &Parcel { hops: 0, cargo });
+    pub fn publish(&mut self, tree: &Tree, cargo: Cargo, now_ms: u64) {
+        self.published += 1;
+        let parcel = Parcel { from: self.me, number: self.published, cargo };
+        self.remember(&parcel, true, now_ms);
+        self.pack(tree, tree.neighbours(), &parcel);
         self.is_parent_due = true;
     }
 
-    /// Passes on what came over `link`. It goes `up` as well as down if its sender hangs under this plant.
-    pub fn forward(&mut self, tree: &Tree, link: LinkId, up: bool, parcel: &Parcel) {
-        if parcel.hops < HOPS_MAX {
-            let onward = tree.above().filter(|_| up).chain(tree.children.iter().copied()).filter(|it| *it != link);
-            self.pack(tree, onward, &Parcel { hops: parcel.hops + 1, cargo: parcel.cargo.clone() });
+    /// Passes on what came over `link`, and says whether it is new. It leaves the site only if it is on its way `up`,
+    /// from a plant that hangs under this one.
+    pub fn forward(&mut self, tree: &Tree, link: LinkId, up: bool, parcel: &Parcel, now_ms: u64) -> bool {
+        let went_up = self.seen.iter().find_map(|seen| seen.get(&(parcel.from, parcel.number))).copied();
+        if went_up.is_none_or(|went_up| up && !went_up) {
+            self.remember(parcel, up, now_ms);
+            let below = tree.children.iter().copied().filter(|_| went_up.is_none());
+            self.pack(tree, tree.above().filter(|_| up).chain(below).filter(|it| *it != link), parcel);
         }
+        went_up.is_none()
+    }
+
+    /// Sends each neighbour that `old` lacks what it would lately have been sent.
+    pub fn on_new_tree(&mut self, tree: &Tree, old: &Tree, now_ms: u64) {
+        self.forget(now_ms);
+        let above = Vec::from_iter(tree.above().filter(|link| !old.above().any(|was| was == *link)));
+        let below = Vec::from_iter(tree.children.iter().copied().filter(|link| !old.children.contains(link)));
+        let recent = std::mem::take(&mut self.recent);
+        for (_, up, parcel) in recent.iter().filter(|_| !(above.is_empty() && below.is_empty())) {
+            self.pack(tree, above.iter().filter(|_| *up).chain(&below).copied(), parcel);
+        }
+        self.recent = recent;
     }
 
     /// For one plant only, with whatever else goes there.
@@ -114,7 +179,7 @@ mod tests {
     use crate::sites::tests::fleet;
 
     fn cargo() -> Cargo {
-        Cargo::Suffix { from: 0, keepers: Vec::new(), bytes: Bytes::from_static(b"tick") }
+        Cargo::Suffix { keepers: Vec::new(), bytes: Bytes::from_static(b"tick") }
     }
 
     #[test]
@@ -122,7 +187,7 @@ mod tests {
         let (plants, site_of) = fleet(&[5, 1, 60, 5], &[]);
         for origin in 0..plants.len() {
             let mut relay = Relay::default();
-            relay.publish(plants[origin].tree(), cargo());
+            relay.publish(plants[origin].tree(), cargo(), 0);
             let (mut relays, mut copies, mut crossings) = (vec![(origin, relay)], vec![0; plants.len()], 0);
             while let Some((plant, mut relay)) = relays.pop() {
                 copies[plant] += 1;
@@ -130,7 +195,7 @@ mod tests {
                     let (Message::Relayed { up, parcels, .. }, next) = (message, next as usize) else { panic!() };
                     crossings += usize::from(site_of[plant] != site_of[next]);
                     let mut relay = Relay::default();
-                    relay.forward(plants[next].tree(), LinkId(plant as u64), up, &parcels[0]);
+                    relay.forward(plants[next].tree(), LinkId(plant as u64), up, &parcels[0], 0);
                     relays.push((next, relay));
                 }
             }
@@ -139,10 +204,28 @@ mod tests {
     }
 
     #[test]
+    fn what_a_dead_hub_had_passed_down_but_not_across_goes_across_from_the_next() {
+        let (old_hub, mate, far) = (LinkId(1), LinkId(2), LinkId(3));
+        let under = |parent| Tree { parent: Some(parent), ..Tree::default() };
+        let (mut writer, mut next_hub) = (Relay::new(7), Relay::new(8));
+        let sent = |relay: &mut Relay, now_ms| match &relay.take_due(now_ms, 10)[..] {
+            [(link, Message::Relayed { parcels, .. })] if parcels.len() == 1 => (*link, parcels[0].clone()),
+            other => panic!("{other:?}"),
+        };
+        writer.publish(&under(old_hub), cargo(), 0);
+        assert!(next_hub.forward(&under(old_hub), old_hub, false, &sent(&mut writer, 0).1, 0));
+
+        writer.on_new_tree(&under(LinkId(4)), &under(old_hub), 1_000);
+        let (tree, parcel) = (Tree { parent: None, hubs: vec![far], children: vec![mate] }, sent(&mut writer, 1_000).1);
+        assert!((0..2).all(|_| !next_hub.forward(&tree, mate, true, &parcel, 1_000)));
+        assert_eq!(sent(&mut next_hub, 1_000).0, far);
+    }
+
+    #[test]
     fn a_steady_flow_makes_one_message_for_each_gathering() {
         let (tree, mut relay) = (Tree { hubs: vec![LinkId(1)], ..Tree::default() }, Relay::default());
         let send = |now_ms| {
-            relay.publish(&tree, cargo());
+            relay.publish(&tree, cargo(), 0);
             relay.take_due(now_ms, 10).len()
         };
         assert_eq!((0..100).map(send).sum::<usize>(), 10);

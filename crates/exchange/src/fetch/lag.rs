@@ -2,7 +2,7 @@
 //!
 //! Plants' chains build on each other, so a long stretch of one cannot be admitted without the others. A pull of
 //! one chain, or a push, is then verified only to be deferred, dropped for lack of room, and fetched again. So such a
-//! plant leaves those alone, and follows one peer's log, which is in a causal order, until it is nearly level.
+//! plant leaves those waiting, and follows one peer's log, which is in a causal order, until it is nearly level.
 
 use crate::Exchange;
 use crate::message::ChainTip;

@@ -2,7 +2,7 @@
 
 use super::wants::{Haste, Holder, Pull};
 use crate::download::Purpose;
-use crate::intake::Source;
+use crate::link::Link;
 use crate::message::{ChainTip, TransferId};
 use crate::{Exchange, LinkId, Problem};
 use bytes::Bytes;
@@ -16,8 +16,12 @@ const PER_TABLET_MAX: usize = 16;
 /// the next, and goes on as one of at most this many.
 const SLOW_MS: u64 = 1_000;
 const SLOW_MAX: usize = 256;
-/// Suffixes of one haste that one plant is asked for at once.
+/// Whatever is asked for beyond what a link can carry waits in the network, and ticks wait behind it. So a plant has one
+/// large suffix on its way from another, and one more for each of these in their round trip, up to a limit.
+const TRIP_MS_PER_SUFFIX: u64 = 25;
 const PER_LINK_MAX: usize = 8;
+/// From all plants that are nearer than that.
+const NEAR_MAX: usize = 2;
 /// How far down one line a node looks for a want whose holder is free.
 const LOOK_AHEAD: usize = 256;
 /// The latest of the suffixes held unadmitted that a locator names.
@@ -30,19 +34,41 @@ fn pool(haste: Haste) -> usize {
     (haste as usize).min(SLOTS.len() - 1)
 }
 
+fn is_large(haste: Haste) -> bool {
+    !matches!(haste, Haste::Cause | Haste::Handed)
+}
+
+fn window(link: &Link) -> usize {
+    PER_LINK_MAX.min(1 + (link.pulse.least_round_trip_ms().unwrap_or(0) / TRIP_MS_PER_SUFFIX) as usize)
+}
+
 /// What the pulls that are under way take up.
 #[derive(Default)]
 struct Load {
     pools: [usize; SLOTS.len()],
-    links: BTreeMap<(LinkId, Haste), usize>,
+    /// Large suffixes that are still on their way, by link and from all near plants.
+    links: BTreeMap<LinkId, usize>,
+    near: usize,
     tablets: BTreeMap<WriterId, usize>,
 }
 
 impl Load {
-    fn add(&mut self, link: LinkId, tablet: Option<WriterId>, haste: Haste, takes_slot: bool) {
+    fn add(&mut self, tablet: Option<WriterId>, haste: Haste, takes_slot: bool) {
         self.pools[pool(haste)] += usize::from(takes_slot);
-        *self.links.entry((link, haste)).or_default() += usize::from(!matches!(haste, Haste::Cause | Haste::Handed));
         tablet.into_iter().for_each(|tablet| *self.tablets.entry(tablet).or_default() += 1);
+    }
+
+    fn add_on_wire(&mut self, id: LinkId, link: &Link, haste: Haste) {
+        if is_large(haste) {
+            *self.links.entry(id).or_default() += 1;
+            self.near += usize::from(window(link) == 1);
+        }
+    }
+
+    fn is_full(&self, id: LinkId, link: &Link, haste: Haste) -> bool {
+        // What is awaited does not wait for what is on its way already.
+        let (on_wire, more) = (self.links.get(&id).copied().unwrap_or(0), usize::from(haste == Haste::Awaited));
+        is_large(haste) && (on_wire >= window(link) + more || (window(link) == 1 && self.near >= NEAR_MAX + more))
     }
 
     fn has_slot(&self, haste: Haste) -> bool {
@@ -68,11 +94,13 @@ impl Exchange {
         let (mut load, mut slow) = (Load::default(), 0);
         for (transfer, Pull { link, haste, began_ms }) in self.pulls.pulls() {
             let tablet = self.tablet_at(link);
-            let is_slow = tablet.is_some()
-                && self.now.steady_ms >= began_ms + SLOW_MS
-                && self.intake.backlog_bytes(Source::Transfer(transfer)).is_none();
+            let is_on_wire = self.intake.backlog_bytes(crate::intake::Source::Transfer(transfer)).is_none();
+            let is_slow = tablet.is_some() && self.now.steady_ms >= began_ms + SLOW_MS && is_on_wire;
+            if let Some(on) = self.links.get(&link).filter(|_| is_on_wire) {
+                load.add_on_wire(link, on, haste);
+            }
             slow += usize::from(is_slow);
-            load.add(link, tablet, haste, !is_slow || slow > SLOW_MAX);
+            load.add(tablet, haste, !is_slow || slow > SLOW_MAX);
         }
         load
     }
@@ -96,7 +124,8 @@ impl Exchange {
                     break;
                 }
                 if let Some(link) = self.choose_holder(tip, haste, &load) {
-                    load.add(link, self.tablet_at(link), haste, true);
+                    load.add(self.tablet_at(link), haste, true);
+                    load.add_on_wire(link, &self.links[&link], haste);
                     self.pull(link, tip.0, haste);
                 }
             }
@@ -111,7 +140,7 @@ impl Exchange {
         let has_choice = || self.pulls.offerers(tip.0).any(|(_, holder)| holder != Holder::Doubted);
         let holders = self.pulls.holders(tip).filter(|(_, holder)| *holder != Holder::Doubted || !has_choice());
         let usable = holders.filter_map(|(id, holder)| {
-            let (link, busy) = (self.links.get(&id)?, load.links.get(&(id, haste)).copied().unwrap_or(0));
+            let link = self.links.get(&id)?;
             // What a whole-history tablet hands over may rest on other history that only it has. That comes first.
             let usable = link.is_responsive(self.now.steady_ms)
                 && (link.mesh || !(link.opening.comparing || link.behind.is_pending()))
@@ -120,7 +149,7 @@ impl Exchange {
                 && load.tablets.get(&link.peer.id()).is_none_or(|count| *count < PER_TABLET_MAX);
             // Only what is awaited leaves its route for a nearer holder, which is most often the hub.
             let holder = if haste == Haste::Awaited { Holder::Offers } else { holder };
-            usable.then_some((holder, busy >= PER_LINK_MAX, link.pulse.round_trip_ms(), id))
+            usable.then_some((holder, load.is_full(id, link, haste), link.pulse.round_trip_ms(), id))
         });
         usable.min().filter(|(_, is_full, ..)| !is_full).map(|(.., id)| id)
     }

@@ -112,7 +112,7 @@ impl Exchange {
         let Some(link) = self.links.get(&id) else { return };
         let behind = &link.behind;
         // What a comparison found is most likely among the ticks that have come and wait their turn.
-        let is_early = now_ms < behind.due_ms || (link.opening.level_sent && self.intake.is_behind());
+        let is_early = now_ms < behind.due_ms || (link.mesh && self.intake.inbox.is_behind());
         if link.opening.comparing || behind.streaming || behind.tips.is_empty() || is_early {
             if behind.tips.is_empty() {
                 self.pulls.stir();
@@ -219,7 +219,8 @@ impl Exchange {
         self.repair.probes += 1;
         let fruitful = self.repair.fruitful.filter(|id| self.repair.probes.is_multiple_of(2) && peers.contains(id));
         if let Some(id) = fruitful.or_else(|| self.rng.choice(peers)) {
-            self.probe(id);
+            let hash = self.chains(|chains| chains.history_hash());
+            self.send(id, &Message::Probe(hash));
         }
     }
 
@@ -228,13 +229,5 @@ impl Exchange {
         // A plant leaves it to a tablet to keep asking, since it may have thousands of them.
         let is_ours_to_ask = self.role == Role::Tablet || link.mesh;
         idle && link.peer_whole && !link.once && is_ours_to_ask && link.is_responsive(self.now.steady_ms)
-    }
-
-    /// Starts a comparison, unless one is under way on this link.
-    pub(crate) fn probe(&mut self, id: LinkId) {
-        if self.links.get(&id).is_some_and(|link| self.can_probe(link)) {
-            let hash = self.chains(|chains| chains.history_hash());
-            self.send(id, &Message::Probe(hash));
-        }
     }
 }

@@ -6,9 +6,11 @@
 mod arrival;
 mod fate;
 mod import;
+mod inbox;
 
 pub(crate) use fate::Fate;
 pub(crate) use import::admit;
+pub(crate) use inbox::Pushed;
 
 use crate::download::Purpose;
 use crate::fetch::Haste;
@@ -17,11 +19,9 @@ use crate::{Class, Exchange, Host, LinkId, Reply};
 use arrival::Arrival;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use twinlaw_history::{Role, WriterId};
+use twinlaw_history::{PackHead, Role, WriterId};
 use twinlaw_store::Spool;
 
-/// Pushed suffixes that may wait. Later ones are dropped, and found again by comparison.
-const PUSHED_BYTES_MAX: u64 = 32 << 20;
 const BATCH_BYTES: u64 = 2 << 20;
 /// The commit lock is held while a batch of small suffixes is added, so a tick waits for this many at most.
 const BATCH_SUFFIXES: usize = 256;
@@ -86,8 +86,7 @@ pub(crate) struct Intake {
     queues: BTreeMap<Source, Queue>,
     files: BTreeMap<u64, Reply<Imported>>,
     files_started: u64,
-    /// The earliest time for the next batch of pushes.
-    gathered_ms: u64,
+    pub inbox: inbox::Inbox,
     /// A job is importing a group.
     is_grouping: bool,
     /// The earliest time for the next, and whether any suffix waits for that.
@@ -110,14 +109,9 @@ impl Intake {
 
     /// When small suffixes that are gathering should be imported.
     pub fn wake_ms(&self) -> Option<u64> {
-        let gathered_ms = self.queues.get(&Source::Pushed).filter(|queue| !queue.busy).map(|_| self.gathered_ms);
+        let gathered_ms = self.inbox.due_ms().filter(|_| !self.queues.contains_key(&Source::Pushed));
         let grouped_ms = (self.awaits_group && !self.is_grouping).then_some(self.grouped_ms);
         gathered_ms.into_iter().chain(grouped_ms).min()
-    }
-
-    /// Whether more ticks have come than one batch takes.
-    pub fn is_behind(&self) -> bool {
-        self.queues.get(&Source::Pushed).is_some_and(|queue| queue.spools.len() > BATCH_SUFFIXES)
     }
 
     /// None once everything from this source has been dealt with.
@@ -138,31 +132,42 @@ impl Exchange {
         );
     }
 
-    pub(crate) fn on_push(&mut self, link: Option<LinkId>, suffix: &[u8], keep: bool) {
-        if !keep && self.is_lagging() {
+    /// With `rush`, it does not wait for others to share its commit.
+    pub(crate) fn on_push(&mut self, pushed: Pushed, rush: bool) {
+        self.intake.inbox.push(pushed);
+        if rush {
+            self.intake.inbox.rush();
+        }
+    }
+
+    /// Whether a suffix of one pack is in the log. Nothing of it is checked.
+    fn is_logged(&self, suffix: &[u8]) -> bool {
+        let pack = suffix.split_first_chunk().filter(|(size, pack)| u32::from_be_bytes(**size) as usize == pack.len());
+        let head = pack.and_then(|(_, pack)| PackHead::parse(pack, self.host.identity().fleet()).ok());
+        head.as_ref().and_then(PackHead::seal).is_some_and(|seal| self.holds(seal.writer, seal.tip()))
+    }
+
+    fn take_pushed(&mut self) {
+        let is_lagging = self.is_lagging();
+        self.intake.inbox.set_paused(is_lagging);
+        if self.intake.queues.contains_key(&Source::Pushed) {
             return;
         }
-        // A writer needs only some of its keepers, so a busy one leaves it to the others.
-        if keep && !self.sites.place().busy {
-            self.intake.gathered_ms = 0;
-        }
-        if self.intake.backlog_bytes(Source::Pushed).unwrap_or(0) < PUSHED_BYTES_MAX {
-            self.intake.push(
-                Source::Pushed,
-                Spool::from(suffix.to_vec()),
-                Some(Origin { link, tablet: None, keep, handed: false, single: true }),
-            );
+        let is_stale = self.intake.inbox.is_stale();
+        for Pushed { bytes, link, keep } in
+            self.intake.inbox.take(self.now.steady_ms, self.config.tuning.relay_gather_ms)
+        {
+            if keep || !is_stale || !self.is_logged(&bytes) {
+                let origin = Origin { link, tablet: None, keep, handed: false, single: true };
+                self.intake.push(Source::Pushed, Spool::from(Vec::from(bytes)), Some(origin));
+            }
         }
     }
 
     pub(crate) fn start_imports(&mut self) {
         self.retry_waiting();
-        let gathering = self.now.steady_ms < self.intake.gathered_ms;
-        let idle = self
-            .intake
-            .queues
-            .iter()
-            .filter(|(source, queue)| !(queue.busy || (gathering && **source == Source::Pushed)));
+        self.take_pushed();
+        let idle = self.intake.queues.iter().filter(|(_, queue)| !queue.busy);
         let now_ms = self.now.steady_ms;
         let mut group = Vec::new();
         let idle = Vec::from_iter(idle.map(|(source, _)| *source));
@@ -227,9 +232,6 @@ impl Exchange {
         let next = queue.spools.iter().take(if is_stream && tablet.is_none() { spools.len() } else { 0 });
         let next: Vec<_> = next.map(|(arrival, _)| arrival.clone()).collect();
         queue.busy = true;
-        if source == Source::Pushed && queue.spools.is_empty() {
-            self.intake.gathered_ms = self.now.steady_ms + self.config.tuning.relay_gather_ms;
-        }
         let batch = Batch { source, arrivals: spools, origins, bytes, shelve };
         if let Some(group) = group.filter(|_| shelve && work_bytes <= GROUPED_BYTES) {
             group.push(batch);

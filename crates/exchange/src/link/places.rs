@@ -67,9 +67,10 @@ impl Exchange {
         if self.sites.place() != was {
             self.send_to_plants(&Message::Place(self.sites.place()));
         }
-        // What the old neighbours had yet to pass on is lost.
-        for id in Vec::from_iter(self.sites.tree().above().filter(|id| !old_tree.has(*id))) {
-            self.probe(id);
+        if *self.sites.tree() != old_tree {
+            self.relay.on_new_tree(self.sites.tree(), &old_tree, now_ms);
         }
+        let away = 1.0 - (1 + self.sites.in_reach().count()) as f64 / (1 + self.counted_plants().len()) as f64;
+        self.tempo.sweep(now_ms, self.is_flooded(), away.max(0.0));
     }
 }

@@ -2,6 +2,7 @@
 
 use super::IS_REVOKED;
 use crate::held::Talk;
+use crate::intake::Pushed;
 use crate::message::{Message, PROTOCOL_VERSION};
 use crate::{Channel, Command, Exchange, LinkId, Output};
 use bytes::Bytes;
@@ -132,7 +133,10 @@ impl Exchange {
             Message::Plants(addresses) => self.on_plants(id, addresses),
             Message::Probe(hash) if both_whole => self.on_history_hash(id, hash, false),
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
-            Message::Keep(suffix) if link.mesh => self.on_push(Some(id), &suffix, true),
+            Message::Keep(suffix) if link.mesh => {
+                // A writer needs only some of its keepers, so a busy one leaves it to the others.
+                self.on_push(Pushed { bytes: suffix, link: Some(id), keep: true }, !self.sites.place().busy);
+            }
             Message::Relayed { up, parcels, offers } if link.mesh => {
                 self.on_relayed(id, up, parcels);
                 offers.into_iter().for_each(|offer| self.on_offer(id, offer));

@@ -2,6 +2,7 @@
 
 use super::unasked_bytes;
 use crate::fetch::Haste;
+use crate::intake::Pushed;
 use crate::link::encode;
 use crate::message::{ChainTip, Message, Offer, OfferKind};
 use crate::offer::hand;
@@ -40,15 +41,21 @@ impl Exchange {
         let keep = encode(0, &Message::Keep(bytes.clone()));
         keepers.iter().for_each(|id| self.send_bytes(*id, Channel::Urgent, keep.clone()));
         let keepers = keepers.iter().filter_map(|id| Some(self.links.get(id)?.peer_start)).collect();
-        self.relay.publish(self.sites.tree(), Cargo::Suffix { from: self.start, keepers, bytes });
+        self.relay.publish(self.sites.tree(), Cargo::Suffix { keepers, bytes }, self.now.steady_ms);
+        self.tempo.on_tick();
         self.send_relayed();
+    }
+
+    /// How long an order should wait for others to share its tick.
+    pub fn tick_wait_ms(&self) -> u64 {
+        self.tempo.wait_ms()
     }
 
     /// An order waits for the suffixes that start at these places: they jump the queue at the plants that lack them.
     pub fn hurry(&mut self, starts: &[LogPosition]) {
         for tip in starts.iter().flat_map(|start| self.holders.at(*start)).collect::<Vec<_>>() {
             if self.holders.hurry(tip, self.now.steady_ms) {
-                self.relay.publish(self.sites.tree(), Cargo::Hurry(tip));
+                self.relay.publish(self.sites.tree(), Cargo::Hurry(tip), self.now.steady_ms);
             }
         }
     }
@@ -57,12 +64,20 @@ impl Exchange {
         if self.is_place_stale {
             self.update_place();
         }
+        let is_gathered = self.sites.tree().parent == Some(link);
         for parcel in parcels {
-            self.relay.forward(self.sites.tree(), link, up, &parcel);
+            if !self.relay.forward(self.sites.tree(), link, up, &parcel, self.now.steady_ms) {
+                continue;
+            }
             match parcel.cargo {
-                Cargo::Suffix { from, keepers, .. } if from == self.start || keepers.contains(&self.start) => {}
-                // The relay may not have it in its log, and its first sender has all its causes.
-                Cargo::Suffix { from, bytes, .. } => self.on_push(self.sites.link_to(from), &bytes, false),
+                Cargo::Suffix { keepers, bytes } => {
+                    self.tempo.on_tick();
+                    if !keepers.contains(&self.start) {
+                        // The relay may not have it in its log, and its first sender has all its causes.
+                        let link = self.sites.link_to(parcel.from);
+                        self.on_push(Pushed { bytes, link, keep: false }, is_gathered);
+                    }
+                }
                 Cargo::Hurry(tip) if self.holds(tip.0, tip.1) && !self.holders.is_spreading(tip) => {}
                 Cargo::Hurry(tip) => {
                     self.holders.hurry(tip, self.now.steady_ms);

@@ -18,11 +18,7 @@ use twinlaw_store::LogPosition;
 /// Imports wait for a tick.
 const TICK_ORDERS_MAX: usize = 128;
 const TICK_JOINS_MAX: usize = 1_000;
-/// Every plant checks a signature for every tick of every other, so ticks are spaced in proportion to the fleet. Plants
-/// out of reach count too, since they check them all later.
-const TICK_GAP_US_PER_PLANT: u64 = 1_000;
-const TICK_GAP_MS_MAX: u64 = 10;
-/// This many orders are worth a signature, and do not wait out the gap.
+/// This many orders are worth a signature, and do not wait for more.
 const TICK_WORTHY_ORDERS: usize = 32;
 /// Blocked orders that one tick judges again, so that they cannot make it long for the others.
 const TICK_REJUDGED_MAX: usize = 32;
@@ -64,9 +60,8 @@ pub(super) struct Plant {
     pub adoptions: super::adopt::Adoptions,
     ticking: bool,
     wake_ms: Option<u64>,
-    next_tick_ms: u64,
-    /// The last tick had several orders, so more will most likely come before the next.
-    was_shared: bool,
+    /// When the next tick is to start, once it has something to do.
+    due_ms: Option<u64>,
     pub rest_until_ms: u64,
     witnessed_ms: u64,
     /// Entries have come since the last witness of the whole history.
@@ -134,7 +129,7 @@ impl Core {
     /// How many orders can come before the core would do anything sooner than [`Core::wake_ms`] or a job's end.
     pub fn orders_that_can_wait(&self) -> usize {
         let plant = &self.plant;
-        match (plant.ticking, plant.wake_ms == Some(plant.next_tick_ms)) {
+        match (plant.ticking, plant.due_ms.is_some() && plant.wake_ms == plant.due_ms) {
             _ if plant.queue.warms_all(self.now.steady_ms) => 0,
             (true, _) => TICK_ORDERS_MAX,
             (false, true) => TICK_WORTHY_ORDERS.saturating_sub(plant.queue.len() + 1),
@@ -195,10 +190,12 @@ impl Core {
         let own_work = witness_due || plant.joins.has_due() || self.exchange.has_witnesses();
         let has_orders = plant.queue.has_due() || plant.blocked.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
         let wanted = has_orders || (own_work && now_ms >= plant.rest_until_ms);
-        if now_ms < plant.next_tick_ms && !(has_orders && plant.queue.len() >= TICK_WORTHY_ORDERS) {
-            let is_expected = has_orders || own_work || plant.was_shared;
-            plant.wake_ms = is_expected.then_some(plant.next_tick_ms).or(plant.blocked.due_ms());
-            return;
+        if wanted {
+            let due_ms = *plant.due_ms.get_or_insert(now_ms + self.exchange.tick_wait_ms());
+            if now_ms < due_ms && !(has_orders && plant.queue.len() >= TICK_WORTHY_ORDERS) {
+                plant.wake_ms = Some(due_ms);
+                return;
+            }
         }
         match self.keepers_to_declare(has_orders) {
             None if !wanted => self.plant.wake_ms = self.plant.blocked.due_ms(),
@@ -213,15 +210,13 @@ impl Core {
             (self.plant.moved, self.plant.witnessed_ms) = (false, self.now.steady_ms);
             extras.push(Item::Witness(self.history_witness()));
         }
-        let gap_ms = (self.exchange.fleet_size() as u64 * TICK_GAP_US_PER_PLANT / 1_000).min(TICK_GAP_MS_MAX);
         let plant = &mut self.plant;
-        (plant.ticking, plant.next_tick_ms) = (true, self.now.steady_ms + gap_ms);
+        (plant.ticking, plant.due_ms) = (true, None);
         let due: Vec<_> =
             std::iter::from_fn(|| plant.blocked.take_due(self.now.steady_ms)).take(TICK_REJUDGED_MAX).collect();
         due.into_iter().for_each(|blocked| plant.queue.resubmit(blocked, self.now.steady_ms));
         let (orders, joins) = (plant.queue.take(TICK_ORDERS_MAX), plant.joins.take(TICK_JOINS_MAX, self.now.steady_ms));
         plant.pressure.observe(plant.queue.asked(), orders.len(), self.now.steady_ms);
-        plant.was_shared = orders.len() > 1;
         let given = Given { orders, unsettled: self.exchange.unsettled(), keepers };
         let mut input = TickInput {
             orders: given.orders.iter().map(|it| it.order.for_tick(it.warmed.is_some())).collect(),
@@ -306,8 +301,8 @@ impl Core {
                 Answer::OutOfTouch => self.await_touch(submitted),
                 Answer::Later => self.plant.queue.put_back(submitted, false),
                 Answer::Cold => {
-                    // It has waited out one gap already.
-                    self.plant.next_tick_ms = now_ms;
+                    // It has waited for company once already.
+                    self.plant.due_ms = Some(now_ms);
                     self.plant.queue.put_back(submitted, true);
                 }
                 Answer::Waiting { deferred, .. }

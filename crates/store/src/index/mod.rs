@@ -137,6 +137,13 @@ impl Index {
         Ok(found)
     }
 
+    /// A row in memory with this key and number that passes `test`. The newest layers are looked at first.
+    pub fn find_recent(&self, key: u64, number: u64, test: impl Fn(&Row) -> bool) -> Option<Row> {
+        let layers = self.memory.iter().rev().filter(|layer| layer.may_have(key));
+        let buckets = layers.map(|layer| Bucket { key, rows: layer.rows_from(key), source: None });
+        buckets.flat_map(|bucket| bucket.rows(number..=number).unwrap_or_default()).copied().find(test)
+    }
+
     /// For each of the sorted `keys`, by its index, visits each layer that may have rows of it. None may be
     /// [packed](Keys::is_packed).
     pub fn probe(&self, keys: &[u64], mut visit: impl FnMut(usize, &Bucket<'_>) -> Result<()>) -> Result<()> {

@@ -47,8 +47,12 @@ impl Snapshot {
     }
 
     pub(crate) fn seal_row(&self, writer: WriterId, tip: Tip) -> Result<Option<Row>> {
-        let (rows, print) = (self.seal_rows(writer, tip.number.0, tip.number.0)?, self.keys().print(&tip.id.0));
-        Ok(rows.into_iter().find(|row| row.print() == print))
+        let (key, print) = (self.keys().key(Topic::Seal, &writer.0), self.keys().print(&tip.id.0));
+        // Nearly every seal that is asked about is a moment old, and each segment would cost a search.
+        if let Some(row) = self.state.index.find_recent(key, tip.number.0, |row| row.print() == print) {
+            return Ok(Some(row));
+        }
+        Ok(self.seal_rows(writer, tip.number.0, tip.number.0)?.into_iter().find(|row| row.print() == print))
     }
 
     pub(super) fn seal_rows(&self, writer: WriterId, first: u64, last: u64) -> Result<Vec<Row>> {

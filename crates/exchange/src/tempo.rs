@@ -1,0 +1,71 @@
+//! How long an order waits for others to share its tick.
+//!
+//! Every plant checks a signature for each tick of every other and indexes it, whether it has one order or twenty. So
+//! the wait grows with the ticks that the whole fleet is making. That settles by itself at any size and load: a quiet
+//! fleet's orders do not wait, and a busy one's ticks get fuller instead of more.
+
+/// The wait for each tick that the fleet makes in a second.
+const WAIT_US_PER_TICK: f64 = 8.0;
+/// It is this many times longer in a flood of shifts, which needs the processor time.
+const IN_A_FLOOD: f64 = 4.0;
+/// And up to this many times longer again while plants are out of reach, since they must check all those ticks at once
+/// when they are back.
+const IN_A_SPLIT: f64 = 24.0;
+const WAIT_MS_MAX: u64 = 40;
+const WINDOW_MS: u64 = 250;
+/// The weight of the latest window. A greater one would make the wait swing.
+const WEIGHT: f64 = 0.2;
+
+#[derive(Debug, Default)]
+pub(crate) struct Tempo {
+    ticks: u64,
+    since_ms: u64,
+    ticks_a_second: f64,
+    wait_ms: u64,
+}
+
+impl Tempo {
+    /// A tick has just been made, here or at another plant.
+    pub fn on_tick(&mut self) {
+        self.ticks += 1;
+    }
+
+    /// `away` is the share of the fleet that is out of reach.
+    pub fn sweep(&mut self, now_ms: u64, is_flooded: bool, away: f64) {
+        let span_ms = now_ms - self.since_ms;
+        if span_ms >= WINDOW_MS {
+            let rate = std::mem::take(&mut self.ticks) as f64 * 1_000.0 / span_ms as f64;
+            self.ticks_a_second += WEIGHT * (rate - self.ticks_a_second);
+            let strain = if is_flooded { IN_A_FLOOD } else { 1.0 } * (1.0 + IN_A_SPLIT * away);
+            let wait_ms = (self.ticks_a_second * WAIT_US_PER_TICK * strain / 1_000.0) as u64;
+            (self.wait_ms, self.since_ms) = (wait_ms.min(WAIT_MS_MAX), now_ms);
+        }
+    }
+
+    pub fn wait_ms(&self) -> u64 {
+        self.wait_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The wait that like plants settle on, and the ticks a second that they then make.
+    fn settled(plants: f64, orders_a_second: f64) -> (u64, u64) {
+        let (mut tempo, mut rate) = (Tempo::default(), 0.0);
+        for window in 1..100 {
+            rate = plants / (tempo.wait_ms() as f64 / 1_000.0 + plants / orders_a_second);
+            tempo.ticks = (rate * WINDOW_MS as f64 / 1_000.0) as u64;
+            tempo.sweep(window * WINDOW_MS, false, 0.0);
+        }
+        (tempo.wait_ms(), rate as u64)
+    }
+
+    #[test]
+    fn a_quiet_fleet_does_not_wait_and_a_hundred_times_the_orders_do_not_double_a_busy_ones_ticks() {
+        assert_eq!(settled(200.0, 100.0), (0, 100));
+        let (busy, busier) = (settled(30.0, 3_000.0), settled(30.0, 300_000.0));
+        assert!(busier.1 < 2 * busy.1 && busier.0 < 20, "{busy:?} {busier:?}");
+    }
+}
