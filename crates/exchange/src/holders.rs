@@ -13,7 +13,8 @@ use std::ops::Range;
 use twinlaw_history::{Tip, WriterId};
 use twinlaw_store::LogPosition;
 
-/// An order stops waiting for a neighbour that has covered nothing at all for this long.
+/// An order stops waiting for a neighbour that has admitted nothing for this long. One that is only slow is waited for,
+/// since ticks would otherwise stand behind its whole queue.
 const STALLED_MS: u64 = 5_000;
 /// When a neighbour is lost, suffixes that no order waits for go on spreading for this long for each of them, up to a
 /// limit. It may only have stalled, and would then get no tick until it had all of them.
@@ -54,7 +55,7 @@ pub(crate) struct Holders {
     places: BTreeMap<(LogPosition, ChainTip), LogPosition>,
     bytes: u64,
     tree: Tree,
-    /// The neighbours that are waited for, and when each last covered anything.
+    /// The neighbours that are waited for, and when each last reported anything.
     awaited: BTreeMap<LinkId, u64>,
     patient_until_ms: u64,
     stirred: BTreeSet<ChainTip>,
@@ -131,9 +132,13 @@ impl Holders {
         self.suffixes.entry(tip).and_modify(|suffix| suffix.parts = parts);
     }
 
+    fn on_progress(&mut self, link: LinkId, now_ms: u64) {
+        self.awaited.entry(link).and_modify(|reported_ms| *reported_ms = now_ms);
+    }
+
     /// A neighbour covers this suffix, and so each earlier one of its chain. `is_here` if it is in this plant's log.
     pub fn on_covered(&mut self, link: LinkId, (writer, tip): ChainTip, is_here: bool, now_ms: u64) {
-        self.awaited.entry(link).and_modify(|covered_ms| *covered_ms = now_ms);
+        self.on_progress(link, now_ms);
         if !is_here {
             self.heard_of((writer, tip), now_ms);
         }
@@ -147,6 +152,7 @@ impl Holders {
 
     /// A neighbour has announced a suffix that is not settled here. It may have had no room for an earlier report.
     pub fn on_announced(&mut self, link: LinkId, tip: ChainTip, now_ms: u64) {
+        self.on_progress(link, now_ms);
         self.heard_of(tip, now_ms).into_iter().for_each(|suffix| suffix.told.retain(|told| *told != link));
         self.stirred.insert(tip);
     }
@@ -193,8 +199,8 @@ impl Holders {
         let Some(range) = suffix.range.clone() else { return };
         let is_overdue = now_ms >= suffix.since_ms + SPREAD_MS;
         let is_done = |link: &LinkId| {
-            let Some(covered_ms) = self.awaited.get(link) else { return true };
-            let has_stalled = suffix.hurried_ms.is_some_and(|ms| now_ms >= ms.max(*covered_ms) + STALLED_MS);
+            let Some(reported_ms) = self.awaited.get(link) else { return true };
+            let has_stalled = suffix.hurried_ms.is_some_and(|ms| now_ms >= ms.max(*reported_ms) + STALLED_MS);
             is_overdue || has_stalled || suffix.covered.contains(link)
         };
         let is_patient = now_ms < self.patient_until_ms && suffix.hurried_ms.is_none() && !is_overdue;

@@ -7,7 +7,7 @@
 /// The wait for each tick that the fleet makes in a second.
 const WAIT_US_PER_TICK: f64 = 8.0;
 /// It is this many times longer in a flood of shifts, which needs the processor time.
-const IN_A_FLOOD: f64 = 4.0;
+const IN_A_FLOOD: f64 = 6.0;
 /// And up to this many times longer again while plants are out of reach, since they must check all those ticks at once
 /// when they are back.
 const IN_A_SPLIT: f64 = 24.0;

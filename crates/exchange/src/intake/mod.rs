@@ -154,9 +154,7 @@ impl Exchange {
             return;
         }
         let is_stale = self.intake.inbox.is_stale();
-        for Pushed { bytes, link, keep } in
-            self.intake.inbox.take(self.now.steady_ms, self.config.tuning.relay_gather_ms)
-        {
+        for Pushed { bytes, link, keep } in self.intake.inbox.take(self.now.steady_ms, self.gather_ms()) {
             if keep || !is_stale || !self.is_logged(&bytes) {
                 let origin = Origin { link, tablet: None, keep, handed: false, single: true };
                 self.intake.push(Source::Pushed, Spool::from(Vec::from(bytes)), Some(origin));

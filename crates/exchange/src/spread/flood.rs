@@ -51,6 +51,11 @@ impl Exchange {
         self.tempo.wait_ms()
     }
 
+    /// The least time between two messages of relayed ticks to one neighbour, and between two commits of them.
+    pub(crate) fn gather_ms(&self) -> u64 {
+        self.config.tuning.relay_gather_ms.max(self.tempo.wait_ms() * 2 / 3)
+    }
+
     /// An order waits for the suffixes that start at these places: they jump the queue at the plants that lack them.
     pub fn hurry(&mut self, starts: &[LogPosition]) {
         for tip in starts.iter().flat_map(|start| self.holders.at(*start)).collect::<Vec<_>>() {
@@ -88,7 +93,7 @@ impl Exchange {
     }
 
     pub(super) fn send_relayed(&mut self) {
-        for (link, message) in self.relay.take_due(self.now.steady_ms, self.config.tuning.relay_gather_ms) {
+        for (link, message) in self.relay.take_due(self.now.steady_ms, self.gather_ms()) {
             self.send_bytes(link, Channel::Urgent, encode(0, &message));
         }
     }

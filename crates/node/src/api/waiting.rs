@@ -21,7 +21,7 @@ const REST_MAX: Duration = Duration::from_millis(50);
 const IDLE_MAX: Duration = Duration::from_secs(1);
 
 struct Waiter {
-    arrived: Box<dyn Fn(&Replica) -> bool + Send>,
+    arrived: Box<dyn FnMut(&Replica) -> bool + Send>,
     wake: oneshot::Sender<()>,
 }
 
@@ -67,7 +67,7 @@ impl Waiting {
     pub async fn until(
         self: &Arc<Self>,
         deadline: Instant,
-        arrived: impl Fn(&Replica) -> bool + Send + 'static,
+        arrived: impl FnMut(&Replica) -> bool + Send + 'static,
     ) -> Answer<()> {
         let _slot = self.slots.try_acquire().map_err(|_| Problem::new(Code::Busy, "too many requests are waiting"))?;
         let (wake, woken) = oneshot::channel();
@@ -118,7 +118,7 @@ impl Waiting {
             waiters.append(&mut news.newcomers);
             drop(news);
             // Dropping a waiter wakes its request.
-            waiters.retain(|waiter: &Waiter| !waiter.wake.is_closed() && !(waiter.arrived)(&self.replica));
+            waiters.retain_mut(|waiter: &mut Waiter| !waiter.wake.is_closed() && !(waiter.arrived)(&self.replica));
             let rest = REST_FOR_EACH_WAITER * waiters.len() as u32;
             if rest >= REST_MIN {
                 std::thread::sleep(rest.min(REST_MAX));

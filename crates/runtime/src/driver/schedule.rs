@@ -1,8 +1,8 @@
 //! Which bulk job runs next, and when.
 //!
 //! Ticks never wait here. All else shares an allowance of processor time, and each job is charged what it really took.
-//! The allowance is every core while urgent jobs start promptly, and shrinks while they have to queue, down to a floor.
-//! A slow disk does not make them queue, so it does not slow the bulk down as well.
+//! The allowance is every core while urgent jobs end promptly, and shrinks while they take much longer than they do with
+//! no bulk work, down to a floor. So a disk that is slow anyway does not slow the bulk down as well.
 //!
 //! A low priority alone is not enough: each import also brings packets, a write and a turn at the commit lock.
 
@@ -13,14 +13,16 @@ use twinlaw_exchange::Class;
 /// The classes that are scheduled, and their shares of the allowance while all have work.
 const SHARES: [(Class, u32); 4] = [(Class::Saving, 8), (Class::Hurried, 8), (Class::Heavy, 2), (Class::Bulk, 1)];
 /// The least allowance, as a share of all cores.
-const FLOOR: f64 = 0.25;
-/// An urgent job is late if it starts this long after it was made.
-const LATE: Duration = Duration::from_millis(5);
+const FLOOR: f64 = 0.125;
+/// An urgent job is late if, from being made to its end, it takes this much more than twice its time with no bulk work.
+const LATE: Duration = Duration::from_millis(20);
+/// Bulk work that takes less than this share of the cores counts as none.
+const NONE: f64 = 0.02;
 /// The allowance is judged this often. It shrinks if more than this share of urgent jobs were late.
 const WINDOW: Duration = Duration::from_millis(100);
 const LATE_SHARE: f64 = 0.1;
-const SHRINK: f64 = 0.85;
-const GROW: f64 = 0.03;
+const SHRINK: f64 = 0.8;
+const GROW: f64 = 0.02;
 /// The allowance is saved up for this long, so that only a flood is held back. No job puts the next off for longer.
 const BURST: Duration = Duration::from_millis(200);
 
@@ -48,7 +50,18 @@ pub(super) struct Schedule<T> {
     allowance: f64,
     /// When the work so far will have been paid for.
     paid: Duration,
-    window: (Duration, u32, u32),
+    window: Window,
+    /// What an urgent job takes with no bulk work.
+    usual: Duration,
+}
+
+#[derive(Default)]
+struct Window {
+    since: Duration,
+    urgent: u32,
+    late: u32,
+    urgent_time: Duration,
+    bulk_cpu: Duration,
 }
 
 fn index(class: Class) -> Option<usize> {
@@ -64,7 +77,8 @@ impl<T> Schedule<T> {
             level: Duration::ZERO,
             allowance: 1.0,
             paid: Duration::ZERO,
-            window: Default::default(),
+            window: Window::default(),
+            usual: Duration::ZERO,
         }
     }
 
@@ -78,19 +92,29 @@ impl<T> Schedule<T> {
         line.jobs.push_back(job);
     }
 
-    /// An urgent job has started, `delay` after it was made.
-    pub fn on_urgent(&mut self, delay: Duration, now: Duration) {
+    /// An urgent job has ended, this long after it was made.
+    pub fn on_urgent(&mut self, took: Duration, now: Duration) {
         self.judge(now);
-        (self.window.1, self.window.2) = (self.window.1 + 1, self.window.2 + u32::from(delay > LATE));
+        self.window.urgent += 1;
+        self.window.late += u32::from(took > 2 * self.usual + LATE);
+        self.window.urgent_time += took;
     }
 
     fn judge(&mut self, now: Duration) {
-        let (since, jobs, late) = self.window;
-        if now >= since + WINDOW {
-            let is_crowded = late > 1 && f64::from(late) > LATE_SHARE * f64::from(jobs);
-            let grown = self.allowance + GROW * (now - since).div_duration_f64(WINDOW);
-            self.allowance = if is_crowded { self.allowance * SHRINK } else { grown }.clamp(FLOOR, 1.0);
-            self.window = (now, 0, 0);
+        let span = now.saturating_sub(self.window.since);
+        if span >= WINDOW {
+            let Window { urgent, late, urgent_time, bulk_cpu, .. } = std::mem::take(&mut self.window);
+            if urgent > 0 && bulk_cpu < span.mul_f64(NONE * self.cores as f64) {
+                self.usual = (self.usual * 7 + urgent_time / urgent) / 8;
+            }
+            let is_crowded = late > 1 && f64::from(late) > LATE_SHARE * f64::from(urgent);
+            let grown = self.allowance + GROW * span.div_duration_f64(WINDOW);
+            // Less than was used, or it would take a while to have any effect.
+            let used = bulk_cpu.div_duration_f64(span) / self.cores as f64;
+            self.allowance =
+                if is_crowded { self.allowance.min(used.max(self.allowance / 2.0)) * SHRINK } else { grown }
+                    .clamp(FLOOR, 1.0);
+            self.window.since = now;
         }
     }
 
@@ -109,6 +133,7 @@ impl<T> Schedule<T> {
 
     /// A job has ended. Commits are charged too, though they never wait.
     pub fn charge(&mut self, class: Class, cpu: Duration, now: Duration) {
+        self.window.bulk_cpu += cpu;
         let cost = cpu.div_f64(self.allowance * self.cores as f64);
         self.paid = (self.paid.max(now.saturating_sub(BURST)) + cost).min(now + BURST);
         if let Some(index) = index(class) {
@@ -124,12 +149,17 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    /// The milliseconds that each flood gets of one core in the last of 20 seconds. Jobs take the given milliseconds.
-    fn served<const N: usize>(floods: [(Class, u32); N], delay: impl Fn(Duration) -> Duration) -> [u32; N] {
+    /// The milliseconds in each second that each flood gets of one core, from 25 s to 30. The floods begin at 10 s, and
+    /// their jobs take the given milliseconds. `took` gives an urgent job's time.
+    fn served<const N: usize>(floods: [(Class, u32); N], took: impl Fn(Duration) -> Duration) -> [u32; N] {
         let (mut schedule, mut now, mut served) = (Schedule::new(1), Duration::ZERO, [0; N]);
+        while now < 10_000 * MS {
+            schedule.on_urgent(took(now), now);
+            now += 10 * MS;
+        }
         floods.iter().enumerate().for_each(|(index, (class, _))| schedule.push(*class, index));
-        while now < 20_000 * MS {
-            (0..2).for_each(|_| schedule.on_urgent(delay(now), now));
+        while now < 30_000 * MS {
+            (0..2).for_each(|_| schedule.on_urgent(took(now), now));
             let Next::Run(index) = schedule.next(now) else {
                 now += MS;
                 continue;
@@ -138,16 +168,26 @@ mod tests {
             now += cost_ms * MS;
             schedule.charge(class, cost_ms * MS, now);
             schedule.push(class, index);
-            served[index] += if now > 19_000 * MS { cost_ms } else { 0 };
+            served[index] += if now > 25_000 * MS { cost_ms } else { 0 };
         }
-        served
+        served.map(|ms| ms / 5)
     }
 
     #[test]
     fn bulk_takes_all_while_ticks_are_prompt_and_a_floor_while_they_are_not() {
-        assert_eq!(served([(Class::Bulk, 10)], |_| MS), [1_000]);
-        assert!(served([(Class::Bulk, 10)], |_| 50 * MS)[0].abs_diff(250) <= 10);
-        assert_eq!(served([(Class::Bulk, 10)], |now| if now < 15_000 * MS { 50 * MS } else { MS }), [1_000]);
+        let late_from = |from_ms: u32, to_ms: u32| {
+            served([(Class::Bulk, 10)], |now| if (from_ms * MS..to_ms * MS).contains(&now) { 50 * MS } else { MS })[0]
+        };
+        assert!(late_from(0, 0) >= 1_000);
+        assert!(late_from(10_000, 30_000).abs_diff(125) <= 5);
+        assert!(late_from(10_000, 18_000) >= 1_000);
+    }
+
+    #[test]
+    fn a_disk_that_is_slow_or_jittery_anyway_does_not_hold_bulk_back() {
+        assert!(served([(Class::Bulk, 10)], |_| 60 * MS)[0] >= 1_000);
+        let jitter = |now: Duration| if now.as_millis() % 200 < 10 { 16 * MS } else { MS };
+        assert!(served([(Class::Bulk, 10)], jitter)[0] >= 1_000);
     }
 
     #[test]

@@ -70,8 +70,8 @@ impl Workers {
         if class == Class::Urgent {
             let made = self.has_ticks.then(|| schedule.now());
             let timed = move || {
-                made.into_iter().for_each(|made| schedule.with(|it, now| it.on_urgent(now - made, now)));
                 work();
+                made.into_iter().for_each(|made| schedule.with(|it, now| it.on_urgent(now - made, now)));
             };
             return self.urgent.run(class, Box::new(timed));
         }

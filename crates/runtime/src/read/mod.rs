@@ -88,8 +88,15 @@ impl Replica {
 
     /// Whether a part has any history here. It loads no lane.
     pub fn has_part(&self, part: &str) -> Result<bool> {
+        self.has_gained(part, &mut LogPosition::default())
+    }
+
+    /// Whether a part has gained history beyond a place in the log, which is moved to the log's end. A tablet's unsealed
+    /// patches always count. It costs little when the place is recent.
+    pub fn has_gained(&self, part: &str, after: &mut LogPosition) -> Result<bool> {
         let reader = self.reader();
-        Ok(reader.unsealed(part).is_some() || !reader.snapshot.lane(part, LogPosition::default())?.is_empty())
+        let after = std::mem::replace(after, reader.snapshot.position());
+        Ok(reader.unsealed(part).is_some() || !reader.snapshot.lane(part, after)?.is_empty())
     }
 
     pub fn photo(&self, id: PhotoId) -> Result<Bytes> {

@@ -116,9 +116,11 @@ async fn fetch_once_held<T: Send + 'static>(
         Err(Problem(error)) if matches!(error.kind(), Code::NoSuchPart | Code::BasisNotHeld) && wait_ms > 0 => {
             let asked = asked.clone();
             // An error ends the wait too, and the second attempt reports it.
-            let arrived = move |replica: &Replica| match &*asked {
-                (part, At::Basis(basis)) => replica.holds(part, basis).unwrap_or(true),
-                (part, _) => replica.has_part(part).unwrap_or(true),
+            let mut looked = Default::default();
+            let arrived = move |replica: &Replica| {
+                let (part, at) = &*asked;
+                let is_held = || if let At::Basis(basis) = at { replica.holds(part, basis) } else { Ok(true) };
+                replica.has_gained(part, &mut looked).and_then(|gained| Ok(gained && is_held()?)).unwrap_or(true)
             };
             api.waiting.until(deadline, arrived).await?;
             attempt().await
