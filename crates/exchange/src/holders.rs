@@ -10,7 +10,7 @@ use crate::message::{ChainTip, Offer, OfferKind};
 use crate::sites::Tree;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use twinlaw_history::{Tip, WriterId};
+use twinlaw_history::{Tip, WriterId, cbor_enum};
 use twinlaw_store::LogPosition;
 
 /// An order stops waiting for a neighbour that has admitted nothing for this long. One that is only slow is waited for,
@@ -20,17 +20,30 @@ const STALLED_MS: u64 = 5_000;
 /// limit. It may only have stalled, and would then get no tick until it had all of them.
 const PATIENCE_MS_PER_SUFFIX: u64 = 20;
 const PATIENCE_MS_MAX: u64 = 60_000;
+/// After the tree changes, nothing is reported for this long, since plants may still be looking for their new places.
+const CALM_MS: u64 = 1_500;
 /// After this long, a suffix is settled whoever lacks it.
 const SPREAD_MS: u64 = 300_000;
 /// Suffixes that are only heard of. Past this, a neighbour reports again when this plant announces its own copy.
 const KNOWN_MAX: usize = 100_000;
 
+/// Whom a report speaks for. The tree may have changed since it was made, so its edge does not tell that.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cover {
+    /// The sender and the plants that hang under it.
+    Branch,
+    /// The same, from a hub.
+    Site,
+    Fleet,
+}
+cbor_enum!(Cover, "a kind of cover" { 0 => Branch, 1 => Site, 2 => Fleet });
+
 #[derive(Debug, Default)]
 struct Suffix {
     /// Its place in this plant's log, once it is there.
     range: Option<Range<LogPosition>>,
-    covered: Vec<LinkId>,
-    told: Vec<LinkId>,
+    covered: Vec<(LinkId, Cover)>,
+    told: Vec<(LinkId, Cover)>,
     since_ms: u64,
     /// Since when an order, here or at another plant, has waited for it.
     hurried_ms: Option<u64>,
@@ -58,6 +71,7 @@ pub(crate) struct Holders {
     /// The neighbours that are waited for, and when each last reported anything.
     awaited: BTreeMap<LinkId, u64>,
     patient_until_ms: u64,
+    calm_ms: u64,
     stirred: BTreeSet<ChainTip>,
     steps: Vec<Step>,
 }
@@ -137,14 +151,14 @@ impl Holders {
     }
 
     /// A neighbour covers this suffix, and so each earlier one of its chain. `is_here` if it is in this plant's log.
-    pub fn on_covered(&mut self, link: LinkId, (writer, tip): ChainTip, is_here: bool, now_ms: u64) {
+    pub fn on_covered(&mut self, link: LinkId, (writer, tip): ChainTip, cover: Cover, is_here: bool, now_ms: u64) {
         self.on_progress(link, now_ms);
         if !is_here {
             self.heard_of((writer, tip), now_ms);
         }
         for (tip, suffix) in self.suffixes.range_mut((writer, FIRST_TIP)..=(writer, Tip { id: LAST_TIP.id, ..tip })) {
-            if !suffix.covered.contains(&link) {
-                suffix.covered.push(link);
+            if !suffix.covered.contains(&(link, cover)) {
+                suffix.covered.push((link, cover));
                 self.stirred.insert(*tip);
             }
         }
@@ -153,7 +167,7 @@ impl Holders {
     /// A neighbour has announced a suffix that is not settled here. It may have had no room for an earlier report.
     pub fn on_announced(&mut self, link: LinkId, tip: ChainTip, now_ms: u64) {
         self.on_progress(link, now_ms);
-        self.heard_of(tip, now_ms).into_iter().for_each(|suffix| suffix.told.retain(|told| *told != link));
+        self.heard_of(tip, now_ms).into_iter().for_each(|suffix| suffix.told.retain(|(told, _)| *told != link));
         self.stirred.insert(tip);
     }
 
@@ -172,11 +186,16 @@ impl Holders {
         if self.awaited.keys().any(|link| !awaited.contains(link)) {
             self.patient_until_ms = now_ms + (self.len() as u64 * PATIENCE_MS_PER_SUFFIX).min(PATIENCE_MS_MAX);
         }
-        for link in tree.neighbours().filter(|link| !self.tree.has(*link)) {
+        let role =
+            |tree: &Tree, link| (tree.parent == Some(link), tree.hubs.contains(&link), tree.children.contains(&link));
+        for link in tree.neighbours().filter(|link| role(tree, *link) != role(&self.tree, *link)) {
             let announcements = Vec::from_iter(self.announcements());
             self.steps.extend(announcements.into_iter().map(|offer| Step::Tell(link, offer)));
         }
         self.awaited = awaited.into_iter().map(|link| (link, *self.awaited.get(&link).unwrap_or(&now_ms))).collect();
+        if self.tree != *tree && self.len() > 0 {
+            self.calm_ms = now_ms + CALM_MS;
+        }
         self.tree = tree.clone();
         self.sweep(now_ms);
     }
@@ -198,20 +217,23 @@ impl Holders {
         let Some(suffix) = self.suffixes.get_mut(&tip) else { return };
         let Some(range) = suffix.range.clone() else { return };
         let is_overdue = now_ms >= suffix.since_ms + SPREAD_MS;
-        let is_done = |link: &LinkId| {
-            let Some(reported_ms) = self.awaited.get(link) else { return true };
+        let is_done = |link: LinkId, needed: Cover| {
+            let Some(reported_ms) = self.awaited.get(&link) else { return true };
             let has_stalled = suffix.hurried_ms.is_some_and(|ms| now_ms >= ms.max(*reported_ms) + STALLED_MS);
-            is_overdue || has_stalled || suffix.covered.contains(link)
+            is_overdue || has_stalled || suffix.covered.iter().any(|(by, cover)| *by == link && *cover >= needed)
         };
         let is_patient = now_ms < self.patient_until_ms && suffix.hurried_ms.is_none() && !is_overdue;
-        if is_patient || !self.tree.children.iter().all(is_done) {
+        if is_patient || now_ms < self.calm_ms || !self.tree.children.iter().all(|link| is_done(*link, Cover::Branch)) {
             return;
         }
-        let is_settled = self.tree.above().all(|link| is_done(&link));
-        for link in self.tree.above().chain(self.tree.children.iter().copied().filter(|_| is_settled)) {
-            if !suffix.told.contains(&link) {
-                suffix.told.push(link);
-                self.steps.push(tell(link, tip, OfferKind::Covered));
+        let (ours, needed) =
+            if self.tree.parent.is_some() { (Cover::Branch, Cover::Fleet) } else { (Cover::Site, Cover::Site) };
+        let is_settled = self.tree.above().all(|link| is_done(link, needed));
+        let below = self.tree.children.iter().filter(|_| is_settled).map(|link| (*link, Cover::Fleet));
+        for (link, cover) in self.tree.above().map(|link| (link, ours)).chain(below) {
+            if !suffix.told.contains(&(link, cover)) {
+                suffix.told.push((link, cover));
+                self.steps.push(tell(link, tip, OfferKind::Covered(cover)));
             }
         }
         if is_settled {
@@ -248,8 +270,8 @@ mod tests {
             |(from, plant): (usize, &mut Holders)| plant.take_steps(now_ms).into_iter().map(move |it| (from, it));
         let mut reports = 0;
         for (from, step) in Vec::from_iter(plants.iter_mut().enumerate().flat_map(steps)) {
-            if let Step::Tell(LinkId(to), Offer { kind: OfferKind::Covered, .. }) = step {
-                plants[to as usize].on_covered(LinkId(from as u64), TIP, false, now_ms);
+            if let Step::Tell(LinkId(to), Offer { kind: OfferKind::Covered(cover), .. }) = step {
+                plants[to as usize].on_covered(LinkId(from as u64), TIP, cover, false, now_ms);
                 reports += 1;
             }
         }
@@ -268,6 +290,20 @@ mod tests {
             }
             assert!(plants.iter().all(|plant| plant.len() == 0 && plant.bytes() == 0), "seed {seed}");
             assert_eq!(reports, 2 * 27 + 4 * 3);
+        }
+    }
+
+    #[test]
+    fn what_a_child_reported_does_not_speak_for_the_fleet_once_it_is_the_hub() {
+        let (mate, far, mut holders) = (LinkId(1), LinkId(2), Holders::default());
+        holders.set_tree(&Tree { parent: None, hubs: vec![far], children: vec![mate] }, |_| true, 0);
+        admit(&mut holders);
+        holders.on_covered(mate, TIP, Cover::Branch, true, 0);
+        holders.set_tree(&Tree { parent: Some(mate), ..Tree::default() }, |_| true, 0);
+        for (cover, spreading) in [(Cover::Site, 1), (Cover::Fleet, 0)] {
+            holders.on_covered(mate, TIP, cover, true, 60_000);
+            holders.take_steps(60_000);
+            assert_eq!(holders.len(), spreading);
         }
     }
 

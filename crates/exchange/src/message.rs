@@ -1,5 +1,6 @@
 //! What two nodes say to each other. `docs/protocol.md` describes the conversation.
 
+use crate::holders::Cover;
 use crate::relay::Parcel;
 use crate::sites::Place;
 use crate::spread::Route;
@@ -205,8 +206,8 @@ cbor_struct!(Offer { writer, tip, kind });
 pub(crate) enum OfferKind {
     /// It is still spreading, and the sender wants to hear when the receiver covers it.
     Announce,
-    /// Every plant on the sender's side of the tree has it.
-    Covered,
+    /// All these plants have it.
+    Covered(Cover),
     /// It jumps the queue, because it is a tick or a tick waits for it.
     Hurry,
     /// A hand-over: the sender waits for an [`Outcome`].
@@ -214,7 +215,7 @@ pub(crate) enum OfferKind {
     /// A root's tip in a hello. It is a hand-over that needs no outcome, since nearly always both ends have it.
     Root,
 }
-cbor_enum!(OfferKind, "a kind of offer" { 0 => Announce, 1 => Covered, 2 => Hurry, 3 => Hand, 4 => Root });
+cbor_enum!(OfferKind, "a kind of offer" { 0 => Announce, 1 => Covered(cover), 2 => Hurry, 3 => Hand, 4 => Root });
 
 #[derive(Debug, Clone)]
 pub(crate) enum Outcome {

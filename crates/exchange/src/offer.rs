@@ -91,7 +91,7 @@ impl Exchange {
         if held_there {
             self.on_held_by_plant(id, writer, tip);
         }
-        if matches!(kind, OfferKind::Announce | OfferKind::Covered) {
+        if matches!(kind, OfferKind::Announce | OfferKind::Covered(_)) {
             self.on_report(id, offer);
         }
         match (self.outcome_for(id, writer, tip), kind) {

@@ -66,7 +66,7 @@ tuning! {
     /// The least time between two messages of relayed ticks to one neighbour, and between two commits of them.
     relay_gather_ms: 8, 1..=40;
     /// How long a plant may leave a ping unanswered, beyond its round trip, and still be chosen as a relay.
-    relay_doubt_ms: 400, 100..=1_000;
+    relay_doubt_ms: 700, 100..=1_000;
     /// How long a suffix that a plant has only heard of is given to come by its route, before it is fetched.
     spare_ms: 400, 50..=1_000;
     /// The gap between comparisons with other plants.

@@ -9,7 +9,7 @@ mod safe;
 
 pub(crate) use route::Route;
 
-use crate::holders::Step;
+use crate::holders::{Cover, Step};
 use crate::intake::Origin;
 use crate::message::{ChainTip, Offer, OfferKind};
 use crate::sites::Member;
@@ -101,9 +101,13 @@ impl Exchange {
         let (tip, now_ms) = ((writer, tip), self.now.steady_ms);
         let is_here = self.view.holds_seal(writer, tip.1).unwrap_or(false);
         match kind {
-            OfferKind::Covered => self.holders.on_covered(link, tip, is_here, now_ms),
+            OfferKind::Covered(cover) => self.holders.on_covered(link, tip, cover, is_here, now_ms),
             _ if !is_here || self.holders.is_spreading(tip) => self.holders.on_announced(link, tip, now_ms),
-            _ => self.relay.tell(self.sites.tree(), link, Offer { writer, tip: tip.1, kind: OfferKind::Covered }),
+            _ => self.relay.tell(
+                self.sites.tree(),
+                link,
+                Offer { writer, tip: tip.1, kind: OfferKind::Covered(Cover::Fleet) },
+            ),
         }
     }
 
