@@ -133,14 +133,19 @@ impl Relay {
         went_up.is_none()
     }
 
-    /// Sends each neighbour that `old` lacks what it would lately have been sent.
-    pub fn on_new_tree(&mut self, tree: &Tree, old: &Tree, now_ms: u64) {
+    /// Sends each neighbour that `old` lacks what it would lately have been sent. A link that `is_opening` brings all that
+    /// anyway.
+    pub fn on_new_tree(&mut self, tree: &Tree, old: &Tree, is_opening: impl Fn(LinkId) -> bool, now_ms: u64) {
         self.forget(now_ms);
         let above = Vec::from_iter(tree.above().filter(|link| !old.above().any(|was| was == *link)));
         let below = Vec::from_iter(tree.children.iter().copied().filter(|link| !old.children.contains(link)));
         let recent = std::mem::take(&mut self.recent);
         for (_, up, parcel) in recent.iter().filter(|_| !(above.is_empty() && below.is_empty())) {
-            self.pack(tree, above.iter().filter(|_| *up).chain(&below).copied(), parcel);
+            self.pack(
+                tree,
+                above.iter().filter(|_| *up).chain(&below).copied().filter(|link| !is_opening(*link)),
+                parcel,
+            );
         }
         self.recent = recent;
     }
@@ -215,7 +220,7 @@ mod tests {
         writer.publish(&under(old_hub), cargo(), 0);
         assert!(next_hub.forward(&under(old_hub), old_hub, false, &sent(&mut writer, 0).1, 0));
 
-        writer.on_new_tree(&under(LinkId(4)), &under(old_hub), 1_000);
+        writer.on_new_tree(&under(LinkId(4)), &under(old_hub), |_| false, 1_000);
         let (tree, parcel) = (Tree { parent: None, hubs: vec![far], children: vec![mate] }, sent(&mut writer, 1_000).1);
         assert!((0..2).all(|_| !next_hub.forward(&tree, mate, true, &parcel, 1_000)));
         assert_eq!(sent(&mut next_hub, 1_000).0, far);

@@ -13,6 +13,8 @@ const WATCHED_QUIET_MS: u64 = 500;
 const RELAY_QUIET_MS: u64 = 150;
 /// Any other link to a plant may be quiet this long for each plant in the fleet.
 const IDLE_QUIET_MS_PER_PLANT: u64 = 40;
+/// A link this young is still being compared, which finds what a relay has lately sent.
+const OPENING_MS: u64 = 1_000;
 /// Announcements in one message.
 const ANNOUNCED_MAX: usize = 10_000;
 
@@ -68,7 +70,8 @@ impl Exchange {
             self.send_to_plants(&Message::Place(self.sites.place()));
         }
         if *self.sites.tree() != old_tree {
-            self.relay.on_new_tree(self.sites.tree(), &old_tree, now_ms);
+            let is_opening = |id| self.links.get(&id).is_none_or(|link| now_ms < link.greeted_ms + OPENING_MS);
+            self.relay.on_new_tree(self.sites.tree(), &old_tree, is_opening, now_ms);
         }
         let away = 1.0 - (1 + self.sites.in_reach().count()) as f64 / (1 + self.counted_plants().len()) as f64;
         self.tempo.sweep(now_ms, self.is_flooded(), away.max(0.0));
