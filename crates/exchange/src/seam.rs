@@ -76,16 +76,9 @@ pub struct LaneRequest {
     pub theirs: Vec<Position>,
 }
 
-/// How far an answer to a work list has come. The tablet has all lanes before `part`, as they were at `cursor` in the
-/// peer's log.
+/// How far an answer to a work list had come when it broke off. Only the two hosts read it.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Kept {
-    pub cursor: String,
-    pub part: String,
-    /// The pack and item, in that log, of the last run that it has of `part`. With none, it has all of that lane too.
-    pub last: Option<(u64, u32)>,
-}
-twinlaw_history::cbor_struct!(Kept { cursor, part, last });
+pub struct Kept(pub Bytes);
 
 /// An answer to a work list, which jobs make a few milliseconds at a time.
 pub trait Answer: Send {

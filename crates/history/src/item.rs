@@ -135,8 +135,7 @@ impl Item {
 
     /// The leaf of an item, without decoding or checking it.
     pub(crate) fn leaf_of(encoded: &[u8], sealer: WriterId) -> Hash {
-        let run = encoded.strip_prefix(&[0x82, RUN]).and_then(|rest| Reader::new(rest).bytes().ok());
-        run.map_or_else(|| merkle::leaf(encoded), |run| run_leaf(crate::run::last_id(sealer, run)))
+        own_run(encoded).map_or_else(|| merkle::leaf(encoded), |run| run_leaf(crate::run::last_id(sealer, run)))
     }
 
     /// Checks that a writer of role `sealer` may seal this item, or that an unsealed pack may carry it.
@@ -154,6 +153,11 @@ impl Item {
         };
         sealer.filter(|_| !allowed).map_or(Ok(()), |role| Err(Invalid::Role { role, what }))
     }
+}
+
+/// The bytes of the run in an encoded item, if it is one of the sealer's own.
+pub(crate) fn own_run(encoded: &[u8]) -> Option<&[u8]> {
+    encoded.strip_prefix(&[0x82, RUN]).and_then(|rest| Reader::new(rest).bytes().ok())
 }
 
 /// A run's leaf is the item `[0, last id]`, so the run's bytes are hashed only once.

@@ -81,6 +81,11 @@ fn schema_of(bytes: &[u8]) -> u64 {
 impl Run {
     /// Checks and hashes `bytes`, which are a header and then entries.
     pub fn parse(writer: WriterId, bytes: Bytes) -> Result<Run, Invalid> {
+        Run::parse_hashed(writer, bytes, None)
+    }
+
+    /// As [`Run::parse`], for bytes whose [`last_id`] may have been worked out already.
+    pub(crate) fn parse_hashed(writer: WriterId, bytes: Bytes, id: Option<EntryId>) -> Result<Run, Invalid> {
         let limit = if bytes.get(1) == Some(&2) { limits::ORDER_RUN_BYTES } else { limits::RUN_BYTES };
         Invalid::unless_within("a run's size", bytes.len(), limit)?;
         let mut r = Reader::new(&bytes);
@@ -90,7 +95,7 @@ impl Run {
         Invalid::unless_within("the number of entries in a run", summary.count as usize, limits::RUN_ENTRIES)?;
         let height = Height(header.parents.next_height().0 + u64::from(summary.count) - 1);
         Invalid::unless_within("a height, in units of 2^20,", (height.0 >> 20) as usize, (1 << 20) - 1)?;
-        let last = Position { height, id: last_id(writer, &bytes) };
+        let last = Position { height, id: id.unwrap_or_else(|| last_id(writer, &bytes)) };
         Ok(Run { writer, header, bytes, header_len, summary, last })
     }
 

@@ -37,9 +37,21 @@ struct Memory {
     moved: BTreeSet<String>,
     /// What an early fetch stated of those, for the next to state again. New locators would load all that it fetched.
     stated: Locators,
+    /// Some of those entries came without their packs, so nothing but a statement will tell the peer of them.
+    has_fetched_news: bool,
     fetch: Option<Fetch>,
     saved: Option<Saved>,
     used_ms: u64,
+}
+
+impl Memory {
+    fn note_moved(&mut self, parts: impl Iterator<Item = String>, is_unsealed: bool) {
+        for part in parts {
+            self.has_fetched_news |= is_unsealed;
+            self.stated.remove(&part);
+            self.moved.insert(part);
+        }
+    }
 }
 
 struct Fetch {
@@ -129,7 +141,7 @@ impl Follower {
         for memory in self.peers.values_mut() {
             match memory.fetch.as_mut().zip(unsealed) {
                 Some((fetch, suffix)) => fetch.answers.push((suffix, parts().map(str::to_owned).collect())),
-                None => memory.moved.extend(parts().map(str::to_owned)),
+                None => memory.note_moved(parts().map(str::to_owned), unsealed.is_some()),
             }
         }
     }
@@ -162,6 +174,11 @@ impl Follower {
         self.asked_ms.retain(|link, _| is_open(*link));
         self.once.retain(|link, _| is_open(*link));
         self.due_ms.keys().copied().collect()
+    }
+
+    /// Whether a peer that is not being asked just now has yet to hear of lanes that came from elsewhere.
+    fn has_news_for(&self, peer: WriterId) -> bool {
+        self.peers.get(&peer).is_some_and(|memory| memory.fetch.is_none() && memory.has_fetched_news)
     }
 
     /// Whether the peer has yet to be told this list.
@@ -217,15 +234,16 @@ impl Follower {
         let lanes = lanes.into_iter().map(|(part, change)| (part.clone(), change)).collect();
         let (saved, stated) = (memory.saved.map(|saved| saved.token.position), std::mem::take(&mut memory.stated));
         let request = Request { since, saved, lanes, stated, digest: digest(listed, &fetch.once) };
-        (memory.fetch, memory.used_ms) = (Some(fetch), now_ms);
+        (memory.fetch, memory.used_ms, memory.has_fetched_news) = (Some(fetch), now_ms, false);
         Some(request)
     }
 
     /// Remembers the locators that an early fetch is about to send.
     fn on_stated(&mut self, peer: WriterId, pages: &[Page]) {
-        let Some(Memory { fetch: Some(fetch), stated, .. }) = self.peers.get_mut(&peer) else { return };
+        let Some(Memory { fetch: Some(fetch), stated, moved, .. }) = self.peers.get_mut(&peer) else { return };
         let located = pages.iter().flat_map(|page| &page.0).filter(|lane| lane.change != Change::Summed);
-        let again = located.filter(|lane| fetch.is_early && fetch.moved.contains(&lane.part));
+        let is_current = |part: &String| fetch.is_early && fetch.moved.contains(part) && !moved.contains(part);
+        let again = located.filter(|lane| is_current(&lane.part));
         stated.extend(again.map(|lane| (lane.part.clone(), lane.held.clone())));
     }
 
@@ -233,9 +251,8 @@ impl Follower {
     fn end(&mut self, link: LinkId, peer: WriterId, ending: Ending, answer: Option<Hash>) -> Option<Sequel> {
         let memory = self.peers.get_mut(&peer)?;
         let Fetch { list, moved, once, is_early, answers, .. } = memory.fetch.take_if(|fetch| fetch.link == link)?;
-        memory
-            .moved
-            .extend(answers.into_iter().filter(|(suffix, _)| Some(*suffix) != answer).flat_map(|(_, parts)| parts));
+        let others = answers.into_iter().filter(|(suffix, _)| Some(*suffix) != answer);
+        memory.note_moved(others.flat_map(|(_, parts)| parts), true);
         if let Ending::Level(token) = ending {
             let sequel = if is_early && !moved.is_empty() { Sequel::Restate } else { Sequel::Nothing };
             memory.token = Some((token, list));
@@ -309,7 +326,25 @@ mod tests {
         follower.mark(Some(own), || ["A"].into_iter());
         follower.mark(Some(other), || ["B"].into_iter());
         follower.end(LINK, PEER, Ending::Level(TOKEN), Some(own));
+        assert!(follower.has_news_for(PEER));
         assert_eq!(fetch(&mut follower, &list, false, Ending::Level(TOKEN)).0, "B Moved");
+        assert!(!follower.has_news_for(PEER));
+    }
+
+    #[test]
+    fn a_locator_is_stated_again_only_while_its_lane_has_not_moved() {
+        let (mut follower, list) = (Follower::default(), list("ABCD"));
+        fetch(&mut follower, &list, false, Ending::Level(TOKEN));
+        follower.mark(None, || ["A", "B", "C", "D"].into_iter());
+        let lanes = follower.begin(LINK, PEER, &list, true, 0).unwrap().lanes;
+        follower.mark(None, || ["A"].into_iter());
+        let stated =
+            lanes.into_iter().map(|(part, change)| crate::watch::message::Stated { part, change, held: Vec::new() });
+        follower.on_stated(PEER, &[Page(stated.collect())]);
+        follower.mark(Some(Hash([2; 32])), || ["B"].into_iter());
+        follower.end(LINK, PEER, Ending::Level(TOKEN), None);
+        follower.mark(Some(Hash([3; 32])), || ["C"].into_iter());
+        assert_eq!(Vec::from_iter(follower.begin(LINK, PEER, &list, false, 0).unwrap().stated.into_keys()), ["D"]);
     }
 
     #[test]

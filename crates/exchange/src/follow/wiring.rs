@@ -2,7 +2,7 @@
 
 use super::receiving::{Fetched, Next};
 use super::{Locators, Request, Sequel, parts, statement, token};
-use crate::link::encode;
+use crate::link::{Link, encode};
 use crate::message::Message;
 use crate::watch::KEPT_MAX;
 use crate::watch::message::{Ask, Ending, Page, Question, Response};
@@ -62,6 +62,10 @@ impl Exchange {
     }
 
     pub(crate) fn sweep_follows(&mut self) {
+        // A plant may have no other way to learn of those runs.
+        let is_due =
+            |link: &Link| !link.once && link.peer.role() == Role::Plant && self.follower.has_news_for(link.peer.id());
+        self.link_ids(is_due).into_iter().for_each(|id| self.on_changed(id));
         self.follower.sweep(|id| self.links.contains_key(&id)).into_iter().for_each(|id| self.owed.stir(id));
         for id in self.follower.downloads.stalled(self.now.steady_ms) {
             self.close(id, "the peer stopped answering the work list");

@@ -154,7 +154,7 @@ impl Exchange {
             }
             return;
         };
-        if !link.once {
+        if !link.once && !link.is_referred {
             tracing::info!(peer = link.peer.name(), reason, "link ended");
         }
         if let Some(sync) = link.opening.sync.take() {

@@ -9,6 +9,16 @@ use twinlaw_history::{Position, cbor_enum, cbor_struct, compact, limits};
 pub(crate) const PAGE_LANES_MAX: usize = 4_096;
 const PAGE_BYTES_MAX: usize = crate::MESSAGE_BYTES_MAX;
 
+impl Codec for Kept {
+    fn encode(&self, w: &mut Writer<'_>) {
+        w.put(&self.0);
+    }
+
+    fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Bytes::decode(r).map(Kept)
+    }
+}
+
 /// From the tablet.
 #[derive(Debug, Clone)]
 pub(crate) enum Question {

@@ -165,7 +165,7 @@ impl Watches {
         if self.answers.is_serving(link) || kept.len() > KEPT_MAX {
             return Err("lanes were asked for twice at once, or past a limit");
         }
-        size_bytes += kept.iter().map(|kept| kept.cursor.len() + kept.part.len()).sum::<usize>();
+        size_bytes += kept.iter().map(|kept| kept.0.len()).sum::<usize>();
         if self.answers.count_for(owner.0) >= PER_TABLET_MAX {
             let busy = Problem::deferred("the peer is sending this node too much already");
             self.actions.push(Action::Send(link, Response::End(Ending::Failed(busy))));

@@ -1,6 +1,7 @@
 //! What one work list costs a plant and a tablet, as real processes. See `docs/performance-sync.md`.
 //!
 //! The first run in a folder makes the history. Each run then serves a copy of it to one tablet after another.
+//! A tablet first hands over its own runs with no list, so the sync that is measured only fetches.
 
 mod history;
 
@@ -128,11 +129,11 @@ async fn start(args: &Args, node: Node, scratch: &Path) -> Result<Process> {
 }
 
 /// Waits until a process has had nothing to do for a while.
-async fn settle(process: &Process) -> Result<()> {
+async fn settle(process: &Process, quiet: Duration) -> Result<()> {
     loop {
         let before_ms = cpu_ms(process)?;
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        if cpu_ms(process)? < before_ms + 20.0 {
+        tokio::time::sleep(quiet).await;
+        if cpu_ms(process)? < before_ms + 1.0 + quiet.as_secs_f64() * 6.0 {
             return Ok(());
         }
     }
@@ -152,11 +153,16 @@ async fn main() -> Result<()> {
     let scratch = tempfile::tempdir_in(&args.data)?;
     let plant = start(&args, Node::Plant(0), scratch.path()).await?;
     // It first catalogues its parts.
-    settle(&plant).await?;
+    settle(&plant, Duration::from_secs(3)).await?;
     let (address, mut rows) = (plant.launch.listen.clone().unwrap_or_default(), Vec::new());
     for number in &tablets {
         let (tablet, parts) =
             (start(&args, Node::Tablet(*number), scratch.path()).await?, list(&workload, args.lists, *number));
+        let before_ms = cpu_ms(&plant)?;
+        tablet.api.sync(&address).await?;
+        let handing_ms = cpu_ms(&plant)? - before_ms;
+        // The plant goes on to catalogue what it was handed.
+        settle(&plant, Duration::from_millis(100)).await?;
         tablet.api.follow(&parts).await?;
         let began = (Instant::now(), cpu_ms(&plant)?, cpu_ms(&tablet)?);
         let (synced, _) = tablet.api.sync(&address).await?;
@@ -167,7 +173,7 @@ async fn main() -> Result<()> {
             synced.bytes_received as f64 / 1e3,
             tablet.api.status().await?.log_bytes as f64 / 1e3,
         );
-        rows.push([entries, size_kb, log_kb, plant_ms, entries / plant_ms, tablet_ms, wall_ms]);
+        rows.push([entries, size_kb, log_kb, plant_ms, entries / plant_ms, tablet_ms, wall_ms, handing_ms]);
         for part in parts.iter().step_by(parts.len().div_ceil(8)) {
             ensure!(
                 tablet.api.reading(part, "").await? == plant.api.reading(part, "").await?,
@@ -183,6 +189,7 @@ async fn main() -> Result<()> {
         "entries a ms of it",
         "tablet's CPU, ms",
         "sync, ms",
+        "plant's CPU, no list",
     ];
     println!("{:>20} {:>9} {:>9} {:>9} {:>9}", "", "first", "median", "mean", "most");
     for (column, name) in names.into_iter().enumerate() {

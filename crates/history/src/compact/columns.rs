@@ -1,6 +1,6 @@
 //! The streams of bytes that a chunk is sorted into. Each holds one kind of thing, and so compresses well by itself.
 
-use super::{CHUNK_BYTES_MAX, MALFORMED};
+use super::{CHUNK_BYTES_MAX, MALFORMED, Proven};
 use crate::Invalid;
 use crate::cbor::{Reader, Writer};
 use crate::pack::compression::{QUICK_LEVEL, compress, decompress};
@@ -33,7 +33,7 @@ pub(super) enum Column {
 
 const COLUMNS: usize = Column::Random as usize + 1;
 /// No column is much longer than the runs that it is made from.
-const COLUMNS_BYTES_MAX: usize = 3 * CHUNK_BYTES_MAX;
+const COLUMNS_BYTES_MAX: usize = 2 * CHUNK_BYTES_MAX;
 /// Anything shorter would gain less than a compressed frame's own header takes.
 const COMPRESSED_BYTES_MIN: usize = 24;
 
@@ -54,6 +54,16 @@ pub fn expand<'a>(r: &mut Reader<'a>, size_bytes_max: usize) -> Result<Cow<'a, [
 pub(super) struct Columns([Vec<u8>; COLUMNS]);
 
 impl Columns {
+    /// With room for about what these runs need.
+    pub fn for_runs(runs: &[Proven]) -> Columns {
+        let entries: usize = runs.iter().map(|(run, _)| run.count() as usize).sum();
+        let mut columns = Columns(std::array::from_fn(|_| Vec::with_capacity(entries + runs.len())));
+        [Column::Text, Column::Random]
+            .into_iter()
+            .for_each(|column| columns.0[column as usize].reserve(128 * runs.len()));
+        columns
+    }
+
     #[inline]
     pub fn byte(&mut self, column: Column, byte: u8) {
         self.0[column as usize].push(byte);

@@ -119,13 +119,29 @@ pub(super) struct Encoder<'a> {
     memory: Memory<'a>,
     characteristics: HashMap<&'a [u8], usize>,
     forms: HashMap<Form<'a>, usize>,
+    /// The last form with each value of a very cheap hash, and its number. Few are in use at a time.
+    recent_forms: [Option<(Form<'a>, usize)>; 32],
 }
 
 impl<'a> Encoder<'a> {
+    #[inline]
+    fn number_of(&mut self, form: Form<'a>) -> (usize, bool) {
+        let start = form.2.iter().take(8).fold(0_u8, |sum, byte| sum.wrapping_add(*byte));
+        match &mut self.recent_forms[usize::from(start % 32)] {
+            Some((recent, number)) if *recent == form => (*number, false),
+            slot => {
+                let (number, is_new) = number(&mut self.forms, form);
+                *slot = Some((form, number));
+                (number, is_new)
+            }
+        }
+    }
+
     /// Encodes the entry that `entries` start with and returns the rest, if it is a measurement.
     #[inline]
     pub fn encode(&mut self, out: &mut Columns, entries: &'a [u8]) -> Option<&'a [u8]> {
         let (Measurement { time, author, characteristic, value, form }, rest) = split(entries)?;
+        let (form_number, is_new_form) = self.number_of(form);
         let (memory, mut kind) = (&mut self.memory, 0);
         if std::mem::replace(&mut memory.author, author) != author {
             kind |= NEW_AUTHOR;
@@ -146,9 +162,8 @@ impl<'a> Encoder<'a> {
         put_step(out, TIMES, &mut memory.time, time);
         let last = memory.go_to(place).expect("it has a number");
         put_step(out, VALUES, &mut last.value, value);
-        let (form_number, is_new) = number(&mut self.forms, form);
         let is_usual = std::mem::replace(&mut last.form, form_number) == form_number;
-        let code = if is_new {
+        let code = if is_new_form {
             NEW_FORM
         } else if is_usual {
             USUAL_FORM
@@ -156,7 +171,7 @@ impl<'a> Encoder<'a> {
             NUMBERED_FORM + form_number
         };
         out.number(Column::Forms, code as u64);
-        if is_new {
+        if is_new_form {
             out.raw(Column::Text, &[form.0, form.1]);
             out.string(Column::Text, form.2);
         }

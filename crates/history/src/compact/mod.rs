@@ -61,7 +61,7 @@ fn number<K: std::hash::Hash + Eq>(numbers: &mut HashMap<K, usize>, key: K) -> (
 
 /// Encodes runs that are in a causal order. Returns the bytes, and the writers that [`decode`] must be given.
 pub fn encode(runs: &[Proven]) -> (Vec<u8>, Vec<WriterId>) {
-    let (mut out, mut writers, mut last_part) = (Columns::default(), Vec::new(), 0);
+    let (mut out, mut writers, mut last_part) = (Columns::for_runs(runs), Vec::new(), 0);
     let (mut writer_numbers, mut lives, mut parts) = (HashMap::default(), HashMap::default(), HashMap::default());
     let mut ends = HashMap::<EntryId, usize>::with_capacity_and_hasher(runs.len(), Default::default());
     let (mut values, mut measurements, mut proofs) =

@@ -33,6 +33,11 @@ impl PackBuilder {
         builder
     }
 
+    /// Makes room for items of about this many bytes in all.
+    pub fn reserve(&mut self, size_bytes: usize) {
+        self.raw.reserve(size_bytes);
+    }
+
     pub fn push(&mut self, item: &Item) {
         let (start, index) = (self.raw.len(), self.leaves.len() as u32);
         item.encode(&mut Writer::new(&mut self.raw));

@@ -1,7 +1,9 @@
 use crate::cbor::Reader;
-use crate::item::RUN;
-use crate::merkle::{Node, TREE_NODE_BYTES, Tree};
-use crate::{FleetId, Invalid, Item, Proof, WriterId};
+use crate::item::{own_run, run_leaf};
+use crate::merkle::{self, Node, TREE_NODE_BYTES, Tree};
+use crate::run::last_id;
+use crate::{EntryId, FleetId, Invalid, Item, Proof, Run, WriterId};
+use bytes::Bytes;
 use std::sync::OnceLock;
 
 /// One decompressed frame, from which single items are taken. Only those are decoded, and nothing is checked against
@@ -14,7 +16,8 @@ pub struct Frame {
     raw: Vec<u8>,
     /// Where each item starts, and then where the last one ends.
     starts: Vec<u32>,
-    tree: OnceLock<Option<Tree>>,
+    /// With the last id of each of the sealer's own runs, so that none is hashed again when it is taken out.
+    tree: OnceLock<Option<(Tree, Vec<Option<EntryId>>)>>,
 }
 
 impl Frame {
@@ -45,7 +48,7 @@ impl Frame {
     pub fn proof_in_bare(&self, index: u32, fleet: FleetId) -> Option<Proof> {
         // Any other frame starts with an item.
         let is_own_run =
-            self.raw.first() == Some(&super::BARE_MARK) && self.has(index) && self.encoded(index).get(1) == Some(&RUN);
+            self.raw.first() == Some(&super::BARE_MARK) && self.has(index) && own_run(self.encoded(index)).is_some();
         let ((mut seal, _), mut path) = (is_own_run.then(|| super::bare::split(&self.raw, fleet).ok())??, Vec::new());
         let tree = self.tree()?;
         (seal.count, seal.root) = (self.starts.len() as u32 - 1, tree.root());
@@ -65,19 +68,30 @@ impl Frame {
 
     /// The item with this index in the pack. It must be in this frame.
     pub fn item(&self, index: u32) -> Result<Item, Invalid> {
-        Item::decode(&mut Reader::new(self.encoded(index)), self.sealer)
+        let last = self.tree.get().and_then(|hashed| hashed.as_ref()?.1[(index - self.first_item) as usize]);
+        match (last.and(own_run(self.encoded(index))), self.sealer) {
+            (Some(run), Some(sealer)) => Run::parse_hashed(sealer, Bytes::copy_from_slice(run), last).map(Item::Run),
+            _ => Item::decode(&mut Reader::new(self.encoded(index)), self.sealer),
+        }
     }
 
     /// Hashed when the first proof is asked for.
     pub(super) fn tree(&self) -> Option<&Tree> {
-        let leaf =
-            |index| Some(Node { leaves: index..index + 1, hash: Item::leaf_of(self.encoded(index), self.sealer?) });
-        let leaves = || (self.first_item..).take(self.starts.len() - 1).map(leaf).collect::<Option<_>>();
-        self.tree.get_or_init(|| leaves().map(Tree::new)).as_ref()
+        let hash = |sealer| {
+            let (mut leaves, mut ends) = (Vec::with_capacity(self.starts.len()), Vec::with_capacity(self.starts.len()));
+            for index in (self.first_item..).take(self.starts.len() - 1) {
+                let last = own_run(self.encoded(index)).map(|run| last_id(sealer, run));
+                let hash = last.map_or_else(|| merkle::leaf(self.encoded(index)), run_leaf);
+                leaves.push(Node { leaves: index..index + 1, hash });
+                ends.push(last);
+            }
+            (Tree::new(leaves), ends)
+        };
+        self.tree.get_or_init(|| self.sealer.map(hash)).as_ref().map(|(tree, _)| tree)
     }
 
     /// About how much memory it holds, with its tree.
     pub fn size_bytes(&self) -> usize {
-        self.raw.len() + self.starts.len() * (4 + TREE_NODE_BYTES) + size_of::<Frame>()
+        self.raw.len() + self.starts.len() * (4 + TREE_NODE_BYTES + size_of::<Option<EntryId>>()) + size_of::<Frame>()
     }
 }

@@ -142,42 +142,67 @@ fn a_changed_chunk_is_refused_or_brings_only_true_runs() {
     assert!(refused > good[0].len() * 3 / 4, "{refused} of {}", good[0].len());
 }
 
+fn noisy_note(part: &str, rng: &mut fastrand::Rng) -> serde_json::Value {
+    json!({ "kind": "note", "part": part, "text": String::from_iter((0..200).map(|_| rng.alphanumeric())) })
+}
+
 /// A plant with a busy lane between many others, whose names it returns.
 fn plant_with_much(site: &Site) -> (Node, Vec<String>) {
     let (plant, writer, mut rng) = (site.plant(), site.tablet(), fastrand::Rng::with_seed(2));
-    let mut note = |part: &String| json!({ "kind": "note", "part": part, "text": format!("{:x}", rng.u128(..)) });
     let names: Vec<_> = (0..3_000).map(|index| format!("P{index:04}")).collect();
-    record(&writer, &names.iter().map(&mut note).collect::<Vec<_>>());
+    record(&writer, &names.iter().map(|part| noisy_note(part, &mut rng)).collect::<Vec<_>>());
     send(&writer, &plant);
     holds(site, &plant, "P1500", 3_000);
     (plant, names)
 }
 
-#[test]
-fn a_tablet_that_is_stopped_again_and_again_gets_each_run_once_and_shows_no_tick_in_part() {
-    let site = Site::new();
-    let ((mut plant, names), mut tablet) = (plant_with_much(&site), site.tablet());
-    let (parts, peer) = (Vec::from_iter(names.iter().map(String::as_str)), plant.identity().id());
+/// Stops the tablet and the plant each time that 150 kB have come, and has the plant take an order on three lanes.
+fn fetch_in_many_lives(site: &Site, mut plant: Node, names: &[String]) {
+    let (parts, peer, mut tablet) =
+        (Vec::from_iter(names.iter().map(String::as_str)), plant.identity().id(), site.tablet());
     let whole = answer(&plant, &plant.store().snapshot(), &requests(&tablet, &parts), &[]).unwrap();
-    let (mut lives, mut travelled_bytes) = (0, 0);
+    let (mut lives, mut travelled_bytes, moving) =
+        (0, 0, [0, parts.len() / 2, parts.len() - 1].map(|index| parts[index]));
     let suffix = loop {
         let mut incoming = IncomingLanes::new(&tablet, peer, 7);
         let chunks = answer(&plant, &plant.store().snapshot(), &requests(&tablet, &parts), incoming.kept()).unwrap();
-        incoming.take(&tablet, &chunks[..chunks.len().min(3)]).unwrap();
-        travelled_bytes += size_bytes(&chunks[..chunks.len().min(3)]);
-        if chunks.len() <= 3 {
+        let come = (1..=chunks.len()).take_while(|count| size_bytes(&chunks[..*count]) < 150_000).count();
+        incoming.take(&tablet, &chunks[..come]).unwrap();
+        travelled_bytes += size_bytes(&chunks[..come]);
+        if come == chunks.len() {
             break incoming.finish(&tablet).unwrap().unwrap();
         }
         // A killed process leaves what it wrote.
         (tablet, plant, lives) = (site.copy(&tablet), site.restart(plant), lives + 1);
         assert!(tablet.entries() == 0 && lives < whole.len());
-        site.accept(&plant, &[hold("P0000", "both"), hold("P1500", "both"), hold("P2999", "both")]);
+        site.accept(&plant, &moving.map(|part| hold(part, "all three")));
     };
-    assert!(lives >= 3 && travelled_bytes < size_bytes(&whole) * 11 / 10, "{lives} lives, {travelled_bytes} bytes");
+    assert!(lives >= 2 && travelled_bytes < size_bytes(&whole) * 5 / 4, "{lives} lives, {travelled_bytes} bytes");
     assert_eq!(suffix.entries(), plant.entries());
     admit(&tablet, Arc::new(suffix));
-    ["P0000", "P1500", "P2999"].into_iter().for_each(|part| assert_eq!(read(&tablet, part), read(&plant, part)));
+    moving.into_iter().for_each(|part| assert_eq!(read(&tablet, part), read(&plant, part)));
     assert_sound(&tablet);
+}
+
+#[test]
+fn a_tablet_that_is_stopped_again_and_again_gets_each_run_once_and_shows_no_tick_in_part() {
+    let site = Site::new();
+    let (plant, names) = plant_with_much(&site);
+    fetch_in_many_lives(&site, plant, &names);
+}
+
+#[test]
+fn a_download_goes_on_inside_a_crowded_batch_and_inside_one_long_run() {
+    let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(3));
+    for (writers, parts, notes) in [(30, 120, 1), (1, 3, 1_500)] {
+        let (plant, names) = (site.plant(), Vec::from_iter((0..parts).map(|index| format!("P{index:03}"))));
+        for writer in (0..writers).map(|_| site.tablet()) {
+            let noted = names.iter().flat_map(|part| std::iter::repeat_n(part, notes));
+            record(&writer, &Vec::from_iter(noted.map(|part| noisy_note(part, &mut rng))));
+            send(&writer, &plant);
+        }
+        fetch_in_many_lives(&site, plant, &names);
+    }
 }
 
 #[test]
@@ -200,7 +225,7 @@ fn what_was_kept_counts_only_for_the_same_list_and_the_same_two_logs() {
     assert_eq!(kept(&old_tablet, 7), [], "the answer left out a lane that this log lacks");
     let far = kept(&tablet, 7);
     tablet.disk.open(&name).unwrap().write_at(bytes.len() as u64 - 9, b"torn").unwrap();
-    assert!(kept(&tablet, 7)[0].part < far[0].part);
+    assert!(kept(&tablet, 7).len() == 1 && kept(&tablet, 7) != far);
     IncomingLanes::new(&tablet, peer, 7).forget(true);
     assert!(!tablet.disk.list().unwrap().contains(&name));
 }

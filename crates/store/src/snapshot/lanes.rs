@@ -50,7 +50,8 @@ impl Snapshot {
     /// height, whoever holds one holds all below it.
     pub fn lane_beyond(&self, part: &str, theirs: &[Position]) -> Result<Vec<RunPlace>> {
         let rows = self.rows(Topic::Run, part.as_bytes(), ALL_NUMBERS, LogPosition(0))?;
-        let mut rising: Vec<_> = rows.iter().collect();
+        let top = theirs.last().map_or(0, |held| held.height.0);
+        let mut rising: Vec<_> = rows.iter().filter(|row| row.first_height() <= top).collect();
         rising.sort_unstable_by_key(|row| row.first_height());
         let mut shared_height = 0;
         for (index, row) in rising.iter().enumerate() {

@@ -29,6 +29,14 @@ impl CheckedPack {
         let authors: foldhash::HashMap<_, _> = authors.iter().map(|author| (author.id(), author)).collect();
         let (mut grants, mut proofs, mut builder) =
             (CheckedGrants::default(), ProofChecker::default(), PackBuilder::default());
+        let size_bytes = |item: &Item| match item {
+            Item::Foreign { run, proof } => {
+                run.bytes().len() + proof.as_ref().map_or(48, |it| 320 + 34 * it.path.len())
+            }
+            Item::Plan(bytes) => bytes.len() + 8,
+            _ => 256,
+        };
+        builder.reserve(items.iter().map(size_bytes).sum());
         for item in &items {
             let checked = item.check_sealer(None).and(match item {
                 Item::Enrolment(enrolment) => enrolment.check_among(held.fleet(), &mut grants),

@@ -7,8 +7,8 @@ use crate::harness::{Node, Site, converge, eventually, hold};
 use rustix::process::{Signal, kill_process};
 use std::net::TcpStream;
 use std::time::Duration;
-use twinlaw_history::cbor::Reader;
-use twinlaw_history::{EntryId, Height, Item, Position, WriterId};
+use twinlaw_history::cbor::{Reader, Writer};
+use twinlaw_history::{EntryId, Height, Item, Position, WriterId, compact};
 
 /// The cap on a plant's memory in these tests. What they send would take several times this, if it were all kept.
 const PEAK_MIB: u64 = 700;
@@ -44,7 +44,9 @@ fn trickling(peers: &mut [Peer], honest: impl FnOnce() + Send) {
 
 fn statement(part: &str, held: usize) -> Vec<u8> {
     let held = vec![Position { height: Height(1), id: EntryId(made_up_id()) }; held];
-    message(STATEMENT, 1, |w| _ = w.array(1).array(3).text(part).array(1).uint(0).put(&held))
+    let mut page = Vec::new();
+    Writer::new(&mut page).uint(0).bytes(part.as_bytes()).array(1).uint(0).put(&held);
+    message(QUESTION, 1, |w| compact::squeeze(&page, w.array(2).uint(0).array(2)))
 }
 
 #[test]
@@ -90,16 +92,18 @@ fn wants_that_are_never_taken_in_leave_room_for_others() {
             .then_some(())
     });
 
-    // It reads, and never gives credit. A plant sends 64 long answers at once.
-    let mut stingy = Peer::greeted(&rogue, &plant);
-    for transfer in 0..70 {
-        stingy.send(&statement("P", 0));
-        stingy.send(&message(WANT, 3, |w| _ = w.uint(transfer).array(3).uint(1).null().null().null()));
-        stingy.settle().unwrap();
-    }
+    // They read, and never give credit.
+    let stingy = |number| {
+        let mut peer = Peer::greeted(&enrol(&site, &format!("stingy-{number}")), &plant);
+        peer.send(&statement("P", 0));
+        peer.send(&message(QUESTION, 1, |w| _ = w.array(2).uint(1).array(5).null().null().array(0).uint(0).array(0)));
+        peer.expect(QUESTION + 1);
+        peer
+    };
+    let mut stingy = Vec::from_iter((0..70).map(stingy));
     let newcomer = site.tablet("bay-2", &[]);
     newcomer.call("PUT", "/v1/worklist", r#"{"parts":["P"]}"#).json();
-    trickling(&mut [stingy], || assert_eq!(newcomer.sync(&plant).json()["received"], 8_000));
+    trickling(&mut stingy, || assert_eq!(newcomer.sync(&plant).json()["received"], 8_000));
     assert_small(&plant);
 }
 

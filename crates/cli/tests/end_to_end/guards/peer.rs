@@ -21,11 +21,11 @@ pub const COMPARE: u64 = 6;
 pub const OFFERS: u64 = 7;
 pub const KEEP: u64 = 8;
 pub const OUTCOME: u64 = 10;
-pub const STATEMENT: u64 = 11;
 pub const WANT: u64 = 12;
 pub const DATA: u64 = 14;
 pub const CREDIT: u64 = 15;
 pub const END: u64 = 16;
+pub const QUESTION: u64 = 50;
 
 pub fn enrol(site: &Site, name: &str) -> Identity {
     let key = SecretKey::from_seed(std::array::from_fn(|_| fastrand::u8(..)));
@@ -51,7 +51,15 @@ pub fn message(kind: u64, fields: usize, write: impl FnOnce(&mut Writer<'_>)) ->
 /// With `whole`, it claims to hold the whole history.
 pub fn hello(whole: bool) -> Vec<u8> {
     message(HELLO, 2, |w| {
-        w.uint(2).array(6).uint(fastrand::u64(..)).put(&whole.then(made_up_id)).bool(false).uint(1).null().array(0);
+        w.uint(2)
+            .array(7)
+            .uint(fastrand::u64(..))
+            .put(&whole.then(made_up_id))
+            .bool(false)
+            .bool(false)
+            .uint(1)
+            .null()
+            .array(0);
     })
 }
 

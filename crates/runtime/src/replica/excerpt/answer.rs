@@ -1,21 +1,25 @@
 //! Making the answer to a work list, in steps of a few milliseconds.
 //!
 //! Lanes go in the order of their names. Short ones are read and sent in batches, and a busy one in
-//! [blocks](super::blocks). The last chunk of each says how far the answer has come, so that it can go on from there.
+//! [blocks](super::blocks). Each chunk says how far the answer has come, so that it can go on from there.
 
 use super::blocks::{BUSY_RUNS, BusyLane, Progress};
-use super::chunk::{Body, CHUNK_RUNS, Sender};
+use super::chunk::{CHUNK_RUNS, Cutter, Sender};
 use super::loading::Loading;
+use super::mark::{Mark, spot};
 use super::wanted::Wanted;
 use crate::{LaneRequest, Replica, Result};
 use foldhash::HashMap;
 use std::collections::{BTreeSet, VecDeque};
 use twinlaw_exchange::{Kept, Step};
+use twinlaw_history::cbor::Codec;
 use twinlaw_history::compact::Proven;
 use twinlaw_store::{Cursor, LogPosition, RunPlace, Snapshot};
 
 /// The work of one step, in the units of [`Loading::read`].
 const STEP_UNITS: usize = 512;
+/// Encoding this many bytes of a body is such a unit too.
+const BYTES_A_UNIT: usize = 256;
 const FEW_LANES: usize = 32;
 /// A batch ends at either of these, which make about one step.
 const BATCH_RUNS: usize = 512;
@@ -28,14 +32,20 @@ const CROWDED_ENTRIES_MAX: usize = 256 << 10;
 /// A batch that turns out to be larger than this is begun again with half its lanes.
 const BATCH_BYTES_MAX: usize = 48 << 20;
 
+/// Some lanes that have been read, from the `first` to the `last`.
+struct Batch {
+    runs: Vec<Proven>,
+    places: Vec<RunPlace>,
+    sent: usize,
+    /// Otherwise its runs are lane by lane.
+    is_in_log_order: bool,
+    first: String,
+    last: String,
+}
+
 enum Work {
     Loading(Loading),
-    /// A batch's runs, of which the first `sent` have gone, and its last part.
-    Encoding {
-        runs: Vec<Proven>,
-        sent: usize,
-        part: String,
-    },
+    Encoding(Batch),
     Busy(BusyLane),
 }
 
@@ -44,8 +54,9 @@ pub struct LaneAnswer {
     requests: VecDeque<LaneRequest>,
     /// Lanes that come before those, and that have been looked up.
     found: VecDeque<Wanted>,
-    /// How far earlier answers came, the newest last, each with the place in the log at which it was cut.
-    kept: Vec<(Kept, LogPosition)>,
+    /// How far earlier answers came.
+    kept: Vec<Mark>,
+    cutter: Cutter,
     work: Option<Work>,
     batch_lanes_max: usize,
     sender: Sender,
@@ -58,18 +69,33 @@ pub struct LaneAnswer {
 impl LaneAnswer {
     /// `requests` ascend by part. None if what the tablet has `kept` came from another log than this one.
     pub fn new(snapshot: Snapshot, requests: Vec<LaneRequest>, kept: Vec<Kept>) -> Result<Option<LaneAnswer>> {
-        let mut cuts = Vec::new();
-        for kept in kept {
-            match kept.cursor.parse::<Cursor>() {
-                Ok(cursor) if snapshot.continues(&cursor)? => cuts.push((kept, cursor.position())),
-                _ => return Ok(None),
+        let Ok(kept) = kept.iter().map(|kept| Mark::from_cbor(&kept.0)).collect::<Result<Vec<_>, _>>() else {
+            return Ok(None);
+        };
+        for mark in &kept {
+            if let Mark::Lanes { cursor, .. } = mark
+                && !cursor.parse::<Cursor>().map_or(Ok(false), |cursor| snapshot.continues(&cursor))?
+            {
+                return Ok(None);
             }
         }
-        let (found, work, sender, has_gap) = Default::default();
+        let sender = Sender::after(&kept);
+        let (found, work, cutter, has_gap) = Default::default();
         let is_long = requests.len() > FEW_LANES || requests.iter().any(|lane| lane.after == LogPosition::default());
         let snapshot = if is_long { snapshot.for_one_pass() } else { snapshot };
         let (requests, batch_lanes_max) = (requests.into(), usize::MAX);
-        Ok(Some(LaneAnswer { snapshot, requests, found, kept: cuts, work, batch_lanes_max, sender, has_gap, is_long }))
+        Ok(Some(LaneAnswer {
+            snapshot,
+            requests,
+            found,
+            kept,
+            cutter,
+            work,
+            batch_lanes_max,
+            sender,
+            has_gap,
+            is_long,
+        }))
     }
 
     pub fn step(&mut self, replica: &Replica) -> Result<Step> {
@@ -78,14 +104,7 @@ impl LaneAnswer {
             self.work = match self.work.take() {
                 None => self.begin(replica, &mut units)?,
                 Some(Work::Loading(loading)) => self.load(replica, loading, &mut units, &mut step)?,
-                Some(Work::Encoding { runs, sent, part }) => {
-                    let mut rest = &runs[sent..];
-                    let (body, taken) = (Body::take(&mut rest), runs.len() - sent - rest.len());
-                    let kept = self.progress(&part, None).filter(|_| rest.is_empty());
-                    self.sender.send(replica, &self.snapshot, &body, kept, &mut step.chunks)?;
-                    units = units.saturating_sub(taken / 4);
-                    (!rest.is_empty()).then(|| Work::Encoding { sent: sent + taken, runs, part })
-                }
+                Some(Work::Encoding(batch)) => self.encode(replica, batch, &mut units, &mut step)?,
                 Some(Work::Busy(lane)) => self.in_blocks(replica, lane, &mut units, &mut step)?,
             };
             step.is_last = self.work.is_none() && self.found.is_empty() && self.requests.is_empty();
@@ -98,27 +117,39 @@ impl LaneAnswer {
         Ok(step)
     }
 
-    fn progress(&self, part: &str, last: Option<RunPlace>) -> Option<Kept> {
-        let last = last.map(|place| (place.position.0, place.item));
-        (!self.has_gap).then(|| Kept { cursor: self.snapshot.cursor().to_string(), part: part.to_owned(), last })
+    fn mark(&self, first: &str, last: &str, through: Option<&RunPlace>) -> Option<Mark> {
+        let (cursor, first, last) = (self.snapshot.cursor().to_string(), first.to_owned(), last.to_owned());
+        (!self.has_gap).then_some(Mark::Lanes { cursor, first, last, through: through.map(spot) })
     }
 
-    /// The newest of the earlier answers that came as far as this lane.
-    fn kept_of(&self, part: &str) -> Option<&(Kept, LogPosition)> {
-        self.kept.iter().rfind(|(kept, _)| kept.part.as_str() >= part)
+    fn encode(
+        &mut self,
+        replica: &Replica,
+        mut batch: Batch,
+        units: &mut usize,
+        step: &mut Step,
+    ) -> Result<Option<Work>> {
+        let (body, count) = self.cutter.cut(&batch.runs[batch.sent..]);
+        batch.sent += count;
+        let (part, place) = (batch.runs[batch.sent - 1].0.part(), batch.places.get(batch.sent - 1));
+        let mark = match (batch.sent == batch.runs.len(), batch.is_in_log_order) {
+            (true, _) => self.mark(&batch.last, &batch.last, None),
+            (false, true) => self.mark(&batch.first, &batch.last, place),
+            (false, false) => self.mark(part, part, place),
+        };
+        self.sender.send(replica, &self.snapshot, &body, mark, &mut step.chunks)?;
+        *units = units.saturating_sub(1 + count / 4 + body.size_bytes() / BYTES_A_UNIT);
+        Ok((batch.sent < batch.runs.len()).then_some(Work::Encoding(batch)))
     }
 
     fn next_lane(&mut self, replica: &Replica) -> Result<Option<Wanted>> {
         let Some(mut request) = self.requests.pop_front_if(|_| self.found.is_empty()) else {
             return Ok(self.found.pop_front());
         };
-        let mut last = None;
-        if let Some((kept, cut)) = self.kept_of(&request.part) {
-            last = kept.last.filter(|_| kept.part == request.part);
-            request.after = request.after.max(last.map_or(*cut, |(position, _)| LogPosition(position)));
-        }
+        let next = self.kept.iter().filter_map(|mark| mark.next_spot(&request.part)).max().unwrap_or_default();
+        request.after = request.after.max(LogPosition(next.0));
         let mut wanted = Wanted::find(replica, &self.snapshot, request)?;
-        wanted.places.retain(|place| Some((place.position.0, place.item)) > last);
+        wanted.places.retain(|place| spot(place) >= next);
         Ok(Some(wanted))
     }
 
@@ -186,7 +217,7 @@ impl LaneAnswer {
         if loading.size_bytes() < BATCH_BYTES_MAX / 2 {
             self.batch_lanes_max = self.batch_lanes_max.saturating_mul(2);
         }
-        let (mut runs, mut part) = (Vec::new(), String::new());
+        let (mut runs, mut first, mut last) = (Vec::new(), None, String::new());
         for (wanted, loaded) in loading.finish(&self.snapshot, &BTreeSet::new())? {
             self.has_gap |= loaded.is_none();
             match (loaded, wanted.whole_lane()) {
@@ -194,16 +225,19 @@ impl LaneAnswer {
                 (None, Some(whole)) => self.found.push_back(Wanted::find(replica, &self.snapshot, whole)?),
                 (None, None) => step.unproven.push(wanted.request.part.clone()),
             }
-            part = wanted.request.part;
+            last = wanted.request.part;
+            first.get_or_insert_with(|| last.clone());
         }
         // In log order, the runs under one seal share a chunk. A tablet reads a lane faster if it lies together.
-        if runs.len() > CHUNK_RUNS {
+        let is_in_log_order = runs.len() > CHUNK_RUNS;
+        if is_in_log_order {
             runs.sort_by_cached_key(|(place, _)| *place);
         }
-        let runs: Vec<_> = runs.into_iter().map(|(_, proven)| proven).collect();
+        let (places, runs): (Vec<_>, Vec<_>) = runs.into_iter().unzip();
         // What is ready to be encoded does not wait for the next step.
         *units = (*units).max(1);
-        Ok((!runs.is_empty()).then_some(Work::Encoding { runs, sent: 0, part }))
+        let batch = Batch { runs, places, sent: 0, is_in_log_order, first: first.unwrap_or_default(), last };
+        Ok((!batch.runs.is_empty()).then_some(Work::Encoding(batch)))
     }
 
     fn in_blocks(
@@ -218,12 +252,9 @@ impl LaneAnswer {
             Progress::Unproven => return Ok(Some(Work::Loading(Loading::new(vec![lane.wanted])))),
             Progress::Done(blocks) => blocks,
         };
-        for (block, last) in blocks {
-            for (index, body) in block.bodies.iter().enumerate() {
-                let kept =
-                    self.progress(&lane.wanted.request.part, Some(last)).filter(|_| index + 1 == block.bodies.len());
-                self.sender.send(replica, &self.snapshot, body, kept, &mut step.chunks)?;
-            }
+        let part = &lane.wanted.request.part;
+        for (body, through) in blocks.iter().flat_map(|block| &block.bodies) {
+            self.sender.send(replica, &self.snapshot, body, self.mark(part, part, Some(through)), &mut step.chunks)?;
         }
         Ok(None)
     }

@@ -3,7 +3,7 @@
 //! A block is a fixed range of a lane's places in the log. It relies on the runs just after it to vouch for its plants'
 //! runs, so it is sent only together with all of those.
 
-use super::chunk::Body;
+use super::chunk::{Body, Cutter};
 use super::loading::Loading;
 use super::wanted::Wanted;
 use crate::replica::Cached;
@@ -26,15 +26,15 @@ const SPARE_RUNS_MAX: usize = BLOCK_RUNS / 8;
 const KEPT_BYTES_MAX: usize = 4 << 20;
 
 pub(super) struct Block {
-    /// It has one, unless its runs are very long.
-    pub bodies: Vec<Body>,
+    /// Each with its last place. It has one, unless its runs are long.
+    pub bodies: Vec<(Body, RunPlace)>,
     /// How many writers were revoked when its proofs were chosen. None is ever restored.
     revocations: usize,
 }
 
 impl Block {
     fn size_bytes(&self) -> usize {
-        self.bodies.iter().map(Body::size_bytes).sum()
+        self.bodies.iter().map(|(body, _)| body.size_bytes()).sum()
     }
 }
 
@@ -76,14 +76,14 @@ pub(super) struct BusyLane {
     stretches: Vec<Stretch>,
     /// The first runs of the stretch that was dealt with last, if it had to be read.
     later: Vec<Run>,
-    /// Each with its last place.
-    blocks: Vec<(Arc<Block>, RunPlace)>,
+    blocks: Vec<Arc<Block>>,
+    cutter: Cutter,
 }
 
 pub(super) enum Progress {
     Unfinished,
-    /// Each block with its last place, in the lane's order.
-    Done(Vec<(Arc<Block>, RunPlace)>),
+    /// In the lane's order.
+    Done(Vec<Arc<Block>>),
     /// A block needs a proof that is not held. The lane as a whole may do without it.
     Unproven,
 }
@@ -117,7 +117,7 @@ impl BusyLane {
             before.places.end = last.places.end;
             stretches.pop();
         }
-        Ok(BusyLane { wanted, places, stretches, later: Vec::new(), blocks: Vec::new() })
+        Ok(BusyLane { wanted, places, stretches, later: Vec::new(), blocks: Vec::new(), cutter: Cutter::default() })
     }
 
     /// Goes on until `units` of work are used up.
@@ -126,9 +126,9 @@ impl BusyLane {
         let (cache, handle) = (&replica.blocks, replica.blocks.handle(&part));
         while let Some(Stretch { places, first }) = self.stretches.pop_if(|_| *units > 0) {
             let kept = first.and_then(|first| cache.with(&part, &handle, |blocks| blocks.get(first, revocations)));
-            let (last, later) = (self.places[places.end - 1], std::mem::take(&mut self.later));
+            let later = std::mem::take(&mut self.later);
             if let Some(block) = kept {
-                self.blocks.push((block, last));
+                self.blocks.push(block);
                 continue;
             }
             *units = units.saturating_sub(places.len());
@@ -137,7 +137,7 @@ impl BusyLane {
             if let Some(first) = first.filter(|_| block.size_bytes() <= KEPT_BYTES_MAX) {
                 cache.with(&part, &handle, |blocks| blocks.keep(first, block.clone()));
             }
-            self.blocks.push((block, last));
+            self.blocks.push(block);
         }
         Ok(if self.stretches.is_empty() {
             Progress::Done(self.blocks.drain(..).rev().collect())
@@ -146,7 +146,12 @@ impl BusyLane {
         })
     }
 
-    fn make(&mut self, snapshot: &Snapshot, own: Range<usize>, mut later: Vec<Run>) -> Result<Option<Vec<Body>>> {
+    fn make(
+        &mut self,
+        snapshot: &Snapshot,
+        own: Range<usize>,
+        mut later: Vec<Run>,
+    ) -> Result<Option<Vec<(Body, RunPlace)>>> {
         let (part, after) = (self.wanted.request.part.clone(), &self.places[own.end..]);
         if later.len() < LATER_RUNS.min(after.len()) {
             later = snapshot.load(&part, &after[..LATER_RUNS.min(after.len())])?;
@@ -155,9 +160,13 @@ impl BusyLane {
             Wanted { request: LaneRequest { part, ..LaneRequest::default() }, places: self.places[own].to_vec() };
         let lane = Loading::before(wanted, later).finish(snapshot, &BTreeSet::new())?.pop();
         let Some((_, Some(loaded))) = lane else { return Ok(None) };
-        let runs: Vec<_> = loaded.into_iter().map(|(_, proven)| proven).collect();
-        let mut rest = &runs[..];
-        let bodies = std::iter::from_fn(|| (!rest.is_empty()).then(|| Body::take(&mut rest))).collect();
+        let ((places, runs), mut bodies, mut done): ((Vec<_>, Vec<_>), _, _) =
+            (loaded.into_iter().unzip(), Vec::new(), 0);
+        while done < runs.len() {
+            let (body, count) = self.cutter.cut(&runs[done..]);
+            done += count;
+            bodies.push((body, places[done - 1]));
+        }
         self.later = runs.into_iter().take(LATER_RUNS).map(|(run, _)| run).collect();
         Ok(Some(bodies))
     }

@@ -3,21 +3,24 @@
 //! A chunk's body is the same for every tablet. Its introduction is not, since it leaves out the enrolments and plans
 //! that this answer has brought before.
 
+use super::mark::Mark;
 use super::{enrolment_of, plan_bytes};
 use crate::{Replica, Result};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use std::collections::BTreeSet;
-use twinlaw_exchange::Kept;
 use twinlaw_history::cbor::{Codec, Reader, Writer};
 use twinlaw_history::compact::{self, Proven};
 use twinlaw_history::{Enrolment, Invalid, Item, PlanId, WriterId, cbor_enum, limits};
 use twinlaw_store::{CheckedPack, Snapshot};
+use xxhash_rust::xxh3::xxh3_64;
 
-/// A chunk ends once it has this many runs, or this many bytes of them. Larger ones would compress a little better, but
-/// the tablet can check and keep only whole chunks.
+/// The most runs in a chunk, and about the most bytes of them before they are encoded.
 pub(super) const CHUNK_RUNS: usize = 2_048;
 const CHUNK_RUN_BYTES: usize = 1 << 20;
+/// The longest body of several runs, and the size of the fragments in which a longer body of one run is sent. A break
+/// loses the chunk that it cuts, so a link must carry this much to make progress.
+const BODY_BYTES_MAX: usize = 64 << 10;
 
 pub(super) struct Body {
     bytes: Vec<u8>,
@@ -25,21 +28,43 @@ pub(super) struct Body {
     plans: Vec<PlanId>,
 }
 
-impl Body {
-    /// Encodes as many of the first of `runs` as one chunk holds, and leaves the rest.
-    pub fn take(runs: &mut &[Proven]) -> Body {
-        let mut size_bytes = 0;
-        let has_room = |run: &&Proven| {
-            size_bytes += compact::size_bytes(run);
-            size_bytes - compact::size_bytes(run) < CHUNK_RUN_BYTES
-        };
-        let own =
-            runs.split_off(..runs.iter().take(CHUNK_RUNS).take_while(has_room).count()).expect("they were counted");
-        let plans: BTreeSet<_> = own.iter().flat_map(|(run, _)| &run.summary().plans).copied().collect();
-        let (bytes, writers) = compact::encode(own);
-        Body { bytes, writers, plans: Vec::from_iter(plans) }
-    }
+/// Cuts runs into bodies. It learns how well they compress, so that few have to be encoded twice.
+pub(super) struct Cutter {
+    run_bytes_max: usize,
+}
 
+impl Default for Cutter {
+    fn default() -> Self {
+        Cutter { run_bytes_max: 8 * BODY_BYTES_MAX }
+    }
+}
+
+impl Cutter {
+    /// Encodes as many of the first of `runs` as one body holds, and says how many that is.
+    pub fn cut(&mut self, runs: &[Proven]) -> (Body, usize) {
+        loop {
+            let (mut count, mut run_bytes) = (0, 0);
+            while let Some(run) = runs.get(count).filter(|_| count < CHUNK_RUNS)
+                && (count == 0 || run_bytes + compact::size_bytes(run) <= self.run_bytes_max)
+            {
+                (count, run_bytes) = (count + 1, run_bytes + compact::size_bytes(run));
+            }
+            let (bytes, writers) = compact::encode(&runs[..count]);
+            // A short body says little about a full one.
+            if bytes.len() > BODY_BYTES_MAX / 4 || count < runs.len() {
+                let fitting_bytes = run_bytes as u64 * (BODY_BYTES_MAX as u64 * 3 / 4) / bytes.len() as u64;
+                self.run_bytes_max = CHUNK_RUN_BYTES.min(fitting_bytes as usize);
+            }
+            if bytes.len() <= BODY_BYTES_MAX || count == 1 {
+                let plans: BTreeSet<_> =
+                    runs[..count].iter().flat_map(|(run, _)| &run.summary().plans).copied().collect();
+                return (Body { bytes, writers, plans: Vec::from_iter(plans) }, count);
+            }
+        }
+    }
+}
+
+impl Body {
     pub fn size_bytes(&self) -> usize {
         size_of::<Body>() + self.bytes.len() + size_of_val(&self.writers[..]) + size_of_val(&self.plans[..])
     }
@@ -54,8 +79,8 @@ cbor_enum!(Author, "an author" { 0 => Known(number), 1 => New(enrolment) });
 
 type Introduction = (Vec<Author>, Vec<Bytes>);
 
-fn encode(kept: Option<Kept>, introduction: &Introduction, body: &[u8]) -> Bytes {
-    let mut bytes = kept.to_cbor();
+fn encode(mark: Option<Mark>, introduction: &Introduction, body: &[u8]) -> Bytes {
+    let mut bytes = mark.to_cbor();
     compact::squeeze(&introduction.to_cbor(), &mut Writer::new(&mut bytes));
     bytes.extend_from_slice(body);
     bytes.into()
@@ -66,16 +91,35 @@ fn encode(kept: Option<Kept>, introduction: &Introduction, body: &[u8]) -> Bytes
 pub(super) struct Sender {
     writers: HashMap<WriterId, u32>,
     plans: HashSet<PlanId>,
+    /// The hash of a very long body, and how much of it the tablet has.
+    begun: Option<(u64, u64)>,
 }
 
 impl Sender {
+    pub fn after(kept: &[Mark]) -> Sender {
+        let begun = |mark: &Mark| if let Mark::Bytes { hash, len } = mark { Some((*hash, *len)) } else { None };
+        Sender { begun: kept.iter().rev().find_map(begun), ..Sender::default() }
+    }
+
+    /// Sends the part of a very long body that the tablet lacks, each fragment after its mark.
+    fn send_fragments(&mut self, body: &[u8], out: &mut Vec<Bytes>) {
+        let hash = xxh3_64(body);
+        // The tablet keeps the start of only one body.
+        let held = self.begun.take().filter(|(begun, len)| *begun == hash && *len <= body.len() as u64);
+        let mut len = held.map_or(0, |(_, len)| len);
+        for fragment in body[len as usize..].chunks(BODY_BYTES_MAX) {
+            len += fragment.len() as u64;
+            out.push([&Some(Mark::Bytes { hash, len }).to_cbor(), fragment].concat().into());
+        }
+    }
+
     /// Adds a body's chunk to `out`. If it cites large plans, those go first in chunks of their own.
     pub fn send(
         &mut self,
         replica: &Replica,
         snapshot: &Snapshot,
         body: &Body,
-        kept: Option<Kept>,
+        mark: Option<Mark>,
         out: &mut Vec<Bytes>,
     ) -> Result<()> {
         let (mut authors, mut plans, mut plans_bytes) = (Vec::new(), Vec::new(), 0);
@@ -94,19 +138,27 @@ impl Sender {
                 _ => Author::New(enrolment_of(snapshot, *writer)?),
             });
         }
-        out.push(encode(kept, &(authors, plans), &body.bytes));
+        let is_long = body.bytes.len() > BODY_BYTES_MAX && mark.is_some();
+        if is_long {
+            self.send_fragments(&body.bytes, out);
+        }
+        out.push(encode(mark, &(authors, plans), if is_long { &[] } else { &body.bytes }));
         Ok(())
     }
 }
 
 /// How far the answer has come with this chunk, if the chunk says.
-pub(super) fn kept_with(chunk: &[u8]) -> Option<Kept> {
+pub(super) fn mark_of(chunk: &[u8]) -> Option<Mark> {
     Codec::decode(&mut Reader::new(chunk)).ok().flatten()
 }
 
-/// The enrolments that an answer has brought so far.
 #[derive(Default)]
-pub(super) struct Receiver(Vec<Enrolment>);
+pub(super) struct Receiver {
+    /// The enrolments that the present answer has brought.
+    writers: Vec<Enrolment>,
+    /// The start of a very long body, which the next answer may go on with.
+    fragments: Vec<u8>,
+}
 
 /// A chunk whose introduction has been read. It no longer depends on the chunks before it.
 pub(super) struct Opened {
@@ -116,9 +168,23 @@ pub(super) struct Opened {
 }
 
 impl Receiver {
-    pub fn open(&mut self, chunk: &Bytes) -> Result<Opened, Invalid> {
+    pub fn begin_answer(&mut self) {
+        self.writers.clear();
+    }
+
+    /// None for a fragment.
+    pub fn open(&mut self, chunk: &Bytes) -> Result<Option<Opened>, Invalid> {
         let mut r = Reader::new(chunk);
-        Option::<Kept>::decode(&mut r)?;
+        if let Some(Mark::Bytes { len, .. }) = Codec::decode(&mut r)? {
+            let start = usize::try_from(len)
+                .ok()
+                .filter(|len| *len <= limits::PACK_BYTES)
+                .and_then(|len| len.checked_sub(r.rest().len()));
+            self.fragments
+                .truncate(start.filter(|start| *start <= self.fragments.len()).ok_or(r.expected("the next fragment"))?);
+            self.fragments.extend_from_slice(r.rest());
+            return Ok(None);
+        }
         let introduction = compact::expand(&mut r, limits::PACK_RAW_BYTES)?;
         // Checked first, since a short name for an author stands for a whole enrolment.
         let mut peek = Reader::new(&introduction);
@@ -130,16 +196,17 @@ impl Receiver {
         for author in named {
             authors.push(match author {
                 Author::Known(number) => {
-                    self.0.get(number as usize).cloned().ok_or(r.expected("a writer that came before"))?
+                    self.writers.get(number as usize).cloned().ok_or(r.expected("a writer that came before"))?
                 }
                 Author::New(enrolment) => {
-                    self.0.push(enrolment.clone());
+                    self.writers.push(enrolment.clone());
                     items.push(Item::Enrolment(enrolment.clone()));
                     enrolment
                 }
             });
         }
-        Ok(Opened { items, authors, body: chunk.slice(r.offset()..) })
+        let body = if r.is_done() { std::mem::take(&mut self.fragments).into() } else { chunk.slice(r.offset()..) };
+        Ok(Some(Opened { items, authors, body }))
     }
 }
 

@@ -2,18 +2,19 @@
 //! tablet never shows some of a tick's runs without the others.
 
 use super::chunk::{Opened, Receiver};
+use super::mark::Mark;
 use super::staging::{Staged, Staging};
 use crate::Replica;
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
 use twinlaw_exchange::Kept;
 use twinlaw_history::{Refusal, WriterId};
-use twinlaw_store::{CheckedPack, Gathering, Result, Snapshot, Verified};
+use twinlaw_store::{Gathering, Result, Snapshot, Verified};
 
 /// Chunks that are checked side by side, and the threads that do it. That happens only while the link is faster than
 /// one core.
-const BATCH_CHUNKS: usize = 16;
+const BATCH_CHUNKS: usize = 32;
 const THREADS_MAX: usize = 4;
 
 pub struct IncomingLanes {
@@ -29,6 +30,7 @@ impl IncomingLanes {
     /// Goes on from what was kept of this peer's earlier answers, if `asked`, a digest of the lanes, is still the same.
     pub fn new(replica: &Replica, peer: WriterId, asked: u64) -> IncomingLanes {
         let (staging, records, kept) = Staging::open(replica.disk.clone(), &replica.store.snapshot(), peer, asked);
+        let kept = kept.iter().map(Mark::to_kept).collect();
         let unverified = records.into_iter().chain([Staged::Answer]).collect();
         IncomingLanes {
             staging,
@@ -55,13 +57,13 @@ impl IncomingLanes {
         let mut batch = Vec::new();
         while let Some(staged) = self.unverified.pop_front_if(|_| batch.len() < BATCH_CHUNKS) {
             match staged {
-                Staged::Answer => self.receiver = Receiver::default(),
+                Staged::Answer => self.receiver.begin_answer(),
                 Staged::Chunk(place) => {
-                    batch.push(self.receiver.open(&self.staging.read(place)?.into()).map_err(Refusal::from)?)
+                    batch.extend(self.receiver.open(&self.staging.read(place)?.into()).map_err(Refusal::from)?)
                 }
             }
         }
-        check_all(held, batch).into_iter().try_for_each(|pack| self.gathering.add(held, pack?))
+        check_all(held, batch, &mut self.gathering)
     }
 
     /// The whole answer, or none if it brings nothing. Call [`IncomingLanes::forget`] once that is admitted.
@@ -78,17 +80,22 @@ impl IncomingLanes {
     }
 }
 
-/// In the order of the chunks.
-fn check_all(held: &Snapshot, chunks: Vec<Opened>) -> Vec<Result<CheckedPack>> {
+/// Checks chunks side by side, and adds each as soon as those before it are in, which keeps few in memory.
+fn check_all(held: &Snapshot, chunks: Vec<Opened>, gathering: &mut Gathering) -> Result<()> {
     let threads = match chunks.len() {
         0 | 1 => 1,
         many => std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX).min(many),
     };
-    let (chunks, checked) = (Mutex::new(chunks.into_iter().enumerate()), Mutex::new(Vec::new()));
+    let chunks = Mutex::new(chunks.into_iter().enumerate());
+    // How many have been added or the first error, and where they go.
+    let (added, turn) = (Mutex::new((Ok(0), gathering)), Condvar::new());
     let work = || {
         while let Some((index, chunk)) = Some(&chunks).and_then(|chunks| chunks.lock().next()) {
-            let pack = chunk.check(held);
-            checked.lock().push((index, pack));
+            let (pack, mut added) = (chunk.check(held), added.lock());
+            turn.wait_while(&mut added, |(count, _)| count.as_ref().is_ok_and(|count| *count < index));
+            let (count @ Ok(_), gathering) = &mut *added else { return };
+            *count = pack.and_then(|pack| gathering.add(held, pack)).map(|()| index + 1);
+            turn.notify_all();
         }
     };
     std::thread::scope(|scope| {
@@ -96,7 +103,5 @@ fn check_all(held: &Snapshot, chunks: Vec<Opened>) -> Vec<Result<CheckedPack>> {
         (1..threads).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, work)));
         work();
     });
-    let mut checked = checked.into_inner();
-    checked.sort_unstable_by_key(|(index, _)| *index);
-    checked.into_iter().map(|(_, pack)| pack).collect()
+    added.into_inner().0.map(drop)
 }

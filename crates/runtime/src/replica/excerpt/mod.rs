@@ -5,13 +5,14 @@
 //! | `wanted`, `loading` | which runs a peer may lack, and reading those from the log |
 //! | `packs` | lanes as unsealed packs, for exports, files and missing causes |
 //! | `answer`, `blocks`, `chunk` | lanes in compact chunks, as the answer to a work list |
-//! | `incoming`, `staging` | taking such an answer in, and keeping its start if it breaks off |
+//! | `incoming`, `staging`, `mark` | taking such an answer in, and keeping its start if it breaks off |
 
 mod answer;
 mod blocks;
 mod chunk;
 mod incoming;
 mod loading;
+mod mark;
 mod packs;
 mod staging;
 mod wanted;

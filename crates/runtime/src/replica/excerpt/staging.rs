@@ -4,11 +4,11 @@
 //! of it. Nothing in it counts as held, and all of it is verified when it is read again.
 
 use super::chunk;
+use super::mark::Mark;
 use bytes::Bytes;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use twinlaw_exchange::Kept;
 use twinlaw_history::WriterId;
 use twinlaw_history::cbor::Codec;
 use twinlaw_store::{Cursor, Disk, File, Snapshot, limits};
@@ -45,11 +45,11 @@ fn checksum(earlier: u64, kind: u8, payload: &[u8]) -> u64 {
 
 impl Staging {
     /// Begins an answer from `peer`. With it come the records that it can go on from, and how far they reach.
-    pub fn open(disk: Arc<dyn Disk>, held: &Snapshot, peer: WriterId, asked: u64) -> (Staging, Vec<Staged>, Vec<Kept>) {
+    pub fn open(disk: Arc<dyn Disk>, held: &Snapshot, peer: WriterId, asked: u64) -> (Staging, Vec<Staged>, Vec<Mark>) {
         let name = format!("{PREFIX}{peer:.16}");
         let file = disk.open(&name).ok();
         let mut staging = Staging { disk, name, file, size_bytes: 0, checksum: 0, unwritten: Vec::new() };
-        let (mut records, mut kept, mut whole) = (Vec::new(), Vec::<Kept>::new(), (0, 0, 0));
+        let (mut records, mut kept, mut whole) = (Vec::new(), Vec::<Mark>::new(), (0, 0, 0));
         while let Some((kind, payload)) = staging.next_record() {
             if kind == ANSWER {
                 // An answer leaves out what this node held, which a restore or damage may have taken since.
@@ -62,8 +62,8 @@ impl Staging {
                 continue;
             }
             records.push(Staged::Chunk(staging.size_bytes - payload.len() as u64..staging.size_bytes));
-            if let Some(further) = chunk::kept_with(&payload) {
-                kept.retain(|earlier| earlier.part > further.part);
+            if let Some(further) = chunk::mark_of(&payload) {
+                kept.retain(|earlier| !further.replaces(earlier));
                 kept.push(further);
                 whole = (records.len(), staging.size_bytes, staging.checksum);
             }

@@ -1,0 +1,51 @@
+//! How far an answer has come. Each chunk says so, and a tablet whose download broke off shows the peer what it has kept.
+
+use twinlaw_exchange::Kept;
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::cbor_enum;
+use twinlaw_store::{Cursor, RunPlace};
+
+/// A pack's position in the sender's log, and an item of it.
+pub(super) type Spot = (u64, u32);
+
+pub(super) fn spot(place: &RunPlace) -> Spot {
+    (place.position.0, place.item)
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Mark {
+    /// The tablet has the lanes before `first` as they were at `cursor` in the sender's log. Of those from `first` to
+    /// `last` it has the runs up to and including `through`, or with none, as much as of the others.
+    Lanes { cursor: String, first: String, last: String, through: Option<Spot> },
+    /// It has the start of the very long body that has this hash.
+    Bytes { hash: u64, len: u64 },
+}
+cbor_enum!(Mark, "a mark" { 0 => Lanes { cursor, first, last, through }, 1 => Bytes { hash, len } });
+
+impl Mark {
+    pub fn to_kept(&self) -> Kept {
+        Kept(self.to_cbor().into())
+    }
+
+    /// Whether an earlier mark says nothing more that is of use.
+    pub fn replaces(&self, earlier: &Mark) -> bool {
+        match (self, earlier) {
+            (Mark::Lanes { first, last, through, .. }, Mark::Lanes { first: from, last: to, through: before, .. }) => {
+                let is_further = through.is_none() || (from <= first && before.is_some() && before <= through);
+                to < first || (to <= last && is_further)
+            }
+            (Mark::Bytes { .. }, Mark::Bytes { .. }) => true,
+            _ => false,
+        }
+    }
+
+    /// The first spot in the log from which the tablet may lack runs of this lane, if the mark says anything of it.
+    pub fn next_spot(&self, part: &str) -> Option<Spot> {
+        let Mark::Lanes { cursor, first, last, through } = self else { return None };
+        match through.filter(|_| part >= first.as_str()) {
+            _ if part > last.as_str() => None,
+            Some((position, item)) => Some((position, item.saturating_add(1))),
+            None => Some((cursor.parse::<Cursor>().ok()?.position().0, 0)),
+        }
+    }
+}
