@@ -16,7 +16,7 @@ fn a_broken_or_untimely_message_ends_only_its_own_link() {
         (Vec::new(), "not of protocol version 2"),
         (message(OFFERS, 1, |w| _ = w.array(1 << 60)), "more bytes"),
         ([message(OFFERS, 1, |w| _ = w.array(most_of_a_message)), vec![0; most_of_a_message]].concat(), "an array"),
-        ([message(STATEMENT, 1, |_| {}), vec![0x81; most_of_a_message]].concat(), "an array of another length"),
+        ([message(OFFERS, 1, |_| {}), vec![0x81; most_of_a_message]].concat(), "an array of another length"),
         (message(99, 0, |_| {}), "a kind of message"),
         (hello(false), "one hello"),
         (message(KEEP, 1, |w| _ = w.bytes(b"")), "not for this kind of link"),
