@@ -70,6 +70,15 @@ def test_a_failure_blocks_a_release_and_each_answer_has_its_type(site: Path) -> 
         assert types.Measured.__required_keys__ == set(reading["measurements"]["bore"])
 
 
+def test_a_recall_is_listed_until_and_after_its_end(site: Path) -> None:
+    with node(site, "plant") as plant:
+        assert plant.recall("G-3", key="r", by="ana", text="dropped")["verdict"] == "accepted"
+        [recall] = plant.recalls()
+        assert (recall["gauge"], recall["ended"], set(recall)) == ("G-3", None, types.Recall.__required_keys__)
+        assert plant.end_recall("G-3", key="e", by="ana", text="calibrated")["verdict"] == "accepted"
+        assert plant.recalls()[0]["ended"] is not None
+
+
 def test_errors_carry_their_code(site: Path) -> None:
     with node(site, "tablet") as tablet, pytest.raises(Problem) as raised:
         tablet.photo("0" * 64)

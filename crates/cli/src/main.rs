@@ -10,7 +10,8 @@ mod progress;
 
 use clap::Parser;
 use commands::{
-    auditing, backup, enrolling, exchange, ordering, reading, recalls, recording, retiring, root, serve, status, tokens,
+    auditing, backup, enrolling, exchange, gauges, ordering, reading, recalls, recording, retiring, root, serve,
+    status, tokens,
 };
 use std::process::ExitCode;
 
@@ -40,6 +41,8 @@ enum Command {
     Trail(reading::Trail),
     Parts(recalls::Parts),
     Uses(recalls::Uses),
+    Recall(gauges::Recall),
+    Recalls(gauges::Recalls),
     Frontier(reading::Frontier),
     Photo(reading::Photo),
     Form3(reading::Form3),
@@ -79,6 +82,8 @@ impl Command {
             Command::Trail(command) => command.run(),
             Command::Parts(command) => command.run(),
             Command::Uses(command) => command.run(),
+            Command::Recall(command) => command.run(),
+            Command::Recalls(command) => command.run(),
             Command::Frontier(command) => command.run(),
             Command::Photo(command) => command.run(),
             Command::Form3(command) => command.run(),

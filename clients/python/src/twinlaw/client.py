@@ -9,7 +9,20 @@ from pathlib import Path
 from typing import Any, Self, cast
 from urllib.parse import urlencode, urlsplit
 
-from .types import Changes, Listing, OrderAnswer, PartStatus, Patch, Reading, Recorded, Status, Step, Synced, Uses
+from .types import (
+    Changes,
+    Listing,
+    OrderAnswer,
+    PartStatus,
+    Patch,
+    Reading,
+    Recall,
+    Recorded,
+    Status,
+    Step,
+    Synced,
+    Uses,
+)
 
 
 class Problem(Exception):
@@ -109,6 +122,17 @@ class Client:
     def uses(self, *parts: str) -> Uses:
         """These parts and every assembly above them."""
         return cast(Uses, self._json("POST", "/v1/uses", {"parts": parts}))
+
+    def recall(self, gauge: str, *, key: str, by: str, text: str) -> OrderAnswer:
+        """Voids a gauge's values on every part, also later ones. `recalls` tells when those held now are done."""
+        return self.order([{"kind": "recall", "gauge": gauge, "text": text}], key=key, by=by)
+
+    def end_recall(self, gauge: str, *, key: str, by: str, text: str) -> OrderAnswer:
+        """Lets the gauge's values count again, if they are dated from now on."""
+        return self.order([{"kind": "end-recall", "gauge": gauge, "text": text}], key=key, by=by)
+
+    def recalls(self) -> list[Recall]:
+        return cast(dict[str, list[Recall]], self._json("GET", "/v1/recalls"))["recalls"]
 
     def changes(self, after: str | None = None, *, wait_ms: int = 0) -> Changes:
         """One page. Give its `cursor` as the next call's `after`."""

@@ -206,6 +206,14 @@ class Uses(TypedDict):
     frontier: str
 
 
+class Recall(TypedDict):
+    id: str
+    gauge: str
+    text: str
+    ended: str | None
+    applied: bool
+
+
 class Status(TypedDict):
     name: str
     role: Literal["plant", "tablet"]

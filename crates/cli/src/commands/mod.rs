@@ -4,6 +4,7 @@ pub mod auditing;
 pub mod backup;
 pub mod enrolling;
 pub mod exchange;
+pub mod gauges;
 pub mod ordering;
 pub mod reading;
 pub mod recalls;

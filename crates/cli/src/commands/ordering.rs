@@ -54,7 +54,7 @@ impl Order {
     }
 }
 
-fn describe_receipt(answer: &Value) -> Vec<String> {
+pub fn describe_receipt(answer: &Value) -> Vec<String> {
     let rows = [
         ("verdict", words(&answer["verdict"])),
         ("reason", words(&answer["reason"])),
@@ -71,26 +71,27 @@ fn describe_receipt(answer: &Value) -> Vec<String> {
 fn doubts(node: &Client, order: &twinlaw_laws::Order, bases: &Value) -> Vec<String> {
     // The order's own submission and receipt are at heights 1 and 2.
     let was_empty = |part: &&str| words(&bases[part]).parse::<Basis>().is_ok_and(|it| it.next_height() == Height(3));
-    let is_unused = |gauge: &&str| {
-        let query = form_urlencoded::Serializer::new(String::new()).append_pair("gauge", gauge).finish();
-        let page = node.get(&format!("/v1/parts?limit=1&{query}")).and_then(|answer| answer.json());
-        page.is_ok_and(|page| items(&page["parts"]).is_empty())
-    };
     let (mut parts, mut gauges, mut revised) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     for (part, step) in order.steps() {
         match &step.action {
             Action::Revise { .. } => _ = revised.insert(part),
             Action::Hold { .. } => _ = parts.insert(part),
             Action::Void { what: Voided::Gauge(gauge), .. } => _ = (parts.insert(part), gauges.insert(&**gauge)),
+            Action::Recall { gauge, .. } => _ = gauges.insert(gauge),
             _ => {}
         }
     }
     let parts = parts.difference(&revised).copied().filter(was_empty).take(DOUBTS_MAX);
     let parts = parts.map(|part| format!("part {part:?} had no history before this order: check its name"));
-    let gauges = gauges.into_iter().take(DOUBTS_MAX).filter(is_unused);
-    parts
-        .chain(gauges.map(|gauge| format!("this plant has no measurement by gauge {gauge:?}: check its name")))
-        .collect()
+    parts.chain(gauges.into_iter().take(DOUBTS_MAX).filter_map(|gauge| doubt_of_gauge(node, gauge))).collect()
+}
+
+pub fn doubt_of_gauge(node: &Client, gauge: &str) -> Option<String> {
+    let query = form_urlencoded::Serializer::new(String::new()).append_pair("gauge", gauge).finish();
+    let page = node.get(&format!("/v1/parts?limit=1&{query}")).and_then(|answer| answer.json()).ok()?;
+    items(&page["parts"])
+        .is_empty()
+        .then(|| format!("this plant has no measurement by gauge {gauge:?}: check its name"))
 }
 
 /// An order with its steps once for each part. All else stays as it was typed, for the plant to check.

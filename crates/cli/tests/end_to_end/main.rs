@@ -11,6 +11,7 @@ mod decrees;
 mod embedded_tablet;
 mod exchange;
 #[cfg(target_os = "linux")]
+mod gauges;
 mod guards;
 mod harness;
 mod large_orders;

@@ -134,11 +134,15 @@ from! {
     Verdict, Disposition, Reason => |word| word.name().into();
     &Basis => |basis| basis.to_string().into();
     Fields<'a> => |fields| Json::Object(fields);
-    Time => |time| {
-        let instant = jiff::Timestamp::from_millisecond(time.unix_ms()).expect("a claimed time is within the years 1 to 9998");
-        let digits = if time.unix_ms() % 1000 == 0 { 0 } else { 3 };
-        format!("{instant:.digits$}").into()
-    };
+    Time => |time| time_text(time).into();
+}
+
+/// A time as readings and trails write it.
+pub fn time_text(time: Time) -> String {
+    let instant =
+        jiff::Timestamp::from_millisecond(time.unix_ms()).expect("a claimed time is within the years 1 to 9998");
+    let digits = if time.unix_ms() % 1000 == 0 { 0 } else { 3 };
+    format!("{instant:.digits$}")
 }
 
 impl<'a, T: Into<Json<'a>>> From<Option<T>> for Json<'a> {

@@ -7,5 +7,6 @@ mod reading;
 mod trail;
 
 pub use graph::graph;
+pub use json::time_text;
 pub use reading::reading;
 pub use trail::{trail, trail_after, trail_lines};

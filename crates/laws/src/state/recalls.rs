@@ -47,12 +47,19 @@ impl State {
 }
 
 impl Recall<'_> {
+    /// Whether it voids a value of its gauge that has this date.
+    pub fn covers(&self, at: Time) -> bool {
+        self.ended.is_none_or(|ended| at < ended)
+    }
+
     /// The step that a lane in `state` still needs for this recall, if any.
     ///
-    /// A lane that never used the gauge needs none yet, so ask again when it gets more patches.
+    /// A lane with no value that it covers needs none yet, so ask again when it gets more patches.
     pub fn void_owed(&self, state: &State) -> Option<Action> {
         let known = state.decisions.voided_gauges.get(self.gauge).and_then(|voids| voids.of_recall(&self.id));
-        let is_owed = known < Some(self.ended) && state.evidence.gauges.contains(self.gauge);
+        let gauge = state.evidence.gauges.get_index_of(self.gauge)? as u32;
+        let has_value = || state.evidence.rows.iter().any(|row| row.gauge == gauge && self.covers(row.at));
+        let is_owed = known < Some(self.ended) && (known.is_some() || has_value());
         is_owed.then(|| Action::Void {
             what: Voided::Recalled { gauge: self.gauge.to_owned(), recall: self.id, before: self.ended },
             text: self.text.to_owned(),

@@ -47,6 +47,17 @@ fn a_lane_is_owed_a_void_only_once_it_has_a_value_from_the_gauge() {
 }
 
 #[test]
+fn an_ended_recall_leaves_a_lane_alone_until_it_gets_a_value_dated_before_the_end() {
+    let mut site = revised();
+    site.accept(recall("recall"));
+    site.accept(recall("end-recall"));
+    site.patch(with(with(measure("1.5"), "gauge", "G"), "at", "2999-01-01T08:00:00Z"));
+    assert_eq!(settle(&mut site), 0);
+    site.patch(with(with(measure("1.5"), "gauge", "G"), "at", "2020-12-01T08:00:00Z"));
+    assert_eq!(settle(&mut site), 1);
+}
+
+#[test]
 fn users_cannot_write_what_only_a_plant_may() {
     let void = json!({"kind": "void", "gauge": "G", "text": "t", "recall": "0".repeat(64)});
     for step in [void, json!({"kind": "piece", "text": "t"}), with(recall("recall"), "part", P)] {

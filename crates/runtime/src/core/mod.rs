@@ -15,6 +15,7 @@ mod revoked;
 mod start;
 mod status;
 mod suffix_file;
+mod sweeping;
 
 pub use adopt::Adoption;
 pub use plant::OrderAnswer;
@@ -185,7 +186,9 @@ impl Core {
 
     /// When to call [`Core::advance`] if nothing else happens.
     pub fn wake_ms(&self) -> u64 {
-        self.plant.wake_ms().unwrap_or(u64::MAX).min(self.exchange.wake_ms())
+        let sweep_ms =
+            self.plant.sweeping.wake_ms().filter(|_| self.replica.role() == Role::Plant && self.replica.is_ready());
+        self.plant.wake_ms().into_iter().chain(sweep_ms).fold(self.exchange.wake_ms(), u64::min)
     }
 
     pub fn poll(&mut self) -> Option<Output> {

@@ -69,6 +69,7 @@ pub(super) struct Plant {
     /// A revocation, or a revoked writer's history, has come since the last search for entries to void.
     pub revocations_due: bool,
     pub revoking: bool,
+    pub sweeping: super::sweeping::Sweeping,
 }
 
 impl Plant {
@@ -156,6 +157,7 @@ impl Core {
                 plant.joins.consider(parts);
             }
             Notice::Committed(commit) => {
+                plant.sweeping.on_commit(&commit);
                 plant.moved |= commit.new_entries > 0;
                 let snapshot = self.replica.store().snapshot();
                 let mut seals = commit.suffix.seals().iter();
@@ -173,6 +175,7 @@ impl Core {
             return;
         }
         self.look_for_revoked_entries();
+        self.sweep_for_recalls();
         self.resume_releases();
         self.warm_queue();
         self.sift_joins();

@@ -3,6 +3,8 @@
 //! A tick works on its own clones of the cached states, which cost a few reference counts. So it holds no lane's lock
 //! for long, readers never see an order that is not yet durable, and a tick that fails leaves nothing behind.
 
+mod recalled;
+
 use super::folded::{FoldedLane, Moment, Unsettled, in_causal_order};
 use super::standing::Standing;
 use super::{TickInput, WaitingOrder};

@@ -11,6 +11,7 @@ mod standing;
 #[cfg(test)]
 mod tests;
 mod tick;
+pub(crate) mod voids;
 
 pub use order::{Answer, Decision, ORDER_BYTES_MAX, WaitingOrder};
 pub use tick::{TickInput, TickOutput, Warmed};

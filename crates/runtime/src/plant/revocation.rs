@@ -24,7 +24,7 @@ impl WaitingOrder {
                 format!("keys that start with \"{AUTHORITY}/\" are for the orders that plants write themselves");
             return Err(Error::new(Code::BadInput, detail));
         }
-        Ok(())
+        self.check_recalls()
     }
 }
 

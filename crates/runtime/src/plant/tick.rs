@@ -114,7 +114,7 @@ impl Batch<'_> {
         if self.size_bytes >= TICK_TARGET_BYTES {
             return Ok(Pending::Final(Answer::Later));
         }
-        let judgement = match self.bench.judge(waiting)? {
+        let judgement = match self.bench.judge_after_recalls(waiting)? {
             Judged::Now(judgement) => judgement,
             Judged::Waits { unsettled, deferred } => {
                 return Ok(Pending::Final(Answer::Waiting { unsettled, deferred }));
@@ -211,7 +211,7 @@ impl Replica {
     pub fn warm(&self, input: &TickInput) -> Warmed {
         let snapshot = self.store().snapshot();
         let mut bench = Bench::new(self, input, snapshot.clone(), BTreeMap::new());
-        input.orders.iter().for_each(|order| drop(bench.judge(order)));
+        input.orders.iter().for_each(|order| drop(bench.judge_after_recalls(order)));
         let wants_join = |part: &&String| {
             let before = bench.runs.len();
             bench.may_need_join(part).unwrap_or(false) && bench.consider_join(part).is_ok() && bench.runs.len() > before

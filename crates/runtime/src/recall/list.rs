@@ -122,7 +122,7 @@ impl Moment<'_> {
     }
 
     /// The catalogue with every run of this moment, and how far it is settled.
-    fn layers(&self) -> Result<(Layers, u64)> {
+    pub(super) fn layers(&self) -> Result<(Layers, u64)> {
         let mut catalogue = self.replica.catalogue.lock();
         while {
             catalogue.follow(&self.replica.store().snapshot())?;

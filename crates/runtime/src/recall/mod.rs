@@ -1,4 +1,4 @@
-//! Questions about many parts: which ones match a filter, and where they are used.
+//! Questions about many parts: which ones match a filter, where they are used, and which a recall has yet to reach.
 //!
 //! Listings come from the *catalogue*, which has a row for each part. Imports never touch it. It follows the log
 //! afterwards in two stages: a skim finds each run's part, writer, gauges and tags, and a fold finds a lane's status.
@@ -10,11 +10,13 @@ mod layers;
 mod list;
 mod row;
 mod segment;
+mod sweep;
 mod upkeep;
 mod uses;
 
 pub(crate) use catalogue::Catalogue;
 pub use list::{Filter, Listed, PartsPage};
+pub use sweep::{GaugeRecall, Sweep, Swept};
 pub use upkeep::Upkeep;
 pub use uses::{Use, Uses};
 

@@ -3,6 +3,7 @@
 mod answers;
 mod delivering;
 mod excerpts;
+mod gauges;
 mod journal;
 mod random;
 mod reads;

@@ -1,4 +1,4 @@
-//! Listing parts, and where they are used.
+//! Listing parts, where they are used, and the recalls of gauges.
 
 use super::page_limit;
 use crate::api::input::{JsonUpload, NoQuery, Query};
@@ -16,6 +16,7 @@ pub(super) fn routes() -> Router<Api> {
         .route("/v1/parts", get(parts))
         .route("/v1/uses", get(uses_of_one).post(uses_of_many))
         .route("/v1/known", post(known))
+        .route("/v1/recalls", get(recalls))
 }
 
 #[derive(serde::Deserialize)]
@@ -74,4 +75,8 @@ async fn uses_of_many(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> A
 async fn known(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<Json<serde_json::Value>> {
     api.recalls.run(move |runtime| Ok(runtime.replica().require_parts(&many(&body)?)?)).await?;
     Ok(Json(serde_json::json!({})))
+}
+
+async fn recalls(State(api): State<Api>, _: NoQuery) -> Answer<Json<serde_json::Value>> {
+    api.reads.run(|runtime| Ok(Json(serde_json::json!({ "recalls": runtime.replica().recalls()? })))).await
 }

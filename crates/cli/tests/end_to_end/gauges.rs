@@ -1,0 +1,81 @@
+//! Recalling and voiding a gauge.
+
+use crate::harness::*;
+use serde_json::{Value, json};
+
+fn release(plant: &Node, key: &str, part: &str) -> Value {
+    plant.call("POST", "/v1/orders", order(key, json!({ "kind": "release", "part": part }))).json()["reason"].take()
+}
+
+fn file(site: &Site, name: &str, rows: &str) {
+    site.write(name, format!("part,characteristic,sample,value,unit,gauge,time\n{rows}"));
+}
+
+#[test]
+fn a_recall_reaches_released_parts_offline_values_and_old_files_and_can_be_ended() {
+    let site = Site::new();
+    let lyon = site.plant("lyon", &[]);
+    let (graz, tablet) = (site.plant("graz", &[&lyon]), site.tablet("bay", &[]));
+    for part in ["early", "offline", "reloaded"] {
+        lyon.accept(part, revise(part));
+        file(&site, &format!("{part}.csv"), &format!("{part},bore,1,10.0,mm,M-1,2024-05-02T08:00:00Z\n"));
+    }
+    site.run("record --data bay early.csv").ok();
+    tablet.sync(&lyon).json();
+    assert_eq!(release(&lyon, "first", "early"), Value::Null);
+    site.run("record --data bay offline.csv").ok();
+    converge(&[&lyon, &graz]);
+
+    let recall = "recall --data graz --gauge M-1 --key R-1 --by ana --text dropped";
+    assert_eq!(site.run(recall).stderr, "");
+    assert_eq!(graz.reading("early")["status"], "escape");
+    assert!(site.run("recalls --data graz").ok().contains("M-1    open    written  dropped"));
+    tablet.sync(&lyon).json();
+    assert_eq!(release(&lyon, "second", "offline"), "missing-measurement");
+
+    site.run("recall --data lyon --gauge M-1 --key R-2 --by ana --text calibrated --end").ok();
+    assert!(lyon.get("/v1/recalls").json()["recalls"][0]["ended"].is_string());
+    site.run("record --data bay reloaded.csv").ok();
+    let mut again = measure("offline", "bore", "10.0");
+    (again["gauge"], again["sample"]) = ("M-1".into(), 1.into());
+    tablet.record(&[again]);
+    tablet.sync(&lyon).json();
+    eventually("the old file was voided", || graz.reading("reloaded")["voided"].get("bore").map(drop));
+    assert_eq!(release(&lyon, "third", "offline"), Value::Null);
+    let repeated = site.run(recall);
+    assert!(repeated.code == Some(3) && repeated.stderr.contains("not recalled"), "{repeated:?}");
+}
+
+#[test]
+fn a_recall_that_could_not_do_what_was_meant_says_so() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    assert!(site.run("recall --data lyon --gauge typo --key a --by ana --text t").stderr.contains("check its name"));
+    assert_eq!(site.run("recall --data lyon --gauge other --key b --by ana --text t --end").code, Some(3));
+    site.run(&format!("recall --data lyon --gauge G --key c --by ana --text {}", "x".repeat(1025))).fails(&["1024"]);
+    let steps = json!([{ "kind": "recall", "gauge": "G", "text": "t" }, { "kind": "release", "part": "P" }]);
+    let both = json!({ "key": "d", "by": "ana", "steps": steps }).to_string();
+    plant.call("POST", "/v1/orders", both).is_problem(400, "bad-input", &["recall first"]);
+    plant.call("POST", "/v1/orders", order("twinlaw/recall/sweep/1", hold("P", "H"))).is_problem(400, "bad-input", &[]);
+    site.run("recalls --data bay").fails(&["ask a plant"]);
+    drop(tablet);
+}
+
+#[test]
+fn a_void_of_one_gauge_leaves_its_samples_unmeasured_even_if_the_file_is_loaded_again() {
+    let site = Site::new();
+    let (plant, tablets) = (site.plant("lyon", &[]), ["bay", "lab"].map(|name| site.tablet(name, &[])));
+    file(&site, "old.csv", "P,bore,a,10.0,mm,M-1,2024-05-02T08:00:00Z\nP,bore,b,10.0,mm,M-2,2024-05-02T08:01:00Z\n");
+    plant.accept("plan", revise("P"));
+    site.run("record --data bay old.csv").ok();
+    tablets[0].sync(&plant).json();
+    assert_eq!(release(&plant, "first", "P"), Value::Null);
+    plant.accept("void", json!({ "kind": "void", "part": "P", "gauge": "M-1", "text": "worn" }));
+    assert_eq!(plant.reading("P")["status"], "escape");
+
+    site.run("follow --data lab P").ok();
+    tablets[1].sync(&plant).json();
+    site.run("record --data lab old.csv").ok();
+    tablets[1].sync(&plant).json();
+    assert_eq!(release(&plant, "second", "P"), "missing-measurement");
+}

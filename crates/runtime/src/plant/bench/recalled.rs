@@ -1,0 +1,50 @@
+//! Looking at the recalls of gauges before a release, so that none slips in ahead of the sweep.
+
+use super::{Bench, Judged, OpenLane};
+use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void};
+use crate::{Result, WaitingOrder};
+use twinlaw_laws::{RECALLS, State};
+
+impl OpenLane {
+    /// With all that the plant holds of the lane.
+    fn fullest(&self) -> &State {
+        &self.widest.as_ref().unwrap_or(&self.settled).state
+    }
+}
+
+impl Bench<'_> {
+    /// As [`Bench::judge`]. But each lane that a release reads first gets the voids that it is owed, in this tick.
+    pub fn judge_after_recalls(&mut self, waiting: &WaitingOrder) -> Result<Judged> {
+        loop {
+            let judged = self.judge(waiting)?;
+            let (Judged::Now(judgement), true) = (&judged, waiting.releases()) else { return Ok(judged) };
+            let lane = self.open(RECALLS)?;
+            let (admitted, held) = (lane.settled.state.clone(), lane.fullest().clone());
+            let (is_unknown, deferred) = (lane.is_unknown, lane.deferred.clone());
+            let owed = self.owed(&admitted, &judgement.read);
+            if owed.is_empty() {
+                // A void must not name a recall that is only deferred: if that never came, nothing could end it.
+                let may_be_owed = is_unknown || !deferred.is_empty() && !self.owed(&held, &judgement.read).is_empty();
+                let waits = may_be_owed && judgement.answer.is_accepted();
+                return Ok(if waits { Judged::Waits { unsettled: Vec::new(), deferred } } else { judged });
+            }
+            for voids in owed.chunks(ORDER_VOIDS_MAX) {
+                let voiding = self.moment.replica.voiding_order(Occasion::Release, voids);
+                match self.judge(&voiding)? {
+                    Judged::Now(judgement) => _ = self.write(&voiding.order, judgement)?,
+                    waits => return Ok(waits),
+                }
+            }
+        }
+    }
+
+    /// What these lanes, which have just been read, are owed for the recalls in `recalls`.
+    fn owed(&self, recalls: &State, parts: &[String]) -> Vec<Void> {
+        let mut owed = Vec::new();
+        for recall in recalls.recalls() {
+            let void = |part: &String| Some((part.clone(), recall.void_owed(self.lanes[part].fullest())?));
+            owed.extend(parts.iter().filter_map(void));
+        }
+        owed
+    }
+}

@@ -1,0 +1,78 @@
+//! The orders by which a plant carries the recalls of gauges into lanes.
+
+use super::WaitingOrder;
+use crate::{Code, Error, Replica, Result};
+use twinlaw_history::cbor::Reader;
+use twinlaw_history::entry::{Action, Entry, Step, order_id};
+use twinlaw_laws::Order;
+
+/// Stands for the person and the token in these orders.
+const AUTHORITY: &str = "twinlaw";
+/// A recall's text is copied into every lane that it reaches.
+const TEXT_BYTES_MAX: usize = 1024;
+/// The most voids in one order, which keeps its tick short.
+pub(crate) const ORDER_VOIDS_MAX: usize = 64;
+
+/// A step that a part is owed.
+pub(crate) type Void = (String, Action);
+
+/// When a plant writes voids.
+#[derive(Clone, Copy)]
+pub(crate) enum Occasion {
+    Sweep,
+    Release,
+}
+
+impl Occasion {
+    fn key_prefix(self) -> &'static str {
+        match self {
+            Occasion::Sweep => "twinlaw/recall/sweep/",
+            Occasion::Release => "twinlaw/recall/release/",
+        }
+    }
+}
+
+impl Replica {
+    /// Its key is this life's own, since a receipt of another plant may be held in only some of its lanes.
+    pub(crate) fn voiding_order(&self, occasion: Occasion, voids: &[Void]) -> WaitingOrder {
+        let step = |(part, action): &Void| (part.clone(), Step { action: action.clone(), part: None, expect: None });
+        let steps: Vec<_> = voids.iter().map(step).collect();
+        let life = format!("{}{}", self.identity.id(), hex::encode(self.nonce));
+        let content = order_id(&life, AUTHORITY, steps.iter().map(|(part, step)| (part.as_str(), step)));
+        let key = format!("{}{content:.24}", occasion.key_prefix());
+        let size_bytes = steps.iter().map(|(part, _)| part.len() + TEXT_BYTES_MAX).sum();
+        WaitingOrder::new(Order::new(key, AUTHORITY.into(), steps, []), AUTHORITY, size_bytes)
+    }
+}
+
+/// Whether a run with these entries is one of a sweep's orders.
+pub(crate) fn is_of_a_sweep(entries: &[u8]) -> bool {
+    let first = Entry::decode(&mut Reader::new(entries));
+    matches!(first, Ok(Entry::Submission(order)) if order.key.starts_with(Occasion::Sweep.key_prefix()))
+}
+
+impl WaitingOrder {
+    /// For a client's order.
+    pub(super) fn check_recalls(&self) -> Result<()> {
+        let refuse = |code, detail: &str| Err(Error::new(code, detail));
+        if [Occasion::Sweep, Occasion::Release].iter().any(|it| self.order.key().starts_with(it.key_prefix())) {
+            return refuse(Code::BadInput, "this key is of a form that is kept for the orders that plants write");
+        }
+        let text_bytes = self.order.steps().filter_map(|(_, step)| match &step.action {
+            Action::Recall { text, .. } => Some(text.len()),
+            _ => None,
+        });
+        match text_bytes.max() {
+            Some(_) if self.releases() => {
+                refuse(Code::BadInput, "an order that recalls a gauge cannot release a part: send the recall first")
+            }
+            Some(bytes) if bytes > TEXT_BYTES_MAX => refuse(
+                Code::TooLarge,
+                &format!(
+                    "a recall's text is copied to each part, so it has at most {TEXT_BYTES_MAX} bytes, not {bytes}"
+                ),
+            ),
+            _ => Ok(()),
+        }
+    }
+}
