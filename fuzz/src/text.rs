@@ -11,7 +11,7 @@ use twinlaw_runtime::{At, FrontierFile, Replica, TickInput, WaitingOrder};
 pub fn check_output(reading: &[u8], trail: &[u8]) {
     let (reading, trail) = (str::from_utf8(reading).unwrap(), str::from_utf8(trail).unwrap());
     trail.lines().chain([reading]).for_each(|json| _ = serde_json::from_str::<Value>(json).unwrap());
-    let _ = twinlaw_files::form3(reading, trail);
+    let _ = twinlaw_files::form3(reading, trail, None);
 }
 
 fn check_part(replica: &Replica, part: &str) {

@@ -66,15 +66,16 @@ def test_a_failure_blocks_a_release_and_each_answer_has_its_type(site: Path) -> 
         assert types.Recorded.__required_keys__ == set(recorded)
         assert types.OrderAnswer.__required_keys__ == set(rejected)
         assert types.Synced.__required_keys__ == set(synced)
-        assert types.Reading.__required_keys__ == set(reading)
-        assert types.Measured.__required_keys__ == set(reading["measurements"]["bore"])
+        assert set(types.Reading.__annotations__) == set(reading)
+        assert set(types.Measured.__annotations__) == set(reading["measurements"]["bore"])
 
 
 def test_a_recall_is_listed_until_and_after_its_end(site: Path) -> None:
     with node(site, "plant") as plant:
         assert plant.recall("G-3", key="r", by="ana", text="dropped")["verdict"] == "accepted"
         [recall] = plant.recalls()
-        assert (recall["gauge"], recall["ended"], set(recall)) == ("G-3", None, types.Recall.__required_keys__)
+        assert (recall["gauge"], recall["ended"]) == ("G-3", None)
+        assert types.Recall.__required_keys__ == set(recall)
         assert plant.end_recall("G-3", key="e", by="ana", text="calibrated")["verdict"] == "accepted"
         assert plant.recalls()[0]["ended"] is not None
 

@@ -22,7 +22,7 @@ mod words;
 
 use sha2::{Digest, Sha256};
 
-pub use form3::form3;
+pub use form3::{Assembly, form3};
 pub use options::{BlankTolerance, Column, DecimalMark, LowerTolerance, Options, UtcOffset};
 pub use plan::{Characteristic, Plan};
 pub use report::Error;

@@ -1,6 +1,6 @@
 // Calls to the node. The token lives in this tab's session storage, and leaves it only in a header.
 
-/** @import { Entry, Graph, Parts, Position, Reading, Status, Writers } from "./shapes.js" */
+/** @import { Deep, Entry, Graph, Parts, Position, Reading, Status, Writers } from "./shapes.js" */
 
 const TOKEN = "twinlaw-token";
 
@@ -42,8 +42,23 @@ export const writers = (signal) => json("writers", signal);
 export const parts = (signal, prefix, limit) =>
   json(`parts?${new URLSearchParams({ prefix, limit: `${limit}` })}`, signal);
 
-/** @type {(signal: AbortSignal, part: string, basis?: string) => Promise<Reading>} */
-export const reading = (signal, part, basis) => json("reading", signal, { part, basis });
+/**
+ * A part's reading, with the status of each component at any depth. That is null where it is not known here.
+ * @type {(signal: AbortSignal, part: string, basis?: string) => Promise<Reading>}
+ */
+export async function reading(signal, part, basis) {
+  /** @type {Reading} */
+  const own = await json("reading", signal, { part, basis });
+  if (own.components.length === 0) return { ...own, inside: [] };
+  /** @type {Deep | null} A tablet may hold too little of a component to read it at this basis. */
+  const deep = await json("reading", signal, { part, basis, deep: true }).catch((error) => {
+    if (basis === undefined) throw error;
+    return null;
+  });
+  if (!deep) return { ...own, inside: own.components.map((part) => ({ part, status: null })) };
+  const all = Object.entries(deep.parts).map(([part, held]) => ({ part, status: held?.status ?? null }));
+  return { ...deep.reading, inside: all.filter((it) => it.part !== part) };
+}
 
 /** @type {(signal: AbortSignal, of: Reading, skip: number, limit: number) => Promise<Graph>} */
 export const graph = (signal, { part, basis }, skip, limit) => json("graph", signal, { part, basis, skip, limit });

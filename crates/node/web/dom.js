@@ -48,6 +48,10 @@ export function failure(error) {
   return el("p", { className: "notice bad", role: "alert" }, `${detail.charAt(0).toUpperCase()}${detail.slice(1)}.`);
 }
 
+/** How long a call may take before the page says so. */
+export const PATIENCE_MS = 5000;
+export const UNANSWERED = `this page is out of date: the node has not answered for ${PATIENCE_MS / 1000} s`;
+
 /**
  * Fills `box` with what a load makes, or with why it failed. A later load, or the `page` signal, cancels an earlier one.
  * @param {HTMLElement} box
@@ -60,7 +64,11 @@ export function loader(box, page) {
     current = new AbortController();
     const signal = AbortSignal.any([page, current.signal]);
     box.ariaBusy = "true";
+    const notice = failure(UNANSWERED);
+    const late = setTimeout(() => box.prepend(notice), PATIENCE_MS);
     const children = await load(signal).catch((error) => [failure(error)]);
+    clearTimeout(late);
+    notice.remove();
     if (signal.aborted) return;
     box.ariaBusy = null;
     fill(box, ...children);

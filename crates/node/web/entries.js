@@ -37,8 +37,12 @@ function describeStep(step, part) {
       return joined(" ", "Install", other, `in ${step.assembly}`);
     case "remove":
       return joined(" ", "Remove", other, `from ${step.assembly}`);
+    case "recall":
+      return `Recall gauge ${step.gauge}: ${step.text}`;
+    case "end-recall":
+      return `End the recall of gauge ${step.gauge}: ${step.text}`;
     default:
-      return step.kind;
+      return joined(": ", step.kind, step.text);
   }
 }
 

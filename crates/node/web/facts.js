@@ -2,21 +2,22 @@
 
 import { el, facts, pill, table } from "./dom.js";
 import { describe } from "./entries.js";
+import { broken } from "./grounds.js";
 import { partLink } from "./place.js";
 import { clipped, counted, joined, number, shortId } from "./words.js";
 
-/** @import { Reading } from "./shapes.js" */
+/** @import { Component, Reading } from "./shapes.js" */
 /** @import { Child, Tone } from "./dom.js" */
 
-/** @type {Map<string, [Tone, string]>} */
+/** @type {Map<string, [Tone, string]>} The worst first. */
 const STATUSES = new Map([
   ["escape", ["bad", "It was released, and what is known now calls that release into question."]],
   ["scrapped", ["bad", "It was scrapped. That is final."]],
   ["contested", ["warn", "Plants accepted orders that clash. A later order must settle it."]],
   ["held", ["warn", "It cannot be released until each hold is lifted."]],
   ["nonconforming", ["bad", "It cannot be released until each finding is disposed of."]],
-  ["released", ["good", "It is released, and nothing is open against it."]],
   ["in-work", ["info", "Nothing is open against it, and it has no release in force."]],
+  ["released", ["good", "It is released, and nothing is open against it."]],
 ]);
 
 const SETTLED_BY = new Map([
@@ -29,9 +30,38 @@ const SETTLED_BY = new Map([
 
 const LISTED_MAX = 20;
 
-export const statusPill = (/** @type {string} */ status) => pill(STATUSES.get(status)?.[0] ?? "plain", status);
+const rank = (/** @type {string | null} */ status) => [...STATUSES.keys()].indexOf(status ?? "in-work");
 
-export const meaning = (/** @type {string} */ status) => STATUSES.get(status)?.[1];
+const worstFirst = (/** @type {Reading} */ { inside }) =>
+  inside.toSorted((a, b) => rank(a.status) - rank(b.status) || Number(!a.status) - Number(!b.status));
+
+/** The worst component, if it is worse than the part itself. */
+export const worseComponent = (/** @type {Reading} */ reading) =>
+  worstFirst(reading).find(({ status }) => rank(status) < rank(reading.status));
+
+/** @type {(component: Component) => string} */
+const but = ({ part, status }) => `but component ${clipped(part, 80)} is ${status ?? "not held here"}`;
+
+/** @type {(status: string | null) => Tone} */
+const tone = (status) => (status === "in-work" ? "warn" : (STATUSES.get(status ?? "")?.[0] ?? "warn"));
+
+/**
+ * With a component that is worse, it names that and takes its colour.
+ * @type {(status: string, component?: Component) => HTMLElement}
+ */
+export const statusPill = (status, component) =>
+  component
+    ? pill(tone(component.status), `${status}, ${but(component)}`)
+    : pill(STATUSES.get(status)?.[0] ?? "plain", status);
+
+/** @param {Reading} reading */
+export function meaning(reading) {
+  const [own, component] = [STATUSES.get(reading.status)?.[1], worseComponent(reading)];
+  if (!component) return own;
+  return ["released", "in-work"].includes(reading.status)
+    ? `Nothing is open in its own history, ${but(component)}.`
+    : own;
+}
 
 /** @type {<Item>(items: Item[], show: (item: Item) => Child) => Child} */
 function listed(items, show) {
@@ -64,7 +94,8 @@ export function identity({ revisions, releases, installed_in, tags, counters, en
  * A card for each kind of thing that stands against the part, if it has any.
  * @param {Reading} reading
  */
-export function openMatters({ part, contests, holds, open_findings }) {
+export function openMatters(reading) {
+  const { part, contests, holds, open_findings } = reading;
   /** @param {Reading["contests"][number]} contest */
   const contest = ({ kind, finding, sides }) => [
     el("b", "", joined(" of ", kind, finding && shortId(finding))),
@@ -77,7 +108,12 @@ export function openMatters({ part, contests, holds, open_findings }) {
   const finding = (finding) => {
     const verdicts = [...new Set(finding.dispositions.map(({ verdict }) => verdict))];
     const state = verdicts.length > 1 ? `Disputed: ${verdicts.join(" or ")}` : verdicts[0] && `Awaits ${verdicts[0]}`;
-    const about = finding.kind !== "measure" && joined(" · ", finding.characteristic, finding.severity);
+    const about = joined(
+      " · ",
+      finding.kind !== "measure" && finding.characteristic,
+      finding.severity,
+      broken(finding, reading),
+    );
     return [
       el("div", "prose", clipped(describe(finding, part), 500), about && el("small", "", about)),
       pill(state ? "warn" : "bad", state || "No disposition"),
@@ -101,9 +137,16 @@ export function openMatters({ part, contests, holds, open_findings }) {
 }
 
 /** @param {Reading} reading */
-export function componentsCard({ components }) {
-  const shape = { title: "Components", columns: ["Part"], size: 15, text: String };
-  return components.length > 0 && table({ ...shape, cells: (part) => [link(part)] }, components).element;
+export function componentsCard(reading) {
+  const direct = new Set(reading.components);
+  const shown = worstFirst(reading).filter(({ part, status }) => direct.has(part) || status !== "released");
+  /** @type {(component: Component) => Child[]} */
+  const cells = ({ part, status }) => [
+    el("div", "", link(part), !direct.has(part) && el("small", "", "inside another component")),
+    status ? statusPill(status) : pill("warn", "not held here"),
+  ];
+  const shape = { title: "Components", columns: ["Part", "Status"], size: 15, cells };
+  return shown.length > 0 && table({ ...shape, text: ({ part }) => part }, shown).element;
 }
 
 /** @param {Reading} reading */

@@ -18,7 +18,9 @@ export function findPage(main, prefix, page) {
     load(async (signal) => {
       const { parts, next } = await api.parts(signal, field.value, PARTS_SHOWN);
       return [
-        ...parts.map(({ part, status }) => el("a", { href: partLink(part) }, el("bdi", "", part), statusPill(status))),
+        ...parts.map(({ part, status, unreleased_component }) =>
+          el("a", { href: partLink(part) }, el("bdi", "", part), statusPill(status, unreleased_component)),
+        ),
         parts.length === 0 && el("p", "empty", "No part held here has such a name. Capitals and spaces count."),
         next && el("p", "empty", "There may be more. Type more of the name."),
       ];

@@ -1,7 +1,8 @@
 // The fleet as this node sees it. It refreshes itself while it is on show.
 
 import * as api from "./api.js";
-import { el, failure, fill, pill, table } from "./dom.js";
+import { el, fill, pill, table } from "./dom.js";
+import { polling } from "./refresh.js";
 import { counted, duration, joined, number, shortId, time } from "./words.js";
 
 /** @import { Deferred, Fork, Peer, Refusal, Status, Writer, Writers } from "./shapes.js" */
@@ -77,7 +78,14 @@ function overview(status) {
       tile("Peers", `${level} of ${status.peers.length}`, "connected and level", level < status.peers.length && "warn"),
       tile("To fetch", number(status.queued), "suffixes that peers have offered"),
       ...(status.role === "tablet"
-        ? [tile("Not yet at a plant", number(status.unsent), "entries and photos saved only here", status.unsent > 0 && "warn")]
+        ? [
+            tile(
+              "Not yet at a plant",
+              number(status.unsent),
+              "entries and photos saved only here",
+              status.unsent > 0 && "warn",
+            ),
+          ]
         : [
             tile("Spreading", number(status.spreading), "suffixes that some plant lacks"),
             tile("Orders waiting", number(status.orders_waiting), "with no answer yet"),
@@ -135,21 +143,6 @@ function silentTablets() {
   };
 }
 
-/**
- * Runs `refresh` until the page is left. While it fails, what it last showed stays, under a notice that says so.
- * @type {(page: AbortSignal, everyMs: number, refresh: () => Promise<void>) => HTMLElement}
- */
-function polling(page, everyMs, refresh) {
-  const trouble = el("div", "");
-  const once = async () => {
-    const error = await refresh().catch((/** @type {Error} */ error) => error);
-    fill(trouble, error ? failure(`this page is out of date: ${error.message}`) : null);
-    if (!page.aborted) setTimeout(once, error ? STATUS_EVERY_MS : everyMs);
-  };
-  once();
-  return trouble;
-}
-
 /** @type {(main: HTMLElement, page: AbortSignal) => void} */
 export function fleetPage(main, page) {
   const peers = table({
@@ -186,8 +179,8 @@ export function fleetPage(main, page) {
     column(refusals, deferred, stranded, forks),
   );
   tablets.element.hidden = true;
-  const statusTrouble = polling(page, STATUS_EVERY_MS, async () => {
-    const status = await api.status(page);
+  const statusTrouble = polling(page, STATUS_EVERY_MS, async (signal) => {
+    const status = await api.status(signal);
     const health = (/** @type {Peer} */ peer) => Number(peer.connected) + Number(peer.level);
     fill(top, ...overview(status));
     peers.show(status.peers.toSorted((a, b) => health(a) - health(b)));
@@ -198,8 +191,8 @@ export function fleetPage(main, page) {
     tablets.showStatus(status);
     columns.hidden = false;
   });
-  const writersTrouble = polling(page, WRITERS_EVERY_MS, async () => {
-    tablets.showWriters(await api.writers(page));
+  const writersTrouble = polling(page, WRITERS_EVERY_MS, async (signal) => {
+    tablets.showWriters(await api.writers(signal));
     tablets.element.hidden = false;
   });
   tablets.element.before(writersTrouble);

@@ -5,7 +5,8 @@ import { counted, joined, number } from "./words.js";
 
 /** @import { Line, Measured, Reading } from "./shapes.js" */
 /** @import { Tone } from "./dom.js" */
-/** @typedef {{name: string, line?: Line, revision?: string, measured?: Measured, findings: number}} Row */
+/** @typedef {{name: string, line?: Line, revision?: string, measured?: Measured, findings: number, doubt?: string}} Row */
+/** @typedef {{lower?: string | null, upper?: string | null, unit?: string | null, nominal?: string}} Limits */
 
 /** @type {Tone[]} */
 const WORST_FIRST = ["bad", "warn", "plain", "good"];
@@ -17,7 +18,7 @@ function exact(decimal) {
   return BigInt(whole + fraction.padEnd(DECIMAL_PLACES_MAX, "0"));
 }
 
-/** @type {(value: string | null, line?: Line) => "Below" | "Above" | null} */
+/** @type {(value: string | null, line?: Limits) => "Below" | "Above" | null} */
 function outside(value, line) {
   if (value && line?.lower && exact(value) < exact(line.lower)) return "Below";
   return value && line?.upper && exact(value) > exact(line.upper) ? "Above" : null;
@@ -29,20 +30,21 @@ const hasOtherUnit = ({ line, measured }) =>
 
 /** @type {(row: Row) => [Tone, string]} */
 function result(row) {
-  const { line, measured, findings } = row;
-  const side = measured && outside(measured.value, line);
+  const { line, measured, findings, doubt } = row;
+  const [side, ownSide] = [line, measured].map((limits) => measured && outside(measured.value, limits));
   if (hasOtherUnit(row)) return ["bad", "Wrong unit"];
   if (side) return ["bad", `${side} limit`];
-  if (measured?.verdict === "fail") return ["bad", "Failed"];
+  if (ownSide) return ["bad", `${ownSide} own limit`];
+  if (measured?.result === "fail") return ["bad", "Failed"];
   if (findings) return ["bad", counted(findings, "open finding")];
+  if (doubt) return ["warn", doubt];
   if (!measured) return line?.required ? ["warn", "Not measured"] : ["plain", "Optional"];
-  if (outside(measured.min, line) || outside(measured.max, line)) return ["warn", "Was outside"];
-  if (line?.lower || line?.upper) return measured.value ? ["good", "Within limits"] : ["warn", "No value"];
-  if (measured.verdict === "pass") return ["good", "Passed"];
-  return ["plain", line ? "No limits" : "Not in a plan"];
+  if (measured.failing) return ["warn", "Failed earlier"];
+  if (limits(line) || limits(measured)) return measured.value ? ["good", "Within limits"] : ["warn", "No value"];
+  return measured.result === "pass" ? ["good", "Passed"] : ["plain", "For reference"];
 }
 
-/** @param {Line} [line] */
+/** @param {Limits} [line] */
 function limits(line) {
   if (line?.lower && line.upper) return joined(" ", `${line.lower} to ${line.upper}`, line.unit);
   if (line?.lower) return joined(" ", `≥ ${line.lower}`, line.unit);
@@ -54,7 +56,9 @@ function limits(line) {
  * @param {Row} row
  */
 function picture(row) {
-  const { line, measured } = row;
+  const { measured } = row;
+  /** @type {Limits | undefined} */
+  const line = limits(row.line) ? row.line : measured;
   if (!line || !(line.lower || line.upper) || !measured?.min || !measured.max || hasOtherUnit(row)) return null;
   const [width, from, to] = [132, 26, 106];
   const limit = Number(line.lower ?? line.upper);
@@ -77,23 +81,48 @@ function picture(row) {
     line.nominal && svg("path", { class: "nominal", d: `M${x(line.nominal)} 3v12` }),
     svg("path", { class: "range", d: `M${x(measured.min)} 9H${x(measured.max)}` }),
     measured.value &&
-      svg("circle", { class: outside(measured.value, line) ? "out" : "in", cx: x(measured.value), cy: 9, r: 4.5 }),
+      svg("circle", {
+        class: outside(measured.value, line) || measured.result === "fail" ? "out" : "in",
+        cx: x(measured.value),
+        cy: 9,
+        r: 4.5,
+      }),
   );
 }
 
 /** @param {Reading} reading */
-function rows({ revisions, measurements, open_findings }) {
+function rows({ revisions, releases, measurements, open_findings, unjudged, voided }) {
+  /** @type {(names: string[], doubt: string) => [string, string][]} */
+  const doubted = (names, doubt) => names.map((name) => [name, doubt]);
+  const lacking = Object.entries(voided).filter(
+    ([name, it]) => it.samples.length || !Object.hasOwn(measurements, name),
+  );
+  const doubts = new Map([
+    ...doubted([...unjudged, ...releases.flatMap((release) => release.unjudged)], "Not judged"),
+    ...doubted(
+      lacking.map(([name]) => name),
+      "Voided",
+    ),
+  ]);
   const measured = new Map(Object.entries(measurements));
   const findings = Map.groupBy(open_findings, (finding) => finding.characteristic);
   /** @type {(name: string) => Row} */
-  const row = (name) => ({ name, measured: measured.get(name), findings: findings.get(name)?.length ?? 0 });
+  const row = (name) => ({
+    name,
+    measured: measured.get(name),
+    findings: findings.get(name)?.length ?? 0,
+    doubt: doubts.get(name),
+  });
   // Contested revisions each have their say.
   const plans = [...new Map(revisions.map((revision) => [revision.plan, revision])).values()];
   const planned = plans.flatMap(({ revision, characteristics }) =>
     characteristics.map((line) => ({ ...row(line.characteristic), line, ...(plans.length > 1 && { revision }) })),
   );
   const named = new Set(planned.map(({ name }) => name));
-  const all = [...planned, ...[...measured.keys()].filter((name) => !named.has(name)).map(row)];
+  const all = [
+    ...planned,
+    ...[...new Set([...measured.keys(), ...doubts.keys()])].filter((name) => !named.has(name)).map(row),
+  ];
   const judged = all.map((row) => ({ row, result: result(row) }));
   return judged.sort((a, b) => WORST_FIRST.indexOf(a.result[0]) - WORST_FIRST.indexOf(b.result[0]));
 }
@@ -104,9 +133,10 @@ export function measurementsCard(reading) {
   const cells = ({ row, result }) => {
     const { name, line, revision, measured } = row;
     const about = joined(" · ", revision && `revision ${revision}`, line?.requirement);
+    const own = limits(measured) !== limits(line) && limits(measured);
     return [
       el("div", "", el("bdi", "name", name), about && el("small", "clamped", about)),
-      el("span", "figure quiet", limits(line)),
+      el("div", "figure quiet", limits(line), own && el("small", "", `own: ${own}`)),
       measured && el("b", "figure", measured.value ? joined(" ", measured.value, measured.unit) : measured.verdict),
       picture(row),
       measured && el("span", "figure quiet", number(measured.count)),

@@ -3,13 +3,19 @@
 import * as api from "./api.js";
 import { card, download, el, facts, fill, loader } from "./dom.js";
 import { describe } from "./entries.js";
-import { componentsCard, identity, meaning, openMatters, statusPill, tally } from "./facts.js";
+import { componentsCard, identity, meaning, openMatters, statusPill, tally, worseComponent } from "./facts.js";
+import { groundsCard } from "./grounds.js";
 import { historyCard } from "./history.js";
 import { measurementsCard } from "./measurements.js";
-import { partLink, position } from "./place.js";
+import { partLink, place, position } from "./place.js";
+import { polling } from "./refresh.js";
 import { joined, number, shortId, time } from "./words.js";
 
 /** @import { Entry, Position, Reading } from "./shapes.js" */
+
+const CHECK_EVERY_MS = 3000;
+
+const standing = (/** @type {Reading} */ reading) => statusPill(reading.status, worseComponent(reading));
 
 /**
  * The entry at a position, after its submission if it is a receipt.
@@ -21,10 +27,11 @@ async function entryAt(signal, part, at) {
 }
 
 /** @type {(latest: Reading, entries: Entry[], page: AbortSignal) => HTMLElement} */
-function pastCard({ part, status }, entries, page) {
+function pastCard(latest, entries, page) {
+  const { part } = latest;
   const entry = /** @type {Entry} */ (Object.assign({}, ...entries));
   const { attachment } = entry;
-  const back = el("a", { href: partLink(part) }, "Back to the latest, where it is ", statusPill(status));
+  const back = el("a", { href: partLink(part) }, "Back to the latest, where it is ", standing(latest));
   const element = card(
     "As it stood at this entry",
     back,
@@ -53,7 +60,7 @@ function pastCard({ part, status }, entries, page) {
 
 /** @type {(reading: Reading, page: AbortSignal) => HTMLElement} */
 function heading(reading, page) {
-  const { part, status } = reading;
+  const { part } = reading;
   const photos = el("input", { type: "checkbox" });
   const save = download("Download the export", `${part}.export`, page, (it) =>
     api.exportOf(it, reading, photos.checked),
@@ -62,9 +69,9 @@ function heading(reading, page) {
   return el(
     "section",
     { className: "card heading", ariaLabel: "Part" },
-    el("div", "name", el("h1", "", part), statusPill(status)),
+    el("div", "name", el("h1", "", part), standing(reading)),
     el("div", "actions", save, el("label", "quiet", photos, "with photos")),
-    el("p", "", joined(" ", open && `It has ${open}.`, meaning(status))),
+    el("p", "", joined(" ", open && `It has ${open}.`, meaning(reading))),
     identity(reading),
   );
 }
@@ -75,34 +82,53 @@ function heading(reading, page) {
  * @param {AbortSignal} page
  */
 export function partPage(main, part, page) {
-  const [state, side] = [el("div", "state"), el("div", "side")];
+  const [state, side, news] = [el("div", "state"), el("div", "side"), el("div", "trouble")];
   const load = loader(state, page);
-  fill(main, el("div", "part", state, side));
-  const latest = api.reading(page, part);
-  const history = latest.then((reading) => historyCard(reading, page));
-  // `show` reports a failure.
-  history.then(
-    ({ element }) => fill(side, element),
-    () => {},
-  );
+  /** @type {Reading | null} The latest reading when the page was last drawn. */
+  let latest = null;
+  /** @type {(ReturnType<typeof historyCard> & {basis: string}) | null} */
+  let history = null;
 
   /** @param {string | null} at */
   const show = (at) =>
     load(async (signal) => {
-      const now = await latest;
+      const now = await api.reading(signal, part);
+      // The graph stays as it is while the reader goes from entry to entry.
+      if (!history || (at === null && history.basis !== now.basis)) {
+        history = { ...historyCard(now, page), basis: now.basis };
+        fill(side, history.element);
+      }
       const entry = at === null ? null : position(at);
-      (await history).choose(entry);
+      history.choose(entry);
       const [reading, entries] = entry
         ? await Promise.all([api.reading(signal, part, api.basisOf(entry)), entryAt(signal, part, entry)])
         : [now, null];
       if (state.getBoundingClientRect().top < 0) scrollTo({ top: 0 });
+      latest = now;
+      fill(news);
+      const [components, isWorse] = [componentsCard(reading), worseComponent(reading) !== undefined];
       return [
         entries && pastCard(now, entries, page),
         heading(reading, page),
+        isWorse && components,
         ...openMatters(reading),
+        groundsCard(reading),
         measurementsCard(reading),
-        componentsCard(reading),
+        !isWorse && components,
       ];
     });
+
+  /** Drawing the page again would take the reader's place and filters away, so it only offers to. */
+  const check = async (/** @type {AbortSignal} */ signal) => {
+    const shown = latest;
+    const now = shown && (await api.reading(signal, part));
+    const gist = (/** @type {Reading} */ { basis, inside }) => JSON.stringify([basis, inside]);
+    if (!shown || !now || shown !== latest || gist(now) === gist(shown)) return;
+    const onclick = () => (place().at === null ? show(null) : location.assign(partLink(part)));
+    const button = el("button", { onclick }, "Show the latest");
+    const words = "This page is out of date: the part has changed, and is now ";
+    fill(news, el("p", { className: "notice warn", role: "status" }, words, standing(now), " ", button));
+  };
+  fill(main, polling(page, CHECK_EVERY_MS, check, CHECK_EVERY_MS), news, el("div", "part", state, side));
   return { part, show };
 }

@@ -19,9 +19,20 @@ export type Measured = {
   verdict: string | null;
   min: string | null;
   max: string | null;
+  lower: string | null;
+  upper: string | null;
+  result: "pass" | "fail" | "unjudged" | "reference";
+  failing: number;
 };
 
-export type Finding = Entry & { dispositions: { id: string; verdict: string }[] };
+export type Finding = Entry & {
+  dispositions: { id: string; verdict: string }[];
+  breaks?: Texts<"lower" | "upper" | "unit" | "plan">[];
+};
+
+export type Component = { part: string; status: string | null };
+
+export type Deep = { reading: Reading; parts: Record<string, { status: string } | null> };
 
 export type Reading = {
   part: string;
@@ -30,7 +41,7 @@ export type Reading = {
   history_hash: string;
   status: string;
   revisions: { revision: string; plan: string; characteristics: Line[] }[];
-  releases: { certificate: string | null; ended: boolean; unmeasured: string[] }[];
+  releases: { certificate: string | null; ended: boolean; unmeasured: string[]; unjudged: string[] }[];
   measurements: Record<string, Measured>;
   open_findings: Finding[];
   holds: { id: string; ref: string; text: string }[];
@@ -39,6 +50,13 @@ export type Reading = {
   counters: Record<string, string>;
   installed_in: string[];
   components: string[];
+  scrapped_findings: Finding[];
+  unjudged: string[];
+  voided: Record<string, { count: number; samples: string[] }>;
+  voided_gauges: { gauge: string; recalled: boolean; text: string }[];
+  pieces: { writer: string }[];
+  /** The pages add this, from a deep reading. */
+  inside: Component[];
 };
 
 type Texts<Name extends string> = { [name in Name]?: string };
@@ -72,7 +90,10 @@ export type Run = {
 
 export type Graph = { rows: number; runs: Run[] };
 
-export type Parts = { parts: { part: string; status: string }[]; next: string | null };
+export type Parts = {
+  parts: { part: string; status: string; unreleased_component?: Component }[];
+  next: string | null;
+};
 
 export type Peer = {
   name: string | null;

@@ -17,7 +17,7 @@ pub use error::{Code, Error, Result};
 pub use export::ExportRequest;
 pub use plant::{Answer, Decision, ORDER_BYTES_MAX, TickInput, TickOutput, WaitingOrder, Warmed};
 pub use read::{At, ChangesPage, FrontierFile, PartStatus, Trail, WriterStatus};
-pub use recall::{Filter, GaugeRecall, Listed, PartsPage, Sweep, Swept, Upkeep, Use, Uses};
+pub use recall::{Component, Filter, GaugeRecall, Listed, PartsPage, Sweep, Swept, Upkeep, Use, Uses};
 pub use replica::{
     Admission, BackedUp, Excerpt, IncomingLanes, LaneAnswer, Options, Replica, Sealed, Verification, VerifyProgress,
 };

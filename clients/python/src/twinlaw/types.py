@@ -53,8 +53,9 @@ class Step(TypedDict, total=False):
     """Each kind takes only its own fields, and the node refuses any other."""
 
     kind: Required[
-        Literal["revise", "hold", "lift", "dispose", "void", "release", "install", "remove"]
-        | Literal["clear", "recall", "end-recall"]
+        Literal[
+            "revise", "hold", "lift", "dispose", "void", "release", "install", "remove", "clear", "recall", "end-recall"
+        ]
     ]
     part: str
     expect: str
@@ -176,6 +177,7 @@ class Change(TypedDict):
     part: str
     basis: str
     status: PartStatus
+    installed_in: NotRequired[list[str]]
 
 
 class Changes(TypedDict):
@@ -184,9 +186,15 @@ class Changes(TypedDict):
     more: bool
 
 
+class Component(TypedDict):
+    part: str
+    status: PartStatus | None
+
+
 class Listed(TypedDict):
     part: str
     status: PartStatus
+    unreleased_component: NotRequired[Component]
 
 
 class Listing(TypedDict):
@@ -199,6 +207,7 @@ class Use(TypedDict):
     part: str
     status: PartStatus | None
     installed_in: list[str]
+    unreleased_component: NotRequired[Component]
 
 
 class Uses(TypedDict):

@@ -27,13 +27,19 @@ impl View<'_> {
     pub fn why(&self) -> String {
         let mut why = Why { narrator: Narrator::new(self), receipts: self.receipts(), report: Report::default() };
         why.report.line(format_args!("Part {:?} reads {}: {}.", self.part, self.status(), meaning(self.status())));
+        let components = self.components();
+        if let Some((status, part)) = components.first()
+            && status.unwrap_or(Status::InWork) < self.status()
+        {
+            why.report.line(format_args!("But its component {part:?} is {}.", standing(*status)));
+        }
         why.report.line(format_args!(
             "This is from {}, at basis {}",
             entry_count(self.lane.entries()),
             self.lane.heads()
         ));
         why.tell_grounds();
-        why.tell_components();
+        why.tell_components(&components);
         for release in why.narrator.list("releases").to_vec().iter().take(RELEASES_TOLD_MAX) {
             why.tell_release(release);
         }
@@ -68,6 +74,10 @@ fn is_scrap(step: &Step) -> bool {
 /// A list that a reading of laws 1 does not have.
 fn added(list: &Value) -> &[Value] {
     list.as_array().map_or(&[], |list| list)
+}
+
+fn standing(status: Option<Status>) -> &'static str {
+    status.map_or("not in the file", Status::name)
 }
 
 fn meaning(status: Status) -> &'static str {
@@ -149,10 +159,8 @@ impl Why<'_> {
         told
     }
 
-    fn tell_components(&mut self) {
-        let parts = self.narrator.view.components();
-        let told =
-            parts.iter().map(|(status, part)| format!("{part:?}: {}", status.map_or("not in the file", Status::name)));
+    fn tell_components(&mut self, parts: &[(Option<Status>, String)]) {
+        let told = parts.iter().map(|(status, part)| format!("{part:?}: {}", standing(*status)));
         self.report.list("Components at any depth, as the exporter held them, worst first", parts.len() as u64, told);
     }
 

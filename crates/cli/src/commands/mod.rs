@@ -5,6 +5,7 @@ pub mod backup;
 pub mod enrolling;
 pub mod exchange;
 pub mod gauges;
+mod grounds;
 pub mod ordering;
 pub mod reading;
 pub mod recalls;

@@ -1,6 +1,6 @@
 //! Reading a part.
 
-use super::{Target, entries, read_input};
+use super::{Target, entries, grounds, number, read_input};
 use crate::client::Answer;
 use crate::output::{self, fields, items, section, short, table, words};
 use anyhow::{Context, Result};
@@ -8,8 +8,9 @@ use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
+use twinlaw_files::Assembly;
 use twinlaw_history::PhotoId;
-use twinlaw_laws::Laws;
+use twinlaw_laws::{Laws, Status};
 
 /// Entries of a trail that are printed at a time.
 const TRAIL_PAGE: usize = 1000;
@@ -30,8 +31,24 @@ pub struct PartAt {
 }
 
 impl PartAt {
-    fn fetch(&self, path: &str, deep: bool) -> Result<Answer> {
-        self.post(path, json!({ "deep": deep }))
+    /// The reading, and for an assembly the deep reading that it is from. Otherwise that is null.
+    fn read_with_components(&self, laws: Option<Laws>) -> Result<(Value, Value)> {
+        let read =
+            |deep: bool| self.post("/v1/reading", json!({ "deep": deep, "laws": laws.map(Laws::number) }))?.json();
+        let reading = read(false)?;
+        if items(&reading["components"]).is_empty() {
+            return Ok((reading, Value::Null));
+        }
+        if self.basis.is_some() {
+            output::warn(["components are shown as this basis saw them: leave out --basis for what is known now"]);
+        }
+        Ok(match read(true) {
+            Ok(mut deep) => (deep["reading"].take(), deep),
+            Err(error) => {
+                output::warn([format!("its components cannot be read here: {error:#}")]);
+                (reading, Value::Null)
+            }
+        })
     }
 
     /// Posts the part and its basis or frontier, with the other fields in `asked`.
@@ -63,13 +80,16 @@ pub struct Read {
 
 impl Read {
     pub fn run(self) -> Result<()> {
-        let text =
-            self.at.post("/v1/reading", json!({ "deep": self.deep, "laws": self.laws.map(Laws::number) }))?.text()?;
+        let asked = json!({ "deep": self.deep, "laws": self.laws.map(Laws::number) });
         if self.at.target.format.json {
-            return output::exact(&text);
+            return output::exact(&self.at.post("/v1/reading", asked)?.text()?);
         }
-        let answer = serde_json::from_str(&text)?;
-        output::lines(if self.deep { describe_deep(&answer) } else { describe_reading(&answer) })?;
+        output::lines(if self.deep {
+            describe_deep(&self.at.post("/v1/reading", asked)?.json()?)
+        } else {
+            let (reading, deep) = self.at.read_with_components(self.laws)?;
+            describe_reading(&reading, &deep)
+        })?;
         let PartAt { target, part, basis: None, frontier: None } = &self.at else { return Ok(()) };
         let list = target.connect()?.get("/v1/worklist")?.json()?;
         if list["all"] != true && !items(&list["parts"]).iter().any(|followed| followed == part) {
@@ -83,7 +103,7 @@ fn describe_deep(deep: &Value) -> Vec<String> {
     let part = |(name, held): (&String, &Value)| [name.clone(), held["status"].as_str().unwrap_or("not held").into()];
     let parts = table(deep["parts"].as_object().into_iter().flatten().map(part));
     [
-        describe_reading(&deep["reading"]),
+        describe_reading(&deep["reading"], deep),
         section(&format!("with all components: {}", words(&deep["status"])), parts),
         section("orders held in only one of their parts", items(&deep["one_sided"]).iter().map(words)),
         section("frontier", deep["frontier"].as_str().map(String::from)),
@@ -91,12 +111,14 @@ fn describe_deep(deep: &Value) -> Vec<String> {
     .concat()
 }
 
-fn describe_reading(reading: &Value) -> Vec<String> {
+fn describe_reading(reading: &Value, deep: &Value) -> Vec<String> {
+    let components = grounds::components(reading, deep);
+    let unreleased = components.iter().filter(|(status, _)| *status != Some(Status::Released));
     let text = |name: &str| words(&reading[name]);
     let revisions = items(&reading["revisions"]).iter().map(|revision| revision["revision"].clone()).collect();
     let summary = [
         ("part", text("part")),
-        ("status", text("status")),
+        ("status", grounds::status(reading, &components)),
         ("revision", words(&revisions)),
         ("installed in", text("installed_in")),
         ("components", text("components")),
@@ -111,8 +133,13 @@ fn describe_reading(reading: &Value) -> Vec<String> {
     };
     [
         output::facts(summary),
+        section("why", grounds::why(reading, deep)),
+        section(
+            "components that are not released, at any depth",
+            table(unreleased.map(|(status, part)| [part.clone(), grounds::standing(*status).into()])),
+        ),
         section("measurements", measurements(reading)),
-        section("open findings", listed("open_findings", &["id", "height"])),
+        section("open findings", listed("open_findings", &["id", "height", "breaks"])),
         section("holds", listed("holds", &["id"])),
         section("contests", items(&reading["contests"]).iter().map(words)),
         section("releases", listed("releases", &["id", "revisions"])),
@@ -120,7 +147,7 @@ fn describe_reading(reading: &Value) -> Vec<String> {
     .concat()
 }
 
-/// The last value of each characteristic, beside its limits where one revision is in force.
+/// The last value of each characteristic, beside its own limits, and the plan's where one revision is in force.
 fn measurements(reading: &Value) -> Vec<String> {
     let plan = if let [revision] = items(&reading["revisions"]) { items(&revision["characteristics"]) } else { &[] };
     let mut rows = BTreeMap::<_, (&Value, &Value)>::new();
@@ -128,12 +155,22 @@ fn measurements(reading: &Value) -> Vec<String> {
     for (name, measured) in reading["measurements"].as_object().into_iter().flatten() {
         rows.entry(name.as_str()).or_insert((&Value::Null, &Value::Null)).1 = measured;
     }
-    let heading = ["characteristic", "value", "unit", "verdict", "count", "min", "max", "lower", "upper"];
+    let heading =
+        ["characteristic", "result", "value", "unit", "verdict", "count", "min", "max", "lower", "upper", "own limits"];
     let row = |(name, (line, measured)): (&&str, &(&Value, &Value))| {
         heading.map(|column| match column {
             "characteristic" => name.to_string(),
             "count" if measured.is_null() => "0".into(),
             "lower" | "upper" => words(&line[column]),
+            "own limits" => match [&measured["lower"], &measured["upper"]].map(Value::as_str) {
+                [Some(lower), Some(upper)] => format!("{lower} to {upper}"),
+                [Some(lower), None] => format!("at least {lower}"),
+                [None, upper] => upper.map(|upper| format!("at most {upper}")).unwrap_or_default(),
+            },
+            "result" if measured.is_null() => if line["required"] == true { "missing" } else { "optional" }.into(),
+            "result" if measured[column] != "fail" && number(&measured["failing"]) > 0 => {
+                format!("{}, {} failed earlier", words(&measured[column]), measured["failing"])
+            }
             _ => words(&measured[column]),
         })
     };
@@ -150,7 +187,7 @@ pub struct Trail {
 impl Trail {
     pub fn run(self) -> Result<()> {
         let names = if self.at.target.format.json { BTreeMap::new() } else { writers_names(&self.at.target)? };
-        let mut lines = BufReader::new(self.at.fetch("/v1/trail", false)?.reader()).lines().peekable();
+        let mut lines = BufReader::new(self.at.post("/v1/trail", json!({}))?.reader()).lines().peekable();
         while lines.peek().is_some() {
             let page: Vec<_> = lines.by_ref().take(TRAIL_PAGE).collect::<Result<_, _>>()?;
             if self.at.target.format.json {
@@ -232,9 +269,16 @@ pub struct Form3 {
 
 impl Form3 {
     pub fn run(self) -> Result<()> {
-        let reading = self.at.fetch("/v1/reading", false)?.text()?;
-        let basis = Some(words(&serde_json::from_str::<Value>(&reading)?["basis"]));
-        let trail = PartAt { basis, frontier: None, ..self.at }.fetch("/v1/trail", false)?.text()?;
-        output::exact(&twinlaw_files::form3(&reading, &trail)?)
+        let (reading, deep) = self.at.read_with_components(None)?;
+        let (basis, components) = (Some(words(&reading["basis"])), grounds::components(&reading, &deep));
+        let status = grounds::status(&reading, &components);
+        let components: Vec<_> =
+            components.iter().map(|(status, part)| (&**part, grounds::standing(*status))).collect();
+        let trail = PartAt { basis, frontier: None, ..self.at }.post("/v1/trail", json!({}))?.text()?;
+        output::exact(&twinlaw_files::form3(
+            &reading.to_string(),
+            &trail,
+            Some(&Assembly { status: &status, components: &components }),
+        )?)
     }
 }

@@ -24,7 +24,10 @@ impl Destination {
         let describe = |answer: &Value| {
             let row = |part: &Value| {
                 let above = Some(words(&part["installed_in"])).filter(|above| !above.is_empty());
-                let status = part["status"].as_str().unwrap_or("not held").into();
+                let standing = |part: &Value| part["status"].as_str().unwrap_or("not held").to_owned();
+                let inside = part.get("unreleased_component");
+                let inside = inside.map(|it| format!(", but component {} is {}", words(&it["part"]), standing(it)));
+                let status = standing(part) + &inside.unwrap_or_default();
                 [words(&part["part"]), status, above.map(|above| format!("in {above}")).unwrap_or_default()]
             };
             let (parts, frontier) = (items(&answer["parts"]), words(&answer["frontier"]));

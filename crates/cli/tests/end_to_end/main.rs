@@ -28,3 +28,4 @@ mod roaming;
 mod stored;
 mod tutorial;
 mod upgrading;
+mod views;

@@ -1,6 +1,6 @@
 //! The parts of a reading and of a trail that Form 3 shows. `docs/laws.md` has their schemas.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use serde::Deserialize;
 
@@ -15,6 +15,26 @@ pub(super) struct Reading {
     pub revisions: Vec<Revision>,
     pub measurements: BTreeMap<String, Summary>,
     pub open_findings: Vec<Entry>,
+    pub holds: Vec<Hold>,
+    pub components: Vec<String>,
+    #[serde(default)]
+    pub unjudged: BTreeSet<String>,
+    #[serde(default)]
+    pub voided: BTreeMap<String, Voided>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Hold {
+    #[serde(rename = "ref")]
+    pub reference: String,
+    pub text: String,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Voided {
+    pub count: u64,
+    /// Those that now have no measurement.
+    pub samples: Vec<String>,
 }
 
 #[derive(Deserialize)]

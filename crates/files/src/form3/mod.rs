@@ -36,14 +36,24 @@ struct Row<'a> {
     findings: Vec<&'a str>,
 }
 
-/// Makes the CSV from a part's reading, and its trail at the same basis.
-pub fn form3(reading: &str, trail: &str) -> Result<String, Error> {
+/// What a deep reading adds to a part's own.
+pub struct Assembly<'a> {
+    /// In words, with whatever its components take away from it.
+    pub status: &'a str,
+    /// Each component at any depth, and its status.
+    pub components: &'a [(&'a str, &'a str)],
+}
+
+/// Makes the CSV from a part's reading, and its trail at the same basis. With no `assembly`, components are unknown.
+pub fn form3(reading: &str, trail: &str, assembly: Option<&Assembly>) -> Result<String, Error> {
     let reading: Reading = serde_json::from_str(reading).map_err(|error| Error::new(error).in_file("the reading"))?;
-    let table = Trail::parse(trail, &reading).and_then(|trail| table(&reading, &trail));
+    let unknown: Vec<_> = reading.components.iter().map(|part| (&**part, "unknown")).collect();
+    let alone = Assembly { status: &reading.status, components: &unknown };
+    let table = Trail::parse(trail, &reading).and_then(|trail| table(&reading, &trail, assembly.unwrap_or(&alone)));
     table.map_err(|error| error.in_file("the trail"))
 }
 
-fn table(reading: &Reading, trail: &Trail) -> Result<String, Error> {
+fn table(reading: &Reading, trail: &Trail, assembly: &Assembly) -> Result<String, Error> {
     // `None` is the part as a whole.
     let mut rows: BTreeMap<Option<&str>, Row> = BTreeMap::new();
     for revision in &reading.revisions {
@@ -54,6 +64,8 @@ fn table(reading: &Reading, trail: &Trail) -> Result<String, Error> {
     for (name, summary) in &reading.measurements {
         rows.entry(Some(name)).or_default().summary = Some(summary);
     }
+    let holds = (!reading.holds.is_empty()).then_some(None);
+    reading.voided.keys().map(|name| Some(&**name)).chain(holds).for_each(|name| _ = rows.entry(name).or_default());
     let mut states: HashMap<&str, Vec<&str>> = HashMap::new();
     for (id, state) in reading.open_findings.iter().map(|open| (&*open.id, "OPEN")).chain(trail.dispositions()) {
         let known = states.entry(id).or_default();
@@ -66,7 +78,7 @@ fn table(reading: &Reading, trail: &Trail) -> Result<String, Error> {
     rows.sort_by_cached_key(|(name, _)| (name.is_none(), name.map(natural_order)));
 
     let revisions = joined(reading.revisions.iter().map(|revision| Some(&revision.revision)), " or ");
-    let subject = [&reading.part, &revisions, &reading.status, &reading.basis].map(|text| cell::text(text));
+    let subject = [&reading.part, &revisions, assembly.status, &reading.basis].map(cell::text);
     // Without a byte-order mark, Excel does not read the file as UTF-8.
     let mut csv = WriterBuilder::new()
         .quote_style(QuoteStyle::Always)
@@ -74,7 +86,12 @@ fn table(reading: &Reading, trail: &Trail) -> Result<String, Error> {
         .from_writer(Vec::from("\u{feff}"));
     csv.write_record(HEADINGS).expect("memory takes any write");
     for (name, row) in &rows {
-        let cells = cells(*name, row, trail, &states)?;
+        let cells = cells(*name, row, reading, trail, &states)?;
+        csv.write_record(cells.iter().chain(&subject)).expect("each row has a cell for each heading");
+    }
+    for (part, status) in assembly.components {
+        let comment = if *status == "released" { "" } else { "COMPONENT NOT RELEASED" };
+        let cells = ["", "", "", &format!("component {part}"), status, "", "", comment].map(cell::text);
         csv.write_record(cells.iter().chain(&subject)).expect("each row has a cell for each heading");
     }
     Ok(String::from_utf8(csv.into_inner().expect("memory takes any write")).expect("only text was written"))
@@ -83,6 +100,7 @@ fn table(reading: &Reading, trail: &Trail) -> Result<String, Error> {
 fn cells(
     name: Option<&str>,
     row: &Row,
+    reading: &Reading,
     trail: &Trail,
     states: &HashMap<&str, Vec<&str>>,
 ) -> Result<[String; 8], Error> {
@@ -101,6 +119,11 @@ fn cells(
         comments.extend(
             summary.unit.iter().filter(|&unit| Some(unit) != planned).map(|unit| format!("measured in {unit}")),
         );
+        let own = last.filter(|_| !row.requirements.is_empty()).map(|last| limits(&last.lower, &last.upper));
+        let is_planned =
+            |own: &String| row.requirements.iter().all(|(_, line)| limits(&line.lower, &line.upper) == *own);
+        comments
+            .extend(own.filter(|own| !own.is_empty() && !is_planned(own)).map(|own| format!("its own limits: {own}")));
         if summary.count > 1 {
             let latest = summary.value.as_ref().or(summary.verdict.as_ref()).map_or("", String::as_str);
             comments.push(format!("{} measurements, the last {latest}", summary.count));
@@ -109,6 +132,7 @@ fn cells(
         let required = row.requirements.iter().any(|(_, line)| line.required);
         comments.push(if required { "NOT MEASURED" } else { "not required" }.to_owned());
     }
+    comments.extend(doubts(name, reading));
     let mut numbers = Vec::new();
     for (place, &id) in (1..).zip(&row.findings) {
         let finding = trail.entry(id)?;
@@ -126,6 +150,21 @@ fn cells(
         cell::text(&numbers.join("; ")),
         cell::text(&comments.join("; ")),
     ])
+}
+
+/// What stands against a row although it is no finding.
+fn doubts(name: Option<&str>, reading: &Reading) -> Vec<String> {
+    let Some(name) = name else {
+        return reading.holds.iter().map(|hold| format!("HOLD {}: {}", hold.reference, hold.text)).collect();
+    };
+    let voided = reading.voided.get(name);
+    let lacking = voided.filter(|voided| !voided.samples.is_empty());
+    let doubts = [
+        reading.unjudged.contains(name).then(|| "NOT JUDGED".to_owned()),
+        voided.map(|voided| format!("{} voided", voided.count)),
+        lacking.map(|voided| format!("NOT MEASURED on sample {}", voided.samples.join(", "))),
+    ];
+    doubts.into_iter().flatten().collect()
 }
 
 /// One value stays a number. Several are given by their extremes, so no later value hides an earlier one.

@@ -69,7 +69,7 @@ impl Part {
 
     /// The table's rows, with only those columns.
     fn table(&self, columns: &[usize]) -> Vec<String> {
-        let table = twinlaw_files::form3(&self.reading(), &self.trail()).unwrap();
+        let table = twinlaw_files::form3(&self.reading(), &self.trail(), None).unwrap();
         assert!(table.starts_with("\u{feff}\"Char No.\","));
         let rows = ::csv::Reader::from_reader(table.as_bytes()).into_records().map(Result::unwrap);
         rows.map(|row| columns.iter().map(|&column| &row[column]).collect::<Vec<_>>().join("|")).collect()
@@ -99,8 +99,8 @@ fn each_planned_characteristic_has_a_row_with_what_counts() {
     );
     let earlier = part.trail();
     assert!(part.order(vec![json!({"kind": "void", "gauge": "G-1", "text": "worn"})]));
-    assert_eq!(part.table(&[0, 4, 7])[0], "C2||NOT MEASURED");
-    let error = twinlaw_files::form3(&part.reading(), &earlier).unwrap_err();
+    assert_eq!(part.table(&[0, 4, 7])[0], "C2||NOT MEASURED; 1 voided");
+    let error = twinlaw_files::form3(&part.reading(), &earlier, None).unwrap_err();
     assert_eq!(error.to_string(), "the trail: it is not at the reading's basis");
 }
 
@@ -118,6 +118,24 @@ fn a_finding_stays_on_the_form_with_its_standing_disposition() {
     assert_eq!(
         part.table(&[4, 6, 7])[0],
         format!("min 7.5, max 8.0|{id}|2 measurements, the last 8.0; finding 1 (7.5): rework")
+    );
+}
+
+#[test]
+fn own_limits_unjudged_values_voided_samples_and_holds_are_on_the_form() {
+    let mut part = planned();
+    part.record("char,sample,value,upper,unit,gauge\nC2,1,8.05,8.02,mm,G-2\nC10,a,0,,mm,G-1\nC10,b,0,,mm,G-2\nC12,1,3,,mm,G-2\n");
+    let hold = json!({"kind": "hold", "ref": "H-1", "text": "audit"});
+    assert!(part.order(vec![json!({"kind": "void", "gauge": "G-1", "text": "worn"}), hold]));
+    assert_eq!(
+        part.table(&[0, 7]),
+        [
+            "C2|its own limits: max 8.02; finding 1 (8.05): OPEN",
+            "C10|1 voided; NOT MEASURED on sample a",
+            "C11|not required",
+            "C12|not in the plan; measured in mm; NOT JUDGED",
+            "|the part as a whole; HOLD H-1: audit",
+        ]
     );
 }
 

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { cpSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { FLEET, partLink } from "../place.js";
+import { FLEET, findLink, partLink } from "../place.js";
 import { eventually, giveToken, launch, Site, settled } from "./site.js";
 import { measurements, PART, revise, tell } from "./story.js";
 
@@ -94,7 +94,7 @@ test("a part is found by the start of its name, and shows what stands against it
     assert.equal(await page.locator(".edge").count(), runs.flatMap((/** @type {any} */ run) => run.parents).length);
     await page.getByText("rejected: open-finding").waitFor();
     await page.getByRole("link", { name: "GB-900/SN-0417", exact: true }).click();
-    await hasRow(page, "Components", PART);
+    await hasRow(page, "Components", PART, "escape");
   }));
 
 test("an entry shows the part as it stood there, and that is what is exported", () =>
@@ -155,6 +155,92 @@ test("limits are exact, and a failure is not hidden by a later pass", async () =
     const results = ["Within limits", "Above limit", "1 open finding", "Wrong unit", "Not measured"];
     for (const [index, name] of names.entries()) await hasRow(page, "Measurements", name, `${results[index]}`);
   });
+});
+
+test("a value that failed its own limits is never green, and the page says why the part has its status", async () => {
+  const characteristics = ["own", "voided", "scrap", "bare"].map((characteristic) => ({
+    characteristic,
+    upper: characteristic === "bare" ? null : "5",
+  }));
+  await lyon.order("why", { kind: "revise", revision: "A", characteristics });
+  const [own, , , scrap] = await bay.record("why", [
+    { kind: "measure", characteristic: "own", value: "4", upper: "3" },
+    { kind: "measure", characteristic: "voided", value: "4", sample: "a", gauge: "M-1" },
+    { kind: "measure", characteristic: "voided", value: "4", sample: "b" },
+    { kind: "measure", characteristic: "scrap", value: "6" },
+    { kind: "measure", characteristic: "bare", value: "6" },
+  ]);
+  await bay.sync(lyon);
+  await lyon.order(
+    "why",
+    { kind: "dispose", finding: own, verdict: "use-as-is" },
+    { kind: "dispose", finding: scrap, verdict: "scrap" },
+    { kind: "void", gauge: "M-1", text: "worn" },
+  );
+  await visit(partLink("why"), async (page) => {
+    await hasRow(page, "Measurements", "own: ≤ 3", "Above own limit");
+    await hasRow(page, "Measurements", "bare", "Not judged");
+    await hasRow(page, "Why", "Scrapped for", "scrap: 6, above revision A's upper limit 5");
+    await hasRow(page, "Why", "Voided gauge", "M-1: worn");
+    await hasRow(page, "Why", "none is left for sample a");
+    assert.equal(await card(page, "Measurements").locator(".good").count(), 0);
+    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-why.png` });
+  });
+});
+
+test("an assembly names the bad part deep inside it, also one that goes bad while the page is open", async () => {
+  const plan = { kind: "revise", revision: "A", characteristics: [] };
+  await lyon.order("pin", plan, { kind: "release" }, { kind: "install", assembly: "hinge" });
+  await lyon.order("hinge", plan, { kind: "release" }, { kind: "install", assembly: "door" });
+  await lyon.order("door", plan, { kind: "release" });
+  await visit(partLink("door"), async (page) => {
+    await hasStatus(page, "released");
+    await lyon.order("pin", { kind: "hold", ref: "H-1", text: "cracked" });
+    const verdict = "released, but component pin is escape";
+    await page.getByRole("status").getByText(verdict).waitFor();
+    await page.getByRole("button", { name: "Show the latest" }).click();
+    await hasStatus(page, verdict);
+    await hasRow(page, "Components", "pin", "escape");
+    assert.equal(await card(page, "Part").locator(".good").count(), 0);
+    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-assembly.png` });
+    await page.goto(lyon.url + findLink("door"));
+    await page.getByRole("link", { name: `door ${verdict}` }).waitFor();
+  });
+});
+
+test("going back to the latest fetches it", async () => {
+  await lyon.order("back", revise("A"));
+  await visit(partLink("back"), async (page) => {
+    await page.getByRole("link", { name: "Revision A" }).click();
+    const back = page.getByRole("link", { name: "Back to the latest" });
+    await back.waitFor();
+    await lyon.order("back", { kind: "hold", ref: "H-1", text: "meanwhile" });
+    await back.click();
+    await hasStatus(page, "held");
+    await page.getByRole("link", { name: "Hold H-1: meanwhile" }).waitFor();
+  });
+});
+
+test("each page says that it is out of date while its node hangs, and no longer", async (context) => {
+  const other = new Site();
+  const node = await other.enrol("plant", "porto");
+  context.after(() => node.child.kill("SIGCONT") && other.close());
+  await node.order("P", revise("A"));
+  const [shown, warned] = [new Set(), new Set()];
+  const use = async (/** @type {Page} */ page) => {
+    await page
+      .getByText(/in-work|on its own/)
+      .first()
+      .waitFor();
+    if (shown.add(page).size === 3) node.child.kill("SIGSTOP");
+    await eventually("the node hung", () => shown.size === 3);
+    if (page.url().includes("find")) await page.getByRole("searchbox").fill("Q");
+    const notice = page.getByRole("alert").getByText("out of date").first();
+    await notice.waitFor();
+    if (warned.add(page).size === 3) node.child.kill("SIGCONT");
+    await notice.waitFor({ state: "detached" });
+  };
+  await Promise.all([partLink("P"), FLEET, findLink("")].map((place) => visit(place, use, node, node.token)));
 });
 
 test("users' text stays text", async () => {
@@ -247,7 +333,7 @@ test("the fleet's page shows trouble as it comes", async (/** @type {TestContext
     assert.equal(await card(page, "Tablets not heard from").getByText("twin").count(), 0);
     await page.getByLabel("Silent for at least").selectOption("0");
     await hasRow(page, "Tablets not heard from", "twin", "porto");
-    if (process.env.SHOT) await page.screenshot({ path: process.env.SHOT });
+    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-fleet.png` });
 
     await porto.stop();
     await page.getByRole("alert").getByText("out of date").first().waitFor();

@@ -19,6 +19,9 @@ pub struct PartStatus {
     pub part: String,
     pub basis: String,
     pub status: Status,
+    /// The assemblies that this change may bear on. Their own lanes have not changed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub installed_in: Vec<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -45,6 +48,7 @@ impl Reader<'_> {
             part: part.to_owned(),
             basis: heads.to_string(),
             status: state.status(),
+            installed_in: state.installed_in().map(str::to_owned).collect(),
         })
     }
 

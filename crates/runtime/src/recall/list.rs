@@ -1,12 +1,13 @@
 //! Listing the parts that match a filter, a page at a time and all pages at one frontier.
 
-use super::Moment;
 use super::layers::{Clue, Layers, Rows};
 use super::row::{Kind, Row, Term, status_term};
 use super::upkeep::STEP_FOLDS;
+use super::{Component, Moment};
 use crate::{Code, Error, Replica, Result};
 use parking_lot::MutexGuard;
 use serde::Serialize;
+use std::collections::BTreeSet;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Hash, cbor_struct};
 use twinlaw_laws::Status;
@@ -35,6 +36,9 @@ pub struct Filter {
 pub struct Listed {
     pub part: String,
     pub status: Status,
+    /// Only for a released part.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unreleased_component: Option<Component>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -156,6 +160,7 @@ impl Moment<'_> {
         let end = self.end.0.max(self.unsealed.len().min(1) as u64);
 
         let (mut parts, mut next, mut folds, mut fold_count) = (Vec::new(), None, Vec::new(), 0);
+        let mut assemblies = BTreeSet::new();
         for found in layers.search(from, &clue) {
             let (part, row) = found?;
             if !part.starts_with(&filter.prefix) {
@@ -185,11 +190,19 @@ impl Moment<'_> {
             let status = folded.status();
             let has_status = filter.statuses.is_empty() || filter.statuses.contains(&status);
             if has_status && tag.is_none_or(|tag| folded.tags.contains(&tag)) {
-                parts.push(Listed { part, status });
+                if status == Status::Released && folded.components > 0 {
+                    fold_count += 1 + folded.components as usize;
+                    assemblies.insert(part.clone());
+                }
+                parts.push(Listed { part, status, unreleased_component: None });
             }
         }
         drop(layers);
         self.keep(folds);
+        let mut worst = self.worst_components(assemblies)?;
+        for listed in parts.iter_mut().filter(|listed| listed.status == Status::Released) {
+            listed.unreleased_component = worst.remove(&listed.part);
+        }
         Ok((parts, next))
     }
 

@@ -6,6 +6,7 @@
 //! has come changes the time of an answer and never its content.
 
 mod catalogue;
+mod components;
 mod layers;
 mod list;
 mod row;
@@ -15,6 +16,7 @@ mod upkeep;
 mod uses;
 
 pub(crate) use catalogue::Catalogue;
+pub use components::Component;
 pub use list::{Filter, Listed, PartsPage};
 pub use sweep::{GaugeRecall, Sweep, Swept};
 pub use upkeep::Upkeep;

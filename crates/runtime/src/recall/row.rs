@@ -47,13 +47,15 @@ pub(super) struct Folded {
     end: u64,
     status: Term,
     pub tags: Vec<Term>,
+    pub components: u64,
 }
-cbor_struct!(Folded { end, status, tags });
+cbor_struct!(Folded { end, status, tags, components });
 
 impl Folded {
     pub fn of(state: &State, end: LogPosition) -> Folded {
         let (status, tags) = state.status_and_tags();
-        Folded { end: end.0, status: status_term(status), tags: tags.iter().map(|tag| Kind::Tag.term(tag)).collect() }
+        let tags = tags.iter().map(|tag| Kind::Tag.term(tag)).collect();
+        Folded { end: end.0, status: status_term(status), tags, components: state.components().count() as u64 }
     }
 
     pub fn status(&self) -> Status {

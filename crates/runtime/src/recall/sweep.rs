@@ -184,14 +184,12 @@ impl Sweep {
 
 /// For a run whose entries were checked when it was admitted.
 fn has_recalled_value(entries: &[u8], recalls: &[Recall<'_>]) -> bool {
+    let is_recalled =
+        |value: Sketch<'_>| recalls.iter().any(|it| value.gauge == Some(it.gauge.as_bytes()) && it.covers(value.at()));
     let mut r = Reader::new(entries);
     while !r.is_done() {
         match Sketch::take(&mut r) {
-            Some(value @ Sketch { gauge: Some(gauge), .. }) => {
-                if recalls.iter().any(|recall| recall.gauge.as_bytes() == gauge && recall.covers(value.at())) {
-                    return true;
-                }
-            }
+            Some(value) if is_recalled(value) => return true,
             Some(_) => {}
             // A run that does not start with a patch has none.
             None if !matches!(Entry::decode(&mut r), Ok(Entry::Patch(_))) => break,

@@ -1,5 +1,6 @@
 //! Where parts are used: the assemblies above them, at any height.
 
+use super::Component;
 use crate::read::no_such_part;
 use crate::{Replica, Result};
 use serde::Serialize;
@@ -14,6 +15,9 @@ pub struct Use {
     pub status: Option<Status>,
     /// More than one is a contest.
     pub installed_in: Vec<String>,
+    /// Only for a released part.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unreleased_component: Option<Component>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -34,17 +38,25 @@ impl Replica {
     /// A part with no history is an error, since a mistyped name must not read as "used nowhere".
     pub fn uses(&self, asked: &BTreeSet<String>) -> Result<Uses> {
         let (moment, frontier) = self.moment()?;
-        let (mut found, mut waiting) = (BTreeMap::new(), asked.clone());
+        let (mut found, mut waiting, mut assemblies) = (BTreeMap::new(), asked.clone(), BTreeSet::new());
         while let Some(part) = waiting.pop_first() {
-            let place = |state: &State| (state.status(), state.installed_in().map(str::to_owned).collect());
-            let (status, installed_in) = moment.state(&part, place)?.unzip();
+            let place = |state: &State| {
+                let has_components = state.components().next().is_some();
+                ((state.status(), has_components), state.installed_in().map(str::to_owned).collect())
+            };
+            let (standing, installed_in) = moment.state(&part, place)?.unzip();
+            assemblies.extend((standing == Some((Status::Released, true))).then(|| part.clone()));
+            let status = standing.map(|(status, _)| status);
             if status.is_none() && asked.contains(&part) {
                 return Err(no_such_part(&part));
             }
             let installed_in: Vec<_> = installed_in.unwrap_or_default();
             waiting.extend(installed_in.iter().filter(|above| **above != part && !found.contains_key(*above)).cloned());
-            found.insert(part.clone(), Use { part, status, installed_in });
+            found.insert(part.clone(), Use { part, status, installed_in, unreleased_component: None });
         }
+        let is_released = |it: &Use| it.status == Some(Status::Released);
+        let mut worst = moment.worst_components(assemblies)?;
+        found.values_mut().filter(|it| is_released(it)).for_each(|it| it.unreleased_component = worst.remove(&it.part));
         Ok(Uses { parts: found.into_values().collect(), frontier })
     }
 }

@@ -34,7 +34,7 @@ fn expected(survey: &BTreeMap<String, (Value, Vec<Value>)>, filter: &Filter) -> 
             && filter.tag.iter().all(|tag| reading["tags"].as_array().unwrap().contains(&json!(tag)))
             && filter.gauge.iter().all(measured)
             && filter.writer.iter().all(|writer| trail.iter().any(|entry| entry["writer"] == *writer));
-        is_match.then(|| Listed { part: part.clone(), status })
+        is_match.then(|| Listed { part: part.clone(), status, unreleased_component: None })
     });
     matching.collect()
 }

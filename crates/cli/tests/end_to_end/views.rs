@@ -1,0 +1,82 @@
+//! Every view of a part says the same of it.
+
+use crate::harness::*;
+use serde_json::{Value, json};
+
+#[track_caller]
+fn says(site: &Site, command: &str, phrases: &[&str]) {
+    let shown = site.run(command).ok();
+    phrases.iter().for_each(|phrase| assert!(shown.contains(phrase), "no {phrase:?} in:\n{shown}"));
+}
+
+fn release(part: &str) -> Value {
+    json!({ "kind": "release", "part": part })
+}
+
+#[test]
+fn a_released_assembly_is_never_shown_without_the_bad_part_deep_inside_it() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    for (part, assembly) in [("pin", "hinge"), ("spring", "hinge"), ("hinge", "door"), ("door", "")] {
+        let plan = json!({ "kind": "revise", "part": part, "revision": "A", "characteristics": [] });
+        plant.accept(&format!("plan {part}"), plan);
+        plant.accept(&format!("release {part}"), release(part));
+        if !assembly.is_empty() {
+            plant.accept(&format!("fit {part}"), json!({ "kind": "install", "part": part, "assembly": assembly }));
+        }
+    }
+    for view in ["read --data lyon door", "why --data lyon door", "form3 --data lyon door", "parts --data lyon"] {
+        assert!(!site.run(view).ok().to_lowercase().contains("but "), "{view}");
+    }
+    let cursor = plant.get("/v1/changes?after=now").json()["cursor"].take();
+    plant.accept("hold", hold("hinge", "H-1"));
+    plant.accept("lift", json!({ "kind": "lift", "part": "hinge", "hold": "H-1" }));
+    tablet.record(&[json!({ "kind": "flag", "part": "pin", "code": "crack", "text": "at the head" })]);
+    site.run("follow --data bay door").ok();
+    tablet.sync(&plant).json();
+
+    let verdict = "released, but component pin is escape";
+    says(&site, "read --data lyon door", &[verdict]);
+    says(
+        &site,
+        "form3 --data lyon door",
+        &[verdict, r#""component pin","escape""#, r#""component spring","released""#],
+    );
+    says(&site, "why --data lyon door", &["But its component \"pin\" is escape"]);
+    says(&site, "parts --data lyon --prefix door", &[verdict]);
+    says(&site, "uses --data lyon door", &[verdict]);
+    let listed = plant.get("/v1/parts?status=released").json();
+    let inside: Vec<_> = (0..3).map(|row| listed["parts"][row]["unreleased_component"]["part"].as_str()).collect();
+    assert_eq!(inside, [Some("pin"), Some("pin"), None]);
+    let feed = plant.get(&format!("/v1/changes?after={}", cursor.as_str().unwrap())).json();
+    assert_eq!(feed["changes"][1]["installed_in"], json!(["hinge"]));
+    says(&site, "read --data bay door", &["released, but component hinge is not held here"]);
+}
+
+#[test]
+fn a_reading_names_the_limit_the_unit_the_scrap_or_the_void() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    let with = |part: &str, value: &str, field: &str, text: &str| {
+        plant.accept(part, revise(part));
+        let mut patch = measure(part, "bore", value);
+        patch[field] = text.into();
+        patch
+    };
+    let patches = [
+        with("own", "10.05", "upper", "10.02"),
+        with("unit", "10", "unit", "in"),
+        with("scrap", "9", "sample", "2"),
+        with("void", "10", "gauge", "M-1"),
+    ];
+    let ids = tablet.record(&patches)["ids"].take();
+    tablet.sync(&plant).json();
+    plant.accept("a", json!({ "kind": "dispose", "part": "scrap", "finding": ids[2], "verdict": "scrap" }));
+    plant.accept("b", release("void"));
+    plant.accept("c", json!({ "kind": "void", "part": "void", "gauge": "M-1", "text": "worn" }));
+
+    says(&site, "read --data lyon own", &["10.05 mm is above its own upper limit 10.02", "fail", "at most 10.02"]);
+    says(&site, "read --data lyon unit", &["bore = 10 in is not in revision A's unit mm"]);
+    says(&site, "read --data lyon scrap", &["scrapped: bore sample 2 = 9 mm is below revision A's lower limit 9.9"]);
+    says(&site, "read --data lyon void", &["its release now lacks a value for bore", "gauge M-1 was voided: worn"]);
+}

@@ -1,0 +1,42 @@
+//! What is wrong inside released assemblies, so that a list never shows one as plainly released.
+
+use super::Moment;
+use crate::Result;
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_laws::{State, Status};
+
+/// The worst of an assembly's components that are not released, at any depth.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Component {
+    pub part: String,
+    /// None if its lane is not held here.
+    pub status: Option<Status>,
+}
+
+impl Moment<'_> {
+    /// For each of these parts that has one. It reads each lane once, however many of them it is in.
+    pub(super) fn worst_components(&self, assemblies: BTreeSet<String>) -> Result<BTreeMap<String, Component>> {
+        let (mut waiting, mut met) = (Vec::from_iter(assemblies.clone()), assemblies);
+        let (mut above, mut unreleased) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        while let Some(part) = waiting.pop() {
+            let show = |state: &State| (state.status(), state.components().map(str::to_owned).collect::<Vec<_>>());
+            let (status, components) = self.state(&part, show)?.unzip();
+            for component in components.into_iter().flatten() {
+                waiting.extend(met.insert(component.clone()).then(|| component.clone()));
+                above.entry(component).or_default().push(part.clone());
+            }
+            unreleased.extend((status != Some(Status::Released)).then_some(Component { part, status }));
+        }
+        unreleased.sort_by_cached_key(|it| (it.status.unwrap_or(Status::InWork), it.part.clone()));
+        let mut worst = BTreeMap::new();
+        for component in unreleased {
+            let mut reached = above.remove(&component.part).unwrap_or_default();
+            while let Some(assembly) = reached.pop() {
+                reached.extend(above.remove(&assembly).unwrap_or_default());
+                worst.entry(assembly).or_insert_with(|| component.clone());
+            }
+        }
+        Ok(worst)
+    }
+}
