@@ -6,10 +6,10 @@
 use super::evidence::{Evidence, NONE, Subject};
 use super::examiner::{Examiner, Fate};
 use super::samples::{self, Counts, Samples};
-use super::values::Values;
+use super::values::{Values, moved_limits};
 use super::{Map, SortedMap, SortedSet, adjust};
 use std::sync::Arc;
-use twinlaw_history::entry::Decimal;
+use twinlaw_history::entry::{Characteristic, Decimal};
 use twinlaw_history::{EffectId, EntryId};
 
 #[derive(Debug, Clone, Default)]
@@ -21,8 +21,8 @@ pub(crate) struct Assessment {
     by_gauge: Arc<Vec<u32>>,
     /// How many counting measurements are unjudged.
     pub unjudged: u32,
-    /// By characteristic, for those whose limits a revision has moved, with their size in bytes.
-    values: Map<u32, Values>,
+    /// By characteristic, for those whose line a revision has changed, with their size in bytes.
+    values: SortedMap<u32, Values>,
     values_bytes: usize,
     /// How many measurements answer each rework of each finding.
     answers: Map<(EffectId, EntryId), u32>,
@@ -200,13 +200,21 @@ impl Assessment {
         self.awaiting.range(first..=last).map(|(.., finding)| finding)
     }
 
-    /// The rows of a characteristic with a value, their own or a fix's, between either pair of numbers.
-    pub fn rows_between(&mut self, evidence: &Evidence, characteristic: u32, pairs: &[(Decimal, Decimal)]) -> Vec<u32> {
-        let mut values = self.values.get(&characteristic).cloned().unwrap_or_default();
+    /// The rows of a characteristic whose meaning may change when its lines in force go from `old` to `new`.
+    pub fn rows_revised(
+        &mut self,
+        examiner: &Examiner<'_>,
+        characteristic: u32,
+        [old, new]: [&[&Characteristic]; 2],
+    ) -> Vec<u32> {
+        if moved_limits(old, new).is_some_and(|spans| spans.is_empty()) {
+            return Vec::new();
+        }
+        let (evidence, mut values) = (examiner.evidence, self.values.get(&characteristic).cloned().unwrap_or_default());
         self.values_bytes -= values.size_bytes();
-        values.catch_up(evidence, characteristic);
+        values.catch_up(evidence, examiner.decisions, characteristic);
         self.values_bytes += values.size_bytes();
-        let rows = super::ascending(pairs.iter().flat_map(|(a, b)| values.between(*a, *b))).collect();
+        let rows = values.affected(evidence, old, new).unwrap_or_else(|| evidence.rows_of(characteristic).collect());
         self.values.insert_mut(characteristic, values);
         rows
     }

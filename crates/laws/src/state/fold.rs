@@ -12,7 +12,7 @@ use super::{Life, State, ascending};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{
-    Action, Body, Characteristic, Decimal, Entry, Law, Outcome, Patch, Plan, Receipt, Submission, Voided, effect_id,
+    Action, Body, Characteristic, Entry, Law, Outcome, Patch, Plan, Receipt, Submission, Voided, effect_id,
 };
 use twinlaw_history::{Basis, EffectId, Lane, LaneRun, PlanId, Position, Run};
 
@@ -207,16 +207,11 @@ impl State {
                 let (old, new) = (before.plans_in_force(), after.plans_in_force());
                 let names = old.iter().chain(&new).flat_map(|plan| plan.characteristics()).map(|line| &*line.name);
                 let measured = ascending(names.filter_map(|name| evidence.characteristics.get_index_of(name)));
-                let mut rows = Vec::new();
-                for index in measured.map(|index| index as u32) {
-                    let name = evidence.name(index);
-                    match moved_limits(lines(&old, name), lines(&new, name)) {
-                        Some(moves) if moves.is_empty() => {}
-                        Some(moves) => rows.extend(assessment.rows_between(evidence, index, &moves)),
-                        None => rows.extend(evidence.rows_of(index)),
-                    }
-                }
-                rows
+                let revised = measured.flat_map(|index| {
+                    let lines = |plans: &[_]| lines(plans, evidence.name(index as u32));
+                    assessment.rows_revised(&self.examiner(), index as u32, [&lines(&old), &lines(&new)])
+                });
+                revised.collect()
             }
             Action::Void { what: Voided::Measurements(ids), .. } => {
                 ids.iter().filter_map(|id| evidence.row_of(id)).collect()
@@ -263,31 +258,8 @@ impl State {
     }
 }
 
-fn lines<'a>(plans: &[&'a Plan], name: &str) -> impl Iterator<Item = &'a Characteristic> {
-    plans.iter().filter_map(|plan| plan.get(name))
-}
-
-/// Each limit that differs between two lists of lines, as it was and as it is. `None` if they ask for anything else
-/// that is different, so that any measurement may be judged otherwise.
-fn moved_limits<'a>(
-    mut old: impl Iterator<Item = &'a Characteristic>,
-    mut new: impl Iterator<Item = &'a Characteristic>,
-) -> Option<Vec<(Decimal, Decimal)>> {
-    let rest = |line: &'a Characteristic| {
-        let limits = [line.lower.is_some(), line.upper.is_some()];
-        (&line.unit, limits, line.required && limits == [false; 2])
-    };
-    let mut moves = Vec::new();
-    loop {
-        match (old.next(), new.next()) {
-            (None, None) => return Some(moves),
-            (Some(old), Some(new)) if rest(old) == rest(new) => {
-                let limits = [old.lower.zip(new.lower), old.upper.zip(new.upper)];
-                moves.extend(limits.into_iter().flatten().filter(|(old, new)| old != new));
-            }
-            _ => return None,
-        }
-    }
+fn lines<'a>(plans: &[&'a Plan], name: &str) -> Vec<&'a Characteristic> {
+    plans.iter().filter_map(|plan| plan.get(name)).collect()
 }
 
 #[cfg(all(test, feature = "testing"))]

@@ -250,10 +250,14 @@ impl History {
 
     fn revise(&mut self, part: &str) -> Value {
         let (count, upper) = self.pick(&[(4, "7"), (4, "7"), (4, "6.0"), (3, "7"), (2, "6.50")]);
-        let is_visual_required = self.rng.bool();
+        let (is_visual_required, lower, unit) = (
+            self.rng.bool(),
+            self.pick(&[Some("4"), Some("4"), Some("4.6"), None]),
+            self.pick(&[Some("mm"), Some("mm"), None]),
+        );
         let lines = CHARACTERISTICS[..count].iter().enumerate().map(|(index, name)| match index {
             1 => json!({"characteristic": name, "requirement": "no burrs", "required": is_visual_required}),
-            _ => json!({"characteristic": name, "lower": "4", "upper": upper, "unit": "mm", "required": index != 3}),
+            _ => json!({"characteristic": name, "lower": lower, "upper": upper, "unit": unit, "required": index != 3}),
         });
         json!({"kind": "revise", "part": part, "revision": self.pick(&["A", "B"]), "characteristics": lines.collect::<Vec<_>>()})
     }

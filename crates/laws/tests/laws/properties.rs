@@ -342,3 +342,41 @@ fn lie(run: &Run, orders: &[OrderId], lane: &Lane, rng: &mut Rng) -> Option<Run>
         }
     })
 }
+
+/// Random histories are short, and there a revision usually has everything weighed again.
+#[test]
+fn a_long_lane_that_is_kept_up_through_revisions_reads_as_a_replay_does() {
+    for seed in seeds(30) {
+        let (mut site, mut rng, mut ids) = (site(1), Rng::with_seed(seed), Vec::new());
+        site.record(&format!("{}\n", about_p(with(measure("1"), "characteristic", "filler"))).repeat(200));
+        for _ in 0..120 {
+            let mut sometimes = |odds, value: Value| if rng.u8(..odds) == 0 { value } else { Value::Null };
+            let number = || json!(format!("{}.0", fastrand::Rng::with_seed(seed ^ site.log.len() as u64).u8(..6)));
+            let line = json!({
+                "characteristic": "C1", "lower": sometimes(2, json!("0")), "upper": sometimes(2, number()),
+                "required": sometimes(2, json!(false)), "unit": sometimes(3, json!("mm")),
+            });
+            let (value, verdict) = (sometimes(8, json!("")).is_null().then(number), sometimes(4, json!("pass")));
+            let verdict = if value.is_none() { json!("pass") } else { verdict };
+            let unit = sometimes(60, json!("in"));
+            match rng.u8(..8) {
+                0 => site.accept(json!({"kind": "revise", "revision": "A", "characteristics": []})),
+                1..3 => site.accept(json!({"kind": "revise", "revision": "A", "characteristics": [line]})),
+                3 if !ids.is_empty() => {
+                    let target = ids[rng.usize(..ids.len())];
+                    site.patch(
+                        json!({"kind": "correct", "target": target, "text": "t", "value": value, "verdict": verdict}),
+                    );
+                }
+                4 => site.open_findings().iter().take(1).for_each(|id| site.accept(dispose(id, "rework"))),
+                _ => ids.push(site.patch(with(
+                    with(with(measure(""), "value", value), "verdict", verdict),
+                    "unit",
+                    unit,
+                ))),
+            }
+            let replayed = replay(&site.lane(P).unwrap(), &|id: &_| site.plan(id)).unwrap();
+            assert_eq!(text(site.reading_bytes(P)), text(reading(&replayed, P, &site.heads(P))), "seed {seed}");
+        }
+    }
+}
