@@ -59,7 +59,17 @@ impl Decimal {
 }
 
 /// Compares `integer * 10^places` with `other`.
+#[inline]
 fn compare_shifted(integer: i128, places: u8, other: i128) -> Ordering {
+    // A value and its limit often differ in scale. The product of two ordinary numbers cannot overflow.
+    match (i64::try_from(integer), 10_i64.checked_pow(places.into())) {
+        (Ok(integer), Some(factor)) => (i128::from(integer) * i128::from(factor)).cmp(&other),
+        _ => compare_wide(integer, places, other),
+    }
+}
+
+#[cold]
+fn compare_wide(integer: i128, places: u8, other: i128) -> Ordering {
     match (0..places).try_fold(integer, |shifted, _| shifted.checked_mul(10)) {
         Some(shifted) => shifted.cmp(&other),
         // Too great in size for any decimal's integer, so its sign decides.
