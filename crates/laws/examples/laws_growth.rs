@@ -74,15 +74,6 @@ const SHAPES: &[(&str, Shape)] = &[
         }
         record(site, measure(round, "5"));
     }),
-    ("one part that is released in many assemblies", |site, round| {
-        once(site, round);
-        record(site, measure(round, "5"));
-        let (assembly, plan) = (shuffled(round), with(revise(&shuffled(round), 0), "characteristics", json!([])));
-        let moved = |kind| json!({"kind": kind, "part": "P", "assembly": assembly});
-        for step in [release("P"), plan, moved("install"), release(&assembly), moved("remove")] {
-            accept(site, step);
-        }
-    }),
 ];
 
 fn main() {
