@@ -28,8 +28,11 @@ impl Past {
     pub fn way_to(&self, lane: &Lane, basis: &Basis) -> Option<Way> {
         let is_plain = |Within { run, count }| count > 1 || lane.runs()[run].run.summary().key.is_none();
         basis.positions().iter().try_for_each(|top| lane.find(*top).filter(|it| is_plain(*it)).map(drop))?;
-        [self.clone(), Past::default()].into_iter().find_map(|from| {
+        [self.clone(), Past::default()].into_iter().find_map(|mut from| {
             let stretches = gained(lane, basis, &from.heads.iter().copied().collect())?;
+            if from.heads.is_empty() {
+                from.state.reserve(lane.runs());
+            }
             Some(Way { from, stretches })
         })
     }

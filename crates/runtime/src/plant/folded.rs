@@ -5,6 +5,7 @@
 //! those and the deferred runs too, and only says whether an order must wait.
 
 mod reading;
+mod recent;
 
 use super::budget::{Budget, is_cold};
 use super::repeats::Repeats;
@@ -73,6 +74,7 @@ pub(crate) struct FoldedLane {
     /// Otherwise only readers have used it.
     is_scheduled: bool,
     repeats: Repeats,
+    recent: recent::Recent,
     settled: Standing,
     pending: BTreeMap<RunPlace, Pending>,
     pending_ends: BTreeMap<Position, RunPlace>,
@@ -155,6 +157,7 @@ impl FoldedLane {
         let run = LaneRun { run, held: repeated.unwrap_or(0), parents: Box::default() };
 
         self.widest = None;
+        self.recent.before(&run.run, self.whole.as_ref().unwrap_or(&self.settled));
         if waits && self.whole.is_none() {
             self.whole = Some(self.settled.clone());
         }

@@ -133,7 +133,8 @@ impl Reader<'_> {
             let answer = self.replica.with_latest(part, &self.snapshot, self.passing, |latest| {
                 let is_too_new = self.exact && latest.last >= self.snapshot.position();
                 let fits = basis.map_or(!is_too_new, |basis| *basis == latest.heads);
-                fits.then(|| show(latest.state, &latest.heads))
+                let earlier = || basis.and_then(|basis| Some(show(latest.recent.at(basis)?, basis)));
+                fits.then(|| show(latest.state, &latest.heads)).or_else(earlier)
             })?;
             if let Some(answer) = answer.flatten() {
                 return Ok(Some(answer));

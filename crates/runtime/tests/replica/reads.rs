@@ -61,6 +61,11 @@ fn reads_at_earlier_bases_of_a_long_lane_are_right_in_any_order() {
         }
     }
     send(&tablet, &plant);
+    for _ in 0..12 {
+        readings.push(read(&plant, "A"));
+        site.accept(&plant, &[revise("A"), hold("A", "H")]);
+    }
+    fetch(&tablet, &plant, &["A"]);
     record(&tablet, &[count("A")]);
     for reading in readings.iter().chain(readings.iter().rev()) {
         let at = At::Basis(basis(reading));

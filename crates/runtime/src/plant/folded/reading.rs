@@ -3,6 +3,7 @@
 //! A reader wants every run, and does not know which are still spreading. In a lane that the scheduler uses, it leaves
 //! each new tablet's run pending. In any other it *presumes* them settled, which saves folding them twice.
 
+use super::recent::Recent;
 use super::{FoldedLane, Moment, Unsettled};
 use crate::replica::{BUSY_RUNS, Handle};
 use crate::{Replica, Result};
@@ -14,6 +15,7 @@ use twinlaw_store::{LogPosition, Snapshot};
 pub(crate) struct Latest<'a> {
     pub state: &'a State,
     pub heads: Basis,
+    pub recent: &'a Recent,
     /// Where its last run is.
     pub last: LogPosition,
 }
@@ -38,8 +40,9 @@ impl FoldedLane {
             };
             self.load(part, &moment, None).inspect_err(|_| *self = FoldedLane::default())?;
         }
+        self.recent.want();
         let whole = self.whole.as_ref().unwrap_or(&self.settled);
-        Ok(self.last.map(|last| Latest { state: &whole.state, heads: whole.heads(), last }))
+        Ok(self.last.map(|last| Latest { state: &whole.state, heads: whole.heads(), recent: &self.recent, last }))
     }
 }
 
