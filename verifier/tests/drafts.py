@@ -4,6 +4,7 @@ The keys of the test fleet are public: each seed is one byte, 32 times. Damage t
 not signed again is caught by the statement's hash alone, and so tests no other rule.
 """
 
+from collections import defaultdict
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -12,7 +13,7 @@ from nacl.signing import SigningKey
 from twinlaw_verifier.format import cbor, exports, hashes, lanes, packs, runs, statements
 from twinlaw_verifier.format.enrolments import Role, Writer
 from twinlaw_verifier.format.fields import Id
-from twinlaw_verifier.format.runs import Run
+from twinlaw_verifier.format.runs import Entry, Run
 from twinlaw_verifier.refusal import Refusal
 
 Tree = list[Any]
@@ -47,7 +48,8 @@ def claimed_run(writer: Id, values: Tree) -> Run:
     try:
         return runs.parse(writer, data)
     except Refusal:
-        join = runs.parse(writer, cbor.encode(values[0]) + cbor.encode([9]))
+        header = [1, *values[0][1:]] if isinstance(values[0], list) else values[0]
+        join = runs.parse(writer, cbor.encode(header) + cbor.encode([9]))
         height = join.last.height + len(values) - 2
         return replace(join, entries=(replace(join.last, id=last_id(writer, data), height=height),))
 
@@ -114,10 +116,10 @@ class Draft:
 
     def state_heads(self, found: list[Run], part: str) -> None:
         """States the lanes that `found` makes, and asks for the latest reading of `part`."""
-        heads = {
-            name: lanes.heads([entry for run in found if run.part == name for entry in run.entries])
-            for name in sorted({run.part for run in found})
-        }
+        entries = defaultdict[str, list[Entry]](list)
+        for run in found:
+            entries[run.part] += run.entries
+        heads = {name: lanes.heads(entries[name]) for name in sorted(entries)}
         self.body[2:5] = [part, heads[part], list(heads.items())]
 
     def rest(self) -> bytes:

@@ -1,10 +1,12 @@
 """Small exports, written entry by entry."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 
-from twinlaw_verifier.format import cbor, lanes, plans
+from twinlaw_verifier.format import cbor, hashes, plans
 from twinlaw_verifier.format.enrolments import Role
-from twinlaw_verifier.format.fields import Basis, Id
+from twinlaw_verifier.format.fields import Basis, Id, Position
+from twinlaw_verifier.format.receipts import Receipt
 from twinlaw_verifier.format.runs import Run
 
 from .drafts import Draft, Pack, Tree, claimed_run
@@ -17,6 +19,13 @@ ORDER = bytes([7]) * 32
 NOTE: Tree = [2, 0, None, "a note"]
 HOLD: Tree = [1, "H-1", "why"]
 HELD: Tree = [1, []]
+MOVED: Tree = [6, [], []]
+
+
+def effect(run: Run) -> Id:
+    """Of its first step."""
+    assert isinstance(run.last.body, Receipt)
+    return run.last.body.submission.steps[0].id
 
 
 class Sketch:
@@ -29,11 +38,12 @@ class Sketch:
         self.draft.set_runs([[2, EMPTY_PLAN]])
         self.items = self.draft.packs[-1].items
         self.runs: list[Run] = []
+        self._heads = defaultdict[str, set[Position]](set)
         self.plant = self.draft.writers(Role.PLANT)[0].id
         self.tablet = self.draft.writers(Role.TABLET)[0].id
 
     def heads(self, part: str) -> Basis:
-        return lanes.heads([e for run in self.runs if run.part == part for e in run.entries])
+        return tuple(sorted(self._heads[part]))
 
     def write(
         self,
@@ -44,11 +54,13 @@ class Sketch:
         *,
         schema: int = 1,
         seen: Iterable[Id] = (),
+        nonce: bytes = bytes(8),
     ) -> Run:
         parents = self.heads(part) if parents is None else parents
-        header: Tree = [schema, part, bytes(8), parents, sorted(seen)]
+        header: Tree = [schema, part, nonce, parents, sorted(seen)]
         data = b"".join(map(cbor.encode, [header, *entries]))
         self.runs.append(claimed_run(writer, [header, *entries]))
+        self._heads[part] = (self._heads[part] - {*parents}) | {self.runs[-1].last.position}
         self.items.append(self.draft.proven(writer, data))
         return self.runs[-1]
 
@@ -68,6 +80,23 @@ class Sketch:
         submission = [7, "key", "quality", steps, *(shared or [])]
         receipt = record(8, at, "test", outcomes, None, named, rejection)
         return self.write(self.plant, part, [submission, receipt], parents, schema=self.laws)
+
+    def install(self, parts: list[str], assembly: str) -> list[Id]:
+        """One order, for parts that were never installed. Gives its effect ids."""
+        order = hashes.of_value("o", parts)
+        before = {part: self.heads(part) for part in [assembly, *parts]}
+        for index, part in enumerate(parts):
+            named: Tree = [[assembly, before[assembly], True]]
+            self.order(part, [[6, assembly]], [MOVED], shared=[order, [index]], named=named)
+        run = self.order(
+            assembly,
+            [[6, assembly, part] for part in parts],
+            [MOVED] * len(parts),
+            shared=[order, list(range(len(parts)))],
+            named=[[part, before[part], True] for part in sorted(parts)],
+        )
+        assert isinstance(run.last.body, Receipt)
+        return [step.id for step in run.last.body.submission.steps]
 
     def add_pack(self, stored: bytes) -> None:
         self.draft.packs.append(Pack(None, [], stored))

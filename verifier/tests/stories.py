@@ -6,6 +6,7 @@ Each order is judged by laws 1 or laws 2, and most stories have both.
 """
 
 from random import Random
+from typing import NamedTuple
 
 from twinlaw_verifier.format import cbor, hashes, lanes, plans, runs
 from twinlaw_verifier.format.enrolments import Role
@@ -35,20 +36,33 @@ _PLAN_LINES: list[Tree] = [
 ]
 PLANS = list(map(cbor.encode, _PLAN_LINES))
 VALUES = [[0, 1], [1, 15], [2, 150], [3, 2000], [1, 25], [2, -5], [0, 4]]
-# How many lanes a story has, and the weight of each kind of step. Contests are rare unless a story
-# dwells on a few kinds.
+
+
+class Theme(NamedTuple):
+    """The weight of each kind of step and patch, and how often a writer patches or syncs."""
+
+    lanes: int
+    steps: list[int]
+    patches: list[int] | None = None
+    patch_chance: float | None = None
+    sync_chance: float | None = None
+
+
+# Most rules are rarely reached unless a story dwells on a few kinds.
 THEMES = [
-    (1, [1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 1]),
-    (1, [0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0]),
-    (1, [1, 0, 0, 1, 0, 4, 0, 0, 0, 0, 0, 0, 0]),
-    (1, [2, 2, 1, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0]),
-    (1, [1, 0, 0, 1, 4, 2, 0, 0, 0, 0, 0, 0, 4]),
-    (1, [2, 0, 0, 0, 2, 1, 0, 0, 0, 0, 0, 0, 2]),
-    (1, [0, 0, 0, 0, 1, 0, 0, 0, 1, 1, 3, 3, 3]),
-    (3, [0, 0, 0, 0, 0, 0, 1, 1, 0, 0, 0, 0, 0]),
-    (6, [0, 0, 0, 0, 0, 0, 6, 1, 0, 0, 0, 0, 0]),
-    (3, [1, 0, 0, 1, 0, 2, 2, 1, 0, 0, 0, 0, 0]),
-    (3, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]),
+    Theme(1, [1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 1]),
+    Theme(1, [0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0], patch_chance=0.6),
+    Theme(1, [1, 0, 0, 1, 0, 4, 0, 0, 0, 0, 0, 0, 0]),
+    Theme(1, [2, 2, 1, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0]),
+    Theme(1, [1, 0, 0, 1, 4, 2, 0, 0, 0, 0, 0, 0, 4], [3, 0, 0, 0, 0, 0, 1], 0.4),
+    Theme(1, [1, 0, 0, 1, 4, 2, 0, 0, 0, 0, 0, 0, 1], [1, 0, 0, 0, 0, 0, 0], 0.15, 0.8),
+    Theme(1, [0, 0, 0, 0, 1, 0, 0, 0, 1, 1, 3, 3, 3], sync_chance=0.3),
+    Theme(1, [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0], [0, 0, 0, 2, 1, 0, 0], 0.9),
+    Theme(3, [0, 0, 0, 0, 0, 0, 1, 1, 0, 0, 0, 0, 0]),
+    Theme(3, [0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0], patch_chance=0, sync_chance=0.05),
+    Theme(6, [0, 0, 0, 0, 0, 0, 6, 1, 0, 0, 0, 0, 0], patch_chance=0, sync_chance=0.15),
+    Theme(3, [1, 0, 0, 1, 0, 2, 2, 1, 0, 0, 0, 0, 0]),
+    Theme(3, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]),
 ]
 KINDS_IN_SCHEMA = {1: 8, 2: 13}
 
@@ -81,7 +95,7 @@ class Story:
         self.known: dict[Id, set[Position]] = {id: set() for id in draft.export.writers}
         self.runs: list[Run] = []
         self.items: list[Tree] = []
-        self.lives = [random.randbytes(8) for _ in range(random.choice([1, 2, 8]))]
+        self.lives = [random.randbytes(8) for _ in range(random.choice([1, 2, 2, 8]))]
         self.laws = random.choice([[1], [2], [2], [1, 2], [1, 2], [1, 2]])
         self.values = random.choice([[*VALUES[:4], *VALUES], VALUES[:4]])
         self.verdicts = random.choice([[None] * 5 + [0, 0, 1], [None, 0], [None, 0, 0, 0]])
@@ -90,13 +104,13 @@ class Story:
 
     def tell(self) -> bytes:
         random = self.random
-        lane_count, step_weights = random.choice(THEMES)
-        parts = PARTS[:lane_count]
-        patch_weights = [6, *(random.choice([0, 0, 1]) for _ in range(6))]
-        if random.random() < 0.1:
-            patch_weights = [0, 0, 0, 2, 1, 0, 0]
-        sync_chance = random.choice([0.15, 0.4, 0.8])
-        patch_chance = random.choice([0.05, 0.2, 0.4, 0.6])
+        theme = random.choice(THEMES)
+        parts = PARTS[: theme.lanes]
+        patch_weights = theme.patches or [6, *(random.choice([0, 0, 1]) for _ in range(6))]
+        sync_chance = theme.sync_chance or random.choice([0.15, 0.4, 0.8])
+        patch_chance = theme.patch_chance
+        if patch_chance is None:
+            patch_chance = random.choice([0.05, 0.2, 0.4])
         for _ in range(random.randint(10, 60)):
             role = Role.TABLET if random.random() < patch_chance else Role.PLANT
             writer = random.choice(self.draft.writers(role)).id
@@ -105,7 +119,7 @@ class Story:
             if role is Role.TABLET:
                 self._patches(writer, random.choice(parts), patch_weights)
             else:
-                self._order(writer, parts, step_weights)
+                self._order(writer, parts, theme.steps)
         self.draft.version = random.choice([1, 2])
         self.draft.sightings = []
         self.draft.set_runs(self.items)
@@ -162,12 +176,13 @@ class Story:
     def _patch(self, kind: int, state: State) -> Tree:
         pick = self.random.choice
         value, verdict = pick([*self.values, None]), pick(self.verdicts)
-        characteristic, tag = pick(CHARACTERISTICS), pick(["hot", "new"])
+        characteristic, tag = pick(CHARACTERISTICS), f"tag-{self.random.randrange(12)}"
         unit, limit = pick([None, "mm"] * 4 + ["in"]), pick([None] * 6 + VALUES[:2])
         limits = pick([[limit, None], [None, limit]])
         judged = 0 if value is None and verdict is None else verdict
-        adds = self._some([entry.id for entry, _ in patches_of(state.entries, Tag)])
-        adds = pick([adds, adds[:1], adds[:2]])
+        tags = list(patches_of(state.entries, Tag))
+        latest = [entry.id for entry, patch in tags if patch.tag == tag][-1:]
+        adds = pick([latest, latest, self._some([entry.id for entry, _ in tags])])
         target = self._any_measurement(state)
         gauge, sample = pick([None, *GAUGES]), pick([None, None, "1", "2"])
         own_fields: list[Tree] = [

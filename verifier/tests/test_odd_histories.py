@@ -5,17 +5,14 @@ from itertools import permutations
 import pytest
 
 from twinlaw_verifier.format import cbor, hashes, plans
-from twinlaw_verifier.format.fields import Id, Position
-from twinlaw_verifier.format.receipts import Receipt
-from twinlaw_verifier.format.runs import Run
+from twinlaw_verifier.format.fields import Position
 from twinlaw_verifier.replay import replay
 
 from .drafts import Tree
 from .product import Twinlaw
-from .sketches import EMPTY_PLAN_ID, HELD, HOLD, NOTE, ORDER, Sketch
+from .sketches import EMPTY_PLAN_ID, HELD, HOLD, MOVED, NOTE, ORDER, Sketch, effect
 
 NOT_HELD = [Position(1, ORDER)]
-MOVED: Tree = [6, [], []]
 
 
 def _twin_receipts(times: tuple[int, ...]) -> Sketch:
@@ -99,11 +96,6 @@ def test_the_first_lane_that_a_walk_lacks_decides(twinlaw: Twinlaw) -> None:
         assert twinlaw.agrees_on(sketch.to_bytes(), "walk") == valid
 
 
-def _effect(run: Run) -> Id:
-    assert isinstance(run.last.body, Receipt)
-    return run.last.body.submission.steps[0].id
-
-
 def test_a_step_is_written_to_its_assembly(twinlaw: Twinlaw) -> None:
     for written in (True, False):
         sketch = Sketch()
@@ -117,8 +109,8 @@ def test_a_step_is_written_to_its_assembly(twinlaw: Twinlaw) -> None:
 def test_a_hold_that_saw_the_release_end_is_no_escape(twinlaw: Twinlaw) -> None:
     for saw_it_end, status in [(True, "held"), (False, "escape")]:
         sketch = Sketch()
-        first = [_effect(sketch.order("A", [[0, "1", EMPTY_PLAN_ID]], [[0, [], []]]))]
-        release = [_effect(sketch.order("A", [[5]], [[5, [], first, first, 1]]))]
+        first = [effect(sketch.order("A", [[0, "1", EMPTY_PLAN_ID]], [[0, [], []]]))]
+        release = [effect(sketch.order("A", [[5]], [[5, [], first, first, 1]]))]
         before = sketch.heads("A")
         sketch.order("A", [[0, "2", EMPTY_PLAN_ID]], [[0, first, release]])
         if saw_it_end:
@@ -134,7 +126,7 @@ def test_a_looser_revision_does_not_answer_a_rework(twinlaw: Twinlaw) -> None:
     tight = cbor.encode([("C1", True, None, (0, 1))])
     sketch.items.append([2, tight])
     measured = sketch.write(sketch.tablet, "A", [[0, 0, None, "C1", [0, 2]]]).last.id
-    first = _effect(sketch.order("A", [[0, "1", plans.parse(tight).id]], [[0, [], []]]))
+    first = effect(sketch.order("A", [[0, "1", plans.parse(tight).id]], [[0, [], []]]))
     sketch.order("A", [[3, measured.hex(), 1]], [[3, measured, [], []]])
     sketch.order("A", [[0, "2", EMPTY_PLAN_ID]], [[0, [first], []]])
     assert replay(sketch.to_bytes()).state.status == "nonconforming"

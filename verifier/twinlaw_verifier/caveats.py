@@ -18,7 +18,7 @@ def caveats(export: Export, state: State) -> Iterator[str]:
     yield from _worst_component(export, components)
     if state.laws == 1:
         yield from _worse_by_laws_2(export, state, components)
-    if runs := {run for piece in state.effects.pieces for run in piece.runs}:
+    if runs := state.effects.pieces():
         where = _count(len(runs), "run", "runs")
         yield f"it holds a piece of a lost shift or order, in {where}; the rest of that is gone"
     yield from _photos(export, state)

@@ -10,6 +10,7 @@ from ..format.receipts import Receipt
 from ..format.runs import Entry
 from .bags import Bags
 from .effects import Copy, Effects, copies
+from .thinning import Thinning
 
 
 def accepted_receipt(entry: Entry) -> Receipt | None:
@@ -27,6 +28,7 @@ class Cursor:
         self.basis: Basis = ()
         self.patches: dict[Id, Entry] = {}
         self.effects = Effects(part)
+        self.thinning = Thinning(self.patches)
         self._cut = Cut(lane)
         self._flags = Bags[str, Id]()
         self._pending: Sequence[Copy] = ()
@@ -39,24 +41,29 @@ class Cursor:
         gained, lost = ([], []) if basis == self.basis else self._cut.move(basis)
         self.basis, self._pending, self._pending_count = basis, pending, count
         for copy in undone:
-            self.effects.change(copy, -1)
+            self._change_copy(copy, -1)
         for entry in lost:
             self._change(entry, -1)
         for entry in sorted(gained, key=lambda entry: entry.position):
             self._change(entry, 1)
         for copy in done:
-            self.effects.change(copy, 1)
+            self._change_copy(copy, 1)
         return any([undone, lost, gained, done])
+
+    def _change_copy(self, copy: Copy, sign: int) -> None:
+        self.effects.change(copy, sign)
+        self.thinning.step_changed(copy.step)
 
     def _change(self, entry: Entry, sign: int) -> None:
         if (receipt := accepted_receipt(entry)) is not None:
             for copy in copies(receipt):
-                self.effects.change(copy, sign)
+                self._change_copy(copy, sign)
         elif isinstance(entry.body, Patch):
             if sign > 0:
                 self.patches[entry.id] = entry
             else:
                 del self.patches[entry.id]
+            self.thinning.patch_changed(entry, sign)
             content = entry.body.content
             if isinstance(content, Flag) and content.ref is not None:
                 self._flags.change(content.ref, entry.id, sign)

@@ -84,12 +84,14 @@ class Effects:
         self.voided = Bag[Id]()
         self.gauges = Gauges()
         self.changes = Bag[Id]()
-        self.pieces = Bag[Piece]()
+        self.needs_answer = Bag[Id]()
+        self._pieces = Bag[Piece]()
         self.cleared = Bag[Id]()
         self._dispositions = defaultdict[Id, Register[Disposition]](Register)
         self._holds = Bags[Id, tuple[Hold, Held]]()
         self._lifted = Bag[Id]()
-        self._open_holds: set[Id] = set()
+        self._open_holds: dict[Id, tuple[str, str]] = {}
+        self._open_by_ref = Bags[str, Id]()
         self._ended = Bag[Id]()
         self._covered = Bag[Id]()
         self._uncovered: set[Id] = set()
@@ -111,6 +113,7 @@ class Effects:
             if action.verdict is Disposition.SCRAP:
                 self.scrapped.change([outcome.finding], sign)
             if action.verdict in NEEDS_ANSWER:
+                self.needs_answer.change([step.id], sign)
                 self._count_as_change(step.id, outcome.ends, sign)
         elif isinstance(action, Void):
             self.voided.change(action.measurements or (), sign)
@@ -121,7 +124,7 @@ class Effects:
             self._covered.change(outcome.covers, sign)
             self._settle_changes(outcome.covers)
         elif isinstance(action, Piece):
-            self.pieces.change([action], sign)
+            self._pieces.change([action], sign)
         elif isinstance(action, Clear):
             self.cleared.change([action.suffix], sign)
         elif isinstance(action, Recall):
@@ -153,7 +156,11 @@ class Effects:
             keep_if(self._uncovered, id, id in self.changes and id not in self._covered)
 
     def _settle_hold(self, id: Id) -> None:
-        keep_if(self._open_holds, id, id in self._holds and id not in self._lifted)
+        if id in self._open_holds:
+            self._open_by_ref.change(self._open_holds.pop(id)[0], id, -1)
+        if id in self._holds and id not in self._lifted:
+            self._open_holds[id] = min((hold.ref, hold.text) for hold, _ in self._holds[id])
+            self._open_by_ref.change(self._open_holds[id][0], id, 1)
 
     def revision(self, effect: Id) -> tuple[str, Id]:
         """Its name and its plan's id."""
@@ -182,6 +189,14 @@ class Effects:
     def uncovered_changes(self) -> tuple[Id, ...]:
         return tuple(sorted(self._uncovered))
 
+    def disputed(self) -> list[Id]:
+        """The ids whose standing dispositions differ, whether or not they are findings."""
+        return sorted(filter(self.is_disputed, self._dispositions))
+
+    def is_disputed(self, finding: Id) -> bool:
+        verdicts = set(self.standing_dispositions(finding).values())
+        return finding not in self.scrapped and len(verdicts) > 1
+
     def standing_dispositions(self, finding: Id) -> dict[Id, Disposition]:
         if (register := self._dispositions.get(finding)) is None:
             return {}
@@ -195,16 +210,19 @@ class Effects:
         assemblies = map(self.assembly, self.placement.standing)
         return {assembly for assembly in assemblies if assembly is not None}
 
+    def pieces(self) -> list[tuple[Id, Id]]:
+        """Each pair of a run and a writer."""
+        return sorted({(run, piece.writer) for piece in self._pieces for run in piece.runs})
+
     def is_open_hold(self, id: Id) -> bool:
         return id in self._open_holds
 
     def open_holds(self) -> dict[Id, HoldValue]:
         holds = {}
-        for id in sorted(self._open_holds):
-            ref, text = min((hold.ref, hold.text) for hold, _ in self._holds[id])
+        for id, (ref, text) in sorted(self._open_holds.items()):
             saw = frozenset.intersection(*(frozenset(held.ended) for _, held in self._holds[id]))
             holds[id] = HoldValue(ref, text, saw)
         return holds
 
     def open_holds_with_ref(self, ref: str) -> list[Id]:
-        return [id for id, hold in self.open_holds().items() if hold.ref == ref]
+        return list(self._open_by_ref[ref])

@@ -1,7 +1,7 @@
 """What the patches of a lane show: laws.md, "Measurements" and "Findings"."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeVar
@@ -50,8 +50,8 @@ def _by_characteristic(measurements: Iterable[Measurement]) -> dict[str, list[Me
 class Evidence:
     """It holds until the cursor moves. Its collections are by position, and made when asked for."""
 
-    def __init__(self, cursor: Cursor, laws: int) -> None:
-        self._patches = cursor.patches
+    def __init__(self, cursor: Cursor, laws: int, patches: Mapping[Id, Entry]) -> None:
+        self._patches = patches
         self._effects = cursor.effects
         self._plans = cursor.plans
         self._laws = laws
@@ -85,7 +85,8 @@ class Evidence:
         for fix in filter(is_fix, corrections):
             value = value if fix.value is None else fix.value
             verdict = fix.verdict
-        return Measurement(entry, own, value, verdict, self._fate(entry, own, corrections))
+        fate = self._fate(entry, own, corrections)
+        return Measurement(entry, own, value, verdict, fate, any(map(is_fix, corrections)))
 
     def _fate(self, entry: Entry, own: Measure, corrections: list[Correct]) -> Fate:
         assert isinstance(entry.body, Patch)
@@ -197,9 +198,17 @@ class Evidence:
     def findings(self) -> dict[Id, Finding]:
         return {found.entry.id: found for found in filter(None, map(self._finding, self._entries))}
 
-    def is_disputed(self, finding: Id) -> bool:
-        verdicts = set(self._effects.standing_dispositions(finding).values())
-        return finding not in self._effects.scrapped and len(verdicts) > 1
+    def likeness(self, measurement: Measurement) -> Hashable:
+        """All but its value that a release can depend on, or None: see thinning.py."""
+        entry, own, effects = measurement.entry, measurement.own, self._effects
+        may_answer = any(map(effects.needs_answer.__contains__, entry.seen))
+        special = measurement.is_fixed or entry.id in self.findings or may_answer
+        if special or measurement.fate is not Fate.COUNTS:
+            return None
+        plans = (self._plans[id] for id in effects.plans_named(entry.seen))
+        named = filter(None, (plan.lines.get(own.characteristic) for plan in plans))
+        judging = (measurement.judges_itself, frozenset(map(has_limits, named)))
+        return own.characteristic, own.sample, own.unit, own.value is None, judging
 
     @cached_property
     def open_findings(self) -> dict[Id, Finding]:
@@ -209,7 +218,7 @@ class Evidence:
         if finding.entry.id in self._effects.scrapped:
             return False
         standing = self._effects.standing_dispositions(finding.entry.id)
-        if not standing or self.is_disputed(finding.entry.id):
+        if not standing or self._effects.is_disputed(finding.entry.id):
             return True
         return any(
             verdict in NEEDS_ANSWER and not self._is_answered(finding, effect)

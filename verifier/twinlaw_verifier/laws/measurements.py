@@ -61,6 +61,7 @@ class Measurement:
     value: Decimal | None
     verdict: Verdict | None
     fate: Fate
+    is_fixed: bool
 
     @property
     def judges_itself(self) -> bool:

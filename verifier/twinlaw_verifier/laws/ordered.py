@@ -136,11 +136,12 @@ def _dispose(action: Dispose, state: State) -> Disposed:
 
 
 def _release(state: State, read: Read) -> Released:
-    effects, evidence = state.effects, state.evidence
+    effects, evidence = state.effects, state.thin_evidence
     _fail_if_any(Reason.SCRAPPED, effects.scrapped)
     _fail_if_any(Reason.CONTESTED, [id for contest in state.contests for id in contest.sides])
     _fail_if_any(Reason.OPEN_HOLD, effects.open_holds())
-    _fail_if_any(Reason.OPEN_FINDING, evidence.open_findings)
+    if evidence.open_findings:
+        raise _Fails(Reason.OPEN_FINDING, state.evidence.open_findings)
     if not effects.revisions.standing:
         raise _Fails(Reason.NO_REVISION, [])
     _fail_if_any(Reason.MISSING_MEASUREMENT, evidence.unmeasured(effects.plans_in_force()))

@@ -45,7 +45,6 @@ def _added_by_laws_2(state: State) -> dict[str, object]:
     effects, evidence = state.effects, state.evidence
     scrapped = [found for id, found in evidence.findings.items() if id in effects.scrapped]
     gauges = sorted(evidence.voidings.items())
-    pieces = {(run, piece.writer) for piece in effects.pieces for run in piece.runs}
     return {
         "scrapped_findings": [_finding(state, found) for found in scrapped],
         "unjudged": sorted(evidence.unjudged),
@@ -59,7 +58,7 @@ def _added_by_laws_2(state: State) -> dict[str, object]:
             }
             for gauge, voiding in gauges
         ],
-        "pieces": [{"run": run, "writer": writer} for run, writer in sorted(pieces)],
+        "pieces": [{"run": run, "writer": writer} for run, writer in effects.pieces()],
         "cleared": sorted(effects.cleared),
         "recalls": [
             {"id": id, "gauge": gauge, "text": text, "ended": canonical.time(ended)}

@@ -34,12 +34,20 @@ class State:
         self.part = cursor.part
         self.plans = cursor.plans
         self.effects = cursor.effects
-        self.evidence = Evidence(cursor, laws)
+        self.evidence = Evidence(cursor, laws, cursor.patches)
 
     @cached_property
     def entries(self) -> list[Entry]:
         """By position."""
         return self.cursor.entries()
+
+    @cached_property
+    def thin_evidence(self) -> Evidence:
+        """It has an open finding if `evidence` does, and the same unmeasured and unjudged names."""
+        thinning = self.cursor.thinning
+        thin = Evidence(self.cursor, self.laws, thinning.patches(self.laws))
+        thinning.thin(self.laws, ((each, thin.likeness(each)) for each in thin.measurements))
+        return thin
 
     def _plans_named_by(self, release: Id) -> set[Id]:
         return self.effects.plans_named(self.effects.release(release).revisions)
@@ -98,7 +106,7 @@ class State:
         if self._has_release_contest():
             sides = {*effects.releases.standing, *effects.uncovered_changes()}
             found.append(Contest("release", None, sorted(sides)))
-        for id in sorted(filter(self.evidence.is_disputed, self.evidence.findings)):
+        for id in filter(self.evidence.is_finding, effects.disputed()):
             found.append(Contest("disposition", id, sorted(effects.standing_dispositions(id))))
         return found
 

@@ -1,0 +1,99 @@
+"""Both programs remark on the same things, where random histories seldom have them."""
+
+import pytest
+
+from twinlaw_verifier.caveats import caveats
+from twinlaw_verifier.format import cbor, enrolments, hashes
+from twinlaw_verifier.format.fields import Id
+from twinlaw_verifier.replay import replay
+
+from .drafts import Draft, Pack, Tree, sign
+from .product import Twinlaw
+from .sketches import EMPTY_PLAN_ID, NOTE, Sketch, effect
+from .test_vectors import VECTORS
+
+
+def _remarks(twinlaw: Twinlaw, data: bytes) -> str:
+    assert twinlaw.agrees_on(data, "remarks")
+    result = replay(data)
+    return "\n".join(caveats(result.export, result.state))
+
+
+def _revoke(draft: Draft, revocations: list[tuple[Id, Tree | None]]) -> None:
+    enrolment = draft.body[0][:1]
+    root = enrolments.parse(cbor.decode(cbor.encode(enrolment)))
+    items: Tree = [[4, enrolment], *([7, [0, writer, last]] for writer, last in revocations)]
+    tree = hashes.tree([hashes.leaf(item) for item in items])
+    body: Tree = [1, root.fleet, root.id, 1, None, False, len(items), tree]
+    seal = [1, root.id, 1, None, False, sign(root, hashes.of_value("s", body))]
+    draft.packs.append(Pack(seal, items, None))
+
+
+@pytest.mark.parametrize(
+    ("lasts", "trusted"),
+    [
+        (["its seal"], True),
+        (["a later seal"], True),
+        (["none"], False),
+        (["its seal's twin"], False),
+        (["none", "a later seal"], False),
+        (["a later seal", "none"], False),
+        (["its seal", "its seal's twin"], False),
+        (["its seal's twin", "its seal"], False),
+    ],
+)
+def test_every_revocation_must_trust_a_seal(
+    twinlaw: Twinlaw, lasts: list[str], trusted: bool
+) -> None:
+    sketch = Sketch()
+    sketch.write(sketch.tablet, "A", [NOTE, NOTE])
+    seal_body = sketch.items[-1][3][0][0]
+    tips: dict[str, Tree | None] = {
+        "its seal": [1, hashes.of_value("s", seal_body)],
+        "its seal's twin": [1, bytes(32)],
+        "a later seal": [2, bytes(32)],
+        "none": None,
+    }
+    _revoke(sketch.draft, [(sketch.tablet, tips[last]) for last in lasts])
+    assert ("2 entries in part 'A'" not in _remarks(twinlaw, sketch.to_bytes())) == trusted
+
+
+def test_an_entry_in_two_runs_counts_once(twinlaw: Twinlaw) -> None:
+    sketch = Sketch()
+    for tag in ("before the restore", "after it"):
+        sketch.write(sketch.tablet, "A", [NOTE, [3, 0, None, tag]], ())
+    _revoke(sketch.draft, [(sketch.tablet, None)])
+    assert "3 entries in part 'A'" in _remarks(twinlaw, sketch.to_bytes())
+
+
+def test_a_revoked_exporter(twinlaw: Twinlaw) -> None:
+    draft = Draft((VECTORS / "valid/one-patch.export").read_bytes())
+    assert _remarks(twinlaw, draft.to_bytes()) == ""
+    _revoke(draft, [(draft.export.statement.exporter.id, None)])
+    assert "the exporter has been revoked" in _remarks(twinlaw, draft.to_bytes())
+
+
+def test_a_component_reads_worse_beside_one_that_was_bad_already(twinlaw: Twinlaw) -> None:
+    sketch = Sketch()
+    late: dict[str, Tree] = {"B": [1, 0, None, "crack", ""], "C": [0, 0, None, "bore", [0, 1]]}
+    for part, patch in late.items():
+        first = [effect(sketch.order(part, [[0, "1", EMPTY_PLAN_ID]], [[0, [], []]]))]
+        sketch.order(part, [[5]], [[5, [], first, first, 1]])
+        sketch.install([part], "A")
+        sketch.write(sketch.tablet, part, [patch])
+    assert _remarks(twinlaw, sketch.to_bytes()).splitlines() == [
+        "its worst component, 'B', reads escape",
+        "by laws 2, its component 'C' reads worse: escape",
+    ]
+
+
+def test_a_part_between_two_cycles_is_contested(twinlaw: Twinlaw) -> None:
+    """No lane shows it. Of equally bad components, the first by name is the one remarked on."""
+    sketch = Sketch(laws=2)
+    for assembly, part in map(
+        tuple, ["AB", "BP", "PQ", "QR", "RP", "RD", "DX", "XY", "YZ", "ZX", "ZC"]
+    ):
+        step, shared = [6, assembly, part], [hashes.sha256(f"{assembly}{part}".encode()), [0]]
+        named: Tree = [[part, [[1, bytes(32)]], True]]
+        sketch.order(assembly, [step], [[6, [], []]], shared=shared, named=named)
+    assert _remarks(twinlaw, sketch.to_bytes()) == "its worst component, 'D', reads contested"

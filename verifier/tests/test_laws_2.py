@@ -1,0 +1,174 @@
+"""Corners of laws 2 that few random histories reach, each with the answer that laws.md gives."""
+
+import json
+from typing import Any
+
+import pytest
+
+from twinlaw_verifier.format import cbor, hashes, plans
+from twinlaw_verifier.format.fields import Id
+from twinlaw_verifier.laws.readings import reading
+from twinlaw_verifier.replay import replay
+
+from .drafts import Tree
+from .plant import record
+from .product import Twinlaw
+from .sketches import MOVED, NOTE, ORDER, Sketch, effect
+
+VOIDED: Tree = [4]
+PASS, FAIL = 0, 1
+
+
+def _read(twinlaw: Twinlaw, sketch: Sketch, laws: int = 2) -> dict[str, Any]:
+    data = sketch.to_bytes()
+    assert twinlaw.agrees_on(data, "corner")
+    found: dict[str, Any] = json.loads(reading(replay(data, laws=laws).state))
+    return found
+
+
+def _revise(sketch: Sketch, lines: Tree, replaces: list[Id], ends: list[Id]) -> list[Id]:
+    plan = cbor.encode(lines)
+    sketch.items.append([2, plan])
+    return [effect(sketch.order("A", [[0, "", plans.parse(plan).id]], [[0, replaces, ends]]))]
+
+
+def _measure(
+    value: int | None,
+    verdict: int | None = None,
+    *,
+    unit: str | None = None,
+    sample: str | None = None,
+) -> Tree:
+    return record(0, 0, None, "C1", value and [0, value], "G", unit, verdict, sample)
+
+
+@pytest.mark.parametrize(
+    ("value", "unit", "saw_it_end", "status"),
+    [
+        (2, "mm", False, "in-work"),
+        (3, "mm", False, "escape"),
+        (2, "in", False, "escape"),
+        (3, "mm", True, "in-work"),
+    ],
+)
+def test_the_released_plan_must_accept_a_value_that_nothing_judges_now(
+    twinlaw: Twinlaw, value: int, unit: str, saw_it_end: bool, status: str
+) -> None:
+    sketch = Sketch(laws=2)
+    first = _revise(sketch, [["C1", False, None, [0, 2], "mm"]], [], [])
+    release = [effect(sketch.order("A", [[5]], [[5, [], first, first, 1]]))]
+    _revise(sketch, [], first, release)
+    sketch.write(sketch.tablet, "A", [_measure(value, unit=unit)], seen=release * saw_it_end)
+    assert _read(twinlaw, sketch)["status"] == status
+
+
+def test_a_bare_value_answers_no_rework(twinlaw: Twinlaw) -> None:
+    sketch = Sketch(laws=2)
+    failed = sketch.write(sketch.tablet, "A", [_measure(1, FAIL)]).last.id
+    rework = effect(sketch.order("A", [[3, failed.hex(), 1]], [[3, failed, [], []]]))
+    sketch.write(sketch.tablet, "A", [_measure(2)], seen=[rework])
+    assert [_read(twinlaw, sketch, n)["status"] for n in (1, 2)] == ["in-work", "nonconforming"]
+
+
+@pytest.mark.parametrize(
+    ("voided", "by_id", "again", "status"),
+    [
+        (None, False, "2", "released"),
+        ("1", False, "1", "released"),
+        ("1", False, "2", "escape"),
+        ("1", False, None, "escape"),
+        ("1", True, "2", "released"),
+    ],
+)
+def test_a_voided_value_outside_the_plan_must_be_replaced(
+    twinlaw: Twinlaw, voided: str | None, by_id: bool, again: str | None, status: str
+) -> None:
+    sketch = Sketch(laws=2)
+    first = _revise(sketch, [], [], [])
+    id = sketch.write(sketch.tablet, "A", [_measure(1, PASS, sample=voided)]).last.id
+    sketch.order("A", [[5]], [[5, [], first, first, 1]])
+    mark = effect(sketch.order("A", [[4, "", None, "G"]], [VOIDED]))
+    if by_id:
+        sketch.order("A", [[4, "", [id]]], [VOIDED])
+    sketch.write(sketch.tablet, "A", [_measure(1, PASS, sample=again)], seen=[mark])
+    assert _read(twinlaw, sketch)["status"] == status
+
+
+def test_a_withdrawn_measurement_is_not_voided(twinlaw: Twinlaw) -> None:
+    sketch = Sketch(laws=2)
+    id = sketch.write(sketch.tablet, "A", [_measure(1, sample="1")]).last.id
+    sketch.order("A", [[4, "", [id]]], [VOIDED])
+    assert _read(twinlaw, sketch)["voided"] == {"C1": {"count": 1, "samples": ["1"]}}
+    sketch.write(sketch.tablet, "A", [[6, 0, None, id, "there was no such sample"]])
+    assert _read(twinlaw, sketch)["voided"] == {}
+
+
+def test_a_recall_has_its_least_words_and_its_latest_end(twinlaw: Twinlaw) -> None:
+    sketch = Sketch(laws=2)
+    for text in "yx":
+        recall = effect(sketch.order("A", [[10, "G", text]], [[7]], shared=[ORDER, [0]]))
+    split = sketch.heads("A")
+    for at in (2000, 1000):
+        sketch.order("A", [[11, "G", ""]], [[8, [recall]]], parents=split, at=at)
+    shown = {"id": recall.hex(), "gauge": "G", "text": "x", "ended": "1970-01-01T00:00:02Z"}
+    assert _read(twinlaw, sketch)["recalls"] == [shown]
+
+
+@pytest.mark.parametrize(
+    ("higher", "nonce", "tags"), [(True, 0, []), (True, 1, ["hot"]), (False, 0, ["hot"])]
+)
+def test_an_untag_removes_the_lower_adds_of_one_life(
+    twinlaw: Twinlaw, higher: bool, nonce: int, tags: list[str]
+) -> None:
+    sketch = Sketch(laws=2)
+    sketch.write(sketch.tablet, "A", [[3, 0, None, "hot"]])
+    patches = [*[NOTE] * higher, [3, 1, None, "hot"]]
+    listed = sketch.write(sketch.tablet, "A", patches, (), nonce=bytes([nonce]) * 8).last.id
+    sketch.write(sketch.tablet, "A", [[4, 0, None, "hot", [listed]]])
+    assert [_read(twinlaw, sketch, laws)["tags"] for laws in (1, 2)] == [["hot"], tags]
+
+
+def test_the_search_for_a_cycle_never_takes_its_own_start(twinlaw: Twinlaw) -> None:
+    """B and C are in each other, so the upper queue runs out before the lower has to read E."""
+    sketch = Sketch(laws=2)
+    for assembly, part in map(tuple, ["AD", "DE", "BC", "CB"]):
+        shared, named = [hashes.of_value("o", [assembly, part]), [0]], [[1, ORDER]]
+        for lane, other in [(assembly, part), (part, assembly)]:
+            step = [6, assembly, part]
+            sketch.order(lane, [step], [MOVED], shared=shared, named=[[other, named, True]])
+    before = {part: sketch.heads(part) for part in "ABCD"}
+    for lane in "AB":
+        others: Tree = [[part, before[part], part in "AB"] for part in before if part != lane]
+        sketch.order(lane, [[6, "B", "A"]], [MOVED], shared=[ORDER, [0]], named=others)
+    assert _read(twinlaw, sketch)["installed_in"] == ["B"]
+    assert replay(sketch.to_bytes()).true_receipts == 2
+
+
+@pytest.mark.parametrize(
+    ("voided", "again", "status"),
+    [
+        ("2", _measure(1, sample="2"), "released"),
+        ("2", _measure(None, PASS, sample="2"), "escape"),
+        ("2", _measure(1, sample="3"), "escape"),
+        (None, _measure(1, sample="3"), "released"),
+    ],
+)
+def test_a_voided_sample_needs_a_value_again(
+    twinlaw: Twinlaw, voided: str | None, again: Tree, status: str
+) -> None:
+    sketch = Sketch(laws=2)
+    first = _revise(sketch, [["C1", True, None, [0, 2]]], [], [])
+    samples = [_measure(1, sample="1"), _measure(1, sample=voided)]
+    last = sketch.write(sketch.tablet, "A", samples).last.id
+    sketch.order("A", [[5]], [[5, [], first, first, 1]])
+    sketch.order("A", [[4, "", [last]]], [VOIDED])
+    sketch.write(sketch.tablet, "A", [again])
+    assert [_read(twinlaw, sketch, laws)["status"] for laws in (1, 2)] == ["released", status]
+
+
+def test_seeing_a_release_that_has_not_ended_excuses_no_bare_value(twinlaw: Twinlaw) -> None:
+    sketch = Sketch(laws=2)
+    first = _revise(sketch, [], [], [])
+    release = effect(sketch.order("A", [[5]], [[5, [], first, first, 1]]))
+    sketch.write(sketch.tablet, "A", [_measure(1)], seen=[release])
+    assert [_read(twinlaw, sketch, laws)["status"] for laws in (1, 2)] == ["released", "escape"]
