@@ -66,6 +66,20 @@ def test_an_entry_in_two_runs_counts_once(twinlaw: Twinlaw) -> None:
     assert "3 entries in part 'A'" in _remarks(twinlaw, sketch.to_bytes())
 
 
+@pytest.mark.parametrize("trusted", [0, 1])
+def test_an_entry_that_is_also_in_a_trusted_run(twinlaw: Twinlaw, trusted: int) -> None:
+    sketch = Sketch()
+    seals = []
+    for tag in ("one life", "another"):
+        sketch.write(sketch.tablet, "A", [NOTE, [3, 0, None, tag]], ())
+        seals.append(hashes.of_value("s", sketch.items[-1][3][0][0]))
+    _revoke(sketch.draft, [(sketch.tablet, [1, seals[trusted]])])
+    result = replay(sketch.to_bytes())
+    assert "1 entry in part 'A'" in "".join(caveats(result.export, result.state))
+    if trusted == 0:  # Otherwise twinlaw, which goes by the first run in the file, counts both.
+        assert twinlaw.agrees_on(sketch.to_bytes(), "in-two-runs")
+
+
 def test_a_revoked_exporter(twinlaw: Twinlaw) -> None:
     draft = Draft((VECTORS / "valid/one-patch.export").read_bytes())
     assert _remarks(twinlaw, draft.to_bytes()) == ""

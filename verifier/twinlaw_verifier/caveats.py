@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from .format.exports import Export
+from .format.fields import Id
 from .format.items import ForeignRun, Revocation
 from .format.patches import Flag, Note
 from .laws import deep
@@ -76,17 +77,20 @@ def _is_trusted(item: ForeignRun, revocation: Revocation) -> bool:
 
 
 def _revocations(export: Export) -> Iterator[str]:
-    revoked: dict[bytes, list[Revocation]] = {}
+    revoked: dict[Id, list[Revocation]] = {}
     for revocation in export.revocations:
         revoked.setdefault(revocation.writer, []).append(revocation)
     if export.statement.exporter.id in revoked:
         yield "the exporter has been revoked; ask another node for the export"
-    entries = {
-        (item.run.part, item.run.writer, entry.id)
-        for item in export.runs
-        if not all(_is_trusted(item, each) for each in revoked.get(item.run.writer, []))
-        for entry in item.run.entries
-    }
+    trusted, doubted = set[tuple[str, Id, Id]](), set[tuple[str, Id, Id]]()
+    for item in (item for item in export.runs if item.run.writer in revoked):
+        run = item.run
+        is_trusted = all(_is_trusted(item, each) for each in revoked[run.writer])
+        (trusted if is_trusted else doubted).update(
+            (run.part, run.writer, e.id) for e in run.entries
+        )
+    # After a restore, an entry can be in two runs. One trusted seal over it is enough.
+    entries = doubted - trusted
     counts = Counter((part, writer) for part, writer, _ in entries)
     for (part, writer), count in sorted(counts.items()):
         which = f"{_count(count, 'entry', 'entries')} in part {part!r}"
