@@ -87,3 +87,68 @@ code was not measured this way.
 
 Equal means the reading, the trail and the number of receipts judged true. CI runs 60 seeds, and the verifier's checks took
 43 s on two cores.
+
+## Following laws 2
+
+The verifier took up schema 2 and laws 2 in the same way, with no Rust source opened. This time the pages settled every byte. Its
+first run gave the published readings and trails of all 35 valid vectors, and no random history has since shown a difference in a
+reading, a trail or the judgement of a receipt. Each file is now read by both numbers of the laws.
+
+What the pages left open was the remarks on standard error, which the tests now compare too.
+
+| question | first guess | twinlaw |
+| --- | --- | --- |
+| Does the part "read worse" by laws 2 if only a deep read finds it on a cycle? | yes | no, but a component does |
+| Is every component that reads worse named? | yes | only the worst of them |
+| Which of two equally bad components is the worst? | the first by name | the same |
+| Two revocations of one writer differ. Which holds? | a seal must be trusted by both | the same |
+| Two pieces name one run with different writers. How many runs is that? | one | two, as in the reading's `pieces` |
+| After a restore, an entry is in a trusted run and in an untrusted one. Is it counted as untrusted? | yes | only if the untrusted run is first in the file |
+
+The last is a fault in twinlaw, since the count should not depend on the order of a file. It can only count too many. Three of 1,000
+histories by twinlaw showed that the first guess was not twinlaw's, and a file made for the question showed the order. The verifier
+now never counts such an entry.
+
+| files | compared with | result |
+| --- | --- | --- |
+| 1,000 histories by twinlaw and 1,000 by the verifier, also at other bases and damaged | `twinlaw replay` | 6 differed, each in a remark of the last two rows above |
+| 300 histories by the verifier, in schema 1 and version 1 | version 0.1.0 | all readings and trails are equal; 21 have the remark that laws 2 read the part worse |
+
+### Whether the stories reach the new rules
+
+Agreement says little about a rule that no story reaches. So 55 faults were planted, one at a time, nearly all in the rules of
+laws 2, and each was run against the verifier's own stories.
+
+| stories | caught in the first 60 | in 300 |
+| --- | --- | --- |
+| the old themes, with the new steps, times and samples added | 33 | 48 |
+| with themes for tags, voids, and installs across a split | 40 | 49 |
+
+With the first set it took 275 stories to tell whether the new rule for `untag` was there at all, and 161 for a cycle. The six faults
+that the second set misses are each caught by a case in `test_laws_2.py`.
+
+### Cost
+
+The first verifier worked out a lane afresh for each step, and found what stands by two walks from every effect. Now each lane has one
+cursor. It counts references to its entries, so a move to another basis costs only what differs, and each effect can be taken out as
+well as put in. Receipts are judged along history, one branch at a time, and an order's steps in turn in all its lanes.
+
+That left a part that is measured and released under each of many revisions: four times the history took 9.5 times the calls, since
+every release looked at every measurement. `thinning.py` lets the least and the greatest of like values stand for the rest. This is
+the only code in the verifier that is not a rule of the pages, and a fault in it could pass a false receipt, so it has a test against
+the unthinned evidence. That test first compared only what a release asks, and missed 10 of 17 planted faults, because one open finding
+hides all the others. It now compares what a later plan could ask too, and three cases were written for what it still missed.
+
+These are CPU seconds on a busy machine, for the shapes in `test_growth.py`, which holds each to a count of calls.
+
+| shape | before, 100 | before, 200 | now, 200 | now, 2,000 |
+| --- | --- | --- | --- | --- |
+| revisions, each measured | 0.36 | 2.25 | 0.17 | 1.31 |
+| the same, each released | 1.19 | 5.33 | 0.21 | 2.24 |
+| holds, all open at once | 0.35 | 0.51 | 0.14 | 1.72 |
+| reworks, each answered | 0.15 | 0.51 | 0.14 | 1.72 |
+| components, installed by one order | 0.24 | 0.56 | 0.46 | 5.27 |
+| components, installed one by one | 0.30 | 0.76 | 0.34 | 6.73 |
+
+A release still costs its lane's findings and samples, and the whole lane after a disposition, a void or a correction. So a part that
+is reworked and released again thousands of times takes time that grows with the square.
