@@ -85,7 +85,11 @@ impl Contents {
             Item::Photo(bytes) => _ = self.photos.insert(PhotoId(Domain::Photo.hash(&bytes)), bytes),
             Item::Decree(Decree::Revoke { writer, last }) => {
                 let trusted = self.revoked.entry(writer).or_insert(last);
-                *trusted = last.min(*trusted);
+                *trusted = match (last, *trusted) {
+                    // Two decrees trust different branches of a fork, so neither seal of that number is trusted.
+                    (Some(a), Some(b)) if a.number == b.number && a != b => Some(Tip { id: Default::default(), ..a }),
+                    (a, b) => a.min(b),
+                };
             }
             // No replay depends on a schema's being switched on, and no other item may stand in these packs.
             _ => {}

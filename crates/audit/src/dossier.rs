@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::entry::Plan;
-use twinlaw_history::{Enrolment, FleetId, Lane, PhotoId, PlanId, Position, ProofChecker, Run, WriterId};
+use twinlaw_history::{Enrolment, EntryId, FleetId, Lane, PhotoId, PlanId, Position, ProofChecker, Run, WriterId};
 use twinlaw_laws::{Archive, Check, Laws, Rejudge};
 
 /// Each stretch holds states of its own, and more of them would gain little.
@@ -135,8 +135,26 @@ impl Dossier {
         self.contents.writers[&writer].name()
     }
 
+    /// The entries that are only in runs past a revocation, each with its writer. After a restore, an entry can be in
+    /// two runs, and one trusted seal over it is enough.
+    pub(crate) fn untrusted_entries(&self, lane: &ProvenLane) -> BTreeMap<EntryId, WriterId> {
+        let runs = lane.lane.runs().iter().map(|held| &held.run).enumerate();
+        let of_revoked = runs.filter(|(_, run)| self.contents.revoked.contains_key(&run.writer()));
+        let (past, trusted): (Vec<_>, Vec<_>) =
+            of_revoked.partition(|(index, _)| self.is_past_revocation(lane, *index));
+        let entries = past.iter().flat_map(|(_, run)| run.entries().map(|(position, _)| (position.id, run.writer())));
+        let mut entries: BTreeMap<_, _> = entries.collect();
+        if !entries.is_empty() {
+            trusted
+                .iter()
+                .flat_map(|(_, run)| run.entries())
+                .for_each(|(position, _)| _ = entries.remove(&position.id));
+        }
+        entries
+    }
+
     /// Whether a run was sealed past its writer's last trusted seal, or has no proof of its own to show that it was not.
-    pub(crate) fn is_past_revocation(&self, lane: &ProvenLane, run: usize) -> bool {
+    fn is_past_revocation(&self, lane: &ProvenLane, run: usize) -> bool {
         let Some(last) = self.contents.revoked.get(&lane.lane.runs()[run].run.writer()) else { return false };
         last.zip(lane.seals[run]).is_none_or(|(last, seal)| seal.number >= last.number && seal != last)
     }

@@ -219,3 +219,21 @@ pub fn is_of(world: &World, node: &str) -> impl Fn(&Item) -> bool + use<> {
     let id = world.identity(node).id();
     move |item| matches!(item, Item::Enrolment(enrolment) if enrolment.id() == id)
 }
+
+#[test]
+fn an_entry_that_is_also_under_a_trusted_seal_is_not_doubted_whichever_run_comes_first() {
+    for (trusted, doubted) in [(&[0][..], "1 entry"), (&[1], "1 entry"), (&[0, 1], "3 entries")] {
+        let mut world = World::new();
+        let (backup, shared) =
+            (world.nodes[ANA].clone(), json!({"kind": "note", "text": "a", "at": "2027-01-01T06:00:00Z"}));
+        let tips = ["one life", "another"].map(|text| {
+            *world.node(ANA) = backup.clone();
+            world.record(ANA, PART, &[shared.clone(), note(text)]);
+            world.pass(ANA, NORTH);
+            world.nodes[ANA].tip
+        });
+        trusted.iter().for_each(|life| world.revoke(ANA, tips[*life]));
+        let dossier = twinlaw_audit::Dossier::open(world.draft(NORTH, &[PART]).sign().into(), None).unwrap();
+        assert!(dossier.as_exported().summary().contains(&format!("  {doubted} in part")), "{trusted:?}");
+    }
+}

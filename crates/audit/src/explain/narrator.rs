@@ -4,20 +4,23 @@ use super::{LISTED_MAX, Report, entries, optional, time};
 use crate::View;
 use crate::sighting::Witnessed;
 use serde_json::Value;
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use twinlaw_history::entry::{Entry, Law};
-use twinlaw_history::{Height, Lane, Position, Within};
+use twinlaw_history::{EntryId, Height, Lane, Position, Within, WriterId};
 
 pub(super) struct Narrator<'a> {
     pub view: &'a View<'a>,
     pub reading: Value,
     first: Vec<Option<Witnessed>>,
+    untrusted: BTreeMap<EntryId, WriterId>,
 }
 
 impl<'a> Narrator<'a> {
     pub fn new(view: &'a View<'a>) -> Self {
         let reading = serde_json::from_slice(&view.reading()).expect("a reading is JSON");
-        Narrator { view, reading, first: view.dossier.sightings.first(view.whole, |_| true) }
+        let untrusted = view.dossier.untrusted_entries(view.whole);
+        Narrator { view, reading, untrusted, first: view.dossier.sightings.first(view.whole, |_| true) }
     }
 
     /// One of the reading's lists.
@@ -57,7 +60,7 @@ impl<'a> Narrator<'a> {
                 }
             });
         }
-        if dossier.is_past_revocation(whole, within.run) {
+        if self.untrusted.contains_key(&position.id) {
             told += "\nsealed after its writer's last trusted seal";
         }
         told

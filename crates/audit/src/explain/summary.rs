@@ -104,9 +104,6 @@ impl Dossier {
         if self.contents.revoked.contains_key(&self.exporter.id()) {
             report.line("The exporter has been revoked, so its statement of the heads may be a thief's.");
         }
-        let runs = || {
-            self.lanes.values().flat_map(|proven| proven.lane.runs().iter().enumerate().map(move |run| (proven, run)))
-        };
         let all = self.lanes.par_iter().flat_map(|(_, proven)| proven.lane.runs());
         let known = all.filter_map(|held| order_of(&held.run)?.1.root).max();
         let carried: u64 = self.contents.roots.values().sum();
@@ -116,9 +113,10 @@ impl Dossier {
             ));
         }
         let mut untrusted = BTreeMap::<_, u64>::new();
-        for (_, (_, held)) in runs().filter(|(proven, (index, _))| self.is_past_revocation(proven, *index)) {
-            let key = (self.name_of(held.run.writer()), held.run.part());
-            *untrusted.entry(key).or_default() += u64::from(held.run.count() - held.held);
+        for (part, lane) in &self.lanes {
+            for writer in self.untrusted_entries(lane).into_values() {
+                *untrusted.entry((self.name_of(writer), part)).or_default() += 1;
+            }
         }
         let told = untrusted.iter().map(|((writer, part), count)| {
             format!("{} in part {part:?}, by {}", entry_count(*count), writer.escape_debug())
