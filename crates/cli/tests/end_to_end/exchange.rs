@@ -174,4 +174,8 @@ fn a_plant_adopts_a_lost_cause_by_itself_after_the_tablet_is_gone_too() {
         (holds, json!(5)),
         "the hold, its mark and the note"
     );
+    site.run("export --data lyon P --output dossier").ok();
+    for command in ["trail --data lyon P", "why --data lyon P", "replay dossier"] {
+        assert!(site.run(command).ok().to_lowercase().contains("piece"), "{command}");
+    }
 }

@@ -92,6 +92,26 @@ fn a_deferred_file_does_not_hold_up_a_writer_whose_packs_are_in_it() {
 }
 
 #[test]
+fn a_deferred_failure_stops_the_release_at_another_plant_until_it_is_cleared() {
+    let site = Site::new();
+    let (_lyon, graz, _tablet) = stranded(&site);
+    let turin = site.plant("turin", &[&graz]);
+    turin.accept("plan", json!({ "kind": "revise", "part": "P", "revision": "B", "characteristics": [] }));
+    let deferred = eventually("turin had copied the shift and its cause", || {
+        turin.status()["deferred"].as_array().filter(|deferred| deferred.len() == 2).cloned()
+    });
+    std::thread::scope(|scope| {
+        let release = scope.spawn(|| turin.accept("release", json!({ "kind": "release", "part": "P" })));
+        eventually("the release was waiting", || (turin.status()["orders_waiting"] == 1).then_some(()));
+        for (key, suffix) in ["first", "second"].into_iter().zip(&deferred) {
+            turin
+                .accept(key, json!({ "kind": "clear", "part": "P", "suffix": suffix["id"], "text": "measured again" }));
+        }
+        assert_eq!(release.join().unwrap()["waited"], true);
+    });
+}
+
+#[test]
 fn an_adopted_cause_reaches_every_node_and_counts_once_if_its_pack_turns_up() {
     let site = Site::new();
     let (lyon, graz, tablet) = stranded(&site);

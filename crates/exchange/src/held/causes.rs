@@ -4,17 +4,17 @@
 //! from that tablet lacks a cause, and a plant also for those in which the tablet is ahead of it. They are on the shelf
 //! before the exchange ends. They are never admitted: nearly always their packs come, and they are dropped.
 
-use super::Held;
 use super::ahead::Start;
+use super::loose::{is_causes, shelve_loose};
 use super::room::{Stage, Waiting, key_of};
-use super::survey::{Lanes, is_loose, resting_on, survey};
+use super::survey::{Lanes, resting_on, survey};
 use crate::download::Purpose;
 use crate::message::{ChainTip, Want};
 use crate::upload::Recipe;
 use crate::{Class, Exchange, Host, LaneRequest, LinkId, Problem, source};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Hash, Pack, Role, WriterId};
+use twinlaw_history::{Role, WriterId};
 use twinlaw_store::{Error, Source, Spool, Verified};
 
 /// The causes of a suffix with more lanes than this may cost as much as the suffix, so their packs get a moment first.
@@ -46,31 +46,11 @@ struct Round {
 
 #[derive(Default)]
 pub(super) struct Causes {
-    /// Each with the time that it came. Each has all the ancestors of its runs that its first holder's log lacked.
-    loose: BTreeMap<Hash, (Arc<Verified>, u64)>,
-    loose_bytes: u64,
     links: BTreeMap<LinkId, Asking>,
     /// For each tablet, how many rounds are about lanes in which it is ahead, and the links that wait for those.
     giving: BTreeMap<WriterId, (usize, BTreeSet<LinkId>)>,
     /// The suffixes that have come so far in the transfer on each link.
     arrived: BTreeMap<LinkId, Vec<Spool>>,
-}
-
-/// Whether a suffix from the shelf is loose lanes, and not packs.
-pub(crate) fn is_causes(host: &dyn Host, spool: &Spool) -> bool {
-    let mut has_runs = false;
-    let mut is_unsealed =
-        |pack: Pack| pack.seal().is_none() && (has_runs || pack.skim(|_, _, _| has_runs = true).is_ok());
-    let mut packs = spool.packs().map(|bytes| Pack::parse(bytes.ok()?, host.identity().fleet()).ok());
-    packs.all(|pack| pack.is_some_and(&mut is_unsealed)) && has_runs
-}
-
-/// Shelves those of the loose lanes that have an entry which the log lacks, and returns them.
-pub(super) fn shelve_loose(host: &dyn Host, mut lanes: Vec<Arc<Verified>>) -> Result<Vec<Arc<Verified>>, Error> {
-    let log = host.store().snapshot();
-    lanes.retain(|lanes| is_loose(lanes) && !log.holds_entries(lanes).unwrap_or(false));
-    host.store().shelf().put(&Vec::from_iter(lanes.iter().map(|lanes| &**lanes)))?;
-    Ok(lanes)
 }
 
 /// The wants for these lanes, each with a locator of what the log has there.
@@ -88,24 +68,7 @@ fn pages(host: &dyn Host, parts: BTreeSet<&String>) -> Result<Vec<Lanes>, Error>
     Ok(pages)
 }
 
-fn weight(lanes: &Verified) -> u64 {
-    lanes.size_bytes() + lanes.fact_bytes()
-}
-
 impl Causes {
-    /// The loose lanes that have been here since this time or longer.
-    pub fn loose_since(&self, latest_ms: u64) -> impl Iterator<Item = &Arc<Verified>> {
-        self.loose.values().filter(move |(_, since_ms)| *since_ms <= latest_ms).map(|(lanes, _)| lanes)
-    }
-
-    pub fn since_ms(&self, id: Hash) -> Option<u64> {
-        self.loose.get(&id).map(|(_, since_ms)| *since_ms)
-    }
-
-    pub fn forget_loose(&mut self) {
-        (self.loose, self.loose_bytes) = Default::default();
-    }
-
     /// Whether the last answer on this link did not come whole, or could not be shelved.
     pub fn has_failed(&self, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|asking| asking.failed)
@@ -122,7 +85,7 @@ impl Causes {
         waiting
     }
 
-    pub fn add_answer(&mut self, link: LinkId, answer: Spool) -> Result<(), Problem> {
+    pub fn add_answer(&mut self, link: LinkId, answer: Spool, loose_bytes: u64) -> Result<(), Problem> {
         let arrived = self.arrived.entry(link).or_default();
         let round = self.links.get(&link).and_then(|asking| asking.round.as_ref());
         let earlier = arrived.iter().chain(round.iter().flat_map(|round| &round.answers));
@@ -133,20 +96,11 @@ impl Causes {
             .and(Error::check_limit("suffixes of one tablet's causes", count, ANSWER_SUFFIXES_MAX))
             .and(Error::check_limit(
                 "bytes of held causes",
-                round.map_or(0, |_| self.loose_bytes) + size_bytes,
+                round.map_or(0, |_| loose_bytes) + size_bytes,
                 LOOSE_BYTES_MAX,
             ))
             .map(|()| arrived.push(answer))
             .map_err(|error| Problem::of_store(&error))
-    }
-}
-
-impl Held {
-    pub(super) fn drop_loose(&mut self, id: Hash) {
-        if let Some((lanes, _)) = self.causes.loose.remove(&id) {
-            self.causes.loose_bytes -= weight(&lanes);
-            self.room.by_part.remove(&lanes);
-        }
     }
 }
 
@@ -227,7 +181,7 @@ impl Exchange {
             Ok::<_, Error>((resting_on(&findings, |it| !it.bare_parts.is_empty()), pages(host, parts.collect())?))
         };
         self.job(
-            Class::Bulk,
+            Class::Saving,
             move |host| (work(host, &mut new), new),
             move |exchange, (found, new)| {
                 new.into_iter().for_each(|lanes| exchange.hold_loose(lanes));
@@ -242,18 +196,6 @@ impl Exchange {
                 exchange.ask_next_page(id, None);
             },
         );
-    }
-
-    /// Ticks are judged against loose lanes too, so a plant releases no part while they show a failure for it.
-    pub(super) fn hold_loose(&mut self, lanes: Arc<Verified>) {
-        if !self.is_whole() {
-            // The work list changed meanwhile, and a work-list tablet admits lanes.
-            self.reread(lanes.id());
-        } else if !self.held.causes.loose.contains_key(&lanes.id()) {
-            self.held.room.by_part.add(&lanes);
-            self.held.causes.loose_bytes += weight(&lanes);
-            self.held.causes.loose.insert(lanes.id(), (lanes, self.now.steady_ms));
-        }
     }
 
     /// A transfer of loose lanes, or of what another plant has stuck, has ended.
@@ -322,7 +264,7 @@ impl Exchange {
     /// The answer to a want of causes: the lanes in the log, and any loose ones that a whole-history tablet holds.
     pub(crate) fn causes_for(&self, lanes: Lanes) -> Recipe {
         let lanes: BTreeMap<_, _> = lanes.into_iter().filter(|_| self.role == Role::Tablet).collect();
-        let held = self.held.causes.loose_since(u64::MAX).filter(|loose| lanes.keys().any(|part| loose.touches(part)));
+        let held = self.held.loose.all().filter(|loose| lanes.keys().any(|part| loose.touches(part)));
         let (host, held): (_, Vec<_>) = (self.host.clone(), held.map(|loose| loose.id()).collect());
         let request = |(part, theirs)| LaneRequest { part, theirs, ..LaneRequest::default() };
         let requests: Vec<_> = lanes.into_iter().map(request).collect();

@@ -3,7 +3,7 @@
 //! So it outlives that plant's disk, a failure or a hold in it stops that part's release everywhere, and its writer
 //! can be asked for the missing packs at whichever plant it next meets.
 
-use super::causes::shelve_loose;
+use super::loose::shelve_loose;
 use super::room::{is_compound, key_of, name_of};
 use super::survey::is_loose;
 use super::talk::Talk;

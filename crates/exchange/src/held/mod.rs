@@ -5,7 +5,8 @@
 //! | `room`, `waiting` | suffixes that lack a cause, and trying them again when it comes |
 //! | `shelf` | what is on the shelf: reading it at a start, and letting go |
 //! | `answers` | what a peer is told of a suffix that is held |
-//! | `causes`, `ahead`, `heads` | fetching from a tablet the runs whose packs are missing, as loose lanes |
+//! | `loose` | runs that are held without their packs |
+//! | `causes`, `ahead`, `heads` | fetching from a tablet the runs that this node lacks |
 //! | `unconfirmed` | the parts that a tablet has fetched from a plant that was alone |
 //! | `stuck`, `survey` | what has waited too long to be merely late, and what it lacks |
 //! | `copies` | getting that onto the shelf of every plant |
@@ -21,6 +22,7 @@ mod copies;
 mod heads;
 mod inquiry;
 mod kept;
+mod loose;
 mod orphans;
 mod report;
 mod room;
@@ -31,7 +33,7 @@ mod talk;
 mod unconfirmed;
 mod waiting;
 
-pub(crate) use causes::is_causes;
+pub(crate) use loose::is_causes;
 pub use orphans::{Adopted, Orphans};
 pub use report::DeferredStatus;
 pub(crate) use report::HeldStatus;
@@ -49,6 +51,7 @@ pub(crate) struct Held {
     room: room::Room,
     retries: waiting::Retries,
     shelf: shelf::Shelf,
+    loose: loose::Loose,
     causes: causes::Causes,
     ahead: ahead::Ahead,
     stuck: stuck::Stuck,
@@ -65,12 +68,13 @@ pub(crate) struct Held {
 
 impl Held {
     pub fn new(host: &dyn Host) -> Self {
-        let (room, retries, shelf, causes, ahead, stuck, copies, inquiry, answering, stated, vigil) =
+        let (room, retries, shelf, loose, causes, ahead, stuck, copies, inquiry, answering, stated, vigil) =
             Default::default();
         Held {
             room,
             retries,
             shelf,
+            loose,
             causes,
             ahead,
             stuck,
@@ -116,7 +120,7 @@ impl Held {
 
     /// Takes one suffix of the answer to a want of causes or of stuck suffixes.
     pub fn add_causes(&mut self, link: LinkId, answer: Spool) -> Result<(), Problem> {
-        self.causes.add_answer(link, answer)
+        self.causes.add_answer(link, answer, self.loose.size_bytes())
     }
 
     /// Whether this plant has all that was stuck at the plant on this link when it opened.
@@ -143,7 +147,7 @@ impl Exchange {
 
     /// Panics if the indexes of held history disagree with it. It reads all of it, so it is for tests.
     pub fn check_invariants(&self) {
-        self.held.room.check_invariants(self.held.causes.loose_since(u64::MAX));
+        self.held.room.check_invariants(self.held.loose.all());
     }
 
     pub(crate) fn sweep_held(&mut self) {
@@ -159,7 +163,7 @@ impl Exchange {
     /// A tablet's work list has changed its kind, so what it carried may now be admitted, or the other way round.
     pub(crate) fn reload_held(&mut self) {
         self.held.room = Default::default();
-        self.held.causes.forget_loose();
+        self.held.loose = Default::default();
         self.load_shelf();
     }
 }

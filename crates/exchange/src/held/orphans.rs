@@ -126,7 +126,7 @@ impl Exchange {
     /// The writers with this name or id that have a suffix held here, or a missing pack.
     pub fn held_writers(&self, name: &str) -> BTreeSet<WriterId> {
         let waiting = self.held.room.all().filter(|(_, waiting)| waiting.stage() != Stage::Adopted);
-        let suffixes = waiting.map(|(_, waiting)| waiting.suffix()).chain(self.held.causes.loose_since(u64::MAX));
+        let suffixes = waiting.map(|(_, waiting)| waiting.suffix()).chain(self.held.loose.all());
         let mut found = BTreeSet::new();
         for suffix in suffixes {
             let sealers = suffix.seals().iter().filter_map(|seal| self.view.enrolment(seal.writer));

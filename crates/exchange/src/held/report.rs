@@ -110,7 +110,7 @@ impl Exchange {
         let mut stranded = list(&|waiting| waiting.stage() == Stage::Stranded);
         for ((suffix, finding), (is_open, is_bare)) in stuck.suffixes().zip(stuck.findings()).zip(self.prospects()) {
             // Loose lanes that lack no pack only repeat a suffix that is listed.
-            let since_ms = self.held.causes.since_ms(suffix.id());
+            let since_ms = self.held.loose.since_ms(suffix.id());
             let Some(((seal, lack), since_ms)) = finding.seal.zip(finding.lacks.first()).zip(since_ms) else {
                 continue;
             };

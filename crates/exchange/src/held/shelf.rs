@@ -1,6 +1,6 @@
 //! What the shelf holds of each chain: reading it at a start, and letting suffixes go.
 
-use crate::held::causes::is_causes;
+use crate::held::loose::is_causes;
 use crate::intake::{Origin, Source};
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;

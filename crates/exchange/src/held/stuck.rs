@@ -82,7 +82,7 @@ impl Exchange {
             waiting.stage() != Stage::Adopted && ((waiting.is_shelved() && !is_late) || is_given_up())
         };
         let sealed = self.held.room.all().filter(is_stuck).map(|(_, waiting)| waiting.suffix());
-        sealed.chain(self.held.causes.loose_since(latest_ms))
+        sealed.chain(self.held.loose.since(latest_ms))
     }
 
     /// The writers of the sealed suffixes that wait here, and that the last survey knew nothing of.

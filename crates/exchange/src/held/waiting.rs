@@ -68,7 +68,7 @@ impl Exchange {
     /// A deferred suffix could not be read.
     pub fn reread_deferred(&mut self) {
         let waiting = self.held.room.all().filter(|(_, it)| !it.is_adopted()).map(|(_, it)| it.suffix());
-        let ids: Vec<_> = waiting.chain(self.held.causes.loose_since(u64::MAX)).map(|suffix| suffix.id()).collect();
+        let ids: Vec<_> = waiting.chain(self.held.loose.all()).map(|suffix| suffix.id()).collect();
         ids.into_iter().for_each(|id| self.reread(id));
     }
 
