@@ -188,7 +188,7 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 | | check | fault | state |
 | --- | --- | --- | --- |
 | 16 | `progress` | After two lost disks, one keeper deferred a wiped plant's ticks for longer than the runner waits, though others had given them up. It learnt that only by offering them, and it offers none behind a gap (20306, 20323). | Fixed in dfe19d8. The first fix waited for the new branch to pass them, which needs a busy plant. |
-| 17 | `progress` | A wiped tablet's suffix lacked a cause, and was still deferred at one plant after 105 s. In 9609 the runner therefore never played the operator, and `saved` and `identical` failed for entries that only a tablet had. | The stated ten minutes |
+| 17 | `progress` | A wiped tablet's suffix lacked a cause, and was still deferred at one plant after 105 s. In 9609 the runner therefore never played the operator, and `saved` and `identical` failed for entries that only a tablet had. | The stated ten minutes, which have [since gone](gone-for-good.md) |
 | 18 | `restart` | Of three plants, one took 12 s to start while another was killed three times. The load average was up to 80. | Taken to be the stated limit of three plants |
 
 ### The simulator, on new seeds
@@ -217,7 +217,7 @@ All nine planted bugs were caught at 6a0edef, the rarest in 4 seeds of 2,000.
 | 15, such as 213966 and 510123 | A plant became ready without a copied order, and knew of no plant that had it. In the two that were traced, two wiped plants named only each other. | The third [assumption of keepers](../docs/guarantees.md#keepers). The simulator excuses less than that, and was left so. Waiting for each plant in the history would stop a site with no link. |
 | 395874, 475678 | The index and a pack were both damaged, and each repair needed the other. | Open, and [stated](../docs/storage.md#recovery-and-damage) |
 | 443810, 572194 | A photo never reached a plant, after a plant and a tablet were wiped. In the first, a carrier seems to have let go when two plants had the pack and one had the photo. | Open |
-| 409031 | After 14 lost disks, a carrier's syncs were still deferred after 23 minutes. | Open |
+| 409031 | After 14 lost disks, a carrier's syncs were still deferred after 23 minutes. | Fixed as a kind: a carrier's sync now succeeds once the plant has the suffix on its shelf. The seed no longer replays, so this is scripted. See [gone-for-good.md](gone-for-good.md). |
 | 523229 | A connected tablet with two running clones never got one entry of a part on its list. No disk was lost. It had carried a clone's pack there, and the plant took a writer to have read what it offers. | Fixed: the tablet asks again |
 | 522009 | A plant refused a file that a tablet wrote just after it had changed from everything to a work list. The file had held causes in it. | Fixed |
 | 482716, 561255 | A sync with nothing missing took 528 and 534 bytes, where the checker allows 500. In the first, the tablet also offered a pack that it carried. | Open |

@@ -1,6 +1,6 @@
 # A saved suffix whose cause is lost
 
-[docs/protocol.md](../docs/protocol.md#missing-causes) has the rules that came of this.
+This is the first design. Its timeouts, and the list under "What is left", were replaced by [gone-for-good.md](gone-for-good.md).
 
 ## The problem
 

@@ -178,15 +178,24 @@ def release(evidence: Evidence, verdict: Verdict) -> None:
                     verdict.broken(f"{calls[0]} released {part} while it held {lane.name(bits)}")
 
 
+def marks_pieces(entry: Json, lane: dict[str, Json]) -> bool:
+    """Whether this is a plant's own order that does nothing but name runs of its lane as adopted."""
+    return entry["kind"] == "submission" and all(
+        step["kind"] == "piece" and all(run in lane for run in step["runs"]) for step in entry["steps"]
+    )
+
+
 def once(evidence: Evidence, verdict: Verdict) -> None:
     """P8: nothing is in the history twice, or without having been sent, and a plant's count is that of its trails."""
     record = evidence.record
     sent = {patch["source"] for call in record.calls("patches") for patch in call.body}
     seen: set[str] = set()
     for part, lane in evidence.lanes.items():
+        was_adopted = evidence.adoptions.at(part) < math.inf
+        marks = {entry["key"] for entry in lane.entries.values() if was_adopted and marks_pieces(entry, lane.entries)}
         for id, entry in lane.entries.items():
             if entry["kind"] in ("submission", "receipt"):
-                if not verdict.holds(entry["key"] in evidence.first_sent):
+                if not verdict.holds(entry["key"] in evidence.first_sent or entry["key"] in marks):
                     verdict.broken(f"nobody sent the order {entry['key']} in {part}")
             elif entry["kind"] != "join":
                 source = entry.get("source", "")

@@ -68,6 +68,16 @@ def a_resent_patch_is_there_twice(story: Story, wrong: bool) -> None:
         story.append("t0", patch)
 
 
+@breaks("once")
+def a_plant_marks_a_piece_in_a_lane_that_it_has_not_adopted(story: Story, wrong: bool) -> None:
+    runs = story.record("t0", "s")
+    story.give("t0", "p0")
+    story.destroy("t0")
+    step = {"kind": "piece", "part": "A", "runs": runs, "id": "step"}
+    story.append("p0", {"kind": "submission", "part": "A", "key": "adoption/1", "order": "mark", "steps": [step]})
+    story.status("p0", adopted=1, adopted_parts=["B" if wrong else "A"])
+
+
 @breaks("forks")
 def a_fork_goes_unreported(story: Story, wrong: bool) -> None:
     story.record("t0", "s")

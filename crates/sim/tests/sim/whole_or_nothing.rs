@@ -173,12 +173,20 @@ fn a_wiped_plant_has_what_is_stuck_at_the_others_before_it_takes_an_order() {
     let Fleet { mut world, north, south, west, tablet } = split_fleet();
     let fourth = world.add_plant("fourth", &[south]);
     world.cut(north, fourth);
+    // So much that it comes long after the history does.
+    let (writer, mut rng) = (world.add_tablet("writer", &[]), fastrand::Rng::with_seed(1));
+    for _ in 0..200 {
+        let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(1_000).collect();
+        world.record(writer, &json!({"kind": "note", "part": "A", "text": text}).to_string()).unwrap();
+    }
+    world.sync(writer, north).unwrap();
     revise_a(&mut world, south);
     world.order(north, &hold("A")).unwrap();
     world.sync(tablet, north).unwrap();
     world.sync(tablet, south).unwrap();
     world.run_for(10_000);
     world.set_peers(west, &[south]);
+    world.timing.bytes_per_ms = 50;
     lose_disk(&mut world, west);
     assert!(world.run_until(30_000, |world| world.replica(west).is_ready()));
     assert_eq!(world.replica(west).store().shelf().list().len(), 1);
