@@ -14,12 +14,14 @@ use crate::upload::Recipe;
 use crate::{Class, Exchange, Host, LinkId, Problem, source};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Hash, Item, PackBuilder, cbor_struct};
+use twinlaw_history::{Hash, Item, PackBuilder, Role, cbor_struct};
 use twinlaw_store::{Error, Source, Spool, Verified};
 
 /// The suffixes in one list or one fetch, and the bytes after which a fetch takes no more.
 const BATCH_SUFFIXES: usize = 256;
 const BATCH_BYTES: u64 = 16 << 20;
+/// Twice what a plant takes from tablets, since the two sides of a split may each have taken that much.
+const HELD_BYTES_MAX: u64 = 2 << 30;
 /// More than a shelf takes.
 const NAMES_MAX: usize = 200_000;
 
@@ -242,6 +244,10 @@ impl Exchange {
         if !copies.is_behind() || copies.fetch.is_some() || now_ms < copies.rest_ms || self.is_lagging() {
             return;
         }
+        if self.held.room.size_bytes().max(self.held.loose.size_bytes()) >= HELD_BYTES_MAX {
+            tracing::error!("too much is deferred here for this plant to copy what is stuck at the others");
+            return self.held.copies.wanted.clear();
+        }
         let is_here = |end: ChainTip| {
             self.held.room.get(&end).is_some_and(|it| it.is_shelved())
                 || self.view.holds_seal(end.0, end.1).unwrap_or(false)
@@ -259,7 +265,12 @@ impl Exchange {
             |host| take(host, spools),
             move |exchange, taken| {
                 taken.loose.into_iter().for_each(|lanes| exchange.hold_loose(lanes));
-                taken.fates.into_iter().for_each(|fate| exchange.on_fate(fate, Origin::default(), None));
+                for fate in taken.fates {
+                    // It counts against its tablet's share of every shelf, or one tablet could fill them all.
+                    let seal = if let Fate::Deferred { suffix, .. } = &fate { suffix.seals().last() } else { None };
+                    let tablet = seal.filter(|seal| seal.role == Role::Tablet).map(|seal| seal.writer);
+                    exchange.on_fate(fate, Origin { tablet, ..Origin::default() }, None);
+                }
                 let again_ms = exchange.now.steady_ms + exchange.config.tuning.inquire_again_ms;
                 exchange
                     .held

@@ -142,6 +142,11 @@ impl Room {
         self.bytes < ALL_BYTES_MAX && self.tablets_bytes.get(&tablet).is_none_or(|bytes| *bytes < TABLET_BYTES_MAX)
     }
 
+    /// The memory and disk that all of them take.
+    pub fn size_bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// The totals that a suffix counts in.
     fn totals(&mut self, waiting: &Waiting) -> impl Iterator<Item = &mut u64> {
         let tablets = waiting.origin.tablet.map(|tablet| self.tablets_bytes.entry(tablet).or_default());
