@@ -64,6 +64,9 @@ pub(super) enum Found {
     Unclear,
 }
 
+/// Each chain's unadmitted ticks, so that they are listed once for all echoes.
+pub(super) type Listed = BTreeMap<WriterId, Vec<Tip>>;
+
 /// The latest admitted seals of one chain, each after the one before.
 struct Recent {
     last: Tip,
@@ -130,10 +133,12 @@ impl Chains {
     }
 
     /// Takes out of `lacking` what is held now.
-    pub fn find(&mut self, lacking: &mut Lacking, holdings: &impl Holdings) -> Found {
+    pub fn find(&mut self, lacking: &mut Lacking, holdings: &impl Holdings, listed: &mut Listed) -> Found {
         let (recent, mut is_unclear) = (&self.recent, false);
         let mut find_unadmitted = |writer, number, is_wanted: &dyn Fn(&Tip) -> bool| {
-            let tip = holdings.unadmitted(writer, false).take_while(|tip| tip.number >= number).find(is_wanted)?;
+            let tips: &Vec<_> = listed.entry(writer).or_insert_with(|| holdings.unadmitted(writer, false).collect());
+            let from = tips[tips.partition_point(|tip| tip.number > number)..].iter().copied();
+            let tip = from.take_while(|tip| tip.number == number).find(is_wanted)?;
             self.relied_on.entry(writer).and_modify(|latest| *latest = tip.max(*latest)).or_insert(tip);
             Some(tip)
         };
@@ -144,7 +149,7 @@ impl Chains {
                     is_unclear = true;
                     None
                 }),
-                None => find_unadmitted(writer, number, &|tip| tip.number == number).map(|tip| short(&tip.id.0)),
+                None => find_unadmitted(writer, number, &|_| true).map(|tip| short(&tip.id.0)),
             };
             lacking.seals = lacking.seals.wrapping_sub(id.unwrap_or(0));
             id.is_none()

@@ -12,7 +12,7 @@ mod wiring;
 pub(crate) use chains::{Holdings, Summary};
 
 use crate::LinkId;
-use chains::{Chains, Found, Lacking};
+use chains::{Chains, Found, Lacking, Listed};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_history::{Tip, WriterId, cbor_struct};
 
@@ -21,7 +21,7 @@ const TOUCH_MS: u64 = 5_000;
 /// With less than this left, a plant asks every other and not only as many as it needs.
 const WORRY_MS: u64 = 2_500;
 /// How often echoes are looked at again while this plant lacks some of their ticks.
-const LOOK_MS: u64 = 20;
+const LOOK_MS: u64 = 50;
 /// Echoes of one link that wait for their ticks. They come over a second apart.
 const AWAITED_MAX: usize = 8;
 
@@ -74,6 +74,7 @@ pub(crate) struct Touch {
     /// None while it must be worked out again.
     until_ms: Option<u64>,
     next_round_ms: u64,
+    looked_ms: u64,
     next_look_ms: u64,
     /// The links whose echoes wait for ticks, and those that are to be asked at once.
     awaiting: BTreeSet<LinkId>,
@@ -92,6 +93,7 @@ impl Touch {
             trusted_from_ms: 0,
             until_ms: None,
             next_round_ms: 0,
+            looked_ms: 0,
             next_look_ms: 0,
             awaiting: BTreeSet::new(),
             urgent: BTreeSet::new(),
@@ -152,7 +154,7 @@ impl Touch {
             Some(lacking) if peer.awaited.len() < AWAITED_MAX => {
                 peer.awaited.push_back((sent_ms, lacking));
                 self.awaiting.insert(link);
-                self.next_look_ms = self.next_look_ms.min(now_ms);
+                self.next_look_ms = self.next_look_ms.min(self.looked_ms + LOOK_MS);
             }
             Some(_) => {}
             None => self.urgent.extend(peer.on_unclear().then_some(link)),
@@ -172,7 +174,8 @@ impl Touch {
         (self.heard.len() + 1).div_ceil(2) - 1
     }
 
-    fn until_ms(&mut self) -> u64 {
+    /// The plant is in touch before this time.
+    pub fn until_ms(&mut self) -> u64 {
         let needed = self.needed();
         *self.until_ms.get_or_insert_with(|| {
             let mut heard: Vec<_> = self.heard.values().copied().collect();
@@ -181,12 +184,11 @@ impl Touch {
         })
     }
 
-    /// The plant is in touch before this time.
-    pub fn in_touch_until_ms(&mut self, holdings: &impl Holdings, now_ms: u64) -> u64 {
+    /// Call this when suffixes that were held have been dropped unadmitted.
+    pub fn on_dropped(&mut self, holdings: &impl Holdings, now_ms: u64) {
         if self.chains.has_dropped_any(holdings) {
             self.distrust(now_ms);
         }
-        self.until_ms()
     }
 
     /// The plants that have not been heard lately.
@@ -219,14 +221,13 @@ impl Touch {
     }
 
     fn look_at_echoes(&mut self, holdings: &impl Holdings, now_ms: u64) {
-        if self.chains.has_dropped_any(holdings) {
-            self.distrust(now_ms);
-        }
+        self.on_dropped(holdings, now_ms);
+        let mut listed = Listed::new();
         self.awaiting.retain(|link| {
             let peer = self.peers.get_mut(link).expect("a link's part goes with it");
             peer.awaited.retain(|(sent_ms, _)| *sent_ms >= self.trusted_from_ms && now_ms < sent_ms + TOUCH_MS);
             while let Some((sent_ms, lacking)) = peer.awaited.front_mut() {
-                match self.chains.find(lacking, holdings) {
+                match self.chains.find(lacking, holdings, &mut listed) {
                     Found::NotYet => break,
                     Found::All => {
                         peer.heard_ms = Some(*sent_ms);
@@ -241,7 +242,8 @@ impl Touch {
         });
         // With time in hand there is no need to wake often.
         let is_worried = self.until_ms() < now_ms + WORRY_MS;
-        self.next_look_ms = now_ms + if is_worried { LOOK_MS } else { 10 * LOOK_MS };
+        self.looked_ms = now_ms;
+        self.next_look_ms = now_ms + if is_worried { LOOK_MS } else { 5 * LOOK_MS };
     }
 
     /// Asks as many as are needed and a few more, the quickest of those that were heard last time. It asks all if

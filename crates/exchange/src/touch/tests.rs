@@ -71,7 +71,7 @@ impl Plant {
 
     fn is_in_touch(&mut self, now_ms: u64) -> bool {
         self.touch.look_at_echoes(&self.ticks, now_ms);
-        now_ms < self.touch.in_touch_until_ms(&self.ticks, now_ms)
+        now_ms < self.touch.until_ms()
     }
 }
 

@@ -25,7 +25,7 @@ impl Holdings for Exchange {
 impl Exchange {
     /// Before this time by the steady clock, this plant holds every order that a majority held 5 s earlier.
     pub fn in_touch_until_ms(&mut self) -> u64 {
-        self.with_touch(|touch, exchange| touch.in_touch_until_ms(exchange, exchange.now.steady_ms)).unwrap_or(u64::MAX)
+        self.with_touch(|touch, _| touch.until_ms()).unwrap_or(u64::MAX)
     }
 
     /// The plants that count and have not been heard in the last 5 s.
@@ -73,6 +73,11 @@ impl Exchange {
     /// Two plants have greeted each other.
     pub(crate) fn begin_touch(&mut self, id: LinkId) {
         self.touch.iter_mut().for_each(|touch| touch.on_link_up(id, self.links[&id].peer.name()));
+    }
+
+    /// Suffixes that waited for a cause have been dropped.
+    pub(crate) fn recheck_touch(&mut self) {
+        self.with_touch(|touch, exchange| touch.on_dropped(exchange, exchange.now.steady_ms));
     }
 
     pub(crate) fn on_echo(&mut self, id: LinkId, echo: Echo) {

@@ -25,9 +25,6 @@ const TICK_REJUDGED_MAX: usize = 32;
 /// A blocked order is given up after so long.
 const SPREADING_WAIT_MS_MAX: u64 = 330_000;
 const DEFERRED_WAIT_MS_MAX: u64 = 30_000;
-/// One failure is enough to change a verdict, so of the suffixes that an order may be waiting for, only the oldest
-/// jump the queue at first, and one more after each of these.
-const HURRY_MORE_MS: u64 = 250;
 /// The deferred suffixes that a refusal names, so that an operator can clear them.
 const NAMED_SUFFIXES_MAX: usize = 20;
 const WITNESS_MS: u64 = 60_000;
@@ -319,16 +316,21 @@ impl Core {
                     submitted.answer(Err(Error::new(Code::Deferred, detail)));
                 }
                 Answer::Waiting { unsettled, deferred } => {
-                    let hurried = 2 + ((now_ms - submitted.since_ms) / HURRY_MORE_MS) as usize;
                     let starts = unsettled.iter().map(|index| given.unsettled[*index].start);
                     // Some may have settled during the tick, and the last range is not a suffix's.
                     let spreading: Vec<_> = starts.filter(|start| self.exchange.is_spreading(*start)).collect();
                     let others = !deferred.is_empty() || spreading.len() < unsettled.len();
-                    self.exchange.hurry(&spreading[..hurried.min(spreading.len())]);
+                    // One shift is often enough, so the oldest jumps the queue, and twice as many if that was not.
+                    if !submitted.hurried.iter().any(|start| spreading.contains(start)) {
+                        submitted.hurried =
+                            spreading.iter().copied().take((2 * submitted.hurried.len()).max(1)).collect();
+                        self.exchange.hurry(&submitted.hurried);
+                    }
                     self.exchange.hurry_deferred(&deferred);
                     submitted.waited = true;
                     submitted.warmed = submitted.warmed.take().filter(|_| !submitted.is_large());
-                    self.plant.blocked.add(submitted, spreading, others, now_ms);
+                    let watched = submitted.hurried.iter().copied().filter(|start| spreading.contains(start)).collect();
+                    self.plant.blocked.add(submitted, watched, others, now_ms);
                 }
             }
         }

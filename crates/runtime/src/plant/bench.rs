@@ -5,6 +5,7 @@
 
 mod recalled;
 
+use super::culprit::Grounds;
 use super::folded::{FoldedLane, Moment, Unsettled, in_causal_order};
 use super::standing::Standing;
 use super::{TickInput, WaitingOrder};
@@ -26,6 +27,9 @@ const HEADS_MAX: usize = 8;
 
 /// How long an order that has not been warmed waits for a lane's lock.
 const LOCK_WAIT: std::time::Duration = std::time::Duration::from_millis(1);
+
+/// The lanes that are searched for the entry that an order waits for.
+const SEARCHED_LANES_MAX: usize = 2;
 
 pub(super) struct Bench<'a> {
     moment: Moment<'a>,
@@ -99,10 +103,10 @@ impl<'a> Bench<'a> {
         cache.with(part, handle, |lane| lane.refresh(part, moment, None).and_then(|ranges| work(lane, moment, ranges)))
     }
 
-    /// Loads the lanes that an order names, as far as its budget goes.
-    pub fn preload(&mut self, waiting: &WaitingOrder) -> Result<()> {
-        self.moment.budget.begin_order(true);
-        waiting.order.parts().try_for_each(|part| self.with_lane(part, |_, _, _| Ok(())))
+    /// Brings lanes up to date. If they are for an order that is not warmed, that goes only as far as its budget.
+    pub fn preload<'p>(&mut self, mut parts: impl Iterator<Item = &'p str>, is_unwarmed: bool) -> Result<()> {
+        self.moment.budget.begin_order(is_unwarmed);
+        parts.try_for_each(|part| self.with_lane(part, |_, _, _| Ok(())))
     }
 
     fn open(&mut self, part: &str) -> Result<&OpenLane> {
@@ -148,7 +152,9 @@ impl<'a> Bench<'a> {
         if !is_plain_hold && source.lanes().any(|lane| lane.widest.is_some()) {
             source.widest = true;
             let is_unknown = |source: &Source<'_, '_>| source.lanes().any(|lane| lane.is_unknown);
-            let agrees = match (&settled, judge(&waiting.order, &stamp, &mut source)) {
+            let widest = judge(&waiting.order, &stamp, &mut source);
+            let grounds = widest.as_ref().map(Grounds::of).unwrap_or_default();
+            let agrees = match (&settled, widest) {
                 (Err(JudgeError::Lanes(_)), _) => true,
                 (_, Err(JudgeError::Lanes(error))) => return Err(error),
                 // What may never be read stops only a release, and only if it may speak against it.
@@ -162,7 +168,7 @@ impl<'a> Bench<'a> {
                 (ours, widest) => ours.is_err() && widest.is_err(),
             };
             if !agrees {
-                let unsettled: BTreeSet<_> = source.lanes().flat_map(|lane| &lane.unsettled).copied().collect();
+                let unsettled = source.unsettled(&grounds);
                 let deferred: BTreeSet<_> = source.lanes().flat_map(|lane| &lane.deferred).copied().collect();
                 return Ok(Judged::Waits { unsettled: Vec::from_iter(unsettled), deferred: Vec::from_iter(deferred) });
             }
@@ -236,6 +242,20 @@ struct Source<'b, 'a> {
 impl Source<'_, '_> {
     fn lanes(&self) -> impl Iterator<Item = &OpenLane> {
         self.read.iter().map(|part| &self.bench.lanes[part])
+    }
+
+    /// The ranges of the lanes that were read, or as few of them as these grounds point to.
+    fn unsettled(&self, grounds: &Grounds) -> BTreeSet<usize> {
+        let Bench { lanes, handles, moment, .. } = &*self.bench;
+        let mut parts: Vec<_> = self.read.iter().filter(|part| !lanes[*part].unsettled.is_empty()).collect();
+        if parts.iter().any(|part| grounds.names.contains(*part)) {
+            parts.retain(|part| grounds.names.contains(*part));
+        }
+        let all: BTreeSet<_> = parts.iter().flat_map(|part| &lanes[*part].unsettled).copied().collect();
+        let searched =
+            parts.iter().take(if all.len() > 1 && !grounds.entries.is_empty() { SEARCHED_LANES_MAX } else { 0 });
+        let find = |part: &&String| handles[*part].try_lock()?.unsettled_with(&grounds.entries, &moment.unsettled);
+        searched.filter_map(find).next().map_or(all, |range| BTreeSet::from([range]))
     }
 }
 

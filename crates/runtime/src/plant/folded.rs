@@ -16,7 +16,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use twinlaw_history::{Hash, LaneRun, Position, Run};
+use twinlaw_history::{EntryId, Hash, LaneRun, Position, Run};
 use twinlaw_store::{LogPosition, RunPlace, Snapshot, Verified};
 
 /// A lane with this many entries keeps two standings even while they are the same. To part them again would copy every
@@ -26,6 +26,8 @@ const KEPT_APART_ENTRIES: u64 = 32_000;
 const LONG_RUNS: usize = 32;
 /// Past this many deferred suffixes on a lane, a plant is so far behind that folding them for each order would keep it so.
 pub(super) const DEFERRED_SUFFIXES_MAX: usize = 16;
+/// Finding an entry by its id means hashing those before it.
+const SEARCHED_ENTRIES_MAX: usize = 20_000;
 /// A state holds on to tablets' runs until it folds them, which it does by this size.
 const UNFOLDED_BYTES_MAX: usize = 512 << 10;
 
@@ -209,9 +211,19 @@ impl FoldedLane {
         let is_all = settled.len() == self.pending.len();
         match self.whole.take_if(|whole| is_all && whole.state.entries() < KEPT_APART_ENTRIES) {
             Some(whole) => (self.settled, self.pending, self.pending_ends) = (whole, BTreeMap::new(), BTreeMap::new()),
-            None => settled.into_iter().try_for_each(|place| self.promote(moment.replica, place))?,
+            None => {
+                moment.budget.spend_on(&Vec::from_iter(settled.iter().copied()))?;
+                settled.into_iter().try_for_each(|place| self.promote(moment.replica, place))?;
+            }
         }
         Ok(waits_for)
+    }
+
+    /// The range of the earliest unsettled run that has one of these entries. It gives up on a long search.
+    pub(super) fn unsettled_with(&self, entries: &BTreeSet<EntryId>, unsettled: &Unsettled) -> Option<usize> {
+        let runs = self.pending.iter().filter_map(|(place, it)| Some((unsettled.of(place.position)?, &it.run.run)));
+        let ids = runs.flat_map(|(range, run)| run.entries().map(move |(position, _)| (range, position.id)));
+        ids.take(SEARCHED_ENTRIES_MAX).find(|(_, id)| entries.contains(id)).map(|(range, _)| range)
     }
 
     pub(super) fn settled(&self) -> &Standing {

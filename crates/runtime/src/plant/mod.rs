@@ -2,6 +2,7 @@
 
 mod bench;
 mod budget;
+mod culprit;
 mod folded;
 mod order;
 mod pieces;

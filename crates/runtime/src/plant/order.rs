@@ -57,8 +57,8 @@ impl WaitingOrder {
         self.client.as_ref().is_some_and(|client| client.strong_count() == 0)
     }
 
-    /// A clone for a tick.
-    pub(crate) fn for_tick(&self, is_warmed: bool) -> WaitingOrder {
+    /// A clone for a tick, which loads only a little for it unless it `is_warmed`.
+    pub fn for_tick(&self, is_warmed: bool) -> WaitingOrder {
         WaitingOrder { is_unwarmed: !is_warmed, ..self.clone() }
     }
 

@@ -220,11 +220,16 @@ impl Replica {
         Warmed { handles: bench.finish().1, unused_keys: unused_keys(&snapshot, input.orders.iter()), joins }
     }
 
-    /// Loads the short lanes that a tick's unwarmed orders name, so that imports need not wait for the disk meanwhile.
+    /// Brings a tick's lanes up to date just before it, so that imports wait only while the last few runs are folded.
     pub fn preload(&self, input: &TickInput) -> Warmed {
         let (snapshot, orders) = (self.store().snapshot(), input.orders.iter().filter(|order| order.is_unwarmed));
-        let mut bench = Bench::new(self, input, snapshot.clone(), BTreeMap::new());
-        orders.clone().for_each(|order| drop(bench.preload(order)));
+        let warmed = input.warmed.iter().map(|warmed| &warmed.handles).filter(|it| it.len() <= HANDED_LANES_MAX);
+        let mut bench = Bench::new(self, input, snapshot.clone(), warmed.clone().flat_map(Handles::clone).collect());
+        orders.clone().for_each(|order| drop(bench.preload(order.order.parts(), true)));
+        let warmed_parts =
+            input.orders.iter().filter(|it| !it.is_unwarmed && it.part_hashes().len() <= HANDED_LANES_MAX);
+        let parts = warmed_parts.flat_map(|it| it.order.parts()).chain(input.joins.iter().map(String::as_str));
+        drop(bench.preload(BTreeSet::from_iter(parts).into_iter(), false));
         Warmed { handles: bench.finish().1, unused_keys: unused_keys(&snapshot, orders), joins: Vec::new() }
     }
 }

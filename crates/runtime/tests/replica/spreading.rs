@@ -91,6 +91,32 @@ fn a_release_waits_for_a_spreading_failure_and_a_hold_does_not() {
 }
 
 #[test]
+fn a_release_waits_only_for_the_first_spreading_shift_with_a_failure() {
+    let site = Site::new();
+    let (plant, _, tablet) = releasable(&site);
+    let shifts = ["1.5", "1.6", "9", "1.5", "8"].map(|value| {
+        record(&tablet, &[measure("A", value)]);
+        send(&tablet, &plant)
+    });
+    let answers = tick_while(&plant, &shifts.each_ref(), &[&site.order(&[release("A")])]);
+    assert_eq!(answers, [Answer::Waiting { unsettled: vec![2], deferred: Vec::new() }]);
+}
+
+#[test]
+fn a_tick_sends_back_an_unwarmed_order_on_a_long_lane_and_only_those_behind_it_wait() {
+    let site = Site::new();
+    let (plant, _, tablet) = releasable(&site);
+    record(&tablet, &vec![measure("A", "1.5"); 20_000]);
+    send(&tablet, &plant);
+    let orders =
+        [vec![release("A")], vec![hold("A", "H"), hold("C", "H")], vec![hold("B", "H")]].map(|it| site.order(&it));
+    let unwarmed = || orders.iter().map(|order| order.for_tick(false)).collect();
+    assert_eq!(gists(&tick(&plant, unwarmed())), ["cold", "later", "accepted"]);
+    plant.warm(&input(orders.to_vec()));
+    assert_eq!(gists(&tick(&plant, unwarmed())), ["accepted"; 3]);
+}
+
+#[test]
 fn an_assembly_waits_for_a_failure_in_its_component() {
     let site = Site::new();
     let (plant, _, tablet) = releasable(&site);

@@ -6,6 +6,7 @@ mod founding;
 mod hard_cases;
 mod in_touch;
 mod keepers;
+mod overload;
 mod recalls;
 mod referrals;
 mod regressions;

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_history::{Tip, WriterId};
 
 const KEPT_TIPS_MAX: usize = 4;
+const OWN_TICKS_MAX: usize = 4_096;
 
 /// A plant, and the seal of one of its ticks.
 type Tick = (WriterId, Tip);
@@ -53,7 +54,8 @@ pub(super) struct Keepers {
     /// The plants that are asked for a copy while no quorum is in reach.
     stand_ins: Vec<WriterId>,
     uncopied: Uncopied,
-    latest: Option<Tip>,
+    /// The latest ticks of this start, each after the one before.
+    ticks: VecDeque<Tip>,
     ask_ms: u64,
     look_ms: u64,
     /// The plants have been looked at since keepers were last chosen.
@@ -116,7 +118,10 @@ impl Keepers {
     }
 
     pub fn on_tick(&mut self, tip: Tip, declared: Option<Declaration>, now_ms: u64) {
-        self.latest = Some(tip);
+        if self.ticks.len() == OWN_TICKS_MAX {
+            self.ticks.pop_front();
+        }
+        self.ticks.push_back(tip);
         declared.into_iter().for_each(|declared| self.lists.on_declared(declared, tip, now_ms));
     }
 }
@@ -168,7 +173,11 @@ impl Core {
 
     fn has_at(&self, depth: Depth, keeper: WriterId, (writer, wanted): Tick) -> bool {
         let Some(kept) = self.plant.keepers.kept.get(&(keeper, writer, depth)) else { return false };
-        let descends = |kept: Tip| self.replica.store().snapshot().descends(writer, kept, wanted).unwrap_or(false);
+        // Nearly always both are ticks of this start, and the index need not be read.
+        let Keepers { ticks, lists, .. } = &self.plant.keepers;
+        let is_new = |tip: Tip| lists.declared_in == Some(tip) || ticks.binary_search(&tip).is_ok();
+        let is_logged = |kept: Tip| self.replica.store().snapshot().descends(writer, kept, wanted).unwrap_or(false);
+        let descends = |kept: Tip| (is_new(kept) && is_new(wanted)) || is_logged(kept);
         kept.contains(&wanted) || kept.iter().any(|kept| kept.number > wanted.number && descends(*kept))
     }
 
@@ -200,7 +209,7 @@ impl Core {
     fn ask_silent_keepers(&mut self) {
         let (now_ms, keepers) = (self.now.steady_ms, &self.plant.keepers);
         let (latest, declared_in) =
-            (keepers.latest.map(|tip| self.own(tip)), keepers.lists.declared_in.map(|tip| self.own(tip)));
+            (keepers.ticks.back().map(|tip| self.own(*tip)), keepers.lists.declared_in.map(|tip| self.own(tip)));
         let passed_over = keepers.late.union(&keepers.failed);
         let mut asks: BTreeSet<_> = passed_over.filter_map(|keeper| Some((*keeper, latest?))).collect();
         let outgoing = keepers.lists.now.outgoing.iter().flat_map(|list| keepers.lists.members(list));

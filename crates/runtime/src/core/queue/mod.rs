@@ -17,6 +17,7 @@ use super::{OrderAnswer, Reply};
 use crate::{Result, WaitingOrder, Warmed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use twinlaw_store::LogPosition;
 
 /// Orders that may be in the plant unanswered. Past either limit the answer is "retry later".
 pub(super) const ORDERS_MAX: usize = 20_000;
@@ -41,6 +42,8 @@ pub(super) struct Submitted {
     pub since_ms: u64,
     /// When it was first found to be a release at a plant that is out of touch.
     pub out_of_touch_ms: Option<u64>,
+    /// The spreading suffixes that were last hurried for it.
+    pub hurried: Vec<LogPosition>,
     ticket: Ticket,
 }
 
@@ -113,8 +116,9 @@ impl Queue {
     }
 
     pub fn submit(&mut self, order: WaitingOrder, reply: Option<Reply<OrderAnswer>>, now_ms: u64) {
-        let (warmed, out_of_touch_ms) = (None, None);
-        let submitted = Submitted { order, reply, warmed, waited: false, since_ms: now_ms, out_of_touch_ms, ticket: 0 };
+        let (warmed, out_of_touch_ms, hurried) = (None, None, Vec::new());
+        let submitted =
+            Submitted { order, reply, warmed, waited: false, since_ms: now_ms, out_of_touch_ms, hurried, ticket: 0 };
         self.resubmit(submitted, now_ms);
     }
 

@@ -1,0 +1,42 @@
+//! Past its capacity a plant slows down and does not collapse.
+
+use crate::keepers::{fleet, hold};
+use twinlaw_runtime::Code;
+
+#[test]
+fn at_twice_its_capacity_a_plant_refuses_early_and_answers_the_rest_and_every_hold_in_time() {
+    let (mut world, plant, _) = fleet::<2>();
+    // A tick of 128 orders now takes about 30 ms.
+    (world.timing.job_ms, world.timing.stall_ms) = (30, 30);
+    let (mut pending, mut served, mut refused, mut slowest_ms) = (Vec::new(), 0, 0, [0, 0]);
+    for step in 0..400 {
+        for index in 0..85 {
+            let (key, is_hold) = (format!("{step}-{index}"), index == 0);
+            let release = format!(r#"{{"key":"{key}","by":"q","steps":[{{"kind":"release","part":"{key}"}}]}}"#);
+            pending.push((
+                world.now_ms(),
+                is_hold,
+                step >= 200,
+                world.begin_order(plant, &if is_hold { hold(&key) } else { release }),
+            ));
+        }
+        world.run_for(10);
+        pending.retain(|(sent_ms, is_hold, is_settled, answer)| {
+            let (Some(answer), took_ms) = (answer.poll(), world.now_ms() - sent_ms) else { return true };
+            match answer {
+                Ok(_) if *is_settled || *is_hold => {
+                    served += usize::from(*is_settled);
+                    slowest_ms[usize::from(*is_hold)] = slowest_ms[usize::from(*is_hold)].max(took_ms);
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    assert!(error.kind() == Code::Busy && !is_hold && took_ms <= 10, "{error}");
+                    refused += 1;
+                }
+            }
+            false
+        });
+    }
+    assert!(served > 6_000 && refused > 10_000, "{served} served, {refused} refused");
+    assert!(slowest_ms[0] < 500 && slowest_ms[1] < 350, "{slowest_ms:?}");
+}
