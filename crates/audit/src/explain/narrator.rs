@@ -4,8 +4,7 @@ use super::{LISTED_MAX, Report, entries, optional, time};
 use crate::View;
 use crate::sighting::Witnessed;
 use serde_json::Value;
-use std::collections::BTreeMap;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Entry, Law};
 use twinlaw_history::{EntryId, Height, Lane, Position, Within, WriterId};
 
