@@ -15,6 +15,10 @@ pub(crate) enum Callout {
     Reference,
     /// The text has the signs of a limit, in a form that is not known.
     Unreadable,
+    /// Numbers that are more than a nominal. They may be limits, as in `Ovality 0.05` or `9,9 bis 10,1`.
+    Doubtful {
+        is_fraction: bool,
+    },
     Stated(Stated),
 }
 
@@ -23,6 +27,8 @@ pub(crate) struct Stated {
     pub nominal: Option<Decimal>,
     pub limits: Limits,
     pub unit: Option<&'static str>,
+    /// It is a geometric tolerance or a roughness.
+    pub is_zone: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,6 +52,8 @@ fn pattern(text: &str) -> Regex {
 
 static FORMS: LazyLock<Vec<(Form, Regex)>> = LazyLock::new(|| {
     let zones = "flatness|straightness|circularity|roundness|cylindricity|parallelism|perpendicularity|angularity|\
+        plan[ée]it[ée]|rectitude|circularit[ée]|cylindricit[ée]|parall[ée]lisme|perpendicularit[ée]|localisation|battement|\
+        ebenheit|geradheit|rundheit|zylinderform|parallelit[äa]t|rechtwinkligkeit|koaxialit[äa]t|rundlauf|planlauf|\
         position|concentricity|coaxiality|symmetry|run-?out|profile|\\b(?:r[az]|tp|pos|tir|fim)\\b|\\br[az]|[⏥⏤○⌭∥⊥⟂∠⌖◎⌯↗⌰⌒⌓]";
     [
         (Form::EitherWay, r"(?<a>-?#)~\(?±\s*(?<b>#)(?<b_unit>~)"),
@@ -72,9 +80,13 @@ static COUNT: LazyLock<Regex> =
 static UNIT: LazyLock<Regex> = LazyLock::new(|| pattern(r#"[0-9]\s*(?:max\s*|min\s*)?(\p{L}{2,}\b|[°"%])"#));
 static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
     pattern(
-        r"[±≤≥<>]|\b(?:tir|fim)\b|\+\s*#|\b(?:max|min|maximum|minimum|within|between|exceed|than|least|most|tol|tolerance)\b|[0-9][.,][0-9]+\s*(?:-|to|/)\s*[0-9]*[.,][0-9]|[0-9]\s*(?:h|js)[0-9]{1,2}\b",
+        r"[±≤≥<>]|\b(?:tir|fim)\b|\+\s*#|\b(?:maxi?|mini?|maximal|minimal|maximum|minimum|within|between|exceed|than|least|most|tol|tolerance)\b|[0-9][.,][0-9]+\s*(?:-|to|/)\s*[0-9]*[.,][0-9]|[0-9]\s*(?:h|js)[0-9]{1,2}\b",
     )
 });
+static NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern("#"));
+/// These have several numbers, and none is a limit.
+static THREAD_OR_CHAMFER: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"\bM#|\b(?:unj?[cfer]*|nptf?|bspp?|thread)\b|#~[x×]\s*#\s*(?:°|deg)"));
 static REFERENCE: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^\s*(?:[(\[][Ø⌀r]?\s*#~[)\]]|[Ø⌀r]?\s*#~\(?(?:ref|reference|basic|bsc)\.?\)?)\s*$"));
 
@@ -111,7 +123,30 @@ pub(crate) fn read(text: &str, is_requirement: bool, numbers: Numbers) -> Result
             return Ok(stated(*form, &found, &text, numbers)?.map_or(Callout::Unreadable, Callout::Stated));
         }
     }
-    Ok(if SIGNS.is_match(&text) { Callout::Unreadable } else { Callout::Words })
+    Ok(if SIGNS.is_match(&text) { Callout::Unreadable } else { doubt(&text, is_requirement).unwrap_or(Callout::Words) })
+}
+
+/// A number beside these words alone is a nominal or a count, and no limit.
+const NAMES_OF_SIZES: &str = "length width height depth deep thickness thick diameter dia diam radius rad angle distance \
+    dim dimension size bore hole holes slot step chamfer fillet pitch overall od id nom nominal typ thru through qty \
+    break sharp edge edges all r d ø x";
+/// A number after one of these names a document or a place in it.
+const CITATIONS: &str = "per iaw note section para rev class type grade iso din astm ams asme no";
+
+fn doubt(text: &str, is_requirement: bool) -> Option<Callout> {
+    let numbers: Vec<_> = NUMBER.find_iter(text).collect();
+    let is_unknown = |word: &String| !words::listed(NAMES_OF_SIZES, word) && words::unit(word).is_none();
+    let has_unknown_words = words::split(&NUMBER.replace_all(text, " ")).iter().any(is_unknown);
+    let is_cited = words::split(&text[..numbers.first()?.start()]).iter().any(|word| words::listed(CITATIONS, word));
+    let may_limit = match is_requirement {
+        true => numbers.len() > 1 || has_unknown_words && !is_cited,
+        // A description has many numbers that name things, so there only one as small as a tolerance is doubted.
+        false => {
+            has_unknown_words && numbers.iter().any(|it| it.as_str().starts_with("0.") || it.as_str().starts_with("0,"))
+        }
+    };
+    let is_fraction = !is_cited && numbers.iter().any(|number| number.as_str().contains(['.', ',']));
+    (may_limit && !THREAD_OR_CHAMFER.is_match(text)).then_some(Callout::Doubtful { is_fraction })
 }
 
 /// Digits that follow a letter are part of a name, such as `C17`.
@@ -152,7 +187,7 @@ fn stated(form: Form, found: &Captures, text: &str, numbers: Numbers) -> Result<
         (Form::Fit, ..) => {
             let limits = found["grade"].parse().ok().and_then(|grade| fits::limits(a, &found["letters"], grade));
             let limits = limits.filter(|_| unit.is_none_or(|unit| unit == "mm"));
-            return Ok(limits.map(|limits| Stated { nominal: Some(a), limits, unit: Some("mm") }));
+            return Ok(limits.map(|limits| Stated { nominal: Some(a), limits, unit: Some("mm"), is_zone: false }));
         }
         (Form::MinThenMax, Some(b), _) => (None, Limits { lower: Some(a), upper: Some(b) }.checked()?),
         // `10.0 -0.1` is a size with one tolerance, and no range from 0.1 to 10.
@@ -172,7 +207,7 @@ fn stated(form: Form, found: &Captures, text: &str, numbers: Numbers) -> Result<
         }
         _ => return Ok(None),
     };
-    Ok(Some(Stated { nominal, limits, unit }))
+    Ok(Some(Stated { nominal, limits, unit, is_zone: form == Form::Zone }))
 }
 
 /// Whether one is over twice the other, as in the flatness per length `0.05/25.0`, and unlike two limits of a size.

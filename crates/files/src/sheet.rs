@@ -19,6 +19,9 @@ pub(crate) const UNCLEAR_STATUS: &str = "unclear-status";
 pub(crate) const NOT_MEASURED: &str = "not-measured";
 const ADVERSE_REMARK: &str = "adverse-remark";
 
+/// The most gauges that one value may rest on.
+pub(crate) const GAUGES_MAX: usize = 32;
+
 /// Where a result stands in the file, and what the file says it is about.
 #[derive(Default, Clone, Copy)]
 pub(crate) struct Origin<'a> {
@@ -47,6 +50,9 @@ pub(crate) struct Measure<'a> {
     pub limits: Limits,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gauge: Option<&'a str>,
+    /// Further gauges that the value rests on.
+    #[serde(skip)]
+    pub more_gauges: &'a [&'a str],
 }
 
 /// A patch whose part has no name yet, since that depends on what else the file holds.
@@ -115,6 +121,15 @@ impl<'a> Sheet<'a> {
             measure.limits = Limits::default();
         }
         self.measured.insert((part, measure.characteristic.to_owned()));
+        if measure.more_gauges.len() >= GAUGES_MAX {
+            return Err(Error::at(origin.line, format_args!("the value has more than {GAUGES_MAX} gauges")));
+        }
+        // A patch has one gauge. So each further one gets a sample of its own, which its recall leaves unmeasured.
+        for (number, gauge) in (2..).zip(measure.more_gauges) {
+            let sample = joined([measure.sample, Some(&format!("gauge {number}"))]);
+            check_names(origin.line, [sample.as_deref(), Some(gauge), None, None])?;
+            self.push(origin, "measure", &Measure { sample: sample.as_deref(), gauge: Some(gauge), ..measure })?;
+        }
         self.push(origin, "measure", &measure)?;
         Ok(sample)
     }
@@ -128,7 +143,7 @@ impl<'a> Sheet<'a> {
         text: &str,
         value: Option<Decimal>,
     ) -> Result<(), Error> {
-        let measure = Measure { feature: of.sample, sample: Some(which), value, verdict: None, ..of };
+        let measure = Measure { feature: of.sample, sample: Some(which), value, verdict: None, more_gauges: &[], ..of };
         self.measure(origin, Some(text), measure).map(drop)
     }
 

@@ -11,8 +11,10 @@ const TROUBLE: &str = "fail fails failed failure reject rejected rej scrap scrap
     nogo nonconforming nonconformance nonconformity ncr mrb quarantine quarantined hold invalid void aborted \
     incomplete suspect discrepant discrepancy defect defects defective crack cracks cracked burr burrs dent dented \
     scratch scratched damage damaged broken corrosion porosity oversize undersize missing wrong expired overdue \
-    estimated skipped waiver concession ausschuss";
-const TROUBLE_PHRASES: [&str; 16] = [
+    estimated skipped waiver concession unacceptable exceed exceeds exceeded leaks leaking leaked bent chipped pitted \
+    rust rusty ausschuss nacharbeit gesperrt riss risse fehlerhaft beschädigt fissure fissuré rebut rebuté refusé bavure \
+    défaut rechazado grieta scarto";
+const TROUBLE_PHRASES: [&str; 27] = [
     "out of tol",
     "out of spec",
     "out of cal",
@@ -29,6 +31,17 @@ const TROUBLE_PHRASES: [&str; 16] = [
     "not valid",
     "not free",
     "do not ",
+    "not in tol",
+    "not in spec",
+    "not within",
+    "not approved",
+    "outside tol",
+    "outside spec",
+    "outside limit",
+    "hors tol",
+    "no conforme",
+    "nicht in ordnung",
+    "nicht io",
 ];
 const EXCUSES: &str = "no none without free zero check inspect";
 
@@ -81,15 +94,17 @@ pub(crate) fn split(text: &str) -> Vec<String> {
 /// As in `no cracks or burrs`, `burr free` and `after rework`, but not `hole no 3 cracked`.
 fn is_excused(words: &[String], at: usize) -> bool {
     let before = &words[at.saturating_sub(3)..at];
+    // `Check for cracks` is an instruction, and `check failed` is a result.
+    let is_result = words[at].starts_with("fail") && before.iter().all(|word| !listed("no none", word));
     let is_about_a_number = before.iter().any(|word| word.starts_with(char::is_numeric));
-    before.iter().any(|word| listed(EXCUSES, word)) && !is_about_a_number
+    before.iter().any(|word| listed(EXCUSES, word)) && !is_about_a_number && !is_result
         || before.last().is_some_and(|word| listed("after post", word)) && listed("rework repair", &words[at])
         || words.get(at + 1).is_some_and(|word| word == "free")
 }
 
 /// Whether a remark says that something is wrong with the part or with its inspection.
 pub(crate) fn tells_of_trouble(text: &str) -> bool {
-    let text = text.to_lowercase().replace("go/no", "");
+    let text = text.to_lowercase().replace("go/no", "").replace("n.i.o", "nio").replace("i.o.", "io");
     text.split([',', ';', '.', '\n']).map(split).any(|words| {
         let clause = format!(" {} ", words.join(" "));
         (0..words.len()).any(|at| listed(TROUBLE, &words[at]) && !is_excused(&words, at))

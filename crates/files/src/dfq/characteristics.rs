@@ -18,7 +18,8 @@ pub(super) struct Characteristic<'a> {
     pub scrap: Limits,
     /// A value outside these is a fault of the measurement.
     pub plausible: Limits,
-    pub gauge: Option<&'a str>,
+    /// Its own gauge, and the part's.
+    pub gauges: [Option<&'a str>; 2],
 }
 
 pub(super) fn read<'a>(file: &File<'a>) -> Result<HashMap<usize, Characteristic<'a>>, Error> {
@@ -37,9 +38,9 @@ pub(super) fn read<'a>(file: &File<'a>) -> Result<HashMap<usize, Characteristic<
         let described = Described { file, index };
         let limits = described.limits()?;
         described.check(limits, measured.contains(&index))?;
-        let gauge = first_of(CHARACTERISTIC_GAUGE, index).or_else(|| first_of(PART_GAUGE, part));
+        let gauges = [first_of(CHARACTERISTIC_GAUGE, index), first_of(PART_GAUGE, part)];
         let (scrap, plausible) = (described.bounds(SCRAP_LIMITS)?, described.bounds(PLAUSIBLE)?);
-        Ok((index, Characteristic { name, part, limits, scrap, plausible, gauge }))
+        Ok((index, Characteristic { name, part, limits, scrap, plausible, gauges }))
     });
     described.collect()
 }
@@ -108,7 +109,7 @@ impl<'a> Described<'_, 'a> {
             match callout.map_err(|cause| self.error(key, cause))? {
                 Callout::Stated(stated) if is_in_unit(stated.unit) => return Ok(stated.limits),
                 Callout::Reference => {}
-                Callout::Words if key != TOLERANCE_TEXT => {}
+                Callout::Words | Callout::Doubtful { .. } if key != TOLERANCE_TEXT => {}
                 _ => return Err(self.error(key, format_args!("the limits in {} cannot be read", quoted(text)))),
             }
         }

@@ -36,7 +36,8 @@ pub(super) const PART_SERIAL: u16 = 1014;
 /// A number, then a description.
 pub(super) const PART_GAUGE: [u16; 2] = [1201, 1202];
 pub(super) const INSPECTOR: u16 = 1222;
-pub(super) const PART_REMARK: u16 = 1900;
+/// The contents of the shop's own fields, and the remark.
+pub(super) const PART_REMARKS: [u16; 7] = [1802, 1812, 1822, 1832, 1842, 1852, 1900];
 
 pub(super) const NAME: [u16; 2] = [2001, 2002];
 pub(super) const TYPE: u16 = 2004;

@@ -47,8 +47,10 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         if let Some(text) = value.get(TEXT) {
             sheet.remark(origin, Some(&characteristic.name), text)?;
         }
-        if let Some(remark) = file.field(PART_REMARK, part).filter(|_| pieces.insert((part, serial))) {
-            sheet.remark(Origin { line: remark.line, ..origin }, None, remark.text)?;
+        if pieces.insert((part, serial)) {
+            for remark in PART_REMARKS.into_iter().filter_map(|key| file.field(key, part)) {
+                sheet.remark(Origin { line: remark.line, ..origin }, None, remark.text)?;
+            }
         }
     }
     Ok(())
@@ -63,10 +65,13 @@ fn record(
 ) -> Result<(), Error> {
     let index = value.characteristic;
     let text = value.get(VALUE).and_then(filled);
+    let own = value.get(GAUGE).filter(|&number| number != "0").or(required.gauges[0]);
+    let gauges: Vec<_> = own.into_iter().chain(required.gauges[1].filter(|&of_part| Some(of_part) != own)).collect();
     let measure = Measure {
         characteristic: &required.name,
         limits: required.limits,
-        gauge: value.get(GAUGE).filter(|&number| number != "0").or(required.gauge),
+        gauge: gauges.first().copied(),
+        more_gauges: gauges.get(1..).unwrap_or_default(),
         ..Measure::default()
     };
     let mut unclear = |cause: &str| {

@@ -54,10 +54,15 @@ impl<'a> Measurement<'a, '_> {
             )));
         }
 
-        let device = element.list("MeasurementDeviceIds").next().or(required.device);
-        let gauge = device.map(Element::target).transpose()?.and_then(|device| device.text_at("Name"));
+        let own: Vec<_> = element.list("MeasurementDeviceIds").collect();
+        let mut gauges = Vec::new();
+        for device in if own.is_empty() { &required.devices } else { &own } {
+            gauges.extend(device.target()?.text_at("Name"));
+        }
+        let (gauge, more_gauges) = (gauges.first().copied(), gauges.get(1..).unwrap_or_default());
         let feature = self.feature();
-        let measure = Measure { characteristic, feature: feature.as_deref(), verdict, gauge, ..Measure::default() };
+        let measure =
+            Measure { characteristic, feature: feature.as_deref(), verdict, gauge, more_gauges, ..Measure::default() };
         // An attribute's value is a word, such as a colour.
         let reading = reading.filter(|_| required.quantity != "Attribute");
         let sample = self.values(element, reading, required.zone.as_ref(), measure, sheet)?;

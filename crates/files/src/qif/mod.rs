@@ -1,6 +1,7 @@
 //! QIF 3: results and plans.
 
 mod components;
+mod coverage;
 mod document;
 mod measurement;
 mod requirement;

@@ -5,6 +5,7 @@ use super::schema;
 use super::zone::{OVERALL, SEGMENTS, Zone};
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
+use crate::sheet::GAUGES_MAX;
 use crate::{Error, Options, fits, words};
 
 const FIT: &str = "LimitsAndFitsSpecification";
@@ -34,7 +35,8 @@ pub(super) struct Requirement<'a> {
     pub lacks_nominal: bool,
     /// What the limits leave out, so that a measurement needs the machine's verdict.
     pub for_the_machine: Option<&'a str>,
-    pub device: Option<Element<'a>>,
+    /// Those that may be used. They stand for a measurement that names none.
+    pub devices: Vec<Element<'a>>,
     pub feature_count: usize,
 }
 
@@ -52,7 +54,6 @@ impl<'a> Requirement<'a> {
         {
             for_the_machine = for_the_machine.or(children.check(element, options)?);
         }
-        let mut devices = item.list("MeasurementDeviceIds");
         let mut this = Self {
             characteristic: item.characteristic(),
             kind,
@@ -60,8 +61,7 @@ impl<'a> Requirement<'a> {
             words: ["PassValues", "FailValues"].map(|list| nominal.list(list).filter_map(Element::text).collect()),
             untoleranced: definition.at("NonTolerance").is_some(),
             for_the_machine,
-            // An item lists the devices that may be used, so only a list of one says which was.
-            device: devices.next().filter(|_| devices.next().is_none()),
+            devices: item.list("MeasurementDeviceIds").take(GAUGES_MAX + 1).collect(),
             feature_count: item.list("FeatureItemIds").count(),
             ..Self::default()
         };

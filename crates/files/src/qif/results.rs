@@ -4,6 +4,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 
 use super::components::{self, Components, Piece};
+use super::coverage::Coverage;
 use super::document::Element;
 use super::measurement::Measurement;
 use super::requirement::Requirement;
@@ -22,13 +23,14 @@ struct Reader<'a, 's, 'o> {
     /// What has been said of each part as a whole. QIF says it twice: of the results and of the component.
     said: HashSet<(Piece<'a>, &'a str)>,
     measured: HashSet<Piece<'a>>,
+    coverage: Coverage<'a>,
 }
 
 pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
     schema::DOCUMENT.check(root, options)?;
     root.at("Results").map(|results| schema::ALL_RESULTS.check(results, options)).transpose()?;
-    let (requirements, components, said, measured) = Default::default();
-    let mut reader = Reader { sheet, options, requirements, components, said, measured };
+    let (requirements, components, said, measured, coverage) = Default::default();
+    let mut reader = Reader { sheet, options, requirements, components, said, measured, coverage };
     let components: Vec<_> = root.list("Results/ActualComponentSets").flat_map(Element::children).collect();
     let only_component = if let [only] = components[..] { Some(only) } else { None };
     for results in root.list("Results/MeasurementResultsSet") {
@@ -39,7 +41,7 @@ pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Resul
         reader.part_status(component.at("Status"), origin)?;
         reader.part_remarks(component, origin)?;
     }
-    Ok(())
+    reader.coverage.flag_gaps(options, reader.sheet)
 }
 
 impl<'a> Reader<'a, '_, '_> {
@@ -148,6 +150,7 @@ impl<'a> Reader<'a, '_, '_> {
             Entry::Vacant(new) => new.insert(Requirement::of(item, self.options)?),
         };
         Measurement { element, required, origin, options: self.options }.record(self.sheet)?;
+        self.coverage.add(item, required, element, origin)?;
 
         // Some machines follow each deviation with a second measurement of 0, which must not be the one shown.
         let text = element.text_at("Value");

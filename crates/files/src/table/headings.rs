@@ -110,6 +110,14 @@ impl Headings {
     fn find_unit(&mut self) -> Result<(), String> {
         let own = NUMBERS.iter().filter(|&&field| !(TOLERANCES.contains(&field) && self.is_percent(field)));
         self.unit = words::one_unit(own.chain(&[ToleranceText]).map(|&field| self.unit_of(field)))?;
+        // Sizes in millimetres or inches often have their tolerances in a smaller unit.
+        let is_bare = |field| self.has(field) && self.unit_of(field).is_none();
+        if let Some(unit @ ("µm" | "µin" | "thou")) = self.unit
+            && is_bare(Nominal)
+            && (is_bare(Value) || !self.has(Value))
+        {
+            return Err(format!("{unit}, but perhaps not the nominal; write its unit in its heading too"));
+        }
         // Limits in percent beside a plain value are shares of something, and no limits of that value.
         let is_plain = |field| self.has(field) && !self.is_percent(field);
         if self.unit == Some("%") && (is_plain(Value) || is_plain(Nominal) && !self.has(Value)) {

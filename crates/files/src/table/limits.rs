@@ -8,7 +8,7 @@ use super::fields::{Field, NUMBERS, TOLERANCES};
 use super::marks::Marks;
 use super::row::Row;
 use super::rows::Table;
-use crate::callout::{self, Callout};
+use crate::callout::{self, Callout, Stated};
 use crate::number::{self, Decimal, Limits};
 use crate::report::quoted;
 use crate::{BlankTolerance, Error, LowerTolerance, Options};
@@ -30,6 +30,8 @@ pub(super) struct Required {
     /// The unit that the requirement's words give.
     pub unit: Option<&'static str>,
     pub is_reference: bool,
+    /// Its words name a geometric tolerance or a roughness.
+    pub is_zone: bool,
 }
 
 /// Which values the limits have to be right for. A doubt that cannot change their verdict refuses nothing.
@@ -119,6 +121,9 @@ impl Numbers {
         if required.limits.is_open() {
             self.add_words(row, Field::Remark, &mut required, judging)?;
         }
+        if required.limits.is_open() && !required.is_reference && self.has_limits_in_its_name(row) {
+            self.add_words(row, Field::Characteristic, &mut required, judging)?;
+        }
         self.fill_blank_side(row, &mut required, judging)?;
         required.limits = required.limits.checked().map_err(|cause| row.error(cause))?;
         Ok(required)
@@ -163,6 +168,14 @@ impl Numbers {
         })
     }
 
+    /// As in `Bore 10 ±0.05` and `Flatness 0.05`, but not `Position 1.2` or `1-2-3`, which are only names.
+    fn has_limits_in_its_name(&self, row: &Row) -> bool {
+        let name = row.get(Field::Characteristic).unwrap_or_default();
+        let is_small = |limit: Decimal| limit.to_string().starts_with("0.");
+        let is_plain = |it: Stated| name.contains(['±', '+']) || it.is_zone && it.limits.upper.is_some_and(is_small);
+        name.contains([' ', '±']) && matches!(self.callout(name, false), Ok(Callout::Stated(it)) if is_plain(it))
+    }
+
     /// Adds the limits that a cell gives in words. They must agree with those of the other columns.
     fn add_words(&self, row: &Row, field: Field, required: &mut Required, judging: Judging) -> Result<(), Error> {
         let Some(text) = row.stated(field) else { return Ok(()) };
@@ -181,6 +194,13 @@ impl Numbers {
         let lacks_a_side = required.limits.lower.is_none() || required.limits.upper.is_none();
         let is_needed =
             (required.limits.is_open() || field == Field::ToleranceText && lacks_a_side) && judging.any(|_| true);
+        // A plan has no values to show that a whole number, as in `Torque 12`, is about something that is measured.
+        let callout = match (callout, judging) {
+            (Callout::Doubtful { is_fraction: true }, _) | (Callout::Doubtful { .. }, Judging::These(_)) => {
+                Callout::Unreadable
+            }
+            _ => callout,
+        };
         match callout {
             Callout::Stated(stated) => {
                 let disagree =
@@ -188,6 +208,7 @@ impl Numbers {
                 required.limits = required.limits.agreed(stated.limits).ok_or_else(disagree)?;
                 required.nominal = required.nominal.or(stated.nominal);
                 required.unit = required.unit.or(stated.unit);
+                required.is_zone |= stated.is_zone;
             }
             Callout::Reference => required.is_reference = required.limits.is_open(),
             _ if is_needed && field == Field::ToleranceText && text.contains(char::is_numeric) => {
@@ -202,7 +223,7 @@ impl Numbers {
                     format!("the limits in {} cannot be read; put them in columns Lower and Upper", quoted(text));
                 return Err(row.error_in(field, cause));
             }
-            Callout::Unreadable | Callout::Words => {}
+            Callout::Unreadable | Callout::Doubtful { .. } | Callout::Words => {}
         }
         Ok(())
     }

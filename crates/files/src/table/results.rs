@@ -68,6 +68,14 @@ pub(super) fn record(
     let mut verdict = words::worse(row.verdict()?, cell.verdict);
     check_deviation(row, numbers, &required, limits, cell.value, verdict)?;
 
+    // Machines give some zones' values a sign. One that is wider than the zone does not pass for being negative.
+    let is_width = required.is_zone || required.nominal.is_some_and(|nominal| number::sign(nominal).is_eq());
+    let widest =
+        limits.upper.filter(|_| is_width && limits.lower.is_none()).map(Limits::either_way).unwrap_or_default();
+    if cell.value.is_some_and(|value| number::sign(value).is_lt() && widest.exclude(value)) {
+        verdict = Some(Verdict::Fail);
+    }
+
     let spread = Limits { lower: extremes[0], upper: extremes[1] };
     if sides(spread) == sides(limits) && limits.agreed(spread).is_some() {
         // They only repeat the limits.
@@ -85,7 +93,9 @@ pub(super) fn record(
     }
 
     let unit = row.unit([cell.unit, required.unit])?;
-    let measure = Measure { value: cell.value, verdict, unit, limits, gauge: row.or_label(Field::Gauge), ..named };
+    let gauges = row.or_label(Field::Gauge).map(gauges).unwrap_or_default();
+    let (gauge, more_gauges) = (gauges.first().copied(), gauges.get(1..).unwrap_or_default());
+    let measure = Measure { value: cell.value, verdict, unit, limits, gauge, more_gauges, ..named };
     let others = [("to", cell.last), ("min", extremes[0]), ("max", extremes[1])];
     let mut others = others.into_iter().filter_map(|(which, value)| Some((which, value?)));
     // With only a least and a greatest value, the first stands for the row.
@@ -95,6 +105,15 @@ pub(super) fn record(
         sheet.extreme(origin, Measure { sample: sample.as_deref(), ..measure }, which, "", Some(value))?;
     }
     row.all(Field::Remark).try_for_each(|(_, text)| sheet.remark(origin, Some(named.characteristic), text))
+}
+
+/// `G-3, G-7` is two gauges, and `Caliper, 150 mm` is one.
+fn gauges(text: &str) -> Vec<&str> {
+    let pieces =
+        text.split([',', ';', '&', '+']).flat_map(|piece| piece.split(" / ")).flat_map(|piece| piece.split(" and "));
+    let pieces: Vec<_> = pieces.map(str::trim).collect();
+    let is_code = |piece: &&str| piece.starts_with(char::is_alphabetic) && piece.ends_with(char::is_numeric);
+    if pieces.iter().all(is_code) { pieces } else { vec![text] }
 }
 
 fn sides(limits: Limits) -> [bool; 2] {

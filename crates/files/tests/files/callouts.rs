@@ -3,7 +3,7 @@
 use serde_json::json;
 use twinlaw_files::Options;
 
-use crate::{alone, assert_refused, convert, fields, for_part, ignoring};
+use crate::{alone, assert_refused, assert_twins, convert, fields, for_part, ignoring};
 
 fn plan(heading: &str, text: &str) -> Result<String, String> {
     let file = format!("Char No.\t{heading}\n1\t{text}\n");
@@ -38,6 +38,11 @@ fn each_form_of_callout_gives_its_limits() {
         ("Ra 3.2", "_ 3.2 _"),
         (".002 TIR", "_ 0.002 _"),
         ("Flatness 0.05", "_ 0.05 _"),
+        ("Planéité 0.05", "_ 0.05 _"),
+        ("Ebenheit 0,05", "_ 0.05 _"),
+        ("Length 25.0 mm", "_ _ _"),
+        ("Break sharp edges 0.2", "_ _ _"),
+        ("Mark per note 3.1", "_ _ _"),
         ("⌖|Ø0.2|A|B|C", "_ 0.2 _"),
         ("Position 0.2 M A B", "_ 0.2 _"),
         ("Profile 0.4 A B", "0 0.4 _"),
@@ -71,6 +76,9 @@ fn a_callout_that_could_mean_two_things_is_refused() {
         "5.0 ±0.1, depth 8.0 ±0.5",
         "Flatness 0.05/25.0",
         "less than 3",
+        "Ovalización 0.05",
+        "平面度 0.05mm",
+        "Épaisseur mini 1.2",
         "900 H7",
         "12 U7",
         "12 j6",
@@ -97,4 +105,50 @@ fn results_carry_the_limits_of_their_requirement_and_a_reference_is_optional() {
     assert_eq!(fields(&convert("a.csv", text, &for_part("P")), "value lower upper"), ["6.5 6.38 6.42", "12.3 _ _"]);
     let plan = twinlaw_files::plan("a.csv", text.as_bytes(), &Options::default(), &alone).unwrap();
     assert_eq!(Vec::from_iter(plan.characteristics.iter().map(|line| line.required)), [true, false]);
+}
+
+#[test]
+fn a_number_beside_unknown_words_is_refused_once_a_value_would_be_held_against_it() {
+    let file = |result| format!("Char,Requirement,Result,Status\n1,Rugosité 3,{result},Pass\n");
+    assert_refused("a.csv", file("4"), &for_part("P"), "cannot be read");
+    assert_eq!(convert("a.csv", file("OK"), &for_part("P")).count, 1);
+}
+
+#[test]
+fn each_gauge_in_a_list_gets_the_value() {
+    let text = "Char;Value;Gauge\n1;4;G-3, G-7\n2;5;Caliper, 150 mm\n";
+    let patches = convert("a.csv", text, &for_part("P"));
+    assert_eq!(fields(&patches, "value sample gauge"), ["4 gauge 2 G-7", "4 _ G-3", "5 _ Caliper, 150 mm"]);
+}
+
+#[test]
+fn a_pass_does_not_hide_limits_in_a_form_that_is_not_known() {
+    let file = |text| format!("Char;Requirement;Result;Status\n1;{text};7;Pass\n");
+    for text in
+        ["4 bis 6", "LSL 4.9 USL 5.1", "5.0 (0.1)", "Flatness 0.05 over 100 mm", "Rq1.6", "Per ISO 6508 38-43 HRC"]
+    {
+        assert_refused("a.csv", file(text), &for_part("P"), "cannot be read");
+    }
+    for text in ["Ø7.0", "Depth 7 mm", "M8x1.25-6H", "2X 0.5 x 45°", "Hardness per AMS 2759"] {
+        assert_eq!(convert("a.csv", file(text), &for_part("P")).count, 1, "{text}");
+    }
+    assert_refused("a.csv", "Char,Nominal,+Tol (µm),-Tol (µm),Value\n1,10,5,-5,10.5\n", &for_part("P"), "its unit");
+}
+
+#[test]
+fn limits_in_a_name_a_negative_zone_and_trouble_in_other_words_stop_the_part() {
+    for (text, bad, good) in [
+        ("Char,Value,Status\nBore 10 ±0.05,@,Pass\n", "10.2", "10.0"),
+        ("Char,Value,Status\n@,3,Pass\n", "Flatness 0.05", "Position 1.2"),
+        ("Char,Requirement,Value\n1,Runout 0.05,@\n", "-0.09", "-0.04"),
+        ("Char,Nominal,+Tol,-Tol,Value\n1,0,0.1,,@\n", "-0.3", "0.05"),
+        ("Char,Status,Comment\n1,Pass,@\n", "check failed", "check for burrs"),
+        ("Char,Status,Comment\n1,Pass,@\n", "n.i.O.", "i.O."),
+        ("Char,Status,Comment\n1,Pass,@\n", "outside tolerance", "outside diameter"),
+    ] {
+        assert_twins("a.csv", text, bad, good);
+    }
+    let dfq = "K0100 1\nK1201 CMM\nK1802 @\nK2001/1 A\nK2111/1 2\nK2401/1 probe\nK0001/1 1.5\n";
+    assert_twins("a.dfq", dfq, "gesperrt", "frei");
+    assert_eq!(fields(&convert("a.dfq", dfq, &for_part("P")), "gauge"), ["CMM", "probe"]);
 }

@@ -155,3 +155,33 @@ fn each_feature_of_a_pattern_is_a_sample_of_its_own() {
     let rear = measurement("PASS", "<FeatureMeasurementIds><Id>8</Id></FeatureMeasurementIds><Value>10.2</Value>");
     assert_eq!(read(&file("Diameter", OFFSETS, &rear).replace("<Results>", features), "sample"), ["rear"]);
 }
+
+/// A diameter whose item has `of_item`, with the elements that it refers to.
+fn item_with(of_item: &str, elements: &str, measurements: &str) -> String {
+    let text = file("Diameter", OFFSETS, measurements).replace("<Results>", &format!("{elements}<Results>"));
+    text.replace("</DiameterCharacteristicItem>", &format!("{of_item}</DiameterCharacteristicItem>"))
+}
+
+#[test]
+fn each_device_gets_the_value_so_that_a_recall_of_any_finds_it() {
+    let devices =
+        "<MeasurementResources><D id='7'><Name>CMM</Name></D><D id='8'><Name>probe</Name></D></MeasurementResources>";
+    let both = tag("MeasurementDeviceIds", "<Id>7</Id><Id>8</Id>");
+    for (of_item, of_measurement) in [("", &*both), (&*both, "")] {
+        let text = item_with(of_item, devices, &measurement("PASS", &format!("{of_measurement}<Value>10.2</Value>")));
+        assert_eq!(read(&text, "value sample gauge"), ["10.2 gauge 2 probe", "10.2 _ CMM"]);
+    }
+}
+
+#[test]
+fn an_item_whose_features_were_not_all_measured_is_flagged() {
+    let features = "<Features><Item id='7'><FeatureName>front</FeatureName></Item><Item id='8'><FeatureName>rear</FeatureName></Item>\
+        <Measured id='17'><FeatureItemId>7</FeatureItemId></Measured><Measured id='27'><FeatureItemId>7</FeatureItemId></Measured>\
+        <Measured id='18'><FeatureItemId>8</FeatureItemId></Measured></Features>";
+    let of = |id: &str| measurement("PASS", &(tag("FeatureMeasurementIds", &tag("Id", id)) + "<Value>10.2</Value>"));
+    let pattern =
+        |measurements: &str| item_with("<FeatureItemIds><Id>7</Id><Id>8</Id></FeatureItemIds>", features, measurements);
+    assert_twins("a.qif", &pattern(&(of("17") + &of("@"))), "27", "18");
+    assert_eq!(read(&pattern(&of("18")), "code text")[1], "not-measured \"R&1\" was measured on 1 of its 2 features");
+    assert_eq!(convert("a.qif", pattern(&of("18")), &ignoring("R&1", for_part("S1"))).count, 1);
+}
