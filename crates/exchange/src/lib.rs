@@ -88,6 +88,8 @@ pub struct Config {
     pub advertise: Option<String>,
     pub provenance: Provenance,
     pub tuning: Tuning,
+    /// The filler that opens a long link's windows. A network that has no windows needs none.
+    pub warming_bytes: usize,
 }
 
 /// The time, as the driver tells it.
@@ -133,6 +135,8 @@ pub struct Exchange {
     sites: sites::Sites,
     share: sites::Share,
     is_place_stale: bool,
+    /// When to look for another link to warm.
+    warm_ms: u64,
     relay: relay::Relay,
     tempo: tempo::Tempo,
     holders: holders::Holders,
@@ -186,6 +190,7 @@ impl Exchange {
             sites: sites::Sites::new(host.identity().id(), start),
             share: Default::default(),
             is_place_stale: false,
+            warm_ms: 0,
             relay: relay::Relay::new(start),
             tempo: Default::default(),
             holders: Default::default(),

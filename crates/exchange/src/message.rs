@@ -54,6 +54,8 @@ pub(crate) enum Message {
     },
     Route(Route),
     Place(Place),
+    /// Means nothing. It opens a long link's windows before a shift needs them.
+    Filler(Bytes),
     /// Asks which pack holds a cause.
     Need(Missing),
     Outcome {
@@ -163,6 +165,7 @@ cbor_enum!(Message, "a kind of message" {
     23 => Relayed { up, parcels, offers },
     24 => Route(route),
     25 => Place(place),
+    26 => Filler(bytes),
     41 => Ask(ask),
     42 => Echo(echo),
 });

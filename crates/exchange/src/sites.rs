@@ -45,6 +45,10 @@ impl Plant {
         (!self.place.ready, self.place.busy, self.writer, self.member)
     }
 
+    fn claim_to(&self, site: u64, salt: u64) -> (u64, Member) {
+        (mix([label(self.writer), site, salt]), self.member)
+    }
+
     fn can_relay(&self) -> bool {
         self.prompt && self.place.ready
     }
@@ -145,7 +149,22 @@ impl Sites {
 
     /// The one of `plants` that deals with a site. With one `salt` it is always the same, so few long links are used.
     fn gateway<'a>(plants: impl Iterator<Item = &'a Plant>, site: u64, salt: u64) -> Option<&'a Plant> {
-        plants.max_by_key(|plant| (!plant.place.busy, mix([label(plant.writer), site, salt]), plant.member))
+        plants.max_by_key(|plant| (!plant.place.busy, plant.claim_to(site, salt)))
+    }
+
+    /// The long links that this plant would use with a `salt` of 0, also if a plant at either end became busy or died.
+    pub fn gateway_links(&self) -> Vec<LinkId> {
+        let mut sites = BTreeMap::<u64, Vec<(LinkId, &Plant)>>::new();
+        for (link, plant) in self.in_reach().filter(|(_, plant)| !self.is_near(plant)) {
+            sites.entry(plant.place.site).or_default().push((link, plant));
+        }
+        let is_ours =
+            |site: &u64| self.mates().filter(|(_, it)| it.claim_to(*site, 0) > self.me.claim_to(*site, 0)).count() < 2;
+        let best = |(_, mut plants): (u64, Vec<(LinkId, &Plant)>)| {
+            plants.sort_by_key(|(_, plant)| plant.claim_to(self.me.place.site, 0));
+            Vec::from_iter(plants.into_iter().rev().take(2).map(|(link, _)| link))
+        };
+        sites.into_iter().filter(|(site, _)| is_ours(site)).flat_map(best).collect()
     }
 
     /// Shares out the work of getting something to `targets`: whom to send it to, and whom each must pass it on to.
@@ -153,22 +172,23 @@ impl Sites {
     pub fn delegate(&self, targets: &[Member], enters: bool, salt: u64) -> BTreeMap<LinkId, Vec<Member>> {
         let known = targets.iter().filter_map(|member| self.others.get(member)).map(|(_, plant)| plant);
         let (mut near, far): (Vec<&Plant>, Vec<_>) = known.filter(|it| it.can_relay()).partition(|it| self.is_near(it));
-        near.sort_by_key(|plant| (plant.place.busy, mix([plant.member, self.me.member, salt])));
-        let (heads, rest) = near.split_at(near.len().min(FAN_OUT));
-        let mut shares: BTreeMap<_, _> = heads.iter().map(|head| (head.member, Vec::new())).collect();
-        for (head, plant) in heads.iter().cycle().zip(rest) {
-            shares.entry(head.member).or_default().push(plant.member);
-        }
-        let mut sites = BTreeMap::<u64, Vec<&Plant>>::new();
+        let (mut shares, mut sites) = (BTreeMap::<Member, Vec<Member>>::new(), BTreeMap::<u64, Vec<&Plant>>::new());
         far.into_iter().for_each(|plant| sites.entry(plant.place.site).or_default().push(plant));
         for (site, plants) in sites {
-            let senders = heads.iter().copied().filter(|_| enters).chain([&self.me]);
+            let senders = near.iter().copied().filter(|_| enters).chain([&self.me]);
             let next = Self::gateway(senders, site, salt)
                 .filter(|sender| sender.member != self.me.member)
                 .or_else(|| Self::gateway(plants.iter().copied(), self.me.place.site, salt))
                 .expect("a site has a plant");
             let others = plants.iter().map(|plant| plant.member).filter(|member| *member != next.member);
             shares.entry(next.member).or_default().extend(others);
+        }
+        near.retain(|plant| !shares.contains_key(&plant.member));
+        near.sort_by_key(|plant| (plant.place.busy, mix([plant.member, self.me.member, salt])));
+        let (heads, rest) = near.split_at(near.len().min(FAN_OUT));
+        shares.extend(heads.iter().map(|head| (head.member, Vec::new())));
+        for (head, plant) in heads.iter().cycle().zip(rest) {
+            shares.entry(head.member).or_default().push(plant.member);
         }
         shares.into_iter().map(|(member, share)| (self.others[&member].0, share)).collect()
     }
@@ -249,6 +269,8 @@ pub(crate) mod tests {
                 for (LinkId(next), share) in plants[plant].delegate(&targets, plant == origin, salt) {
                     assert!(next != 0 || share.is_empty(), "the busy plant was given work");
                     crossings += usize::from(site_of[plant] != site_of[next as usize]);
+                    let is_cold = !plants[plant].gateway_links().contains(&LinkId(next));
+                    assert!(salt != 0 || site_of[plant] == site_of[next as usize] || !is_cold);
                     duties.push((next as usize, share));
                 }
             }

@@ -23,6 +23,8 @@ const NETWORK_THREADS: usize = 4;
 /// Threads for blocking calls. They start on demand, and end when idle.
 const BLOCKING_THREADS: usize = 64;
 const BLOCKING_IDLE_TIME: Duration = Duration::from_secs(2);
+/// As much as Linux lets one socket have on its way.
+const WARMING_BYTES: usize = 4 << 20;
 const DAMAGE_POLL_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone)]
@@ -133,6 +135,7 @@ async fn run_once(
     let replica = Arc::new(folder.open_replica()?);
     let _published = replica.with_reserve(|| running.publish(folder.path()))?;
     let mut config = settings.runtime.clone();
+    config.warming_bytes = WARMING_BYTES;
     config.advertise = config.advertise.or(listen.map(|listen| listen.to_string()));
     let (transport, driver) = Transport::new(&identity);
     let runtime = Runtime::start(replica.clone(), config, transport.clone());

@@ -45,6 +45,7 @@ pub(crate) struct Link {
     greeted_ms: u64,
     pub pulse: Pulse,
     place: Option<Place>,
+    is_warm: bool,
     /// The longest chain of messages, each sent after the one before arrived, that has reached this end.
     pub hops: u64,
     pub bytes_sent: u64,
@@ -124,6 +125,7 @@ impl Exchange {
             greeted_ms: 0,
             pulse: Pulse::new(self.now.steady_ms),
             place: None,
+            is_warm: false,
             hops: 0,
             bytes_sent: 0,
             bytes_received: 0,
@@ -238,6 +240,7 @@ impl Exchange {
             self.hang_up(id, "the peer fell silent");
         }
         self.ping_quiet_links();
+        self.warm_a_link();
         self.is_place_stale = self.role == twinlaw_history::Role::Plant;
     }
 }

@@ -15,6 +15,11 @@ const RELAY_QUIET_MS: u64 = 150;
 const IDLE_QUIET_MS_PER_PLANT: u64 = 40;
 /// A link this young is still being compared, which finds what a relay has lately sent.
 const OPENING_MS: u64 = 1_000;
+/// Links are warmed from this round trip on, once they are this old and the sites are known, and this far apart.
+const LONG_MS: u64 = 20;
+const WARM_AFTER_MS: u64 = 3_000;
+const WARM_GAP_MS: u64 = 500;
+const FILLER_BYTES: usize = 256 << 10;
 /// Announcements in one message.
 const ANNOUNCED_MAX: usize = 10_000;
 
@@ -32,6 +37,27 @@ impl Exchange {
         };
         let due = self.links.iter().filter(|(id, link)| link.spoke && is_due(id, link));
         Vec::from_iter(due.map(|(id, _)| *id)).into_iter().for_each(|id| self.ping(id));
+    }
+
+    /// TCP takes many round trips to learn that a long link is wide, and the first shifts would wait for that. So the
+    /// links that shifts will take are each sent some filler once, one at a time.
+    pub(super) fn warm_a_link(&mut self) {
+        let (now_ms, bytes) = (self.now.steady_ms, self.config.warming_bytes);
+        if bytes == 0 || now_ms < self.warm_ms || self.is_flooded() || self.is_lagging() {
+            return;
+        }
+        self.warm_ms = now_ms + WARM_GAP_MS;
+        let is_cold = |id: &LinkId| {
+            let is_long = |link: &Link| link.pulse.least_round_trip_ms() >= Some(LONG_MS);
+            self.links
+                .get(id)
+                .is_some_and(|link| !link.is_warm && is_long(link) && now_ms >= link.greeted_ms + WARM_AFTER_MS)
+        };
+        if let Some(id) = self.sites.gateway_links().into_iter().find(is_cold) {
+            self.links.entry(id).and_modify(|link| link.is_warm = true);
+            let filler = Message::Filler(vec![0; FILLER_BYTES].into());
+            (0..bytes.div_ceil(FILLER_BYTES)).for_each(|_| self.send(id, &filler));
+        }
     }
 
     pub(crate) fn join_mesh(&mut self, id: LinkId) {

@@ -12,6 +12,7 @@ use twinlaw_history::cbor::{Codec, Reader, Writer};
 fn channel(message: &Message) -> Channel {
     match message {
         Message::Resumed(_) | Message::Data { .. } | Message::End { .. } | Message::Response(_) => Channel::Bulk,
+        Message::Filler(_) => Channel::Bulk,
         Message::Route(route) if route.suffix.is_some() => Channel::Bulk,
         Message::Held(Talk::NotLevel | Talk::HeadsNoted) => Channel::Bulk,
         _ => Channel::Urgent,
@@ -142,6 +143,7 @@ impl Exchange {
                 offers.into_iter().for_each(|offer| self.on_offer(id, offer));
             }
             Message::Route(route) if link.mesh => self.on_route(id, route),
+            Message::Filler(_) if link.mesh => {}
             Message::Place(place) if link.mesh => self.on_place(id, place),
             Message::Queue(syncs) if link.mesh => self.loads.on_report(id, syncs),
             Message::Introduced if link.mesh => link.vouch.introduced = true,
@@ -166,6 +168,7 @@ impl Exchange {
             | Message::Relayed { .. }
             | Message::Route(_)
             | Message::Place(_)
+            | Message::Filler(_)
             | Message::Ready(_)
             | Message::Vouches
             | Message::Referral { .. }

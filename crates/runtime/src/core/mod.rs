@@ -45,6 +45,8 @@ pub struct Config {
     /// Where other plants can reach this one.
     pub advertise: Option<String>,
     pub tuning: exchange::Tuning,
+    /// The filler that opens a long link's windows. A network that has no windows needs none.
+    pub warming_bytes: usize,
 }
 
 pub enum Output {
@@ -87,6 +89,7 @@ impl Core {
     pub fn new(replica: Arc<Replica>, config: Config, seed: u64, now: Now) -> Core {
         replica.keep_commits();
         let peers = exchange::Config {
+            warming_bytes: config.warming_bytes,
             peers: config.peers.clone(),
             advertise: config.advertise.clone(),
             tuning: config.tuning,
