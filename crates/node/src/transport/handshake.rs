@@ -82,8 +82,25 @@ fn tuned(stream: Stream, carries: Carries) -> Socket {
 fn tune(socket: &socket2::SockRef<'_>, carries: Carries) {
     /// Bytes that wait unsent in the kernel, where an urgent message cannot overtake them.
     const UNSENT_BYTES: u32 = 256 << 10;
+    widen(socket);
     let _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
     // BBR keeps its window over idle spells, which a pack on a long link needs. But it paces, and now and then cuts
     // its window to four packets, which delays a stream of ticks.
     let _ = socket.set_tcp_congestion(if carries == Carries::Urgent { b"cubic" } else { b"bbr" });
+}
+
+/// Linux starts a socket with a small receive buffer, and grows it so slowly on a long link that the sender takes the
+/// link itself to be narrow. Asking to be woken only for this many bytes makes it grow the buffer at once, and the buffer
+/// stays so when the request is taken back. It takes no memory until it is used.
+#[cfg(target_os = "linux")]
+fn widen(socket: &socket2::SockRef<'_>) {
+    use std::os::fd::AsRawFd;
+    for bytes in [4 << 20, 1] {
+        let (value, size): (*const libc::c_int, _) = (&raw const bytes, size_of::<libc::c_int>() as libc::socklen_t);
+        // SAFETY: the socket is open, and the option takes an `int`, which outlives the call.
+        #[allow(unsafe_code)]
+        unsafe {
+            libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value.cast(), size);
+        }
+    }
 }
