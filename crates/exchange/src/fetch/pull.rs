@@ -111,7 +111,9 @@ impl Exchange {
         }
         let mut load = self.load();
         for haste in Haste::ALL {
-            let is_due = |(rank, _): &(u64, ChainTip)| haste != Haste::Spare || *rank <= self.now.steady_ms;
+            let is_due = |(rank, _): &(u64, ChainTip)| {
+                haste != Haste::Spare || (*rank <= self.now.steady_ms && !self.intake.inbox.is_behind())
+            };
             let ahead = if !load.has_slot(haste) {
                 0
             } else if haste <= Haste::Handed {

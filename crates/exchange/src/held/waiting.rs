@@ -184,7 +184,8 @@ impl Exchange {
             self.drop_waiting(|waiting| now_ms > waiting.since_ms + EXPIRY_MS);
         }
         let unasked = self.held.room.heads().filter(|(_, waiting)| waiting.origin.single && waiting.ask_ms <= now_ms);
-        for key in unasked.map(|(key, _)| *key).collect::<Vec<_>>() {
+        // A plant that is working off its inbox will most likely find the causes there.
+        for key in unasked.filter(|_| !self.intake.inbox.is_behind()).map(|(key, _)| *key).collect::<Vec<_>>() {
             self.ask_for_cause(key);
         }
         let is_due =

@@ -56,8 +56,9 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    pub fn push(&mut self, pushed: Pushed) {
-        let line = if pushed.keep { &mut self.kept } else { &mut self.relayed };
+    /// With `jumps`, it does not wait behind those that were relayed, though it may build on them.
+    pub fn push(&mut self, pushed: Pushed, jumps: bool) {
+        let line = if jumps { &mut self.kept } else { &mut self.relayed };
         line.bytes += cost(&pushed);
         line.suffixes.push_back(pushed);
         while line.bytes > BYTES_MAX {
@@ -79,9 +80,9 @@ impl Inbox {
         self.is_stale
     }
 
-    /// Whether it is being worked off, and has more than the next batches take.
+    /// Whether it is being worked off, and has more than the next batch takes.
     pub fn is_behind(&self) -> bool {
-        !self.is_paused && self.relayed.suffixes.len() > 2 * BATCH_SUFFIXES
+        !self.is_paused && self.relayed.suffixes.len() > BATCH_SUFFIXES
     }
 
     /// When the next batch should be taken, if there is one.
@@ -110,7 +111,7 @@ mod tests {
     use super::*;
 
     fn push(inbox: &mut Inbox, numbers: std::ops::Range<u64>, keep: bool) {
-        numbers.for_each(|n| inbox.push(Pushed { bytes: Bytes::new(), link: Some(LinkId(n)), keep }));
+        numbers.for_each(|n| inbox.push(Pushed { bytes: Bytes::new(), link: Some(LinkId(n)), keep }, keep));
     }
 
     fn take(inbox: &mut Inbox, now_ms: u64) -> Vec<u64> {

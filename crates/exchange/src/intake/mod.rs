@@ -134,7 +134,8 @@ impl Exchange {
 
     /// With `rush`, it does not wait for others to share its commit.
     pub(crate) fn on_push(&mut self, pushed: Pushed, rush: bool) {
-        self.intake.inbox.push(pushed);
+        let jumps = pushed.keep && (rush || self.is_lagging());
+        self.intake.inbox.push(pushed, jumps);
         if rush {
             self.intake.inbox.rush();
         }
