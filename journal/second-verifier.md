@@ -105,9 +105,9 @@ What the pages left open was the remarks on standard error, which the tests now 
 | Two pieces name one run with different writers. How many runs is that? | one | two, as in the reading's `pieces` |
 | After a restore, an entry is in a trusted run and in an untrusted one. Is it counted as untrusted? | yes | only if the untrusted run is first in the file |
 
-The last is a fault in twinlaw, since the count should not depend on the order of a file. It can only count too many. Three of 1,000
-histories by twinlaw showed that the first guess was not twinlaw's, and a file made for the question showed the order. The verifier
-now never counts such an entry.
+The last was a fault in twinlaw, since the count should not depend on the order of a file. It could only count too many. Three of 1,000
+histories by twinlaw showed that the first guess was not twinlaw's, and a file made for the question showed the order. Neither program
+now counts such an entry, and the pages say how the remarks are made.
 
 | files | compared with | result |
 | --- | --- | --- |

@@ -74,10 +74,7 @@ def test_an_entry_that_is_also_in_a_trusted_run(twinlaw: Twinlaw, trusted: int) 
         sketch.write(sketch.tablet, "A", [NOTE, [3, 0, None, tag]], ())
         seals.append(hashes.of_value("s", sketch.items[-1][3][0][0]))
     _revoke(sketch.draft, [(sketch.tablet, [1, seals[trusted]])])
-    result = replay(sketch.to_bytes())
-    assert "1 entry in part 'A'" in "".join(caveats(result.export, result.state))
-    if trusted == 0:  # Otherwise twinlaw, which goes by the first run in the file, counts both.
-        assert twinlaw.agrees_on(sketch.to_bytes(), "in-two-runs")
+    assert "1 entry in part 'A'" in _remarks(twinlaw, sketch.to_bytes())
 
 
 def test_a_revoked_exporter(twinlaw: Twinlaw) -> None:
