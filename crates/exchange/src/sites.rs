@@ -204,7 +204,7 @@ pub(crate) struct Share {
 }
 
 impl Share {
-    const WINDOW_MS: u64 = 2_000;
+    const WINDOW_MS: u64 = 500;
     /// A change of mind moves the tree, so it is slow.
     const LINGER_MS: u64 = 30_000;
     /// Fewer entries than this in a window are no load, and say little.
@@ -280,7 +280,7 @@ pub(crate) mod tests {
 
     #[test]
     fn only_a_plant_with_several_times_the_mean_is_busy() {
-        for (own, others, is_busy) in [(3_200, 12_800, true), (330, 15_670, false), (20, 0, false)] {
+        for (own, others, is_busy) in [(800, 3_200, true), (200, 3_800, false), (20, 0, false)] {
             let mut share = Share::default();
             share.on_tick(true, own);
             share.on_tick(false, others);

@@ -120,7 +120,7 @@ tuning! {
     /// More suffixes than this on their way are a flood.
     flood_suffixes: 64, 0..=64;
     /// With more bytes than this spreading, no shift is sent unasked.
-    flood_bytes: 33_554_432, 0..=33_554_432;
+    flood_bytes: 12_582_912, 0..=33_554_432;
     /// Past this many suffixes that no other plant has, every later tick is taken to build on the next.
     lone_remembered: 256, 0..=256;
     /// Past this many of them, each also stands for the one before it in its chain.

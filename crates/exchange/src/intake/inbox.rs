@@ -9,8 +9,10 @@ use std::collections::VecDeque;
 
 /// Past this, the oldest of a line are dropped, and found again by comparison.
 const BYTES_MAX: usize = 64 << 20;
-/// Relayed suffixes in one batch. A tick that is to be kept waits for the batch under way and for its own.
+/// Relayed suffixes in one batch. A tick that is to be kept waits for the batch under way and for its own. A plant that
+/// is far behind takes a quarter of what waits, up to a limit, since each batch may wait long for the commit lock.
 const BATCH_SUFFIXES: usize = 96;
+const BATCH_SUFFIXES_MAX: usize = 512;
 const BATCH_BYTES: usize = 1 << 20;
 
 pub(crate) struct Pushed {
@@ -38,7 +40,8 @@ impl Line {
     }
 
     fn take_into(&mut self, batch: &mut Vec<Pushed>) {
-        let (count, bytes) = (batch.len() + BATCH_SUFFIXES, self.bytes.saturating_sub(BATCH_BYTES));
+        let count = (self.suffixes.len() / 4).clamp(BATCH_SUFFIXES, BATCH_SUFFIXES_MAX);
+        let (count, bytes) = (batch.len() + count, self.bytes.saturating_sub(BATCH_BYTES));
         while batch.len() < count && self.bytes > bytes {
             batch.extend(self.pop());
         }

@@ -217,7 +217,7 @@ impl Exchange {
         shelve &= tablet.is_none_or(|tablet| self.held.can_shelve_for(tablet));
         let queue = self.intake.queues.get_mut(&source).expect("the caller found it");
         let (mut spools, mut origins, mut bytes, mut work_bytes) = (Vec::new(), Vec::new(), 0, 0);
-        while work_bytes < BATCH_BYTES && spools.len() < BATCH_SUFFIXES {
+        while work_bytes < BATCH_BYTES && (spools.len() < BATCH_SUFFIXES || source == Source::Pushed) {
             let Some((arrival, own)) = queue.spools.pop_front() else { break };
             let spool = arrival.spool();
             bytes += cost(spool);

@@ -14,6 +14,10 @@ use std::cmp::Reverse;
 use twinlaw_history::cbor_struct;
 use twinlaw_store::Verified;
 
+/// What is sent unasked waits in the network if it is too much, and ticks wait behind it. So nothing is once this many
+/// suffixes wait to be fetched here, which is the first sign of a storm.
+const FLOOD_WANTS: usize = 8;
+
 #[derive(Debug, Clone)]
 pub(crate) struct Route {
     pub tip: ChainTip,
@@ -28,8 +32,8 @@ cbor_struct!(Route { tip, from, targets, suffix });
 impl Exchange {
     pub(super) fn start_route(&mut self, tip: ChainTip, suffix: &Verified) {
         let targets = self.sites.in_reach().map(|(_, plant)| plant.member).collect();
-        let has_room =
-            self.holders.bytes() <= self.config.tuning.flood_bytes && self.pulls.line(Haste::Routed).next().is_none();
+        let has_room = self.holders.bytes() <= self.config.tuning.flood_bytes
+            && self.pulls.line(Haste::Handed).chain(self.pulls.line(Haste::Routed)).nth(FLOOD_WANTS).is_none();
         let suffix = has_room.then(|| unasked_bytes(suffix)).flatten();
         self.pass_along(Route { tip, from: self.start, targets, suffix }, true);
     }
