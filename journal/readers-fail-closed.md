@@ -60,6 +60,29 @@ and for limits. This is the one place that is still a list of known bad things.
 - Refusing unknown columns made a guard worse. `Tol` had become a known heading, so a `-Tol` that lost its sign was dropped beside
   `+Tol`. Rewriting 11 small files in 414 ways found it, and a row of totals that was read as a characteristic.
 
+## A second look
+
+About 150 new one-row files, most of them of a bad part with a `Pass` beside it, were run through the `convert` example. These had got
+through, and are now read or refused:
+
+| the file | what happened |
+| --- | --- |
+| `9,9 bis 10,1`, `LSL 9.9 USL 10.1`, `Flatness 0.05 over 100 mm` | No known sign of a limit, so the `Pass` decided |
+| A flatness, position or runout of -0.3 in a zone of 0.1 | It was under the upper limit |
+| `+Tol (µm)` beside a bare nominal and value | The whole row was taken to be in µm, so 10.5 passed 10 ±5 |
+| `Bore 10 ±0.05` as the name, or as a QIF description | Names were not read |
+| `n.i.O.`, `check failed`, `outside tolerance` in a remark | Not in the list, or excused by `check` |
+| `<Value>10<!-- -->.5</Value>` | Read as 10 |
+
+The first mend doubted only one number beside unknown words, and left every requirement with two numbers open. The rule is now the other
+way round: numbers are doubted unless they are a plain nominal, a thread, a chamfer or a cited document.
+
+A patch has one gauge, and a QIF measurement may name several. Joining their names would match no recall, and a list of gauges would
+change the format. So the value is recorded once for each gauge, as a sample of its own, which laws 2 find unmeasured after a recall.
+The price is that a failure is a finding once for each gauge.
+
+Still open: a count beside words with no number, as in `No cracks`, 2, `Pass`, goes by its verdict. So does a remark such as `actual 2.5`.
+
 ## Cost
 
 Processor time to convert 300,000 rows, in single runs on a busy machine. The released figure is of `record --dry-run`, and the others

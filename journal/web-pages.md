@@ -51,3 +51,16 @@ five, and includes the driver's round trips. The first load follows a restart of
 
 A reading at an earlier basis is folded afresh, which is the last figure. A graph's page sorts all of the lane's runs; that
 was measured with 223 runs, and not with hundreds of thousands.
+
+## One truth in every view
+
+A status belongs to one lane, so an assembly with a cracked component read as plainly `released` in `read`, Form 3, listings and the
+pages. Putting components into the status was ruled out, since a reading must follow from its own lane. Each view now makes a deep
+read if the part has components, and prints the worst one beside the status. A listing does that only for released assemblies, which the
+catalogue knows by a count of components, and it walks a page's assemblies together so that each lane is read once.
+
+The page had judged values again in JavaScript, against the plan alone. That is how a value that failed its own limits showed green.
+It now takes `result` and `failing` from the reading, and compares limits only to choose the words.
+
+A node that hung left a page looking current, because a request with no answer never fails. Aborting after a few seconds would break
+slow readings of long lanes. So the page shows a notice after 5 s and goes on waiting. The test stops the node with SIGSTOP.

@@ -101,6 +101,12 @@ impl Limits {
         value.is_outside((self.lower, self.upper))
     }
 
+    /// For a zone with no lower limit. Machines give some zones' values a sign, and one that is wider than the zone must
+    /// not pass for being negative.
+    pub fn exclude_by_size(self, value: Decimal) -> bool {
+        self.lower.is_none() && self.upper.is_some_and(|upper| less(value, negate(upper)))
+    }
+
     /// Turns offsets in percent into offsets in the nominal's unit.
     pub fn percent_of(self, nominal: Decimal) -> Result<Self, String> {
         let share = |offset: Option<Decimal>| offset.map(|offset| percent(offset, nominal)).transpose();

@@ -28,6 +28,13 @@ fn parse(text: &str) -> Result<roxmltree::Document<'_>, Error> {
     if !xml.root_element().has_tag_name((NAMESPACE, "QIFDocument")) {
         return Err(Error::new(format_args!("it is not QIF 3: expected a QIFDocument in the namespace {NAMESPACE}")));
     }
+    let has_text =
+        |node: Option<Node>| node.is_some_and(|node| node.is_text() && node.text().and_then(filled).is_some());
+    let splits = |node: &Node| !node.is_element() && has_text(node.prev_sibling()) && has_text(node.next_sibling());
+    if let Some(comment) = xml.descendants().find(splits) {
+        let line = xml.text_pos_at(comment.range().start).row as usize;
+        return Err(Error::at(line, "a comment stands in the middle of a value; move it"));
+    }
     Ok(xml)
 }
 

@@ -170,7 +170,10 @@ impl<'a> Measurement<'a, '_> {
         let reading = reading.or_else(|| (!extremes.is_empty()).then(|| extremes.remove(0).0));
         let text = reading.map(|reading| reading.text().unwrap_or_default());
         let unit = reading.map(|reading| self.required.unit_of(reading)).transpose()?.flatten();
-        let measure = Measure { value: text.and_then(number::parse), unit, limits, ..measure };
+        let value = text.and_then(number::parse);
+        let is_too_wide = zone.is_some() && value.is_some_and(|value| limits.exclude_by_size(value));
+        let verdict = if is_too_wide { Some(Verdict::Fail) } else { measure.verdict };
+        let measure = Measure { value, verdict, unit, limits, ..measure };
         let sample = sheet.measure(self.origin, text, measure)?;
         let measure = Measure { sample: sample.as_deref(), ..measure };
         extremes.into_iter().try_for_each(|(extreme, which)| self.extreme(extreme, measure, which, sheet))?;

@@ -3,6 +3,7 @@
 use super::document::Element;
 use super::schema;
 use super::zone::{OVERALL, SEGMENTS, Zone};
+use crate::callout::{self, Callout};
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
 use crate::sheet::GAUGES_MAX;
@@ -83,6 +84,9 @@ impl<'a> Requirement<'a> {
             Some(fit) => stated.push(this.fit_limits(fit)?),
             None => {}
         }
+        if stated.is_empty() && !this.lacks_nominal {
+            stated.extend(this.limits_in_words([item, nominal, definition]));
+        }
         let limits = stated.into_iter().try_fold(Limits::default(), Limits::agreed);
         let limits = limits.ok_or_else(|| definition.error("it has two tolerances, which disagree"))?;
         this.limits = limits.checked().map_err(|cause| definition.error(cause))?;
@@ -126,6 +130,16 @@ impl<'a> Requirement<'a> {
             self.further.push(zone);
         }
         Ok(())
+    }
+
+    /// For an item with no tolerance, those of a description such as `10 ±0.1`.
+    fn limits_in_words(&self, elements: [Element<'a>; 3]) -> Option<Limits> {
+        elements.into_iter().filter_map(|element| element.text_at("Description")).find_map(|text| {
+            match callout::read(text, false, &|text| Ok(number::parse(&text.replace(',', ".")))) {
+                Ok(Callout::Stated(it)) if words::one_unit([self.unit, it.unit]).is_ok() => Some(it.limits),
+                _ => None,
+            }
+        })
     }
 
     fn fit_limits(&self, fit: Element<'a>) -> Result<Limits, Error> {

@@ -68,11 +68,8 @@ pub(super) fn record(
     let mut verdict = words::worse(row.verdict()?, cell.verdict);
     check_deviation(row, numbers, &required, limits, cell.value, verdict)?;
 
-    // Machines give some zones' values a sign. One that is wider than the zone does not pass for being negative.
     let is_width = required.is_zone || required.nominal.is_some_and(|nominal| number::sign(nominal).is_eq());
-    let widest =
-        limits.upper.filter(|_| is_width && limits.lower.is_none()).map(Limits::either_way).unwrap_or_default();
-    if cell.value.is_some_and(|value| number::sign(value).is_lt() && widest.exclude(value)) {
+    if is_width && cell.value.is_some_and(|value| number::sign(value).is_lt() && limits.exclude_by_size(value)) {
         verdict = Some(Verdict::Fail);
     }
 

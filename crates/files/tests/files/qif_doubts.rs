@@ -30,6 +30,8 @@ fn each_value_is_judged_by_its_own_limit_whatever_the_status() {
         ("Diameter", fit("g"), value("@"), "10.100", "10.090"),
         ("Straightness", PER_LENGTH.into(), value("@") + &tag("MaxStraightness", "0.3"), "0.2", "0.1"),
         ("Straightness", PER_LENGTH.into(), value("0.1") + &tag("MaxStraightness", "@"), "0.5", "0.4"),
+        ("Flatness", ZONE.into(), value("@"), "-0.5", "-0.3"),
+        ("Diameter", tag("Description", "10.1 ±0.1"), value("@"), "10.3", "10.2"),
         ("Flatness", ZONE.into(), value("0.1") + &tag("MaxFlatness", "@"), "0.5", "0.4"),
         ("TotalRunout", ZONE.into(), value("0.1") + &tag("MaxValue", "@"), "0.5", "0.4"),
         (
@@ -184,4 +186,10 @@ fn an_item_whose_features_were_not_all_measured_is_flagged() {
     assert_twins("a.qif", &pattern(&(of("17") + &of("@"))), "27", "18");
     assert_eq!(read(&pattern(&of("18")), "code text")[1], "not-measured \"R&1\" was measured on 1 of its 2 features");
     assert_eq!(convert("a.qif", pattern(&of("18")), &ignoring("R&1", for_part("S1"))).count, 1);
+}
+
+#[test]
+fn a_comment_cannot_cut_a_value_short() {
+    let text = file("Diameter", OFFSETS, &measurement("PASS", "<Value>10<!-- probe 2 -->.9</Value>"));
+    assert_refused("a.qif", text, &for_part("S1"), "middle of a value");
 }
