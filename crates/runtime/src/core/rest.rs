@@ -1,4 +1,4 @@
-//! Giving back the memory that a tablet took while it was busy.
+//! What a tablet does in a pause: it gives back the memory that it took while it was busy, and seals ahead.
 
 use super::Core;
 use twinlaw_exchange::Class;

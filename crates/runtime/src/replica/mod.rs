@@ -178,13 +178,15 @@ impl Replica {
         self.waiting_for().map_or(Ok(()), refuse)
     }
 
-    /// Whether a tablet holds more in memory than it should while it is idle.
+    /// Whether a tablet holds more in memory than it should while it is idle, or may have a journal to seal early.
     pub fn can_rest(&self) -> bool {
-        self.tablet.is_some() && (self.lanes.can_rest() || self.briefs.can_rest() || self.blocks.can_rest())
+        let has_spare = || self.lanes.can_rest() || self.briefs.can_rest() || self.blocks.can_rest();
+        self.may_seal_at_rest() || (self.tablet.is_some() && has_spare())
     }
 
-    /// Lets go of that, unless it has been used since the last call.
+    /// Deals with those, unless they have been used since the last call.
     pub fn rest(&self) {
+        self.seal_at_rest();
         self.lanes.rest();
         self.briefs.rest();
         self.blocks.rest();

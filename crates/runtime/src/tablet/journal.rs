@@ -15,6 +15,8 @@ const FILE: &str = "journal";
 const STALE_BYTES_MAX: u64 = 16 << 10;
 /// With this, no shift can pass the limits of a suffix. One call of the greatest size fits in an empty journal.
 const SIZE_BYTES_MAX: u64 = 384 << 20;
+/// A run's header costs as much disk as 300 bytes of patches do.
+const EARLY_RUN_BYTES: u64 = 4 << 10;
 
 pub(crate) struct Journal {
     file: RecordFile,
@@ -25,6 +27,8 @@ pub(crate) struct Journal {
     size_bytes: u64,
     /// Counts the writes of this life. What was recovered is the first.
     pub writes: u64,
+    /// `writes` at the last rest.
+    pub(super) rested_writes: u64,
     /// The end of the log when it was last seen to have no twin of an unsealed run.
     no_twins_at: Cell<LogPosition>,
 }
@@ -62,7 +66,24 @@ impl Journal {
         let entries = unsealed.lanes.values().map(|lane| lane.entries()).sum();
         let size_bytes = if unsealed.is_empty() { 0 } else { file.size_bytes() };
         reserve.fit(size_bytes);
-        Ok((Journal { file, reserve, unsealed, entries, size_bytes, writes: 1, no_twins_at: Cell::default() }, losses))
+        Ok((
+            Journal {
+                file,
+                reserve,
+                unsealed,
+                entries,
+                size_bytes,
+                writes: 1,
+                rested_writes: 0,
+                no_twins_at: Cell::default(),
+            },
+            losses,
+        ))
+    }
+
+    /// Whether sealing it would take a noticeable time, and ending its runs early would cost little beside their size.
+    pub(super) fn is_worth_sealing_early(&self, limit_bytes: u64) -> bool {
+        self.size_bytes > (limit_bytes / 16).max(self.unsealed.lanes.len() as u64 * EARLY_RUN_BYTES)
     }
 
     pub(super) fn fit_reserve(&mut self) {

@@ -37,6 +37,8 @@ pub(crate) struct Tablet {
     connected: AtomicBool,
     /// Changed under the journal's lock, and read without it.
     needs_seal: AtomicBool,
+    /// Likewise. The journal has been written to since a rest last found it idle.
+    is_unrested: AtomicBool,
     /// Held while the work list is written, so that its readers need not wait for the disk.
     following: Mutex<()>,
 }
@@ -47,6 +49,7 @@ impl Tablet {
         Ok(Tablet {
             // If the store cannot tell, sealing will report why.
             needs_seal: AtomicBool::new(seal::has_work(&journal, snapshot).unwrap_or(true)),
+            is_unrested: AtomicBool::new(!journal.unsealed.is_empty()),
             journal: Mutex::new(journal),
             losses,
             calls: group::Group::new(),

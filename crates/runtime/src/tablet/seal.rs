@@ -16,7 +16,7 @@ const OPEN_WEIGHT: &[u8] = b"open weight";
 /// Why a journal is sealed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Occasion {
-    /// It is at its size limit. The shift goes on, unless it has grown too heavy.
+    /// It is at its size limit, or large and idle. The shift goes on, unless it has grown too heavy.
     Limit,
     Exchange,
 }
@@ -44,6 +44,27 @@ impl Replica {
     pub(crate) fn end_open_shift(&self, snapshot: &Snapshot) -> Result<()> {
         let is_open = self.tablet.is_some() && open_seal(snapshot)?.is_some();
         if is_open { self.seal(Vec::new()).map(drop) } else { Ok(()) }
+    }
+
+    pub(crate) fn may_seal_at_rest(&self) -> bool {
+        self.tablet.as_ref().is_some_and(|tablet| tablet.is_unrested.load(Ordering::Acquire))
+    }
+
+    /// Seals a large journal that has not been written to since the last call. The shift stays open, and the next
+    /// reconnect has only the rest of it to seal.
+    pub(crate) fn seal_at_rest(&self) {
+        let Some(tablet) = &self.tablet else { return };
+        let journal = &mut *tablet.journal.lock();
+        if std::mem::replace(&mut journal.rested_writes, journal.writes) != journal.writes {
+            return;
+        }
+        tablet.is_unrested.store(false, Ordering::Release);
+        if journal.is_worth_sealing_early(self.options.journal_bytes)
+            && !tablet.connected.load(Ordering::Relaxed)
+            && let Err(error) = self.seal_journal(tablet, journal, &[], Occasion::Limit)
+        {
+            tracing::warn!(%error, "an idle journal could not be sealed");
+        }
     }
 
     pub(super) fn seal_journal(

@@ -125,3 +125,20 @@ fn a_call_counts_once_though_a_restore_took_the_memory_of_its_key() {
         assert!(!call(&restored, "another file").unwrap().repeated);
     }
 }
+
+#[test]
+fn an_idle_tablet_seals_ahead_unless_that_would_cut_many_short_runs() {
+    for (parts, unsealed) in [(10, 0), (1000, 30_001)] {
+        let site = Site::new();
+        let (tablet, plant) = (site.tablet(), site.plant());
+        record(&tablet, &Vec::from_iter((0..30_000).map(|index| measure(&format!("P{}", index % parts), "1.5"))));
+        tablet.rest();
+        record(&tablet, &[measure("P0", "1.5")]);
+        tablet.rest();
+        assert_eq!(tablet.unsealed_entries(), 30_001, "it is still in use");
+        tablet.rest();
+        assert_eq!((tablet.unsealed_entries(), tablet.needs_seal()), (unsealed, true));
+        send(&tablet, &plant);
+        assert_eq!(plant.entries(), 30_001);
+    }
+}
