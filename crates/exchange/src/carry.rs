@@ -17,7 +17,7 @@ const OFFER_AGAIN_MS: u64 = 3_000;
 const OFFER_DOUBLINGS_MAX: u32 = 4;
 
 /// The latest seal on each branch of a tablet's own chain that a plant is known to have saved.
-#[derive(Debug, Default, Clone)]
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
 pub struct Delivered {
     pub packs: Vec<Tip>,
     /// The same for the photos that those packs cite, which a plant fetches after them.

@@ -3,8 +3,8 @@
 use super::Core;
 use twinlaw_exchange::Class;
 
-/// What has not been used for between one and two of these times is let go.
-const REST_MS: u64 = 1_500;
+/// What has not been used for between one and two of these times is let go. An idle node wakes once a second.
+const REST_MS: u64 = 900;
 
 impl Core {
     pub(super) fn advance_rest(&mut self) {

@@ -95,8 +95,12 @@ impl Replica {
     pub(crate) fn beyond_chains(&self, reader: &Reader<'_>) -> Result<BTreeMap<String, Basis>> {
         let mut lanes = self.loose_heads(reader)?;
         for part in reader.unsealed_parts(0) {
-            let (ends, unsealed) = (lanes.entry(part.to_owned()).or_default(), reader.unsealed_ends(part)?);
-            *ends = ends.positions().iter().chain(unsealed.positions()).copied().collect();
+            let mut ends = lanes.remove(part).map_or(Vec::new(), |loose: Basis| loose.positions().to_vec());
+            for end in reader.unsealed_ends(part)?.positions() {
+                // A clone may have sealed the same run. The next start then drops it from the journal.
+                ends.extend(reader.snapshot.find(part, *end)?.is_none().then_some(*end));
+            }
+            lanes.extend((!ends.is_empty()).then(|| (part.to_owned(), Basis::from_iter(ends))));
         }
         Ok(lanes)
     }

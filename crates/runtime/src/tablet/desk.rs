@@ -36,7 +36,7 @@ impl Desk<'_> {
             Sheet::Brief(brief, _) => brief.heads(),
         };
         let mut heads: BTreeSet<_> = stored.positions().iter().copied().chain(unsealed.last).collect();
-        unsealed.closed.iter().flat_map(|run| run.parents()).for_each(|parent| _ = heads.remove(parent));
+        unsealed.closed().flat_map(|run| run.parents()).for_each(|parent| _ = heads.remove(parent));
         heads
     }
 

@@ -34,6 +34,8 @@ pub(crate) struct Tablet {
     /// What this start could not read of the journal, or had to change in it.
     losses: Vec<String>,
     calls: group::Group<record::Call, Result<Recorded>>,
+    /// Its lock is taken before the journal's.
+    backlog: Mutex<unsent::Backlog>,
     connected: AtomicBool,
     /// Changed under the journal's lock, and read without it.
     needs_seal: AtomicBool,
@@ -53,6 +55,7 @@ impl Tablet {
             journal: Mutex::new(journal),
             losses,
             calls: group::Group::new(),
+            backlog: Mutex::default(),
             connected: AtomicBool::new(false),
             following: Mutex::default(),
         })

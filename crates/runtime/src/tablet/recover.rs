@@ -6,7 +6,6 @@
 use super::unsealed::{Record, Unsealed, UnsealedLane};
 use crate::{Error, Result};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Basis, Header, Nonce, Position, Run, RunBuilder, WriterId, entry, limits};
 use twinlaw_store::{Gap, Snapshot};
@@ -49,7 +48,8 @@ pub(super) fn recover(
     }
     let mut moved = Vec::new();
     for (part, runs) in lanes {
-        let mut lane = UnsealedLane { write: 1, ..UnsealedLane::default() };
+        let mut lane = UnsealedLane::default();
+        lane.write = 1;
         for bytes in runs {
             let mut run = Run::parse(writer, bytes.into()).map_err(unreadable)?;
             if snapshot.find(&part, run.last())?.is_some() {
@@ -60,10 +60,9 @@ pub(super) fn recover(
                 run = with_parents(&run, held.into_iter().chain(lane.last).collect())?;
                 moved.extend((moved.last() != Some(&part)).then(|| part.clone()));
             }
-            lane.last = Some(run.last());
-            lane.closed.push(Arc::new(run));
+            lane.add(run);
         }
-        unsealed.lanes.extend((!lane.closed.is_empty()).then_some((part, lane)));
+        unsealed.lanes.extend(lane.last.is_some().then_some((part, lane)));
     }
     Ok((unsealed, (!moved.is_empty()).then(|| new_ids(&moved))))
 }
@@ -80,7 +79,7 @@ fn has_room(writer: WriterId, run: &[u8], entries: &[u8]) -> bool {
 fn held_parents(run: &Run, lane: &UnsealedLane, snapshot: &Snapshot) -> Result<Vec<Position>> {
     let mut held = Vec::new();
     for parent in run.parents() {
-        let is_unsealed = lane.closed.iter().rev().any(|earlier| earlier.count_through(*parent).is_some());
+        let is_unsealed = lane.closed().rev().any(|earlier| earlier.count_through(*parent).is_some());
         held.extend((is_unsealed || snapshot.find(run.part(), *parent)?.is_some()).then_some(*parent));
     }
     Ok(held)

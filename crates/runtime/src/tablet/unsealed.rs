@@ -65,7 +65,9 @@ impl OpenRun {
 /// One lane's unsealed runs, in the order of writing.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct UnsealedLane {
-    pub(super) closed: Vec<Arc<Run>>,
+    /// Each call works on a clone of its lanes, which must not cost more as they grow.
+    closed: rpds::VectorSync<Arc<Run>>,
+    closed_entries: u64,
     pub(super) open: Option<OpenRun>,
     pub last: Option<Position>,
     /// The number, in this life, of the latest write that changed it.
@@ -79,8 +81,18 @@ impl UnsealedLane {
     }
 
     pub fn entries(&self) -> u64 {
-        let counts = self.closed.iter().map(|run| run.count()).chain(self.open.iter().map(|open| open.builder.count()));
-        counts.map(u64::from).sum()
+        self.closed_entries + self.open.as_ref().map_or(0, |open| open.builder.count().into())
+    }
+
+    /// Oldest first.
+    pub(super) fn closed(&self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
+        self.closed.iter()
+    }
+
+    /// Adds a whole run, while none is open.
+    pub(super) fn add(&mut self, run: Run) {
+        (self.last, self.closed_entries) = (Some(run.last()), self.closed_entries + u64::from(run.count()));
+        self.closed.push_back_mut(Arc::new(run));
     }
 
     pub(super) fn begin(&mut self, writer: WriterId, header: Header, stored_last: Option<RunPlace>) {
@@ -110,7 +122,9 @@ impl UnsealedLane {
     }
 
     pub(super) fn close(&mut self) -> Result<()> {
-        self.closed.extend(self.open.take().map(|open| open.builder.finish()).transpose()?.map(Arc::new));
+        if let Some(open) = self.open.take() {
+            self.add(open.builder.finish()?);
+        }
         Ok(())
     }
 }

@@ -142,3 +142,13 @@ fn an_idle_tablet_seals_ahead_unless_that_would_cut_many_short_runs() {
         assert_eq!(plant.entries(), 30_001);
     }
 }
+
+#[test]
+fn a_restart_does_not_change_the_hash_of_a_tablet_whose_clone_sealed_its_patches() {
+    let site = Site::new();
+    let tablet = site.tablet();
+    tablet.set_work_list(WorkList::All).unwrap();
+    record(&tablet, &[count("A")]);
+    send(&site.copy(&tablet), &tablet);
+    assert_eq!(tablet.history_hash().unwrap(), site.copy(&tablet).history_hash().unwrap());
+}
