@@ -64,10 +64,6 @@ pub struct Run {
     last: Position,
 }
 
-const BLOCK_BYTES: usize = 64;
-/// What fills the hash's block after the domain and the writer. Whole blocks are then hashed where they lie.
-const FIRST_BLOCK_BYTES: usize = BLOCK_BYTES - size_of::<([u8; 4], WriterId)>();
-
 fn hasher(writer: WriterId) -> Sha256 {
     Domain::Entry.hasher().chain_update(writer.0)
 }
@@ -95,20 +91,11 @@ impl Run {
         let mut r = Reader::new(&bytes);
         let header = Header::decode(&mut r)?;
         let header_len = r.offset();
-        let (mut hasher, mut unhashed) = (hasher(writer), if id.is_some() { &[] } else { &bytes[..] });
-        // Each step of the scan waits for the last, and so does each step of the hash. They use different parts of the
-        // processor, so in turns of one block they overlap.
-        let mut step_bytes = FIRST_BLOCK_BYTES;
-        let summary = entry::scan_in(schema_of(&bytes), r.rest(), |unscanned_bytes| {
-            if unhashed.len() >= unscanned_bytes + step_bytes {
-                hasher.update(unhashed.split_off(..step_bytes).expect("it is long enough"));
-                step_bytes = BLOCK_BYTES;
-            }
-        })?;
+        let summary = entry::scan_in(schema_of(&bytes), r.rest())?;
         Invalid::unless_within("the number of entries in a run", summary.count as usize, limits::RUN_ENTRIES)?;
         let height = Height(header.parents.next_height().0 + u64::from(summary.count) - 1);
         Invalid::unless_within("a height, in units of 2^20,", (height.0 >> 20) as usize, (1 << 20) - 1)?;
-        let last = Position { height, id: id.unwrap_or_else(|| EntryId(hasher.chain_update(unhashed).finalize().into())) };
+        let last = Position { height, id: id.unwrap_or_else(|| last_id(writer, &bytes)) };
         Ok(Run { writer, header, bytes, header_len, summary, last })
     }
 

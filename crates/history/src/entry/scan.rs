@@ -29,7 +29,7 @@ pub struct Summary {
 
 /// Checks the bytes after a run's header: one or more patches, or a submission and its receipt, or a join.
 pub fn scan(entries: &[u8]) -> Result<Summary, Malformed> {
-    scan_in(SCHEMA, entries, |_| {})
+    scan_in(SCHEMA, entries)
 }
 
 /// Whether the bytes after a run's header start with a submission.
@@ -38,13 +38,13 @@ pub(crate) fn is_order(entries: &[u8]) -> bool {
     r.array().and_then(|_| r.uint()) == Ok(super::SUBMISSION)
 }
 
-/// As [`scan`], for a run whose header has `schema`. After each patch it tells `meanwhile` how many bytes are left.
-pub(crate) fn scan_in(schema: u64, entries: &[u8], meanwhile: impl FnMut(usize)) -> Result<Summary, Malformed> {
+/// As [`scan`], for a run whose header has `schema`.
+pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed> {
     let mut summary =
         Summary { count: 0, law: Law::Ordered, plans: Vec::new(), photos: Vec::new(), named: Vec::new(), key: None };
     let mut r = Reader::new(entries);
     if Fields::open(&mut r.clone())?.required(Reader::uint)? < super::SUBMISSION {
-        scan_patches(entries, &mut summary, meanwhile)?;
+        scan_patches(entries, &mut summary)?;
         return Ok(summary);
     }
     match Entry::decode(&mut r)? {
@@ -56,7 +56,7 @@ pub(crate) fn scan_in(schema: u64, entries: &[u8], meanwhile: impl FnMut(usize))
     Ok(summary)
 }
 
-fn scan_patches(entries: &[u8], summary: &mut Summary, mut meanwhile: impl FnMut(usize)) -> Result<(), Malformed> {
+fn scan_patches(entries: &[u8], summary: &mut Summary) -> Result<(), Malformed> {
     let (mut rest, mut count) = (entries, 0_u32);
     while !rest.is_empty() {
         rest = match skim::measurement(rest) {
@@ -65,7 +65,6 @@ fn scan_patches(entries: &[u8], summary: &mut Summary, mut meanwhile: impl FnMut
                 .map_err(|error| Malformed { offset: entries.len() - rest.len() + error.offset, ..error })?,
         };
         count = count.saturating_add(1);
-        meanwhile(rest.len());
     }
     (summary.law, summary.count) = (Law::Merge, count);
     Ok(())

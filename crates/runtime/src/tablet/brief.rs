@@ -15,6 +15,9 @@ use twinlaw_history::{Basis, LaneRun, Nonce, Position, Run};
 use twinlaw_laws::State;
 use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
+/// The brief of a lane with fewer entries is made again in about the time that saving a patch takes.
+const SHORT_ENTRIES: u64 = 2_000;
+
 #[derive(Default)]
 pub(crate) struct Brief {
     /// It covers all of the lane's runs that are before this position.
@@ -77,6 +80,10 @@ impl Brief {
 impl Cached for Brief {
     fn size_bytes(&self) -> usize {
         self.state.size_bytes() + self.heads.len() * 96 + self.own_nonces.capacity() * 9
+    }
+
+    fn is_short(&self, _: usize) -> bool {
+        self.state.entries() < SHORT_ENTRIES
     }
 }
 
