@@ -215,9 +215,9 @@ All nine planted bugs were caught at 6a0edef, the rarest in 4 seeds of 2,000.
 | 388565 | A stranded tick's run was never tried again once its parent had been adopted. A later tick stayed deferred for good. | Fixed in a12259e |
 | 345999 | Plants asked for lost photos twice a second for ever. | Fixed in 6405f41 |
 | 15, such as 213966 and 510123 | A plant became ready without a copied order, and knew of no plant that had it. In the two that were traced, two wiped plants named only each other. | The third [assumption of keepers](../docs/guarantees.md#keepers). The simulator excuses less than that, and was left so. Waiting for each plant in the history would stop a site with no link. |
-| 395874, 475678 | The index and a pack were both damaged, and each repair needed the other. | Open, and [stated](../docs/storage.md#recovery-and-damage) |
-| 443810, 572194 | A photo never reached a plant, after a plant and a tablet were wiped. In the first, a carrier seems to have let go when two plants had the pack and one had the photo. | Open |
+| 395874, 475678 | The index and a pack were both damaged, and each repair needed the other. | Fixed: [the pack is mended without the index](delivering.md#the-index-and-a-pack-at-once) |
+| 443810, 572194 | A photo never reached a plant, after a plant and a tablet were wiped. In the first, a carrier seems to have let go when two plants had the pack and one had the photo. | Fixed: [three causes](delivering.md#photos) |
 | 409031 | After 14 lost disks, a carrier's syncs were still deferred after 23 minutes. | Fixed as a kind: a carrier's sync now succeeds once the plant has the suffix on its shelf. The seed no longer replays, so this is scripted. See [gone-for-good.md](gone-for-good.md). |
 | 523229 | A connected tablet with two running clones never got one entry of a part on its list. No disk was lost. It had carried a clone's pack there, and the plant took a writer to have read what it offers. | Fixed: the tablet asks again |
 | 522009 | A plant refused a file that a tablet wrote just after it had changed from everything to a work list. The file had held causes in it. | Fixed |
-| 482716, 561255 | A sync with nothing missing took 528 and 534 bytes, where the checker allows 500. In the first, the tablet also offered a pack that it carried. | Open |
+| 482716, 561255 | A sync with nothing missing took 528 and 534 bytes, where the checker allows 500. In the first, the tablet also offered a pack that it carried. | [Traced](delivering.md#two-idle-syncs-that-were-too-long): a race on the shelf, and a miscount by the checker |

@@ -77,3 +77,18 @@ Later, with the load down to 13 to 32, `live-history 100` took 49 to 57 s, where
 
 The first run against the baseline read "a part is missing" everywhere. The benchmark had made its stores with today's
 library, and the log's checksums had changed since. A benchmark that only timed the syncs would have printed a rate.
+
+## A second look at a shift: nothing was gained
+
+One core took 5.7 to 9.5 ms for a shift of 50,000 patches, by how loaded the machine was. In one profile SHA-256 had 1.7 ms, zstd 1.8, the scan 0.9,
+and the kernel 1.4 to give the log new pages. The first three, alone on a pack of 2.2 MB before compression and at their best of 60 tries:
+
+| try | before | after | |
+| --- | --- | --- | --- |
+| Hash two or four runs in turns of one block, through the library | 1.36 ms | 1.0 to 1.15 ms | Not built into the import, for 4% of it |
+| Hash a run block by block while it is scanned | 1.94 ms for the two apart | 1.87 ms with the header too | On a real plant, the two took 1.76 and 1.77 times zstd's time before, and 1.76 and 1.62 after. It is in `experiments/hashing-during-the-scan.patch` |
+| Compress at levels -1 to 3, with shortest matches of 4 to 7 | 1.71 ms to expand | 1.61 to 2.37 ms | |
+| Frames twice as large | 1.71 ms, 427 kB | 1.57 ms, 402 kB | Each read of a lane and each proof would expand twice as much |
+
+I expected the second to hide the scan altogether, since the two use different units of the processor. What is left is a SHA-256 that hashes 16 runs at
+once. I know of no library for that, and it would be our own arithmetic in the one function that all nodes must agree on.

@@ -39,7 +39,7 @@ pub(crate) struct Tablet {
     connected: AtomicBool,
     /// Changed under the journal's lock, and read without it.
     needs_seal: AtomicBool,
-    /// Likewise. The journal has been written to since a rest last found it idle.
+    /// Likewise. The journal may be worth sealing early, and no rest has tried that since it was last written to.
     is_unrested: AtomicBool,
     /// Held while the work list is written, so that its readers need not wait for the disk.
     following: Mutex<()>,

@@ -61,7 +61,7 @@ impl Replica {
         let (change, records) = stage.finish();
         let saved = journal.append(change, &records);
         tablet.needs_seal.fetch_or(!journal.unsealed.is_empty(), Ordering::Release);
-        tablet.is_unrested.store(true, Ordering::Release);
+        tablet.is_unrested.store(journal.is_worth_sealing_early(self.options.journal_bytes), Ordering::Release);
         self.seal_at_limit(tablet, &mut journal);
         // The next write follows at once, and would otherwise get in ahead of reads that are waiting.
         MutexGuard::unlock_fair(journal);

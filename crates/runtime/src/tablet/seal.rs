@@ -85,6 +85,7 @@ impl Replica {
         }
         if let Ok((_, is_open)) = sealed {
             journal.reset();
+            tablet.is_unrested.store(false, Ordering::Release);
             tablet.needs_seal.store(is_open, Ordering::Release);
         }
         journal.fit_reserve();
