@@ -2,12 +2,14 @@
 
 use crate::intake::Source;
 use crate::message::{ChainTip, End, Message, TransferId, Want};
+use crate::spill::{self, Spill};
 use crate::staging::{Added, Partial, Staging};
 use crate::upload::WINDOW_BYTES;
 use crate::{Class, Exchange, LinkId, Problem};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use twinlaw_history::{Tip, WriterId};
+use std::sync::Arc;
+use twinlaw_history::{Role, Tip, WriterId};
 use twinlaw_store::Spool;
 
 /// The sender is given more room in steps of this size, and only while less than a window waits to be admitted.
@@ -48,6 +50,23 @@ enum ResumeKey {
     Photos(WriterId),
 }
 
+impl ResumeKey {
+    fn to_bytes(self) -> spill::Key {
+        let (kind, writer) = match self {
+            ResumeKey::Chain(writer) => (0, writer),
+            ResumeKey::Stream => (1, WriterId::default()),
+            ResumeKey::Photos(peer) => (2, peer),
+        };
+        std::array::from_fn(|index| index.checked_sub(1).map_or(kind, |index| writer.0[index]))
+    }
+
+    fn from_bytes([kind, writer @ ..]: spill::Key) -> Option<ResumeKey> {
+        [ResumeKey::Chain(WriterId(writer)), ResumeKey::Stream, ResumeKey::Photos(WriterId(writer))]
+            .get(usize::from(kind))
+            .copied()
+    }
+}
+
 struct Download {
     link: LinkId,
     purpose: Purpose,
@@ -73,9 +92,17 @@ pub(crate) struct Downloads {
     open: BTreeMap<TransferId, Download>,
     parked: BTreeMap<ResumeKey, (Partial, u64)>,
     started: u64,
+    /// Only a tablet has one.
+    spill: Option<Arc<Spill>>,
+    is_loading: bool,
 }
 
 impl Downloads {
+    /// Peers are not greeted until it has read what an earlier process kept.
+    pub fn is_loading(&self) -> bool {
+        self.is_loading
+    }
+
     fn add(&mut self, download: Download) -> TransferId {
         self.started += 1;
         self.open.insert(self.started, download);
@@ -105,6 +132,26 @@ impl Downloads {
 }
 
 impl Exchange {
+    /// A tablet may be stopped at any moment, again and again, so it keeps the start of a long suffix on its disk.
+    pub(crate) fn load_spill(&mut self) {
+        if self.role != Role::Tablet {
+            return;
+        }
+        let spill = self.downloads.spill.insert(Arc::new(Spill::new(self.host.disk()))).clone();
+        self.downloads.is_loading = true;
+        self.job(
+            Class::Bulk,
+            move |host| Partial::load(&spill, host.store().spool()),
+            |exchange, kept| {
+                let kept = kept
+                    .and_then(|(key, partial)| Some((ResumeKey::from_bytes(key)?, (partial, exchange.now.steady_ms))));
+                exchange.downloads.parked.extend(kept);
+                exchange.downloads.is_loading = false;
+                exchange.stir_silent_links();
+            },
+        );
+    }
+
     pub(crate) fn download(&mut self, link: LinkId, want: Want, purpose: Purpose) -> TransferId {
         let transfer = self.open_download(link, purpose);
         self.send_want(transfer, want);
@@ -155,6 +202,7 @@ impl Exchange {
         let partial = key.and_then(|key| self.downloads.parked.remove(&key)).map(|(partial, _)| partial);
         let (unconfirmed, mut new) = (partial.is_some(), Download::new(link, purpose, self.now.steady_ms));
         new.staging.partial = partial;
+        new.staging.spill = self.downloads.spill.clone().zip(key.map(ResumeKey::to_bytes));
         self.downloads.add(Download { key, unconfirmed, ..new })
     }
 

@@ -9,7 +9,7 @@
 //! | `offer`, `fetch` | offering suffixes, finding the chains that differ, and fetching what is lacking |
 //! | `follow`, `watch` | a work list, on the tablet and on the node that serves it |
 //! | `referral` | sending a busy plant's tablets to others at its site |
-//! | `download`, `staging`, `upload`, `source` | moving bytes, with flow control and resumption |
+//! | `download`, `staging`, `spill`, `upload`, `source` | moving bytes, with flow control and resumption |
 //! | `causal` | the order of packs in a tablet's file |
 //! | `intake`, `parcel` | admitting suffixes, or shelving them to be carried |
 //! | `held` | all history that is held and not admitted |
@@ -48,6 +48,7 @@ mod sealing;
 mod seam;
 mod sites;
 mod source;
+mod spill;
 mod spread;
 mod staging;
 mod status;
@@ -208,6 +209,7 @@ impl Exchange {
         };
         exchange.load_shelf();
         exchange.load_tokens();
+        exchange.load_spill();
         exchange.start_roster();
         exchange.start_touch();
         exchange

@@ -19,7 +19,10 @@ pub(crate) struct Sealer {
 impl Exchange {
     /// Whether this node's hello would tell the whole truth.
     pub(crate) fn can_speak(&self) -> bool {
-        !self.held.shelf().loading && !self.sealer.seal_owed && !self.follower.is_loading()
+        !self.held.shelf().loading
+            && !self.sealer.seal_owed
+            && !self.follower.is_loading()
+            && !self.downloads.is_loading()
     }
 
     pub(crate) fn stir_silent_links(&mut self) {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_history::{ChainFrontier, Hash, Identity, PlanId, Position, Refusal, Tip, Witness, WriterId};
-use twinlaw_store::{LogPosition, Missing, Snapshot, Spool, Store, Verified};
+use twinlaw_store::{Disk, LogPosition, Missing, Snapshot, Spool, Store, Verified};
 
 /// The largest message that a link must carry.
 pub const MESSAGE_BYTES_MAX: usize = 8 << 20;
@@ -15,6 +15,8 @@ pub const MESSAGE_BYTES_MAX: usize = 8 << 20;
 pub trait Host: Send + Sync {
     fn identity(&self) -> &Identity;
     fn store(&self) -> &Store;
+    /// The store's folder.
+    fn disk(&self) -> Arc<dyn Disk>;
     fn is_ready(&self) -> bool;
     fn work_list(&self) -> Arc<WorkList>;
     fn with_chains(&self, visit: &mut dyn FnMut(&mut ChainFrontier));

@@ -4,8 +4,10 @@
 //! pieces that come meanwhile wait here.
 
 use crate::message::Staged;
+use crate::spill::{Claim, KEPT_BYTES_MIN, Key, Spill};
 use bytes::Bytes;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use twinlaw_store::{Result, Spool};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -13,9 +15,17 @@ use xxhash_rust::xxh3::Xxh3Default;
 pub(crate) struct Partial {
     pub spool: Spool,
     hasher: Box<Xxh3Default>,
+    claim: Option<Claim>,
 }
 
 impl Partial {
+    /// What an earlier process of this tablet kept.
+    pub fn load(spill: &Spill, mut spool: Spool) -> Option<(Key, Partial)> {
+        let mut hasher = Box::<Xxh3Default>::default();
+        let (key, claim) = spill.load(|piece| spool.append(&piece).map(|()| hasher.update(&piece)))?;
+        Some((key, Partial { spool, hasher, claim: Some(claim) }))
+    }
+
     /// Names its bytes, so that a sender can skip them.
     pub fn staged(&self) -> Staged {
         Staged { bytes: self.spool.len(), xxh3: self.hasher.digest() }
@@ -27,6 +37,8 @@ pub(crate) struct Addition {
     partial: Partial,
     pieces: Vec<Bytes>,
     is_last: bool,
+    /// Where to keep it, if this addition is to do that.
+    spill: Option<(Arc<Spill>, Key)>,
 }
 
 pub(crate) enum Added {
@@ -36,11 +48,17 @@ pub(crate) enum Added {
 
 impl Addition {
     pub fn needs_disk(&self) -> bool {
-        !self.partial.spool.has_memory_for(self.pieces.iter().map(|piece| piece.len() as u64).sum())
+        self.spill.is_some()
+            || !self.partial.spool.has_memory_for(self.pieces.iter().map(|piece| piece.len() as u64).sum())
     }
 
     pub fn run(mut self) -> Result<Added> {
         self.pieces.iter().try_for_each(|piece| self.partial.spool.append(piece))?;
+        if let Some((spill, key)) = &self.spill
+            && (self.is_last || spill.keep(key, &mut self.partial.claim, &self.partial.spool).is_err())
+        {
+            self.partial.claim.take().into_iter().for_each(|claim| spill.release(claim));
+        }
         if self.is_last {
             return Ok(Added::Whole(self.partial.spool));
         }
@@ -57,6 +75,8 @@ pub(crate) struct Staging {
     waiting: VecDeque<(Bytes, bool)>,
     waiting_bytes: u64,
     is_adding: bool,
+    /// On a tablet, where the start of a long suffix is kept.
+    pub spill: Option<(Arc<Spill>, Key)>,
 }
 
 impl Staging {
@@ -80,8 +100,14 @@ impl Staging {
         let pieces: Vec<_> = self.waiting.drain(..count).map(|(piece, _)| piece).collect();
         self.waiting_bytes -= pieces.iter().map(crate::upload::cost).sum::<u64>();
         self.is_adding = true;
-        let partial = self.partial.take().unwrap_or_else(|| Partial { spool: new_spool(), hasher: Box::default() });
-        Some(Addition { partial, pieces, is_last: last.is_some() })
+        let partial =
+            self.partial.take().unwrap_or_else(|| Partial { spool: new_spool(), hasher: Box::default(), claim: None });
+        let size_bytes = partial.spool.len() + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
+        let is_kept = |spill: &Spill| {
+            partial.claim.is_some() || (last.is_none() && size_bytes >= KEPT_BYTES_MIN && spill.is_free())
+        };
+        let spill = self.spill.clone().filter(|(spill, _)| is_kept(spill));
+        Some(Addition { partial, pieces, is_last: last.is_some(), spill })
     }
 
     /// Returns a suffix that is now whole. After an error nothing is left here.
@@ -101,6 +127,29 @@ mod tests {
 
     fn pieces(pieces: &[(&'static str, bool)]) -> Vec<(Bytes, bool)> {
         pieces.iter().map(|(text, is_last)| (Bytes::from_static(text.as_bytes()), *is_last)).collect()
+    }
+
+    #[test]
+    fn the_start_of_one_long_suffix_outlives_the_process_until_it_is_whole() {
+        let (disk, new_spool) = (Arc::new(twinlaw_store::MemoryDisk::new(1)), || Spool::from(Vec::new()));
+        let add = |staging: &mut Staging, byte, is_last| {
+            staging.push(vec![(vec![byte; KEPT_BYTES_MIN as usize].into(), is_last)]);
+            let added = staging.next_addition(new_spool).unwrap().run();
+            staging.on_added(added).unwrap()
+        };
+        let spill = Arc::new(Spill::new(disk.clone()));
+        let [mut first, mut second] =
+            [1, 2].map(|key| Staging { spill: Some((spill.clone(), [key; _])), ..Staging::default() });
+        [1, 2]
+            .into_iter()
+            .for_each(|byte| assert!(add(&mut first, byte, false).or(add(&mut second, 9, false)).is_none()));
+
+        let spill = Arc::new(Spill::new(disk.clone()));
+        let (key, partial) = Partial::load(&spill, new_spool()).unwrap();
+        assert_eq!((key, partial.staged()), ([1; _], first.partial.unwrap().staged()));
+        let mut again = Staging { partial: Some(partial), spill: Some((spill.clone(), key)), ..Staging::default() };
+        assert_eq!(add(&mut again, 3, true).unwrap().len(), 3 * KEPT_BYTES_MIN);
+        assert!(spill.is_free() && Partial::load(&spill, new_spool()).is_none());
     }
 
     #[test]

@@ -5,6 +5,7 @@ use crate::entry::{self, Entry, Summary};
 use crate::{Basis, Domain, EffectId, EntryId, Height, Invalid, Position, WriterId, limits};
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
+use std::sync::OnceLock;
 
 /// The newest schema of entries. Schema 2 is for orders alone, so patches and joins are still written in schema 1.
 pub const SCHEMA: u64 = 2;
@@ -60,7 +61,9 @@ pub struct Run {
     header: Header,
     bytes: Bytes,
     header_len: usize,
-    summary: Summary,
+    /// Empty only in a run that was [verified earlier](Run::verified_earlier), until it is asked for.
+    summary: OnceLock<Summary>,
+    count: u32,
     last: Position,
 }
 
@@ -81,11 +84,6 @@ fn schema_of(bytes: &[u8]) -> u64 {
 impl Run {
     /// Checks and hashes `bytes`, which are a header and then entries.
     pub fn parse(writer: WriterId, bytes: Bytes) -> Result<Run, Invalid> {
-        Run::parse_hashed(writer, bytes, None)
-    }
-
-    /// As [`Run::parse`], for bytes whose [`last_id`] may have been worked out already.
-    pub(crate) fn parse_hashed(writer: WriterId, bytes: Bytes, id: Option<EntryId>) -> Result<Run, Invalid> {
         let limit = if bytes.get(1) == Some(&2) { limits::ORDER_RUN_BYTES } else { limits::RUN_BYTES };
         Invalid::unless_within("a run's size", bytes.len(), limit)?;
         let mut r = Reader::new(&bytes);
@@ -95,8 +93,22 @@ impl Run {
         Invalid::unless_within("the number of entries in a run", summary.count as usize, limits::RUN_ENTRIES)?;
         let height = Height(header.parents.next_height().0 + u64::from(summary.count) - 1);
         Invalid::unless_within("a height, in units of 2^20,", (height.0 >> 20) as usize, (1 << 20) - 1)?;
+        let last = Position { height, id: last_id(writer, &bytes) };
+        Ok(Run { writer, header, bytes, header_len, count: summary.count, summary: summary.into(), last })
+    }
+
+    /// A run of `count` entries, whose very bytes have passed [`Run::parse`] before. Its entries are not read here.
+    pub(crate) fn verified_earlier(
+        writer: WriterId,
+        bytes: Bytes,
+        count: u32,
+        id: Option<EntryId>,
+    ) -> Result<Run, Invalid> {
+        let mut r = Reader::new(&bytes);
+        let (header, header_len) = (Header::decode(&mut r)?, r.offset());
+        let height = Height(header.parents.next_height().0 + u64::from(count) - 1);
         let last = Position { height, id: id.unwrap_or_else(|| last_id(writer, &bytes)) };
-        Ok(Run { writer, header, bytes, header_len, summary, last })
+        Ok(Run { writer, header, bytes, header_len, count, summary: OnceLock::new(), last })
     }
 
     pub fn writer(&self) -> WriterId {
@@ -121,12 +133,13 @@ impl Run {
     }
 
     pub fn summary(&self) -> &Summary {
-        &self.summary
+        let scan = || entry::scan_in(schema_of(&self.bytes), self.entry_bytes());
+        self.summary.get_or_init(|| scan().expect("the run was verified earlier"))
     }
 
     /// How many entries it has: at least one.
     pub fn count(&self) -> u32 {
-        self.summary.count
+        self.count
     }
 
     pub fn first_height(&self) -> Height {

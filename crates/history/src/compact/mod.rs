@@ -18,9 +18,11 @@ mod values;
 pub use columns::{expand, squeeze};
 
 use crate::cbor::{Codec, Reader, Writer};
-use crate::{EntryId, FleetId, Height, Invalid, Position, Proof, Run, WriterId, limits};
+use crate::entry::Action;
+use crate::{EntryId, FleetId, Height, Invalid, PlanId, Position, Proof, Run, WriterId, limits};
 use columns::{Column, Columns, Cursors};
 use foldhash::HashMap;
+use std::collections::BTreeSet;
 
 /// The most that the runs of one chunk may take, with their proofs. It leaves room for the largest run.
 pub const CHUNK_BYTES_MAX: usize = limits::ORDER_RUN_BYTES + (8 << 20);
@@ -59,8 +61,18 @@ fn number<K: std::hash::Hash + Eq>(numbers: &mut HashMap<K, usize>, key: K) -> (
     (number, number == next)
 }
 
-/// Encodes runs that are in a causal order. Returns the bytes, and the writers that [`decode`] must be given.
-pub fn encode(runs: &[Proven]) -> (Vec<u8>, Vec<WriterId>) {
+/// Some runs in compact form.
+pub struct Body {
+    pub bytes: Vec<u8>,
+    /// The writers that [`decode`] must be given.
+    pub writers: Vec<WriterId>,
+    /// The plans that the runs cite, ascending.
+    pub plans: Vec<PlanId>,
+}
+
+/// Encodes runs that are in a causal order.
+pub fn encode(runs: &[Proven]) -> Body {
+    let mut plans = BTreeSet::new();
     let (mut out, mut writers, mut last_part) = (Columns::for_runs(runs), Vec::new(), 0);
     let (mut writer_numbers, mut lives, mut parts) = (HashMap::default(), HashMap::default(), HashMap::default());
     let mut ends = HashMap::<EntryId, usize>::with_capacity_and_hasher(runs.len(), Default::default());
@@ -102,9 +114,14 @@ pub fn encode(runs: &[Proven]) -> (Vec<u8>, Vec<WriterId>) {
         }
         proofs.encode(&mut out, proof.as_deref());
         ends.insert(run.last().id, index);
-        values.end_run(run, runs.get(index + 1).is_some_and(|(next, _)| next.part() == run.part()));
+        let submission = values::submission_of(run);
+        if submission.iter().flat_map(|it| &it.steps).any(|step| matches!(step.action, Action::Revise { .. })) {
+            plans.extend(&run.summary().plans);
+        }
+        let may_be_named = runs.get(index + 1).is_some_and(|(next, _)| next.part() == run.part());
+        values.end_run(submission.as_deref().filter(|_| may_be_named).map(|it| (it, run.part())));
     }
-    (out.finish(), writers)
+    Body { bytes: out.finish(), writers, plans: Vec::from_iter(plans) }
 }
 
 /// The runs that were encoded. They are well formed, but nothing has been checked against a signature.

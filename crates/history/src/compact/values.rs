@@ -12,6 +12,8 @@ const ID_HEAD: [u8; 2] = [0x58, 0x20];
 /// Starts a number of 8 bytes, which is nearly always a time.
 pub(super) const LONG_HEAD: u8 = 0x1b;
 
+const SUBMISSION_KIND: u8 = crate::entry::SUBMISSION as u8;
+
 /// These stand in the text for what was taken out. No value of the format starts with one.
 const NEW_ID: u8 = 0xc0;
 const KNOWN_ID: u8 = 0xc1;
@@ -37,14 +39,18 @@ fn token_len(bytes: &[u8]) -> Option<usize> {
     string_len.checked_add(1 + extra).filter(|len| *len <= bytes.len())
 }
 
-/// The effects of an order's first steps.
-fn effects(run: &Run) -> [Option<EffectId>; DERIVED_STEPS_MAX] {
-    let submission: Option<Box<Submission>> = match run.summary().key.and_then(|_| run.decoded().next()) {
-        Some((Entry::Submission(submission), _)) => Some(submission),
+/// It reads no further into the run than it must.
+pub(super) fn submission_of(run: &Run) -> Option<Box<Submission>> {
+    let is_order = run.count() == 2 && run.entry_bytes().get(1) == Some(&SUBMISSION_KIND);
+    match is_order.then(|| run.decoded().next())?? {
+        (Entry::Submission(submission), _) => Some(submission),
         _ => None,
-    };
-    let Some(submission) = submission else { return Default::default() };
-    let order = submission.order_id(run.part());
+    }
+}
+
+/// The effects of an order's first steps.
+fn effects(submission: &Submission, part: &str) -> [Option<EffectId>; DERIVED_STEPS_MAX] {
+    let order = submission.order_id(part);
     std::array::from_fn(|step| (step < submission.steps.len()).then(|| effect_id(&order, submission.index(step))))
 }
 
@@ -71,9 +77,10 @@ impl Encoder {
         }
     }
 
-    /// With `may_be_named`, later runs can name its effects by its place.
-    pub fn end_run(&mut self, run: &Run, may_be_named: bool) {
-        for (step, effect) in (0..).zip(may_be_named.then(|| effects(run)).into_iter().flatten().flatten()) {
+    /// Later runs can name the effects of this run's `order`, in this part's lane, by its place.
+    pub fn end_run(&mut self, order: Option<(&Submission, &str)>) {
+        let effects = order.into_iter().flat_map(|(submission, part)| effects(submission, part));
+        for (step, effect) in (0..).zip(effects.flatten()) {
             self.ids.entry(effect.0).or_insert(Source::Effect { run: self.runs, step });
         }
         self.runs += 1;
@@ -146,7 +153,10 @@ impl Decoder {
             EFFECT => {
                 let place = earlier.len().checked_sub(from.index(Column::Effects)?)?;
                 let (run, _) = earlier.get(place)?;
-                let effects = self.effects.entry(place).or_insert_with(|| effects(run));
+                let effects = self
+                    .effects
+                    .entry(place)
+                    .or_insert_with(|| submission_of(run).map_or_else(Default::default, |it| effects(&it, run.part())));
                 (*effects.get(usize::from(from.byte(Column::Text)?))?)?.0
             }
             _ => return None,

@@ -31,7 +31,7 @@ use crate::cbor::{Malformed, Reader, Writer};
 use record::Fields;
 
 /// Kinds below this are patches.
-const SUBMISSION: u64 = 7;
+pub(crate) const SUBMISSION: u64 = 7;
 const RECEIPT: u64 = 8;
 const JOIN: u64 = 9;
 

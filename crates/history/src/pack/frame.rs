@@ -68,11 +68,15 @@ impl Frame {
 
     /// The item with this index in the pack. It must be in this frame.
     pub fn item(&self, index: u32) -> Result<Item, Invalid> {
+        Item::decode(&mut Reader::new(self.encoded(index)), self.sealer)
+    }
+
+    /// One of the sealer's own runs in a verified pack, which is known to have `count` entries. It is for passing the run
+    /// on, so its entries are not read, and it is not hashed again if a proof has been made from this frame.
+    pub fn own_run(&self, index: u32, count: u32) -> Option<Run> {
+        let bytes = Bytes::copy_from_slice(own_run(self.has(index).then(|| self.encoded(index))?)?);
         let last = self.tree.get().and_then(|hashed| hashed.as_ref()?.1[(index - self.first_item) as usize]);
-        match (last.and(own_run(self.encoded(index))), self.sealer) {
-            (Some(run), Some(sealer)) => Run::parse_hashed(sealer, Bytes::copy_from_slice(run), last).map(Item::Run),
-            _ => Item::decode(&mut Reader::new(self.encoded(index)), self.sealer),
-        }
+        Run::verified_earlier(self.sealer?, bytes, count, last).ok()
     }
 
     /// Hashed when the first proof is asked for.

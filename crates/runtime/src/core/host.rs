@@ -8,7 +8,7 @@ use twinlaw_exchange::{
     Admit, Answer, Commit, Deferral, Delay, Incoming, Introduced, Kept, LaneRequest, Problem, Step, WorkList,
 };
 use twinlaw_history::{ChainFrontier, Hash, Identity, Position, Witness, WriterId};
-use twinlaw_store::{Snapshot, Spool, Store, Verified};
+use twinlaw_store::{Disk, Snapshot, Spool, Store, Verified};
 
 pub(super) struct Host(pub Arc<Replica>);
 
@@ -67,6 +67,10 @@ impl twinlaw_exchange::Host for Host {
 
     fn store(&self) -> &Store {
         self.0.store()
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        self.0.disk.clone()
     }
 
     fn is_ready(&self) -> bool {

@@ -29,6 +29,15 @@ impl RunReader<'_> {
         Ok(Some(snapshot.run_in(self.frame(place)?, place)?).filter(|run| run.part() == part))
     }
 
+    /// As [`RunReader::run`], but quicker for a run that is only passed on. The log's checksums are its only check here.
+    pub fn run_to_send(&mut self, part: &str, place: &RunPlace) -> Result<Option<Run>> {
+        let run = self.frame(place)?.own_run(place.item, place.entries);
+        match run.filter(|run| run.last().height == place.last_height && run.part() == part) {
+            None => self.run(part, place),
+            run => Ok(run),
+        }
+    }
+
     /// As [`Snapshot::proof`].
     pub fn proof(&mut self, place: &RunPlace) -> Result<Option<Proof>> {
         let fleet = self.snapshot.fleet();

@@ -138,7 +138,7 @@ impl LaneAnswer {
             (false, false) => self.mark(part, part, place),
         };
         self.sender.send(replica, &self.snapshot, &body, mark, &mut step.chunks)?;
-        *units = units.saturating_sub(1 + count / 4 + body.size_bytes() / BYTES_A_UNIT);
+        *units = units.saturating_sub(1 + count / 4 + body.bytes.len() / BYTES_A_UNIT);
         Ok((batch.sent < batch.runs.len()).then_some(Work::Encoding(batch)))
     }
 

@@ -3,7 +3,7 @@
 //! A block is a fixed range of a lane's places in the log. It relies on the runs just after it to vouch for its plants'
 //! runs, so it is sent only together with all of those.
 
-use super::chunk::{Body, Cutter};
+use super::chunk::{self, Cutter};
 use super::loading::Loading;
 use super::wanted::Wanted;
 use crate::replica::Cached;
@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_history::Run;
+use twinlaw_history::compact::Body;
 use twinlaw_store::{RunPlace, Snapshot};
 
 /// Longer blocks compress better, but leave more of a lane's end to be encoded for each tablet.
@@ -34,7 +35,7 @@ pub(super) struct Block {
 
 impl Block {
     fn size_bytes(&self) -> usize {
-        self.bodies.iter().map(|(body, _)| body.size_bytes()).sum()
+        self.bodies.iter().map(|(body, _)| chunk::size_bytes(body)).sum()
     }
 }
 
@@ -154,7 +155,9 @@ impl BusyLane {
     ) -> Result<Option<Vec<(Body, RunPlace)>>> {
         let (part, after) = (self.wanted.request.part.clone(), &self.places[own.end..]);
         if later.len() < LATER_RUNS.min(after.len()) {
-            later = snapshot.load(&part, &after[..LATER_RUNS.min(after.len())])?;
+            let mut reader = snapshot.run_reader();
+            let runs = after.iter().take(LATER_RUNS).filter_map(|place| reader.run_to_send(&part, place).transpose());
+            later = runs.collect::<Result<_, _>>()?;
         }
         let wanted =
             Wanted { request: LaneRequest { part, ..LaneRequest::default() }, places: self.places[own].to_vec() };

@@ -8,9 +8,8 @@ use super::{enrolment_of, plan_bytes};
 use crate::{Replica, Result};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use std::collections::BTreeSet;
 use twinlaw_history::cbor::{Codec, Reader, Writer};
-use twinlaw_history::compact::{self, Proven};
+use twinlaw_history::compact::{self, Body, Proven};
 use twinlaw_history::{Enrolment, Invalid, Item, PlanId, WriterId, cbor_enum, limits};
 use twinlaw_store::{CheckedPack, Snapshot};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,12 +20,6 @@ const CHUNK_RUN_BYTES: usize = 1 << 20;
 /// The longest body of several runs, and the size of the fragments in which a longer body of one run is sent. A break
 /// loses the chunk that it cuts, so a link must carry this much to make progress.
 const BODY_BYTES_MAX: usize = 64 << 10;
-
-pub(super) struct Body {
-    bytes: Vec<u8>,
-    writers: Vec<WriterId>,
-    plans: Vec<PlanId>,
-}
 
 /// Cuts runs into bodies. It learns how well they compress, so that few have to be encoded twice.
 pub(super) struct Cutter {
@@ -49,25 +42,22 @@ impl Cutter {
             {
                 (count, run_bytes) = (count + 1, run_bytes + compact::size_bytes(run));
             }
-            let (bytes, writers) = compact::encode(&runs[..count]);
+            let body = compact::encode(&runs[..count]);
+            let bytes = &body.bytes;
             // A short body says little about a full one.
             if bytes.len() > BODY_BYTES_MAX / 4 || count < runs.len() {
                 let fitting_bytes = run_bytes as u64 * (BODY_BYTES_MAX as u64 * 3 / 4) / bytes.len() as u64;
                 self.run_bytes_max = CHUNK_RUN_BYTES.min(fitting_bytes as usize);
             }
             if bytes.len() <= BODY_BYTES_MAX || count == 1 {
-                let plans: BTreeSet<_> =
-                    runs[..count].iter().flat_map(|(run, _)| &run.summary().plans).copied().collect();
-                return (Body { bytes, writers, plans: Vec::from_iter(plans) }, count);
+                return (body, count);
             }
         }
     }
 }
 
-impl Body {
-    pub fn size_bytes(&self) -> usize {
-        size_of::<Body>() + self.bytes.len() + size_of_val(&self.writers[..]) + size_of_val(&self.plans[..])
-    }
+pub(super) fn size_bytes(body: &Body) -> usize {
+    size_of::<Body>() + body.bytes.len() + size_of_val(&body.writers[..]) + size_of_val(&body.plans[..])
 }
 
 enum Author {
@@ -127,7 +117,7 @@ impl Sender {
             plans.push(plan_bytes(replica, *plan)?);
             plans_bytes += plans.last().map_or(0, Bytes::len);
             if plans_bytes >= CHUNK_RUN_BYTES {
-                out.push(encode(None, &(Vec::new(), std::mem::take(&mut plans)), &compact::encode(&[]).0));
+                out.push(encode(None, &(Vec::new(), std::mem::take(&mut plans)), &compact::encode(&[]).bytes));
                 plans_bytes = 0;
             }
         }

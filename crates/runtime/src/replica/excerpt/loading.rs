@@ -71,7 +71,7 @@ impl Loading {
             let frame_units = if is_near || place.item < LARGE_FRAME_ITEMS { 0 } else { LARGE_FRAME_UNITS };
             *units = units.saturating_sub(1 + place.entries as usize / ENTRIES_A_UNIT + frame_units);
             last = place;
-            let Some(run) = reader.run(&self.wanted[lane].request.part, &place)? else { continue };
+            let Some(run) = reader.run_to_send(&self.wanted[lane].request.part, &place)? else { continue };
             let proof = if self.met.insert((lane, run.writer())) { reader.proof(&place)?.map(Box::new) } else { None };
             let proven = (run, proof);
             self.size_bytes += compact::size_bytes(&proven);
