@@ -93,14 +93,15 @@ fn wants_that_are_never_taken_in_leave_room_for_others() {
     });
 
     // They read, and never give credit.
-    let stingy = |number| {
+    let mut stingy = Vec::new();
+    for number in 0..70 {
         let mut peer = Peer::greeted(&enrol(&site, &format!("stingy-{number}")), &plant);
         peer.send(&statement("P", 0));
         peer.send(&message(QUESTION, 1, |w| _ = w.array(2).uint(1).array(5).null().null().array(0).uint(0).array(0)));
         peer.expect(QUESTION + 1);
-        peer
-    };
-    let mut stingy = Vec::from_iter((0..70).map(stingy));
+        stingy.push(peer);
+        stingy.iter_mut().for_each(|peer| _ = peer.settle().expect("the link ended"));
+    }
     let newcomer = site.tablet("bay-2", &[]);
     newcomer.call("PUT", "/v1/worklist", r#"{"parts":["P"]}"#).json();
     trickling(&mut stingy, || assert_eq!(newcomer.sync(&plant).json()["received"], 8_000));
