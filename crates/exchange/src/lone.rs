@@ -21,7 +21,7 @@ struct Suffix {
     contents: Option<Arc<Verified>>,
     /// This plant's first tick that builds on it.
     needed_from: SealNumber,
-    /// It was committed again. Only the last commit counts as spreading, so ticks may build on the first.
+    /// It stands for an earlier commit too. Only the last counts as spreading, so ticks may build on the first.
     is_repeated: bool,
     since_ms: u64,
 }
@@ -56,11 +56,12 @@ impl Exchange {
             let earlier = seal.previous.filter(|_| lone.len() >= lone_separate as usize);
             let earlier = earlier.and_then(|previous| lone.remove(&(seal.writer, previous)));
             let contents = (is_remembered && earlier.is_none()).then(|| suffix.clone());
+            let is_repeated = earlier.is_some();
             let needed_from =
                 if seal.writer == self.me { SealNumber(0) } else { earlier.map_or(UNNEEDED, |it| it.needed_from) };
             if !seal.more || needed_from != UNNEEDED || lone.len() >= lone_separate as usize {
                 // A file may repeat a suffix that is here already.
-                let new = Suffix { contents, needed_from, is_repeated: false, since_ms: self.now.steady_ms };
+                let new = Suffix { contents, needed_from, is_repeated, since_ms: self.now.steady_ms };
                 let known = lone.entry((seal.writer, seal.tip)).and_modify(|it| it.is_repeated = true).or_insert(new);
                 known.needed_from = known.needed_from.min(needed_from);
             }

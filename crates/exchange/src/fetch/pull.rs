@@ -79,6 +79,10 @@ impl Load {
 impl Exchange {
     /// The peer on `link` offers a suffix that this node lacks.
     pub(crate) fn want(&mut self, link: LinkId, tip: ChainTip, haste: Haste) {
+        // A route may name a link that has just ended. Nothing would remove that want, and streams leave its chain to it.
+        if !self.links.contains_key(&link) {
+            return;
+        }
         let (holder, now_ms) = (if haste == Haste::Spare { Holder::Has } else { Holder::Offers }, self.now.steady_ms);
         let haste = if haste > Haste::Handed && self.holders.is_hurried(tip) { Haste::Awaited } else { haste };
         let rank = match haste {

@@ -70,6 +70,14 @@ impl Wants {
         self.wanted.len()
     }
 
+    /// Panics if a want could never end, and so would keep its chain from being fetched in any other way.
+    pub fn check_invariants(&self, is_open: impl Fn(&LinkId) -> bool) {
+        assert_eq!(self.line.len(), self.wanted.len());
+        for (tip, Wanted { holders, .. }) in &self.wanted {
+            assert!(!holders.is_empty() && holders.iter().all(|(link, _)| is_open(link)), "{tip:?} is at {holders:?}");
+        }
+    }
+
     /// Something has changed that may let a pull start.
     pub fn stir(&mut self) {
         self.is_stirred = true;

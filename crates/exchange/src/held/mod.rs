@@ -145,8 +145,9 @@ impl Exchange {
         self.held.retries.due = true;
     }
 
-    /// Panics if the indexes of held history disagree with it. It reads all of it, so it is for tests.
+    /// Panics if the indexes of held or wanted history disagree with it. It reads all of it, so it is for tests.
     pub fn check_invariants(&self) {
+        self.pulls.check_invariants(|link| self.links.contains_key(link));
         self.held.room.check_invariants(self.held.loose.all());
     }
 

@@ -3,7 +3,7 @@
 use crate::split_fleet::*;
 use serde_json::{Value, json};
 use twinlaw_history::Role;
-use twinlaw_runtime::{At, Code, Contents, WorkList};
+use twinlaw_runtime::{At, Code, Contents, OrderAnswer, WorkList};
 use twinlaw_sim::{NodeId, Site, World, draw_tuning};
 use twinlaw_store::Disk;
 
@@ -33,6 +33,17 @@ fn file_of(world: &World, node: NodeId, contents: &Contents) -> Vec<u8> {
     let mut file = Vec::new();
     world.replica(node).write_suffix(contents, &mut file).unwrap();
     file
+}
+
+fn file_beyond(world: &World, node: NodeId, receiver: NodeId) -> Vec<u8> {
+    file_of(world, node, &Contents::Beyond(world.replica(receiver).frontier().unwrap()))
+}
+
+/// How many entries of the part an order's receipt builds on, itself included.
+fn entries_under(world: &World, plant: NodeId, answer: &OrderAnswer, part: &str) -> u64 {
+    let basis = At::Basis(answer.decision.bases[part].parse().unwrap());
+    let reading: Value = serde_json::from_slice(&world.replica(plant).reading(part, &basis).unwrap()).unwrap();
+    reading["entries"].as_u64().unwrap()
 }
 
 /// A file with only the tick of this order.
@@ -94,9 +105,7 @@ fn a_tick_that_builds_on_a_suffix_that_was_committed_twice_has_one_copy_until_th
         world.import(north, &both).unwrap();
 
         let answer = world.order(north, &hold("A")).unwrap();
-        let basis = At::Basis(answer.decision.bases["A"].parse().unwrap());
-        let reading: Value = serde_json::from_slice(&world.replica(north).reading("A", &basis).unwrap()).unwrap();
-        let builds_on_it = reading["entries"].as_u64().unwrap() > 350;
+        let builds_on_it = entries_under(&world, north, &answer, "A") > 350;
         let has_spread = [south, west].iter().any(|plant| world.replica(*plant).entries() > 350);
         assert!(answer.copies == 1 || !builds_on_it || has_spread, "{answer:?}");
     });
@@ -233,5 +242,48 @@ fn two_plants_with_half_open_links_soon_dial_each_other_again() {
         world.run_for(500);
         world.heal();
         assert!(world.run_until(10_000, |world| world.replica(north).is_ready()));
+    });
+}
+
+/// The plant wakes to find, in one batch, that its link to the shifts' first plant has ended, and two routed shifts.
+#[test]
+fn a_shift_that_is_routed_from_a_plant_whose_link_has_just_ended_is_fetched_from_another() {
+    for paused in [1, 2] {
+        under_many_timers(|mut world| {
+            let plants = world.add_sites(&[(Site(0), 1), (Site(20), 2)]);
+            let tablet = world.add_tablet("tablet", &[]);
+            world.run_until_quiet();
+            world.pause(plants[paused], 900);
+            world.cut_one_way(plants[paused], plants[0]);
+            world.drop_connections(plants[paused], plants[0]);
+            for _ in 0..2 {
+                record_bulk(&mut world, tablet, "A", 30);
+                world.import(plants[0], &file_beyond(&world, tablet, plants[0])).unwrap();
+            }
+            world.run_for(2_000);
+            world.heal();
+            world.run_for(30_000);
+            assert_eq!(world.replica(plants[paused]).entries(), 60);
+        });
+    }
+}
+
+/// With many suffixes that no other plant has, a plant keeps one record for several of a chain.
+#[test]
+fn a_tick_that_builds_on_a_lone_suffix_has_one_copy_though_a_later_one_of_that_chain_is_spreading() {
+    under_many_timers(|mut world| {
+        world.tuning.lone_separate = 1;
+        let Fleet { mut world, north, south, west, tablet } = split(world);
+        record_bulk(&mut world, tablet, "A", 350);
+        world.sync(tablet, north).unwrap();
+        world.timing.bytes_per_ms = 10;
+        world.heal();
+        world.run_for(6_000);
+        record_bulk(&mut world, tablet, "B", 30);
+        world.import(north, &file_beyond(&world, tablet, north)).unwrap();
+
+        let answer = world.order(north, &hold("A")).unwrap();
+        let has_spread = [south, west].iter().any(|plant| world.replica(*plant).entries() > 350);
+        assert!(answer.copies == 1 || entries_under(&world, north, &answer, "A") < 350 || has_spread, "{answer:?}");
     });
 }
