@@ -76,6 +76,8 @@ read, and the next look waits in proportion to its size.
 - **"Taking back the word that a plant is level is urgent."** On the urgent channel, the end of the answer overtook it in the simulator, and the tablet hung up
   with the only copy of a hold. It now goes on the answer's channel, and the tablet counts both words.
 - **"A wiped plant hears of what is stuck soon enough."** It could become ready first, and release the part in that second. This was found by reading. A start now copies it.
+- **"It is enough to remember the last other start that was asked."** What one start of a tablet stated is also asked of the next, which may be a clone. Three clones took turns
+  for ever, and a sync that waited for them never ended: 1 seed in 8,000. Each is now asked once. In the same seed, two links retried a failing disk in turn without a rest.
 - **"An operator's word ends when nothing is left."** It hung when the last stuck suffix was adopted from a file in the same call. An end-to-end test showed that.
 
 ## Results
@@ -93,6 +95,7 @@ Each part was switched off in turn, against the 30 scripted tests of missing cau
 | Copying before a start ends | 0 at first, since a small copy came with the history. The test now makes it slow, and fails. |
 
 At 77703fa, 5 of 8,000 seeds from 1000 failed. None was a piece shown too early. Four were not about held history, and one was a tablet's run that a plant had not saved at the end of a sync.
+Just before ef120af, 3 of 8,000 from 20000 failed: the clones above, a lane that a tablet fetched while it was off its list for a moment and so never stated, and one about keepers. The first two are fixed.
 
 ## What is left
 

@@ -32,7 +32,9 @@ impl Exchange {
     }
 
     pub(crate) fn mark_followed(&mut self, commit: &Commit) {
-        let followed = || commit.suffix.parts().filter(|part| self.list.follows(part));
+        // A fetched lane may be off the list just now, and back on it before a peer hears of either.
+        let is_fetched = commit.suffix.seals().is_empty();
+        let followed = || commit.suffix.parts().filter(|part| is_fetched || self.list.follows(part));
         self.follower.mark(commit.suffix.seals().is_empty().then(|| commit.suffix.id()), followed);
     }
 

@@ -10,6 +10,8 @@ use twinlaw_history::{Position, WriterId};
 
 /// Past this many heads in all, counting each lane's name too, the tablet that has waited longest is forgotten.
 const WEIGHT_MAX: usize = 2_000_000;
+/// No more other starts than this are asked for what one stated.
+const OTHER_STARTS_MAX: usize = 64;
 
 /// A tablet, and which start of it.
 pub(super) type Start = (WriterId, u64);
@@ -20,9 +22,8 @@ struct Stated {
     weight: usize,
     /// Until then a connected tablet is not asked, since the packs are most likely on their way.
     due_ms: u64,
-    failed_on: Option<LinkId>,
-    /// The last other start that was asked.
-    asked_of: Option<u64>,
+    /// The other starts that have been asked.
+    asked_of: BTreeSet<u64>,
 }
 
 #[derive(Default)]
@@ -57,21 +58,21 @@ impl Ahead {
         }
     }
 
-    /// The lanes could not be had over this link. It is tried again at `due_ms`, and any other at once.
+    /// The lanes could not be had over this link. It is tried again at `due_ms`.
     pub fn put_back(&mut self, tablet: Start, link: LinkId, mut lanes: Lanes, due_ms: u64) {
         if !lanes.is_empty() {
             lanes.extend(self.remove(tablet));
             self.add(tablet, link, lanes, due_ms);
-            self.tablets.entry(tablet).and_modify(|stated| stated.failed_on = Some(link));
         }
     }
 
-    /// What to ask this tablet for now. On a link for one exchange there is no later.
-    pub fn take(&mut self, tablet: Start, link: LinkId, is_once: bool, now_ms: u64) -> Lanes {
-        let is_due = |it: &Stated| now_ms >= it.due_ms || it.failed_on.map_or(is_once, |failed| failed != link);
+    /// What to ask this tablet for now. A link that `cannot_wait` also gets what is not due yet.
+    pub fn take(&mut self, tablet: Start, cannot_wait: bool, now_ms: u64) -> Lanes {
+        let is_due = |it: &Stated| cannot_wait || now_ms >= it.due_ms;
         let mut lanes = if self.tablets.get(&tablet).is_some_and(is_due) { self.remove(tablet) } else { Vec::new() };
         for (other, stated) in self.tablets.range_mut((tablet.0, 0)..=(tablet.0, u64::MAX)) {
-            if *other != tablet && stated.asked_of.replace(tablet.1) != Some(tablet.1) {
+            let may_ask = *other != tablet && is_due(stated) && stated.asked_of.len() < OTHER_STARTS_MAX;
+            if may_ask && stated.asked_of.insert(tablet.1) {
                 lanes.extend(stated.lanes.clone());
             }
         }
@@ -98,14 +99,19 @@ mod tests {
     fn lanes_are_asked_for_until_one_link_has_brought_them() {
         let (mut ahead, tablet, lanes) = (Ahead::default(), (WriterId([1; 32]), 7), vec![("A".to_owned(), Vec::new())]);
         ahead.add(tablet, LinkId(1), lanes.clone(), 100);
-        assert_eq!(ahead.take(tablet, LinkId(1), false, 99), [], "a connected tablet's packs get a moment");
+        assert_eq!(ahead.take(tablet, false, 99), [], "a connected tablet's packs get a moment");
         assert_eq!(Vec::from_iter(ahead.due_links(100)), [LinkId(1)]);
-        assert_eq!(ahead.take(tablet, LinkId(1), true, 0), lanes);
+        assert_eq!(ahead.take(tablet, true, 0), lanes);
         ahead.put_back(tablet, LinkId(1), lanes.clone(), 500);
-        assert_eq!(ahead.take(tablet, LinkId(1), true, 200), [], "the sync that failed must end");
-        let clone = (tablet.0, 8);
-        assert_eq!([(); 2].map(|()| ahead.take(clone, LinkId(3), true, 200)), [lanes.clone(), Vec::new()]);
-        assert_eq!(ahead.take(tablet, LinkId(2), true, 200), lanes);
-        assert_eq!((ahead.take(tablet, LinkId(2), true, 900), ahead.weight), (Vec::new(), 0));
+        assert_eq!(ahead.take(tablet, false, 499), []);
+        assert_eq!(ahead.take(tablet, false, 500), lanes);
+        assert_eq!((ahead.take(tablet, true, 900), ahead.weight), (Vec::new(), 0));
+    }
+
+    #[test]
+    fn clones_that_take_turns_are_each_asked_once_for_what_an_earlier_start_stated() {
+        let (mut ahead, tablet) = (Ahead::default(), WriterId([1; 32]));
+        ahead.add((tablet, 7), LinkId(1), vec![("A".to_owned(), Vec::new())], 0);
+        assert_eq!([8, 9, 8, 9, 7].map(|start| ahead.take((tablet, start), true, 0).len()), [1, 1, 0, 0, 1]);
     }
 }

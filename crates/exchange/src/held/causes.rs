@@ -138,7 +138,9 @@ impl Exchange {
         let (batch, tablet): (Vec<_>, _) = (batch.into_keys().copied().collect(), (tablet, link.peer_start));
         // Until its packs are in, the tablet is ahead by its own runs.
         let has_handed = link.opening.owed == 0;
-        let heads = if has_handed { self.held.ahead.take(tablet, id, link.once, now_ms) } else { Vec::new() };
+        // A sync has no later, but one that has failed must end.
+        let cannot_wait = link.once && !self.held.causes.has_failed(id);
+        let heads = if has_handed { self.held.ahead.take(tablet, cannot_wait, now_ms) } else { Vec::new() };
         if batch.is_empty() && heads.is_empty() {
             return false;
         }
@@ -257,7 +259,7 @@ impl Exchange {
                 self.owed.stir(*id);
             }
             asking.writers.retain(|writer| waits(writer) || self.owed.has(*writer, *id));
-            asking.round.is_some() || (!asking.writers.is_empty() && self.links.contains_key(id))
+            asking.round.is_some() || ((asking.failed || !asking.writers.is_empty()) && self.links.contains_key(id))
         });
     }
 

@@ -168,6 +168,24 @@ fn a_tablet_gives_what_it_got_from_a_plant_that_was_alone_though_its_list_has_ch
     assert!(first.round_trips > 2 && world.sync(tablet, south).unwrap().round_trips == 1, "they are stated once");
 }
 
+/// The tablet fetches the lane because it carries a pack there. That pack does not build on the hold.
+#[test]
+fn a_tablet_gives_a_lane_that_it_fetched_while_the_part_was_off_its_list() {
+    let Fleet { mut world, north, south, tablet, .. } = split_fleet();
+    revise_a(&mut world, south);
+    world.sync(tablet, south).unwrap();
+    let other = world.add_tablet("other", &[]);
+    world.follow(other, &["A"]).unwrap();
+    count(&mut world, other, "A");
+    world.order(north, &hold("A")).unwrap();
+    world.sync(other, north).unwrap();
+    world.follow(tablet, &["B"]).unwrap();
+    world.sync(other, tablet).unwrap();
+    world.follow(tablet, &["A", "B"]).unwrap();
+    world.sync(tablet, south).unwrap();
+    assert_eq!(release_a(&mut world, south).unwrap_err().kind(), Code::Deferred);
+}
+
 #[test]
 fn a_wiped_plant_has_what_is_stuck_at_the_others_before_it_takes_an_order() {
     let Fleet { mut world, north, south, west, tablet } = split_fleet();
