@@ -1,57 +1,62 @@
-"""In which lanes a plant may have adopted, and from when. After that, a reading there no longer proves a pack."""
+"""What plants have adopted, and from when. After that, a reading of the lane no longer proves a pack."""
 
-import itertools
 import math
 from collections import defaultdict
+from dataclasses import dataclass
 
-from .record import Call, Record
+from .lanes import Lane, written_at
+from .record import Json, Record
 
-SOONEST_S = 1
-"""No plant adopts by itself sooner after its start."""
-NAMED_PARTS_MAX = 1000
+
+@dataclass(frozen=True)
+class Mark:
+    """A `piece` step that some trail showed."""
+
+    part: str
+    step: Json
+    plant: str
+    """The writer id of the plant that adopted."""
+    time: float
+    bit: int
+    entries: int
+    """The named runs, and all that their writer has under them."""
+
+
+def marks_in(part: str, lane: Lane, skew_s: float) -> list[Mark]:
+    marks = []
+    for receipt, step, _ in lane.effects(lane.of_kind("receipt")):
+        if step["kind"] == "piece":
+            own = lane.exactly(id for id, entry in lane.entries.items() if entry["writer"] == step["writer"])
+            time, entries = written_at(receipt) - skew_s, lane.under(step["runs"]) & own
+            marks.append(Mark(part, step, receipt["writer"], time, lane.bit(receipt["id"]), entries))
+    return marks
 
 
 class Adoptions:
-    def __init__(self, record: Record) -> None:
-        self.asked = [event for event in record.events["command"] if event["verb"] == "adopt"]
-        self.unasked: Call | None = None
-        """The status that tells of the earliest adoption by a plant itself."""
-        self._unasked_at: dict[str, float] = {}
-        self._anywhere_at = math.inf
+    def __init__(self, record: Record, lanes: dict[str, Lane]) -> None:
+        self.marks = {part: marks for part, lane in lanes.items() if (marks := marks_in(part, lane, record.skew_s))}
+        self.unseen: dict[str, float] = {}
+        """Lanes with a mark that was destroyed before any trail showed it, and a time before it was made."""
         calm: dict[str, float] = defaultdict(float)
         for call in record.answered("status"):
-            parts = call.json.get("adopted_parts", [])
-            if call.json.get("adopted") and calm[call.node] < self._first_unasked():
-                self.unasked = call
-            for part in ["", *parts] if call.json.get("adopted") else ():
-                self._unasked_at[part] = min(self._unasked_at.get(part, math.inf), calm[call.node])
-            if len(parts) >= NAMED_PARTS_MAX:
-                self._anywhere_at = min(self._anywhere_at, calm[call.node])
+            writer, lost_its_disk = record.members[call.node]["writer"], call.life < len(record.rebirths[call.node])
+            for part in call.json.get("adopted_parts", []) if lost_its_disk else ():
+                if all(mark.plant != writer for mark in self.marks.get(part, ())):
+                    self.unseen[part] = min(self.unseen.get(part, math.inf), calm[call.node])
             calm[call.node] = call.sent
-        first = min([self._first_unasked(), *(event["began"] for event in self.asked)])
-        self._anywhere_at = min(self._anywhere_at, max(first, unseen_from(record)))
-
-    def _first_unasked(self) -> float:
-        return self._unasked_at.get("", math.inf)
-
-    def asked_at(self, part: str) -> float:
-        """A time before an operator had this lane adopted."""
-        return min((event["began"] for event in self.asked if event["part"] == part), default=math.inf)
 
     def at(self, part: str) -> float:
         """A time before any adoption in this lane."""
-        return min(self._anywhere_at, self._unasked_at.get(part, math.inf), self.asked_at(part))
+        return min([self.unseen.get(part, math.inf), *(mark.time for mark in self.marks.get(part, ()))])
 
+    def marked(self, part: str, shown: int = -1) -> int:
+        """The entries that the marks among `shown` say are pieces."""
+        entries = 0
+        for mark in self.marks.get(part, ()):
+            entries |= mark.entries if mark.bit & shown else 0
+        return entries
 
-def unseen_from(record: Record) -> float:
-    """The first time at which a plant could have adopted, and then died before it gave a status."""
-    earliest, statuses = math.inf, list(record.answered("status"))
-    for plant in record.plants:
-        starts = sorted(event["t"] for event in record.events["start"] if event["node"] == plant)
-        kills = [event["t"] for event in record.events["killed"] if event["node"] == plant]
-        for started, restarted in itertools.pairwise(starts):
-            died = min((time for time in kills if started < time < restarted), default=restarted)
-            asked = [call.sent for call in statuses if call.node == plant and call.sent < died]
-            if died > started + SOONEST_S:
-                earliest = min(earliest, max([started + SOONEST_S, *asked]))
-    return earliest
+    def first_of(self, writer: str) -> float:
+        """A time before anything of this writer was adopted."""
+        marks = (mark for marks in self.marks.values() for mark in marks if mark.step["writer"] == writer)
+        return min([*self.unseen.values(), *(mark.time for mark in marks)], default=math.inf)

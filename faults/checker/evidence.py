@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from .adoptions import Adoptions
 from .lanes import read_lanes
 from .record import Call, Record
+from .trouble import Trouble
 
 Row = tuple[float, int, Call]
 """A time, all that was known by then, and the call that added to it."""
@@ -74,7 +75,8 @@ class Evidence:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.lanes, self.parsed = read_lanes(record)
-        self.adoptions = Adoptions(record)
+        self.adoptions = Adoptions(record, self.lanes)
+        self.trouble = Trouble(record)
         self.shown = Ledger(record)
         """What a node acknowledged, or showed to a reader."""
         self.handed = Ledger(record)

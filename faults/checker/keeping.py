@@ -8,26 +8,22 @@ from functools import partial
 
 from .evidence import Evidence, Verdict
 from .lanes import basis_ids
-from .record import Call, Json
+from .record import Call
 
 Copy = tuple[int, Callable[[int], object]]
 """Entries that must have survived, and a function that says where some of them are, and how that is known."""
 
 
-def surviving(evidence: Evidence, part: str, whole_only: bool, time: float = math.inf) -> Iterator[Copy]:
-    """Entries that are proved to be on a disk that lasted to the end.
-
-    A *whole* copy is a pack, which spreads by itself. A lane that a tablet fetched has to be adopted.
-    """
+def surviving(evidence: Evidence, part: str) -> Iterator[Copy]:
+    """Entries that are proved to be on a disk that lasted to the end."""
     record = evidence.record
     # A carrier need not take, or keep, what two plants have.
     carriers_count = sum(bool(record.rebirths[plant]) for plant in record.plants) < 2
     for node, member in record.members.items():
         life = len(record.rebirths[node])
-        ledgers = [evidence.written if whole_only and not record.holds_everything(node) else evidence.shown]
-        ledgers += [evidence.handed] if node in record.plants or carriers_count else []
+        ledgers = [evidence.shown, evidence.handed] if node in record.plants or carriers_count else [evidence.shown]
         for ledger in [] if member["courier"] else ledgers:
-            if mask := ledger.before(node, life, part, time):
+            if mask := ledger.before(node, life, part):
                 yield mask, partial(ledger.proof, node, life, part)
 
 
@@ -58,9 +54,7 @@ def saved(evidence: Evidence, verdict: Verdict) -> None:
         for plant in record.plants:
             lost = ever & ~evidence.final_trails.get((plant, part), 0)
             verdict.cases += ever.bit_count()
-            owed = (
-                [copy for copy in [*surviving(evidence, part, False), *counted[part]] if copy[0] & lost] if lost else []
-            )
+            owed = [copy for copy in [*surviving(evidence, part), *counted[part]] if copy[0] & lost] if lost else []
             if owed:
                 gone, proof = owed[0][0] & lost, owed[0][1]
                 verdict.broken(f"{plant} ends without {lane.name(gone)} of {part}; a copy outlived {proof(gone)}")
@@ -68,59 +62,6 @@ def saved(evidence: Evidence, verdict: Verdict) -> None:
         else:
             excused += lost.bit_count()
     verdict.notes["entries lost with every copy"] = excused
-
-
-def packless(evidence: Evidence, adopted_at: Callable[[str], float], joins: bool = False) -> dict[str, int]:
-    """By part, the patches and receipts of which no whole copy is proved to be on a disk that lasted.
-
-    What a node shows of a lane after its adoption proves nothing. What its writer acknowledged still does. A join
-    proves nothing either way, and is left out unless it is asked for.
-    """
-    record, counted, masks = evidence.record, counted_copies(evidence), evidence.shown.ever()
-    last_loss: dict[str, float] = defaultdict(lambda: -math.inf)
-    for event in record.events["life"]:
-        writer = record.members[event["node"]]["writer"]
-        last_loss[writer] = max(last_loss[writer], event["t"] + record.skew_s)
-    recorded = {call.event["key"]: call.sent for call in reversed(list(record.calls("patches")))}
-
-    def needs_no_proof(entry: Json) -> bool:
-        """It was written on its writer's last disk, or only ever travels with a patch or a receipt."""
-        if entry["kind"] in ("join", "submission"):
-            return entry["kind"] == "submission" or not joins
-        sent = (
-            recorded.get(entry["source"].split("#")[0]) if "source" in entry else evidence.first_sent.get(entry["key"])
-        )
-        return sent is not None and sent > last_loss[entry["writer"]]
-
-    for part in masks:
-        lane = evidence.lanes[part]
-        masks[part] &= ~lane.exactly(id for id, entry in lane.entries.items() if needs_no_proof(entry))
-        for node, lives in record.rebirths.items():
-            masks[part] &= ~evidence.written.before(node, len(lives), part)
-        for mask, _ in [*surviving(evidence, part, True, adopted_at(part)), *counted[part]]:
-            masks[part] &= ~mask
-    return masks
-
-
-def unaided(evidence: Evidence, verdict: Verdict) -> None:
-    """P8: a plant adopts, by itself or for an operator, only if every whole copy of something was destroyed."""
-    record, adoptions = evidence.record, evidence.adoptions
-    verdict.notes["adoptions by an operator"] = len(adoptions.asked)
-    verdict.notes["runs in which a plant adopted by itself"] = bool(adoptions.unasked)
-    listings = [call for call in record.answered("changes") if call.event.get("unaided")]
-    before = {part: mask for call in listings for part, mask in evidence.shows(call).items()}
-
-    def lacking(joins: bool) -> set[str]:
-        lost = packless(evidence, adoptions.asked_at, joins) if adoptions.asked else {}
-        return {part for part, mask in lost.items() if mask & ~before.get(part, 0)}
-
-    needy = lacking(joins=True) if lacking(joins=False) else set()
-    verdict.cases += 1
-    for event in adoptions.asked:
-        if not verdict.holds(event["part"] in needy):
-            verdict.broken(f"{event['node']} had to adopt {event['part']}, though no entry of it lost every pack")
-    if adoptions.unasked and not verdict.holds(any(packless(evidence, adoptions.at).values())):
-        verdict.broken(f"{adoptions.unasked} says that the plant adopted, though no entry lost every pack")
 
 
 def stranded(evidence: Evidence, verdict: Verdict) -> None:
@@ -137,7 +78,7 @@ def stranded(evidence: Evidence, verdict: Verdict) -> None:
             verdict.notes["suffixes that end stranded"] = verdict.notes.get("suffixes that end stranded", 0) + 1
             named = re.fullmatch(r'entry (\w+) at height \d+ of part "(.*)"', suffix["missing"])
             cause = evidence.lanes[named[2]].starting(named[1]) if named else 0
-            copies = surviving(evidence, named[2], False) if named else ()
+            copies = surviving(evidence, named[2]) if named else ()
             if proof := next((prove(cause) for mask, prove in copies if mask & cause), None):
                 verdict.broken(f"{call} has given up {suffix['missing']}, though a copy outlived {proof}")
 
@@ -233,17 +174,44 @@ def changes(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def unsent(evidence: Evidence, verdict: Verdict) -> None:
-    """P1: once a tablet says that nothing is unsent, its patches last as long as the plants' disks."""
+    """P1: what a tablet calls sent, photos too, lasts as long as the plants' disks."""
     record = evidence.record
     losses = (event["t"] + record.skew_s for event in record.events["life"] if event["node"] in record.plants)
     last_loss = max(losses, default=-math.inf)
     said = {(call.node, call.life): call for call in record.answered("status") if call.json.get("unsent") == 0}
     first_sent = {call.event["key"]: call.sent for call in reversed(list(record.calls("patches")))}
+    absent = {call.query["id"] for call in record.calls("photo")} - {it.query["id"] for it in record.answered("photo")}
     for call in record.answered("patches"):
         status = said.get((call.node, call.life))
         if status and last_loss < first_sent[call.event["key"]] and call.answered < status.sent:
             masks = evidence.shows(call).items()
-            if not verdict.holds(
-                all(not mask & ~evidence.final_trails.get((record.plants[0], part), 0) for part, mask in masks)
-            ):
+            lost = any(mask & ~evidence.final_trails.get((record.plants[0], part), 0) for part, mask in masks)
+            notes = (note for part, mask in masks for note in evidence.lanes[part].of_kind("note", mask))
+            if lost or (photo_count(call) and any(it.get("attachment", {}).get("photo") in absent for it in notes)):
                 verdict.broken(f"{status} has nothing unsent, but {call} is lost, and no plant has lost a disk since")
+            verdict.cases += 1
+
+
+def photo_count(call: Call) -> int:
+    return sum("attachment" in patch for patch in call.body)
+
+
+def offline(evidence: Evidence, verdict: Verdict) -> None:
+    """P1: a tablet counts each patch and each photo as unsent until it has met another node."""
+    record = evidence.record
+    written: dict[tuple[str, int], list[Call]] = defaultdict(list)
+    syncs: dict[str, list[Call]] = defaultdict(list)
+    for call in record.answered("patches"):
+        written[call.node, call.life] += [] if call.json["repeated"] else [call]
+    for sync in record.calls("sync"):
+        syncs[sync.node].append(sync)
+        syncs[sync.event["peer"]].append(sync)
+    for status in record.answered("status"):
+        if status.node in record.plants or record.members[status.node]["peers"]:
+            continue
+        contacts = (sync.answered for sync in syncs[status.node] if sync.sent - record.skew_s < status.answered)
+        met = max(contacts, default=-math.inf) + record.skew_s
+        since = [call for call in written[status.node, status.life] if met < call.sent and call.answered < status.sent]
+        least = sum(len(call.body) + photo_count(call) for call in since)
+        if least and not verdict.holds(status.json["unsent"] >= least):
+            verdict.broken(f"{status} has {status.json['unsent']} unsent, though {least} patches and photos are new")

@@ -4,6 +4,7 @@ import base64
 import json
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from datetime import datetime
 from functools import cache
 
 from .record import Json, Record
@@ -37,6 +38,10 @@ def is_failure(entry: Json) -> bool:
     """A finding whatever the plan says."""
     too_big = entry["kind"] == "measure" and "upper" in entry and float(entry["value"]) > float(entry["upper"])
     return entry["kind"] == "flag" or too_big
+
+
+def written_at(receipt: Json) -> float:
+    return datetime.fromisoformat(receipt["at"]).timestamp()
 
 
 class Lane:

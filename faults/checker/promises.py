@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from . import auditing, keeping, reading, searching, serving, writing
+from . import auditing, keeping, pieces, reading, releasing, searching, serving, starting, writing
 from .evidence import Evidence, Verdict
 from .record import Record
 
@@ -10,13 +10,17 @@ CHECKS: list[Callable[[Evidence, Verdict], None]] = [
     keeping.saved,
     keeping.durable,
     keeping.unsent,
+    keeping.offline,
     keeping.catch_up,
-    keeping.unaided,
+    starting.empty,
+    starting.unaided,
     keeping.stranded,
     keeping.synced,
     keeping.changes,
     reading.identical,
-    reading.whole,
+    pieces.whole,
+    pieces.gaps,
+    pieces.pieces,
     reading.basis,
     reading.position,
     auditing.replayed,
@@ -29,14 +33,18 @@ CHECKS: list[Callable[[Evidence, Verdict], None]] = [
     writing.expect,
     writing.keys,
     writing.copies,
-    writing.release,
+    writing.keepers,
+    releasing.release,
+    releasing.blind,
+    releasing.stale,
     writing.once,
     writing.forks,
     serving.refusal,
     serving.idle_sync,
     serving.verified,
+    serving.backups,
     serving.progress,
-    serving.restart,
+    starting.restart,
 ]
 
 

@@ -1,14 +1,11 @@
 """The promises about what a reader sees: P2, P3, P4 and P6."""
 
 import hashlib
-import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from functools import cache
 
 from .evidence import Evidence, Verdict
-from .keeping import packless
-from .lanes import Lane, basis_bytes, basis_ids, is_failure
+from .lanes import Lane, basis_bytes, is_failure
 from .record import Call, Json
 
 
@@ -36,63 +33,6 @@ def identical(evidence: Evidence, verdict: Verdict) -> None:
     for plant, call in record.last("status").items():
         if plant in record.plants:
             agree(("the last history hash",), call.json["history_hash"], call)
-
-
-def whole(evidence: Evidence, verdict: Verdict) -> None:
-    """P3: a plant that has shown any of a shift or of an order shows all of it. A trail has each entry's parents."""
-    record = evidence.record
-    units: dict[str, dict[str, int]] = defaultdict(lambda: defaultdict(int))
-    for part, lane in evidence.lanes.items():
-        for id, entry in lane.entries.items():
-            if "source" in entry:
-                units[entry["source"].split("#")[0]][part] |= lane.bit(id)
-    for call in record.answered("patches"):
-        for part, mask in evidence.shows(call).items():
-            units[call.event["key"]][part] |= mask
-    for call in record.answered("orders"):
-        for part, basis in call.json["bases"].items():
-            units[f"{call.body['key']} in {call.json['tick']}"][part] |= evidence.lanes[part].exactly(basis_ids(basis))
-    # An adoption may have a piece of a shift or an order, but only of one that has lost its every pack.
-    adopted_at = cache(evidence.adoptions.at)
-    touched = {name for name, masks in units.items() if min(map(adopted_at, masks), default=math.inf) < math.inf}
-    lost = packless(evidence, adopted_at) if touched else {}
-    orphans = {name for name in touched if any(mask & lost.get(part, 0) for part, mask in units[name].items())}
-
-    def proves_pack(call: Call, name: str, part: str) -> bool:
-        return name not in orphans or call.answered <= adopted_at(part)
-
-    by_part: dict[str, list[tuple[str, int]]] = defaultdict(list)
-    for name, masks in units.items():
-        for part, mask in masks.items() if len(masks) > 1 or sum(masks.values()).bit_count() > 1 else ():
-            by_part[part].append((name, mask))
-    begun: dict[tuple[str, int, str], Call] = {}
-    for call in sorted(record.answered("reading", "trail", "changes"), key=lambda call: call.answered):
-        if record.holds_everything(call.node) and "basis" not in call.query:
-            for part, shown in evidence.shows(call).items():
-                for name, mask in by_part[part]:
-                    if mask & shown and proves_pack(call, name, part):
-                        begun.setdefault((call.node, call.life, name), call)
-    for call, shown in evidence.reads:
-        for name, mask in by_part[call.part]:
-            first, shows_pack = (
-                begun.get((call.node, call.life, name)),
-                mask & shown and proves_pack(call, name, call.part),
-            )
-            gone = evidence.lacks(call, shown, mask) if first else 0
-            if first and (first.answered < call.sent or shows_pack) and not verdict.holds(not gone):
-                lacks = evidence.lanes[call.part].name(gone)
-                verdict.broken(f"{first} shows some of {name}, but {call} lacks {lacks}")
-    for call in {call.lines: call for call in record.answered("trail")}.values():
-        seen: set[str] = set()
-        for entry in map(evidence.parsed.__getitem__, call.lines):
-            if not verdict.holds(seen.issuperset(entry["parents"])):
-                verdict.broken(f"{call} has {entry['id'][:12]} before, or without, one of its parents")
-            seen.add(entry["id"])
-    sizes = {call.event["key"]: len(call.body) for call in record.calls("patches")}
-    for name, masks in units.items():
-        found = sum(mask.bit_count() for mask in masks.values())
-        if name in sizes and name not in orphans and not verdict.holds(found >= sizes[name]):
-            verdict.broken(f"only {found} of the {sizes[name]} patches of {name} were saved")
 
 
 def misreadings(lane: Lane, reading: Json) -> Iterator[str]:

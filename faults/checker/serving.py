@@ -7,9 +7,8 @@ from .record import Call, Record
 
 IDLE_SYNC_BYTES = 4096
 IDLE_SYNC_ROUND_TRIPS = 6
-READY_S = 10
-"""The target for recovery after a crash."""
 
+BACKUP_VERBS = ("backup", "restore")
 BUSY = {"catching-up", "busy"}
 REFUSALS = {"refused", "bad-input"}
 EXPECTED_CODES = {
@@ -74,6 +73,13 @@ def verified(evidence: Evidence, verdict: Verdict) -> None:
         verdict.broken(f"{call}: {call.lines[0][:500]}" if call else f"{name} was not verified")
 
 
+def backups(evidence: Evidence, verdict: Verdict) -> None:
+    """P8: a running node can always be backed up, and each backup restores."""
+    for event in evidence.record.events["command"]:
+        if event["verb"] in BACKUP_VERBS and not verdict.holds(event["code"] == 0):
+            verdict.broken(f"`twinlaw {event['verb']}` failed at {event['node']}, {event['t']:.3f}: {event['output']}")
+
+
 def may_fail(record: Record, call: Call) -> bool:
     """A read that meets a bad block of the index fails once, by design."""
     flips = (began for fault, began, _ in record.windows() if fault["kind"] == "flip" and call.node in fault["nodes"])
@@ -89,7 +95,7 @@ def progress(evidence: Evidence, verdict: Verdict) -> None:
     for event in record.events["hang"]:
         verdict.broken(f"at {event['t']:.3f}: {event['what']}")
     for event in record.events["command"]:
-        if not verdict.holds(event["code"] == 0 or event["verb"] == "adopt"):
+        if not verdict.holds(event["code"] == 0 or event["verb"] in BACKUP_VERBS):
             verdict.broken(f"`twinlaw {event['verb']}` failed at {event['node']}, {event['t']:.3f}: {event['output']}")
     unfinished = set(range(len(record.begin["shape"]["hosts"]))) - {event["host"] for event in record.events["end"]}
     if not verdict.holds(not unfinished):
@@ -100,25 +106,3 @@ def progress(evidence: Evidence, verdict: Verdict) -> None:
             expected = expected and call.code != "catching-up"
         if not verdict.holds(expected and call.error != "TimeoutError"):
             verdict.broken(f"{call} got {call.error or call.lines[0][:300]}")
-
-
-def restart(evidence: Evidence, verdict: Verdict) -> None:
-    """P8: one dead neighbour does not keep a plant from starting, if it has another."""
-    record = evidence.record
-    if not record.begin["proxied"] or len(record.plants) < 3:
-        return
-    windows = record.windows()
-    for call in record.answered("status"):
-        if call.node not in record.plants:
-            continue
-        since = call.sent - READY_S
-        recent = [fault for fault, began, ended in windows if began < call.answered and ended > since]
-        cuts = [fault for fault in recent if fault["others"]]
-        troubled = {node for fault in recent if not fault["others"] for node in fault["nodes"]} & set(record.plants)
-        cut = any(
-            set(fault["nodes"]) & set(record.plants) and set(fault["others"]) & set(record.plants) for fault in cuts
-        )
-        free = since > record.begin["t"] and not cut and len(troubled) <= 1 and call.node not in troubled
-        if free and not verdict.holds(call.json["ready"]):
-            waiting = call.json.get("waiting_for")
-            verdict.broken(f"{call} is {waiting}, after {READY_S} s with trouble only at {sorted(troubled)}")

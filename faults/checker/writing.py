@@ -1,14 +1,15 @@
-"""The promises about what writers are told: keys, copies, releases, counting once, and forks."""
+"""The promises about what writers are told: keys, copies, counting once, and forks."""
 
 import math
 from collections import Counter, defaultdict
 from functools import cache, partial
 
 from .evidence import Evidence, Verdict
-from .lanes import basis_ids, is_failure
-from .record import Call, Json, Record
+from .lanes import basis_ids
+from .record import Call, Json
 
-SILENCING_CUTS = ("reset", "silent", "one-way")
+KEEPERS_WAIT_S = 29
+"""An order waits for its keepers for 30 s."""
 
 
 def content(order: Call) -> object:
@@ -93,31 +94,6 @@ def expect(evidence: Evidence, verdict: Verdict) -> None:
                     )
 
 
-def in_reach(record: Record, plant: str, since: float, until: float) -> set[str]:
-    """The plants that anything which this one sent in that time could have got to, also by way of others."""
-    cuts = [
-        it for it, began, ended in record.windows() if it["kind"] in SILENCING_CUTS and began < since < until < ended
-    ]
-
-    def is_cut(sender: str, receiver: str) -> bool:
-        forth = any(sender in cut["nodes"] and receiver in cut["others"] for cut in cuts)
-        return forth or any(
-            receiver in it["nodes"] and sender in it["others"] for it in cuts if it["kind"] != "one-way"
-        )
-
-    def is_dead(name: str) -> bool:
-        kills = (event["t"] for event in record.events["killed"] if event["node"] == name and event["t"] < since)
-        killed = max(kills, default=math.inf)
-        return killed < since and not any(
-            it["node"] == name and killed < it["t"] < until for it in record.events["start"]
-        )
-
-    alive, reached = {name for name in record.plants if not (record.begin["proxied"] and is_dead(name))}, {plant}
-    while more := {name for name in alive - reached if not all(is_cut(sender, name) for sender in reached)}:
-        reached |= more
-    return reached
-
-
 def copies(evidence: Evidence, verdict: Verdict) -> None:
     """`copies` meets `min_copies`, and counts no plant that is dead or cut off. One that is alone carries on, and says 1."""
     record = evidence.record
@@ -127,10 +103,11 @@ def copies(evidence: Evidence, verdict: Verdict) -> None:
     alone = 0
     for call in record.calls("orders"):
         key, least = call.body["key"], call.body.get("min_copies", 1)
-        if call.code == "too-few-copies" and not verdict.holds(least > 1 or call.answered - call.sent >= 30):
-            verdict.broken(f"{call} was refused for too few copies, within 30 s, and asked for none")
+        waited = call.answered - call.sent >= KEEPERS_WAIT_S
+        if call.code == "too-few-copies" and not verdict.holds(least > 1 or waited):
+            verdict.broken(f"{call} was refused for too few copies, within {KEEPERS_WAIT_S} s, and asked for none")
         if call.ok:
-            reach = in_reach(record, call.node, evidence.first_sent[key], call.answered)
+            reach = evidence.trouble.in_reach(call.node, evidence.first_sent[key], call.answered)
             most = len(reach if len(asked[key]) == 1 else record.plants)
             alone += most == 1
             if not verdict.holds(least <= call.json["copies"] <= most):
@@ -138,44 +115,17 @@ def copies(evidence: Evidence, verdict: Verdict) -> None:
     verdict.notes["orders at a plant that was cut off"] = alone
 
 
-def release(evidence: Evidence, verdict: Verdict) -> None:
-    """No plant releases a part while it holds a failure or a hold for it, admitted or only saved."""
+def keepers(evidence: Evidence, verdict: Verdict) -> None:
+    """P1: slow keepers cost an order time, and never copies. Nor does one lost keeper, in a fleet of four or more."""
     record = evidence.record
-    attempts: dict[tuple[str, str], list[Call]] = defaultdict(list)
-    for call in record.calls("orders"):
-        attempts[call.body["key"], record.members[call.node]["writer"]].append(call)
-    for part, lane in evidence.lanes.items():
-        verdict.notes["releases rejected"] = verdict.notes.get("releases rejected", 0) + sum(
-            receipt.get("reason") in ("open-finding", "open-hold") for receipt in lane.of_kind("receipt")
-        )
-        effects = list(lane.effects(lane.of_kind("receipt")))
-        blockers = {id: lane.bit(id) for id, entry in lane.entries.items() if is_failure(entry)}
-        closers: dict[str, list[Json]] = defaultdict(list)
-        for receipt, step, outcome in effects:
-            if step["kind"] == "hold":
-                blockers[step["id"]] = blockers.get(step["id"], 0) | lane.bit(receipt["id"])
-            elif step["kind"] in ("lift", "dispose"):
-                closers[outcome.get("hold") or outcome["finding"]].append(receipt)
-        for receipt, step, _ in effects:
-            calls = attempts[receipt["key"], receipt["writer"]]
-            if step["kind"] != "release" or not calls:
-                continue
-            held = -1
-            for call in calls:
-                known = (
-                    ledger.before(call.node, call.life, part, call.sent) for ledger in (evidence.shown, evidence.handed)
-                )
-                held &= next(known) | next(known)
-            built_on, latest = lane.under([receipt["id"]]), max(call.answered for call in calls) + record.skew_s
+    spare = 1 if len(record.plants) >= 4 else 0
+    for call in record.calls("orders") if record.begin["proxied"] and len(record.plants) > 1 else ():
+        if call.ok and call.json["copies"] > 1:
             verdict.cases += 1
-            for id, bits in blockers.items():
-                if bits & built_on:
-                    closed = any(lane.bit(closer["id"]) & built_on for closer in closers[id])
-                else:
-                    sent = (evidence.first_sent.get(closer["key"], math.inf) for closer in closers[id])
-                    closed = not bits & held or any(time < latest for time in sent)
-                if not closed:
-                    verdict.broken(f"{calls[0]} released {part} while it held {lane.name(bits)}")
+        elif (call.ok or call.code == "too-few-copies") and call.answered - call.sent < KEEPERS_WAIT_S:
+            troubled = evidence.trouble.around(call.node, call.sent, call.answered)
+            if not verdict.holds(call.node in troubled or len(troubled) > spare):
+                verdict.broken(f"{call} made do with one copy, with trouble only at {sorted(troubled)}")
 
 
 def marks_pieces(entry: Json, lane: dict[str, Json]) -> bool:
@@ -191,8 +141,7 @@ def once(evidence: Evidence, verdict: Verdict) -> None:
     sent = {patch["source"] for call in record.calls("patches") for patch in call.body}
     seen: set[str] = set()
     for part, lane in evidence.lanes.items():
-        was_adopted = evidence.adoptions.at(part) < math.inf
-        marks = {entry["key"] for entry in lane.entries.values() if was_adopted and marks_pieces(entry, lane.entries)}
+        marks = {entry["key"] for entry in lane.entries.values() if marks_pieces(entry, lane.entries)}
         for id, entry in lane.entries.items():
             if entry["kind"] in ("submission", "receipt"):
                 if not verdict.holds(entry["key"] in evidence.first_sent or entry["key"] in marks):

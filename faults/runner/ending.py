@@ -23,12 +23,12 @@ class Ending:
         self._patience_s = patience_s
         self._alone = len(host.shape.hosts) == 1
         self._help_after_s = 8 if self._alone else 30
-        self._stuck_since: float | None = None
-        self._helped = False
+        self._went_well = 0.0
         self._behind = [tablet for tablet in host.tablets if tablet.member.peers]
         self._photos_due = 0.0
 
     def _wait(self, what: str, done: Callable[[], bool]) -> bool:
+        self._went_well = time.time()
         deadline = time.time() + self._patience_s
         while not done():
             if time.time() > deadline:
@@ -60,22 +60,21 @@ class Ending:
         return not self._behind
 
     def _is_stuck(self, going_well: bool) -> bool:
-        """Before the first help, it lists what the fleet came to by itself."""
-        if going_well or self._stuck_since is None:
-            self._stuck_since = None if going_well else time.time()
-            return False
-        if time.time() < self._stuck_since + self._help_after_s:
-            return False
-        if not self._helped:
-            self._helped = True
-            self._parts(self._host.plants[0], unaided=True)
-        return True
+        """True once for each long while in which things did not go well."""
+        stuck = not going_well and time.time() > self._went_well + self._help_after_s
+        if going_well or stuck:
+            self._went_well = time.time()
+        return stuck
 
-    def _adopt(self, tablet: Node, part: str) -> None:
-        file = self._host.places.data / "rescued"
-        file.unlink(missing_ok=True)
-        if tablet.command("export", part, "--output", str(file)):
-            self._host.plants[0].command("adopt", str(file), part=part)
+    def _all_ready(self) -> bool:
+        """If no plant gets ready, the operator starts one alone. The checker judges whether that should be needed."""
+        hashes = self._hashes()
+        if self._is_stuck(hashes != {None}) and self._host.index == 0:
+            plant = self._host.plants[0]
+            self._host.record.write("operator", action="start alone", node=plant.name)
+            plant.kill()
+            plant.start("--start-alone")
+        return None not in hashes
 
     def _sync_with_nothing_deferred(self) -> bool:
         """No operator helps with this, even where a cause is gone for good."""
@@ -85,19 +84,21 @@ class Ending:
             statuses[plant].ok and statuses[plant].json["deferred"] for plant in self._host.plants
         )
 
-    def _level_or_rescue(self) -> bool:
-        """A tablet may have fetched entries whose packs were then destroyed. An export of the lane brings them back."""
+    def _plants_have_all(self) -> bool:
+        """A tablet may have the last copy of a lane that it no longer follows. The operator has it follow that again."""
         self._sync_all()
-        ahead = []
+        ahead: dict[Node, list[str]] = {}
         for tablet in self._host.tablets:
             for part in self._lanes(tablet):
                 if (reading := tablet.call("reading", {"part": part})).ok:
                     query = {"part": part, "basis": reading.json["basis"]}
-                    ahead += [] if self._host.plants[0].call("reading", query).ok else [(tablet, part)]
-        if self._is_stuck(not ahead):
-            for tablet, part in ahead:
-                self._adopt(tablet, part)
-            self._stuck_since = None
+                    if not self._host.plants[0].call("reading", query).ok:
+                        ahead.setdefault(tablet, []).append(part)
+        for tablet, parts in ahead.items() if self._is_stuck(not ahead) else ():
+            follows = tablet.member.follows
+            if follows is not None and (dropped := [part for part in parts if part not in follows]):
+                self._host.record.write("operator", action="follow again", node=tablet.name, parts=dropped)
+                follow(tablet, dropped)
         return not ahead
 
     def _lanes(self, tablet: Node) -> list[str]:
@@ -146,15 +147,17 @@ class Ending:
             list_parts(node, {}, final=True)
             search(node, [part for part in parts if part in shared][:3], node.name)
         node.call("verify", final=True)
+        if node not in self._host.tablets[WATCHED_TABLETS_MAX:]:
+            node.rehearse_a_restore()
 
     def _read_tablets_back(self, tablets: list[Node]) -> None:
         for tablet in tablets:
             self._read_back(tablet, list(tablet.member.follows or self._host.shape.shared_parts))
 
-    def _parts(self, plant: Node, unaided: bool = False) -> list[str]:
+    def _parts(self, plant: Node) -> list[str]:
         parts: set[str] = set()
         query: dict[str, str] = {}
-        while (reply := plant.call("changes", query, listing=True, unaided=unaided)).ok:
+        while (reply := plant.call("changes", query, listing=True)).ok:
             parts |= {change["part"] for change in reply.json["changes"]}
             query = {"after": reply.json["cursor"]}
             if not reply.json["more"]:
@@ -168,13 +171,13 @@ class Ending:
             follow(tablet, [])
         # Each step is tried only if the one before it came about. What is there is read back in any case.
         _ = (
-            self._wait("every plant is ready", lambda: None not in self._hashes())
+            self._wait("every plant is ready", self._all_ready)
             and self._wait("the connected tablets are level", self._all_stream)
             and self._wait("every tablet syncs, with nothing deferred", self._sync_with_nothing_deferred)
             and self._meet("SYNCED")
             and self._wait("the plants show one history hash", self._quiet)
             and self._wait("still nothing is deferred", self._sync_with_nothing_deferred)
-            and self._wait("the plants have all that the tablets read", self._level_or_rescue)
+            and self._wait("the plants have all that the tablets read", self._plants_have_all)
             and self._meet("FETCHED")
             and self._wait("the plants keep one history hash", self._quiet)
             and self._wait("every tablet syncs a last time", self._sync_all)

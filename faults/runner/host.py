@@ -48,6 +48,7 @@ class Host:
     def __init__(self, places: Places, index: int, first_port: int | None) -> None:
         fleet = json.loads((places.keys / "fleet.json").read_text())
         self.shape = Shape(**fleet["shape"] | {"hosts": tuple(fleet["shape"]["hosts"])})
+        self.writers: dict[str, str] = fleet["writers"]
         self.index = index
         self.places = places
         self.start = 0.0
@@ -75,7 +76,7 @@ class Host:
             node.flags += [f"--peer={self.address(peer, node)}" for peer in node.member.peers]
         self._threads: list[threading.Thread] = []
         threading.Thread(target=self.watch_for_stalls, daemon=True).start()
-        members = [asdict(member) | {"writer": fleet["writers"][member.identity]} for member in self.members]
+        members = [asdict(member) | {"writer": self.writers[member.identity]} for member in self.members]
         self.record.write("begin", host=index, shape=asdict(self.shape), members=members, proxied=not first_port)
 
     def _direct(self, name: str) -> str | None:

@@ -2,11 +2,12 @@
 
 import contextlib
 import os
+import queue
 import socket
 import struct
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,6 +15,9 @@ from .node import Node
 
 CHUNK_BYTES = 16 * 1024
 SLOW_CHUNK_S = 0.04
+SITE_STEP_S = 0.02
+"""The delay each way between neighbouring sites. The sites stand in a row."""
+CHUNKS_IN_FLIGHT = 256
 NETLINK_SOCK_DIAG = 4
 SOCK_DIAG_BY_FAMILY = 20
 
@@ -70,10 +74,37 @@ def hang_up(*ends: socket.socket) -> None:
             end.shutdown(socket.SHUT_RDWR)
 
 
+def chunks(source: socket.socket) -> Iterator[bytes]:
+    """The last is empty."""
+    with contextlib.suppress(OSError):
+        while chunk := source.recv(CHUNK_BYTES):
+            yield chunk
+    yield b""
+
+
+def delayed_chunks(source: socket.socket, delay_s: float) -> Iterator[bytes]:
+    """Many chunks are on their way at once, as on a long line."""
+    line: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
+    room = threading.Semaphore(CHUNKS_IN_FLIGHT)
+
+    def fill() -> None:
+        for chunk in chunks(source):
+            line.put((time.monotonic() + delay_s, chunk))
+            room.acquire()
+
+    threading.Thread(target=fill, daemon=True).start()
+    while True:
+        due, chunk = line.get()
+        room.release()
+        time.sleep(max(0.0, due - time.monotonic()))
+        yield chunk
+
+
 class Network:
     def __init__(self, nodes: Iterable[Node]) -> None:
         self.addresses: dict[str, str] = {}
         self._nodes = list(nodes)
+        self._sites = {node.name: node.member.site for node in self._nodes if node.member.site is not None}
         self._cuts: list[Cut] = []
         self._links: dict[socket.socket, tuple[str, str]] = {}
         for node in self._nodes:
@@ -118,11 +149,9 @@ class Network:
 
     def _pump(self, source: socket.socket, sink: socket.socket, sender: str, receiver: str) -> None:
         self._links[source] = (sender, receiver)
-        while True:
-            try:
-                chunk = source.recv(CHUNK_BYTES)
-            except OSError:
-                chunk = b""
+        between_plants = sender in self._sites and receiver in self._sites
+        delay_s = abs(self._sites[sender] - self._sites[receiver]) * SITE_STEP_S if between_plants else 0
+        for chunk in delayed_chunks(source, delay_s) if delay_s else chunks(source):
             # A silent cut also hides that the sender has gone.
             while (modes := self._modes(sender, receiver)) & {"silent", "one-way"}:
                 time.sleep(0.02)

@@ -113,14 +113,14 @@ class Node:
         self.life += 1
         self._record.write("life", node=self.name, life=self.life, backup_began=backup_began)
 
-    def start(self) -> None:
+    def start(self, *options: str) -> None:
         announced = self.folder / "node.json"
         announced.unlink(missing_ok=True)
         self._record.write("start", node=self.name, life=self.life)
         with self._log.open("ab") as log:
             log.write(f"--- life {self.life} starts at {time.time():.3f}\n".encode())
             log.flush()
-            command = [str(self._binary), "serve", "--data", str(self.folder), *self.flags]
+            command = [str(self._binary), "serve", "--data", str(self.folder), *self.flags, *options]
             process = self.process = subprocess.Popen(command, stdout=log, stderr=log)
         threading.Thread(target=self._watch, args=(process,), daemon=True).start()
         deadline = time.time() + START_TIMEOUT_S
@@ -151,16 +151,21 @@ class Node:
         if process := self.process:
             process.send_signal(number)
 
-    def command(self, verb: str, *arguments: str, **notes: object) -> bool:
-        """Runs a `twinlaw` command on this node's folder, and tells whether it succeeded."""
+    def command(self, verb: str, *arguments: str, folder: Path | None = None) -> bool:
+        """Runs a `twinlaw` command on this node's folder, or on another, and tells whether it succeeded."""
         began = time.time()
-        if not (done := self._run(verb, "--data", str(self.folder), *arguments)):
+        if not (done := self._run(verb, "--data", str(folder or self.folder), *arguments)):
             return False
         output = done.stdout + done.stderr
-        self._record.write(
-            "command", node=self.name, verb=verb, began=began, code=done.returncode, output=output, **notes
-        )
+        self._record.write("command", node=self.name, verb=verb, began=began, code=done.returncode, output=output)
         return done.returncode == 0
+
+    def rehearse_a_restore(self) -> None:
+        """Backs this node up, and restores that to a folder which no node uses."""
+        backup, spare = self._data / f"{self.name}.rehearsal", self._data / f"{self.name}.spare"
+        if self.command("backup", "--output", str(backup)) and self.command("restore", str(backup), folder=spare):
+            shutil.rmtree(backup)
+            shutil.rmtree(spare)
 
     def replay(self, part: str) -> None:
         """Exports a part, replays the file with no node, and asks this node for its reading at that basis."""

@@ -34,6 +34,10 @@ class Shape:
     """Long notes in each shift."""
     pace: float = 1
     """How many times longer tablets rest between single patches, so that the runner keeps up with a crowd."""
+    sites: int = 1
+    """The plants stand at so many sites in turn, with a delay between any two."""
+    failure_share: float = 0.02
+    """Of the measurements on shared parts."""
 
     @property
     def shared_parts(self) -> list[str]:
@@ -57,6 +61,8 @@ class Member:
     peers: tuple[str, ...] = ()
     courier: bool = False
     """It never syncs. Its history travels only in damaged files, which must be refused."""
+    site: int | None = None
+    """A plant's site. A tablet is near every node."""
 
 
 @dataclass(frozen=True)
@@ -87,7 +93,8 @@ def draw_members(shape: Shape) -> list[Member]:
     members = []
     for number, name in enumerate(plants):
         others = [plant for plant in plants if plant != name]
-        members.append(Member(name, name, "plant", number % hosts, None, tuple(draw.sample(others, len(others))[:3])))
+        peers = tuple(draw.sample(others, len(others))[:3])
+        members.append(Member(name, name, "plant", number % hosts, None, peers, site=number % shape.sites))
     tablets = shape.tablets_a_host * hosts
     for number in range(tablets):
         name = f"t{number}"

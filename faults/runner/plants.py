@@ -11,6 +11,7 @@ from .plan import Json, Shift, busy_part, draw_orders, revise_step
 CLERKS_A_PLANT = 48
 ATTEMPTS = 4
 WATCH_MS = 4000
+ALLOW_STALE_SHARE = 0.15
 
 
 class Clerks:
@@ -30,17 +31,22 @@ class Clerks:
             reply = plant.call("orders", body=body)
             if reply.ok:
                 self.answered[plant.name].append(body)
+            elif reply.status and reply.json["code"] == "out-of-touch" and self._draw.random() < 0.5:
+                body = body | {"allow_stale": True}
+                continue
             if not reply.try_again or not self._host.loaded:
                 return
             time.sleep(0.1)
             plant = self._draw.choice(self._host.plants)
 
-    def _new(self, plant: Node, *steps: Json) -> None:
-        self.submit(plant, {"key": f"k{self._host.record.session}-{next(self._numbers)}", "by": "mrb", "steps": steps})
+    def _new(self, plant: Node, *steps: Json, **options: bool) -> None:
+        key = f"k{self._host.record.session}-{next(self._numbers)}"
+        self.submit(plant, {"key": key, "by": "mrb", "steps": steps, **options})
 
     def release(self, plant: Node, part: str) -> None:
         """Nothing but a finding or a hold can stop this release."""
-        self._new(plant, revise_step(part, 0), {"kind": "release", "part": part})
+        options = {"allow_stale": True} if self._draw.random() < ALLOW_STALE_SHARE else {}
+        self._new(plant, revise_step(part, 0), {"kind": "release", "part": part}, **options)
 
     def on_schedule(self) -> None:
         host = self._host

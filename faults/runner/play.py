@@ -1,5 +1,6 @@
 """Plays one host's share of a run, from its start or from wherever a power loss left it."""
 
+import math
 import time
 
 from .auditors import audit, read_at_frontiers
@@ -42,7 +43,7 @@ def repeat_last_calls(host: Host, clerks: Clerks, earlier: list[Json]) -> None:
 def play(host: Host, start: float | None, faults: list[Fault], patience_s: float) -> None:
     earlier = host.record.earlier_events()
     clerks = Clerks(host)
-    host.start = start or time.time() + max(1, len(host.nodes) // 10)
+    host.start = start or math.inf
 
     def on_start(node: Node) -> None:
         if node in host.plants:
@@ -55,6 +56,8 @@ def play(host: Host, start: float | None, faults: list[Fault], patience_s: float
         for node in host.nodes.values():
             node.on_start = on_start
             node.start()
+        # However long the starts took, no fault or shift is missed.
+        host.start = start or time.time() + 1
         host.wait_until(0)
         repeat_last_calls(host, clerks, earlier)
         Injector(host, faults)

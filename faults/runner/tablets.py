@@ -7,7 +7,7 @@ import time
 
 from .host import Host
 from .node import Node, Reply
-from .plan import CHARACTERISTICS, GAUGES, Json, Shift
+from .plan import CHARACTERISTICS, GAUGES, Json, Shape, Shift
 from .plants import Clerks
 
 RECORD_AHEAD_S = 1.0
@@ -24,10 +24,10 @@ def measure(draw: random.Random, part: str, fails: bool) -> Json:
     return place | {"value": value, "upper": "50", "gauge": draw.choice(GAUGES)}
 
 
-def any_patch(draw: random.Random, part: str) -> Json:
+def any_patch(shape: Shape, draw: random.Random, part: str) -> Json:
     kind = draw.choices(["measure", "count", "tag", "untag", "note", "flag"], [50, 30, 6, 4, 8, 1])[0]
     if kind == "measure":
-        return measure(draw, part, draw.random() < 0.02)
+        return measure(draw, part, draw.random() < shape.failure_share)
     fields: dict[str, Json] = {
         "count": {"counter": "cycles", "delta": draw.randint(1, 9)},
         "note": {"text": "seen " * draw.randint(1, 30)},
@@ -68,7 +68,9 @@ def work_shift(host: Host, clerks: Clerks, shift: Shift) -> None:
     patches = [
         measure(draw, parts[number * len(parts) // shift.patches], number == 0) for number in range(shift.patches)
     ]
-    patches += [any_patch(draw, draw.choice(tablet.member.follows or host.shape.shared_parts)) for _ in range(6)]
+    patches += [
+        any_patch(host.shape, draw, draw.choice(tablet.member.follows or host.shape.shared_parts)) for _ in range(6)
+    ]
     for _ in range(host.shape.notes):
         patches.append({"kind": "note", "part": draw.choice(parts), "text": draw.randbytes(NOTE_BYTES // 2).hex()})
     record(tablet, shift.name, sourced(shift.name, patches), again=shift.patches < 100 and draw.random() < 0.3)
@@ -107,7 +109,7 @@ def trickle(host: Host, tablet: Node) -> None:
         if tablet.member.peers:
             tablet.call("status")
         reading = tablet.call("reading", {"part": part})
-        patch = any_patch(draw, part)
+        patch = any_patch(host.shape, draw, part)
         if reading.ok and reading.json["measurements"] and draw.random() < 0.1:
             target = draw.choice(list(reading.json["measurements"].values()))["id"]
             patch = {"kind": "correct", "part": part, "target": target, "text": "misread", "value": "25"}

@@ -85,53 +85,6 @@ def a_wiped_plant_answers_without_what_all_others_have(story: Story, wrong: bool
     story.read("p0")
 
 
-@breaks("unaided")
-def an_adoption_covers_for_a_tablet_that_does_not_resend(story: Story, wrong: bool) -> None:
-    story.record("t0", "s")
-    story.give("t0", "t1")
-    story.read("t1")
-    story.destroy("p2" if wrong else "t0")
-    story.changes("p0", listing=True, unaided=True)
-    story.event("command", node="p0", verb="adopt", part="A", began=story.now, code=0)
-
-
-@breaks("unaided")
-def a_plant_adopts_by_itself_though_the_pack_survives(story: Story, wrong: bool) -> None:
-    story.record("t0", "s")
-    story.give("t0", "t1")
-    story.read("t1")
-    story.destroy("p2" if wrong else "t0")
-    story.status("p0")
-    story.status("p0", adopted=1, adopted_parts=["A"])
-
-
-@breaks("unaided")
-def later_patches_are_no_reason_to_have_adopted(story: Story, wrong: bool) -> None:
-    story.record("t0", "s")
-    story.destroy("p2" if wrong else "t0")
-    story.status("p0")
-    story.status("p0", adopted=1, adopted_parts=["A"])
-    story.record("t1", "later")
-    story.order("p1", "later")
-
-
-@breaks("unaided")
-def a_loss_in_one_lane_is_no_reason_to_adopt_another(story: Story, wrong: bool) -> None:
-    story.record("t0", "s")
-    story.record("t1", "kept", "B")
-    story.destroy("t0")
-    story.event("command", node="p0", verb="adopt", part="B" if wrong else "A", began=story.now, code=0)
-
-
-@breaks("unaided")
-def a_lane_that_was_not_adopted_still_proves_its_pack(story: Story, wrong: bool) -> None:
-    story.record("t0", "s", "B")
-    story.give("t0", "p1")
-    story.destroy("t0")
-    story.status("p0", adopted=1, adopted_parts=["A" if wrong else "B"])
-    story.read("p1", "B")
-
-
 @breaks("stranded")
 def a_suffix_is_given_up_though_a_tablet_has_its_cause(story: Story, wrong: bool) -> None:
     (cause,) = story.record("t0", "s")
@@ -168,6 +121,22 @@ def a_tablet_says_that_a_plant_has_what_none_has(story: Story, wrong: bool) -> N
     story.record("t0", "s")
     story.status("t0", unsent=0 if wrong else 1)
     story.destroy("t0")
+
+
+@breaks("unsent")
+def a_tablet_says_that_a_plant_has_a_photo_that_none_has(story: Story, wrong: bool) -> None:
+    story.photograph("t0")
+    story.give("t0", "p0")
+    story.call("t0", "sync", {"code": "unreachable"}, 502, peer="p0")
+    story.status("t0", unsent=0 if wrong else 1)
+    story.destroy("t0")
+    story.call("p0", "photo", {"code": "no-such-photo"}, 404, query={"id": "f"})
+
+
+@breaks("offline")
+def a_tablet_does_not_count_its_photo(story: Story, wrong: bool) -> None:
+    story.photograph("t0")
+    story.status("t0", unsent=1 if wrong else 2)
 
 
 @breaks("stranded")

@@ -11,53 +11,6 @@ def one_basis_reads_in_two_ways(story: Story, wrong: bool) -> None:
     story.read("p0", status="released" if wrong else "in-work")
 
 
-@breaks("whole")
-def a_plant_shows_half_a_shift(story: Story, wrong: bool) -> None:
-    ids = story.record("t0", "s", "AB")
-    story.held["p0"] |= set(ids[:1] if wrong else ids)
-    story.read("p0", "A")
-    story.read("p0", "B")
-
-
-@breaks("whole")
-def a_plant_adopts_half_of_a_shift_whose_pack_survives(story: Story, wrong: bool) -> None:
-    ids = story.record("t0", "s", "AB")
-    story.record("t1", "lost")
-    story.destroy("t1")
-    story.status("p0")
-    story.held["p0"] |= set(ids[:1])
-    story.destroy("p2" if wrong else "t0")
-    story.status("p0", adopted=1, adopted_parts=["A"])
-    story.read("p0", "A")
-    story.read("p0", "B")
-
-
-@breaks("whole")
-def an_adoption_excuses_no_piece_in_another_lane(story: Story, wrong: bool) -> None:
-    ids = story.record("t0", "s", "AB")
-    story.destroy("t0", keeping=frozenset(ids))
-    story.held["p0"] |= set(ids[:1])
-    story.status("p0", adopted=1, adopted_parts=["B" if wrong else "A"])
-    story.read("p0", "A")
-    story.read("p0", "B")
-
-
-@breaks("whole")
-def an_adoption_excuses_no_later_shift(story: Story, wrong: bool) -> None:
-    story.record("t1", "lost")
-    story.destroy("t1")
-    story.status("p0", adopted=1, adopted_parts=["A"])
-    story.event("command", node="p0", verb="adopt", part="A", began=story.now, code=0)
-    a_plant_shows_half_a_shift(story, wrong)
-
-
-@breaks("whole")
-def a_trail_lacks_a_parent(story: Story, wrong: bool) -> None:
-    story.record("t0", "s")
-    story.record("t0", "u")
-    story.call("p0", "trail", story.lane("t0", "A")[wrong:], query={"part": "A"})
-
-
 @breaks("basis")
 def a_read_goes_beyond_the_basis_asked_for(story: Story, wrong: bool) -> None:
     story.record("t0", "s", "AA")
@@ -123,10 +76,7 @@ def a_listing_has_an_old_status(story: Story, wrong: bool) -> None:
 
 @breaks("photos")
 def a_photo_may_vanish_only_with_its_disks(story: Story, wrong: bool) -> None:
-    patch = {"kind": "note", "part": "A", "source": "s#0"}
-    id = story.append("t0", patch | {"attachment": {"photo": "f"}})
-    body = [patch | {"attachment": {"base64": "e30="}}]
-    story.call("t0", "patches", {"ids": [id], "repeated": False}, body=body, key="s")
+    story.photograph("t0")
     story.sync("t0", "p0")
     story.give("p0", "p2")
     story.destroy("t0")

@@ -5,11 +5,13 @@ import hashlib
 import json
 from collections import Counter
 from collections.abc import Callable
+from datetime import UTC, datetime
 
 from checker.record import Json, Record
 
 PLANTS = ["p0", "p1", "p2"]
 PARTS = ["A", "B"]
+ACCEPTED: Json = {"verdict": "accepted", "reason": None}
 
 
 def digest(text: str) -> str:
@@ -41,13 +43,18 @@ def reading_of(entries: list[Json]) -> Json:
         "holds": [],
         "installed_in": [],
         "measurements": {},
+        "pieces": [
+            {"run": run} for entry in entries for step in entry.get("steps", ()) for run in step.get("runs", ())
+        ],
     }
 
 
 class Story:
     def __init__(self) -> None:
         self.events: list[Json] = []
+        self.deferred: list[Json] = []
         self.now = 0.0
+        self.call_takes_s = 0.0
         self.entries: dict[str, Json] = {}
         self.held: dict[str, set[str]] = {name: set() for name in [*PLANTS, "t0", "t1"]}
         self.lives: Counter[str] = Counter()
@@ -74,6 +81,7 @@ class Story:
         id = str(len(self.events))
         self.event("call", id=id, node=node, life=self.lives[node], verb=verb, **fields)
         lines = {digest(line): line for line in map(json.dumps, answer if isinstance(answer, list) else [answer])}
+        self.now += self.call_takes_s
         self.event("lines", lines=lines)
         self.event("answer", id=id, status=status, lines=list(lines))
 
@@ -96,6 +104,20 @@ class Story:
         self.call(tablet, "patches", {"ids": ids, "repeated": False}, body=body, key=key)
         return ids
 
+    def photograph(self, tablet: str) -> None:
+        """Records a note with the photo `f`."""
+        patch = {"kind": "note", "part": "A", "source": "photo#0"}
+        id = self.append(tablet, patch | {"attachment": {"photo": "f"}})
+        body = [patch | {"attachment": {"base64": "e30="}}]
+        self.call(tablet, "patches", {"ids": [id], "repeated": False}, body=body, key="photo")
+
+    def judge(self, plant: str, key: str, step: Json, **fields: object) -> str:
+        """Writes an order and its receipt, which no client sees."""
+        common = {"part": step["part"], "key": key, "order": digest(key)}
+        self.append(plant, common | {"kind": "submission", "steps": [step | {"id": digest(key + "0")}]})
+        at = datetime.fromtimestamp(self.now, UTC).isoformat()
+        return self.append(plant, common | ACCEPTED | {"kind": "receipt", "outcomes": [{}], "at": at} | fields)
+
     def order(
         self,
         plant: str,
@@ -104,16 +126,30 @@ class Story:
         copies: int = 1,
         expect: str | None = None,
         min_copies: int = 1,
+        allow_stale: bool = False,
     ) -> Json:
         step = {"kind": kind, "part": "A"} | ({"expect": expect} if expect else {})
-        common = {"part": "A", "key": key, "order": digest(key)}
-        verdict = {"verdict": "accepted", "reason": None}
-        self.append(plant, common | {"kind": "submission", "steps": [step | {"id": digest(key + "0")}]})
-        receipt = self.append(plant, common | verdict | {"kind": "receipt", "outcomes": [{}]})
-        bases = {"A": basis_text(self.lane(plant, "A"))}
-        answer = verdict | {"order": digest(key), "tick": receipt, "copies": copies, "bases": bases}
-        self.call(plant, "orders", answer, body={"key": key, "by": "me", "steps": [step], "min_copies": min_copies})
+        receipt = self.judge(plant, key, step, allow_stale=allow_stale)
+        answer = ACCEPTED | {"order": digest(key), "tick": receipt, "copies": copies, "waited_for_touch": False}
+        answer |= {"bases": {"A": basis_text(self.lane(plant, "A"))}}
+        body = {"key": key, "by": "me", "steps": [step], "min_copies": min_copies, "allow_stale": allow_stale}
+        self.call(plant, "orders", answer, body=body)
         return answer
+
+    def adopt(self, plant: str, run: str, marked: bool = True) -> None:
+        """The plant shows this entry without its pack."""
+        self.now += 0.01
+        self.held[plant].add(run)
+        entry = self.entries[run]
+        if marked:
+            step = {"kind": "piece", "part": entry["part"], "writer": entry["writer"], "runs": [run]}
+            self.judge(plant, f"adoption/{run}", step)
+
+    def settle(self) -> None:
+        """Every plant is ready, and has been for long."""
+        for plant in PLANTS:
+            self.status(plant)
+        self.now += 20
 
     def give(self, source: str, *targets: str) -> None:
         """History moves, and no client sees it."""
@@ -135,11 +171,13 @@ class Story:
 
     def status(self, plant: str, final: bool = False, **wrong: object) -> None:
         held = sorted(self.held[plant])
-        answer = {"ready": True, "entries": len(held), "history_hash": digest(str(held))}
+        answer = {"ready": True, "unsent": 1, "entries": len(held), "history_hash": digest(str(held))}
         self.call(
             plant,
             "status",
-            answer | {"forks": self.forks, "stranded": self.stranded, "refusals": []} | wrong,
+            answer
+            | {"forks": self.forks, "deferred": self.deferred, "stranded": self.stranded, "refusals": []}
+            | wrong,
             final=final,
         )
 

@@ -4,7 +4,7 @@ import pytest
 
 from checker.promises import CHECKS, judge
 
-from . import keeping, reading, searching, writing  # noqa: F401 (they fill PLOTS)
+from . import keeping, pieces, reading, releasing, searching, starting, writing  # noqa: F401 (they fill PLOTS)
 from .story import PLOTS, Plot, Story
 
 

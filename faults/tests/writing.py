@@ -46,21 +46,6 @@ def a_plant_that_is_cut_off_claims_a_keeper(story: Story, wrong: bool) -> None:
     story.order("p0", "o", copies=2)
 
 
-@breaks("release")
-def a_plant_releases_past_a_flag_that_it_has_saved(story: Story, wrong: bool) -> None:
-    story.record("t0", "s", kind="flag")
-    story.sync("t0", "p0" if wrong else "p1")
-    story.held["p0"].clear()
-    story.order("p0", "o", "release")
-
-
-@breaks("release")
-def a_release_builds_on_an_open_flag(story: Story, wrong: bool) -> None:
-    story.record("t0", "s", kind="flag" if wrong else "count")
-    story.give("t0", "p0")
-    story.order("p0", "o", "release")
-
-
 @breaks("once")
 def a_resent_patch_is_there_twice(story: Story, wrong: bool) -> None:
     patch = story.entries[story.record("t0", "s")[0]]
@@ -69,13 +54,12 @@ def a_resent_patch_is_there_twice(story: Story, wrong: bool) -> None:
 
 
 @breaks("once")
-def a_plant_marks_a_piece_in_a_lane_that_it_has_not_adopted(story: Story, wrong: bool) -> None:
-    runs = story.record("t0", "s")
+def a_mark_names_a_run_of_another_lane(story: Story, wrong: bool) -> None:
+    here, elsewhere = story.record("t0", "s", "AB")
     story.give("t0", "p0")
     story.destroy("t0")
-    step = {"kind": "piece", "part": "A", "runs": runs, "id": "step"}
-    story.append("p0", {"kind": "submission", "part": "A", "key": "adoption/1", "order": "mark", "steps": [step]})
-    story.status("p0", adopted=1, adopted_parts=["B" if wrong else "A"])
+    step = {"kind": "piece", "part": "A", "writer": "t0", "runs": [elsewhere if wrong else here]}
+    story.judge("p0", "adoption/1", step)
 
 
 @breaks("forks")
@@ -89,14 +73,13 @@ def a_fork_goes_unreported(story: Story, wrong: bool) -> None:
 
 @breaks("forks")
 def an_adoption_excuses_no_fork_whose_packs_survive(story: Story, wrong: bool) -> None:
-    story.record("t1", "lost", "B")
+    (lost,) = story.record("t1", "lost")
     story.destroy("t1")
     story.record("t0", "first")
     story.give("t0", "p0")
     story.read("p0")
     a_fork_goes_unreported(story, wrong)
-    story.status("p0")
-    story.status("p0", adopted=1, adopted_parts=["A"])
+    story.adopt("p0", lost)
 
 
 @breaks("forks")
@@ -135,11 +118,26 @@ def an_offline_tablet_refuses_work(story: Story, wrong: bool) -> None:
     story.call("t0" if wrong else "p0", "reading", {"code": "catching-up"}, 503, query={"part": "A"})
 
 
-@breaks("restart")
-def one_dead_neighbour_keeps_a_plant_waiting(story: Story, wrong: bool) -> None:
-    story.event("fault", id="f", kind="kill", nodes=["p1"] if wrong else ["p1", "p2"], others=[])
-    story.now += 11
-    story.status("p0", ready=False)
+@breaks("backups")
+def a_backup_does_not_restore(story: Story, wrong: bool) -> None:
+    story.event("command", node="t0", verb="restore", code=int(wrong), output="")
+
+
+@breaks("keepers")
+def slow_keepers_cost_a_copy(story: Story, wrong: bool) -> None:
+    story.settle()
+    story.event("fault", id="f", kind="slow" if wrong else "silent", nodes=["p0"], others=PLANTS[1:])
+    story.order("p0", "o", copies=1)
+
+
+@breaks("keepers")
+def a_plant_goes_on_with_one_copy_long_after_a_fault(story: Story, wrong: bool) -> None:
+    story.settle()
+    story.event("fault", id="f", kind="pause", nodes=["p1"], others=[])
+    story.event("healed", id="f")
+    story.status("p1")
+    story.now += 20 if wrong else 1
+    story.order("p0", "o", copies=1)
 
 
 @breaks("copies")

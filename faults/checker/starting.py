@@ -1,0 +1,111 @@
+"""The promises about a plant that starts (P8): it neither answers too soon, nor waits without cause."""
+
+import math
+
+from .evidence import Evidence, Verdict
+from .record import Call, Json, Record
+
+READY_S = 10
+"""The target for recovery after a crash."""
+NOTICED_S = 0.5
+"""Plants that stop within this time of each other stop together."""
+
+
+def is_wiped(record: Record, plant: str, life: int) -> bool:
+    return life > 0 and record.rebirths[plant][life]["backup_began"] is None
+
+
+def started_alone(record: Record) -> list[Json]:
+    return [event for event in record.events["operator"] if event["action"] == "start alone"]
+
+
+def could_answer(evidence: Evidence, plant: str, life: int, time: float, asked: frozenset[object]) -> bool:
+    """Whether this life has a disk, or was started alone, or could by then have heard another that could answer."""
+    record = evidence.record
+    if not is_wiped(record, plant, life):
+        return True
+    born = record.rebirths[plant][life]["t"]
+    began = min((it["t"] for it in record.events["start"] if it["node"] == plant and it["t"] > born), default=born)
+    if any(event["node"] == plant and born < event["t"] < time for event in started_alone(record)):
+        return True
+    for other in evidence.trouble.in_reach(plant, began, time) - {plant}:
+        for its_life in range(record.life_at(other, began - record.skew_s), record.life_at(other, time) + 1):
+            ended = record.rebirths[other].get(its_life + 1, {"t": math.inf})["t"]
+            path = asked | {(plant, life)}
+            if (other, its_life) not in path and could_answer(evidence, other, its_life, min(time, ended), path):
+                return True
+    return False
+
+
+def empty(evidence: Evidence, verdict: Verdict) -> None:
+    """P8: a wiped plant answers only after it could hear one that has kept its disk, or if it was started alone."""
+    record = evidence.record
+    for plant in record.plants:
+        for life in record.rebirths[plant]:
+            first = min((time for _, time, each in evidence.trouble.served[plant] if each == life), default=None)
+            if first and not verdict.holds(could_answer(evidence, plant, life, first + record.skew_s, frozenset())):
+                verdict.broken(f"{plant}.{life} answered at {first:.3f}, before it could hear a plant with a disk")
+
+
+def has_served(evidence: Evidence, plant: str, time: float) -> bool:
+    """Whether the disk that a plant has at this time is known to be established."""
+    life = evidence.record.life_at(plant, time)
+    return any(each == life and answered < time for _, answered, each in evidence.trouble.served[plant])
+
+
+def none_can_found(evidence: Evidence, time: float) -> bool:
+    """No plant is established or has a backup, and one has lost its store. Only an operator can end that."""
+    record = evidence.record
+    lives = [(plant, record.life_at(plant, time)) for plant in record.plants]
+    return (
+        any(is_wiped(record, *life) for life in lives)
+        and all(life == 0 or is_wiped(record, plant, life) for plant, life in lives)
+        and not any(has_served(evidence, plant, time) for plant in record.plants)
+    )
+
+
+def unaided(evidence: Evidence, verdict: Verdict) -> None:
+    """P8: an operator has to start a plant alone only when every established disk is gone."""
+    verdict.cases += 1
+    for event in evidence.record.events["operator"]:
+        note = f"times that an operator had to {event['action']}"
+        verdict.notes[note] = verdict.notes.get(note, 0) + 1
+        if event["action"] == "start alone" and not verdict.holds(none_can_found(evidence, event["t"])):
+            verdict.broken(f"no plant got ready until {event['node']} was started alone, though one had a disk")
+
+
+def must_wait(evidence: Evidence, status: Call, dead: str) -> bool:
+    """The cases of docs/guarantees.md in which a plant has to wait for one that is dead."""
+    record, plant = evidence.record, status.node
+    last_ready = max((sent for sent, _, _ in evidence.trouble.served[plant] if sent < status.sent), default=-math.inf)
+    recent_losses = {it["node"] for it in record.events["life"] if it["t"] > last_ready - READY_S}
+    if recent_losses & set(record.plants) - {dead, plant}:
+        return True
+    stops = [event["t"] for event in record.events["killed"] if event["node"] == dead]
+    stops += [began for fault, began, _ in record.windows() if fault["kind"] == "pause" and dead in fault["nodes"]]
+    outlived_it = any(last_ready - NOTICED_S < time < status.sent for time in stops)
+    return len(record.plants) == 3 and (outlived_it or plant in recent_losses)
+
+
+def restart(evidence: Evidence, verdict: Verdict) -> None:
+    """P8: one dead neighbour does not keep a plant from starting, if it has another."""
+    record = evidence.record
+    if not record.begin["proxied"] or len(record.plants) < 3:
+        return
+    windows, helped = record.windows(), [event["t"] for event in started_alone(record)]
+    for call in record.answered("status"):
+        if call.node not in record.plants:
+            continue
+        since = call.sent - READY_S
+        recent = [fault for fault, began, ended in windows if began < call.answered and ended > since]
+        cuts = [fault for fault in recent if fault["others"]]
+        troubled = {node for fault in recent if not fault["others"] for node in fault["nodes"]} & set(record.plants)
+        cut = any(
+            set(fault["nodes"]) & set(record.plants) and set(fault["others"]) & set(record.plants) for fault in cuts
+        )
+        free = since > record.begin["t"] and not cut and len(troubled) <= 1 and call.node not in troubled
+        if free and not verdict.holds(call.json["ready"]):
+            lost = none_can_found(evidence, min([call.sent, *(time for time in helped if time > since)]))
+            if not lost and not any(must_wait(evidence, call, dead) for dead in troubled):
+                waiting = call.json.get("waiting_for")
+                verdict.broken(f"{call} is {waiting}, after {READY_S} s with trouble only at {sorted(troubled)}")

@@ -1,0 +1,78 @@
+"""Stories in which a plant that starts answers too soon, or waits without cause."""
+
+from .story import PLANTS, Story, breaks
+
+
+def start_alone(story: Story, plant: str) -> None:
+    story.event("operator", action="start alone", node=plant)
+
+
+@breaks("empty")
+def an_empty_plant_founds_a_fleet_while_the_others_are_down(story: Story, wrong: bool) -> None:
+    for plant in PLANTS:
+        story.event("killed", node=plant)
+    story.destroy("p0")
+    story.event("start", node="p0")
+    story.status("p0", ready=wrong)
+    story.event("start", node="p1")
+    story.event("start", node="p2")
+
+
+@breaks("empty")
+def two_empty_plants_satisfy_each_other(story: Story, wrong: bool) -> None:
+    story.event("fault", id="f", kind="reset", nodes=["p0", "p1"], others=["p2"])
+    story.destroy("p0")
+    story.destroy("p1")
+    story.event("start", node="p0")
+    story.status("p0", ready=wrong)
+    story.event("healed", id="f")
+
+
+@breaks("unaided")
+def an_operator_has_to_start_a_fleet_that_has_a_disk(story: Story, wrong: bool) -> None:
+    story.settle()
+    for plant in PLANTS[wrong:]:
+        story.destroy(plant)
+    start_alone(story, "p1")
+
+
+@breaks("unaided")
+def an_operator_has_to_start_a_fleet_that_has_a_backup(story: Story, wrong: bool) -> None:
+    for plant in PLANTS:
+        story.destroy(plant, story.now if wrong and plant == "p0" else None)
+    start_alone(story, "p1")
+
+
+def stop(story: Story, plant: str) -> None:
+    story.event("fault", id=plant, kind="kill", nodes=[plant], others=[])
+    story.event("killed", node=plant)
+
+
+@breaks("restart")
+def one_dead_neighbour_keeps_a_plant_waiting(story: Story, wrong: bool) -> None:
+    for plant in ["p1"] if wrong else ["p1", "p2"]:
+        stop(story, plant)
+    story.now += 1
+    story.status("p0")
+    story.now += 11
+    story.status("p0", ready=False)
+
+
+@breaks("restart")
+def of_three_a_plant_may_wait_only_for_one_that_outlived_it(story: Story, wrong: bool) -> None:
+    story.status("p0")
+    stop(story, "p1")
+    story.now += 1
+    story.status("p0", ready=wrong)
+    story.now += 11
+    story.status("p0", ready=False)
+
+
+@breaks("restart")
+def a_plant_may_wait_for_a_dead_one_only_if_another_has_lost_its_disk(story: Story, wrong: bool) -> None:
+    stop(story, "p1")
+    story.now += 1
+    story.status("p0")
+    story.destroy("t0" if wrong else "p2")
+    story.now += 11
+    story.status("p0", ready=False)
