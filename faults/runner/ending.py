@@ -127,6 +127,11 @@ class Ending:
         time.sleep(1.5 if self._alone else 5)
         return self._hashes() == hashes
 
+    def _sync_with_nothing_missing(self) -> bool:
+        """A plant may seal a witness meanwhile. Then something was missing, and all sync again."""
+        hashes = self._hashes()
+        return self._sync_all() and self._sync_all(final=True) and len(hashes | self._hashes()) == 1
+
     def _fetch_photo(self, plant: Node, id: str) -> None:
         """Photos follow the history, and no hash tells when they are all there."""
         while not plant.call("photo", {"id": id}, final=True).ok and time.time() < self._photos_due:
@@ -180,8 +185,7 @@ class Ending:
             and self._wait("the plants have all that the tablets read", self._plants_have_all)
             and self._meet("FETCHED")
             and self._wait("the plants keep one history hash", self._quiet)
-            and self._wait("every tablet syncs a last time", self._sync_all)
-            and self._sync_all(final=True)
+            and self._wait("every tablet syncs a last time", self._sync_with_nothing_missing)
         )
         host.record.write("reading back")
         quiet_at = time.time()
