@@ -7,6 +7,7 @@ use crate::check::{cost, demand};
 use crate::{NodeId, Pending};
 use std::cell::RefCell;
 use std::rc::Rc;
+use twinlaw_exchange::Tuning;
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Adoption, Code, Contents, Result, Status, WorkList};
 
@@ -243,6 +244,14 @@ impl Run {
         true
     }
 
+    /// The rate of the quickest heartbeat that was drawn, as a share of its default's, and at least that.
+    fn heartbeat_percent(&mut self) -> u64 {
+        let (usual, nodes) = (Tuning::default(), self.world.nodes());
+        let percent =
+            |it: Tuning| (100 * usual.probe_ms / it.probe_ms).max(100 * usual.touch_round_ms / it.touch_round_ms);
+        nodes.map(|node| percent(self.world.config(node).tuning)).fold(100, u64::max)
+    }
+
     /// Traffic falls to heartbeats, and then stays there.
     fn go_quiet(&mut self) {
         let deadline_ms = self.world.now_ms() + DRAIN_MS + WITNESS_MS;
@@ -250,6 +259,7 @@ impl Run {
             let (bytes, packs) = (run.world.bytes_sent(), run.check.packs());
             run.run_for(duration_ms);
             let bytes_max = cost::idle_bytes_max(run.plants.len(), run.tablets.len(), duration_ms);
+            let bytes_max = bytes_max * run.heartbeat_percent() / 100;
             run.check.packs() == packs && run.world.bytes_sent() - bytes <= bytes_max
         };
         while !is_idle_for(self, IDLE_MS) {

@@ -253,14 +253,16 @@ fn a_shift_that_is_routed_from_a_plant_whose_link_has_just_ended_is_fetched_from
             let plants = world.add_sites(&[(Site(0), 1), (Site(20), 2)]);
             let tablet = world.add_tablet("tablet", &[]);
             world.run_until_quiet();
-            world.pause(plants[paused], 900);
+            world.pause(plants[paused], 2_000);
+            // So that its mate passes on both shifts before it says that it has either.
+            world.slow_down(plants[3 - paused], 500);
             world.cut_one_way(plants[paused], plants[0]);
             world.drop_connections(plants[paused], plants[0]);
             for _ in 0..2 {
                 record_bulk(&mut world, tablet, "A", 30);
                 world.import(plants[0], &file_beyond(&world, tablet, plants[0])).unwrap();
             }
-            world.run_for(2_000);
+            world.run_for(3_000);
             world.heal();
             world.run_for(30_000);
             assert_eq!(world.replica(plants[paused]).entries(), 60);
