@@ -254,6 +254,8 @@ fn a_shift_that_is_routed_from_a_plant_whose_link_has_just_ended_is_fetched_from
             let tablet = world.add_tablet("tablet", &[]);
             world.run_until_quiet();
             world.pause(plants[paused], 2_000);
+            // Its next look at its links falls due now, and so not between the two events.
+            world.run_for(200);
             // So that its mate passes on both shifts before it says that it has either.
             world.slow_down(plants[3 - paused], 500);
             world.cut_one_way(plants[paused], plants[0]);
