@@ -168,7 +168,16 @@ impl Relay {
         if all {
             self.due_ms = now_ms + gather_ms;
         }
-        let due = self.bundles.extract_if(.., |(_, up), _| all || *up);
+        self.take(|_, up| all || up)
+    }
+
+    /// All that waits for these neighbours, which are about to get a tick that may build on it.
+    pub fn take_for(&mut self, links: &[LinkId]) -> Vec<(LinkId, Message)> {
+        self.take(|link, _| links.contains(&link))
+    }
+
+    fn take(&mut self, is_due: impl Fn(LinkId, bool) -> bool) -> Vec<(LinkId, Message)> {
+        let due = self.bundles.extract_if(.., |(link, up), _| is_due(*link, *up));
         due.flat_map(|((link, up), bundles)| {
             bundles
                 .into_iter()

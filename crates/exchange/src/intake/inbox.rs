@@ -12,7 +12,7 @@ const BYTES_MAX: usize = 64 << 20;
 /// Relayed suffixes in one batch. A tick that is to be kept waits for the batch under way and for its own. A plant that
 /// is far behind takes a quarter of what waits, up to a limit, since each batch may wait long for the commit lock.
 const BATCH_SUFFIXES: usize = 96;
-const BATCH_SUFFIXES_MAX: usize = 512;
+const BATCH_SUFFIXES_MAX: usize = 256;
 const BATCH_BYTES: usize = 1 << 20;
 
 pub(crate) struct Pushed {
@@ -25,7 +25,8 @@ pub(crate) struct Pushed {
 
 #[derive(Default)]
 struct Line {
-    suffixes: VecDeque<Pushed>,
+    /// With when each came.
+    suffixes: VecDeque<(u64, Pushed)>,
     bytes: usize,
 }
 
@@ -36,7 +37,7 @@ fn cost(pushed: &Pushed) -> usize {
 
 impl Line {
     fn pop(&mut self) -> Option<Pushed> {
-        self.suffixes.pop_front().inspect(|pushed| self.bytes -= cost(pushed))
+        self.suffixes.pop_front().map(|(_, pushed)| pushed).inspect(|pushed| self.bytes -= cost(pushed))
     }
 
     fn take_into(&mut self, batch: &mut Vec<Pushed>) {
@@ -60,10 +61,10 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     /// With `jumps`, it does not wait behind those that were relayed, though it may build on them.
-    pub fn push(&mut self, pushed: Pushed, jumps: bool) {
+    pub fn push(&mut self, pushed: Pushed, jumps: bool, now_ms: u64) {
         let line = if jumps { &mut self.kept } else { &mut self.relayed };
         line.bytes += cost(&pushed);
-        line.suffixes.push_back(pushed);
+        line.suffixes.push_back((now_ms, pushed));
         while line.bytes > BYTES_MAX {
             line.pop();
         }
@@ -86,6 +87,12 @@ impl Inbox {
     /// Whether it is being worked off, and has more than the next batch takes.
     pub fn is_behind(&self) -> bool {
         !self.is_paused && self.relayed.suffixes.len() > BATCH_SUFFIXES
+    }
+
+    /// How long the oldest has waited for no reason but that this plant is too busy.
+    pub fn lag_ms(&self, now_ms: u64) -> u64 {
+        let oldest = self.relayed.suffixes.front().filter(|_| self.is_behind() && !self.is_stale);
+        oldest.map_or(0, |(came_ms, _)| now_ms.saturating_sub(*came_ms))
     }
 
     /// When the next batch should be taken, if there is one.
@@ -114,7 +121,7 @@ mod tests {
     use super::*;
 
     fn push(inbox: &mut Inbox, numbers: std::ops::Range<u64>, keep: bool) {
-        numbers.for_each(|n| inbox.push(Pushed { bytes: Bytes::new(), link: Some(LinkId(n)), keep }, keep));
+        numbers.for_each(|n| inbox.push(Pushed { bytes: Bytes::new(), link: Some(LinkId(n)), keep }, keep, 0));
     }
 
     fn take(inbox: &mut Inbox, now_ms: u64) -> Vec<u64> {
@@ -134,5 +141,15 @@ mod tests {
         assert_eq!(take(&mut inbox, 10), Vec::from_iter((0..96).chain([901])));
         assert_eq!([take(&mut inbox, 10), take(&mut inbox, 10)].concat(), Vec::from_iter(96..200));
         assert!(!inbox.is_stale());
+    }
+
+    #[test]
+    fn only_a_queue_that_no_pause_made_is_lag() {
+        let mut inbox = Inbox::default();
+        push(&mut inbox, 0..200, false);
+        assert_eq!(inbox.lag_ms(700), 700);
+        inbox.set_paused(true);
+        inbox.set_paused(false);
+        assert_eq!(inbox.lag_ms(700), 0);
     }
 }

@@ -135,10 +135,15 @@ impl Exchange {
     /// With `rush`, it does not wait for others to share its commit.
     pub(crate) fn on_push(&mut self, pushed: Pushed, rush: bool) {
         let jumps = pushed.keep && (rush || self.is_lagging());
-        self.intake.inbox.push(pushed, jumps);
+        self.intake.inbox.push(pushed, jumps, self.now.steady_ms);
         if rush {
             self.intake.inbox.rush();
         }
+    }
+
+    /// How long other plants' ticks wait here because this plant is too busy to import them.
+    pub fn import_lag_ms(&self) -> u64 {
+        self.intake.inbox.lag_ms(self.now.steady_ms)
     }
 
     /// Whether a suffix of one pack is in the log. Nothing of it is checked.

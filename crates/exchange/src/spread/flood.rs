@@ -38,6 +38,9 @@ impl Exchange {
             }
             return;
         };
+        for (link, message) in self.relay.take_for(keepers) {
+            self.send_bytes(link, Channel::Urgent, encode(0, &message));
+        }
         let keep = encode(0, &Message::Keep(bytes.clone()));
         keepers.iter().for_each(|id| self.send_bytes(*id, Channel::Urgent, keep.clone()));
         let keepers = keepers.iter().filter_map(|id| Some(self.links.get(id)?.peer_start)).collect();

@@ -178,6 +178,7 @@ impl Core {
         self.sift_joins();
         let plant = &mut self.plant;
         plant.pressure.observe_keepers(plant.keepers.uncopied(), plant.keepers.lag_ms(now_ms));
+        plant.pressure.observe_imports(self.exchange.import_lag_ms());
         plant.pressure.observe(plant.queue.asked(), 0, now_ms);
         if plant.ticking {
             return;

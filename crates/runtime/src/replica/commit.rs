@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::{Admit, Code, Commit, Error, Result};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_history::{ChainFrontier, Hash, Pack, PhotoId, Role, SealNumber, Tip, WriterId};
@@ -67,7 +67,10 @@ impl Replica {
         let (prepared, mut writer) = self.prepare(suffixes)?;
         let (mut outcomes, mut added) = (Vec::new(), Vec::new());
         for (index, prepared) in prepared.into_iter().enumerate() {
-            outcomes.push(writer.add_prepared(prepared)?);
+            outcomes.push(match prepared {
+                Some(prepared) => writer.add_prepared(prepared)?,
+                None => writer.add(&suffixes[index])?,
+            });
             added.extend(matches!(outcomes[index], Outcome::Ready).then_some(index));
         }
         // Each round adds a suffix or is the last.
@@ -101,13 +104,28 @@ impl Replica {
 
     /// Prepares suffixes and takes the commit lock. If a commit in between has outdated the work on a large one, it is
     /// done again without the lock, where it holds up no tick.
-    fn prepare(&self, suffixes: &[Arc<Verified>]) -> Result<(Vec<Prepared>, Writer<'_>)> {
-        let mut prepared = suffixes.iter().map(|suffix| self.store.prepare(suffix)).collect::<Result<Vec<_>, _>>()?;
+    ///
+    /// A small one that shares a writer or a part with an earlier one is left unprepared. It most likely builds on that,
+    /// and looking for a cause that is not there costs more than admitting it does.
+    fn prepare(&self, suffixes: &[Arc<Verified>]) -> Result<(Vec<Option<Prepared>>, Writer<'_>)> {
+        let is_large = |suffix: &Verified| suffix.size_bytes() > self.options.store.large_suffix_bytes;
+        let (mut writers, mut parts, mut prepared) = (HashSet::new(), HashSet::new(), Vec::new());
+        for suffix in suffixes {
+            let mut follows = false;
+            if suffixes.len() > 1 && !is_large(suffix) {
+                follows |= suffix.seals().last().is_some_and(|seal| !writers.insert(seal.writer));
+                suffix.parts().for_each(|part| follows |= !parts.insert(part));
+            }
+            prepared.push(if follows { None } else { Some(self.store.prepare(suffix)?) });
+        }
         let mut writer = self.store.writer();
         for _ in 1..PREPARATIONS_MAX {
             let mut outdated = Vec::new();
             for (prepared, suffix) in prepared.iter_mut().zip(suffixes) {
-                if suffix.size_bytes() > self.options.store.large_suffix_bytes && !writer.is_current(prepared)? {
+                if let Some(prepared) = prepared
+                    && is_large(suffix)
+                    && !writer.is_current(prepared)?
+                {
                     outdated.push((prepared, suffix));
                 }
             }

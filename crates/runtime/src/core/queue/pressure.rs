@@ -16,11 +16,17 @@ const CALM_MS: u64 = 1_000;
 const MEMORY_MS: f64 = 250.0;
 /// The longest wait that a refusal names.
 const RETRY_MS_MAX: u64 = 10_000;
+/// While other plants' ticks wait longer than this to be imported, holds are late here, and orders give way to them.
+const IMPORT_LAG_MS_MAX: u64 = 500;
+/// One order in this time is taken all the same, since refusing so few would gain nothing. A second's worth can be saved.
+const SPARED_EVERY_MS: u64 = 4;
 
 #[derive(Debug, Default)]
 pub(in crate::core) struct Pressure {
     queued: usize,
     keepers_lag_ms: u64,
+    import_lag_ms: u64,
+    spared_until_ms: u64,
     is_swamped: bool,
     /// The orders that ticks have taken, and the time in which any was queued. Both fade.
     taken: f64,
@@ -48,6 +54,18 @@ impl Pressure {
         self.keepers_lag_ms = if uncopied > SHORT_QUEUE { lag_ms } else { 0 };
     }
 
+    pub fn observe_imports(&mut self, lag_ms: u64) {
+        self.import_lag_ms = lag_ms;
+    }
+
+    fn gives_way_to_imports(&mut self, now_ms: u64) -> bool {
+        let until_ms = self.spared_until_ms.max(now_ms.saturating_sub(1_000)) + SPARED_EVERY_MS;
+        if until_ms <= now_ms {
+            self.spared_until_ms = until_ms;
+        }
+        self.import_lag_ms > IMPORT_LAG_MS_MAX && until_ms > now_ms
+    }
+
     fn wait_ms(&self) -> u64 {
         let queued = if self.queued > SHORT_QUEUE { self.queued } else { 0 };
         (queued as f64 * self.busy_ms / self.taken.max(1.0)) as u64 + self.keepers_lag_ms
@@ -60,6 +78,9 @@ impl Pressure {
 
     /// If an order that is not a hold should be refused now, in how long it may be sent again.
     pub fn refuse(&mut self, now_ms: u64) -> Option<u64> {
+        if self.gives_way_to_imports(now_ms) {
+            return Some(self.import_lag_ms.min(RETRY_MS_MAX));
+        }
         let is_standing = self.long_since_ms.is_some_and(|since_ms| now_ms >= since_ms + STANDING_MS);
         let refuses = self.wait_ms() > WAIT_MS_AIM && (is_standing || now_ms < self.overloaded_until_ms);
         refuses.then(|| {
@@ -94,6 +115,16 @@ mod tests {
             let (served, refused, queued) = run(20_000, |_| offered);
             assert!(served > 199_000 && refused > 0 && queued < 500, "{offered}: {served} {refused} {queued}");
         }
+    }
+
+    #[test]
+    fn a_plant_that_lags_in_imports_takes_few_orders_but_never_none() {
+        let taken = |lag_ms, every_ms| {
+            let mut pressure = Pressure::default();
+            pressure.observe_imports(lag_ms);
+            (1_000..11_000).step_by(every_ms).filter(|now_ms| pressure.refuse(*now_ms).is_none()).count()
+        };
+        assert_eq!([taken(400, 1), taken(900, 1), taken(900, 10)], [10_000, 2_749, 1_000]);
     }
 
     #[test]
