@@ -1,5 +1,7 @@
 # Serving and fetching lanes
 
+[Compact answers](compact-answers.md) have since replaced the packs, the spool and the head start that this entry describes.
+
 **Problem.** Tablets with over 100,000 entries to fetch got 0.08 to 0.43 million a second, against a million. In a storm,
 answering work lists was the largest plant's largest cost. None of it had been profiled.
 
@@ -128,7 +130,7 @@ grow by an eighth. `slow_link.py` became stricter at the same time: 20 different
 | One pair of runs with 12 tablets, at a load of 25 | 67% | 81% |
 | Three pairs with 20, at a load of 45 to 63 | 53, 35, 58% | 62, 36, 65% |
 
-That is still a miss. [The manual](../docs/performance-shapes.md#tablets-with-much-to-fetch) has the three gaps that are left. Asking while the
+That is still a miss. The link was idle while the tablet sealed, while the plant first encoded a busy lane, and during the last commit. Asking while the
 shift is being sealed would close one, but needs a hello that promises more offers. With no shift at all the median sync took 201 ms in place of
 212, so it was not built. The reference fleet's slowest tablet took 2.4 s, ten times any of this. We think that it waited for a plant whose cores
 were full, where serving has the lowest priority, but did not confirm it.

@@ -11,7 +11,7 @@ use twinlaw_fleet::keys::Keys;
 use twinlaw_fleet::workload::orders::{Action, Order, Step};
 use twinlaw_fleet::workload::{self, Part, Workload};
 use twinlaw_history::WriterId;
-use twinlaw_runtime::{Answer, At, LaneRequest, WaitingOrder};
+use twinlaw_runtime::{Answer, At, LaneAnswer, LaneRequest, WaitingOrder};
 use twinlaw_store::Verified;
 
 const READING_US: i64 = 100_000;
@@ -76,7 +76,10 @@ impl<'a> Plant<'a> {
             if let Some(tablet) = self.tablets.get(&shift.seals()[0].writer) {
                 let requests = self.requests(*tablet, &shift)?;
                 self.timed(Work::Serve, |node| {
-                    node.replica.excerpt(&node.replica.store().snapshot().for_one_pass(), &requests)
+                    let answer = LaneAnswer::new(node.replica.store().snapshot(), requests, Vec::new())?;
+                    let mut answer = answer.expect("it goes on from no earlier answer");
+                    while !answer.step(&node.replica)?.is_last {}
+                    anyhow::Ok(())
                 })?;
             }
         }
