@@ -15,6 +15,7 @@ mod gauges;
 mod guards;
 mod harness;
 mod large_orders;
+mod leaving;
 mod lifecycle;
 mod mistakes;
 mod openapi;

@@ -1,0 +1,48 @@
+//! A plant that has left the fleet, and one that has lost its store.
+
+use crate::harness::{Site, converge, eventually, hold, order, revise};
+use serde_json::json;
+
+#[test]
+fn a_plant_that_is_left_alone_releases_only_when_told_to_or_once_the_others_are_retired() {
+    let site = Site::new();
+    let lyon = site.plant("lyon", &[]);
+    let others = ["graz", "turin"].map(|name| site.plant(name, &[&lyon]));
+    ["P", "Q"].into_iter().for_each(|part| _ = lyon.accept(part, revise(part)));
+    converge(&[&lyon, &others[0], &others[1]]);
+    site.run("retire --data lyon graz").fails(&["is linked"]);
+    drop(others);
+    eventually("it fell out of touch", || {
+        (lyon.status()["out_of_touch_with"] == json!(["graz", "turin"])).then_some(())
+    });
+    let stale =
+        json!({"key": "stale", "by": "quality", "allow_stale": true, "steps": [{"kind": "release", "part": "P"}]});
+    assert_eq!(lyon.call("POST", "/v1/orders", stale.to_string()).json()["waited_for_touch"], false);
+    assert!(lyon.get("/v1/trail?part=P").text().contains(r#""allow_stale":true"#));
+
+    std::thread::scope(|scope| {
+        let release = order("release", json!({"kind": "release", "part": "Q"}));
+        let waiting = scope.spawn(|| lyon.call("POST", "/v1/orders", release).json());
+        eventually("the release came", || (lyon.status()["orders_waiting"] == 1).then_some(()));
+        lyon.accept("hold", hold("R", "H-1"));
+        assert_eq!(site.run("retire --data lyon graz turin --json").json(), json!({"plants": ["lyon"]}));
+        assert_eq!(waiting.join().unwrap()["waited_for_touch"], true);
+    });
+}
+
+#[test]
+fn a_plant_with_no_peer_does_not_found_a_fleet_again_after_it_has_lost_its_store() {
+    let site = Site::new();
+    site.plant("lyon", &[]).accept("hold", hold("P", "H-1"));
+    std::fs::remove_dir_all(site.path("lyon/store")).unwrap();
+    let mut serve = site.command("serve --data lyon --listen 127.0.0.1:0 --log off").spawn().unwrap();
+    let waits = eventually("it said why it waits", || {
+        let status = site.command("status --data lyon --json").output().unwrap();
+        let status: serde_json::Value = serde_json::from_slice(&status.stdout).ok()?;
+        let waits = status["waiting_for"].as_str().is_some_and(|reason| reason.contains("has lost its store"));
+        (waits || status["ready"] == true).then_some(waits)
+    });
+    serve.kill().and_then(|()| serve.wait()).unwrap();
+    assert!(waits);
+    site.serve("lyon", "--start-alone").accept("again", hold("P", "H-1"));
+}
