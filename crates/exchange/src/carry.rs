@@ -9,11 +9,7 @@ use twinlaw_history::{Role, Tip, WriterId, cbor_struct};
 use twinlaw_store::{Snapshot, Verified};
 
 const NOTE: &str = "marks";
-/// Saving takes two fsyncs, and a connected tablet's marks move with every patch.
-const SAVE_GAP_MS: u64 = 10_000;
-/// How soon a connected tablet asks again about what two plants do not have yet. The gap doubles, this many times,
-/// while nothing happens.
-const OFFER_AGAIN_MS: u64 = 3_000;
+/// How often the gap between offers doubles while nothing happens.
 const OFFER_DOUBLINGS_MAX: u32 = 4;
 
 /// The latest seal on each branch of a tablet's own chain that a plant is known to have saved.
@@ -168,7 +164,7 @@ impl Exchange {
         carrier.photos_awaited.retain(|link, _| self.links.contains_key(link));
         let is_due = self.now.steady_ms >= carrier.rested_ms || self.links.is_empty();
         if carrier.unsaved && is_due && !std::mem::replace(&mut carrier.saving, true) {
-            (carrier.unsaved, carrier.rested_ms) = (false, self.now.steady_ms + SAVE_GAP_MS);
+            (carrier.unsaved, carrier.rested_ms) = (false, self.now.steady_ms + self.config.tuning.delivered_save_ms);
             let marks = carrier.marks.to_cbor();
             let save = move |host: &dyn Host| host.set_note(NOTE, &marks);
             self.job(Class::Bulk, save, |exchange, saved| {
@@ -176,7 +172,7 @@ impl Exchange {
                 saved.err().inspect(|error| tracing::warn!(%error, "could not save what plants have said"));
             });
         }
-        let gap_ms = OFFER_AGAIN_MS << self.carrier.idle_offers.min(OFFER_DOUBLINGS_MAX);
+        let gap_ms = self.config.tuning.offer_again_ms << self.carrier.idle_offers.min(OFFER_DOUBLINGS_MAX);
         if self.role != Role::Tablet || self.now.steady_ms < self.carrier.offered_ms + gap_ms {
             return;
         }

@@ -12,8 +12,7 @@ use std::sync::Arc;
 use twinlaw_history::{Role, SealNumber, Tip, WriterId};
 use twinlaw_store::{SealFacts, Verified};
 
-/// How often the nearest plant is asked about them, and about how many.
-const ASK_MS: u64 = 1_000;
+/// The most that the nearest plant is asked about at once.
 const ASKED_MAX: usize = 256;
 const UNNEEDED: SealNumber = SealNumber(u64::MAX);
 
@@ -93,12 +92,12 @@ impl Exchange {
             let mut others = self.mesh.iter().filter_map(|id| self.links.get(id));
             self.lone.has_shared_start = others.any(|link| link.peer.id() != self.me && link.opening.is_peer_level());
         }
-        if self.lone.suffixes.is_empty() || now_ms < self.lone.asked_ms + ASK_MS {
+        if self.lone.suffixes.is_empty() || now_ms < self.lone.asked_ms + self.config.tuning.lone_ask_ms {
             return;
         }
         self.lone.asked_ms = now_ms;
         let is_unanswered = |((writer, tip), it): &(&ChainTip, &Suffix)| {
-            now_ms >= it.since_ms + ASK_MS && !self.holders.is_spreading((*writer, *tip))
+            now_ms >= it.since_ms + self.config.tuning.lone_ask_ms && !self.holders.is_spreading((*writer, *tip))
         };
         let unanswered = self.lone.suffixes.iter().rev().filter(is_unanswered).take(ASKED_MAX);
         let offers: Vec<_> = unanswered.map(|((writer, tip), _)| hand(*writer, *tip)).collect();

@@ -3,9 +3,6 @@
 use crate::{Class, Exchange, Problem};
 use twinlaw_history::Role;
 
-/// A connected tablet seals at most this often.
-const SEAL_MS: u64 = 200;
-
 #[derive(Debug, Default)]
 pub(crate) struct Sealer {
     sealing: bool,
@@ -44,7 +41,7 @@ impl Exchange {
 
     pub(crate) fn seal_if_due(&mut self) {
         let (now_ms, sealer) = (self.now.steady_ms, &mut self.sealer);
-        let rested = sealer.sealed_ms.is_none_or(|sealed_ms| now_ms >= sealed_ms + SEAL_MS);
+        let rested = sealer.sealed_ms.is_none_or(|sealed_ms| now_ms >= sealed_ms + self.config.tuning.seal_gap_ms);
         let streaming = || self.links.values().any(|link| link.spoke && !link.once) && self.host.needs_seal();
         if self.role != Role::Tablet || sealer.sealing || !(sealer.seal_owed || (rested && streaming())) {
             return;

@@ -1,4 +1,4 @@
-//! Every timer of the exchange and the core, in one block.
+//! The timers and thresholds of the exchange and the core, in one block.
 //!
 //! A timer decides only how soon something happens, never whether an answer is right. So each has a range, and the
 //! simulator checks every promise with values drawn from all of the ranges, each without regard to the others. A time
@@ -61,6 +61,8 @@ tuning! {
     redial_first_ms: 100, 20..=400;
     /// The longest wait before a peer is dialled again.
     redial_max_ms: 2_000, 500..=3_000;
+    /// The gap between pings to a tablet.
+    tablet_ping_ms: 4_000, 4_000..=8_000;
 
     // Fetching and relaying.
     /// The least time between two messages of relayed ticks to one neighbour, and between two commits of them.
@@ -73,6 +75,12 @@ tuning! {
     probe_ms: 300, 100..=600;
     /// How long a tick that a comparison found is given to arrive by itself.
     grace_ms: 250, 50..=500;
+    /// How often spreading suffixes are looked at when nothing has been heard of them.
+    spreading_look_ms: 250, 50..=500;
+    /// The longest that a sync waits for a plant in reach to take its second copy.
+    second_copy_ms: 10_000, 500..=15_000;
+    /// How often the nearest plant is asked about suffixes that no other plant is known to have.
+    lone_ask_ms: 1_000, 200..=3_000;
 
     // History that is held but not admitted.
     /// How long a suffix waits on the shelf before it counts as stuck, and is copied to the other plants.
@@ -89,6 +97,18 @@ tuning! {
     causes_grace_ms: 300, 0..=1_000;
     /// The wait before a connected tablet is asked again for lanes that it did not give.
     causes_again_ms: 10_000, 2_000..=15_000;
+    /// How long a tick that this plant is to keep waits for its cause before it is shelved.
+    shelve_ms: 10, 0..=200;
+    /// How soon the sender of a waiting tick is asked again for its cause.
+    cause_ask_again_ms: 2_000, 200..=4_000;
+    /// How long a tick waits for its cause before its sender is asked for that.
+    cause_ask_ms: 80, 10..=300;
+    /// How long a suffix that is only in memory waits for its cause before it is dropped.
+    waiting_expiry_ms: 30_000, 2_000..=40_000;
+    /// How soon a shelved suffix that could not be read is read again.
+    reread_ms: 1_000, 100..=3_000;
+    /// What is stuck is surveyed again after this long, even if no change was noticed.
+    survey_again_ms: 60_000, 5_000..=60_000;
 
     // Starting, keepers and being in touch.
     /// How often a plant looks at which plants could keep its ticks.
@@ -99,10 +119,20 @@ tuning! {
     keeper_late_ms: 250, 100..=1_000;
     /// How often a plant asks others which ticks they hold, so that it stays in touch.
     touch_round_ms: 1_500, 700..=1_600;
-
-    // Ticks and orders.
+    /// How old a link must be before a starting plant opens it again, to ask once more for its own ticks.
+    own_refetch_ms: 5_000, 1_000..=8_000;
+    /// How long a starting plant bears with a hello that has become outdated, before it asks for another.
+    outdated_hello_ms: 1_500, 500..=3_000;
 
     // Tablets and photos.
+    /// A connected tablet seals at most this often.
+    seal_gap_ms: 200, 10..=500;
+    /// The least time between two saves of what a tablet has delivered.
+    delivered_save_ms: 10_000, 500..=20_000;
+    /// How soon a connected tablet offers again what no second plant has. It doubles while nothing happens.
+    offer_again_ms: 3_000, 1_500..=4_000;
+    /// How long another plant's request to copy photos waits for their pack.
+    photo_question_ms: 60_000, 2_000..=60_000;
 
     // Work lists.
     /// The least time between two requests of a connected tablet for what has changed on its list.
@@ -140,5 +170,16 @@ mod tests {
             timer.default
         });
         assert_eq!(tuning, Tuning::default());
+    }
+
+    #[test]
+    fn the_manual_lists_each_default() {
+        let mut rows = String::new();
+        Tuning::choose(|Timer { name, meaning, default, .. }| {
+            rows += &format!("| `{name}` | {default} | {meaning} |\n");
+            default
+        });
+        let manual = std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/protocol.md")).unwrap();
+        assert!(manual.contains(&rows), "the table of timers in docs/protocol.md should be:\n{rows}");
     }
 }

@@ -14,8 +14,6 @@ use twinlaw_history::{Role, Tip};
 pub const STANDING_NOTE: &str = "standing";
 /// How long a note that could not be saved rests.
 const SAVE_RETRY_MS: u64 = 1_000;
-/// How long a plant that is starting bears with a hello that has become outdated, before it asks for another.
-const OUTDATED_MS: u64 = 1_500;
 const TIPS_MAX: usize = 1_000;
 
 /// Where a plant's store came from. It matters until the plant is established.
@@ -166,7 +164,7 @@ impl Exchange {
         let say_ready = ready && !std::mem::replace(&mut vouch.said_ready, true);
         // What the peer held when the link opened is not what it became ready with.
         let outdated = !ready && link.peer_ready && !vouch.theirs.established && link.opening.caught_up;
-        if outdated && self.now.steady_ms >= link.opened_ms + OUTDATED_MS {
+        if outdated && self.now.steady_ms >= link.opened_ms + self.config.tuning.outdated_hello_ms {
             self.close(id, "the peer has become ready, and must be heard again");
             return true;
         }

@@ -13,7 +13,6 @@ use twinlaw_store::Missing;
 const NOTE: &str = "forgone";
 const FORGONE_MAX: usize = 1_000;
 const SAVE_MS: u64 = 1_000;
-const REFETCH_MS: u64 = 5_000;
 
 /// The waiting ticks that this plant has been ready without.
 pub(crate) struct Forgone {
@@ -55,7 +54,9 @@ impl Exchange {
     /// A keeper offers what it has shelved only as a link opens, and this plant's disk may have failed just then.
     fn fetch_kept_again(&mut self) {
         let has_failed = |link: &Link| link.opening.level_sent && link.behind.has_unadmitted(self.me);
-        let is_due = |link: &Link| !link.behind.is_pending() && self.now.steady_ms >= link.opened_ms + REFETCH_MS;
+        let is_due = |link: &Link| {
+            !link.behind.is_pending() && self.now.steady_ms >= link.opened_ms + self.config.tuning.own_refetch_ms
+        };
         for id in self.link_ids(|link| has_failed(link) && is_due(link)) {
             self.close(id, "the ticks that were kept for this plant must be fetched again");
         }

@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Hash, Tip, WriterId};
 use twinlaw_store::{self as store, Spool, Verified};
 
-const REREAD_MS: u64 = 1_000;
 const RELEASED_MAX: usize = 10_000;
 
 #[derive(Debug, Clone, Copy)]
@@ -222,7 +221,7 @@ impl Exchange {
     pub(crate) fn sweep_shelf(&mut self) {
         let shelf = &mut self.held.shelf;
         if shelf.current.is_none() && !shelf.unread.is_empty() && self.now.steady_ms >= shelf.reread_ms {
-            shelf.reread_ms = self.now.steady_ms + REREAD_MS;
+            shelf.reread_ms = self.now.steady_ms + self.config.tuning.reread_ms;
             shelf.unloaded = shelf.unread.keys().copied().collect();
             self.load_next_shelved();
         }

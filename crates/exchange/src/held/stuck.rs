@@ -16,8 +16,6 @@ use twinlaw_store::{Error, Missing, Verified};
 
 /// A survey reads all that is stuck, so the next look waits a millisecond for each of this many bytes.
 const SURVEYED_BYTES_PER_MS: u64 = 4 << 10;
-/// A survey is made again after this long even if no change was noticed, as when an entry came in a twin of its pack.
-const SURVEY_MS_MAX: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct Stuck {
@@ -112,7 +110,7 @@ impl Exchange {
         let patience_ms = if self.held.vigil.has_word() { 0 } else { tuning.stuck_ms };
         let stuck: Vec<_> = self.held_since(now_ms.saturating_sub(patience_ms)).cloned().collect();
         let ids: BTreeSet<_> = stuck.iter().map(|suffix| suffix.id()).collect();
-        let is_old = !ids.is_empty() && now_ms >= last.surveyed_ms + SURVEY_MS_MAX;
+        let is_old = !ids.is_empty() && now_ms >= last.surveyed_ms + self.config.tuning.survey_again_ms;
         let must_survey = is_old || last.is_stale || ids != last.ids;
         self.held.stuck.look_ms = now_ms + tuning.stuck_look_ms;
         self.held.copies.keep_links(|id| self.links.contains_key(id));

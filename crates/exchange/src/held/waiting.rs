@@ -9,12 +9,6 @@ use std::sync::Arc;
 use twinlaw_history::{Hash, WriterId};
 use twinlaw_store::{Missing, Verified};
 
-const EXPIRY_MS: u64 = 30_000;
-/// A tick's cause is most often a tick that is a moment behind it. After this long, a keeper shelves the tick, and
-/// a little later the sender is asked for the cause.
-const SHELVE_MS: u64 = 10;
-const ASK_MS: u64 = 80;
-const ASK_AGAIN_MS: u64 = 2_000;
 /// With more chains than this waiting, their causes are looked for at each sweep and not at each commit.
 const EAGER_CHAINS_MAX: usize = 64;
 
@@ -46,7 +40,8 @@ impl Exchange {
 
     /// Whether a suffix was deferred so lately that it may soon have to be shelved or asked about.
     pub(crate) fn has_just_deferred(&self) -> bool {
-        !self.held.room.is_empty() && self.now.steady_ms <= self.held.retries.deferred_ms + 2 * ASK_MS
+        !self.held.room.is_empty()
+            && self.now.steady_ms <= self.held.retries.deferred_ms + 2 * self.config.tuning.cause_ask_ms
     }
 
     /// An order waits for the deferred suffixes with these names: ask every plant for their causes, not only their senders.
@@ -59,7 +54,7 @@ impl Exchange {
             self.held.room.heads().filter(|(_, waiting)| unasked(waiting)).map(|(key, _)| *key).collect::<Vec<_>>()
         {
             let waiting = self.held.room.get_mut(&key).expect("it was just listed");
-            waiting.ask_ms = now_ms + ASK_AGAIN_MS;
+            waiting.ask_ms = now_ms + self.config.tuning.cause_ask_again_ms;
             let need = Message::Need(waiting.missing().clone());
             self.send_to_plants(&need);
         }
@@ -88,7 +83,13 @@ impl Exchange {
     pub(crate) fn defer(&mut self, suffix: Arc<Verified>, missing: Missing, origin: Origin, shelved: bool) -> bool {
         let key = key_of(&suffix).expect("only sealed suffixes are deferred");
         let now_ms = self.now.steady_ms;
-        if !self.held.room.put(suffix.clone(), missing, origin, shelved, Times { now_ms, ask_ms: now_ms + ASK_MS }) {
+        if !self.held.room.put(
+            suffix.clone(),
+            missing,
+            origin,
+            shelved,
+            Times { now_ms, ask_ms: now_ms + self.config.tuning.cause_ask_ms },
+        ) {
             return false;
         }
         // The cause may have been committed since the job looked.
@@ -181,15 +182,17 @@ impl Exchange {
         self.held.retries.due = true;
         if now_ms >= self.held.retries.expired_ms + 1_000 {
             self.held.retries.expired_ms = now_ms;
-            self.drop_waiting(|waiting| now_ms > waiting.since_ms + EXPIRY_MS);
+            let expiry_ms = self.config.tuning.waiting_expiry_ms;
+            self.drop_waiting(|waiting| now_ms > waiting.since_ms + expiry_ms);
         }
         let unasked = self.held.room.heads().filter(|(_, waiting)| waiting.origin.single && waiting.ask_ms <= now_ms);
         // A plant that is working off its inbox will most likely find the causes there.
         for key in unasked.filter(|_| !self.intake.inbox.is_behind()).map(|(key, _)| *key).collect::<Vec<_>>() {
             self.ask_for_cause(key);
         }
-        let is_due =
-            |key: &&ChainTip| self.held.room.get(key).is_some_and(|waiting| now_ms >= waiting.since_ms + SHELVE_MS);
+        let is_due = |key: &&ChainTip| {
+            self.held.room.get(key).is_some_and(|waiting| now_ms >= waiting.since_ms + self.config.tuning.shelve_ms)
+        };
         let unkept = self.held.room.unkept.difference(&self.held.retries.shelving);
         let keys: Vec<_> = unkept.filter(is_due).copied().collect();
         if !keys.is_empty() && self.host.is_ready() {
@@ -210,7 +213,7 @@ impl Exchange {
         let Some(link) = waiting.origin.link.filter(|id| self.links.get(id).is_some_and(|link| link.mesh)) else {
             return;
         };
-        waiting.ask_ms = self.now.steady_ms + ASK_AGAIN_MS;
+        waiting.ask_ms = self.now.steady_ms + self.config.tuning.cause_ask_again_ms;
         match waiting.missing().clone() {
             Missing::Seal { writer, tip } => self.on_offer(link, Offer { writer, tip, kind: OfferKind::Hurry }),
             missing => self.send(link, &Message::Need(missing)),

@@ -5,8 +5,6 @@ use crate::message::Message;
 use crate::sites::{FAN_OUT, Place, Plant};
 use crate::{Exchange, LinkId};
 
-/// The gap between pings to a tablet.
-const TABLET_PING_MS: u64 = 4_000;
 /// How long a link may be quiet before a ping: to a plant that is near or in use, and to a neighbour in the tree that
 /// something has just been sent to.
 const WATCHED_QUIET_MS: u64 = 500;
@@ -30,7 +28,7 @@ impl Exchange {
         let near = &near[..near.len().min(FAN_OUT)];
         let idle_ms = WATCHED_QUIET_MS.max(self.mesh.len() as u64 * IDLE_QUIET_MS_PER_PLANT);
         let is_due = |id: &LinkId, Link { mesh, pulse, .. }: &Link| match (mesh, pulse.is_used(), tree.has(*id)) {
-            (false, ..) => now_ms >= pulse.pinged_ms() + TABLET_PING_MS,
+            (false, ..) => now_ms >= pulse.pinged_ms() + self.config.tuning.tablet_ping_ms,
             (true, true, true) => pulse.is_ping_due(RELAY_QUIET_MS, now_ms),
             (true, false, false) if !near.contains(id) => pulse.is_ping_due(idle_ms, now_ms),
             (true, ..) => pulse.is_ping_due(WATCHED_QUIET_MS, now_ms),

@@ -8,7 +8,6 @@ use twinlaw_history::{PhotoId, Role, Tip, WriterId};
 const LACKED_MAX: usize = 4_096;
 /// Questions from other plants that wait for their packs. One past this is dropped, and is asked again.
 const QUESTIONS_MAX: usize = 20_000;
-const QUESTION_MS: u64 = 60_000;
 
 impl Exchange {
     /// Limits an outcome for a tablet to what is also true of the photos. If this node has yet to ask the tablet for
@@ -87,7 +86,7 @@ impl Exchange {
         for ((tip, link), asked_ms) in std::mem::take(&mut self.photos.questions) {
             if self.holds(tip.0, tip.1) {
                 self.copy_photos(link, tip);
-            } else if self.now.steady_ms < asked_ms + QUESTION_MS {
+            } else if self.now.steady_ms < asked_ms + self.config.tuning.photo_question_ms {
                 self.photos.questions.insert((tip, link), asked_ms);
             }
         }

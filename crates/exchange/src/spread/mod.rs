@@ -23,8 +23,6 @@ use twinlaw_store::{LogPosition, Verified};
 pub(crate) const PUSH_BYTES_MAX: u64 = 16 << 10;
 /// A suffix past this size is never sent unasked. Up to it, it is in memory.
 const UNASKED_BYTES_MAX: u64 = 1 << 20;
-/// How often spreading suffixes are looked at when nothing has been heard of them.
-const SWEEP_MS: u64 = 250;
 
 #[derive(Debug, Default)]
 pub(crate) struct Spread {
@@ -121,7 +119,7 @@ impl Exchange {
 
     pub(crate) fn advance_spread(&mut self) {
         let now_ms = self.now.steady_ms;
-        if now_ms >= self.spread.swept_ms + SWEEP_MS {
+        if now_ms >= self.spread.swept_ms + self.config.tuning.spreading_look_ms {
             self.spread.swept_ms = now_ms;
             self.holders.sweep(now_ms);
             self.sweep_uncopied();

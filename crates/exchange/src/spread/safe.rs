@@ -6,8 +6,6 @@ use crate::{Exchange, LinkId};
 use twinlaw_history::{Role, Tip, WriterId};
 
 const SAFE_TIPS_MAX: usize = 4;
-/// The longest that a sync waits for a plant in reach to take its second copy.
-const SECOND_COPY_MS: u64 = 10_000;
 
 impl Exchange {
     pub(crate) fn note_safe(&mut self, link: LinkId, writer: WriterId, tip: Tip) {
@@ -28,7 +26,7 @@ impl Exchange {
             let (tips, until_ms) = self.spread.uncopied.entry(id).or_default();
             tips.retain(|(writer, _)| *writer != tip.0);
             tips.push(tip);
-            *until_ms = self.now.steady_ms + SECOND_COPY_MS;
+            *until_ms = self.now.steady_ms + self.config.tuning.second_copy_ms;
         }
     }
 

@@ -6,6 +6,7 @@ use super::Run;
 use crate::check::{cost, demand};
 use crate::{NodeId, Pending};
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use twinlaw_exchange::Tuning;
 use twinlaw_runtime::core::Core;
@@ -215,9 +216,26 @@ impl Run {
                 self.run_for(REBUILD_MS);
             }
         }
+        self.give_up_stranded(plant, tablet);
         self.converge();
         demand!("P1", !self.check.is_stranded(tablet), "{tablet} synced with {plant}, which still lacks its patches");
         self.check.tally.add("adoptions", 1);
+    }
+
+    /// The tablet's cause is in a pack that survives, behind one that can never be read. Only an operator may step over that.
+    fn give_up_stranded(&mut self, plant: NodeId, tablet: NodeId) {
+        let stranded = if self.check.is_stranded(tablet) { self.status(plant).exchange.stranded } else { Vec::new() };
+        let own = self.world.identity(tablet).enrolment().name().to_owned();
+        for name in BTreeSet::from_iter(stranded.into_iter().map(|it| it.writer).filter(|name| *name != own)) {
+            self.check.on_operator_adopts();
+            self.check.tally.add("excused: writers that an operator must give up, since they are stranded", 1);
+            let adoption = Adoption { lanes: None, name: Some(name) };
+            let pending = self.world.begin(plant, |core, reply| core.adopt(adoption, reply));
+            self.wait(plant, pending)
+                .err()
+                .inspect(|error| self.check.check_error(plant, error, &[Code::Deferred, Code::BadInput]));
+            self.run_for(ADOPT_MS_MAX / 4);
+        }
     }
 
     /// False if the plant refuses, since a suffix from another life of the tablet has causes that this one lacks.
