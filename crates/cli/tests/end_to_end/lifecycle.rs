@@ -73,3 +73,12 @@ fn a_port_that_is_taken_is_named() {
     site.run("enrol fleet --role tablet --name bay-1 --data bay-1").ok();
     site.run(&format!("serve --data bay-1 --api {}", plant.api)).fails(&["cannot listen on", &plant.api]);
 }
+
+/// The sample unit gives `--api` and `--listen`, and the operator's options after them.
+#[test]
+fn the_later_of_two_addresses_counts() {
+    let site = Site::new();
+    site.run("enrol fleet --role tablet --name bay-1 --data bay-1").ok();
+    let tablet = site.serve("bay-1", "--api 127.0.0.1:1 --api 127.0.0.1:0");
+    assert!(!tablet.api.ends_with(":1"), "{}", tablet.api);
+}
