@@ -22,13 +22,13 @@ them go after a second or two, so the first reading of a very busy part after a 
 The history hash covers every lane that a tablet has ever held, and all their heads were in memory. They are now in a file that is read by bucket.
 After 100 shifts of 380 new parts, an idle tablet had 32.5 MiB with briefs and resting alone, and 25.8 with the file too. A later run gave 33.2.
 Sampling each second showed why: memory was still falling at the fifth second, since a rest came only every two. Rests now come each second, and
-few briefs of short lanes are kept.
+few briefs of short lanes are kept. That gave 22.4 MiB.
 
 ## Two costs that the new shapes showed
 
-- A status parsed every pack that no plant had yet: 21 ms with 20,000 undelivered parts, and 183 ms with 200,000. The count is now kept.
+- A status parsed every pack that no plant had yet: 21 ms with 20,000 undelivered parts, and 183 ms with 200,000. The count is now kept, and they take 2.2 and 1.7 ms.
 - Each call cloned the list of its part's unsealed runs. That was harmless until keyed calls got runs of their own: 0.49 ms a call for 2,000 calls, and 0.76 ms for
-  20,000. The list is now shared between clones.
+  20,000. The list is now shared between clones, and they take 0.56 and 0.59 ms.
 
 ## One large call
 

@@ -3,9 +3,9 @@
 use crate::site::*;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use twinlaw_history::Role;
+use twinlaw_history::{Pack, PackBuilder, Role};
 use twinlaw_runtime::*;
-use twinlaw_store::{Disk, MemoryDisk};
+use twinlaw_store::{Disk, MemoryDisk, Source};
 
 /// A note that hardly compresses.
 fn noise(rng: &mut fastrand::Rng, size_bytes: usize) -> Value {
@@ -65,20 +65,26 @@ fn a_long_backlog_is_cut_into_shifts_also_across_restarts() {
 /// the proofs bring nothing, and are not logged.
 #[test]
 fn a_tablet_that_has_synced_with_a_plant_that_is_behind_is_sound_and_so_is_its_backup() {
-    let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
+    let site = Site::new();
     let (ahead, behind, tablet) = (site.plant(), site.plant(), site.tablet());
-    for number in 0..400 {
-        let text = String::from_iter((0..2000).map(|_| rng.alphanumeric()));
-        site.accept(&ahead, &[json!({"kind": "hold", "part": "long", "ref": number.to_string(), "text": text})]);
-        if number == 300 {
-            send(&ahead, &behind);
-        }
+    for number in 0..4 {
+        site.accept(&ahead, &[hold("long", &format!("H{number}"))]);
+        (number == 2).then(|| send(&ahead, &behind));
     }
     site.accept(&behind, &[hold("A", "H")]);
     fetch(&tablet, &ahead, &["long"]);
     let anew = ["A", "long"].map(|part| LaneRequest { part: part.to_owned(), ..LaneRequest::default() });
-    admit(&tablet, verified(&tablet, behind.excerpt(&behind.store().snapshot(), &anew).unwrap().spool));
-    assert!(assert_sound(&tablet).runs > 401, "some runs are in its log twice");
+    let (fleet, lanes) = (site.root.fleet(), behind.excerpt(&behind.store().snapshot(), &anew).unwrap().spool);
+    let items = lanes.packs().flat_map(|pack| Pack::parse(pack.unwrap(), fleet).unwrap().items().unwrap());
+    let items = Vec::from_iter(items);
+    // A long lane fills several packs. Here its last run, which has the proof, gets one of its own.
+    let packs = items.chunks(items.len() - 1).map(|items| {
+        let mut pack = PackBuilder::default();
+        items.iter().for_each(|item| pack.push(item));
+        pack.unsealed(fleet).unwrap()
+    });
+    admit(&tablet, Arc::new(tablet.store().verify_packs(&Vec::from_iter(packs), Source::Peer).unwrap()));
+    assert_eq!(assert_sound(&tablet).runs, 7, "two runs are in its log twice");
 
     let disk = MemoryDisk::new(1);
     tablet.backup(Arc::new(disk.clone())).unwrap();

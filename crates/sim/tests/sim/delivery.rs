@@ -119,6 +119,7 @@ fn the_photos_in_a_deferred_file_are_kept_though_its_packs_come_by_another_way()
     let (photo, mut file) = (photograph(&mut world, tablet, 1), Vec::new());
     world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
     assert!(world.import(south, &file).is_err(), "it lacks the hold");
+    assert!(has_photo(&world, south, photo), "the photo needs no cause");
     world.begin_sync(tablet, north);
     assert!(world.run_until(10_000, |world| world.read(north, "A").unwrap()["entries"] == 3));
     world.wipe(tablet);
