@@ -4,7 +4,7 @@ use clap::Parser;
 use std::cell::RefCell;
 use std::process::ExitCode;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 use twinlaw_sim::Tally;
 
@@ -20,6 +20,9 @@ struct Arguments {
     /// One for each core, unless given.
     #[arg(long)]
     threads: Option<usize>,
+    /// Starts no more seeds once one of these checkers has failed.
+    #[arg(long, value_name = "CHECKER", value_delimiter = '|')]
+    stop_at: Vec<String>,
     /// Runs this seed alone, and prints all that happens in it.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["first", "seeds", "threads"])]
     trace: Option<u64>,
@@ -30,7 +33,7 @@ thread_local! {
 }
 
 fn main() -> ExitCode {
-    let Arguments { first, seeds, threads, trace } = Arguments::parse();
+    let Arguments { first, seeds, threads, stop_at, trace } = Arguments::parse();
     if let Some(seed) = trace {
         tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).without_time().with_target(false).init();
         println!("{:#?}", twinlaw_sim::run(seed));
@@ -39,14 +42,18 @@ fn main() -> ExitCode {
     std::panic::set_hook(Box::new(|panic| PANIC.set(panic.to_string().replacen('\n', " ", 1))));
     let (started, taken, failed, tally) =
         (Instant::now(), AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Tally::default()));
+    let is_stopped = AtomicBool::new(false);
     let work = || {
-        let indexes =
-            std::iter::repeat_with(|| taken.fetch_add(1, Ordering::Relaxed)).take_while(|index| *index < seeds);
+        let next = |taken| (taken < seeds && !is_stopped.load(Ordering::Relaxed)).then_some(taken + 1);
+        let indexes = std::iter::from_fn(|| taken.fetch_update(Ordering::Relaxed, Ordering::Relaxed, next).ok());
         for seed in indexes.map(|index| first.wrapping_add(index)) {
             match std::panic::catch_unwind(|| twinlaw_sim::run(seed)) {
                 Ok(report) => tally.lock().expect("merging does not panic").merge(&report.tally),
                 Err(_) => {
-                    println!("seed {seed} {}", PANIC.take());
+                    let panic = PANIC.take();
+                    println!("seed {seed} {panic}");
+                    let is_awaited = stop_at.iter().any(|checker| panic.contains(&format!(": {checker}: ")));
+                    is_stopped.fetch_or(is_awaited, Ordering::Relaxed);
                     failed.fetch_add(1, Ordering::Relaxed);
                 }
             }
@@ -57,7 +64,7 @@ fn main() -> ExitCode {
     for (what, count) in tally.into_inner().expect("merging does not panic").iter() {
         println!("{count:>12}  {what}");
     }
-    let failed = failed.into_inner();
+    let (failed, seeds) = (failed.into_inner(), taken.into_inner());
     println!("{failed} of {seeds} seeds failed, in {:.1} s on {threads} threads", started.elapsed().as_secs_f64());
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
