@@ -54,6 +54,9 @@ impl Checker {
             if let Some(id) = plant.seals.difference(&held.seals).next().filter(|_| machine.is_whole) {
                 return Some(format!("{node} lacks the pack {id:?}"));
             }
+            if machine.role == Role::Plant && replica.recalls().is_ok_and(|all| all.iter().any(|it| !it.applied)) {
+                return Some(format!("{node} has not applied a recall"));
+            }
             let list = replica.work_list();
             let mut followed = plant.runs().filter(|run| !machine.is_whole && list.follows(&run.part));
             if let Some(run) = followed.find(|run| !run.ids.iter().all(|id| held.things.contains(&id.0))) {

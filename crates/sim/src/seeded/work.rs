@@ -24,6 +24,7 @@ pub(super) const ACTIONS: &[(usize, Action)] = &[
     (1, ("work: back up", Run::back_up)),
     (1, ("work: carry a file", Run::carry_file)),
     (1, ("work: import an invalid file", Run::import_forgery)),
+    (1, ("work: recall a gauge", Run::recall)),
     (1, ("work: decree", Run::decree)),
 ];
 
