@@ -14,6 +14,8 @@ use twinlaw_runtime::{Adoption, Code, Contents, Result, Status, WorkList};
 
 /// Several times the longest back-off.
 const CONVERGE_MS_MAX: u64 = 150_000;
+/// An operator lets plants that have lost their disks fetch what is left from each other, before starting one alone.
+const OPERATOR_MS: u64 = 15_000;
 const POLL_MS: u64 = 250;
 /// Longer than a dead link lasts unnoticed, so that dialling is over too.
 const DRAIN_MS: u64 = 25_000;
@@ -166,7 +168,9 @@ impl Run {
             }
             demand!("convergence", waited_ms <= CONVERGE_MS_MAX, "{reason}");
             if waited_ms >= sync_ms {
-                self.found_again_if_all_is_lost();
+                if waited_ms >= OPERATOR_MS {
+                    self.found_again_if_all_is_lost();
+                }
                 sync_ms = waited_ms + waited_ms / 4;
                 for tablet in self.offline_tablets() {
                     let plant = self.plants[self.rng.usize(..self.plants.len())];
