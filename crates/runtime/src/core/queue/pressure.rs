@@ -15,7 +15,7 @@ const CALM_MS: u64 = 1_000;
 /// The rate is measured over about this much time in which orders were waiting.
 const MEMORY_MS: f64 = 250.0;
 /// The longest wait that a refusal names.
-const RETRY_MS_MAX: u64 = 10_000;
+const RETRY_MS_MAX: f64 = 10_000.0;
 /// While other plants' ticks wait longer than this to be imported, holds are late here, and orders give way to them.
 const IMPORT_LAG_MS_MAX: u64 = 500;
 /// One order in this time is taken all the same, since refusing so few would gain nothing. A second's worth can be saved.
@@ -34,6 +34,8 @@ pub(in crate::core) struct Pressure {
     seen_ms: u64,
     long_since_ms: Option<u64>,
     overloaded_until_ms: u64,
+    /// When ticks would be through with the refused orders, if all came back.
+    promised_ms: f64,
 }
 
 impl Pressure {
@@ -79,13 +81,16 @@ impl Pressure {
     /// If an order that is not a hold should be refused now, in how long it may be sent again.
     pub fn refuse(&mut self, now_ms: u64) -> Option<u64> {
         if self.gives_way_to_imports(now_ms) {
-            return Some(self.import_lag_ms.min(RETRY_MS_MAX));
+            return Some(self.import_lag_ms.min(RETRY_MS_MAX as u64));
         }
         let is_standing = self.long_since_ms.is_some_and(|since_ms| now_ms >= since_ms + STANDING_MS);
         let refuses = self.wait_ms() > WAIT_MS_AIM && (is_standing || now_ms < self.overloaded_until_ms);
         refuses.then(|| {
             self.overloaded_until_ms = now_ms + CALM_MS;
-            self.wait_ms().min(RETRY_MS_MAX)
+            // Each is given a turn of its own, or the retries would soon cost more than the orders.
+            let (now_ms, each_ms) = (now_ms as f64, self.busy_ms / self.taken.max(1.0));
+            self.promised_ms = (self.promised_ms.max(now_ms) + each_ms).min(now_ms + RETRY_MS_MAX);
+            (self.promised_ms - now_ms) as u64
         })
     }
 }
@@ -125,6 +130,15 @@ mod tests {
             (1_000..11_000).step_by(every_ms).filter(|now_ms| pressure.refuse(*now_ms).is_none()).count()
         };
         assert_eq!([taken(400, 1), taken(900, 1), taken(900, 10)], [10_000, 2_749, 1_000]);
+    }
+
+    #[test]
+    fn refused_orders_are_asked_back_at_the_rate_at_which_ticks_take_orders() {
+        let mut pressure = Pressure::default();
+        (0..=1_000).step_by(10).for_each(|now_ms| pressure.observe(2_000, 100, now_ms));
+        let retries_ms: Vec<_> = (0..200_000).map(|_| pressure.refuse(1_000).unwrap()).collect();
+        assert!((4_000..6_000).contains(&retries_ms[50_000]), "{}", retries_ms[50_000]);
+        assert_eq!(retries_ms.last(), Some(&10_000));
     }
 
     #[test]
