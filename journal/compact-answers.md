@@ -24,7 +24,7 @@ verifier would need a second decoder. On the wire that does not hold: the tablet
 | 100 writers and 10,000 parts, of which every twentieth is listed | 31,258 | 8,966 |
 
 The ids, the columns and the proofs were written together, and I did not measure them apart. Cutting chunks to 64 KiB (see below) later took the
-first row from 318 to 325.
+first two rows to 325 and 1,466.
 
 *Not built: fewer proofs.* What the tablet stores must be valid by itself, and one proof for each writer's last run in a lane is the least that
 the format allows.
@@ -57,6 +57,7 @@ gains are smaller than the machine's noise:
 | Second 30, one after the other, with only the first of those | 35 | 30 |
 | Second 30, side by side, with both | 42 | 39 |
 | Second 570, one after the other, with only the first | 128 | 97 |
+| Second 570, a quarter of an hour later, with both | | 85 |
 
 That is far from the floor. What is left of an early answer is reading and decompressing frames (32%), encoding (31%), proofs (12%) and the index
 (5%). Late, it is mostly one read of the log for each tick that touches a lane too quiet to have blocks. Those ticks lie far apart, so reading
@@ -66,7 +67,7 @@ ahead would copy more than it saves. I did not try mapping the log.
 
 The tablet must now compress what it stores, which the plant used to do, and it must decode. Verifying the new packs in the usual way would also have
 decompressed and hashed everything twice, so `Gathering` checks the items and makes the pack in one pass. Even so its processor time rose by
-about a third: from 36 to 48 ms early, and from 197 to 263 ms late. Of a late answer, signatures are 23%, decoding and parsing 26%, compressing 18%,
+a quarter to a half: from 42 to 63 ms early, side by side, and from 197 to 245 ms late. Of a late answer, signatures are 23%, decoding and parsing 26%, compressing 18%,
 and admitting 10%.
 
 I accepted that because the wait is what counts. The chunks do not depend on each other, so up to four threads check them when the link is faster
