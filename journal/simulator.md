@@ -146,3 +146,62 @@ show which assumptions matter and are no estimate of risk.
 
 At `c04cb24`, of 200 seeds, the planted bugs were caught in 100 (fsync), 40 (publishing), 146 (ordering), 39 (signature),
 21 (catch-up), 156 (absent copy) and 29 (release).
+
+## Guarding a redesign
+
+The exchange was about to be rebuilt around relays, and its rules for starting, releasing and adopting were about to change. The simulator
+could not have guarded that. Seeds stopped at five plants, where relays do nothing. Seven regressions were pinned by seed, and with one
+timer changed four of them passed with their bugs put back.
+
+### What was changed, and why
+
+**Regressions are scripted.** Each runs under six sets of timers, apart from one about the store, which has none. With its bug put back, each failed
+every time, at 8be4330. Two first attempts passed with the bug in place. A file that repeats a suffix shows that bug only if the suffix is
+the last of its chain in the file. And no brute force over damaged bytes reached the start that failed, since it needs a restored tablet's shorter
+twin of a run. A later test, of a route from an ended link, took three attempts and an invariant before it could fail. It was landed once in between, when it could not.
+
+**A timer's range stands beside its default.** The other choice was a list of ranges in the simulator, which would have gone stale with the first new timer.
+Each is drawn on its own, also differently on each node, so a timer that depends on another has to be computed from it. Draws are
+even on a logarithmic scale, and half of them are at an end of the range.
+
+**Thresholds are drawn like timers.** A plant works in another way when it is 4,000 ticks behind or has 4,096 suffixes that no other has, and no seed
+came near either. Larger seeds would have cost a hundred times as much. Lowering the thresholds cost nothing, and found a false `copies: 2`.
+
+**The new checkers were written from the promises, before their fixes.** Each was switched off until its fix came, so the code of the day was its first
+planted bug. Of 600 seeds, that code failed P9 in 10, `held` in 47, `photos` in 9 and `status` in 62, and 2 started without an order under the excuse that was to go. `pieces` failed 1 of 1,500.
+`copies` and `backup` failed none: the first was fixed already, and the known fault of backups needs a lane of over 256 runs, which no seed has.
+
+**P9 counts back from when the core hands out the committing job.** Counting from the commit would blame a plant for a pause between its last
+check and its write, which no design can prevent. Counting from when the order was sent would excuse a release that had waited 30 s.
+
+**Convergence hides a broken relay,** since plants keep comparing and get everything in the end. So each seed now ends by timing a hold.
+
+**The disk is guarded.** It panics if the core's thread uses it. In 200 seeds that happened about 95,000 times: a tablet read its log at every step to
+learn whether it must seal, locators read seals, transfers spilled to files, temporary files were removed wherever they were dropped, and a waiting
+suffix loaded runs to look for its cause. A spool that a job writes behind the core's back was considered for transfers. Moving the whole spool into
+the job, while later pieces wait, needs no lock and left the store alone. The gain was not timed, since it shows only when a disk stalls.
+
+Seeds got dearer. 3,000 took 23 s on 16 threads before the new checkers, and 2,000 took 30 s after them, on a machine that was busy both times.
+
+### What it found
+
+| seed | what happened |
+| --- | --- |
+| 1061921 | A shift was routed from a plant whose link had just ended. The want named that link for ever, and streams left the chain to it, so one plant never got the shift. |
+| 1065367 | Past the limit of lone suffixes, one record stood for two, and only the later was spreading. A tick built on the earlier and said `copies: 2`. |
+| 1038870 | Two plants each accepted the other's dial just before a cut. Each took its half-open link for a link, and neither dialled for 20 s. |
+| 1040468 | Sorting a tablet's file moved a pack away from its photo, and a carrier let the photo go with another writer's pack. |
+| 1047591, 1050264 | A tablet did not tell one plant of runs that it had fetched from another, since it never asked again, or sent a stale locator. |
+| 1055538 | A whole-history tablet's hash changed over a backup, when its clone had sealed the runs in its journal. |
+
+### Where the checkers gave way
+
+| seed | what changed | why |
+| --- | --- | --- |
+| 1050543 | A plant may start without an order if its disk was put back to when it was a fleet of one. | It looks like a lone plant that has restarted. This replaces a wider excuse. |
+| 1072832 | The simulator runs `adopt` when a tablet's cause is in a tick behind a stranded one. | That tick is not gone, so no automatic step may pass over it. |
+| 2075972, 2092996 | An adoption need not wait for a plant that has never met the fleet. | Nobody can know that it exists. |
+| 2035962, 2067290 | The operator waits 15 s before `--start-alone`. | At once, it took away the time in which wiped plants fetch what is left. |
+| 1073213 | The budget for idle traffic grows with the drawn rate of heartbeats. | That seed compared three times as often as the default. |
+| 561255, 1032411 | An idle sync is measured with the tablet cut off from other tablets, and its jobs ended. | The checker had miscounted the packs that it carried. |
+| 1046058 | A plant counts as having kept its disk only once it has been ready for 8 s. | It lost power before it could note that it had been ready. |

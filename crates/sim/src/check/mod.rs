@@ -185,7 +185,7 @@ impl Checker {
         if restarted || !unshelved.is_empty() {
             self.machine(node).forget_what_is_gone();
         }
-        new_packs.iter().for_each(|pack| self.check_adoptions(node, pack, world.now_ms()));
+        new_packs.iter().for_each(|pack| self.check_adoptions(world, node, pack));
         whole::check_tips(node, &self.machines[&node]);
         if let Some(earlier) = earlier {
             self.check_recovery(world, node, &earlier);

@@ -2,8 +2,8 @@
 //! gone for good. It is gone once its writer and every plant have turned out to lack it.
 
 use super::facts::{PackFacts, RunFacts};
-use super::{Checker, demand};
-use crate::NodeId;
+use super::{Checker, Machine, demand};
+use crate::{NodeId, World};
 use std::rc::Rc;
 use twinlaw_history::{Role, SealId};
 
@@ -28,36 +28,37 @@ impl Checker {
     }
 
     /// A node that was bound to be asked for the pack, and that has had it all the time since `since_ms`.
-    fn holder_of(&self, id: SealId, since_ms: u64) -> Option<NodeId> {
+    fn holder_of(&self, is_known: impl Fn(NodeId) -> bool, id: SealId, since_ms: u64) -> Option<NodeId> {
         let writer = self.catalogue.sealed[&id].writer();
+        let is_asked = |node, it: &Machine| Some(it.writer) == writer || (it.role == Role::Plant && is_known(node));
         let has_had = |node: &NodeId| self.machines[node].held_from_ms.get(&id).is_some_and(|ms| *ms <= since_ms);
-        self.machines.iter().filter(|(_, it)| it.role == Role::Plant || Some(it.writer) == writer).find_map(
-            |(node, machine)| {
-                let mut lives = self.machines.iter().filter(|(_, it)| it.writer == machine.writer);
-                lives.all(|(life, _)| has_had(life)).then_some(*node)
-            },
-        )
+        self.machines.iter().filter(|(node, it)| is_asked(**node, it)).find_map(|(node, machine)| {
+            let mut lives = self.machines.iter().filter(|(_, it)| it.writer == machine.writer);
+            lives.all(|(life, _)| has_had(life)).then_some(*node)
+        })
     }
 
     /// Why the run may not be shown yet, if it was sealed in `source`.
-    fn objection(&self, plant: NodeId, run: &RunFacts, source: &Rc<PackFacts>, now_ms: u64) -> Option<String> {
+    fn objection(&self, world: &World, plant: NodeId, run: &RunFacts, source: &Rc<PackFacts>) -> Option<String> {
         let held = &self.machines[&plant].holdings;
-        let since_ms = self.first_shelved_ms.get(&run.ids[0]).copied().unwrap_or(now_ms);
+        let since_ms = self.first_shelved_ms.get(&run.ids[0]).copied().unwrap_or(world.now_ms());
+        // A plant that has never been linked with this fleet cannot be asked, since nobody here can know that it exists.
+        let is_known = |other| self.reach.is_formed || other == plant || world.knows_of(plant, other);
         let is_unshown = |pack: &&Rc<PackFacts>| pack.ids().any(|id| !held.things.contains(&id.0));
         self.owed_with(source).into_iter().filter(is_unshown).filter_map(|pack| pack.id()).find_map(|id| {
             // What is on this plant's own shelf waits for a cause, and is not what has to be gone.
-            let holder = self.holder_of(id, since_ms).filter(|_| !held.has_on_disk(id))?;
+            let holder = self.holder_of(is_known, id, since_ms).filter(|_| !held.has_on_disk(id))?;
             Some(format!("{holder} still has the pack {id:?}"))
         })
     }
 
     /// `tick` is the plant's own and is new, and is among its holdings, as is the rest of its commit.
-    pub(super) fn check_adoptions(&mut self, plant: NodeId, tick: &PackFacts, now_ms: u64) {
+    pub(super) fn check_adoptions(&mut self, world: &World, plant: NodeId, tick: &PackFacts) {
         for run in tick.runs.iter().filter(|run| run.is_adopted) {
             let has_run = |pack: &&Rc<PackFacts>| pack.runs.iter().any(|it| !it.is_adopted && it.ids == run.ids);
             // A tablet that was restored can have sealed one run twice.
             let sources = self.catalogue.sealed.values().filter(has_run);
-            let objections: Option<Vec<_>> = sources.map(|it| self.objection(plant, run, it, now_ms)).collect();
+            let objections: Option<Vec<_>> = sources.map(|it| self.objection(world, plant, run, it)).collect();
             let objection = objections.and_then(|mut all| all.pop()).filter(|_| !self.operator_has_adopted);
             demand!("pieces", objection.is_none(), "{plant} adopted {:?} of {}: {objection:?}", run.ids[0], run.part);
             self.tally.add("runs adopted", 1);
