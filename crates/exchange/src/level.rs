@@ -66,6 +66,7 @@ pub(crate) struct Opening {
     asked_photos: bool,
     pub level_sent: bool,
     pub caught_up: bool,
+    is_timed: bool,
     peer_level: Option<(u64, Option<Problem>)>,
     /// How often the peer has said so, less how often it has taken that back. The two can overtake each other.
     standing_levels: i64,
@@ -274,11 +275,19 @@ impl Exchange {
         }
         self.links.entry(id).and_modify(|link| link.opening.peer_level = Some((entries, problem)));
         self.links.entry(id).and_modify(|link| link.opening.standing_levels += 1);
+        self.time_catch_up(id);
         if self.is_whole() && !tips.is_empty() {
             self.on_shown(id, tips, true);
             self.start_stream(id);
         }
         self.owed.stir(id);
+    }
+
+    fn time_catch_up(&mut self, id: LinkId) {
+        let Some(Link { opening, mesh: false, opened_ms, .. }) = self.links.get_mut(&id) else { return };
+        if opening.level_sent && opening.is_still_level() && !std::mem::replace(&mut opening.is_timed, true) {
+            self.catch_ups.note(self.now.steady_ms - *opened_ms);
+        }
     }
 
     pub(crate) fn advance_openings(&mut self) {
@@ -326,6 +335,7 @@ impl Exchange {
             let level = Message::Level { entries: opening.entries, problem: opening.problem.clone(), tips };
             self.send(id, &level);
         }
+        self.time_catch_up(id);
         let link = self.links.get_mut(&id).expect("sending leaves the link open");
         let Some((sent, theirs)) = link.opening.peer_level.clone().filter(|_| link.opening.standing_levels > 0) else {
             return;

@@ -22,9 +22,12 @@
 //! | `touch` | whether this plant has heard half of them lately, so that it may release parts |
 //! | `vouch` | whether a plant's disk still has what it kept for another |
 //! | `level` | the end of an exchange, and its outcome |
+//! | `status`, `arrears`, `catch_up` | what an operator is shown: who is behind, and how long tablets take |
 //! | `tuning` | every timer |
 
+mod arrears;
 mod carry;
+mod catch_up;
 mod causal;
 mod dial;
 mod download;
@@ -60,6 +63,7 @@ mod vouch;
 mod watch;
 
 pub use carry::Delivered;
+pub use catch_up::CatchUpStatus;
 pub use dial::KnownPlant;
 pub use fetch::compare::converse;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
@@ -143,6 +147,9 @@ pub struct Exchange {
     holders: holders::Holders,
     /// None at a tablet.
     touch: Option<Box<touch::Touch>>,
+    /// None at a tablet.
+    arrears: Option<Box<arrears::Arrears>>,
+    catch_ups: catch_up::CatchUps,
     vouching: vouch::Vouching,
     watches: watch::Watches,
     follower: follow::Follower,
@@ -196,6 +203,8 @@ impl Exchange {
             tempo: Default::default(),
             holders: Default::default(),
             touch: None,
+            arrears: None,
+            catch_ups: Default::default(),
             vouching: vouch::Vouching::new(&*host),
             follower: Default::default(),
             loads: referral::Loads::new(config.tuning.referral_queue),
@@ -212,6 +221,7 @@ impl Exchange {
         exchange.load_spill();
         exchange.start_roster();
         exchange.start_touch();
+        exchange.start_arrears();
         exchange
     }
 
@@ -245,6 +255,7 @@ impl Exchange {
             self.sweep_downloads();
             self.sweep_carried();
             self.sweep_photos();
+            self.sweep_arrears();
         }
         self.seal_if_due();
         self.advance_follows();
@@ -322,6 +333,7 @@ impl Exchange {
         for (index, commit) in commits.into_iter().enumerate() {
             self.mark_roster(&commit);
             self.tell_touch(&commit);
+            self.tell_arrears(&commit);
             self.mark_watches(&commit);
             self.mark_followed(&commit);
             self.begin_spread(&commit);

@@ -130,6 +130,10 @@ pub(crate) enum Message {
     /// Asks a plant which ticks it holds now.
     Ask(crate::touch::Ask),
     Echo(crate::touch::Echo),
+    /// How far some chains reach at the sender, which wants to show in its status whether the receiver is behind.
+    Tally(crate::arrears::Tally),
+    /// The sender now holds what this many more of the receiver's tallies name.
+    Confirm(u64),
 }
 cbor_enum!(Message, "a kind of message" {
     0 => Hello { version, hello },
@@ -168,6 +172,8 @@ cbor_enum!(Message, "a kind of message" {
     26 => Filler(bytes),
     41 => Ask(ask),
     42 => Echo(echo),
+    80 => Tally(tally),
+    81 => Confirm(tallies),
 });
 
 #[derive(Debug, Clone)]

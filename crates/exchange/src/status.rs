@@ -1,7 +1,7 @@
 //! What the exchange shows of itself.
 
 use crate::held::{DeferredStatus, HeldStatus};
-use crate::{Exchange, LinkId};
+use crate::{CatchUpStatus, Exchange, LinkId};
 use serde::Serialize;
 use twinlaw_history::{Role, Tip, WriterId};
 
@@ -11,7 +11,9 @@ const REASON_CHARS_MAX: usize = 500;
 
 #[derive(Debug, Clone, Serialize)]
 pub struct Status {
-    /// Linked peers, plants first, and then addresses that do not answer.
+    /// The version of the peer protocol. Nodes that differ in it refuse each other.
+    pub protocol: u64,
+    /// Linked peers, plants first, and then addresses that do not answer and plants that count.
     pub peers: Vec<PeerStatus>,
     /// The latest refusals, by this node and of it.
     pub refusals: Vec<RefusalStatus>,
@@ -27,8 +29,9 @@ pub struct Status {
     pub shelved: usize,
     /// Suffixes that peers have offered and this node has yet to fetch.
     pub queued: usize,
-    /// Suffixes that this plant has and some plant in reach does not.
+    /// Suffixes that this plant has and some other does not: large ones on their way, and all that one out of reach lacks.
     pub spreading: usize,
+    pub catch_up: CatchUpStatus,
     /// The latest of a tablet's own seals that one plant is known to have saved, and that two are.
     pub at_plant: Option<Tip>,
     pub at_two_plants: Option<Tip>,
@@ -45,8 +48,14 @@ pub struct PeerStatus {
     pub role: Option<Role>,
     pub address: Option<String>,
     pub connected: bool,
-    /// This node has dealt with all that the peer held when the link opened.
+    /// This node has dealt with all that the peer held when the link opened, and the peer answers and is not behind.
     pub level: bool,
+    /// The age of the oldest history that this node holds and the peer is not known to. None if that is not tracked.
+    pub behind_s: Option<f64>,
+    /// When that history came here, by this node's clock.
+    pub behind_since_ms: Option<i64>,
+    /// The entries that have come here since then.
+    pub behind_entries: Option<u64>,
     pub round_trip_ms: Option<u64>,
     pub silent_ms: Option<u64>,
     pub problem: Option<String>,
@@ -90,38 +99,69 @@ impl Exchange {
         Some(&refusal.reason)
     }
 
-    pub fn status(&self) -> Status {
+    /// A peer that is not connected, with what it lacks if both it and this node are plants.
+    fn absent_peer(&self, writer: Option<WriterId>) -> PeerStatus {
+        let enrolment = writer.and_then(|writer| self.view.enrolment(writer));
+        let plant = writer.filter(|writer| self.arrears.is_some() && self.plant_name(*writer).is_some());
+        let name = writer.and_then(|writer| self.plant_name(writer)).or(enrolment.as_ref().map(|it| it.name()));
+        let lack = plant.filter(|plant| !self.is_gone(*plant)).map(|plant| self.lack_of(plant));
+        PeerStatus {
+            name: name.map(str::to_owned),
+            role: plant.map(|_| Role::Plant).or(enrolment.as_ref().map(|it| it.role())),
+            address: None,
+            connected: false,
+            level: false,
+            behind_s: lack.map(|lack| lack.map_or(0.0, |lack| lack.age_ms as f64 / 1e3)),
+            behind_since_ms: lack.flatten().map(|lack| self.now.wall_ms - lack.age_ms as i64),
+            behind_entries: lack.map(|lack| lack.map_or(0, |lack| lack.entries)),
+            round_trip_ms: None,
+            silent_ms: None,
+            problem: None,
+        }
+    }
+
+    fn peer_statuses(&self) -> Vec<PeerStatus> {
         let now_ms = self.now.steady_ms;
         let mut links: Vec<_> = self.links.values().filter(|link| link.greeted).collect();
         links.sort_by_key(|link| (link.peer.role(), link.peer.name()));
-        let linked = links.iter().take(PEERS_MAX).map(|link| PeerStatus {
-            name: Some(link.peer.name().to_owned()),
-            role: Some(link.peer.role()),
-            address: link.address.clone().or_else(|| link.remote_ip.clone()),
-            connected: true,
-            level: link.opening.level_sent,
-            round_trip_ms: link.pulse.round_trip_ms(),
-            silent_ms: Some(now_ms - link.pulse.heard_ms()),
-            problem: link.opening.problem.as_ref().map(ToString::to_string),
+        let linked = links.iter().take(PEERS_MAX).map(|link| {
+            let peer = self.absent_peer(Some(link.peer.id()));
+            PeerStatus {
+                name: Some(link.peer.name().to_owned()),
+                role: Some(link.peer.role()),
+                address: link.address.clone().or_else(|| link.remote_ip.clone()),
+                connected: true,
+                level: link.opening.level_sent && link.is_responsive(now_ms) && peer.behind_since_ms.is_none(),
+                round_trip_ms: link.pulse.round_trip_ms(),
+                silent_ms: Some(now_ms - link.pulse.heard_ms()),
+                problem: link.opening.problem.as_ref().map(ToString::to_string),
+                ..peer
+            }
         });
         let answers = |writer: WriterId| writer == self.me || links.iter().any(|link| link.peer.id() == writer);
         let silent = self.dialler.targets.iter().filter(|(_, target)| !target.writer.is_some_and(answers));
-        let silent = silent.map(|(address, target)| {
-            let enrolment = target.writer.and_then(|writer| self.view.enrolment(writer));
-            PeerStatus {
-                name: enrolment.as_ref().map(|enrolment| enrolment.name().to_owned()),
-                role: enrolment.map(|enrolment| enrolment.role()),
-                address: Some(address.clone()),
-                connected: false,
-                level: false,
-                round_trip_ms: None,
-                silent_ms: None,
-                problem: target.error.clone(),
-            }
+        let silent = silent.map(|(address, target)| PeerStatus {
+            address: Some(address.clone()),
+            problem: target.error.clone(),
+            ..self.absent_peer(target.writer)
         });
+        let is_dialled = |plant: WriterId| self.dialler.targets.values().any(|target| target.writer == Some(plant));
+        let undialled = self.counted_plants().keys().copied().filter(|plant| !answers(*plant) && !is_dialled(*plant));
+        linked.chain(silent).chain(undialled.map(|plant| self.absent_peer(Some(plant)))).collect()
+    }
+
+    /// Ticks do not wait for a plant that is out of reach, but an operator should see what it lacks.
+    fn spreading(&self) -> usize {
+        let is_in_reach = |plant: &WriterId| self.plants().any(|it| it.enrolment.id() == *plant && it.responsive);
+        let lacks = self.counted_plants().keys().filter(|it| !is_in_reach(it)).filter_map(|it| self.lack_of(*it));
+        lacks.map(|lack| lack.suffixes as usize).fold(self.holders.len(), usize::max)
+    }
+
+    pub fn status(&self) -> Status {
         let HeldStatus { deferred, stranded, adopted, adopted_parts, shelved } = self.held_status();
         Status {
-            peers: linked.chain(silent).collect(),
+            protocol: crate::message::PROTOCOL_VERSION,
+            peers: self.peer_statuses(),
             refusals: self.refusals.iter().cloned().collect(),
             deferred,
             stranded,
@@ -129,7 +169,8 @@ impl Exchange {
             adopted_parts,
             shelved,
             queued: self.pulls.len(),
-            spreading: self.holders.len(),
+            spreading: self.spreading(),
+            catch_up: self.catch_ups.status(),
             at_plant: self.carrier.saved(),
             at_two_plants: self.carrier.safe(self.me).max(),
             delivered: self.carrier.delivered().clone(),

@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { el, fill, pill, table } from "./dom.js";
 import { polling } from "./refresh.js";
-import { counted, duration, joined, number, shortId, time } from "./words.js";
+import { counted, duration, joined, number, shortId, size, time } from "./words.js";
 
 /** @import { Deferred, Fork, Peer, Refusal, Status, Writer, Writers } from "./shapes.js" */
 /** @import { Child, Tone } from "./dom.js" */
@@ -11,6 +11,8 @@ import { counted, duration, joined, number, shortId, time } from "./words.js";
 const STATUS_EVERY_MS = 3000;
 /** The node looks up a witness for each tablet, so this is asked for less often. */
 const WRITERS_EVERY_MS = 30_000;
+/** While history flows, even a sound plant's word that it has it comes a few seconds late. */
+const KEEPING_UP_S = 5;
 const HOUR_MS = 3_600_000;
 const SILENCES_MS = [0, HOUR_MS, 12 * HOUR_MS, 24 * HOUR_MS, 7 * 24 * HOUR_MS];
 const DEFAULT_SILENCE_MS = 12 * HOUR_MS;
@@ -18,12 +20,31 @@ const DEFAULT_SILENCE_MS = 12 * HOUR_MS;
 const name = (/** @type {string | null} */ text) => el("b", "name", text);
 const figure = (/** @type {string | false} */ text) => el("span", "figure", text);
 
+const keepsUp = (/** @type {Peer} */ { level, connected, behind_s }) =>
+  level || (connected && Boolean(behind_s) && Number(behind_s) < KEEPING_UP_S);
+
+/** @param {Peer} peer */
+function peerState(peer) {
+  if (!peer.connected) return pill("bad", "not connected");
+  if (keepsUp(peer)) return pill("good", peer.level ? "level" : "keeping up");
+  return pill("warn", peer.behind_s ? "behind" : "not level");
+}
+
+/** @type {(peer: Peer) => Child} */
+const arrears = ({ behind_s, behind_since_ms, behind_entries }) =>
+  behind_since_ms !== null &&
+  el(
+    "div",
+    "",
+    figure(duration(Math.round(Number(behind_s) * 1000))),
+    el("small", "", `${counted(behind_entries ?? 0, "entry", "entries")} since ${time(behind_since_ms)}`),
+  );
+
 /** @type {(peer: Peer) => Child[]} */
 const peerCells = (peer) => [
   el("div", "", name(peer.name ?? peer.address), el("small", "", joined(" · ", peer.role, peer.name && peer.address))),
-  peer.connected
-    ? pill(peer.level ? "good" : "warn", peer.level ? "level" : "catching up")
-    : pill("bad", "not connected"),
+  peerState(peer),
+  arrears(peer),
   figure(peer.round_trip_ms !== null && duration(peer.round_trip_ms)),
   figure(peer.silent_ms !== null && `${duration(peer.silent_ms)} ago`),
   el("div", "prose", peer.problem),
@@ -58,7 +79,8 @@ const tile = (label, value, about, tone) =>
 
 /** @param {Status} status */
 function overview(status) {
-  const level = status.peers.filter((peer) => peer.connected && peer.level).length;
+  const level = status.peers.filter(keepsUp).length;
+  const { count, median_ms, p99_ms } = status.catch_up;
   const notices = [
     !status.ready && joined(": ", "This node is catching up", status.waiting_for),
     status.releases_stopped && "Releases are stopped: this build cannot read the fleet's schema",
@@ -69,13 +91,13 @@ function overview(status) {
   const keepers = status.keepers.length > 0 && `Its keepers: ${status.keepers.join(", ")}.`;
   return [
     el("h1", "", `The fleet, as ${status.role} ${status.name} sees it`),
-    el("p", "quiet", joined(" ", `History hash ${shortId(status.history_hash)}.`, keepers)),
+    el("p", "quiet", joined(" ", `Version ${status.version}. History hash ${shortId(status.history_hash)}.`, keepers)),
     ...notices.map((notice) => notice && el("p", "notice warn", `${notice}.`)),
     el(
       "div",
       "tiles",
       tile("History", number(status.entries), "entries held here"),
-      tile("Peers", `${level} of ${status.peers.length}`, "connected and level", level < status.peers.length && "warn"),
+      tile("Peers", `${level} of ${status.peers.length}`, "level or keeping up", level < status.peers.length && "warn"),
       tile("To fetch", number(status.queued), "suffixes that peers have offered"),
       ...(status.role === "tablet"
         ? [
@@ -90,6 +112,8 @@ function overview(status) {
             tile("Spreading", number(status.spreading), "suffixes that some plant lacks"),
             tile("Orders waiting", number(status.orders_waiting), "with no answer yet"),
           ]),
+      count > 0 && tile("Catch-up", duration(p99_ms), `at p99, and ${duration(median_ms)} at the median`),
+      status.disk_free_bytes !== null && tile("Disk", size(status.disk_free_bytes), "free for the store"),
     ),
   ];
 }
@@ -147,7 +171,7 @@ function silentTablets() {
 export function fleetPage(main, page) {
   const peers = table({
     title: "Peers",
-    columns: ["Peer", "State", "Round trip", "Last heard", "Problem"],
+    columns: ["Peer", "State", "Behind", "Round trip", "Last heard", "Problem"],
     size: 15,
     cells: peerCells,
     text: (peer) => joined(" ", peer.name, peer.address),
@@ -181,9 +205,9 @@ export function fleetPage(main, page) {
   tablets.element.hidden = true;
   const statusTrouble = polling(page, STATUS_EVERY_MS, async (signal) => {
     const status = await api.status(signal);
-    const health = (/** @type {Peer} */ peer) => Number(peer.connected) + Number(peer.level);
+    const health = (/** @type {Peer} */ peer) => Number(peer.connected) + Number(keepsUp(peer));
     fill(top, ...overview(status));
-    peers.show(status.peers.toSorted((a, b) => health(a) - health(b)));
+    peers.show(status.peers.toSorted((a, b) => health(a) - health(b) || Number(b.behind_s) - Number(a.behind_s)));
     refusals.show(status.refusals);
     deferred.show(status.deferred);
     stranded.show(status.stranded);

@@ -101,6 +101,9 @@ export type Peer = {
   address: string | null;
   connected: boolean;
   level: boolean;
+  behind_s: number | null;
+  behind_since_ms: number | null;
+  behind_entries: number | null;
   round_trip_ms: number | null;
   silent_ms: number | null;
   problem: string | null;
@@ -133,6 +136,9 @@ export type Status = {
   unsent: number;
   queued: number;
   spreading: number;
+  version: string;
+  disk_free_bytes: number | null;
+  catch_up: { count: number; median_ms: number; p99_ms: number; max_ms: number };
   orders_waiting: number;
   keepers: string[];
   peers: Peer[];

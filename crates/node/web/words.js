@@ -19,6 +19,9 @@ export const joined = (separator, ...pieces) => pieces.filter(Boolean).join(sepa
 export const time = (/** @type {string | number} */ at) =>
   `${new Date(at).toISOString().slice(0, -8).replace("T", " ")} UTC`;
 
+export const size = (/** @type {number} */ bytes) =>
+  bytes < 1e10 ? `${number(Math.floor(bytes / 1e6))} MB` : `${number(Math.floor(bytes / 1e9))} GB`;
+
 /** @param {number} ms */
 export function duration(ms) {
   if (ms < 1000) return `${Math.max(ms, 0)} ms`;

@@ -102,6 +102,10 @@ impl Store {
         self.recovery
     }
 
+    pub fn disk_free_bytes(&self) -> Option<u64> {
+        self.disk.free_bytes()
+    }
+
     pub fn shelf(&self) -> &Shelf {
         &self.shelf
     }

@@ -223,6 +223,27 @@ class Recall(TypedDict):
     applied: bool
 
 
+class Peer(TypedDict):
+    name: str | None
+    role: Literal["plant", "tablet"] | None
+    address: str | None
+    connected: bool
+    level: bool
+    behind_s: float | None
+    behind_since_ms: int | None
+    behind_entries: int | None
+    round_trip_ms: int | None
+    silent_ms: int | None
+    problem: str | None
+
+
+class CatchUp(TypedDict):
+    count: int
+    median_ms: int
+    p99_ms: int
+    max_ms: int
+
+
 class Status(TypedDict):
     name: str
     role: Literal["plant", "tablet"]
@@ -231,7 +252,12 @@ class Status(TypedDict):
     entries: int
     history_hash: str
     unsent: int
-    peers: list[dict[str, Any]]
+    version: str
+    protocol: int
+    disk_free_bytes: int | None
+    spreading: int
+    catch_up: CatchUp
+    peers: list[Peer]
     refusals: list[dict[str, Any]]
     deferred: list[dict[str, Any]]
     stranded: list[dict[str, Any]]

@@ -2,7 +2,7 @@
 
 use super::{No, Target, entries, number};
 use crate::client::Client;
-use crate::output::{self, fields, items, section, table, words};
+use crate::output::{self, duration, fields, items, section, table, words};
 use crate::progress;
 use anyhow::{Result, ensure};
 use serde_json::Value;
@@ -17,6 +17,9 @@ pub struct Status {
     /// First wait up to this long for the node to run and be ready
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
+    /// Show when each tablet last delivered history, the longest silent first
+    #[arg(long)]
+    tablets: bool,
 }
 
 impl Status {
@@ -28,8 +31,28 @@ impl Status {
                 std::thread::sleep(Duration::from_millis(20));
             }
         }
-        self.target.format.print_answer(self.target.connect()?.get("/v1/status"), describe_status).map(drop)
+        let (node, format) = (self.target.connect()?, self.target.format);
+        match self.tablets {
+            true => format.print_answer(node.get("/v1/writers"), describe_tablets).map(drop),
+            false => format.print_answer(node.get("/v1/status"), describe_status).map(drop),
+        }
     }
+}
+
+fn describe_tablets(known: &Value) -> Vec<String> {
+    let is_tablet = |writer: &&Value| writer["role"] == "tablet" && writer["revoked"] == false;
+    let mut tablets: Vec<_> = items(&known["writers"]).iter().filter(is_tablet).collect();
+    if tablets.is_empty() {
+        return vec!["no tablet's history has reached this node".into()];
+    }
+    tablets.sort_by_key(|tablet| tablet["witness"]["at_ms"].as_i64());
+    table(tablets.into_iter().map(|tablet| match &tablet["witness"] {
+        Value::Null => [words(&tablet["name"]), "no witness held here".into(), String::new()],
+        witness => {
+            let silent_ms = number(&known["now_ms"]).saturating_sub(number(&witness["at_ms"]));
+            [words(&tablet["name"]), format!("{} ago", duration(silent_ms)), format!("to {}", words(&witness["by"]))]
+        }
+    }))
 }
 
 fn describe_status(status: &Value) -> Vec<String> {
@@ -49,8 +72,15 @@ fn describe_status(status: &Value) -> Vec<String> {
         }
         names => names,
     };
+    let free = status["disk_free_bytes"].as_u64().map(|bytes| format!(", {} free", output::size(bytes)));
+    let [median, p99, max] = ["median_ms", "p99_ms", "max_ms"].map(|name| duration(number(&status["catch_up"][name])));
+    let catch_ups = match number(&status["catch_up"]["count"]) {
+        0 => String::new(),
+        count => format!("{count}; the latest took {median} at the median, {p99} at p99 and {max} at most"),
+    };
     let summary = output::facts([
         ("node", format!("{} {}, {state}", text("role"), text("name"))),
+        ("version", format!("{}, peer protocol {}", text("version"), text("protocol"))),
         ("not ready", text("waiting_for")),
         ("started alone", said_if("start_alone", "it did not wait for its keepers")),
         ("releases", said_if("releases_stopped", "stopped: this build cannot read the fleet's schema")),
@@ -58,12 +88,14 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("fleet", text("fleet")),
         ("writer", text("writer")),
         ("history", format!("{}, hash {}", entries(&status["entries"]), text("history_hash"))),
-        ("disk", format!("{log} of log, {index} of indexes")),
+        ("disk", format!("{log} of log, {index} of indexes{}", free.unwrap_or_default())),
+        ("catch-ups", catch_ups),
         ("delivery", delivery),
         ("not admitted", text("problem")),
         ("keepers", keepers),
         ("orders waiting", count("orders_waiting")),
         ("suffixes to fetch", count("queued")),
+        ("suffixes that some plant lacks", count("spreading")),
         ("suffixes on the shelf", count("shelved")),
         ("photos to fetch", count("photos_missing")),
     ]);
@@ -95,12 +127,19 @@ fn describe_recovery(recovery: &Value) -> Vec<String> {
 fn describe_peer(peer: &Value) -> [String; 6] {
     let state = match (peer["connected"] == true, peer["level"] == true) {
         (false, _) => "not connected",
-        (true, false) => "catching up",
+        (true, false) => "connected",
         (true, true) => "level",
+    };
+    let state = match peer["behind_s"].as_f64().filter(|seconds| *seconds > 0.0) {
+        Some(seconds) => {
+            format!("{state}, behind by {} and {}", entries(&peer["behind_entries"]), duration((seconds * 1e3) as u64))
+        }
+        None if state == "connected" => format!("connected, last heard {} ago", duration(number(&peer["silent_ms"]))),
+        None => state.into(),
     };
     let [name, role, address, problem] = ["name", "role", "address", "problem"].map(|field| words(&peer[field]));
     let round_trip = peer["round_trip_ms"].as_u64().map(|ms| format!("{ms} ms")).unwrap_or_default();
-    [name, role, address, state.into(), round_trip, problem]
+    [name, role, address, state, round_trip, problem]
 }
 
 fn describe_deferred(suffix: &Value) -> [String; 4] {

@@ -30,3 +30,4 @@ mod stored;
 mod tutorial;
 mod upgrading;
 mod views;
+mod watching;

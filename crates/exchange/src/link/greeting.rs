@@ -62,6 +62,7 @@ impl Exchange {
             self.join_mesh(id);
             self.begin_vouching(id);
             self.begin_touch(id);
+            self.arrears.iter_mut().for_each(|it| it.on_link_up(id, self.links[&id].peer.id(), self.now.steady_ms));
             self.list_for_start(id);
         }
         self.say_if_alone(id);

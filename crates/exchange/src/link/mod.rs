@@ -167,6 +167,7 @@ impl Exchange {
         self.is_place_stale |= link.mesh;
         self.owed.forget_link(id);
         self.touch.iter_mut().for_each(|touch| touch.on_link_down(id));
+        self.arrears.iter_mut().for_each(|arrears| arrears.on_link_down(id));
         self.pulls.forget_link(id);
         self.abandon_downloads(id);
         self.abandon_uploads(id);

@@ -6,12 +6,14 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
-use twinlaw_runtime::Status;
+use twinlaw_runtime::{Status, WriterStatus};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, prometheus_client::encoding::EncodeLabelSet)]
 struct Call {
@@ -32,7 +34,7 @@ impl Metrics {
     }
 
     /// In the OpenMetrics text format.
-    pub fn render(&self, status: &Status, waiting_requests: usize) -> String {
+    pub fn render(&self, status: &Status, writers: &[WriterStatus], waiting_requests: usize) -> String {
         let mut registry = Registry::with_prefix("twinlaw");
         for (name, help, value) in [
             ("ready", "1 once the node has caught up and answers", u64::from(status.ready)),
@@ -53,10 +55,16 @@ impl Metrics {
                 "Suffixes that peers offer and this node has yet to fetch",
                 status.exchange.queued as u64,
             ),
+            ("spreading_suffixes", "Suffixes that some plant lacks", status.exchange.spreading as u64),
             ("waiting_requests", "Reads that wait for history to arrive", waiting_requests as u64),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }
+        if let Some(bytes) = status.disk_free_bytes {
+            registry.register("disk_free_bytes", "Room that is left for the store", ConstGauge::new(bytes));
+        }
+        registry.register("build_info", "The build's version", labelled("version", [(status.version, 1.0)]));
+        register_others(&mut registry, status, writers);
         let Traffic { links, sent_bytes, received_bytes, received_messages, failed_handshakes } = self.traffic.clone();
         registry.register("links", "Links to peers that are up", links);
         registry.register("peer_sent_bytes", "Bytes of messages sent to peers", sent_bytes);
@@ -68,6 +76,39 @@ impl Metrics {
         text::encode(&mut rendered, &registry).expect("a string takes any text");
         rendered
     }
+}
+
+/// One gauge for each value of a label. Where a value comes twice, the greater figure counts.
+fn labelled<'a>(
+    label: &'static str,
+    figures: impl IntoIterator<Item = (&'a str, f64)>,
+) -> Family<[(&'static str, String); 1], Gauge<f64, AtomicU64>> {
+    let family = Family::<_, Gauge<f64, AtomicU64>>::default();
+    for (name, figure) in figures {
+        let gauge = family.get_or_create(&[(label, name.to_owned())]);
+        gauge.set(figure.max(gauge.get()));
+    }
+    family
+}
+
+fn register_others(registry: &mut Registry, status: &Status, writers: &[WriterStatus]) {
+    let peers = || status.exchange.peers.iter().filter_map(|peer| Some((peer.name.as_deref()?, peer)));
+    let ages = labelled("plant", peers().filter_map(|(name, peer)| Some((name, peer.behind_s?))));
+    registry.register("plant_behind_seconds", "Age of the oldest history that a plant is not known to hold", ages);
+    let entries = labelled("plant", peers().filter_map(|(name, peer)| Some((name, peer.behind_entries? as f64))));
+    registry.register("plant_behind_entries", "Entries that have come here since then", entries);
+
+    // Every plant knows of every tablet, so each names only its own.
+    let deliveries = writers.iter().filter(|it| !it.revoked).filter_map(|it| Some((&*it.name, it.witness.as_ref()?)));
+    let own = deliveries.filter(|(_, it)| it.by == status.name).map(|(name, it)| (name, it.at_ms as f64 / 1e3));
+    let help = "When a tablet last delivered, if that was to this node";
+    registry.register("tablet_delivered_timestamp_seconds", help, labelled("tablet", own));
+
+    let times = &status.exchange.catch_up;
+    registry.register("catch_ups", "Exchanges with a tablet that ended level", ConstCounter::new(times.count));
+    let ranks = [("median", times.median_ms), ("p99", times.p99_ms), ("max", times.max_ms)];
+    let seconds = labelled("rank", ranks.map(|(rank, ms)| (rank, ms as f64 / 1e3)));
+    registry.register("catch_up_seconds", "How long the last 1,000 of them took", seconds);
 }
 
 /// Times each call.

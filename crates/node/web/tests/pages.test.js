@@ -322,6 +322,7 @@ test("the fleet's page shows trouble as it comes", async (/** @type {TestContext
     assert.throws(() => other.run("receive", "--data", "porto", join(site.folder, "foreign")), /refused/);
 
     await hasRow(page, "Peers", oslo.address, "not connected");
+    await hasRow(page, "Peers", oslo.address, "entries since");
     await hasRow(page, "Deferred suffixes", "orphan", "saved here");
     await hasRow(page, "Forks", "twin", /seal 1.*seal 1/);
     await hasRow(page, "Refusals", "from a file", "fleet");

@@ -11,6 +11,8 @@ use twinlaw_store::Snapshot;
 pub struct Status {
     pub name: String,
     pub role: Role,
+    /// The build's.
+    pub version: &'static str,
     pub fleet: FleetId,
     pub writer: WriterId,
     pub ready: bool,
@@ -25,6 +27,8 @@ pub struct Status {
     pub history_hash: Hash,
     pub log_bytes: u64,
     pub index_bytes: u64,
+    /// The room that is left for the store, if its disk can tell.
+    pub disk_free_bytes: Option<u64>,
     /// A tablet's entries and photos that no plant is known to have saved.
     pub unsent: u64,
     pub keepers: Vec<String>,
@@ -80,6 +84,7 @@ impl Core {
         let mut status = Status {
             name: enrolment.name().to_owned(),
             role: enrolment.role(),
+            version: env!("CARGO_PKG_VERSION"),
             fleet: enrolment.fleet(),
             writer: enrolment.id(),
             ready: self.replica.is_ready(),
@@ -91,6 +96,7 @@ impl Core {
             history_hash: Hash::default(),
             log_bytes: snapshot.log_bytes(),
             index_bytes: snapshot.index_bytes(),
+            disk_free_bytes: None,
             unsent: 0,
             keepers: snapshot.keepers(enrolment.id()).into_iter().flatten().map(|id| self.plant_name(*id)).collect(),
             orders_waiting: self.plant.unanswered(),
@@ -102,6 +108,7 @@ impl Core {
         };
         let complete = move |replica: &Replica| {
             (status.entries, status.history_hash) = (replica.entries(), replica.history_hash()?);
+            status.disk_free_bytes = replica.store().disk_free_bytes();
             status.unsent = replica.unsent(&status.exchange.delivered)?;
             status.forks =
                 snapshot.forks().map(|(writer, tips)| Fork { name: name(&snapshot, writer), writer, tips }).collect();

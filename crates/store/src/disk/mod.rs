@@ -40,6 +40,11 @@ pub trait Disk: Send + Sync {
         Ok(())
     }
 
+    /// The room that is left for this folder, if the disk can tell.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// The bytes of a file that will never be written again, without reading them in advance where the disk can.
     fn map(&self, name: &str) -> io::Result<Bytes>;
 }

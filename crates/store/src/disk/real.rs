@@ -86,6 +86,10 @@ impl Disk for RealDisk {
         self.folder.sync_all()
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        rustix::fs::fstatvfs(&self.folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     fn reserve(&self, size_bytes: u64) -> io::Result<()> {
         self.at(RESERVE_FILE, |path| {
             let file = writable().create(true).open(path)?;

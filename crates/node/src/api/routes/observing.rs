@@ -41,10 +41,10 @@ async fn progress(State(api): State<Api>, _: NoQuery) -> Json<Value> {
 
 async fn metrics(State(api): State<Api>, query: NoQuery) -> Answer<impl IntoResponse> {
     let Json(status) = status(State(api.clone()), query).await?;
-    Ok(typed(
-        "application/openmetrics-text; version=1.0.0; charset=utf-8",
-        api.metrics.render(&status, api.waiting.count()),
-    ))
+    let writers = api.writers.run(|runtime| Ok(runtime.replica().writers()?)).await;
+    // An index that cannot be read must not hide the metrics that tell of it.
+    let rendered = api.metrics.render(&status, &writers.unwrap_or_default(), api.waiting.count());
+    Ok(typed("application/openmetrics-text; version=1.0.0; charset=utf-8", rendered))
 }
 
 async fn health(State(api): State<Api>, _: NoQuery) -> Answer<Json<Value>> {
