@@ -19,6 +19,8 @@ pub const OWNER: &str = "owner";
 #[serde(rename_all = "kebab-case")]
 pub enum Access {
     ReadOnly,
+    /// It may also submit orders whose steps are all of the kinds in [`Caller::may`].
+    SomeSteps,
     ReadWrite,
     Owner,
 }
@@ -27,6 +29,8 @@ pub enum Access {
 pub struct Caller {
     pub name: String,
     pub access: Access,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub may: Vec<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -66,7 +70,7 @@ impl Tokens {
     /// Only hashes are compared or looked up, so the time taken says nothing about any token.
     pub(crate) async fn caller(&self, token: &[u8]) -> io::Result<Option<Caller>> {
         if hash(token).ct_eq(&self.owner).into() {
-            return Ok(Some(Caller { name: OWNER.into(), access: Access::Owner }));
+            return Ok(Some(Caller { name: OWNER.into(), access: Access::Owner, may: Vec::new() }));
         }
         let path = self.path(token);
         match tokio::task::spawn_blocking(move || read(&path)).await? {
@@ -76,7 +80,8 @@ impl Tokens {
     }
 
     /// Makes a token. This is the only time that it is known.
-    pub fn add(&self, name: &str, read_only: bool) -> Result<String, TokenError> {
+    pub fn add(&self, caller: &Caller) -> Result<String, TokenError> {
+        let name = caller.name.as_str();
         if !(1..=NAME_BYTES).contains(&name.len()) {
             return Err(TokenError::Name);
         }
@@ -84,9 +89,8 @@ impl Tokens {
             return Err(TokenError::Taken(name.into()));
         }
         let token = hex::encode(folder::random_bytes());
-        let caller = Caller { name: name.into(), access: if read_only { Access::ReadOnly } else { Access::ReadWrite } };
         let path = self.path(token.as_bytes());
-        folder::write_new(&path, &serde_json::to_vec(&caller).expect("plain fields"))?;
+        folder::write_new(&path, &serde_json::to_vec(caller).expect("plain fields"))?;
         self.hand_over(&path).map_err(FolderError::at(&path))?;
         Ok(token)
     }
@@ -133,7 +137,9 @@ mod tests {
         // Only root can give the folder away. Anyone else remains its owner.
         let _ = lchown(scratch.path(), Some(4321), Some(4321));
         let tokens = Tokens { folder: scratch.path().join("tokens"), owner: [0; 32] };
-        let file = tokens.path(tokens.add("erp", false).unwrap().as_bytes());
+        // This is what version 0.1.0 wrote.
+        let caller = serde_json::from_str(r#"{"name":"erp","access":"read-write"}"#).unwrap();
+        let file = tokens.path(tokens.add(&caller).unwrap().as_bytes());
         let owner = |path: &Path| fs::metadata(path).unwrap().uid();
         assert_eq!([owner(&tokens.folder), owner(&file)], [owner(scratch.path()); 2]);
     }

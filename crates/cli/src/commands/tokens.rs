@@ -3,8 +3,9 @@
 use super::Target;
 use crate::output::{items, table, words};
 use anyhow::Result;
+use clap::builder::PossibleValuesParser;
 use serde_json::{Value, json};
-use twinlaw_node::tokens::Tokens;
+use twinlaw_node::tokens::{Access, Caller, Tokens};
 use twinlaw_runtime::folder::DataFolder;
 
 /// Add, list or remove named API tokens. A running node follows at once
@@ -25,6 +26,10 @@ enum Action {
         /// It can read, and change nothing
         #[arg(long)]
         read_only: bool,
+        /// It can read, and submit orders with only these kinds of step
+        #[arg(long, value_name = "KINDS", value_delimiter = ',', conflicts_with = "read_only")]
+        #[arg(value_parser = PossibleValuesParser::new(twinlaw_laws::Order::step_kinds()))]
+        may: Vec<String>,
     },
     /// Show the names, and what each may do
     List {
@@ -45,12 +50,14 @@ impl Token {
         let (Action::Add { target, .. } | Action::List { target } | Action::Remove { target, .. }) = &self.action;
         let tokens = Tokens::open(&DataFolder::open(&target.data)?)?;
         match &self.action {
-            Action::Add { name, read_only, .. } => {
-                let token = tokens.add(name, *read_only)?;
+            Action::Add { name, read_only, may, .. } => {
+                let writes = if may.is_empty() { Access::ReadWrite } else { Access::SomeSteps };
+                let access = if *read_only { Access::ReadOnly } else { writes };
+                let token = tokens.add(&Caller { name: name.clone(), access, may: may.clone() })?;
                 target.format.print(&json!({ "name": name, "token": token }), |_| vec![token.clone()])
             }
             Action::List { .. } => {
-                let row = |caller: &Value| [words(&caller["name"]), words(&caller["access"])];
+                let row = |caller: &Value| ["name", "access", "may"].map(|field| words(&caller[field]));
                 target.format.print(&json!(tokens.list()?), |callers| table(items(callers).iter().map(row)))
             }
             Action::Remove { name, .. } => {

@@ -29,6 +29,29 @@ fn named_tokens_come_and_go_while_the_node_runs() {
 }
 
 #[test]
+fn a_token_for_some_kinds_of_step_can_write_nothing_else() {
+    let site = Site::new();
+    let plant = site.plant("lyon", &[]);
+    let bearer = format!("Bearer {}", site.run("token add --data lyon line --may hold,lift").ok().trim());
+    let post = |target, body: String| plant.call_with("POST", target, &[("Authorization", &bearer)], body.as_bytes());
+    let (lift, release) = (json!({"kind": "lift", "part": "P", "hold": "H-1"}), json!({"kind": "release", "part": "P"}));
+
+    assert_eq!(post("/v1/orders", order("k1", hold("P", "H-1"))).json()["verdict"], "accepted");
+    // A large order is parsed on another thread.
+    for padding in [0, 1 << 20] {
+        let both = json!({ "key": "k2", "by": "quality", "steps": [lift, release] }).to_string() + &" ".repeat(padding);
+        post("/v1/orders", both).is_problem(403, "forbidden", &["steps[1]", "release", "line", "hold, lift"]);
+    }
+    assert_eq!(post("/v1/reading", r#"{"part":"P"}"#.into()).json()["entries"], 2);
+    assert_eq!(post("/v1/orders", order("k2", lift)).json()["verdict"], "accepted");
+    for target in ["/v1/receive", "/v1/sync", "/v1/patches", "/v1/adopt", "/v1/retire"] {
+        post(target, "{}".into()).is_problem(403, "forbidden", &["hold, lift"]);
+    }
+    assert_eq!(site.run("token list --data lyon").ok(), "line  some-steps  hold, lift\n");
+    assert_eq!(site.run("token add --data lyon typo --may hodl").code, Some(2));
+}
+
+#[test]
 fn logs_are_structured_and_hold_no_secret() {
     let site = Site::new();
     site.run("enrol fleet --role plant --name lyon --data lyon").ok();

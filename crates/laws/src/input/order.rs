@@ -38,6 +38,11 @@ pub struct Order {
 }
 
 impl Order {
+    /// The kinds of step that users can write.
+    pub fn step_kinds() -> impl Iterator<Item = &'static str> {
+        KINDS.iter().map(|(kind, _)| *kind)
+    }
+
     pub fn parse(json: &[u8]) -> Result<Order, BadInput> {
         let of_order = |fault: Fault| fault.at(Place::Order);
         let value = Value::parse(without_byte_order_mark(json));

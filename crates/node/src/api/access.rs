@@ -7,7 +7,7 @@ use axum::extract::{Request, State};
 use axum::http::header;
 use axum::middleware::Next;
 use axum::response::Response;
-use twinlaw_runtime::Code;
+use twinlaw_runtime::{Code, WaitingOrder};
 
 /// Reads that are posted only because what they name does not fit in a URL.
 const POSTED_READS: [&str; 6] = ["/v1/export", "/v1/graph", "/v1/known", "/v1/reading", "/v1/trail", "/v1/uses"];
@@ -24,17 +24,27 @@ pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Ne
         caller.map_err(|cause| Problem::new(Code::Storage, format!("cannot read the named tokens: {cause}")))?;
     let caller = caller.ok_or_else(|| Problem::new(Code::Unauthorized, "this is not one of the node's tokens"))?;
     if !request.method().is_safe() && !POSTED_READS.contains(&request.uri().path()) {
-        require(&caller, Access::ReadWrite)?;
+        require(&caller, if request.uri().path() == "/v1/orders" { Access::SomeSteps } else { Access::ReadWrite })?;
     }
     request.extensions_mut().insert(caller);
     Ok(next.run(request).await)
 }
 
 pub(crate) fn require(caller: &Caller, access: Access) -> Answer<()> {
-    let Caller { name, .. } = caller;
+    let Caller { name, may, .. } = caller;
     match access {
         _ if caller.access >= access => Ok(()),
         Access::Owner => Err(Problem::new(Code::Forbidden, format!("this needs the owner's token, not {name:?}"))),
-        _ => Err(Problem::new(Code::Forbidden, format!("the token {name:?} is read-only"))),
+        _ if may.is_empty() => Err(Problem::new(Code::Forbidden, format!("the token {name:?} is read-only"))),
+        _ => Err(Problem::new(Code::Forbidden, format!("the token {name:?} may only order: {}", may.join(", ")))),
     }
+}
+
+/// Refuses the whole order if one step is of a kind that its token may not give.
+pub(crate) fn require_steps(caller: &Caller, order: &WaitingOrder) -> Answer<()> {
+    let Caller { name, access, may } = caller;
+    let is_barred = |kind: &str| *access < Access::ReadWrite && !may.iter().any(|allowed| allowed == kind);
+    let Some((index, kind)) = order.kinds().enumerate().find(|(_, kind)| is_barred(kind)) else { return Ok(()) };
+    let detail = format!("steps[{index}] is of the kind {kind}, and the token {name:?} may only order: {}", may.join(", "));
+    Err(Problem::new(Code::Forbidden, detail))
 }

@@ -88,6 +88,11 @@ impl WaitingOrder {
         self.size_bytes
     }
 
+    /// The kind of each step, in order.
+    pub fn kinds(&self) -> impl Iterator<Item = &'static str> {
+        self.order.steps().map(|(_, step)| step.action.kind())
+    }
+
     pub(crate) fn releases(&self) -> bool {
         self.order.steps().any(|(_, step)| matches!(step.action, Action::Release { .. }))
     }

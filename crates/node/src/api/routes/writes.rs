@@ -2,7 +2,7 @@
 
 use crate::api::input::{NoQuery, Upload};
 use crate::api::problem::{Answer, Problem};
-use crate::api::{Api, limits, work};
+use crate::api::{Api, access, limits, work};
 use crate::tokens::Caller;
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -44,11 +44,12 @@ async fn order(
     body: Upload<ORDER_BYTES_MAX>,
 ) -> Answer<Json<OrderAnswer>> {
     // An ordinary order is parsed in less time than a change of threads would take.
-    let order = if body.bytes().len() <= limits::FREE_BODY_BYTES {
-        WaitingOrder::parse(body.bytes(), &caller.name)?
-    } else {
-        api.writes.run(move |_| Ok(WaitingOrder::parse(body.bytes(), &caller.name)?)).await?
+    let is_ordinary = body.bytes().len() <= limits::FREE_BODY_BYTES;
+    let parse = move || {
+        let order = WaitingOrder::parse(body.bytes(), &caller.name)?;
+        access::require_steps(&caller, &order).map(|()| order)
     };
+    let order = if is_ordinary { parse()? } else { api.writes.run(move |_| parse()).await? };
     // If the client hangs up, this future is dropped and `client` with it.
     let (client, (reply, answer)) = (Arc::new(()), work::reply());
     api.runtime.submit(order.for_client(&client), reply);
