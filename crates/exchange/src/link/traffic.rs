@@ -3,7 +3,7 @@
 use super::IS_REVOKED;
 use crate::held::Talk;
 use crate::intake::Pushed;
-use crate::message::{Message, PROTOCOL_VERSION};
+use crate::message::{FIRST_OPTIONAL_KIND, Message, PROTOCOL_VERSION};
 use crate::{Channel, Command, Exchange, LinkId, Output};
 use bytes::Bytes;
 use twinlaw_history::Role;
@@ -25,10 +25,16 @@ pub(crate) fn encode(hops: u64, message: &Message) -> Bytes {
     bytes.into()
 }
 
-/// The hellos of all versions start alike, whatever follows.
-fn hello_version(bytes: &[u8]) -> Option<u64> {
+/// A message's kind, and a reader at its fields.
+fn kind_of(bytes: &[u8]) -> Option<(u64, Reader<'_>)> {
     let mut r = Reader::new(bytes);
     let (_hops, _fields, kind) = (r.uint().ok()?, r.array().ok()?, r.uint().ok()?);
+    Some((kind, r))
+}
+
+/// The hellos of all versions start alike, whatever follows.
+fn hello_version(bytes: &[u8]) -> Option<u64> {
+    let (kind, mut r) = kind_of(bytes)?;
     r.uint().ok().filter(|_| kind == 0)
 }
 
@@ -76,6 +82,7 @@ impl Exchange {
                 tracing::trace!(link = id.0, from = link.peer.name(), "{:.900}", format!("{message:?}"));
                 self.handle(id, message);
             }
+            Err(_) if link.greeted && kind_of(bytes).is_some_and(|(kind, _)| kind >= FIRST_OPTIONAL_KIND) => {}
             Err(malformed) => {
                 self.close(id, &format!("a message is not of protocol version {PROTOCOL_VERSION}: {malformed}"))
             }

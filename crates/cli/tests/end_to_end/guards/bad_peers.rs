@@ -8,6 +8,29 @@ use twinlaw_history::*;
 use twinlaw_runtime::MESSAGE_BYTES_MAX;
 
 #[test]
+fn a_peer_of_another_protocol_version_is_refused_with_both_versions() {
+    let site = Site::new();
+    let (plant, other) = (site.plant("lyon", &[]), enrol(&site, "bay-9"));
+    let ours = plant.status()["protocol"].as_u64().unwrap();
+    for theirs in [ours - 1, ours + 1] {
+        let mut peer = Peer::connect(&other, &plant);
+        peer.send(&message(HELLO, 3, |w| _ = w.uint(theirs).text("fields that this build does not know").null()));
+        let says = format!("bay-9 speaks protocol version {theirs} and lyon speaks version {ours}");
+        peer.expect_bye(&says);
+        assert!(site.run("status --data lyon").ok().contains(&says));
+    }
+}
+
+#[test]
+fn an_optional_message_of_a_later_build_is_skipped() {
+    let site = Site::new();
+    let plant = site.plant("lyon", &[]);
+    let mut peer = Peer::greeted(&enrol(&site, "bay-9"), &plant);
+    peer.send(&message(128, 1, |w| _ = w.text("something new")));
+    assert!(peer.settle().is_some());
+}
+
+#[test]
 fn a_broken_or_untimely_message_ends_only_its_own_link() {
     let site = Site::new();
     let (plant, tablet, rogue) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]), enrol(&site, "rogue"));
