@@ -9,7 +9,7 @@ use std::path::Path;
 /// Text wider than this does not widen its column for the other rows.
 const COLUMN_CHARS_MAX: usize = 40;
 /// Enough of an id for a person to tell it from others.
-const SHORT_ID_CHARS: usize = 12;
+pub const SHORT_ID_CHARS: usize = 12;
 
 #[derive(Debug, thiserror::Error)]
 #[error("standard output is closed")]

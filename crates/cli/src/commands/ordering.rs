@@ -1,7 +1,7 @@
 //! Submitting an order.
 
 use super::recalls::{read_parts, text_of};
-use super::{No, Target, number, read_input};
+use super::{No, Target, number, read_input, short_ids};
 use crate::client::Client;
 use crate::output::{self, counted, items, words};
 use crate::progress;
@@ -44,6 +44,7 @@ impl Order {
                 known.context("the order was not submitted")?;
             }
         }
+        let order = short_ids::in_order(&node, order).context("the order was not submitted")?;
         let answer = progress::of_step("waiting for the receipt", || node.post("/v1/orders", &order));
         let answer = self.target.format.print_answer(answer, describe_receipt)?;
         ensure!(answer["verdict"] == "accepted", No("the order was rejected".into()));

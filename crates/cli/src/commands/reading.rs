@@ -1,5 +1,6 @@
 //! Reading a part.
 
+use super::short_ids::{self, Kind, Names};
 use super::{Target, entries, grounds, number, read_input};
 use crate::client::Answer;
 use crate::output::{self, fields, items, section, short, table, words};
@@ -246,7 +247,10 @@ pub struct Photo {
     #[command(flatten)]
     target: Target,
     /// The attachment's `photo`, from the trail
-    id: PhotoId,
+    id: String,
+    /// The part that has the attachment. With it, a short id will do
+    #[arg(long)]
+    part: Option<String>,
     /// The file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -254,7 +258,15 @@ pub struct Photo {
 
 impl Photo {
     pub fn run(self) -> Result<()> {
-        let answer = self.target.format.checked(self.target.connect()?.get(&format!("/v1/photo?id={}", self.id)))?;
+        let node = self.target.connect()?;
+        let id: PhotoId = match short_ids::is_short(&self.id) {
+            true => Names::of(&node, self.part.as_deref().context("a short id needs --part")?)?
+                .complete(Kind::Photo, &self.id)?
+                .context("that part has no such photo")?
+                .parse()?,
+            false => self.id.parse()?,
+        };
+        let answer = self.target.format.checked(node.get(&format!("/v1/photo?id={id}")))?;
         self.target.format.save(&self.output, answer)
     }
 }

@@ -4,7 +4,7 @@ use super::{Format, read_input};
 use crate::client::{Client, Problem};
 use crate::output::{self, counted, items, words};
 use crate::progress;
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use serde_json::json;
 use std::path::PathBuf;
 use twinlaw_files::{Beside, BlankTolerance, Column, DecimalMark, LowerTolerance, Options, UtcOffset};
@@ -92,8 +92,10 @@ impl Record {
         let once = !self.again && self.source.file != *"-";
         let of_part =
             Options { part: self.part, rename: self.rename, same_piece: self.same_piece, ..Options::default() };
-        let patches = self.source.convert(of_part, twinlaw_files::patches)?;
+        let mut patches = self.source.convert(of_part, twinlaw_files::patches)?;
         output::warn(&patches.warnings);
+        let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
+        patches.json_lines = super::short_ids::in_patches(connect, std::mem::take(&mut patches.json_lines))?;
         let Some(data) = self.data.filter(|_| !self.dry_run) else {
             let checked = twinlaw_laws::parse_patches(patches.json_lines.as_bytes());
             let drafts = checked.map_err(|bad| anyhow!(patches.locate(bad.to_string())))?;

@@ -39,6 +39,26 @@ fn what_a_revoked_tablet_sealed_later_still_flows_and_is_voided_once() {
 }
 
 #[test]
+fn a_revocation_is_sealed_with_no_node_and_trusts_what_the_frontier_names() {
+    let site = Site::new();
+    let (lyon, stolen) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]));
+    for (value, frontier) in [("10.00", "early"), ("10.01", "late")] {
+        stolen.record(&[measure("P", "bore", value)]);
+        stolen.sync(&lyon).json();
+        site.run(&format!("frontier --data lyon --output {frontier}")).ok();
+    }
+    site.run("frontier --data bay-1 --output of-a-tablet").ok();
+    site.run("revoke fleet --name bay-1 --output decree").fails(&["--frontier"]);
+    site.run("revoke fleet --name bay-1 --output decree --frontier of-a-tablet").fails(&["at a plant"]);
+    let id = &stolen.status()["writer"].as_str().unwrap()[..12].to_owned();
+    site.run(&format!("revoke fleet --name bay-1 --id {id} --output decree --frontier early")).ok();
+    site.run("receive --data lyon decree").ok();
+    await_counting(&lyon, "P", 1);
+    assert_eq!(lyon.reading("P")["measurements"]["bore"]["value"], "10.00");
+    stolen.sync(&lyon).is_problem(502, "unreachable", &["bay-1 is revoked"]);
+}
+
+#[test]
 fn a_revoked_tablets_adopted_measurements_are_voided_whichever_came_first() {
     for commands in [[0, 1], [1, 0]] {
         let site = Site::new();

@@ -26,6 +26,7 @@ mod recalls;
 mod relaying;
 mod resuming;
 mod roaming;
+mod short_ids;
 mod stored;
 mod tutorial;
 mod upgrading;
