@@ -108,7 +108,9 @@ impl Revoke {
         herald.proclaim(Decree::Revoke { writer, last })?;
         let trusted = last.map_or("none of its seals".into(), |tip| format!("its seals through number {}", tip.number));
         let described = |_: &_| match &self.output {
-            Some(file) => vec![format!("{} revokes {} once a plant receives it, and trusts {trusted}", file.display(), self.name)],
+            Some(file) => {
+                vec![format!("{} revokes {} once a plant receives it, and trusts {trusted}", file.display(), self.name)]
+            }
             None => vec![format!("revoked {}, and trusted {trusted}", self.name)],
         };
         self.format.print(&json!({ "name": self.name, "writer": writer, "last_seal": last }), described)

@@ -93,7 +93,11 @@ struct Citing<'a> {
 }
 
 /// `text` with the short ids of these steps or patches, which lie in it, made whole. All else stays as it was typed.
-fn completed<'a>(names_of: impl Fn(&str) -> Result<Names>, text: &'a str, citing: impl Iterator<Item = Citing<'a>>) -> Result<String> {
+fn completed<'a>(
+    names_of: impl Fn(&str) -> Result<Names>,
+    text: &'a str,
+    citing: impl Iterator<Item = Citing<'a>>,
+) -> Result<String> {
     let mut wanted = BTreeMap::<String, Vec<_>>::new();
     for Citing { part, hold, finding, target, measurements } in citing {
         let patches = [finding, target].into_iter().flatten().chain(measurements).map(|raw| (Kind::Patch, raw));
@@ -134,7 +138,11 @@ pub fn in_order(node: &Client, order: Vec<u8>) -> Result<Vec<u8>> {
 pub fn in_patches(connect: impl Fn() -> Result<Client>, json_lines: String) -> Result<String> {
     let corrections = json_lines.lines().filter(|line| line.contains("\"target\""));
     let mut citing = corrections.filter_map(|line| serde_json::from_str(line).ok()).peekable();
-    if citing.peek().is_none() { Ok(json_lines) } else { completed(|part| Names::of(&connect()?, part), &json_lines, citing) }
+    if citing.peek().is_none() {
+        Ok(json_lines)
+    } else {
+        completed(|part| Names::of(&connect()?, part), &json_lines, citing)
+    }
 }
 
 #[cfg(test)]

@@ -34,7 +34,8 @@ fn a_token_for_some_kinds_of_step_can_write_nothing_else() {
     let plant = site.plant("lyon", &[]);
     let bearer = format!("Bearer {}", site.run("token add --data lyon line --may hold,lift").ok().trim());
     let post = |target, body: String| plant.call_with("POST", target, &[("Authorization", &bearer)], body.as_bytes());
-    let (lift, release) = (json!({"kind": "lift", "part": "P", "hold": "H-1"}), json!({"kind": "release", "part": "P"}));
+    let (lift, release) =
+        (json!({"kind": "lift", "part": "P", "hold": "H-1"}), json!({"kind": "release", "part": "P"}));
 
     assert_eq!(post("/v1/orders", order("k1", hold("P", "H-1"))).json()["verdict"], "accepted");
     // A large order is parsed on another thread.

@@ -173,7 +173,12 @@ impl Arrears {
     }
 
     /// The tallies to send now. Those of what has moved are `gap_ms` apart.
-    pub fn take_tallies(&mut self, tips: impl Fn(WriterId) -> Vec<Tip>, gap_ms: u64, now_ms: u64) -> Vec<(LinkId, Word)> {
+    pub fn take_tallies(
+        &mut self,
+        tips: impl Fn(WriterId) -> Vec<Tip>,
+        gap_ms: u64,
+        now_ms: u64,
+    ) -> Vec<(LinkId, Word)> {
         let moved = self.moved_since.take_if(|_| now_ms >= self.tally_ms + gap_ms).map(|since| {
             self.tally_ms = now_ms;
             (since, tallies(&Vec::from_iter(std::mem::take(&mut self.moved)), &tips))

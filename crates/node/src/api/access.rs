@@ -45,6 +45,7 @@ pub(crate) fn require_steps(caller: &Caller, order: &WaitingOrder) -> Answer<()>
     let Caller { name, access, may } = caller;
     let is_barred = |kind: &str| *access < Access::ReadWrite && !may.iter().any(|allowed| allowed == kind);
     let Some((index, kind)) = order.kinds().enumerate().find(|(_, kind)| is_barred(kind)) else { return Ok(()) };
-    let detail = format!("steps[{index}] is of the kind {kind}, and the token {name:?} may only order: {}", may.join(", "));
+    let detail =
+        format!("steps[{index}] is of the kind {kind}, and the token {name:?} may only order: {}", may.join(", "));
     Err(Problem::new(Code::Forbidden, detail))
 }
