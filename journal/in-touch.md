@@ -39,3 +39,6 @@ a counter in the roster instead: odd is retired, the higher one wins, and any pl
 
 A tick that waits for a tablet's shift counts as held, or one slow shift would stop every release in the fleet. But such a tick may wait only in memory, and be dropped after 30 s.
 The plant remembers which ones it has relied on, and forgets all that it has heard if one goes.
+
+An echo also names the last tick of each chain that its sender has only shelved. Seed 2019198, one of 96,000, showed what that can cost. Two plants had shelved ticks whose runs were all in
+the log already, and such ticks are copied to nobody, so the third plant was out of touch for good. They are now left out, and a tick that is stranded counts as held whatever comes before it.

@@ -103,6 +103,16 @@ impl Held {
         self.room.missing(writer, tip)
     }
 
+    /// Whether the suffix that ends with `tip` is here, and the log has all its runs. Such a one is not copied to others.
+    pub fn is_adopted(&self, writer: WriterId, tip: Tip) -> bool {
+        self.room.get(&(writer, tip)).is_some_and(|waiting| waiting.is_adopted())
+    }
+
+    /// Whether it is here, and one of its causes is on no plant.
+    pub fn is_stranded(&self, writer: WriterId, tip: Tip) -> bool {
+        self.room.get(&(writer, tip)).is_some_and(|waiting| waiting.stage() == room::Stage::Stranded)
+    }
+
     /// How many suffixes wait in memory only.
     pub fn in_memory(&self) -> usize {
         self.room.unshelved().len()

@@ -15,9 +15,10 @@ const NAMED_MAX: usize = 20_000;
 /// What a node holds of the plants' chains.
 pub(crate) trait Holdings {
     fn admitted_tips(&self, writer: WriterId) -> Vec<Tip>;
-    fn has_admitted(&self, writer: WriterId, tip: Tip) -> bool;
+    /// Whether the tick is admitted, or is held for good without that.
+    fn has_for_good(&self, writer: WriterId, tip: Tip) -> bool;
     /// The ticks that are held unadmitted and go on from the log with no gap, the latest first. Orders are judged
-    /// against them.
+    /// against them. With `durable`, they are only those that are on disk and that other plants will be given.
     fn unadmitted(&self, writer: WriterId, durable: bool) -> impl Iterator<Item = Tip>;
 }
 
@@ -155,7 +156,7 @@ impl Chains {
             id.is_none()
         });
         lacking.named.retain(|&(writer, tip)| {
-            !holdings.has_admitted(writer, tip) && find_unadmitted(writer, tip.number, &|it| *it == tip).is_none()
+            !holdings.has_for_good(writer, tip) && find_unadmitted(writer, tip.number, &|it| *it == tip).is_none()
         });
         match (lacking.numbered.is_empty(), lacking.named.is_empty()) {
             (all_numbers, _) if is_unclear || (all_numbers && lacking.seals != 0) => Found::Unclear,
@@ -166,7 +167,7 @@ impl Chains {
 
     /// Whether a tick that was counted as held has been dropped since, as one that waits only in memory may be.
     pub fn has_dropped_any(&mut self, holdings: &impl Holdings) -> bool {
-        self.relied_on.retain(|writer, tip| !holdings.has_admitted(*writer, *tip));
+        self.relied_on.retain(|writer, tip| !holdings.has_for_good(*writer, *tip));
         let is_dropped = |writer: &WriterId, tip: &mut Tip| {
             !holdings.unadmitted(*writer, false).take_while(|it| it.number >= tip.number).any(|it| it == *tip)
         };

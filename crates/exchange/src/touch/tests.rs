@@ -21,7 +21,7 @@ impl Holdings for Ticks {
         self.admitted[&writer].last().copied().into_iter().collect()
     }
 
-    fn has_admitted(&self, writer: WriterId, tip: Tip) -> bool {
+    fn has_for_good(&self, writer: WriterId, tip: Tip) -> bool {
         self.admitted.get(&writer).is_some_and(|tips| tips.contains(&tip))
     }
 

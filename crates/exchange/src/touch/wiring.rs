@@ -13,12 +13,14 @@ impl Holdings for Exchange {
         self.view.tips(writer)
     }
 
-    fn has_admitted(&self, writer: WriterId, tip: Tip) -> bool {
-        self.holds(writer, tip)
+    fn has_for_good(&self, writer: WriterId, tip: Tip) -> bool {
+        // Ticks before such a one may be missing here for good, if they have no runs that the log lacks.
+        self.held.is_stranded(writer, tip) || self.held.is_adopted(writer, tip) || self.holds(writer, tip)
     }
 
     fn unadmitted(&self, writer: WriterId, durable: bool) -> impl Iterator<Item = Tip> {
-        self.held.has_writer(writer).then(|| self.gapless(writer, durable).tips().rev()).into_iter().flatten()
+        let tips = self.held.has_writer(writer).then(|| self.gapless(writer, durable).tips().rev());
+        tips.into_iter().flatten().filter(move |tip| !(durable && self.held.is_adopted(writer, *tip)))
     }
 }
 
