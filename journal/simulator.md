@@ -165,7 +165,7 @@ Each is drawn on its own, also differently on each node, so a timer that depends
 even on a logarithmic scale, and half of them are at an end of the range.
 
 **Thresholds are drawn like timers.** A plant works in another way when it is 4,000 ticks behind or has 4,096 suffixes that no other has, and no seed
-came near either. Larger seeds would have cost a hundred times as much. Lowering the thresholds cost nothing, and found a false `copies: 2`.
+came near either. Seeds that large would be too slow to run by the thousand. Lowering the thresholds instead found a false `copies: 2`.
 
 **The new checkers were written from the promises, before their fixes.** Each was switched off until its fix came, so the code of the day was its first
 planted bug. Of 600 seeds, that code failed P9 in 10, `held` in 47, `photos` in 9 and `status` in 62, and 2 started without an order under the excuse that was to go. `pieces` failed 1 of 1,500.
