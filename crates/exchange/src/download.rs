@@ -2,6 +2,7 @@
 
 use crate::intake::Source;
 use crate::message::{ChainTip, End, Message, TransferId, Want};
+use crate::rests::Cargo;
 use crate::spill::{self, Spill};
 use crate::staging::{Added, Partial, Staging};
 use crate::upload::WINDOW_BYTES;
@@ -117,6 +118,11 @@ impl Downloads {
     pub fn brings_packs(&self, link: LinkId) -> bool {
         let of_packs = |purpose: &Purpose| matches!(purpose, Purpose::Chain { .. } | Purpose::Stream { .. });
         self.open.values().any(|download| download.link == link && of_packs(&download.purpose))
+    }
+
+    /// A slow link is still carrying a message, which any of its transfers may be waiting behind.
+    pub fn on_progress(&mut self, link: LinkId, now_ms: u64) {
+        self.open.values_mut().filter(|download| download.link == link).for_each(|it| it.heard_ms = now_ms);
     }
 
     pub fn note_problem(&mut self, transfer: TransferId, problem: Problem) {
@@ -316,6 +322,16 @@ impl Exchange {
         let Download { link, purpose, key, staging, unconfirmed, end, mut problem, .. } =
             self.downloads.open.remove(&transfer).expect("the caller found it");
         let end = end.expect("only an ended transfer is concluded");
+        let cargo = match purpose {
+            Purpose::Chain { writer, .. } => Some(Cargo::Chain(writer)),
+            Purpose::Stream { .. } => Some(Cargo::Stream),
+            Purpose::Photos => Some(Cargo::Photos),
+            Purpose::Causes | Purpose::Mend => None,
+        };
+        // So far, `problem` can only be this node's own.
+        if let Some(cargo) = cargo.filter(|_| problem.is_some() || !matches!(end, End::Failed(_))) {
+            self.rests.on_download_ended(cargo, problem.as_ref(), self.now.steady_ms);
+        }
         let mut partial = staging.partial;
         if let End::Failed(failure) = &end {
             problem.get_or_insert(failure.clone());

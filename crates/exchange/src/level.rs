@@ -34,6 +34,10 @@ pub struct Synced {
 
 pub(crate) struct Sync {
     pub address: String,
+    /// The addresses to try if this one cannot be reached, the next one last.
+    pub spares: Vec<String>,
+    /// Why those before it could not.
+    pub failures: Vec<String>,
     pub reply: Reply<Synced>,
     pub called_ms: u64,
     pub saved_ms: Option<u64>,
@@ -136,16 +140,36 @@ impl Owed {
 }
 
 impl Exchange {
-    /// One exchange with the node at `address`, both ways, on a link of its own.
+    /// One exchange with the node at `address`, both ways, on a link of its own. Without an address, it is with the
+    /// first `--peer` that can be reached.
     pub fn sync(&mut self, address: Option<String>, reply: Reply<Synced>) {
-        let Some(address) = address.or_else(|| self.config.peers.first().cloned()) else {
+        let mut spares = address.map_or_else(|| self.peers_to_try(), |address| vec![address]);
+        spares.reverse();
+        let Some(address) = spares.pop() else {
             return reply(Err(Problem::Unreachable("no peer was named, and this node has no --peer".to_owned())));
         };
         if self.owed.dialling.len() + self.link_ids(|link| link.opening.sync.is_some()).len() >= SYNCS_MAX {
             return reply(Err(Problem::deferred(format!("{SYNCS_MAX} syncs are under way already"))));
         }
-        self.dial_for(Sync { address, reply, called_ms: self.now.steady_ms, saved_ms: None });
+        self.dial_for(Sync {
+            address,
+            spares,
+            failures: Vec::new(),
+            reply,
+            called_ms: self.now.steady_ms,
+            saved_ms: None,
+        });
         self.seal_now();
+    }
+
+    /// Answers the call, unless its peer could not be reached and there is another to try.
+    pub(crate) fn answer_sync(&mut self, mut sync: Sync, outcome: Result<Synced, Problem>) {
+        let Err(Problem::Unreachable(reason)) = outcome else { return (sync.reply)(outcome) };
+        sync.failures.push(reason);
+        match sync.spares.pop() {
+            Some(address) => _ = self.dial_for(Sync { address, ..sync }),
+            None => (sync.reply)(Err(Problem::Unreachable(sync.failures.join("; ")))),
+        }
     }
 
     pub(crate) fn dial_for(&mut self, sync: Sync) -> LinkId {

@@ -10,6 +10,7 @@
 //! | `follow`, `watch` | a work list, on the tablet and on the node that serves it |
 //! | `referral` | sending a busy plant's tablets to others at its site |
 //! | `download`, `staging`, `spill`, `upload`, `source` | moving bytes, with flow control and resumption |
+//! | `rests` | waiting before what a full disk could not take is fetched again |
 //! | `causal` | the order of packs in a tablet's file |
 //! | `intake`, `parcel` | admitting suffixes, or shelving them to be carried |
 //! | `held` | all history that is held and not admitted |
@@ -46,6 +47,7 @@ mod photo;
 mod problem;
 mod referral;
 mod relay;
+mod rests;
 mod roster;
 mod sealing;
 mod seam;
@@ -127,6 +129,7 @@ pub struct Exchange {
     repair: fetch::Repair,
     lagging_until_ms: u64,
     downloads: download::Downloads,
+    rests: rests::Rests,
     uploads: upload::Uploads,
     intake: intake::Intake,
     held: held::Held,
@@ -186,6 +189,7 @@ impl Exchange {
             repair: Default::default(),
             lagging_until_ms: 0,
             downloads: Default::default(),
+            rests: Default::default(),
             uploads: Default::default(),
             intake: Default::default(),
             held: held::Held::new(&*host),

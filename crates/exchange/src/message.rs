@@ -112,6 +112,8 @@ pub(crate) enum Message {
     Held(crate::held::Talk),
     /// The sender has named every plant that it knows of.
     Introduced,
+    /// A message from the receiver of this one is arriving slowly.
+    Receiving,
     /// Plants that have been linked to the fleet: all of them as a link opens, and later those that change.
     Roster(Vec<crate::roster::Member>),
     /// The next outcome for this tip says nothing of its photos. Another follows when the sender has fetched them.
@@ -164,6 +166,7 @@ cbor_enum!(Message, "a kind of message" {
     20 => Ready(tips),
     21 => Vouches,
     22 => Introduced,
+    70 => Receiving,
     30 => Held(talk),
     40 => Roster(members),
     60 => AwaitsPhotos { writer, tip },

@@ -139,13 +139,15 @@ impl Exchange {
             }
         });
         let answers = |writer: WriterId| writer == self.me || links.iter().any(|link| link.peer.id() == writer);
-        let silent = self.dialler.targets.iter().filter(|(_, target)| !target.writer.is_some_and(answers));
+        let silent =
+            self.dialler.targets.iter().filter(|(_, it)| it.guess.is_none() && !it.writer.is_some_and(answers));
         let silent = silent.map(|(address, target)| PeerStatus {
             address: Some(address.clone()),
             problem: target.error.clone(),
             ..self.absent_peer(target.writer)
         });
-        let is_dialled = |plant: WriterId| self.dialler.targets.values().any(|target| target.writer == Some(plant));
+        let is_dialled =
+            |plant: WriterId| self.dialler.targets.values().any(|it| it.guess.is_none() && it.writer == Some(plant));
         let undialled = self.counted_plants().keys().copied().filter(|plant| !answers(*plant) && !is_dialled(*plant));
         linked.chain(silent).chain(undialled.map(|plant| self.absent_peer(Some(plant)))).collect()
     }

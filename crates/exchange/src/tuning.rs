@@ -63,6 +63,8 @@ tuning! {
     redial_max_ms: 2_000, 500..=3_000;
     /// The gap between pings to a tablet.
     tablet_ping_ms: 4_000, 4_000..=8_000;
+    /// The same for a plant that dials an address where nobody answers.
+    redial_plant_ms: 500, 200..=3_000;
 
     // Fetching and relaying.
     /// The least time between two messages of relayed ticks to one neighbour, and between two commits of them.

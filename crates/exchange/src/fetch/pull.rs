@@ -4,6 +4,7 @@ use super::wants::{Haste, Holder, Pull};
 use crate::download::Purpose;
 use crate::link::Link;
 use crate::message::{ChainTip, TransferId};
+use crate::rests::Cargo;
 use crate::{Exchange, LinkId, Problem};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -149,6 +150,7 @@ impl Exchange {
             let link = self.links.get(&id)?;
             // What a whole-history tablet hands over may rest on other history that only it has. That comes first.
             let usable = link.is_responsive(self.now.steady_ms)
+                && !self.is_resting(Cargo::Chain(tip.0), id)
                 && (link.mesh || !(link.opening.comparing || link.behind.is_pending()))
                 // A tablet that is slow with another's chain must not keep a plant or the writer from sending it.
                 && (claim.is_none() || link.mesh || link.peer.id() == tip.0)

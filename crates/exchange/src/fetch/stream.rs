@@ -6,6 +6,7 @@
 use crate::download::Purpose;
 use crate::link::Link;
 use crate::message::{ChainTip, Message, TransferId};
+use crate::rests::Cargo;
 use crate::{Exchange, LinkId, Problem};
 use std::collections::BTreeSet;
 use twinlaw_history::{Role, Tip, WriterId};
@@ -113,7 +114,12 @@ impl Exchange {
         let behind = &link.behind;
         // What a comparison found is most likely among the ticks that have come and wait their turn.
         let is_early = now_ms < behind.due_ms || (link.mesh && self.intake.inbox.is_behind());
-        if link.opening.comparing || behind.streaming || behind.tips.is_empty() || is_early {
+        if link.opening.comparing
+            || behind.streaming
+            || behind.tips.is_empty()
+            || is_early
+            || self.is_resting(Cargo::Stream, id)
+        {
             if behind.tips.is_empty() {
                 self.pulls.stir();
             }

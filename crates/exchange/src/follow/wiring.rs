@@ -4,6 +4,7 @@ use super::receiving::{Fetched, Next};
 use super::{Locators, Request, Sequel, parts, statement, token};
 use crate::link::{Link, encode};
 use crate::message::Message;
+use crate::rests::Cargo;
 use crate::watch::KEPT_MAX;
 use crate::watch::message::{Ask, Ending, Page, Question, Response};
 use crate::{Channel, Class, Commit, Exchange, Host, LinkId, Problem};
@@ -86,6 +87,7 @@ impl Exchange {
         // But a new list is much to fetch, and comes down from a plant while they go up.
         let may_be_early = is_plant && !opening.followed && self.follower.is_new_to(peer, &self.list);
         if is_due
+            && !self.is_resting(Cargo::Lanes, id)
             && (!is_early || may_be_early)
             && let Some(request) = self.follower.begin(id, peer, &self.list, is_early, now_ms)
         {
@@ -190,7 +192,9 @@ impl Exchange {
 
     fn on_lanes_fetched(&mut self, id: LinkId, Fetched { peer, ending, admitted }: Fetched) {
         let Some(sequel) = self.follower.end(id, peer, ending, admitted.map(|(suffix, _)| suffix)) else { return };
-        if let Sequel::Failed(problem) = &sequel {
+        let problem = if let Sequel::Failed(problem) = &sequel { Some(problem) } else { None };
+        self.rests.on_download_ended(Cargo::Lanes, problem, self.now.steady_ms);
+        if let Some(problem) = problem {
             if let Problem::Refused(reason) = problem {
                 self.note_refusal(Some(id), false, reason);
             }

@@ -147,7 +147,7 @@ impl Exchange {
     /// A link has ended, or a dial has failed.
     pub fn link_down(&mut self, id: LinkId, reason: &str) {
         let link = self.links.remove(&id);
-        self.on_dial_ended(id, reason, link.as_ref().is_some_and(|link| link.opening.level_sent));
+        self.on_dial_ended(id, reason, link.as_ref());
         let sync = self.owed.take_sync(id);
         let Some(mut link) = link else {
             if let Some(sync) = sync {

@@ -7,10 +7,15 @@
 const FIRST_PINGS: u32 = 3;
 const FIRST_PINGS_MS: u64 = 500;
 const MEASURE_MS: u64 = 10_000;
+/// A peer that keeps sending is pinged if it has been sent nothing for this long. On a slow link its own pings wait
+/// behind its data, and it would take this node for dead.
+const MUTE_MS: u64 = 700;
 
 #[derive(Debug)]
 pub(crate) struct Pulse {
     heard_ms: u64,
+    /// When the first thing was heard since anything was sent.
+    listening_ms: Option<u64>,
     pinged_ms: u64,
     /// When the oldest ping went of those since anything was heard.
     asked_ms: Option<u64>,
@@ -26,6 +31,7 @@ impl Pulse {
         let (round_trip_ms, least_round_trip_ms) = (None, None);
         Pulse {
             heard_ms: now_ms,
+            listening_ms: None,
             pinged_ms: now_ms,
             asked_ms: None,
             pings: 0,
@@ -56,11 +62,17 @@ impl Pulse {
     }
 
     pub fn on_sent(&mut self) {
-        self.is_used = true;
+        (self.is_used, self.listening_ms) = (true, None);
     }
 
     pub fn on_heard(&mut self, now_ms: u64) {
         (self.heard_ms, self.asked_ms, self.is_used) = (now_ms, None, false);
+        self.listening_ms.get_or_insert(now_ms);
+    }
+
+    /// An answer asks for no sign of life in return.
+    pub fn on_answered(&mut self) {
+        self.is_used = false;
     }
 
     pub fn on_ping(&mut self, now_ms: u64) {
@@ -88,7 +100,8 @@ impl Pulse {
     /// `quiet_ms` is how long this link may be left without a sign of life.
     pub fn is_ping_due(&self, quiet_ms: u64, now_ms: u64) -> bool {
         let measure_ms = if self.pings < FIRST_PINGS { FIRST_PINGS_MS } else { MEASURE_MS };
-        now_ms >= self.pinged_ms + measure_ms || now_ms >= self.pinged_ms.max(self.heard_ms) + quiet_ms
+        let is_mute = self.listening_ms.is_some_and(|since_ms| self.heard_ms >= since_ms + MUTE_MS);
+        is_mute || now_ms >= self.pinged_ms + measure_ms || now_ms >= self.pinged_ms.max(self.heard_ms) + quiet_ms
     }
 }
 
@@ -113,11 +126,26 @@ mod tests {
     fn a_link_that_carries_traffic_is_pinged_only_to_measure_it() {
         let mut pulse = Pulse::new(0);
         for now_ms in (0..60_000).step_by(50) {
+            pulse.on_sent();
             pulse.on_heard(now_ms);
             if pulse.is_ping_due(500, now_ms) {
                 pulse.on_ping(now_ms);
             }
         }
         assert_eq!(pulse.pings, FIRST_PINGS + 5);
+    }
+
+    #[test]
+    fn a_peer_that_only_sends_hears_from_this_node_before_it_takes_it_for_silent() {
+        let (mut pulse, mut sent_ms) = (Pulse::new(0), 0);
+        for now_ms in (0..60_000).step_by(50) {
+            pulse.on_heard(now_ms);
+            if pulse.is_ping_due(500, now_ms) {
+                pulse.on_ping(now_ms);
+                pulse.on_sent();
+                sent_ms = now_ms;
+            }
+            assert!(now_ms - sent_ms < super::super::PLANT_SILENT_MS);
+        }
     }
 }

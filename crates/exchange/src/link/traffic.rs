@@ -42,9 +42,8 @@ impl Exchange {
     pub(crate) fn send(&mut self, id: LinkId, message: &Message) {
         let Some(link) = self.links.get(&id) else { return };
         self.send_bytes(id, channel(message), encode(link.hops + 1, message));
-        // An answer asks for no sign of life in return.
-        if matches!(message, Message::Pong { .. }) {
-            self.links.entry(id).and_modify(|link| link.pulse.on_heard(self.now.steady_ms));
+        if matches!(message, Message::Pong { .. } | Message::Receiving) {
+            self.links.entry(id).and_modify(|link| link.pulse.on_answered());
         }
     }
 
@@ -60,6 +59,13 @@ impl Exchange {
         for id in self.mesh.clone() {
             self.send_bytes(id, Channel::Urgent, bytes.clone());
         }
+    }
+
+    /// More of a message has come, which is taking long. Its sender is told, since its own pings wait behind it.
+    pub fn receiving(&mut self, id: LinkId) {
+        self.send(id, &Message::Receiving);
+        self.links.entry(id).and_modify(|link| link.pulse.on_heard(self.now.steady_ms));
+        self.downloads.on_progress(id, self.now.steady_ms);
     }
 
     pub fn received(&mut self, id: LinkId, bytes: &[u8]) {
@@ -109,6 +115,10 @@ impl Exchange {
             self.hang_up(id, &format!("the peer said: {reason}"));
             return Ok(());
         }
+        if matches!(message, Message::Receiving) {
+            self.downloads.on_progress(id, self.now.steady_ms);
+            return Ok(());
+        }
         if link.is_referred {
             return Ok(());
         }
@@ -127,7 +137,7 @@ impl Exchange {
         let both_whole = link.peer_whole && *self.list == crate::WorkList::All;
         match message {
             Message::Hello { hello, .. } if !link.greeted => self.on_hello(id, hello),
-            Message::Hello { .. } | Message::Bye(_) => return Err("one hello was expected"),
+            Message::Hello { .. } | Message::Bye(_) | Message::Receiving => return Err("one hello was expected"),
             Message::Referral { mate, address } if !link.greeted => self.on_referral(id, mate, address)?,
             _ if !link.greeted => return Err("a hello was expected"),
             Message::Ping { sent_ms, ready } => {

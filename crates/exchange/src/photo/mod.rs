@@ -6,6 +6,7 @@ mod copies;
 use crate::download::Purpose;
 use crate::intake::Origin;
 use crate::message::{ChainTip, TransferId, Want};
+use crate::rests::Cargo;
 use crate::{Exchange, Host, LinkId, Problem, Reply};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -90,9 +91,10 @@ impl Exchange {
 
     /// A plant takes every photo. A whole-history tablet takes those that it may be the only one to deliver.
     fn takes_photos_from(&self, link: LinkId) -> bool {
-        self.links.get(&link).is_some_and(|link| {
-            link.greeted && (self.role == Role::Plant || (self.is_whole() && link.peer.role() == Role::Tablet))
-        })
+        !self.is_resting(Cargo::Photos, link)
+            && self.links.get(&link).is_some_and(|link| {
+                link.greeted && (self.role == Role::Plant || (self.is_whole() && link.peer.role() == Role::Tablet))
+            })
     }
 
     pub(crate) fn on_photos_cited(&mut self, suffix: &Verified, origin: Origin) {
@@ -186,7 +188,7 @@ impl Exchange {
         self.ask_a_writer_for_photos();
         let holders = self.link_ids(|link| link.greeted && link.peer_whole && link.is_responsive(now_ms));
         let Some(link) = self.rng.choice(holders) else { return };
-        if self.role == Role::Plant && now_ms >= self.photos.rest_until_ms {
+        if self.role == Role::Plant && now_ms >= self.photos.rest_until_ms && !self.is_resting(Cargo::Photos, link) {
             self.ask_for_any_photos(link);
         }
         let damaged: Vec<_> = self.host.store().damage().into_iter().filter_map(|damage| damage.pack).collect();

@@ -63,7 +63,7 @@ impl Exchange {
     /// Answers the call, unless a referral has failed. Then the sync starts again at the plant that was asked for.
     pub(crate) fn end_sync(&mut self, id: LinkId, mut sync: Sync, outcome: Result<Synced, Problem>) {
         let Some(home) = self.detours.end(id, outcome.is_err(), self.now.steady_ms) else {
-            return (sync.reply)(outcome);
+            return self.answer_sync(sync, outcome);
         };
         tracing::info!(address = sync.address, problem = ?outcome.err(), "a referral failed, so the sync goes back");
         sync.address = home;

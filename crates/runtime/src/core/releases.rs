@@ -79,6 +79,7 @@ impl Core {
                  the order again later, to another plant, or with \"allow_stale\": true",
                 listed(unheard)
             );
+            let detail = self.exchange.with_dial_trouble(detail);
             return submitted.answer(Err(Error::new(Code::OutOfTouch, detail)));
         }
         submitted.warmed = None;

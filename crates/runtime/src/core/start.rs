@@ -102,7 +102,8 @@ impl Core {
             return Some("saving the list of plants".to_owned());
         }
         let unheard = self.unheard_plants().map(|reason| format!("{reason}. {REMEDY}"));
-        unheard.or_else(|| self.unknown_fleet()).or_else(|| self.plants_in_reach())
+        let absent = unheard.or_else(|| self.unknown_fleet());
+        absent.map(|reason| self.exchange.with_dial_trouble(reason)).or_else(|| self.plants_in_reach())
     }
 
     /// Plants that have never been ready with their disks may know nothing of the fleet that they belong to.

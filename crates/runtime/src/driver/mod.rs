@@ -231,6 +231,11 @@ impl Runtime {
         });
     }
 
+    /// More of a message has come, which is taking long to arrive whole.
+    pub fn receiving(&self, link: LinkId) {
+        self.call(move |core| core.exchange().receiving(link));
+    }
+
     pub fn link_down(&self, link: LinkId, reason: String) {
         self.call(move |core| core.exchange().link_down(link, &reason));
     }

@@ -45,6 +45,8 @@ pub(super) struct Network {
     /// One way, for the pairs whose distance is not left to chance. The lower node comes first.
     distances_ms: BTreeMap<(NodeId, NodeId), u64>,
     sites: BTreeMap<NodeId, Site>,
+    /// Who listens at each address that is not a node's name.
+    listeners: BTreeMap<String, NodeId>,
     bytes_sent: u64,
     bytes_between: foldhash::HashMap<(NodeId, NodeId), u64>,
 }
@@ -64,7 +66,17 @@ impl World {
         format!("node{}:1", node.0)
     }
 
+    /// Gives a node another address, which it advertises from its next start. Its name still leads to it.
+    pub fn move_to(&mut self, node: NodeId, address: &str) {
+        self.network.listeners.retain(|_, listener| *listener != node);
+        self.network.listeners.insert(address.to_owned(), node);
+        self.config(node).advertise = Some(address.to_owned());
+    }
+
     fn resolve(&self, address: &str) -> Option<NodeId> {
+        if let Some(node) = self.network.listeners.get(address) {
+            return Some(*node);
+        }
         let index = address.strip_prefix("node")?.strip_suffix(":1")?.parse().ok()?;
         (index < self.nodes.len()).then_some(NodeId(index))
     }

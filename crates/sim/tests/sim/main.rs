@@ -2,6 +2,7 @@ mod backlog;
 mod causes;
 mod connected;
 mod delivery;
+mod field_links;
 mod first_contact;
 mod founding;
 mod hard_cases;

@@ -1,16 +1,19 @@
 //! Which addresses to keep a link to, and when to try each again.
 
+mod hearsay;
+
 use crate::link::Link;
 use crate::message::Message;
 use crate::{Class, Command, Config, Exchange, Host, LinkId, Output};
+use hearsay::Hearsay;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Role, WriterId};
 
 const NOTE: &str = "plants";
 pub(crate) const OWN_ADDRESS: &str = "this address is the node's own";
-/// After this many failures in a row, an address that another plant has for the same writer replaces ours.
-const DOUBT_FAILURES: u32 = 3;
+/// A plant's address is in doubt once a dial has failed there, or has gone unanswered for this long.
+const DOUBT_MS: u64 = 1_000;
 const PLANTS_MAX: usize = 4_096;
 const ADDRESS_BYTES_MAX: usize = 300;
 
@@ -28,12 +31,15 @@ pub(crate) struct Target {
     pub link: Option<LinkId>,
     pub error: Option<String>,
     configured: bool,
+    /// The plant that is looked for there on hearsay alone.
+    pub guess: Option<WriterId>,
     /// This very process answered there, and not a clone of it.
     is_own: bool,
     /// Which start answered there last.
     start: Option<u64>,
     failures: u32,
     due_ms: u64,
+    dialled_ms: u64,
 }
 
 #[derive(Debug, Default)]
@@ -41,6 +47,7 @@ pub(crate) struct Dialler {
     pub targets: BTreeMap<String, Target>,
     /// Where each other plant listens.
     plants: BTreeMap<WriterId, String>,
+    hearsay: Hearsay,
     unsaved: bool,
     saving: bool,
     dials: u64,
@@ -73,8 +80,26 @@ impl Dialler {
         {
             self.targets.remove(&old);
         }
-        self.targets.entry(address).or_default().writer = Some(writer);
-        self.unsaved = true;
+        let target = self.targets.entry(address).or_default();
+        (target.writer, target.guess, self.unsaved) = (Some(writer), None, true);
+    }
+
+    /// Dials the other addresses that are told of each plant that is not found at its own, and stops once it is.
+    fn follow_hearsay(&mut self, is_linked: impl Fn(WriterId) -> bool, now_ms: u64) {
+        let is_doubted =
+            |target: &Target| target.failures > 0 || (target.link.is_some() && now_ms >= target.dialled_ms + DOUBT_MS);
+        let is_lost = |plant: WriterId| {
+            let ours = self.plants.get(&plant).and_then(|ours| self.targets.get(ours));
+            ours.is_none_or(|ours| ours.writer != Some(plant) || is_doubted(ours)) && !is_linked(plant)
+        };
+        let guesses = self.hearsay.all().filter(|(plant, at)| !self.targets.contains_key(*at) && is_lost(*plant));
+        for (plant, address) in Vec::from_iter(guesses.map(|(plant, address)| (plant, address.clone()))) {
+            self.targets.insert(address, Target { writer: Some(plant), guess: Some(plant), ..Target::default() });
+        }
+        self.targets.retain(|address, target| {
+            target.link.is_some()
+                || target.guess.is_none_or(|plant| self.hearsay.has(plant, address) && !is_linked(plant))
+        });
     }
 
     pub fn address_of(&self, plant: WriterId) -> Option<&str> {
@@ -99,7 +124,7 @@ fn reachable(listen: String, remote_ip: Option<&str>) -> Option<String> {
 impl Exchange {
     /// The other plants that this one was given, has met or has been told of, and that are not revoked or retired.
     pub fn known_plants(&self) -> BTreeSet<KnownPlant<'_>> {
-        let dialled = self.dialler.targets.iter().map(|(address, target)| match target.writer {
+        let dialled = self.dialler.targets.iter().map(|(address, target)| match target.guess.or(target.writer) {
             Some(writer) => KnownPlant::Writer(writer),
             None => KnownPlant::Address(address),
         });
@@ -141,6 +166,8 @@ impl Exchange {
 
     pub(crate) fn sweep_dials(&mut self) {
         let now_ms = self.now.steady_ms;
+        let is_linked = |plant| self.mesh.iter().any(|id| self.links.get(id).is_some_and(|it| it.peer.id() == plant));
+        self.dialler.follow_hearsay(is_linked, now_ms);
         // This node's clones have one id, and a link to one of them does not reach the others.
         let reaches = |link: &Link, target: &Target| {
             let writer = link.peer.id();
@@ -157,7 +184,8 @@ impl Exchange {
             self.dialler.targets.entry(address).or_default().due_ms = now_ms + self.rng.u64(100..400);
         }
         for (address, _) in due {
-            self.dialler.targets.entry(address.clone()).or_default().link = Some(self.dial(&address));
+            let link = self.dial(&address);
+            self.dialler.targets.entry(address).and_modify(|it| (it.link, it.dialled_ms) = (Some(link), now_ms));
         }
         if self.dialler.unsaved && !self.dialler.saving {
             (self.dialler.unsaved, self.dialler.saving) = (false, true);
@@ -191,12 +219,17 @@ impl Exchange {
             .for_each(|it| it.start = Some(start));
     }
 
-    pub(crate) fn on_dial_ended(&mut self, link: LinkId, reason: &str, was_level: bool) {
-        let Some(target) = self.dialler.targets.values_mut().find(|target| target.link == Some(link)) else { return };
+    /// `link` is none if nobody answered.
+    pub(crate) fn on_dial_ended(&mut self, id: LinkId, reason: &str, link: Option<&Link>) {
+        let Some(target) = self.dialler.targets.values_mut().find(|target| target.link == Some(id)) else { return };
+        let was_level = link.is_some_and(|link| link.opening.level_sent);
         target.is_own = target.writer == Some(self.me) && reason.ends_with(OWN_ADDRESS);
         target.failures = if was_level { 0 } else { target.failures.saturating_add(1) };
         let tuning = &self.config.tuning;
-        let backoff_ms = (tuning.redial_first_ms << target.failures.min(10)).min(tuning.redial_max_ms);
+        // A dial that nobody answers costs the other end nothing, and a plant that is away holds up the fleet.
+        let is_urgent = link.is_none() && self.role == Role::Plant;
+        let most_ms = if is_urgent { tuning.redial_plant_ms } else { tuning.redial_max_ms };
+        let backoff_ms = (tuning.redial_first_ms << target.failures.min(10)).min(most_ms);
         target.due_ms = self.now.steady_ms + self.rng.u64(backoff_ms / 2..=backoff_ms);
         (target.link, target.error) = (None, Some(reason.to_owned()));
     }
@@ -208,6 +241,7 @@ impl Exchange {
         if let Some(address) = address.filter(|_| link.peer.id() != self.me) {
             let (peer, is_new) = (link.peer.id(), !self.dialler.plants.contains_key(&link.peer.id()));
             self.dialler.learn(peer, address.clone());
+            self.dialler.hearsay.forget(peer);
             // At once, so that no plant counts this one's copy of a first list while it takes the fleet to be smaller.
             if is_new {
                 self.send_to_plants(&Message::Plants(vec![(peer, address)]));
@@ -220,13 +254,47 @@ impl Exchange {
         if self.role != Role::Plant || self.links[&link].peer.role() != Role::Plant {
             return;
         }
-        for (writer, address) in addresses {
-            let Dialler { plants, targets, .. } = &self.dialler;
-            let ours = plants.get(&writer).and_then(|ours| targets.get(ours));
-            let taken = targets.get(&address).is_some_and(|target| target.writer.is_some());
-            if writer != self.me && !taken && ours.is_none_or(|ours| ours.failures >= DOUBT_FAILURES) {
-                self.dialler.learn(writer, address);
+        for (writer, address) in addresses.into_iter().filter(|it| it.0 != self.me && it.1.len() <= ADDRESS_BYTES_MAX) {
+            let taken = self.dialler.targets.get(&address).is_some_and(|target| target.writer.is_some());
+            match self.dialler.plants.get(&writer) {
+                None if !taken => self.dialler.learn(writer, address),
+                Some(ours) if *ours == address => {}
+                _ => self.dialler.hearsay.tell(writer, address),
             }
         }
+    }
+
+    /// The `--peer`s in the order in which a sync tries them: first those that answer on a standing link.
+    pub(crate) fn peers_to_try(&self) -> Vec<String> {
+        let answers = |address: &String| {
+            let link = self.dialler.targets.get(address).and_then(|target| self.links.get(&target.link?));
+            link.is_some_and(|link| link.is_responsive(self.now.steady_ms))
+        };
+        let mut peers = self.config.peers.clone();
+        peers.sort_by_key(|address| !answers(address));
+        peers
+    }
+
+    /// Adds to a reason to wait which plants this one has no link to and has failed to dial, and what can be done.
+    pub fn with_dial_trouble(&self, reason: String) -> String {
+        const NAMED_MAX: usize = 3;
+        let linked = BTreeSet::from_iter(self.plants().map(|plant| plant.enrolment.id()).chain([self.me]));
+        let failed = self.dialler.targets.iter().filter_map(|(address, target)| {
+            let is_needed = target.writer.is_none_or(|plant| !linked.contains(&plant) && !self.is_gone(plant));
+            let error = target.error.as_ref().filter(|_| is_needed && target.guess.is_none() && target.failures > 0)?;
+            Some((target.writer.and_then(|plant| self.plant_name(plant)).unwrap_or("a peer"), address, error))
+        });
+        let named =
+            failed.clone().take(NAMED_MAX).map(|(name, address, error)| format!("{name} at {address} ({error})"));
+        let named = Vec::from_iter(named).join(", ");
+        let more = match failed.count() {
+            0 => return reason,
+            1..=NAMED_MAX => String::new(),
+            count => format!(" and {} more", count - NAMED_MAX),
+        };
+        format!(
+            "{reason}. This plant cannot reach {named}{more}. Of any two plants that are running, one must be able to dial the \
+             other: check firewalls, NAT and --advertise"
+        )
     }
 }

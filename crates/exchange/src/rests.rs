@@ -1,0 +1,75 @@
+//! When to fetch again what this node's disk could not take.
+//!
+//! Only a write shows whether there is room again, and each try costs a whole download. So the wait after a failure is
+//! as long as the trouble has lasted. Each kind of download rests by itself, since a small one may still fit.
+
+use crate::{Delay, Exchange, LinkId, Problem};
+use std::collections::BTreeMap;
+use twinlaw_history::WriterId;
+
+const REST_MS_MAX: u64 = 30_000;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cargo {
+    Chain(WriterId),
+    Stream,
+    Photos,
+    Lanes,
+}
+
+#[derive(Debug)]
+struct Rest {
+    since_ms: u64,
+    until_ms: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Rests(BTreeMap<Cargo, Rest>);
+
+impl Rests {
+    pub fn on_download_ended(&mut self, cargo: Cargo, problem: Option<&Problem>, now_ms: u64) {
+        match problem.map(Problem::delay) {
+            None => _ = self.0.remove(&cargo),
+            Some(Some(Delay::DiskFull | Delay::DiskFailed)) => {
+                // Trouble that was not met again for so long is taken to be over.
+                self.0.retain(|_, rest| now_ms < rest.until_ms + 2 * REST_MS_MAX);
+                let rest = self.0.entry(cargo).or_insert(Rest { since_ms: now_ms, until_ms: now_ms });
+                rest.until_ms = now_ms + (now_ms - rest.since_ms).min(REST_MS_MAX);
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub fn until_ms(&self, cargo: Cargo) -> u64 {
+        self.0.get(&cargo).map_or(0, |rest| rest.until_ms)
+    }
+}
+
+impl Exchange {
+    /// A sync that somebody has asked for is always tried, so that its answer is true of the disk as it is now.
+    pub(crate) fn is_resting(&self, cargo: Cargo, link: LinkId) -> bool {
+        self.now.steady_ms < self.rests.until_ms(cargo) && self.links.get(&link).is_some_and(|link| !link.once)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Deferral;
+
+    #[test]
+    fn tries_thin_out_while_the_disk_is_full_and_one_success_ends_that() {
+        let full = Problem::Deferred(Deferral { delay: Delay::DiskFull, reason: String::new() });
+        let (mut rests, mut tries) = (Rests::default(), Vec::new());
+        for now_s in 0..100 {
+            if now_s * 1_000 >= rests.until_ms(Cargo::Stream) {
+                tries.push(now_s);
+                rests.on_download_ended(Cargo::Stream, Some(&full), now_s * 1_000);
+            }
+            rests.on_download_ended(Cargo::Lanes, None, now_s * 1_000);
+        }
+        assert_eq!(tries, [0, 1, 2, 4, 8, 16, 32, 62, 92]);
+        rests.on_download_ended(Cargo::Stream, None, 100_000);
+        assert_eq!(rests.until_ms(Cargo::Stream), 0);
+    }
+}
