@@ -3,9 +3,12 @@
 //! A named token is a file `DIR/tokens/HASH`, which says what the token with that SHA-256 may do. So the folder never
 //! holds the token itself, and a running node sees one added or removed at its next request.
 
+use foldhash::HashMap;
+use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{fs, io};
 use subtle::ConstantTimeEq;
 use twinlaw_history::limits::NAME_BYTES;
@@ -48,6 +51,8 @@ pub enum TokenError {
 pub struct Tokens {
     folder: PathBuf,
     owner: [u8; 32],
+    /// The named tokens that have been used, each with when its file had last been changed.
+    known: Mutex<HashMap<PathBuf, (SystemTime, Caller)>>,
 }
 
 fn hash(token: &[u8]) -> [u8; 32] {
@@ -60,7 +65,11 @@ fn read(path: &Path) -> io::Result<Caller> {
 
 impl Tokens {
     pub fn open(data: &DataFolder) -> Result<Tokens, FolderError> {
-        Ok(Tokens { folder: data.path().join("tokens"), owner: hash(data.api_token()?.as_bytes()) })
+        Ok(Tokens {
+            folder: data.path().join("tokens"),
+            owner: hash(data.api_token()?.as_bytes()),
+            known: Mutex::default(),
+        })
     }
 
     fn path(&self, token: &[u8]) -> PathBuf {
@@ -72,11 +81,24 @@ impl Tokens {
         if hash(token).ct_eq(&self.owner).into() {
             return Ok(Some(Caller { name: OWNER.into(), access: Access::Owner, may: Vec::new() }));
         }
-        let path = self.path(token);
-        match tokio::task::spawn_blocking(move || read(&path)).await? {
+        match self.named_caller(self.path(token)).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             caller => caller.map(Some),
         }
+    }
+
+    /// Another thread would cost as much as an order does, so a token that is in use gets only a look at its file.
+    async fn named_caller(&self, path: PathBuf) -> io::Result<Caller> {
+        let changed = |path: &Path| fs::metadata(path)?.modified();
+        let known = self.known.lock().get(&path).cloned();
+        if let Some((_, caller)) = known.filter(|(at, _)| changed(&path).is_ok_and(|now| now == *at)) {
+            return Ok(caller);
+        }
+        self.known.lock().remove(&path);
+        let load = move || io::Result::Ok((changed(&path)?, read(&path)?, path));
+        let (at, caller, path) = tokio::task::spawn_blocking(load).await??;
+        self.known.lock().insert(path, (at, caller.clone()));
+        Ok(caller)
     }
 
     /// Makes a token. This is the only time that it is known.
@@ -136,7 +158,7 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         // Only root can give the folder away. Anyone else remains its owner.
         let _ = lchown(scratch.path(), Some(4321), Some(4321));
-        let tokens = Tokens { folder: scratch.path().join("tokens"), owner: [0; 32] };
+        let tokens = Tokens { folder: scratch.path().join("tokens"), owner: [0; 32], known: Mutex::default() };
         // This is what version 0.1.0 wrote.
         let caller = serde_json::from_str(r#"{"name":"erp","access":"read-write"}"#).unwrap();
         let file = tokens.path(tokens.add(&caller).unwrap().as_bytes());
