@@ -30,6 +30,8 @@ impl Events for Counter {
         self.1.add_permits(1);
     }
 
+    fn receiving(&self, _: LinkId) {}
+
     fn link_down(&self, _: LinkId, reason: String) {
         panic!("a link went down: {reason}");
     }

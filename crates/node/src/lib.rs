@@ -7,6 +7,7 @@ mod node;
 mod running;
 pub mod tokens;
 pub mod transport;
+mod watched;
 
 pub use address::address;
 pub use api::{ApiSecurity, OPENAPI, Progress};

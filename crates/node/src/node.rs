@@ -58,6 +58,9 @@ pub fn serve(settings: Settings) -> Result<(), NodeError> {
     Running::clear(folder.path());
     listener::raise_file_limit();
     let role = folder.identity()?.role();
+    if role == Role::Plant {
+        listener::grow_file_table();
+    }
     let mut threads = match role {
         Role::Plant => tokio::runtime::Builder::new_multi_thread(),
         _ => tokio::runtime::Builder::new_current_thread(),

@@ -23,11 +23,14 @@ pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Ne
     let caller =
         caller.map_err(|cause| Problem::new(Code::Storage, format!("cannot read the named tokens: {cause}")))?;
     let caller = caller.ok_or_else(|| Problem::new(Code::Unauthorized, "this is not one of the node's tokens"))?;
-    if !request.method().is_safe() && !POSTED_READS.contains(&request.uri().path()) {
+    let is_read = request.method().is_safe() || POSTED_READS.contains(&request.uri().path());
+    if !is_read {
         require(&caller, if request.uri().path() == "/v1/orders" { Access::SomeSteps } else { Access::ReadWrite })?;
     }
     request.extensions_mut().insert(caller);
-    Ok(next.run(request).await)
+    let response = next.run(request).await;
+    // A write has happened, so its answer is never refused.
+    if is_read { api.crowding.charge(response).await } else { Ok(response) }
 }
 
 pub(crate) fn require(caller: &Caller, access: Access) -> Answer<()> {

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-/// Open connections. Further ones wait in the kernel's backlog.
+/// Open connections, if that is at most half of the limit on open files. Further ones wait in the kernel's backlog.
 pub const CONNECTIONS: usize = 8192;
+/// While connections or memory for answers are short, a client that does nothing for once or twice this makes room.
+pub const CROWDED_TIME: Duration = Duration::from_secs(2);
 /// For a connection to send its next request. Strangers on the network get far less than this machine's own clients.
 pub const LOCAL_IDLE_TIME: Duration = Duration::from_secs(3600);
 pub const REMOTE_IDLE_TIME: Duration = Duration::from_secs(60);
@@ -20,6 +22,10 @@ pub const BODIES_BYTES: usize = 512 << 20;
 pub const FREE_BODY_BYTES: usize = 16 << 10;
 /// Once this much of a body has come, its buffer gets room for all of it.
 pub const GROWING_BODY_BYTES: usize = 2 << 20;
+
+/// All answers to reads that wait to be sent, but for those of at most [`FREE_ANSWER_BYTES`].
+pub const ANSWERS_BYTES: usize = 512 << 20;
+pub const FREE_ANSWER_BYTES: usize = 32 << 10;
 
 /// Threads for each kind of blocking work.
 pub const READ_THREADS: usize = 8;

@@ -2,6 +2,7 @@
 
 mod access;
 mod certificate;
+mod crowding;
 mod door;
 mod input;
 mod limits;
@@ -38,6 +39,7 @@ pub(crate) struct Shared {
     tokens: Tokens,
     metrics: metrics::Metrics,
     body_bytes: Arc<Semaphore>,
+    crowding: Arc<crowding::Crowding>,
     reads: Pool,
     /// A listing may have many lanes to fold.
     recalls: Pool,
@@ -61,6 +63,7 @@ impl Shared {
             tokens,
             metrics: metrics::Metrics::new(traffic),
             body_bytes: Arc::new(Semaphore::new(limits::BODIES_BYTES)),
+            crowding: crowding::Crowding::new(server::connections_max()),
             reads: Pool::new(&runtime, limits::READ_THREADS),
             recalls: Pool::new(&runtime, limits::RECALL_THREADS),
             writes: Pool::new(&runtime, limits::WRITE_THREADS),

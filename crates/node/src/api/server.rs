@@ -1,19 +1,23 @@
 //! The API's sockets and connections.
 
+use super::crowding::{Crowding, Patience};
 use super::door::Door;
 use super::problem::Problem;
 use super::{Api, ApiSecurity, limits, routes};
 use crate::NodeError;
 use crate::node::bind;
+use crate::watched::Watched;
 use axum::Router;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::SetOnce;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use twinlaw_runtime::Code;
@@ -35,14 +39,30 @@ pub(crate) struct Server {
 struct Connections {
     router: Router,
     tls: Option<TlsAcceptor>,
+    crowding: Arc<Crowding>,
     stopping: SetOnce<()>,
+}
+
+/// Clients must leave files for peers and for the store.
+pub(super) fn connections_max() -> usize {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    files.map_or(limits::CONNECTIONS, |files| limits::CONNECTIONS.min(files as usize / 2))
+}
+
+/// Keeps the kernel from taking megabytes for a client that has stopped reading, and so shows the progress of a slow
+/// one. Connections inherit it from their listener.
+fn bind_api(address: &str) -> Result<(TcpListener, SocketAddr), NodeError> {
+    let bound = bind(address)?;
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&bound.0).set_tcp_notsent_lowat(128 << 10);
+    Ok(bound)
 }
 
 impl Server {
     pub fn bind(address: &str, security: &ApiSecurity, folder: &DataFolder) -> Result<Server, NodeError> {
-        let main = bind(address)?;
+        let main = bind_api(address)?;
         let ip = main.1.ip();
-        let local = (!ip.is_loopback() && ip != Ipv4Addr::UNSPECIFIED).then(|| bind("127.0.0.1:0")).transpose()?;
+        let local = (!ip.is_loopback() && ip != Ipv4Addr::UNSPECIFIED).then(|| bind_api("127.0.0.1:0")).transpose()?;
         Ok(Server { main, local, tls: security.acceptor(ip, folder)? })
     }
 
@@ -58,10 +78,12 @@ impl Server {
 
     /// Serves until `stop`, then gives the requests in progress a short time to finish.
     pub async fn run(self, api: Api, stop: impl Future<Output = ()>) {
-        let shared = Arc::new(Connections { router: routes::router(&api), tls: self.tls, stopping: SetOnce::new() });
-        let slots = Arc::new(Semaphore::new(limits::CONNECTIONS));
+        let (router, crowding) = (routes::router(&api), api.crowding.clone());
+        let shared = Arc::new(Connections { router, tls: self.tls, crowding, stopping: SetOnce::new() });
+        let slots = &api.crowding.slots;
+        let all_slots = slots.available_permits() as u32;
         let accept_from = async |listener: Option<(TcpListener, SocketAddr)>| {
-            let mut door = listener.as_ref().map(|(listener, _)| Door::new(listener, &slots));
+            let mut door = listener.as_ref().map(|(listener, _)| Door::new(listener, slots));
             while let Some(door) = &mut door {
                 let (socket, remote, slot) = door.next(|| api.runtime.is_swamped()).await;
                 let shared = shared.clone();
@@ -73,11 +95,12 @@ impl Server {
         };
         tokio::select! {
             _ = async { tokio::join!(accept_from(Some(self.main)), accept_from(self.local)) } => {}
+            () = api.crowding.keep_looking() => {}
             () = stop => {}
         }
         let _ = shared.stopping.set(());
         api.waiting.stop();
-        let _ = timeout(limits::FINISHING_TIME, slots.acquire_many(limits::CONNECTIONS as u32)).await;
+        let _ = timeout(limits::FINISHING_TIME, slots.acquire_many(all_slots)).await;
     }
 }
 
@@ -85,27 +108,44 @@ impl Connections {
     async fn serve(&self, socket: TcpStream, remote: SocketAddr) {
         let local = remote.ip().to_canonical().is_loopback();
         let idle = if local { limits::LOCAL_IDLE_TIME } else { limits::REMOTE_IDLE_TIME };
+        let socket = Watched { socket, watcher: Patience::new(self.crowding.clone(), idle) };
         let Some(tls) = &self.tls else { return self.speak_http(socket, self.router.clone(), idle).await };
         let mut first = [0];
-        let Ok(Ok(1)) = timeout(idle, socket.peek(&mut first)).await else { return };
+        let Some(1) = self.unless_evicted(idle, socket.socket.peek(&mut first)).await else { return };
         if first != [TLS_HANDSHAKE] {
             self.speak_http(socket, if local { self.router.clone() } else { refuse_plain() }, idle).await;
-        } else if let Ok(Ok(stream)) = Box::pin(timeout(limits::STALL_TIME, tls.accept(socket))).await {
+        } else if let Some(stream) = Box::pin(self.unless_evicted(limits::STALL_TIME, tls.accept(socket))).await {
             Box::pin(self.speak_http(stream, self.router.clone(), idle)).await;
         }
+    }
+
+    /// For the steps before a connection's first request.
+    async fn unless_evicted<T>(&self, limit: Duration, step: impl Future<Output = std::io::Result<T>>) -> Option<T> {
+        let requests = AtomicU32::new(0);
+        tokio::select! { done = timeout(limit, step) => done.ok()?.ok(), () = self.crowding.eviction(&requests) => None }
     }
 
     async fn speak_http(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, idle: Duration) {
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(idle).max_buf_size(HEAD_BYTES);
         {
-            let connection = http.serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router));
-            let mut connection = std::pin::pin!(connection);
+            let (requests, router) = (AtomicU32::new(0), TowerToHyperService::new(router));
+            let counted = service_fn(|request| {
+                requests.fetch_add(1, Relaxed);
+                router.call(request)
+            });
+            let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(&mut stream), counted));
+            let ending = async {
+                tokio::select! { () = self.stopping.wait() => {}, () = self.crowding.eviction(&requests) => {} }
+            };
             tokio::select! {
                 _ = connection.as_mut() => {}
-                () = self.stopping.wait() => {
-                    connection.as_mut().graceful_shutdown();
-                    let _ = connection.await;
+                () = ending => {
+                    // A request in progress is still answered. Hyper would also wait for the rest of a first one's head.
+                    if requests.load(Relaxed) > 0 {
+                        connection.as_mut().graceful_shutdown();
+                        let _ = connection.await;
+                    }
                     return;
                 }
             }
@@ -137,6 +177,25 @@ mod tests {
         answer
     }
 
+    #[tokio::test]
+    async fn a_full_server_drops_connections_that_ask_nothing_or_read_nothing() {
+        let router = Router::new().fallback(async || vec![0; 32 << 20]);
+        let server = Arc::new(Connections { router, tls: None, crowding: Crowding::new(0), stopping: SetOnce::new() });
+        let (listener, address) = bind_api("127.0.0.1:0").unwrap();
+        let (mut clients, mut served) = (Vec::new(), tokio::task::JoinSet::new());
+        for sent in ["", "GET / HT", "HEAD / HTTP/1.1\r\n\r\n", "HEAD / HTTP/1.1\r\n\r\nGE", "GET / HTTP/1.1\r\n\r\n"] {
+            let mut client = TcpStream::connect(address).await.unwrap();
+            client.write_all(sent.as_bytes()).await.unwrap();
+            clients.push(client);
+            let ((socket, remote), server) = (listener.accept().await.unwrap(), server.clone());
+            served.spawn(async move { server.serve(socket, remote).await });
+        }
+        tokio::select! {
+            ended = timeout(Duration::from_secs(60), served.join_all()) => assert!(ended.is_ok()),
+            () = server.crowding.keep_looking() => {}
+        }
+    }
+
     /// Every socket here is on loopback. Only the addresses that the server is told of are not.
     #[tokio::test]
     async fn off_loopback_only_this_machine_may_use_plain_http() {
@@ -152,7 +211,7 @@ mod tests {
         trusted.add(CertificateDer::from_pem_file(scratch.path().join("api-cert.pem")).unwrap()).unwrap();
         let client = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
         let (router, tls) = (Router::new().fallback(async || "history"), acceptor(Ipv4Addr::UNSPECIFIED));
-        let server = Arc::new(Connections { router, tls, stopping: SetOnce::new() });
+        let server = Arc::new(Connections { router, tls, crowding: Crowding::new(1), stopping: SetOnce::new() });
         let (listener, address) = bind("127.0.0.1:0").unwrap();
         let connect_as = async |remote: &str| {
             let (socket, server) = (TcpStream::connect(address).await.unwrap(), server.clone());

@@ -4,10 +4,12 @@
 
 use super::outbox::Carries;
 use super::tls::Stream;
-use super::{Context, Socket};
+use super::{Context, Socket, aside, race};
 use foldhash::HashMap;
+use futures_util::future::{FutureExt, OptionFuture};
 use parking_lot::Mutex;
 use std::io;
+use std::net::SocketAddr;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -23,13 +25,19 @@ pub(super) struct Connected {
 
 /// A plant opens both sockets at once, since it nearly always dials a plant, and drops one if it finds a tablet.
 pub(super) async fn dial(context: &Context, address: &str) -> io::Result<Connected> {
-    let open = || async {
-        let socket = TcpStream::connect(address).await?;
+    let connect = |address: SocketAddr| async move {
+        let spare = OptionFuture::from((context.role == Role::Plant).then(|| TcpStream::connect(address)));
+        tokio::try_join!(TcpStream::connect(address), spare.map(Option::transpose))
+    };
+    let secure = |socket: TcpStream| async move {
         socket.set_nodelay(true)?;
         context.tls.connect(socket).await
     };
-    let spare = async { if context.role == Role::Plant { open().await.map(Some) } else { Ok(None) } };
-    let ((first, peer), second) = tokio::try_join!(open(), spare)?;
+    let greet = |(first, spare): (TcpStream, Option<TcpStream>)| async move {
+        tokio::try_join!(secure(first), OptionFuture::from(spare.map(secure)).map(Option::transpose))
+    };
+    let addresses = tokio::net::lookup_host(address).await?.collect();
+    let ((first, peer), second) = race::first(addresses, connect, greet).await?;
     let mut sockets = match second.filter(|_| peer.role() == Role::Plant) {
         Some((second, same)) if same == peer => vec![tuned(first, Carries::Urgent), tuned(second, Carries::Bulk)],
         Some(_) => return Err(io::Error::other("more than one node answers at this address")),
@@ -45,7 +53,8 @@ pub(super) async fn dial(context: &Context, address: &str) -> io::Result<Connect
 
 /// None if the socket was handed to the task that holds the other one of its link.
 pub(super) async fn accept(context: &Context, socket: TcpStream) -> io::Result<Option<Connected>> {
-    let (mut stream, peer) = context.tls.accept(socket).await?;
+    let securing = context.tls.accept(socket);
+    let (mut stream, peer) = if context.role == Role::Plant { aside::run(securing).await } else { securing.await }?;
     let (carries, nonce) = (stream.read_u8().await?, stream.read_u128().await?);
     let allowed: &[Carries] = match (context.role, peer.role()) {
         (Role::Plant, Role::Plant) => &[Carries::Urgent, Carries::Bulk],
@@ -72,7 +81,7 @@ pub(super) async fn accept(context: &Context, socket: TcpStream) -> io::Result<O
 
 fn tuned(stream: Stream, carries: Carries) -> Socket {
     #[cfg(target_os = "linux")]
-    tune(&socket2::SockRef::from(stream.get_ref().0), carries);
+    tune(&socket2::SockRef::from(&stream.get_ref().0.socket), carries);
     Socket { stream, carries }
 }
 

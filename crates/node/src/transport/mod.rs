@@ -3,10 +3,13 @@
 //! Between two plants a link is two sockets, so that a tick never waits behind a pack or a pack's lost packet. Any
 //! other link is one socket, on which urgent messages go first.
 
+mod aside;
 mod handshake;
 pub mod limits;
 mod outbox;
+mod progress;
 mod pump;
+mod race;
 mod share;
 #[cfg(test)]
 mod tests;
@@ -35,6 +38,8 @@ pub trait Events: Send + Sync + 'static {
     fn link_up(&self, link: LinkId, peer: Enrolment, remote_ip: Option<String>);
     /// The sender is held up while too many permits are alive.
     fn received(&self, link: LinkId, message: Bytes, permit: Box<dyn Send>);
+    /// More of a message has come, which is taking long to arrive whole.
+    fn receiving(&self, link: LinkId);
     /// The last word on a link, also on one that was dialled and never came up.
     fn link_down(&self, link: LinkId, reason: String);
 }
@@ -50,6 +55,10 @@ impl Events for Runtime {
 
     fn received(&self, link: LinkId, message: Bytes, permit: Box<dyn Send>) {
         Runtime::received(self, link, message, permit);
+    }
+
+    fn receiving(&self, link: LinkId) {
+        Runtime::receiving(self, link);
     }
 
     fn link_down(&self, link: LinkId, reason: String) {
@@ -256,7 +265,7 @@ impl Context {
         share: &Share,
         Connected { peer, sockets }: Connected,
     ) {
-        let remote = sockets[0].stream.get_ref().0.peer_addr().ok();
+        let remote = sockets[0].stream.get_ref().0.socket.peer_addr().ok();
         self.events.link_up(link, peer, remote.map(|remote| remote.ip().to_canonical().to_string()));
         self.traffic.links.inc();
         let reason = pump::run(self, link, outbox, share, sockets).await;

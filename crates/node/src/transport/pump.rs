@@ -2,6 +2,7 @@
 
 use super::limits::CLOSING_TIME;
 use super::outbox::{Carries, Ending, Outbox};
+use super::progress::Arrival;
 use super::share::Share;
 use super::tls::{Stream, explain};
 use super::{Context, Socket};
@@ -28,12 +29,14 @@ pub(super) async fn run(
 ) -> String {
     // A task for each socket, so that decrypting bulk does not delay a tick.
     let mut pumps = JoinSet::new();
-    for Socket { stream, carries } in sockets {
+    for Socket { mut stream, carries } in sockets {
+        let told = context.clone();
+        let arrival = stream.get_mut().0.watcher.report_to(move || told.events.receiving(link));
         let (context, outbox, unhandled) = (context.clone(), outbox.clone(), share.unhandled[carries as usize].clone());
         pumps.spawn(async move {
             let (reader, writer) = tokio::io::split(stream);
             let reading = async {
-                receive(&context, link, carries, &unhandled, reader).await?;
+                receive(&context, link, carries, &unhandled, &arrival, reader).await?;
                 outbox.end(Ending::ClosedThere);
                 Ok(())
             };
@@ -82,11 +85,13 @@ async fn receive(
     link: LinkId,
     carries: Carries,
     unhandled: &Arc<Semaphore>,
+    arrival: &Arrival,
     mut reader: ReadHalf<Stream>,
 ) -> io::Result<()> {
     while let Some(len) = read_length(&mut reader).await? {
         let own = charge(unhandled, len).await;
         let message = read_message(&mut reader, len).await?;
+        arrival.end();
         context.traffic.received_bytes.inc_by(message.len() as u64 + 4);
         context.traffic.received_messages.inc();
         // Charged only when whole, so that a peer that stalls inside a message holds nobody else's share.

@@ -11,6 +11,7 @@ const ACCEPTED: LinkId = LinkId(1);
 enum Event {
     Up(Enrolment),
     Message(Bytes, Box<dyn Send>),
+    Receiving,
     Down(String),
 }
 
@@ -27,6 +28,10 @@ impl Events for Recorder {
 
     fn received(&self, _: LinkId, message: Bytes, permit: Box<dyn Send>) {
         let _ = self.1.send(Event::Message(message, permit));
+    }
+
+    fn receiving(&self, _: LinkId) {
+        let _ = self.1.send(Event::Receiving);
     }
 
     fn link_down(&self, _: LinkId, reason: String) {
@@ -61,7 +66,17 @@ impl End {
         End { transport, address, events }
     }
 
+    /// On a busy machine any message may be slow, so this skips the news of that.
     async fn next(&mut self) -> Event {
+        loop {
+            match self.any_next().await {
+                Event::Receiving => {}
+                event => return event,
+            }
+        }
+    }
+
+    async fn any_next(&mut self) -> Event {
         tokio::time::timeout(Duration::from_secs(30), self.events.recv()).await.expect("an event").unwrap()
     }
 
@@ -189,6 +204,21 @@ async fn a_huge_declared_length_ends_the_link() {
     let mut stream = raw_socket(&member(0, 1, Role::Tablet), &plant.address, Carries::Both).await;
     stream.write_u32(u32::MAX).await.unwrap();
     assert!(plant.reason().await.contains("past the limit"));
+}
+
+#[tokio::test]
+async fn a_part_of_one_tls_record_is_a_sign_of_life() {
+    let mut plant = End::start(&member(0, 2, Role::Plant));
+    let mut stream = raw_socket(&member(0, 1, Role::Tablet), &plant.address, Carries::Both).await;
+    assert!(matches!(plant.next().await, Event::Up(_)));
+    let socket = &mut stream.get_mut().0.socket;
+    socket.write_all(&[23, 3, 3, 0x40, 0]).await.unwrap();
+    let trickle = async {
+        while socket.write_u8(0).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! { () = trickle => panic!("the link ended"), event = plant.any_next() => assert!(matches!(event, Event::Receiving)) }
 }
 
 #[tokio::test]

@@ -3,6 +3,8 @@
 //! The handshake's signature is checked with the enrolled key, so a finished handshake proves both that the root
 //! enrolled the peer and that the peer holds the key. It takes no extra round trip, and no clock has a say.
 
+use super::progress::Progress;
+use crate::watched::Watched;
 use ed25519_dalek::{Signature, VerifyingKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::aws_lc_rs;
@@ -25,7 +27,7 @@ const PROTOCOL: &[u8] = b"twinlaw/1";
 /// What precedes an Ed25519 seed in PKCS #8 (RFC 8410, section 7).
 const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 
-pub(super) type Stream = TlsStream<TcpStream>;
+pub(super) type Stream = TlsStream<Watched<Progress>>;
 
 pub(super) struct Tls {
     connector: TlsConnector,
@@ -65,15 +67,18 @@ impl Tls {
 
     pub async fn connect(&self, socket: TcpStream) -> io::Result<(Stream, Enrolment)> {
         let unchecked_name = ServerName::from(socket.peer_addr()?.ip());
-        let stream = self.connector.connect(unchecked_name, socket).await?;
+        let stream = self.connector.connect(unchecked_name, Watched { socket, watcher: Progress::default() }).await?;
         let peer = peer(stream.get_ref().1)?;
         Ok((stream.into(), peer))
     }
 
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, Enrolment)> {
-        let stream = self.acceptor.accept(socket).await?;
-        let peer = peer(stream.get_ref().1)?;
-        Ok((stream.into(), peer))
+    pub fn accept(&self, socket: TcpStream) -> impl Future<Output = io::Result<(Stream, Enrolment)>> + use<> {
+        let acceptor = self.acceptor.clone();
+        async move {
+            let stream = acceptor.accept(Watched { socket, watcher: Progress::default() }).await?;
+            let peer = peer(stream.get_ref().1)?;
+            Ok((stream.into(), peer))
+        }
     }
 }
 
@@ -206,7 +211,7 @@ mod tests {
             let (out, into) = tokio::join!(TcpStream::connect(listener.local_addr().unwrap()), listener.accept());
             let (out, into) = tokio::join!(dialler.connect(out.unwrap()), acceptor.accept(into.unwrap().0));
             for refused in [out, into] {
-                assert_eq!(explain(&refused.unwrap_err()), "the peer speaks another version of the protocol");
+                assert_eq!(explain(&refused.err().unwrap()), "the peer speaks another version of the protocol");
             }
         }
     }
