@@ -32,15 +32,19 @@ fn after_a_long_split_each_missing_tick_is_sent_about_once() {
     world.isolate(&plants[3..]);
     take_orders(&mut world, 2_000);
     let entries = |world: &World, plant| world.replica(plant).store().snapshot().entries();
-    let (held_bytes, sent_bytes) = (world.replica(plants[0]).store().snapshot().position().0, world.bytes_sent());
+    let traffic = |world: &World| -> u64 {
+        let both_ways = |other| world.bytes_sent_between(other, plants[3]) + world.bytes_sent_between(plants[3], other);
+        plants[..3].iter().copied().map(both_ways).sum()
+    };
+    let (held_bytes, sent_bytes) = (world.replica(plants[0]).store().snapshot().position().0, traffic(&world));
     let missed = entries(&world, plants[0]);
     assert!(entries(&world, plants[3]) < missed / 10);
 
     world.heal();
     take_orders(&mut world, 100);
     assert!(world.run_until(5_000, |world| entries(world, plants[3]) >= missed));
-    let sent_bytes = world.bytes_sent() - sent_bytes;
-    assert!(sent_bytes < held_bytes * 3 / 2, "{sent_bytes} bytes were sent for a log of {held_bytes}");
+    let sent_bytes = traffic(&world) - sent_bytes;
+    assert!(sent_bytes < held_bytes * 5 / 4, "{sent_bytes} bytes were sent for a log of {held_bytes}");
     orders.into_iter().for_each(|order| assert!(world.wait(order).unwrap().decision.answer.is_accepted()));
     world.run_until_quiet();
     assert_eq!(world.replica(plants[3]).history_hash(), world.replica(plants[0]).history_hash());
