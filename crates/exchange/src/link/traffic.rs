@@ -42,7 +42,7 @@ impl Exchange {
     pub(crate) fn send(&mut self, id: LinkId, message: &Message) {
         let Some(link) = self.links.get(&id) else { return };
         self.send_bytes(id, channel(message), encode(link.hops + 1, message));
-        if matches!(message, Message::Pong { .. } | Message::Receiving) {
+        if matches!(message, Message::Pong { .. }) {
             self.links.entry(id).and_modify(|link| link.pulse.on_answered());
         }
     }
@@ -63,7 +63,8 @@ impl Exchange {
 
     /// More of a message has come, which is taking long. Its sender is told, since its own pings wait behind it.
     pub fn receiving(&mut self, id: LinkId) {
-        self.send(id, &Message::Receiving);
+        // It is no step of the conversation, so it adds no round trip.
+        self.send_bytes(id, Channel::Urgent, encode(0, &Message::Receiving));
         self.links.entry(id).and_modify(|link| link.pulse.on_heard(self.now.steady_ms));
         self.downloads.on_progress(id, self.now.steady_ms);
     }
