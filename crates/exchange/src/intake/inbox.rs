@@ -10,9 +10,9 @@ use std::collections::VecDeque;
 /// Past this, the oldest of a line are dropped, and found again by comparison.
 const BYTES_MAX: usize = 64 << 20;
 /// Relayed suffixes in one batch. A tick that is to be kept waits for the batch under way and for its own. A plant that
-/// is far behind takes a quarter of what waits, up to a limit, since each batch may wait long for the commit lock.
+/// is far behind takes half of what waits, up to a limit, since each batch may wait long for the commit lock.
 const BATCH_SUFFIXES: usize = 96;
-const BATCH_SUFFIXES_MAX: usize = 256;
+const BATCH_SUFFIXES_MAX: usize = 1_024;
 const BATCH_BYTES: usize = 1 << 20;
 
 pub(crate) struct Pushed {
@@ -41,7 +41,7 @@ impl Line {
     }
 
     fn take_into(&mut self, batch: &mut Vec<Pushed>) {
-        let count = (self.suffixes.len() / 4).clamp(BATCH_SUFFIXES, BATCH_SUFFIXES_MAX);
+        let count = (self.suffixes.len() / 2).clamp(BATCH_SUFFIXES, BATCH_SUFFIXES_MAX);
         let (count, bytes) = (batch.len() + count, self.bytes.saturating_sub(BATCH_BYTES));
         while batch.len() < count && self.bytes > bytes {
             batch.extend(self.pop());
@@ -138,8 +138,8 @@ mod tests {
         inbox.set_paused(false);
         push(&mut inbox, 901..902, true);
         assert!(inbox.is_behind() && take(&mut inbox, 9).is_empty());
-        assert_eq!(take(&mut inbox, 10), Vec::from_iter((0..96).chain([901])));
-        assert_eq!([take(&mut inbox, 10), take(&mut inbox, 10)].concat(), Vec::from_iter(96..200));
+        assert_eq!(take(&mut inbox, 10), Vec::from_iter((0..100).chain([901])));
+        assert_eq!([take(&mut inbox, 10), take(&mut inbox, 10)].concat(), Vec::from_iter(100..200));
         assert!(!inbox.is_stale());
     }
 

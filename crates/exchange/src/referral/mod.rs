@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use twinlaw_history::WriterId;
 
 /// A plant with far more orders than its mates has less time for tablets, so each of its syncs counts this many times.
-const BUSY_WEIGHT: u64 = 4;
+const BUSY_WEIGHT: u64 = 12;
 /// For this long, a tablet that was referred may not show in its new plant's report.
 const UNDER_WAY_MS: u64 = 250;
 /// After a referral has failed, the tablet takes no other from that plant for this long.
