@@ -1,10 +1,41 @@
-//! How long tablets' latest catch-ups took, from the link's opening until both ends were level.
+//! Tablets' catch-ups, for the status: how long the latest took, and since when one has been due.
 
 use serde::Serialize;
 use std::collections::VecDeque;
 
 const REMEMBERED_MAX: usize = 1_000;
 
+/// Since when a linked tablet has had something on its work list to fetch.
+#[derive(Debug)]
+pub(crate) struct Unserved {
+    unasked_ms: Option<u64>,
+    /// The same for what its latest request covers.
+    asked_ms: Option<u64>,
+}
+
+impl Unserved {
+    pub fn new(now_ms: u64) -> Unserved {
+        Unserved { unasked_ms: Some(now_ms), asked_ms: None }
+    }
+
+    pub fn on_changed(&mut self, now_ms: u64) {
+        self.unasked_ms.get_or_insert(now_ms);
+    }
+
+    pub fn on_asked(&mut self) {
+        self.asked_ms = self.asked_ms.or(self.unasked_ms.take());
+    }
+
+    pub fn on_answered(&mut self) {
+        self.asked_ms = None;
+    }
+
+    pub fn since_ms(&self) -> Option<u64> {
+        self.asked_ms.or(self.unasked_ms)
+    }
+}
+
+/// Each is timed from the link's opening until both ends were level.
 #[derive(Debug, Default)]
 pub(crate) struct CatchUps {
     count: u64,

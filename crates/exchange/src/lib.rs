@@ -116,6 +116,7 @@ pub struct Exchange {
     start: u64,
     rng: fastrand::Rng,
     now: Now,
+    started_ms: u64,
     swept_ms: u64,
     /// The history as of the last commit that has been dealt with here.
     view: Snapshot,
@@ -177,6 +178,7 @@ impl Exchange {
             watches: watch::Watches::new(rng.u64(..)),
             rng,
             now,
+            started_ms: now.steady_ms,
             swept_ms: now.steady_ms,
             roots: view.enrolments().filter(|it| it.role() == Role::Root).map(|root| root.id()).collect(),
             view,

@@ -42,7 +42,7 @@ pub struct Status {
     pub problem: Option<String>,
 }
 
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Default, Serialize)]
 pub struct PeerStatus {
     pub name: Option<String>,
     pub role: Option<Role>,
@@ -59,6 +59,14 @@ pub struct PeerStatus {
     pub round_trip_ms: Option<u64>,
     pub silent_ms: Option<u64>,
     pub problem: Option<String>,
+}
+
+impl PeerStatus {
+    pub fn set_behind(&mut self, since_ms: Option<i64>, entries: Option<u64>, now_ms: i64) {
+        self.behind_s = Some(since_ms.map_or(0.0, |since_ms| (now_ms - since_ms).max(1) as f64 / 1e3));
+        (self.behind_since_ms, self.behind_entries) = (since_ms, entries);
+        self.level &= since_ms.is_none();
+    }
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -104,20 +112,25 @@ impl Exchange {
         let enrolment = writer.and_then(|writer| self.view.enrolment(writer));
         let plant = writer.filter(|writer| self.arrears.is_some() && self.plant_name(*writer).is_some());
         let name = writer.and_then(|writer| self.plant_name(writer)).or(enrolment.as_ref().map(|it| it.name()));
-        let lack = plant.filter(|plant| !self.is_gone(*plant)).map(|plant| self.lack_of(plant));
-        PeerStatus {
+        let mut peer = PeerStatus {
             name: name.map(str::to_owned),
             role: plant.map(|_| Role::Plant).or(enrolment.as_ref().map(|it| it.role())),
-            address: None,
-            connected: false,
-            level: false,
-            behind_s: lack.map(|lack| lack.map_or(0.0, |lack| lack.age_ms as f64 / 1e3)),
-            behind_since_ms: lack.flatten().map(|lack| self.now.wall_ms - lack.age_ms as i64),
-            behind_entries: lack.map(|lack| lack.map_or(0, |lack| lack.entries)),
-            round_trip_ms: None,
-            silent_ms: None,
-            problem: None,
+            ..PeerStatus::default()
+        };
+        if let Some(lack) = plant.filter(|plant| !self.is_gone(*plant)).map(|plant| self.lack_of(plant)) {
+            let since_ms = lack.map(|lack| self.now.wall_ms - lack.age_ms as i64);
+            peer.set_behind(since_ms, Some(lack.map_or(0, |lack| lack.entries)), self.now.wall_ms);
         }
+        peer
+    }
+
+    /// The time now, and when this node started.
+    pub fn wall_times_ms(&self) -> (i64, i64) {
+        (self.now.wall_ms, self.wall_ms_at(self.started_ms))
+    }
+
+    fn wall_ms_at(&self, steady_ms: u64) -> i64 {
+        self.now.wall_ms - (self.now.steady_ms - steady_ms) as i64
     }
 
     fn peer_statuses(&self) -> Vec<PeerStatus> {
@@ -125,7 +138,11 @@ impl Exchange {
         let mut links: Vec<_> = self.links.values().filter(|link| link.greeted).collect();
         links.sort_by_key(|link| (link.peer.role(), link.peer.name()));
         let linked = links.iter().take(PEERS_MAX).map(|link| {
-            let peer = self.absent_peer(Some(link.peer.id()));
+            let mut peer = self.absent_peer(Some(link.peer.id()));
+            if !link.peer_whole {
+                let since_ms = link.unserved.since_ms().map(|since_ms| self.wall_ms_at(since_ms));
+                peer.set_behind(since_ms, None, self.now.wall_ms);
+            }
             PeerStatus {
                 name: Some(link.peer.name().to_owned()),
                 role: Some(link.peer.role()),

@@ -37,7 +37,15 @@ const arrears = ({ behind_s, behind_since_ms, behind_entries }) =>
     "div",
     "",
     figure(duration(Math.round(Number(behind_s) * 1000))),
-    el("small", "", `${counted(behind_entries ?? 0, "entry", "entries")} since ${time(behind_since_ms)}`),
+    el(
+      "small",
+      "",
+      joined(
+        " ",
+        Boolean(behind_entries) && counted(Number(behind_entries), "entry", "entries"),
+        `since ${time(behind_since_ms)}`,
+      ),
+    ),
   );
 
 /** @type {(peer: Peer) => Child[]} */

@@ -122,6 +122,7 @@ fn describe_import(imported: &Value) -> Vec<String> {
     vec![match imported["outcome"].as_str() {
         Some("known") => "the node already holds all of it".into(),
         Some("carried") => "saved, to be carried to a plant".into(),
+        _ if imported["entries"] == 0 => "admitted it, with no new entry about any part".into(),
         _ => format!("admitted {}", entries(&imported["entries"])),
     }]
 }

@@ -89,7 +89,7 @@ fn describe_status(status: &Value) -> Vec<String> {
         ("writer", text("writer")),
         ("history", format!("{}, hash {}", entries(&status["entries"]), text("history_hash"))),
         ("disk", format!("{log} of log, {index} of indexes{}", free.unwrap_or_default())),
-        ("catch-ups", catch_ups),
+        ("syncs", catch_ups),
         ("delivery", delivery),
         ("not admitted", text("problem")),
         ("keepers", keepers),
@@ -131,6 +131,9 @@ fn describe_peer(peer: &Value) -> [String; 6] {
         (true, true) => "level",
     };
     let state = match peer["behind_s"].as_f64().filter(|seconds| *seconds > 0.0) {
+        Some(seconds) if number(&peer["behind_entries"]) == 0 => {
+            format!("{state}, behind by {}", duration((seconds * 1e3) as u64))
+        }
         Some(seconds) => {
             format!("{state}, behind by {} and {}", entries(&peer["behind_entries"]), duration((seconds * 1e3) as u64))
         }

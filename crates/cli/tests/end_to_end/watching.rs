@@ -49,6 +49,27 @@ fn a_frozen_or_dead_plant_is_behind_by_what_it_lacks_until_it_has_caught_up() {
 }
 
 #[test]
+fn a_connected_tablet_and_its_plant_each_show_when_the_other_is_frozen() {
+    let site = Site::new();
+    let lyon = site.plant("lyon", &[]);
+    let tablet = site.tablet("bay-1", &[&lyon]);
+    site.run("follow --data bay-1 P").ok();
+    lyon.accept("k1", hold("P", "H-1"));
+    tablet.await_status("P", "held");
+    let freeze = |frozen: &Node, name: &str, watcher: &Node, write: &dyn Fn() -> Value| {
+        await_level(watcher, name);
+        kill_process(frozen.pid(), Signal::STOP).unwrap();
+        write();
+        let is_behind = |peer: Value| peer["behind_s"].as_f64() > Some(0.5) && peer["level"] == false;
+        eventually("the frozen node was behind", || is_behind(peer(watcher, name)).then_some(()));
+        kill_process(frozen.pid(), Signal::CONT).unwrap();
+        await_level(watcher, name);
+    };
+    freeze(&tablet, "bay-1", &lyon, &|| lyon.accept("k2", hold("P", "H-2")));
+    freeze(&lyon, "lyon", &tablet, &|| tablet.record(&[note("P", "a")]));
+}
+
+#[test]
 fn a_plant_shows_its_build_its_disk_and_its_tablets_deliveries() {
     let site = Site::new();
     let plant = site.plant("lyon", &[]);

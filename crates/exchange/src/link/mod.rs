@@ -7,6 +7,7 @@ mod traffic;
 
 pub(crate) use traffic::encode;
 
+use crate::catch_up::Unserved;
 use crate::fetch::Behind;
 use crate::level::Opening;
 use crate::message::Message;
@@ -52,6 +53,7 @@ pub(crate) struct Link {
     pub bytes_received: u64,
     pub opening: Opening,
     pub behind: Behind,
+    pub unserved: Unserved,
     /// What `hops` was when the peer last asked for lanes.
     pub asked_hops: u64,
     /// This node's hello said that it would follow a referral.
@@ -131,6 +133,7 @@ impl Exchange {
             bytes_received: 0,
             opening,
             behind: Behind::default(),
+            unserved: Unserved::new(self.now.steady_ms),
             asked_hops: 0,
             may_be_referred: false,
             is_referred: false,

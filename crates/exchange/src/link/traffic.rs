@@ -9,6 +9,8 @@ use bytes::Bytes;
 use twinlaw_history::Role;
 use twinlaw_history::cbor::{Codec, Reader, Writer};
 
+const NOT_OF_VERSION: &str = "a message is not of protocol version ";
+
 fn channel(message: &Message) -> Channel {
     match message {
         Message::Resumed(_) | Message::Data { .. } | Message::End { .. } | Message::Response(_) => Channel::Bulk,
@@ -36,6 +38,11 @@ fn kind_of(bytes: &[u8]) -> Option<(u64, Reader<'_>)> {
 fn hello_version(bytes: &[u8]) -> Option<u64> {
     let (kind, mut r) = kind_of(bytes)?;
     r.uint().ok().filter(|_| kind == 0)
+}
+
+/// A peer that cannot read this node's hello names only its own version.
+fn version_in(last_words: &str) -> Option<u64> {
+    last_words.strip_prefix(NOT_OF_VERSION)?.split_once(':')?.0.parse().ok()
 }
 
 impl Exchange {
@@ -74,12 +81,7 @@ impl Exchange {
         link.pulse.on_heard(self.now.steady_ms);
         link.bytes_received += bytes.len() as u64 + 4;
         if let Some(theirs) = hello_version(bytes).filter(|theirs| *theirs != PROTOCOL_VERSION) {
-            let (peer, me) = (link.peer.name().to_owned(), self.host.identity().enrolment().name());
-            let reason = format!(
-                "{peer} speaks protocol version {theirs} and {me} speaks version {PROTOCOL_VERSION}: upgrade the older"
-            );
-            self.note_refusal(Some(id), false, &reason);
-            return self.close(id, &reason);
+            return self.refuse_version(id, theirs);
         }
         let mut r = Reader::new(bytes);
         match r.uint().and_then(|hops| Ok((hops, Message::decode(&mut r)?, r.finish()?))) {
@@ -90,10 +92,17 @@ impl Exchange {
                 self.handle(id, message);
             }
             Err(_) if link.greeted && kind_of(bytes).is_some_and(|(kind, _)| kind >= FIRST_OPTIONAL_KIND) => {}
-            Err(malformed) => {
-                self.close(id, &format!("a message is not of protocol version {PROTOCOL_VERSION}: {malformed}"))
-            }
+            Err(malformed) => self.close(id, &format!("{NOT_OF_VERSION}{PROTOCOL_VERSION}: {malformed}")),
         }
+    }
+
+    fn refuse_version(&mut self, id: LinkId, theirs: u64) {
+        let (peer, me) = (self.links[&id].peer.name(), self.host.identity().enrolment().name());
+        let reason = format!(
+            "{peer} speaks protocol version {theirs} and {me} speaks version {PROTOCOL_VERSION}: upgrade the older"
+        );
+        self.note_refusal(Some(id), false, &reason);
+        self.close(id, &reason);
     }
 
     pub(super) fn handle(&mut self, id: LinkId, message: Message) {
@@ -109,6 +118,10 @@ impl Exchange {
         let can_speak = self.can_speak();
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         if let Message::Bye(reason) = &message {
+            if let Some(theirs) = version_in(reason).filter(|theirs| *theirs != PROTOCOL_VERSION) {
+                self.refuse_version(id, theirs);
+                return Ok(());
+            }
             let reason = crate::status::shorten(reason);
             if self.role == Role::Tablet && link.peer.role() == Role::Plant && reason.ends_with(IS_REVOKED) {
                 self.carrier.problem = Some(crate::Problem::Refused(reason.clone()));

@@ -1,6 +1,6 @@
 //! How the exchange drives [`Watches`](super::Watches).
 
-use super::message::{Question, Response};
+use super::message::{Ending, Question, Response};
 use super::{Action, Asker};
 use crate::link::encode;
 use crate::message::Message;
@@ -23,6 +23,9 @@ impl Exchange {
         if matches!(question, Question::Ask(_) | Question::Restated) {
             link.asked_hops = link.hops;
         }
+        if matches!(question, Question::Ask(_)) {
+            link.unserved.on_asked();
+        }
         let (owner, now_ms) = ((link.peer.id(), link.peer_start), self.now.steady_ms);
         self.watches
             .on_question(&Asker { link: id, owner, listens: !link.once, view: &self.view, now_ms }, question)?;
@@ -44,8 +47,14 @@ impl Exchange {
     fn act_on_watches(&mut self) {
         for action in self.watches.take_actions() {
             match action {
-                Action::Send(id, Response::Changed) => self.send(id, &Message::Response(Response::Changed)),
+                Action::Send(id, Response::Changed) => {
+                    self.links.entry(id).and_modify(|link| link.unserved.on_changed(self.now.steady_ms));
+                    self.send(id, &Message::Response(Response::Changed));
+                }
                 Action::Send(id, response) => {
+                    if matches!(response, Response::End(Ending::Level(_))) {
+                        self.links.entry(id).and_modify(|link| link.unserved.on_answered());
+                    }
                     // An answer counts as following its question, whatever else has come since.
                     let hops = self.links.get(&id).map_or(0, |link| link.asked_hops + 1);
                     self.send_bytes(id, Channel::Bulk, encode(hops, &Message::Response(response)));

@@ -13,6 +13,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
+use twinlaw_history::Role;
 use twinlaw_runtime::{Status, WriterStatus};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, prometheus_client::encoding::EncodeLabelSet)]
@@ -92,7 +93,8 @@ fn labelled<'a>(
 }
 
 fn register_others(registry: &mut Registry, status: &Status, writers: &[WriterStatus]) {
-    let peers = || status.exchange.peers.iter().filter_map(|peer| Some((peer.name.as_deref()?, peer)));
+    let plants = || status.exchange.peers.iter().filter(|peer| peer.role == Some(Role::Plant));
+    let peers = || plants().filter_map(|peer| Some((peer.name.as_deref()?, peer)));
     let ages = labelled("plant", peers().filter_map(|(name, peer)| Some((name, peer.behind_s?))));
     registry.register("plant_behind_seconds", "Age of the oldest history that a plant is not known to hold", ages);
     let entries = labelled("plant", peers().filter_map(|(name, peer)| Some((name, peer.behind_entries? as f64))));

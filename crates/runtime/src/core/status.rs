@@ -106,10 +106,17 @@ impl Core {
             recovery: Recovery::of(&self.replica),
             exchange: self.exchange.status(),
         };
+        let (now_ms, started_ms) = self.exchange.wall_times_ms();
         let complete = move |replica: &Replica| {
             (status.entries, status.history_hash) = (replica.entries(), replica.history_hash()?);
             status.disk_free_bytes = replica.store().disk_free_bytes();
             status.unsent = replica.unsent(&status.exchange.delivered)?;
+            if !is_plant {
+                let since_ms =
+                    (status.unsent > 0).then(|| replica.unsent_since_ms(status.unsent).unwrap_or(started_ms));
+                let plants = status.exchange.peers.iter_mut().filter(|peer| peer.role != Some(Role::Tablet));
+                plants.for_each(|peer| peer.set_behind(since_ms, Some(status.unsent), now_ms));
+            }
             status.forks =
                 snapshot.forks().map(|(writer, tips)| Fork { name: name(&snapshot, writer), writer, tips }).collect();
             status.photos_missing =

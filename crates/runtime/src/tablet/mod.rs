@@ -1,5 +1,6 @@
 //! The merge runtime: a tablet saves patches in its journal, and seals them into packs for an exchange.
 
+mod ages;
 mod brief;
 mod desk;
 mod group;
@@ -36,6 +37,7 @@ pub(crate) struct Tablet {
     calls: group::Group<record::Call, Result<Recorded>>,
     /// Its lock is taken before the journal's.
     backlog: Mutex<unsent::Backlog>,
+    ages: Mutex<ages::Ages>,
     connected: AtomicBool,
     /// Changed under the journal's lock, and read without it.
     needs_seal: AtomicBool,
@@ -56,6 +58,7 @@ impl Tablet {
             losses,
             calls: group::Group::new(),
             backlog: Mutex::default(),
+            ages: Mutex::default(),
             connected: AtomicBool::new(false),
             following: Mutex::default(),
         })

@@ -51,7 +51,11 @@ impl Replica {
         }
         let key = key.map(|key| Key::new(key, json_lines)).transpose()?;
         let call = Call { drafts: parse_patches(json_lines)?, key, now: Time::saturating_from_unix_ms(now_ms) };
-        tablet.calls.submit(call, |calls| self.write(tablet, calls))
+        let recorded = tablet.calls.submit(call, |calls| self.write(tablet, calls))?;
+        if !recorded.repeated {
+            tablet.ages.lock().on_saved(recorded.ids.len() as u64, now_ms);
+        }
+        Ok(recorded)
     }
 
     fn write(&self, tablet: &Tablet, calls: Vec<Call>) -> Vec<Result<Recorded>> {

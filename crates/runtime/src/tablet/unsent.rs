@@ -38,6 +38,11 @@ impl Backlog {
 }
 
 impl Replica {
+    /// When the oldest of that many unsent entries was saved. None if that was before this start.
+    pub(crate) fn unsent_since_ms(&self, unsent: u64) -> Option<i64> {
+        self.tablet.as_ref()?.ages.lock().of_last(unsent)
+    }
+
     /// How many of a tablet's entries and photos no plant is known to have saved.
     pub(crate) fn unsent(&self, delivered: &Delivered) -> Result<u64> {
         let Some(tablet) = &self.tablet else { return Ok(0) };

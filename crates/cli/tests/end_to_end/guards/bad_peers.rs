@@ -19,6 +19,10 @@ fn a_peer_of_another_protocol_version_is_refused_with_both_versions() {
         peer.expect_bye(&says);
         assert!(site.run("status --data lyon").ok().contains(&says));
     }
+    // This is all that version 1 says of a hello of version 2.
+    let mut peer = Peer::connect(&enrol(&site, "old"), &plant);
+    peer.send(&message(BYE, 1, |w| _ = w.text("a message is not of protocol version 1: expected an array")));
+    peer.expect_bye(&format!("old speaks protocol version 1 and lyon speaks version {ours}"));
 }
 
 #[test]
