@@ -11,20 +11,18 @@ NOTICED_S = 0.5
 """Plants that stop within this time of each other stop together."""
 
 
-def is_wiped(record: Record, plant: str, life: int) -> bool:
-    return life > 0 and record.rebirths[plant][life]["backup_began"] is None
-
-
 def started_alone(record: Record) -> list[Json]:
     return [event for event in record.events["operator"] if event["action"] == "start alone"]
 
 
 def could_answer(evidence: Evidence, plant: str, life: int, time: float, asked: frozenset[object]) -> bool:
-    """Whether this life has a disk, or was started alone, or could by then have heard another that could answer."""
+    """Whether this life has a disk that could answer, or was started alone, or could by then have heard another that could answer."""
     record = evidence.record
-    if not is_wiped(record, plant, life):
+    if life == 0:
         return True
-    born = record.rebirths[plant][life]["t"]
+    born, is_restored = record.rebirths[plant][life]["t"], record.rebirths[plant][life]["backup_began"] is not None
+    if is_restored and could_answer(evidence, plant, life - 1, born, asked | {(plant, life)}):
+        return True
     began = min((it["t"] for it in record.events["start"] if it["node"] == plant and it["t"] > born), default=born)
     if any(event["node"] == plant and born < event["t"] < time for event in started_alone(record)):
         return True
@@ -47,21 +45,18 @@ def empty(evidence: Evidence, verdict: Verdict) -> None:
                 verdict.broken(f"{plant}.{life} answered at {first:.3f}, before it could hear a plant with a disk")
 
 
-def has_served(evidence: Evidence, plant: str, time: float) -> bool:
-    """Whether the disk that a plant has at this time is known to be established."""
-    life = evidence.record.life_at(plant, time)
-    return any(each == life and answered < time for _, answered, each in evidence.trouble.served[plant])
+def is_lost(evidence: Evidence, plant: str, life: int, time: float) -> bool:
+    """Whether this life is empty, or a backup of one that was, and is not known to have been ready by this time."""
+    if life == 0 or any(each == life and answered < time for _, answered, each in evidence.trouble.served[plant]):
+        return False
+    backup_began = evidence.record.rebirths[plant][life]["backup_began"]
+    return backup_began is None or is_lost(evidence, plant, life - 1, backup_began)
 
 
 def none_can_found(evidence: Evidence, time: float) -> bool:
-    """No plant is established or has a backup, and one has lost its store. Only an operator can end that."""
+    """Every plant has lost its store. Only an operator can end that."""
     record = evidence.record
-    lives = [(plant, record.life_at(plant, time)) for plant in record.plants]
-    return (
-        any(is_wiped(record, *life) for life in lives)
-        and all(life == 0 or is_wiped(record, plant, life) for plant, life in lives)
-        and not any(has_served(evidence, plant, time) for plant in record.plants)
-    )
+    return all(is_lost(evidence, plant, record.life_at(plant, time), time) for plant in record.plants)
 
 
 def unaided(evidence: Evidence, verdict: Verdict) -> None:

@@ -43,6 +43,15 @@ def an_operator_has_to_start_a_fleet_that_has_a_backup(story: Story, wrong: bool
     start_alone(story, "p1")
 
 
+@breaks("unaided")
+def a_backup_of_an_empty_plant_founds_nothing(story: Story, wrong: bool) -> None:
+    for plant in PLANTS:
+        story.destroy(plant)
+    story.status("p0", ready=wrong)
+    story.destroy("p0", story.now + 0.001)
+    start_alone(story, "p1")
+
+
 def stop(story: Story, plant: str) -> None:
     story.event("fault", id=plant, kind="kill", nodes=[plant], others=[])
     story.event("killed", node=plant)
