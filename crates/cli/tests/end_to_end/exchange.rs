@@ -159,7 +159,7 @@ fn a_plant_adopts_a_cause_that_is_gone_for_good() {
 fn a_plant_adopts_a_lost_cause_by_itself_after_the_tablet_is_gone_too() {
     let site = Site::new();
     let (graz, tablet) = with_a_lost_cause(&site);
-    let holds = tablet.reading("P")["holds"].take();
+    let mut before = tablet.reading("P");
     drop(tablet);
     eventually("lyon was awaited", || (graz.status()["deferred"][0]["awaits"] == json!(["lyon"])).then_some(()));
     assert!(site.run("status --data graz").ok().contains("awaits lyon"));
@@ -169,11 +169,13 @@ fn a_plant_adopts_a_lost_cause_by_itself_after_the_tablet_is_gone_too() {
     eventually("the plant adopted", || (graz.status()["deferred"] == json!([])).then_some(()));
     converge(&[&graz, &rebuilt]);
     let mut reading = rebuilt.reading("P");
-    assert_eq!(
-        (reading["holds"].take(), reading["entries"].take()),
-        (holds, json!(5)),
-        "the hold, its mark and the note"
-    );
+    assert_eq!(reading["entries"], 5, "the hold, its mark and the note");
+    assert_eq!(reading["pieces"].as_array().unwrap().len(), 1);
+    assert!([&graz, &rebuilt].iter().any(|plant| plant.status()["adopted"] == 2));
+    for field in ["basis", "history_hash", "entries", "pieces"] {
+        [&mut before, &mut reading].into_iter().for_each(|reading| _ = reading[field].take());
+    }
+    assert_eq!(reading, before, "the mark changes nothing else");
     site.run("export --data lyon P --output dossier").ok();
     for command in ["trail --data lyon P", "why --data lyon P", "replay dossier"] {
         assert!(site.run(command).ok().to_lowercase().contains("piece"), "{command}");

@@ -10,8 +10,8 @@ mod decrees;
 #[expect(dead_code, reason = "the example has a `main` of its own")]
 mod embedded_tablet;
 mod exchange;
-#[cfg(target_os = "linux")]
 mod gauges;
+#[cfg(target_os = "linux")]
 mod guards;
 mod harness;
 mod large_orders;

@@ -77,6 +77,22 @@ fn a_hold_and_a_shift_go_round_any_plant_that_is_paused() {
     }
 }
 
+/// Whichever plant of a site is left, its hub and all that could have taken the hub's place are gone at once.
+#[test]
+fn a_hold_and_a_shift_reach_the_last_plant_of_a_site_from_the_last_of_another() {
+    for last in 0..4 {
+        let (mut world, plants) = fleet();
+        let (tablet, source) = (with_shift(&mut world, 200), plants[last]);
+        let (awake, paused): (Vec<_>, Vec<_>) = (0..12).partition(|n| n % 4 == last || *n >= 8);
+        let awake = Vec::from_iter(awake.into_iter().map(|n| plants[n]));
+        paused.into_iter().for_each(|n| world.pause(plants[n], 60_000));
+        world.begin_sync(tablet, source);
+        world.begin_order(source, &hold("B"));
+        let has_both = |world: &World| all_read(world, &awake, "A") && all_read(world, &awake, "B");
+        assert!(world.run_until(2_500, has_both), "with plant {last} of each site left");
+    }
+}
+
 #[test]
 fn a_sync_returns_only_once_a_second_plant_has_the_shift() {
     for kilobytes in [1, 200] {
