@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::limits::MAX_IDS;
 use twinlaw_history::entry::{Action, Step, Time};
-use twinlaw_history::{Basis, Domain, Hash, Item, Run, limits};
+use twinlaw_history::{Basis, Domain, EntryId, Hash, Item, Run, limits};
 use twinlaw_laws::{Lanes, Order, Since, Stamp, State, judge};
 
 /// Stands for the person and the token in these orders.
@@ -14,7 +14,7 @@ const AUTHORITY: &str = "adoption";
 const TEXT: &str =
     "adopted without their pack, so other entries of that shift or order, or of earlier ones, may be lost";
 
-/// A mark builds on just the runs that it names. Its receipt is the same whatever the lane's state.
+/// A mark builds on just the runs that are adopted with it. Its receipt is the same whatever the lane's state.
 struct Above(Basis);
 
 impl Lanes for Above {
@@ -43,16 +43,19 @@ fn mark(adopter: &Replica, part: &str, runs: &[&Run]) -> Order {
 }
 
 impl Replica {
-    /// The runs that mark those in `adopted` as pieces, to be sealed after them. Each lane's must be in a causal order.
-    pub(crate) fn mark_pieces(&self, adopted: &[Item], now_ms: i64) -> Result<Vec<Item>> {
+    /// The runs that mark those in `adopted` as pieces, but for the `intact`, to be sealed after them. Each lane's must
+    /// be in a causal order.
+    pub(crate) fn mark_pieces(&self, adopted: &[Item], intact: &BTreeSet<EntryId>, now_ms: i64) -> Result<Vec<Item>> {
         let mut lanes = BTreeMap::<_, Vec<_>>::new();
         adopted.iter().filter_map(Item::run).for_each(|run| lanes.entry(run.part()).or_default().push(run));
         let stamp = Stamp { at: Time::saturating_from_unix_ms(now_ms), token: AUTHORITY, root: self.root_seal() };
         let mut marks = Vec::new();
         for runs in lanes.values().flat_map(|runs| runs.chunks(MAX_IDS.min(limits::RUN_PARENTS))) {
+            let pieces = Vec::from_iter(runs.iter().copied().filter(|run| !intact.contains(&run.last().id)));
+            let Some(first) = pieces.first() else { continue };
             let parents: BTreeSet<_> = runs.iter().flat_map(|run| run.parents()).collect();
             let mut heads = Above(runs.iter().map(|run| run.last()).filter(|last| !parents.contains(last)).collect());
-            let judgement = judge(&mark(self, runs[0].part(), runs), &stamp, &mut heads);
+            let judgement = judge(&mark(self, first.part(), &pieces), &stamp, &mut heads);
             for write in judgement.map_err(|error| Error::unreadable("an adoption's mark", error))?.writes {
                 marks.push(Item::Run(write.into_run(self.identity.id(), self.nonce)?));
             }

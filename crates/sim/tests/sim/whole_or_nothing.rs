@@ -103,6 +103,42 @@ fn a_pack_after_a_gap_waits_for_its_writer_and_is_adopted_whole_only_if_that_has
     }
 }
 
+/// The lost run has no proof but its writer's next, which builds on a shift that builds on the lost run.
+#[test]
+fn a_whole_shift_that_is_adopted_with_a_lost_run_is_not_marked_as_a_piece() {
+    let mut fleet = split_fleet();
+    let Fleet { ref mut world, north, south, west, tablet } = fleet;
+    let [writer, between] = ["writer", "between"].map(|name| world.add_tablet(name, &[]));
+    [writer, between].into_iter().for_each(|it| world.follow(it, &["A"]).unwrap());
+    count(world, writer, "A");
+    [writer, between].into_iter().for_each(|it| _ = world.sync(it, north).unwrap());
+    let mut files = Vec::new();
+    for (author, parts) in [(between, &["A", "B"][..]), (writer, &["A"])] {
+        world.sync(author, north).unwrap();
+        let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
+        parts.iter().for_each(|part| count(world, author, part));
+        world.sync(author, north).unwrap();
+        world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+        files.push(file);
+    }
+    world.sync(tablet, north).unwrap();
+    files.iter().for_each(|file| assert_eq!(world.import(south, file).unwrap_err().kind(), Code::Deferred));
+    world.sync(tablet, south).unwrap();
+    lose_disk(world, writer);
+    fleet.destroy_north();
+    fleet.world.run_for(5_000);
+    fleet.world.sync(writer, west).unwrap();
+    fleet.world.run_for(ADOPTED_MS);
+    fleet.assert_settled("3");
+    let world = &mut fleet.world;
+    let lost = json!(world.identity(writer).id().to_string());
+    let pieces = world.read(west, "A").unwrap()["pieces"].take();
+    assert_eq!(Vec::from_iter(pieces.as_array().unwrap().iter().map(|piece| &piece["writer"])), [&lost; 2]);
+    assert_eq!((cycles(world, west, "B"), world.read(west, "B").unwrap()["pieces"].take()), ("1".into(), json!([])));
+    let named = [north, south, west].map(|plant| world.status(plant).unwrap().exchange.adopted_parts).concat();
+    assert!(named.iter().all(|part| part == "A"), "{named:?}");
+}
+
 #[test]
 fn a_hold_that_only_a_tablet_has_is_saved_by_its_next_sync_and_stops_the_release_everywhere() {
     for has_met_south in [false, true] {

@@ -1,8 +1,8 @@
 //! Choosing the runs of the next adoption, among those whose missing packs are gone for good.
 
-use super::stock::{Lane, Stock, key};
+use super::stock::{Goods, Lane, Stock, key};
 use crate::{Replica, Result};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_exchange::Orphans;
 use twinlaw_history::{EntryId, Item, Outline, Pack, Position, Run, Tip, WriterId, vouch};
@@ -18,7 +18,7 @@ type Suffixes = [Arc<Verified>];
 ///
 /// Loose runs go first, and what builds on them is then admitted under its own seal. A sealed suffix is adopted only
 /// when that cannot be: it follows a gap, or a loose run has no proof but a later run in that suffix.
-pub(super) fn choose(replica: &Replica, orphans: &Orphans) -> Result<Option<Vec<Item>>> {
+pub(super) fn choose(replica: &Replica, orphans: &Orphans) -> Result<Option<Goods>> {
     let Orphans { loose, after_gap, supported, in_pieces, .. } = orphans;
     let snapshot = replica.store().snapshot();
     for suffix in after_gap.iter().chain(supported).chain(in_pieces) {
@@ -29,23 +29,23 @@ pub(super) fn choose(replica: &Replica, orphans: &Orphans) -> Result<Option<Vec<
     for batch in batches(loose) {
         let (stock, _) = admissible(replica, orphans, batch, &[])?;
         if !stock.is_empty() {
-            return stock.into_items().map(Some);
+            return stock.into_goods().map(Some);
         }
     }
     let is_whole = |suffix: &&Arc<Verified>| after_gap.iter().chain(supported).any(|it| Arc::ptr_eq(it, suffix));
     let all_whole: Vec<_> = orphans.sealed.iter().filter(is_whole).cloned().collect();
     for suffixes in [after_gap, &all_whole] {
         if let Some(stock) = whole(replica, orphans, suffixes)? {
-            return stock.into_items().map(Some);
+            return stock.into_goods().map(Some);
         }
     }
     for batch in batches(in_pieces) {
         let (stock, _) = admissible(replica, orphans, &beside(loose, batch), batch)?;
         if !stock.is_empty() {
-            return stock.into_items().map(Some);
+            return stock.into_goods().map(Some);
         }
     }
-    Ok(Some(Vec::new()))
+    Ok(Some(Goods::default()))
 }
 
 fn batches(mut suffixes: &Suffixes) -> impl Iterator<Item = &Suffixes> {
@@ -121,7 +121,22 @@ fn admissible<'a>(
         stock.lanes.values().flat_map(Lane::values).flat_map(|(run, _)| &run.summary().plans).collect();
     stock.plans.retain(|id, _| cited.contains(id));
     let is_stocked = |run: &Run| stock.lanes.get(run.part()).is_some_and(|lane| lane.contains_key(&key(run)));
-    let is_whole = runs.iter().map(|runs| runs.iter().all(is_stocked)).collect();
+    let is_whole: Vec<_> = runs.iter().map(|runs| runs.iter().all(is_stocked)).collect();
+    let mut intact_ends = BTreeSet::new();
+    for ((suffix, runs), _) in sealed.iter().zip(runs).zip(&is_whole).filter(|(_, is_whole)| **is_whole) {
+        // A file can have several chains, of which only some follow a gap.
+        let mut has_gap = BTreeMap::<_, bool>::new();
+        for seal in suffix.seals() {
+            let follows_gap = match seal.previous.filter(|tip| !intact_ends.contains(&(seal.writer, *tip))) {
+                Some(tip) => !stock.snapshot.holds_seal(seal.writer, tip)?,
+                None => false,
+            };
+            intact_ends.extend((!follows_gap).then_some((seal.writer, seal.tip)));
+            *has_gap.entry(seal.writer).or_default() |= follows_gap;
+        }
+        let intact = runs.iter().filter(|run| has_gap.get(&run.writer()) == Some(&false));
+        stock.intact.extend(intact.map(|run| run.last().id));
+    }
     Ok((stock, is_whole))
 }
 

@@ -7,6 +7,7 @@ mod stock;
 use super::{Core, Reply};
 use crate::{Code, Error, Replica, Result, TickInput};
 use std::collections::{BTreeSet, VecDeque};
+use stock::Goods;
 use twinlaw_exchange::{Adopted, Class, Imported};
 use twinlaw_history::{Item, WriterId};
 use twinlaw_store::Spool;
@@ -38,7 +39,7 @@ impl Call {
 }
 
 pub(super) struct Prepared {
-    items: Vec<Item>,
+    goods: Goods,
     /// None if the exchange chose it.
     call: Option<Call>,
 }
@@ -58,10 +59,10 @@ impl Adoptions {
     }
 }
 
-fn prepare(replica: &Replica, lanes: Option<Spool>) -> Result<Vec<Item>> {
+fn prepare(replica: &Replica, lanes: Option<Spool>) -> Result<Goods> {
     let mut stock = stock::Stock::new(replica);
     lanes.iter().try_for_each(|lanes| stock.add(lanes).map(drop))?;
-    stock.into_items()
+    stock.into_goods()
 }
 
 impl Core {
@@ -73,10 +74,10 @@ impl Core {
         self.job(
             Class::Heavy,
             move |replica| prepare(replica, lanes),
-            |core, items| match items {
-                Ok(items) => {
+            |core, goods| match goods {
+                Ok(goods) => {
                     let call = Some(Call { writers, entries: 0, reply });
-                    core.plant.adoptions.prepared.push_back(Prepared { items, call });
+                    core.plant.adoptions.prepared.push_back(Prepared { goods, call });
                 }
                 Err(error) => reply(Err(error)),
             },
@@ -93,10 +94,10 @@ impl Core {
         self.answer_adoption_calls();
         let Some(orphans) = self.exchange.take_orphans() else { return };
         let work = move |replica: &Replica| choose::choose(replica, &orphans);
-        self.job(Class::Heavy, work, |core, items| match items {
+        self.job(Class::Heavy, work, |core, goods| match goods {
             Ok(None) => core.exchange.orphans_done(Adopted::Later),
-            Ok(Some(items)) if items.is_empty() => core.exchange.orphans_done(Adopted::Nothing),
-            Ok(Some(items)) => core.plant.adoptions.prepared.push_back(Prepared { items, call: None }),
+            Ok(Some(goods)) if goods.items.is_empty() => core.exchange.orphans_done(Adopted::Nothing),
+            Ok(Some(goods)) => core.plant.adoptions.prepared.push_back(Prepared { goods, call: None }),
             Err(error) => core.on_adoption_failed(error),
         });
     }
@@ -119,21 +120,26 @@ impl Core {
         }
     }
 
-    pub(super) fn commit_adoption(&mut self, Prepared { mut items, call }: Prepared) {
+    pub(super) fn commit_adoption(&mut self, Prepared { goods: Goods { mut items, intact }, call }: Prepared) {
         let now_ms = self.now.wall_ms;
         let commit = move |replica: &Replica| {
             // Some may have come since they were chosen, as in another plant's adoption.
             let log = replica.store().snapshot();
             items.retain(|it| it.run().is_none_or(|run| !matches!(log.find(run.part(), run.last()), Ok(Some(_)))));
-            let entries = items.iter().filter_map(Item::run).map(|run| u64::from(run.count())).sum();
-            let parts = items.iter().filter_map(Item::run).map(|run| run.part().to_owned()).collect();
-            let output = replica.mark_pieces(&items, now_ms).and_then(|marks| {
+            let runs = || items.iter().filter_map(Item::run);
+            let pieces = || runs().filter(|run| !intact.contains(&run.last().id));
+            let entries = runs().map(|run| u64::from(run.count())).sum();
+            let adopted = Adopted::Entries {
+                count: pieces().map(|run| u64::from(run.count())).sum(),
+                parts: pieces().map(|run| run.part().to_owned()).collect(),
+            };
+            let output = replica.mark_pieces(&items, &intact, now_ms).and_then(|marks| {
                 let extras = items.into_iter().chain(marks).filter(|_| entries > 0).collect();
                 replica.tick(TickInput { extras, now_ms, ..TickInput::default() })
             });
-            (output, entries, parts)
+            (output, entries, adopted)
         };
-        self.job(Class::Bulk, commit, move |core, (output, entries, parts)| {
+        self.job(Class::Bulk, commit, move |core, (output, entries, adopted)| {
             core.end_tick(&output, None);
             match (call, output) {
                 (Some(call), Err(error)) => (call.reply)(Err(error)),
@@ -146,7 +152,7 @@ impl Core {
                 (None, Err(error)) => core.on_adoption_failed(error),
                 (None, Ok(_)) => {
                     core.plant.adoptions.calls.iter_mut().for_each(|call| call.entries += entries);
-                    core.exchange.orphans_done(Adopted::Entries { count: entries, parts });
+                    core.exchange.orphans_done(adopted);
                 }
             }
         });

@@ -2,7 +2,9 @@
 
 use crate::{Code, Error, Replica, Result};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::{Domain, Enrolment, Height, Item, Pack, PlanId, Position, Proof, Run, WriterId, unsealed_suffix};
+use twinlaw_history::{
+    Domain, Enrolment, EntryId, Height, Item, Pack, PlanId, Position, Proof, Run, WriterId, unsealed_suffix,
+};
 use twinlaw_store::{Missing, Snapshot, Source, Spool, Verified};
 
 /// Runs are held in memory while they are adopted.
@@ -15,11 +17,20 @@ pub(super) fn key(run: &Run) -> (Height, Position) {
     (run.first_height(), run.last())
 }
 
+/// The items of an adoption.
+#[derive(Default)]
+pub(super) struct Goods {
+    pub items: Vec<Item>,
+    /// The last ids of the runs that are no pieces, since their suffix is adopted whole and follows no gap.
+    pub intact: BTreeSet<EntryId>,
+}
+
 pub(super) struct Stock<'a> {
     replica: &'a Replica,
     pub snapshot: Snapshot,
     pub lanes: BTreeMap<String, Lane>,
     pub plans: BTreeMap<PlanId, Item>,
+    pub intact: BTreeSet<EntryId>,
     enrolments: BTreeMap<WriterId, Enrolment>,
     photos: Vec<Item>,
     size_bytes: usize,
@@ -27,8 +38,8 @@ pub(super) struct Stock<'a> {
 
 impl<'a> Stock<'a> {
     pub fn new(replica: &'a Replica) -> Self {
-        let (lanes, plans, enrolments, photos) = Default::default();
-        Stock { replica, snapshot: replica.store().snapshot(), lanes, plans, enrolments, photos, size_bytes: 0 }
+        let (lanes, plans, intact, enrolments, photos) = Default::default();
+        Stock { replica, snapshot: replica.store().snapshot(), lanes, plans, intact, enrolments, photos, size_bytes: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -92,8 +103,8 @@ impl<'a> Stock<'a> {
     }
 
     /// The checked items of an adoption of all this: enrolments, plans, and then the runs. Photos are admitted at once.
-    pub fn into_items(self) -> Result<Vec<Item>> {
-        let Stock { replica, snapshot, lanes, plans, enrolments, photos, .. } = self;
+    pub fn into_goods(self) -> Result<Goods> {
+        let Stock { replica, snapshot, lanes, plans, intact, enrolments, photos, .. } = self;
         let runs: Vec<_> = lanes.into_values().flat_map(Lane::into_values).collect();
         // An adoption must be checkable wherever it goes, so it brings its writers' enrolments.
         let writers: BTreeSet<WriterId> = runs.iter().map(|(run, _)| run.writer()).collect();
@@ -112,6 +123,6 @@ impl<'a> Stock<'a> {
         if !photos.is_empty() {
             replica.admit(&[check(&photos)?.into()])?;
         }
-        Ok(items)
+        Ok(Goods { items, intact })
     }
 }
