@@ -38,7 +38,7 @@ class Trouble:
         since -= RELINK_S
         troubled = {name for name, began, ended in self._away if began < until and ended > since}
         for cut, began, ended in self._windows:
-            if cut["kind"] in SILENCING_CUTS and began < until and ended > since:
+            if cut["kind"] in SILENCING_CUTS and cut.get("began", began) < until and ended > since:
                 troubled |= set(cut["others"] if plant in cut["nodes"] else ())
                 troubled |= set(cut["nodes"] if plant in cut["others"] else ())
         return troubled & set(self._record.plants)

@@ -76,8 +76,9 @@ class Injector:
         if fault.kind in CUTS:
             assert host.network, "cuts need proxies"
             cut = Cut(fault.kind, frozenset(fault.nodes), frozenset(fault.others))
+            began = time.time()
             host.network.cut(cut)
-            host.record.write("fault", id=number, **asdict(fault))
+            host.record.write("fault", id=number, began=began, **asdict(fault))
             time.sleep(fault.seconds)
             host.record.write("healed", id=number)
             host.network.heal(cut)
