@@ -272,8 +272,11 @@ impl Follower {
     }
 
     /// The peer's token, if it is time to save it. All that it stands for is in the log before `position`.
+    ///
+    /// A start states only the lanes that moved after that, so no token is saved while the peer has yet to hear of any.
     fn token_to_save(&mut self, peer: WriterId, position: u64) -> Option<(Saved, Arc<WorkList>)> {
-        let Memory { token: Some((token, list)), saved, .. } = self.peers.get_mut(&peer)? else { return None };
+        let memory = self.peers.get_mut(&peer).filter(|memory| !memory.has_fetched_news)?;
+        let Memory { token: Some((token, list)), saved, .. } = memory else { return None };
         let will_do = |old: Saved| old.token.watch == token.watch && position < old.position + SAVE_BYTES;
         let is_due = !parts(list).is_empty() && !saved.is_some_and(will_do);
         is_due.then(|| (*saved.insert(Saved { peer, token: *token, position }), list.clone()))
