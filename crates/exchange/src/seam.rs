@@ -41,8 +41,9 @@ pub trait Host: Send + Sync {
     /// Gets ready for a peer's answer. It goes on from those that broke off, if they had the same `digest` of lanes.
     fn incoming(&self, peer: WriterId, digest: u64) -> Box<dyn Incoming>;
     fn locator(&self, part: &str) -> Result<Vec<Position>, String>;
-    /// By part, the heads that a whole-history tablet got without their packs, while it had a work list.
-    fn loose_heads(&self) -> Result<Vec<(String, Vec<Position>)>, String>;
+    /// By part, the heads that a whole-history tablet got without their packs, while it had a work list. Those whose
+    /// packs have come since the `earlier` snapshot are among them.
+    fn loose_heads(&self, earlier: &Snapshot) -> Result<Vec<(String, Vec<Position>)>, String>;
     /// Whether a tablet has patches that no finished suffix holds yet.
     fn needs_seal(&self) -> bool;
     fn seal(&self, witnesses: Vec<Witness>) -> Result<(), String>;

@@ -53,6 +53,14 @@ impl Exchange {
         }
     }
 
+    /// Call it before the link's chains are compared. A pack that comes after that is not shown to this plant, so the
+    /// heads in it must still be stated.
+    pub(crate) fn note_log_at_hello(&mut self, id: LinkId) {
+        if self.role == Role::Tablet && self.is_whole() && self.links[&id].peer.role() == Role::Plant {
+            self.held.log_at_hello.insert(id, self.view.clone());
+        }
+    }
+
     /// True until the plant has noted them.
     fn state_heads(&mut self, id: LinkId) -> bool {
         if let Some(is_noted) = self.held.stated.get(&id) {
@@ -61,9 +69,10 @@ impl Exchange {
         self.held.stated.retain(|id, _| self.links.contains_key(id));
         self.held.stated.insert(id, false);
         let parts = (!self.is_whole()).then(|| self.held.unconfirmed.state(id));
-        let find = |host: &dyn Host| match parts {
+        let earlier = self.held.log_at_hello.remove(&id).unwrap_or_else(|| self.view.clone());
+        let find = move |host: &dyn Host| match parts {
             Some(parts) => parts.into_iter().map(|part| host.locator(&part).map(|held| (part, held))).collect(),
-            None => host.loose_heads(),
+            None => host.loose_heads(&earlier),
         };
         self.job(Class::Bulk, find, move |exchange, heads| match heads {
             Ok(heads) if heads.is_empty() => exchange.on_heads_noted(id),

@@ -45,7 +45,7 @@ pub(crate) use talk::Talk;
 use crate::{Commit, Exchange, Host, LinkId, Problem};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Tip, WriterId};
-use twinlaw_store::{Missing, Spool};
+use twinlaw_store::{Missing, Snapshot, Spool};
 
 pub(crate) struct Held {
     room: room::Room,
@@ -61,6 +61,8 @@ pub(crate) struct Held {
     answering: BTreeSet<LinkId>,
     /// The links on which this tablet has stated its loose heads, and whether the plant has noted them.
     stated: BTreeMap<LinkId, bool>,
+    /// For the links on which it has yet to, its log when they opened.
+    log_at_hello: BTreeMap<LinkId, Snapshot>,
     unconfirmed: unconfirmed::Unconfirmed,
     vigil: orphans::Vigil,
     forgone: kept::Forgone,
@@ -82,6 +84,7 @@ impl Held {
             inquiry,
             answering,
             stated,
+            log_at_hello: BTreeMap::new(),
             unconfirmed: unconfirmed::Unconfirmed::new(host),
             vigil,
             forgone: kept::Forgone::new(host),
@@ -162,6 +165,7 @@ impl Exchange {
     }
 
     pub(crate) fn sweep_held(&mut self) {
+        self.held.log_at_hello.retain(|id, _| self.links.contains_key(id));
         self.sweep_waiting();
         self.sweep_shelf();
         self.sweep_kept();

@@ -17,6 +17,7 @@ impl Exchange {
     }
 
     fn send_hello(&mut self, id: LinkId, theirs: &[Offer]) {
+        self.note_log_at_hello(id);
         let (offers, standing) = (self.opening_offers(id, theirs), self.standing_for(id));
         let whole = self.is_whole().then(|| self.chains(|chains| chains.history_hash()));
         let may_be_referred = self.may_be_referred(id);

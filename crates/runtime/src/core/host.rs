@@ -122,8 +122,8 @@ impl twinlaw_exchange::Host for Host {
         plain(self.0.locator(part))
     }
 
-    fn loose_heads(&self) -> Result<Vec<(String, Vec<Position>)>, String> {
-        let lanes = plain(self.0.loose_heads(&self.0.reader()))?;
+    fn loose_heads(&self, earlier: &Snapshot) -> Result<Vec<(String, Vec<Position>)>, String> {
+        let lanes = plain(self.0.loose_heads_since(earlier))?;
         Ok(lanes.into_iter().map(|(part, heads)| (part, heads.positions().to_vec())).collect())
     }
 

@@ -91,6 +91,19 @@ impl Replica {
         Ok(lanes)
     }
 
+    /// The loose heads now, and those of an `earlier` snapshot.
+    pub(crate) fn loose_heads_since(&self, earlier: &Snapshot) -> Result<BTreeMap<String, Basis>> {
+        let (mut lanes, now) = (self.loose_heads(&self.reader())?, self.store().snapshot());
+        if self.may_have_loose_heads(earlier)? {
+            for part in now.parts_between(earlier.position()..now.position())? {
+                let mut heads = loose_heads(earlier, &part)?.positions().to_vec();
+                heads.extend(lanes.get(&part).into_iter().flat_map(Basis::positions));
+                lanes.extend((!heads.is_empty()).then(|| (part, Basis::from_iter(heads))));
+            }
+        }
+        Ok(lanes)
+    }
+
     /// By part, the entries that a whole-history node's chains do not name: loose heads, and the ends of unsealed runs.
     pub(crate) fn beyond_chains(&self, reader: &Reader<'_>) -> Result<BTreeMap<String, Basis>> {
         let mut lanes = self.loose_heads(reader)?;
