@@ -4,10 +4,14 @@
 //! tablet may hand its pack to a plant that has just denied it, and then lose its disk. A plant may do the same, so the
 //! plants' denials count only if no link to a plant has opened since. No amount of waiting stands in for an answer.
 //!
+//! A denial counts only once this plant has all that the other has of that writer's chain. The missing pack may be gone
+//! while one before it is still on its way, and an adoption would step over that.
+//!
 //! A plant asks others only after the writer has denied, so its question also tells them that. A tablet may never meet them.
 
 use super::survey::Lack;
 use crate::LinkId;
+use crate::message::ChainTip;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::WriterId;
 use twinlaw_store::Missing;
@@ -38,6 +42,8 @@ pub(super) enum Party {
 struct Question {
     /// What has been asked and not answered.
     open: Option<Vec<Lack>>,
+    /// A plant's answer, and those of its tips that this one has yet to admit.
+    uncounted: Option<(Vec<bool>, Vec<ChainTip>)>,
     rest_ms: u64,
 }
 
@@ -120,6 +126,22 @@ impl Inquiry {
 
     pub fn is_asking(&self, link: LinkId) -> bool {
         self.questions.get(&link).is_some_and(|question| question.open.is_some())
+    }
+
+    pub fn on_plant_answer(&mut self, link: LinkId, denied: Vec<bool>, tips: Vec<ChainTip>) {
+        self.questions.entry(link).and_modify(|question| question.uncounted = Some((denied, tips)));
+    }
+
+    /// Counts the answers of the plants whose tips are all in the log by now.
+    pub fn count_plant_answers(&mut self, is_logged: impl Fn(ChainTip) -> bool, again_ms: u64) {
+        let is_due = |(_, tips): &mut (_, Vec<_>)| {
+            tips.retain(|tip| !is_logged(*tip));
+            tips.is_empty()
+        };
+        let due = self.questions.iter_mut().filter_map(|(link, it)| Some((*link, it.uncounted.take_if(is_due)?.0)));
+        for (link, denied) in Vec::from_iter(due) {
+            self.on_answer(link, &denied, again_ms);
+        }
     }
 
     /// `denied` says for each pack in the question whether the peer lacks it. It is asked about the others at `again_ms`.

@@ -163,6 +163,7 @@ impl Exchange {
     pub(super) fn seek_packs(&mut self) {
         let plants = BTreeSet::from_iter(self.link_ids(|link| link.mesh && link.greeted));
         self.held.inquiry.set_links(plants.clone(), |id| self.links.contains_key(id));
+        self.count_plant_answers();
         self.held.inquiry.give_up(&self.held.vigil.word);
         // A plant that is catching up may not know of all the others yet.
         if self.held.inquiry.is_empty() || !self.host.is_ready() {

@@ -3,8 +3,9 @@
 use super::copies::Listed;
 use super::inquiry::{ASKED_MAX, Party};
 use super::survey::Lanes;
-use crate::message::Message;
+use crate::message::{ChainTip, Message};
 use crate::{Class, Exchange, Host, LinkId};
+use std::collections::BTreeSet;
 use twinlaw_history::{Role, WriterId, cbor_enum};
 use twinlaw_store::Missing;
 
@@ -14,8 +15,8 @@ pub(crate) enum Talk {
     Stuck(Vec<Listed>),
     /// Asks whether the receiver lacks the packs that hold these, each with its writer.
     Ask(Vec<(WriterId, Missing)>),
-    /// True for each that the sender is sure to lack.
-    Denied(Vec<bool>),
+    /// True for each that the sender is sure to lack, and how far it has their writers' chains.
+    Denied(Vec<bool>, Vec<ChainTip>),
     /// Takes back the sender's [`Message::Level`], since the receiver has shown runs that the sender lacks. It goes on
     /// the bulk channel, so that the end of the answer to a work list cannot overtake it.
     NotLevel,
@@ -27,7 +28,7 @@ pub(crate) enum Talk {
     Alone,
 }
 cbor_enum!(Talk, "a kind of message about held history" {
-    0 => Stuck(listed), 1 => Ask(packs), 2 => Denied(flags), 3 => NotLevel, 4 => Heads(lanes), 5 => HeadsNoted, 6 => Alone,
+    0 => Stuck(listed), 1 => Ask(packs), 2 => Denied(flags, tips), 3 => NotLevel, 4 => Heads(lanes), 5 => HeadsNoted, 6 => Alone,
 });
 
 impl Exchange {
@@ -42,7 +43,16 @@ impl Exchange {
             Talk::Ask(packs) if link.peer.role() == Role::Plant && packs.len() <= ASKED_MAX => {
                 return self.on_asked(id, packs);
             }
-            Talk::Denied(denied) => {
+            Talk::Denied(denied, tips) if link.mesh => {
+                self.held.inquiry.on_plant_answer(id, denied, tips);
+                self.count_plant_answers();
+            }
+            Talk::Denied(mut denied, tips) => {
+                // It has handed its chain over by now, but this plant may have failed to save it.
+                let is_saved = |tip: &ChainTip| self.holds(tip.0, tip.1) || self.held.room.get(tip).is_some();
+                if !tips.last().is_none_or(is_saved) {
+                    denied.fill(false);
+                }
                 self.held.inquiry.on_answer(id, &denied, self.now.steady_ms + self.config.tuning.inquire_again_ms);
                 self.owed.stir(id);
             }
@@ -64,6 +74,12 @@ impl Exchange {
         self.held.inquiry.is_asking(link)
     }
 
+    pub(super) fn count_plant_answers(&mut self) {
+        let is_logged = |(writer, tip): ChainTip| self.view.holds_seal(writer, tip).unwrap_or(false);
+        let again_ms = self.now.steady_ms + self.config.tuning.inquire_again_ms;
+        self.held.inquiry.count_plant_answers(is_logged, again_ms);
+    }
+
     fn on_asked(&mut self, id: LinkId, packs: Vec<(WriterId, Missing)>) -> Result<(), &'static str> {
         if !self.held.answering.insert(id) {
             return Err("a question came before the last one was answered");
@@ -81,11 +97,14 @@ impl Exchange {
                     && unsure.as_ref().is_none_or(|unsure| !unsure.contains(writer))
                     && log.holder(what).is_ok_and(|holder| holder.is_none())
             };
-            packs.iter().map(is_lacked).collect()
+            let writers = BTreeSet::from_iter(packs.iter().map(|(writer, _)| *writer));
+            let tips =
+                writers.into_iter().flat_map(|writer| log.tips(writer).into_iter().map(move |tip| (writer, tip)));
+            Talk::Denied(packs.iter().map(is_lacked).collect(), tips.collect())
         };
         self.job(Class::Bulk, look, move |exchange, denied| {
             exchange.held.answering.remove(&id);
-            exchange.tell(id, Talk::Denied(denied));
+            exchange.tell(id, denied);
         });
         Ok(())
     }
