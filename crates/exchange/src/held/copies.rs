@@ -81,6 +81,11 @@ impl Copies {
         self.wanted.remove(&name);
     }
 
+    /// This plant has lost its copy, so it takes another when one is next listed.
+    pub fn forget_seen(&mut self, suffix: &Verified) {
+        self.seen.remove(&name_of(suffix));
+    }
+
     fn untold(&self, link: LinkId) -> impl Iterator<Item = (&u64, &Listed)> {
         self.stuck.range(self.told.get(&link).map_or(0, |told| told + 1)..)
     }

@@ -69,8 +69,12 @@ impl Exchange {
     pub(super) fn hold_loose(&mut self, lanes: Arc<Verified>) {
         if !self.is_whole() {
             // The work list changed meanwhile, and a work-list tablet admits lanes.
-            self.reread(lanes.id());
-        } else if !self.held.loose.lanes.contains_key(&lanes.id()) {
+            self.reread(lanes);
+        } else if let Some((held, _)) = self.held.loose.lanes.get_mut(&lanes.id()) {
+            // The copy that was staged first may have been damaged since. Ticks must never find neither.
+            self.held.room.by_part.add(&lanes);
+            self.held.room.by_part.remove(&std::mem::replace(held, lanes));
+        } else {
             self.held.room.by_part.add(&lanes);
             self.held.loose.size_bytes += weight(&lanes);
             self.held.loose.lanes.insert(lanes.id(), (lanes, self.now.steady_ms));

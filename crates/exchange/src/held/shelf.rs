@@ -1,11 +1,13 @@
 //! What the shelf holds of each chain: reading it at a start, and letting suffixes go.
 
 use crate::held::loose::is_causes;
+use crate::held::room::key_of;
 use crate::intake::{Origin, Source};
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
 use crate::{Class, Exchange, Host, Problem};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use twinlaw_history::{Hash, Tip, WriterId};
 use twinlaw_store::{self as store, Spool, Verified};
 
@@ -31,6 +33,8 @@ pub(crate) struct Shelf {
     pub loading: bool,
     /// To be read again shortly. True for those that the scheduler knows nothing of until then.
     unread: BTreeMap<Hash, bool>,
+    /// The copies of those that are held now, and may be damaged.
+    suspects: BTreeMap<Hash, Arc<Verified>>,
     reread_ms: u64,
     unwanted: BTreeSet<Hash>,
     removing: bool,
@@ -39,6 +43,12 @@ pub(crate) struct Shelf {
 enum Loaded {
     Packs(Spool),
     Causes(Verified),
+    /// The shelf does not have it, and this copy is damaged.
+    Ruined(Arc<Verified>),
+}
+
+fn is_damaged(host: &dyn Host, suffix: &Verified) -> bool {
+    matches!(host.store().verify(suffix.spool().clone(), store::Source::Peer), Err(store::Error::Refused(_)))
 }
 
 /// The seal before the first one that this writer has in the suffix.
@@ -149,8 +159,23 @@ impl Exchange {
     }
 
     /// Reads a waiting suffix from the shelf again, in case it is the staged copy that is damaged.
-    pub(crate) fn reread(&mut self, id: Hash) {
-        self.held.shelf.unread.entry(id).or_insert(false);
+    pub(crate) fn reread(&mut self, suffix: Arc<Verified>) {
+        self.held.shelf.unread.entry(suffix.id()).or_insert(false);
+        self.held.shelf.suspects.insert(suffix.id(), suffix);
+    }
+
+    /// No sound copy is left here, so the suffix must no longer count as held, or it would not be fetched again.
+    fn drop_ruined(&mut self, suffix: &Arc<Verified>) {
+        tracing::error!(id = %suffix.id(), "a held suffix is damaged, and has to be fetched again");
+        let is_waiting = |key: &ChainTip| self.held.room.get(key).is_some_and(|it| Arc::ptr_eq(it.suffix(), suffix));
+        if let Some(key) = key_of(suffix).filter(is_waiting) {
+            self.held.room.remove(&key);
+        } else if self.held.loose.all().any(|lanes| Arc::ptr_eq(lanes, suffix)) {
+            self.held.drop_loose(suffix.id());
+        }
+        self.forget_if_removed(suffix.id());
+        self.held.copies.forget_seen(suffix);
+        self.recheck_touch();
     }
 
     pub(crate) fn on_shelved_read(&mut self, problem: Option<&Problem>) {
@@ -167,12 +192,13 @@ impl Exchange {
             self.held.shelf.loading = false;
             return self.stir_silent_links();
         };
-        let is_whole = self.is_whole();
+        let (is_whole, suspect) = (self.is_whole(), self.held.shelf.suspects.remove(&id));
         let load = move |host: &dyn Host| match host.store().shelf().load(id)? {
             Some(spool) if is_whole && is_causes(host, &spool) => {
                 host.store().verify(spool, store::Source::Peer).map(Loaded::Causes).map(Some)
             }
-            spool => Ok(spool.map(Loaded::Packs)),
+            Some(spool) => Ok(Some(Loaded::Packs(spool))),
+            None => Ok(suspect.filter(|suffix| is_damaged(host, suffix)).map(Loaded::Ruined)),
         };
         self.job(Class::Bulk, load, |exchange, loaded| {
             let problem = loaded.as_ref().err().map(Problem::of_store);
@@ -181,8 +207,10 @@ impl Exchange {
                 return exchange.intake.push(Source::Shelf, spool, Some(Origin { handed: true, ..Origin::default() }));
             }
             exchange.on_shelved_read(problem.as_ref());
-            if let Ok(Some(Loaded::Causes(causes))) = loaded {
-                exchange.hold_loose(causes.into());
+            match loaded {
+                Ok(Some(Loaded::Causes(causes))) => exchange.hold_loose(causes.into()),
+                Ok(Some(Loaded::Ruined(suffix))) => exchange.drop_ruined(&suffix),
+                _ => {}
             }
             exchange.load_next_shelved();
         });

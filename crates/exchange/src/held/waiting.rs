@@ -63,8 +63,8 @@ impl Exchange {
     /// A deferred suffix could not be read.
     pub fn reread_deferred(&mut self) {
         let waiting = self.held.room.all().filter(|(_, it)| !it.is_adopted()).map(|(_, it)| it.suffix());
-        let ids: Vec<_> = waiting.chain(self.held.loose.all()).map(|suffix| suffix.id()).collect();
-        ids.into_iter().for_each(|id| self.reread(id));
+        let suffixes: Vec<_> = waiting.chain(self.held.loose.all()).cloned().collect();
+        suffixes.into_iter().for_each(|suffix| self.reread(suffix));
     }
 
     /// Whether the cause of one of this writer's waiting suffixes has come.
@@ -162,7 +162,9 @@ impl Exchange {
         let (origin, id) = (waiting.origin, waiting.suffix().id());
         match &fate {
             // Trouble of this node's own: the next sweep tries again.
-            Fate::Failed(crate::Problem::Deferred(_)) if waiting.is_shelved() => return self.reread(id),
+            Fate::Failed(crate::Problem::Deferred(_)) if waiting.is_shelved() => {
+                return self.reread(waiting.suffix().clone());
+            }
             Fate::Failed(crate::Problem::Deferred(_)) => return,
             Fate::Deferred { .. } => {}
             _ => {
