@@ -8,6 +8,7 @@ mod founding;
 mod hard_cases;
 mod in_touch;
 mod keepers;
+mod overlapping;
 mod overload;
 mod recalls;
 mod referrals;
