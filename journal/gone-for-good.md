@@ -97,6 +97,23 @@ Each part was switched off in turn, against the 30 scripted tests of missing cau
 At 77703fa, 5 of 8,000 seeds from 1000 failed. None was a piece shown too early. Four were not about held history, and one was a tablet's run that a plant had not saved at the end of a sync.
 Just before ef120af, 3 of 8,000 from 20000 failed: the clones above, a lane that a tablet fetched while it was off its list for a moment and so never stated, and one about keepers. The first two are fixed.
 
+## What 96,000 more seeds found
+
+At b342f63, 14 of 96,000 seeds from 2000000 failed on held history. They were sorted by reading their traces. A change to the exchange changes what a seed does, so a seed that
+then passes shows little. Each fault got a scripted test instead, in `overlapping.rs`, which was seen to fail without its fix.
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 5 | A tablet saved one plant's token just after a lane had come from another. Only its memory knew that the lane was unstated, and a restart or a clone lost that. | No token is saved while such a lane is unstated. |
+| 3 | A whole-history tablet compared chains, then got the pack of a loose head over another link, and then looked for loose heads. The plant heard of neither. | It also states the heads that were loose at its hello. |
+| 1 | A run's own pack was gone, but the one before it was at other plants, and the adopter's failing disk had kept it from fetching that. | A denial names its sender's tips of that chain, and counts once the asker has them. |
+| 2 | A bit flipped in a staged copy, and every survey failed from then on. Loose lanes were read from the shelf again and thrown away as known. A tablet's waiting suffix had left the shelf, since two plants had it. | The fresh copy replaces the old. With no sound copy, the suffix is dropped and can be fetched again. |
+| 2 | The pack was at a plant that had never been linked to the adopter's fleet. | None. Nobody there can know of that plant. |
+| 1 | A shift rested on a stranded one, which only an operator may step over. | The simulator now plays that operator. |
+
+Two simpler fixes were rejected by argument. A token could be saved with the log position at which its fetch began, but a start would then state every lane of a first answer again.
+A plant could refuse to deny while it is ahead of the asker, but a plant that was wiped and is taking orders again is nearly always a tick ahead.
+
 ## What is left
 
 - A suffix that has been cleared for all of its parts is still listed as `stranded`, and stays on every shelf.
