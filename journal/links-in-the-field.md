@@ -33,7 +33,7 @@ The yield between accepts gained nothing that I could measure, so it is not kept
 Only whole messages counted as a sign of life. Counting bytes above TLS is not enough, because one record of 16 kB takes 4 s at 32 kbit/s, and a plant is out of reach
 after one. So the socket is watched beneath TLS. The sender has the same trouble, since its pings wait behind its own data, so the receiver tells it that bytes are arriving.
 
-I moved 200 kB at 4 kB a second. A tablet took 53 s each way, both before and after, since work lists had meanwhile got smaller messages. Between two plants it had
+I moved 200 kB at 4 kB a second. A tablet took 53 s each way, both before and after, and half that rate made no difference either. Between two plants it had
 not arrived after 150 s and 842 kB, and now arrives in 105 s. That is still twice the floor. It looks as if a comparison finds the shift missing while it is on its way
 unasked, so that it is sent again. Putting comparisons off while a message is arriving would cure that, but would also put off the repair of ticks on a congested
 link in a storm, so I left it.
