@@ -201,12 +201,22 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 | 6a0edef | 100,000 from 400000 | 9 |
 | 2e831ba | 100,000 from 500000 | 10 |
 | d40880f | the same | 7: six under the third assumption of keepers, and 572194 |
+| 1a1bdb5, with up to 12 plants, drawn timers and most of the [new checkers](simulator.md#guarding-a-redesign) | 5,000 from 1040000 | 1 |
+| d4a38f5, with all of them | 5,000 from 1053000 | 1 |
+| f9c6628 | 6,000 from 1060000 | 4 |
+| b1a3e35 | 8,000 from 1070000 | 3 |
+| b342f63 | 96,000 from 2000000 | 17: seven of `held`, three of `pieces`, two each of P1, `keepers` and `convergence`, and one of P9 |
+| 977ef5a | 8,000 from 1110000 | 0 |
 
 At d40880f, 11 of 12 fault runs held: ten from seed 30000, and two from 30100 with `--theme crowd`. In 30009 one of three plants waited for a
 keeper that was in trouble, which looks like [the limit for three plants](../docs/guarantees.md#a-dead-neighbour). Seed 561255 stopped failing at that commit
 with no fix aimed at it, so its cause is probably still there.
 
-All nine planted bugs were caught at 6a0edef, the rarest in 4 seeds of 2,000.
+All nine planted bugs were caught at 6a0edef, the rarest in 4 seeds of 2,000. All twenty were caught at about a201f01, the rarest within 715 seeds.
+
+The faults that were found from 1a1bdb5 on, and each change that a checker needed, are in [simulator.md](simulator.md#what-it-found). The fix for seed 2019198, in which
+a plant stayed out of touch for good, has no scripted test. Two attempts at one passed with the bug put back, and were dropped. On builds before 6d4a8bc, two seeds failed because a witness
+tick came after the fleet had gone quiet. That was not traced, and it did not come again when about 2,500 more seeds were made to look for it.
 
 | seeds | fault | state |
 | --- | --- | --- |
