@@ -1,5 +1,7 @@
 # A plant that falls behind must be able to catch up
 
+[The scheduler](scheduler.md) has since replaced the spacing that this entry tunes.
+
 At `ae78556` a storm delayed holds by 117 s, and a split took 72 s to converge. We had explained the first by reasoning, and the second as
 "no one cause". Both explanations were wrong or partial. This time each plant logged percentiles of every queue, lock and sync each
 5 s, and we profiled it while it was failing. Every figure is of one run, and only the runs that the manual reports were checked to their end.

@@ -1,5 +1,7 @@
 # Shifts are pulled, not pushed down a tree
 
+[Relays by site](relays-by-site.md) have since replaced both options below.
+
 **Problem.** A tablet's shift must reach every plant, and a fifth of all shifts enter at one plant, which also takes a fifth of
 the orders.
 

@@ -1,5 +1,7 @@
 # Ticks are spaced, and bundled for far plants
 
+[A wait that follows the fleet](tempo.md) and [relays by site](relays-by-site.md) have since replaced this rule.
+
 **Problem.** Every plant receives, verifies and stores every other plant's ticks. On 19 two-core machines, half of the largest
 plant's work was for those: 1,700 a second, of two orders each ([shift-change-speed.md](shift-change-speed.md)). Fewer ticks
 cost less, but an order waits for the next one.

@@ -81,7 +81,7 @@ impl Pressure {
     /// If an order that is not a hold should be refused now, in how long it may be sent again.
     pub fn refuse(&mut self, now_ms: u64) -> Option<u64> {
         if self.gives_way_to_imports(now_ms) {
-            return Some(self.import_lag_ms.min(RETRY_MS_MAX as u64));
+            return Some(CALM_MS);
         }
         let is_standing = self.long_since_ms.is_some_and(|since_ms| now_ms >= since_ms + STANDING_MS);
         let refuses = self.wait_ms() > WAIT_MS_AIM && (is_standing || now_ms < self.overloaded_until_ms);
