@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -19,6 +20,8 @@ const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// A request that is refused again and again waits twice as long each time, up to this many times the advice.
 const REFUSAL_FACTOR_MAX: u32 = 16;
+/// An order that a busy plant has refused gets this many times the usual patience more, since it backs off for long.
+const BUSY_PATIENCE: u32 = 10;
 /// Requests in flight to one node. One that has to wait for room is late, and that counts in its delay. Probes have room
 /// of their own, as another user would. Together they stay below a node's limit of connections.
 const IN_FLIGHT_MAX: usize = 3_500;
@@ -201,6 +204,7 @@ impl Api {
             None => format!("{}content-type: application/json\r\n", self.authorization),
         };
         let mut last = Cow::Borrowed("no answer");
+        let was_busy = AtomicBool::new(false);
         let tries = async {
             let (mut pause, mut retries, mut factor) = (RETRY_PAUSE_MIN, 0, 1);
             let (mut refused, mut out_of_touch) = (false, false);
@@ -225,6 +229,7 @@ impl Api {
                             (refused, out_of_touch) = (refused || !is_touch, out_of_touch || is_touch);
                             advised = (retry_after * factor).mul_f64(1.0 + fastrand::f64() / 2.0);
                             factor = REFUSAL_FACTOR_MAX.min(factor * 2);
+                            was_busy.store(refused && path == ORDERS, Relaxed);
                         }
                     }
                     Err(error) => last = format!("{error:#}").into(),
@@ -233,7 +238,14 @@ impl Api {
                 (pause, retries) = (RETRY_PAUSE_MAX.min(pause * 2), retries + 1);
             }
         };
-        let outcome = timeout(self.patience, tries).await;
+        let outcome = {
+            let mut tries = std::pin::pin!(tries);
+            let mut outcome = timeout(self.patience, &mut tries).await;
+            if outcome.is_err() && was_busy.load(Relaxed) {
+                outcome = timeout(self.patience * BUSY_PATIENCE, &mut tries).await;
+            }
+            outcome
+        };
         let outcome = outcome.unwrap_or_else(|_| Err(anyhow!("no success in {:?}: {last}", self.patience)));
         outcome.with_context(|| format!("{method} {path} at {}", self.node))
     }
