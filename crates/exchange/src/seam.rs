@@ -152,9 +152,11 @@ pub enum Class {
     Urgent,
     /// Committing large suffixes. A tick may have to wait for these, so they must not wait for the processor.
     Commit,
+    /// Verifying history that other plants' ticks wait behind. Holding it back would make holds late.
+    Blocking,
     /// Verifying large suffixes that no plant has saved yet.
     Saving,
-    /// Verifying large suffixes that a tick, an order or another plant waits for.
+    /// Verifying large suffixes that an order or another plant waits for.
     Hurried,
     /// Verifying other large suffixes, and small chores.
     Bulk,

@@ -210,8 +210,10 @@ impl Exchange {
             };
             class = match self.pulls.pull(transfer).map(|pull| pull.haste) {
                 Some(Haste::Handed) => Class::Saving,
-                Some(Haste::Cause | Haste::Awaited | Haste::Duty) => Class::Hurried,
+                Some(Haste::Cause) => Class::Blocking,
+                Some(Haste::Awaited | Haste::Duty) => Class::Hurried,
                 // Until a stream ends, the plant may be missing holds.
+                None if is_stream && self.mesh.contains(&link) => Class::Blocking,
                 None if is_stream => Class::Hurried,
                 _ => Class::Bulk,
             };

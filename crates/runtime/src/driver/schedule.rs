@@ -4,6 +4,8 @@
 //! The allowance is every core while urgent jobs end promptly, and shrinks while they take much longer than they do with
 //! no bulk work, down to a floor. So a disk that is slow anyway does not slow the bulk down as well.
 //!
+//! What other plants' ticks wait behind is charged to the allowance, but never waits for it.
+//!
 //! A low priority alone is not enough: each import also brings packets, a write and a turn at the commit lock.
 
 use std::collections::VecDeque;
@@ -11,13 +13,12 @@ use std::time::Duration;
 use twinlaw_exchange::Class;
 
 /// The classes that are scheduled, and their shares of the allowance while all have work.
-const SHARES: [(Class, u32); 4] = [(Class::Saving, 8), (Class::Hurried, 8), (Class::Heavy, 2), (Class::Bulk, 1)];
+const SHARES: [(Class, u32); 5] =
+    [(Class::Blocking, 16), (Class::Saving, 8), (Class::Hurried, 8), (Class::Heavy, 2), (Class::Bulk, 1)];
 /// The least allowance, as a share of all cores.
-const FLOOR: f64 = 0.0625;
+const FLOOR: f64 = 0.125;
 /// An urgent job is late if, from being made to its end, it takes this much more than twice its time with no bulk work.
 const LATE: Duration = Duration::from_millis(20);
-/// One job that is this many times as late is enough to shrink the allowance. Few jobs end at a plant that is far behind.
-const VERY: u32 = 6;
 /// Bulk work that takes less than this share of the cores counts as none, if none waits or runs either.
 const NONE: f64 = 0.02;
 /// The allowance is judged this often. It shrinks if more than this share of urgent jobs were late.
@@ -62,7 +63,6 @@ struct Window {
     since: Duration,
     urgent: u32,
     late: u32,
-    is_very_late: bool,
     urgent_time: Duration,
     bulk_cpu: Duration,
 }
@@ -100,19 +100,18 @@ impl<T> Schedule<T> {
         self.judge(now);
         self.window.urgent += 1;
         self.window.late += u32::from(took > 2 * self.usual + LATE);
-        self.window.is_very_late |= took > 2 * self.usual + VERY * LATE;
         self.window.urgent_time += took;
     }
 
     fn judge(&mut self, now: Duration) {
         let span = now.saturating_sub(self.window.since);
         if span >= WINDOW {
-            let Window { urgent, late, is_very_late, urgent_time, bulk_cpu, .. } = std::mem::take(&mut self.window);
+            let Window { urgent, late, urgent_time, bulk_cpu, .. } = std::mem::take(&mut self.window);
             let is_idle = self.lines.iter().all(|line| line.running == 0 && line.jobs.is_empty());
             if urgent > 0 && is_idle && bulk_cpu < span.mul_f64(NONE * self.cores as f64) {
                 self.usual = (self.usual * 7 + urgent_time / urgent) / 8;
             }
-            let is_crowded = is_very_late || (late > 1 && f64::from(late) > LATE_SHARE * f64::from(urgent));
+            let is_crowded = late > 1 && f64::from(late) > LATE_SHARE * f64::from(urgent);
             let grown = self.allowance + GROW * span.div_duration_f64(WINDOW);
             // Less than was used, or it would take a while to have any effect.
             let used = bulk_cpu.div_duration_f64(span) / self.cores as f64;
@@ -127,8 +126,10 @@ impl<T> Schedule<T> {
         self.judge(now);
         // No class takes every thread, since its jobs may be long.
         let open = (0..SHARES.len()).filter(|n| !self.lines[*n].jobs.is_empty() && self.lines[*n].running < self.cores);
-        let Some(chosen) = open.min_by_key(|n| self.lines[*n].spent) else { return Next::Nothing };
-        if self.paid > now && self.allowance < 1.0 {
+        let is_spent = self.paid > now && self.allowance < 1.0;
+        let waits = |n: usize| is_spent && SHARES[n].0 != Class::Blocking;
+        let Some(chosen) = open.min_by_key(|n| (waits(*n), self.lines[*n].spent)) else { return Next::Nothing };
+        if waits(chosen) {
             return Next::At(self.paid);
         }
         let line = &mut self.lines[chosen];
@@ -184,7 +185,7 @@ mod tests {
             served([(Class::Bulk, 10)], |now| if (from_ms * MS..to_ms * MS).contains(&now) { 50 * MS } else { MS })[0]
         };
         assert!(late_from(0, 0) >= 1_000);
-        assert!(late_from(10_000, 30_000).abs_diff(62) <= 5);
+        assert!(late_from(10_000, 30_000).abs_diff(125) <= 5);
         assert!(late_from(10_000, 18_000) >= 1_000);
     }
 
@@ -193,6 +194,11 @@ mod tests {
         assert!(served([(Class::Bulk, 10)], |_| 60 * MS)[0] >= 1_000);
         let jitter = |now: Duration| if now.as_millis() % 200 < 10 { 16 * MS } else { MS };
         assert!(served([(Class::Bulk, 10)], jitter)[0] >= 1_000);
+    }
+
+    #[test]
+    fn a_backlog_of_ticks_is_not_held_back_by_the_delays_that_it_causes() {
+        assert!(served([(Class::Blocking, 10)], |now| if now >= 10_000 * MS { 50 * MS } else { MS })[0] >= 1_000);
     }
 
     #[test]
