@@ -83,6 +83,11 @@ The price is that a failure is a finding once for each gauge.
 
 Still open: a count beside words with no number, as in `No cracks`, 2, `Pass`, goes by its verdict. So does a remark such as `actual 2.5`.
 
+A later trial of 54 made-up files found four more kinds. `NOK` passed in a DFQ characteristic's own fields and in other free text. A limit
+in the remark K2900 was dropped. Limits in words were not looked at beside wider ones in numbers. And a flatness of -0.3 passed where only its name
+said that it was a zone. Refusing every disagreement between words and numbers, as CSV does, was rejected for DFQ: a description such as
+`Depth of the 6 H7 bore` names limits of another quantity. So the words count only where they overlap the numbers.
+
 ## Cost
 
 Processor time to convert 300,000 rows, in single runs on a busy machine. The released figure is of `record --dry-run`, and the others

@@ -50,11 +50,13 @@ fn pattern(text: &str) -> Regex {
     Regex::new(&format!("(?i){text}")).expect("the patterns are fixed")
 }
 
+/// The names and symbols of geometric tolerances and of roughness.
+const ZONES: &str = "flatness|straightness|circularity|roundness|cylindricity|parallelism|perpendicularity|angularity|\
+    plan[ée]it[ée]|rectitude|circularit[ée]|cylindricit[ée]|parall[ée]lisme|perpendicularit[ée]|localisation|battement|\
+    ebenheit|geradheit|rundheit|zylinderform|parallelit[äa]t|rechtwinkligkeit|koaxialit[äa]t|rundlauf|planlauf|\
+    position|concentricity|coaxiality|symmetry|run-?out|profile|\\b(?:r[az]|tp|pos|tir|fim)\\b|\\br[az]|[⏥⏤○⌭∥⊥⟂∠⌖◎⌯↗⌰⌒⌓]";
+
 static FORMS: LazyLock<Vec<(Form, Regex)>> = LazyLock::new(|| {
-    let zones = "flatness|straightness|circularity|roundness|cylindricity|parallelism|perpendicularity|angularity|\
-        plan[ée]it[ée]|rectitude|circularit[ée]|cylindricit[ée]|parall[ée]lisme|perpendicularit[ée]|localisation|battement|\
-        ebenheit|geradheit|rundheit|zylinderform|parallelit[äa]t|rechtwinkligkeit|koaxialit[äa]t|rundlauf|planlauf|\
-        position|concentricity|coaxiality|symmetry|run-?out|profile|\\b(?:r[az]|tp|pos|tir|fim)\\b|\\br[az]|[⏥⏤○⌭∥⊥⟂∠⌖◎⌯↗⌰⌒⌓]";
     [
         (Form::EitherWay, r"(?<a>-?#)~\(?±\s*(?<b>#)(?<b_unit>~)"),
         (
@@ -69,7 +71,7 @@ static FORMS: LazyLock<Vec<(Form, Regex)>> = LazyLock::new(|| {
         (Form::AtLeast, r"(?<a>-?#)~min(?:imum)?\b"),
         (Form::AtLeast, r"(?:\bmin(?:imum)?[.:]?|\bnlt|≥|>=)\s*(?<a>-?#)~"),
         (Form::Range, r"(?<a>-?#)~(?<between>-|to|\.{2,3}|…|\x7e|/)\s*[Ø⌀]?(?<b>-?#)~"),
-        (Form::Zone, &format!(r"(?:{zones})[\s|:]*[Ø⌀]?\s*(?<a>#)~")),
+        (Form::Zone, &format!(r"(?:{ZONES})[\s|:]*[Ø⌀]?\s*(?<a>#)~")),
     ]
     .map(|(form, text)| (form, pattern(text)))
     .into()
@@ -83,6 +85,7 @@ static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
         r"[±≤≥<>]|\b(?:tir|fim)\b|\+\s*#|\b(?:maxi?|mini?|maximal|minimal|maximum|minimum|within|between|exceed|than|least|most|tol|tolerance)\b|[0-9][.,][0-9]+\s*(?:-|to|/)\s*[0-9]*[.,][0-9]|[0-9]\s*(?:h|js)[0-9]{1,2}\b",
     )
 });
+static ZONE_NAME: LazyLock<Regex> = LazyLock::new(|| pattern(&format!(r"(?:{ZONES})(?:\P{{L}}|$)")));
 static NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern("#"));
 /// These have several numbers, and none is a limit.
 static THREAD_OR_CHAMFER: LazyLock<Regex> =
@@ -124,6 +127,17 @@ pub(crate) fn read(text: &str, is_requirement: bool, numbers: Numbers) -> Result
         }
     }
     Ok(if SIGNS.is_match(&text) { Callout::Unreadable } else { doubt(&text, is_requirement).unwrap_or(Callout::Words) })
+}
+
+/// Whether a value is negative and wider than the zone that one of these texts names, as -0.3 is for `Flatness` up to 0.1.
+pub(crate) fn is_wider_than_named_zone<'a>(
+    value: Decimal,
+    limits: Limits,
+    texts: impl IntoIterator<Item = &'a str>,
+) -> bool {
+    limits.upper.is_some_and(|upper| number::sign(upper).is_ge())
+        && limits.exclude_by_size(value)
+        && texts.into_iter().any(|text| ZONE_NAME.is_match(text))
 }
 
 /// A number beside these words alone is a nominal or a count, and no limit.

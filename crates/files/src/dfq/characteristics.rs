@@ -14,6 +14,8 @@ pub(super) struct Characteristic<'a> {
     pub name: String,
     pub part: usize,
     pub limits: Limits,
+    /// The limits that its texts give for the same quantity. A value that only these fail is in doubt.
+    pub worded: Vec<Limits>,
     /// A value outside these is scrap.
     pub scrap: Limits,
     /// A value outside these is a fault of the measurement.
@@ -40,7 +42,7 @@ pub(super) fn read<'a>(file: &File<'a>) -> Result<HashMap<usize, Characteristic<
         described.check(limits, measured.contains(&index))?;
         let gauges = [first_of(CHARACTERISTIC_GAUGE, index), first_of(PART_GAUGE, part)];
         let (scrap, plausible) = (described.bounds(SCRAP_LIMITS)?, described.bounds(PLAUSIBLE)?);
-        Ok((index, Characteristic { name, part, limits, scrap, plausible, gauges }))
+        Ok((index, Characteristic { name, part, limits, worded: described.worded(limits), scrap, plausible, gauges }))
     });
     described.collect()
 }
@@ -100,20 +102,38 @@ impl<'a> Described<'_, 'a> {
             let upper = self.field(LIMITS[1]).or(self.field(ALLOWANCES[1]));
             return limits.checked().map_err(|cause| Error::at(upper.map_or(1, |field| field.line), cause));
         }
-        for key in [TOLERANCE_TEXT, NAME[1]].into_iter().filter(|_| !self.file.is_counted(self.index)) {
+        for key in WORDS.into_iter().filter(|_| !self.file.is_counted(self.index)) {
             let Some(Field { text, .. }) = self.field(key) else { continue };
-            let nominal = self.number(NOMINAL)?.filter(|_| key == TOLERANCE_TEXT);
-            let whole = nominal.map_or_else(|| text.to_owned(), |nominal| format!("{nominal} {text}"));
-            let callout = callout::read(&whole, key == TOLERANCE_TEXT, &|text| Ok(decimal(text)));
-            let is_in_unit = |unit| crate::words::one_unit([self.file.text(UNIT, self.index), unit]).is_ok();
-            match callout.map_err(|cause| self.error(key, cause))? {
-                Callout::Stated(stated) if is_in_unit(stated.unit) => return Ok(stated.limits),
+            match self.callout(key, text)? {
+                Callout::Stated(stated) => return Ok(stated.limits),
                 Callout::Reference => {}
                 Callout::Words | Callout::Doubtful { .. } if key != TOLERANCE_TEXT => {}
                 _ => return Err(self.error(key, format_args!("the limits in {} cannot be read", quoted(text)))),
             }
         }
         Ok(limits)
+    }
+
+    /// Limits in another unit than the characteristic's cannot be read.
+    fn callout(&self, key: u16, text: &str) -> Result<Callout, Error> {
+        let nominal = self.number(NOMINAL)?.filter(|_| key == TOLERANCE_TEXT);
+        let whole = nominal.map_or_else(|| text.to_owned(), |nominal| format!("{nominal} {text}"));
+        let callout = callout::read(&whole, key == TOLERANCE_TEXT, &|text| Ok(decimal(text)));
+        let is_in_unit = |unit| crate::words::one_unit([self.file.text(UNIT, self.index), unit]).is_ok();
+        Ok(match callout.map_err(|cause| self.error(key, cause))? {
+            Callout::Stated(stated) if !is_in_unit(stated.unit) => Callout::Unreadable,
+            callout => callout,
+        })
+    }
+
+    /// `Depth of the 10 H7 bore` has limits that lie apart from the depth's, so they are about something else.
+    fn worded(&self, limits: Limits) -> Vec<Limits> {
+        let is_below = |a: Limits, b: Limits| a.upper.zip(b.lower).is_some_and(|(a, b)| number::less(a, b));
+        let stated = WORDS.into_iter().filter_map(|key| match self.callout(key, self.field(key)?.text) {
+            Ok(Callout::Stated(stated)) => Some(stated.limits),
+            _ => None,
+        });
+        stated.filter(|&stated| !is_below(stated, limits) && !is_below(limits, stated)).collect()
     }
 
     /// Refuses what bears on the values in a way that cannot be worked out.

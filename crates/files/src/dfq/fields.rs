@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use super::keys::{self, *};
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
+use crate::words::{self, PLAIN_FAILS};
 use crate::{Error, Options};
 
 /// Separates characteristics within a line.
@@ -127,6 +128,10 @@ impl<'a> File<'a> {
         let is_ignored = !self.options.ignore.is_empty() && self.options.ignores(&keys::name(key));
         if !is_ignored && !keys::is_known(key) && filled(field.text).is_some_and(|text| text != "0") {
             return Err(format!("{} is not a known field; {}", keys::name(key), or_ignore(&keys::name(key))));
+        }
+        if !is_ignored && keys::is_free_text(key) && words::listed(PLAIN_FAILS, &field.text.to_lowercase()) {
+            let (name, text) = (keys::name(key), quoted(field.text));
+            return Err(format!("{name} holds {text}, which may be a verdict; {}", or_ignore(&name)));
         }
         match key {
             _ if is_ignored => return Ok(()),

@@ -53,6 +53,11 @@ pub(super) const UNIT: u16 = 2142;
 pub(super) const TOLERANCE_TEXT: u16 = 2151;
 pub(super) const TOLERANCE_WIDTH: u16 = 2152;
 pub(super) const CHARACTERISTIC_GAUGE: [u16; 2] = [2401, 2402];
+/// The remark, the conditions of the test, and the contents of the shop's own fields.
+pub(super) const CHARACTERISTIC_REMARKS: [u16; 12] =
+    [2900, 2901, 2802, 2812, 2822, 2832, 2842, 2852, 2862, 2872, 2882, 2892];
+/// The fields that may give limits in words.
+pub(super) const WORDS: [u16; 3] = [TOLERANCE_TEXT, NAME[1], CHARACTERISTIC_REMARKS[0]];
 
 /// `docs/files.md` says what each of these holds.
 const KNOWN: [RangeInclusive<u16>; 25] = [
@@ -85,6 +90,11 @@ const KNOWN: [RangeInclusive<u16>; 25] = [
 
 pub(super) fn is_known(key: u16) -> bool {
     KNOWN.iter().any(|keys| keys.contains(&key))
+}
+
+/// Whether a shop may put words of its own in this field, which is not read as a name, a unit or a remark.
+pub(super) fn is_free_text(key: u16) -> bool {
+    key != UNIT && matches!(key, 11 | 53..=63 | 1002..1800 | 1901..2000 | 2004..2800)
 }
 
 pub(super) fn name(key: u16) -> String {

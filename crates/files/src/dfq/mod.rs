@@ -16,7 +16,7 @@ use crate::report::{or_ignore, quoted};
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::text::filled;
 use crate::words::Verdict;
-use crate::{Error, Options};
+use crate::{Error, Options, callout};
 
 /// DFQ has no thousands separators, so a comma is a decimal mark.
 fn decimal(text: &str) -> Option<Decimal> {
@@ -33,7 +33,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     let file = File::parse(text, options, serial_key)?;
     let characteristics = characteristics::read(&file)?;
     let serials = pieces::serials(&file, serial_key, options)?;
-    let mut pieces = HashSet::new();
+    let (mut pieces, mut remarked) = (HashSet::new(), HashSet::new());
     for (value, serial) in file.values.iter().zip(serials).filter(|(value, _)| !is_filler(value)) {
         let characteristic = &characteristics[&value.characteristic];
         let part = characteristic.part;
@@ -46,6 +46,10 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         record(&file, value, origin, characteristic, sheet)?;
         if let Some(text) = value.get(TEXT) {
             sheet.remark(origin, Some(&characteristic.name), text)?;
+        }
+        let remarks = CHARACTERISTIC_REMARKS.into_iter().filter_map(|key| file.field(key, value.characteristic));
+        for remark in remarks.filter(|remark| remarked.insert((value.characteristic, serial, remark.line))) {
+            sheet.remark(Origin { line: remark.line, ..origin }, Some(&characteristic.name), remark.text)?;
         }
         if pieces.insert((part, serial)) {
             for remark in PART_REMARKS.into_iter().filter_map(|key| file.field(key, part)) {
@@ -99,7 +103,14 @@ fn record(
     if number.is_some_and(|number| required.plausible.exclude(number)) {
         unclear("is outside the limits of what is plausible")?;
     }
+    let is_in_doubt = |number| !required.limits.exclude(number) && required.worded.iter().any(|it| it.exclude(number));
+    if number.is_some_and(is_in_doubt) {
+        unclear("is within its limits, but outside those that the file gives in words")?;
+    }
     let has_defects = defects.is_some_and(|count| count.is_none_or(|sign| sign.is_ne()));
-    let verdict = (has_defects || number.is_some_and(|number| required.scrap.exclude(number))).then_some(Verdict::Fail);
+    let names = WORDS.into_iter().chain([NAME[0]]).filter_map(|key| file.text(key, index));
+    let fails =
+        |number| required.scrap.exclude(number) || callout::is_wider_than_named_zone(number, required.limits, names);
+    let verdict = (has_defects || number.is_some_and(fails)).then_some(Verdict::Fail);
     sheet.measure(origin, text, Measure { value: number, verdict, unit: file.text(UNIT, index), ..measure }).map(drop)
 }

@@ -171,7 +171,13 @@ impl<'a> Measurement<'a, '_> {
         let text = reading.map(|reading| reading.text().unwrap_or_default());
         let unit = reading.map(|reading| self.required.unit_of(reading)).transpose()?.flatten();
         let value = text.and_then(number::parse);
-        let is_too_wide = zone.is_some() && value.is_some_and(|value| limits.exclude_by_size(value));
+        let is_too_wide = value.is_some_and(|value| match zone {
+            Some(_) => limits.exclude_by_size(value),
+            None => {
+                let names = self.required.descriptions.iter().copied().chain([measure.characteristic]);
+                crate::callout::is_wider_than_named_zone(value, limits, names)
+            }
+        });
         let verdict = if is_too_wide { Some(Verdict::Fail) } else { measure.verdict };
         let measure = Measure { value, verdict, unit, limits, ..measure };
         let sample = sheet.measure(self.origin, text, measure)?;

@@ -39,6 +39,8 @@ pub(super) struct Requirement<'a> {
     /// Those that may be used. They stand for a measurement that names none.
     pub devices: Vec<Element<'a>>,
     pub feature_count: usize,
+    /// Those of the item, its nominal and its definition.
+    pub descriptions: Vec<&'a str>,
 }
 
 impl<'a> Requirement<'a> {
@@ -64,6 +66,7 @@ impl<'a> Requirement<'a> {
             for_the_machine,
             devices: item.list("MeasurementDeviceIds").take(GAUGES_MAX + 1).collect(),
             feature_count: item.list("FeatureItemIds").count(),
+            descriptions: [item, nominal, definition].into_iter().filter_map(|it| it.text_at("Description")).collect(),
             ..Self::default()
         };
         this.nominal = this.take(nominal.at("TargetValue"))?;
@@ -85,7 +88,7 @@ impl<'a> Requirement<'a> {
             None => {}
         }
         if stated.is_empty() && !this.lacks_nominal {
-            stated.extend(this.limits_in_words([item, nominal, definition]));
+            stated.extend(this.limits_in_words());
         }
         let limits = stated.into_iter().try_fold(Limits::default(), Limits::agreed);
         let limits = limits.ok_or_else(|| definition.error("it has two tolerances, which disagree"))?;
@@ -133,8 +136,8 @@ impl<'a> Requirement<'a> {
     }
 
     /// For an item with no tolerance, those of a description such as `10 ±0.1`.
-    fn limits_in_words(&self, elements: [Element<'a>; 3]) -> Option<Limits> {
-        elements.into_iter().filter_map(|element| element.text_at("Description")).find_map(|text| {
+    fn limits_in_words(&self) -> Option<Limits> {
+        self.descriptions.iter().find_map(|text| {
             match callout::read(text, false, &|text| Ok(number::parse(&text.replace(',', ".")))) {
                 Ok(Callout::Stated(it)) if words::one_unit([self.unit, it.unit]).is_ok() => Some(it.limits),
                 _ => None,

@@ -7,10 +7,10 @@ use regex::Regex;
 use super::fields::Field;
 use super::limits::{Judging, Numbers, Required};
 use super::row::Row;
-use crate::Error;
 use crate::number::{self, Decimal, Limits};
 use crate::sheet::{Measure, Origin, Sheet};
 use crate::words::{self, Verdict};
+use crate::{Error, callout};
 
 /// A value as a first article form has it: `Ø10.02 mm`, or the range of several, `10.01 - 10.03`.
 static WRITTEN: LazyLock<Regex> = LazyLock::new(|| {
@@ -69,7 +69,13 @@ pub(super) fn record(
     check_deviation(row, numbers, &required, limits, cell.value, verdict)?;
 
     let is_width = required.is_zone || required.nominal.is_some_and(|nominal| number::sign(nominal).is_eq());
-    if is_width && cell.value.is_some_and(|value| number::sign(value).is_lt() && limits.exclude_by_size(value)) {
+    let is_too_wide = |value| {
+        let names = [Field::Characteristic, Field::Description, Field::Requirement, Field::Feature, Field::Detail];
+        let names = names.into_iter().flat_map(|field| row.all(field)).map(|(_, text)| text);
+        is_width && number::sign(value).is_lt() && limits.exclude_by_size(value)
+            || callout::is_wider_than_named_zone(value, limits, names)
+    };
+    if cell.value.is_some_and(is_too_wide) {
         verdict = Some(Verdict::Fail);
     }
 

@@ -10,11 +10,9 @@ use super::labels::Labels;
 use super::verdicts;
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
-use crate::words::{self, Verdict};
+use crate::words::{self, PLAIN_FAILS, Verdict};
 use crate::{Error, number, sheet};
 
-/// Unlike `no go` or `rework`, these are never the name of a check or an operation.
-const PLAIN_FAILS: &str = "fail failed nok ng reject rejected scrap oot";
 const TOTALS: &str = "total totals subtotal grandtotal sum average mean";
 
 pub(super) struct Row<'a> {

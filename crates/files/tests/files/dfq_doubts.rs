@@ -43,6 +43,13 @@ fn other_fields_can_stop_a_part() {
         ("K2001/3 web\nK2130/3 1\nK2131/3 9\nK0001/3 @\n", "0", "3.5"),
         ("K2001/3 web\nK2101/3 6\nK2151/3 H7\nK0001/3 @\n", "6.02", "6.01"),
         ("K2001/3 web\nK2002/3 Web 3.0 ±0.1\nK0001/3 @\n", "3.2", "3.1"),
+        ("K2802/1 @\nK0001/1 8\n", "NOK", "OK"),
+        ("K2900/1 @\nK0001/1 8\n", "cracked", "check for cracks"),
+        ("K2001/3 web\nK2900/3 max 3.1\nK0001/3 @\n", "3.2", "3.1"),
+        ("K2001/3 web\nK2002/3 @\nK2111/3 0.1\nK0001/3 -0.3\n", "Flatness of face A", "Radial offset"),
+        ("K2001/3 web\nK2002/3 Flatness 0.1\nK0001/3 @\n", "-0.3", "-0.1"),
+        ("K2001/3 web\nK2900/3 max 3.1\nK2111/3 4\nK0001/3 @\n", "3.2", "3.1"),
+        ("K2001/3 web\nK2002/3 @\nK2110/3 9\nK2111/3 11\nK0001/3 10.5\n", "10 H7", "Depth of the 6 H7 bore"),
     ] {
         assert_twins("a.dfq", &format!("{HEAD}{rest}"), bad, good);
     }
@@ -55,6 +62,8 @@ fn a_field_that_cannot_be_worked_out_refuses_the_file_until_it_is_ignored() {
         ("K3030/1 2\n", "K3030"),
         ("K2118/1 7\n", "K2118"),
         ("K0005/1 12\n", "K0005"),
+        ("K0054/1 NOK\n", "K0054"),
+        ("K1010/1 Scrap\n", "K1010"),
         ("K2004/1 9\n", "K2004"),
         ("K2101/1 8\nK2113/1 0.05\n", "K2113"),
         ("K2001/3 web\nK2151/3 fine\n", "K2151"),

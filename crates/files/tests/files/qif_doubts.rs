@@ -32,6 +32,7 @@ fn each_value_is_judged_by_its_own_limit_whatever_the_status() {
         ("Straightness", PER_LENGTH.into(), value("0.1") + &tag("MaxStraightness", "@"), "0.5", "0.4"),
         ("Flatness", ZONE.into(), value("@"), "-0.5", "-0.3"),
         ("Diameter", tag("Description", "10.1 ±0.1"), value("@"), "10.3", "10.2"),
+        ("Diameter", tag("Description", "Roundness 0.4"), value("@"), "-0.5", "-0.3"),
         ("Flatness", ZONE.into(), value("0.1") + &tag("MaxFlatness", "@"), "0.5", "0.4"),
         ("TotalRunout", ZONE.into(), value("0.1") + &tag("MaxValue", "@"), "0.5", "0.4"),
         (
