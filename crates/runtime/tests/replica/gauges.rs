@@ -86,3 +86,28 @@ fn a_sweep_goes_on_after_a_crash_and_finds_what_came_while_it_was_not_running() 
     assert_eq!(sweep(&plant, usize::MAX), 1);
     assert!((0..4_224).all(|n| read(&plant, &format!("P{n}"))["measurements"] == json!({})));
 }
+
+#[test]
+fn a_release_waits_for_a_deferred_recall_only_if_the_part_rests_on_that_gauge() {
+    let site = Site::new();
+    let (plant, other) = (site.plant(), site.plant());
+    site.accept(&plant, &[revise("A"), revise("B")]);
+    deliver(&site, &plant, &[by_gauge("A", BEFORE), measure("B", "1.5")]);
+    site.accept(&other, &[hold("C", "H")]);
+    send(&other, &plant);
+    site.accept(&other, &[hold("D", "H")]);
+    let (writer, mut spool) = (other.identity().id(), plant.store().spool());
+    let before = [(writer, other.store().snapshot().tips(writer))];
+    site.accept(&other, &[recall("recall")]);
+    other.store().snapshot().missing(&before).for_each(|pack| spool.append_pack(&pack.unwrap().bytes).unwrap());
+    let early = vec![verified(&plant, spool)];
+    assert!(matches!(plant.admit(&early).unwrap().outcomes[0], Admit::Deferred(_)));
+
+    let orders = ["A", "B"].map(|part| site.order(&[release(part)]));
+    let input = TickInput { deferred: early.iter().cloned().collect(), ..input(orders.to_vec()) };
+    assert_eq!(gists(&plant.tick(input).unwrap().answers), ["waiting", "accepted"]);
+    assert_eq!(read(&plant, "A")["measurements"]["C1"]["count"], 1, "no void names a recall that is only deferred");
+
+    send(&other, &plant);
+    assert_eq!(gists(&tick(&plant, orders[..1].to_vec())), ["missing-measurement"]);
+}
