@@ -173,10 +173,16 @@ class Reading(TypedDict):
     recalls: NotRequired[list[dict[str, Any]]]
 
 
+class Component(TypedDict):
+    part: str
+    status: PartStatus | None
+
+
 class Change(TypedDict):
     part: str
     basis: str
     status: PartStatus
+    unreleased_component: NotRequired[Component]
     installed_in: NotRequired[list[str]]
 
 
@@ -184,11 +190,6 @@ class Changes(TypedDict):
     changes: list[Change]
     cursor: str
     more: bool
-
-
-class Component(TypedDict):
-    part: str
-    status: PartStatus | None
 
 
 class Listed(TypedDict):

@@ -49,7 +49,8 @@ fn a_released_assembly_is_never_shown_without_the_bad_part_deep_inside_it() {
     let inside: Vec<_> = (0..3).map(|row| listed["parts"][row]["unreleased_component"]["part"].as_str()).collect();
     assert_eq!(inside, [Some("pin"), Some("pin"), None]);
     let feed = plant.get(&format!("/v1/changes?after={}", cursor.as_str().unwrap())).json();
-    assert_eq!(feed["changes"][1]["installed_in"], json!(["hinge"]));
+    assert_eq!(feed["changes"][0]["unreleased_component"], json!({ "part": "pin", "status": "escape" }));
+    assert_eq!(feed["changes"][2]["installed_in"], json!(["hinge"]));
     says(&site, "read --data bay door", &["released, but component hinge is not held here"]);
 }
 

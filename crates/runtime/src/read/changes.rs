@@ -2,8 +2,9 @@
 
 use super::{Reader, no_such_part};
 use crate::driver::pool::lower_priority;
-use crate::{Code, Error, Replica, Result};
+use crate::{Code, Component, Error, Replica, Result};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use twinlaw_laws::Status;
 use twinlaw_store::Cursor;
 
@@ -22,6 +23,12 @@ pub struct PartStatus {
     /// The assemblies that this change may bear on. Their own lanes have not changed.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub installed_in: Vec<String>,
+    /// Only for a released part, and only in the feed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unreleased_component: Option<Component>,
+    /// It is a released assembly, or an installed part that is not released.
+    #[serde(skip)]
+    may_spoil_a_release: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -49,6 +56,11 @@ impl Reader<'_> {
             basis: heads.to_string(),
             status: state.status(),
             installed_in: state.installed_in().map(str::to_owned).collect(),
+            unreleased_component: None,
+            may_spoil_a_release: match state.status() {
+                Status::Released => state.components().next().is_some(),
+                _ => state.installed_in().next().is_some(),
+            },
         })
     }
 
@@ -114,8 +126,25 @@ impl Replica {
         let mut changes = reader.statuses(&prompt)?;
         if !cold.is_empty() {
             changes.extend(yielding(|| self.reader().statuses(&cold))?);
-            changes.sort_by(|a, b| a.part.cmp(&b.part));
         }
+        self.add_spoiled_assemblies(&mut changes)?;
+        changes.sort_by(|a, b| a.part.cmp(&b.part));
         Ok(ChangesPage { changes, cursor, more })
+    }
+
+    /// An assembly's lane does not change when a component goes bad, so the feed has to look above each such change.
+    fn add_spoiled_assemblies(&self, changes: &mut Vec<PartStatus>) -> Result<()> {
+        let asked: BTreeSet<_> = changes.iter().filter(|it| it.may_spoil_a_release).map(|it| it.part.clone()).collect();
+        if asked.is_empty() {
+            return Ok(());
+        }
+        let mut worst = self.unreleased_components(&asked)?;
+        let listed: BTreeSet<_> = changes.iter().map(|it| &it.part).collect();
+        let above: Vec<_> = worst.keys().filter(|part| !listed.contains(part)).cloned().collect();
+        changes.extend(self.reader().statuses(&above)?);
+        for change in changes.iter_mut().filter(|it| it.status == Status::Released) {
+            change.unreleased_component = worst.remove(&change.part);
+        }
+        Ok(())
     }
 }

@@ -22,6 +22,7 @@ pub use sweep::{GaugeRecall, Sweep, Swept};
 pub use upkeep::Upkeep;
 pub use uses::{Use, Uses};
 
+use crate::read::Reader;
 use crate::{Replica, Result};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,9 +46,15 @@ impl Replica {
         self.require_ready()?;
         let mut reader = self.reader();
         let frontier = self.name_frontier(&mut reader)?;
-        let unsealed = reader.unsealed_parts(0).map(|part| Ok((part.to_owned(), reader.unsealed_runs(part)?)));
-        let (unsealed, snapshot) = (unsealed.collect::<Result<_>>()?, reader.snapshot.clone());
-        Ok((Moment { replica: self, end: snapshot.position(), snapshot, unsealed }, frontier))
+        Ok((reader.moment()?, frontier))
+    }
+}
+
+impl<'a> Reader<'a> {
+    fn moment(self) -> Result<Moment<'a>> {
+        let unsealed = self.unsealed_parts(0).map(|part| Ok((part.to_owned(), self.unsealed_runs(part)?)));
+        let (unsealed, snapshot) = (unsealed.collect::<Result<_>>()?, self.snapshot.clone());
+        Ok(Moment { replica: self.replica, end: snapshot.position(), snapshot, unsealed })
     }
 }
 

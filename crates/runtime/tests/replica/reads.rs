@@ -231,3 +231,28 @@ fn the_cache_comes_back_to_its_bound_and_a_larger_lane_still_reads() {
     record(&tablet, &[measure("giant", "2")]);
     assert_eq!(read(&tablet, "giant")["measurements"]["C1"]["count"], 20_001);
 }
+
+#[test]
+fn the_feed_gives_every_released_assembly_above_a_component_that_goes_bad() {
+    let site = Site::new();
+    let plant = site.plant();
+    let unplanned = |part| json!({ "kind": "revise", "part": part, "revision": "A", "characteristics": [] });
+    for part in ["blade", "rotor", "engine"] {
+        site.accept(&plant, &[unplanned(part)]);
+    }
+    site.accept(&plant, &[install("blade", "rotor"), install("rotor", "engine")]);
+    site.accept(&plant, &["blade", "rotor", "engine"].map(release));
+    let news = |patch: Value| {
+        let (cursor, tablet) = (plant.changes(Some("now"), 9).unwrap().cursor, site.tablet());
+        record(&tablet, &[patch]);
+        send(&tablet, &plant);
+        let changes = plant.changes(Some(&cursor), 9).unwrap().changes;
+        changes.into_iter().map(|it| json!([it.part, it.status, it.unreleased_component])).collect::<Vec<_>>()
+    };
+    assert_eq!(news(count("blade")), [json!(["blade", "released", null])]);
+    let worst = json!({ "part": "blade", "status": "escape" });
+    let [engine, rotor] = ["engine", "rotor"].map(|part| json!([part, "released", worst]));
+    let crack = json!({ "kind": "flag", "part": "blade", "code": "crack", "text": "at the root" });
+    assert_eq!(news(crack), [json!(["blade", "escape", null]), engine.clone(), rotor]);
+    assert_eq!(news(count("engine")), [engine]);
+}
