@@ -45,8 +45,11 @@ under 0.9 GiB through a `verify` and an export. The plant that judges the releas
 
 It folded the lane from the start: 503 ms for a million measurements, each time. A long lane now keeps a second state that trails its readers,
 and such reads take 1.7 ms. The first still pays a fold. A plant therefore also keeps its last eight states of a long lane that somebody reads,
-until the next patch. With 100,000 measurements, that took the first read from 120 ms to 1 ms. With a million, the first read still took 494 ms, and
-why was not found.
+until the next patch. With 100,000 measurements, that took the first read from 120 ms to 1 ms. With a million, the first read still took 494 ms.
+
+The cause showed when the orders were timed too: each hold on that part took 380 to 460 ms. The lane had under 32 runs, so the cache counted it
+as short, and it was larger than the whole share of the short lanes. It was dropped after every use, and took all the other short lanes with
+it. A lane is now short only if it is also small.
 
 ## What laws 2 cost an ordinary part
 

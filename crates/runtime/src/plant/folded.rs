@@ -95,8 +95,9 @@ impl Cached for FoldedLane {
         states + self.repeats.size_bytes() + self.tablets_bytes.min(UNFOLDED_BYTES_MAX)
     }
 
-    fn is_short(&self, _: usize) -> bool {
-        self.repeats.runs() < LONG_RUNS
+    /// A few runs can hold a million patches, which would not fit among the short lanes even for one order.
+    fn is_short(&self, bound_bytes: usize) -> bool {
+        self.repeats.runs() < LONG_RUNS && self.size_bytes() < bound_bytes / 256
     }
 }
 

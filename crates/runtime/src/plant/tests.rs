@@ -284,3 +284,18 @@ fn a_trial_run_during_a_tick_hides_no_deferred_patch_from_it() {
     shift.plant.warm(&TickInput { orders: vec![order.clone()], ..TickInput::default() });
     assert!(matches!(bench.judge(&order), Ok(Judged::Waits { .. })));
 }
+
+#[test]
+fn a_large_lane_of_few_runs_is_not_folded_again_for_each_order() {
+    let mut shift = Shift::new(1, 128 << 10);
+    let header = Header { part: PART.into(), nonce: [0; 8], parents: Basis::default(), seen: Vec::new() };
+    let mut run = RunBuilder::new(shift.writers[0].id(), &header);
+    let patch = json!({ "kind": "measure", "part": PART, "characteristic": "C1", "value": "1.5" });
+    let draft = parse_patches(patch.to_string().as_bytes()).unwrap().remove(0);
+    (0..2_000).for_each(|_| _ = run.push(&Entry::Patch(draft.patch(&Default::default(), Default::default()))));
+    let suffix = shift.suffix(&run.finish().unwrap());
+    shift.offer(suffix);
+    shift.unsettled.clear();
+    shift.check();
+    assert!(shift.plant.is_folded(PART));
+}
