@@ -16,8 +16,8 @@ use twinlaw_store::LogPosition;
 /// An order stops waiting for a neighbour that has admitted nothing for this long. One that is only slow is waited for,
 /// since ticks would otherwise stand behind its whole queue.
 const STALLED_MS: u64 = 5_000;
-/// When a neighbour is lost, suffixes that no order waits for go on spreading for this long for each of them, up to a
-/// limit. It may only have stalled, and would then get no tick until it had all of them.
+/// When a neighbour is lost, suffixes go on spreading for this long for each of them, up to a limit. It may only have
+/// stalled, and would then get no tick until it had all of them. If an order waits, the limit is `STALLED_MS`.
 const PATIENCE_MS_PER_SUFFIX: u64 = 20;
 const PATIENCE_MS_MAX: u64 = 60_000;
 /// After the tree changes, nothing is reported for this long, since plants may still be looking for their new places.
@@ -70,6 +70,7 @@ pub(crate) struct Holders {
     tree: Tree,
     /// The neighbours that are waited for, and when each last reported anything.
     awaited: BTreeMap<LinkId, u64>,
+    lost_ms: u64,
     patient_until_ms: u64,
     calm_ms: u64,
     stirred: BTreeSet<ChainTip>,
@@ -184,6 +185,7 @@ impl Holders {
             return;
         }
         if self.awaited.keys().any(|link| !awaited.contains(link)) {
+            self.lost_ms = now_ms;
             self.patient_until_ms = now_ms + (self.len() as u64 * PATIENCE_MS_PER_SUFFIX).min(PATIENCE_MS_MAX);
         }
         let role =
@@ -222,7 +224,8 @@ impl Holders {
             let has_stalled = suffix.hurried_ms.is_some_and(|ms| now_ms >= ms.max(*reported_ms) + STALLED_MS);
             is_overdue || has_stalled || suffix.covered.iter().any(|(by, cover)| *by == link && *cover >= needed)
         };
-        let is_patient = now_ms < self.patient_until_ms && suffix.hurried_ms.is_none() && !is_overdue;
+        let can_wait = suffix.hurried_ms.is_none() || now_ms < self.lost_ms + STALLED_MS;
+        let is_patient = now_ms < self.patient_until_ms && can_wait && !is_overdue;
         if is_patient || now_ms < self.calm_ms || !self.tree.children.iter().all(|link| is_done(*link, Cover::Branch)) {
             return;
         }

@@ -17,7 +17,7 @@ const MEMORY_MS: f64 = 250.0;
 /// The longest wait that a refusal names.
 const RETRY_MS_MAX: f64 = 10_000.0;
 /// While other plants' ticks wait longer than this to be imported, holds are late here, and orders give way to them.
-const IMPORT_LAG_MS_MAX: u64 = 1_500;
+const IMPORT_LAG_MS_MAX: u64 = 500;
 /// One order in this time is taken all the same, since refusing so few would gain nothing. A second's worth can be saved.
 const SPARED_EVERY_MS: u64 = 4;
 
@@ -129,7 +129,7 @@ mod tests {
             pressure.observe_imports(lag_ms);
             (1_000..11_000).step_by(every_ms).filter(|now_ms| pressure.refuse(*now_ms).is_none()).count()
         };
-        assert_eq!([taken(1_400, 1), taken(1_900, 1), taken(1_900, 10)], [10_000, 2_749, 1_000]);
+        assert_eq!([taken(400, 1), taken(900, 1), taken(900, 10)], [10_000, 2_749, 1_000]);
     }
 
     #[test]
