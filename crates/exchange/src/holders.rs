@@ -311,6 +311,20 @@ mod tests {
     }
 
     #[test]
+    fn a_neighbour_that_is_lost_for_a_moment_is_not_passed_over_though_an_order_waits() {
+        let (tree, mut holders) = (Tree { children: vec![LinkId(1)], ..Tree::default() }, Holders::default());
+        holders.set_tree(&tree, |_| true, 0);
+        admit(&mut holders);
+        holders.hurry(TIP, 0);
+        holders.set_tree(&tree, |_| false, 100);
+        for (now_ms, spreading) in [(100, 1), (100 + PATIENCE_MS_PER_SUFFIX, 0)] {
+            holders.sweep(now_ms);
+            holders.take_steps(now_ms);
+            assert_eq!(holders.len(), spreading);
+        }
+    }
+
+    #[test]
     fn a_stalled_plant_is_given_up_only_for_a_suffix_that_an_order_waits_for() {
         let mut plants = holders(&[3, 3]);
         plants[..5].iter_mut().for_each(admit);
