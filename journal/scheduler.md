@@ -1,0 +1,58 @@
+# One scheduler, fed by what jobs really cost
+
+This replaces the spacing of shifts in [overload.md](overload.md).
+
+## The problem
+
+At `aabd7c5` a plant left a gap after each shift, in units of the reference shift, and the gap stayed at its ceiling whenever a few
+ticks were slow for any reason. 3,000 shifts at that ceiling were the length of a storm, on a quick machine as on a slow one.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Low priority alone | Not enough. An import also brings packets, an fsync and a turn at the commit lock, and none of those yields. |
+| Aim at a share of idle processor time | Not built again. An earlier trial did worse than fixed gaps on a starved plant. |
+| Watch how long urgent jobs wait to start | Built and dropped. They start at once and then wait for the commit lock, so it saw nothing. |
+| **Watch their whole time, against what it is with no bulk work** | Chosen. A disk that is slow anyway raises both, so it does not slow the bulk. |
+
+Bulk work shares an allowance of processor time by weights, and each job is charged its thread's time when it ends. The allowance
+shrinks by a fifth when urgent jobs are late, grows slowly otherwise, and has a floor of an eighth of the cores.
+
+## The storm, run by run
+
+40 two-core plants at eight sites, on one set of machines, one run each. Only the row marked so was checked to its end. The others
+were stopped after 45 to 100 s, which cuts off their longest times. The largest plant's machine lost 0.2 to 0.3 of a core to its host, and
+its tunnel and load generator took another 0.5.
+
+| build | receipts p99 | holds p99 | what we learnt |
+| --- | --- | --- | --- |
+| `aabd7c5`, stopped at 236 s with the storm not over | 120 s | 117 s | On this machine the released build collapses too. On others it took 152 s, with holds at 0.6 s. |
+| Relays and the scheduler, with a fixed gap of 10 ms between ticks | 60 s | 80 s | Ticks alone filled the largest plant. See [tempo.md](tempo.md). |
+| With that wait, the inbox, and lanes folded before the commit lock | 26 s | 36 s | Small plants took 40 shifts a second. The largest took 20, and fell behind in ticks. |
+| Orders refused while imports lag by 0.5 s; checked, 148 s in all | 115 s | 8.9 s | Holds pass. Refused orders come back late, since the client doubles its wait each time. |
+| A floor of a sixteenth, shrinking on one very late job, and refusing from 1.5 s | 18 s | 20 s | Saving took 39 s at the p99, against 8. The plant was as full as before. Withdrawn. |
+| The old floor, and refusing from 1.5 s | 17 s | 59 s | Other plants passed the slow one over, so its ticks lacked their causes. It got patience, and the 0.5 s back. |
+
+The final figures are in [performance.md](../docs/performance.md).
+
+## Two faults in the controller
+
+- **It learnt its own delays.** "With no bulk work" meant a window in which no bulk job had *ended*. At a starved plant that is most
+  windows, so the usual time rose to the overloaded one and nothing counted as late. Now no job may be waiting or running either.
+- **It throttled the cure.** After a split, the stream that brings a plant up to date made that plant's own ticks late. The scheduler cut it to
+  a fifth of the cores with 0.7 of a core idle, and the plant was still behind 58 s after a split of 120 s. History that ticks wait behind is
+  now charged but never held back. The stream went from about 1,700 ticks a second to 2,900, with both cores full.
+
+## Wrong guesses
+
+- We thought that pacing was the whole of the storm's 152 s, since one plant on a quiet host could do it in under a minute. On these
+  machines a shift costs about 27 ms in all, with the tunnel and the wake-ups, where the plant's own work is 11. The largest plant has
+  about 0.4 of a core left after orders and ticks. No schedule brings 3,000 shifts under two minutes there.
+- We thought that a lower floor would protect the largest plant's ticks. Bulk was only a quarter of its load, and starving it made shifts
+  that ticks depend on late.
+
+## What would help next
+
+Cheaper units, not another rule. In the largest plant's profile during a storm, in cores: other plants' ticks 0.21, verifying shifts
+0.15, HTTP 0.15, the state machine 0.15, loading lanes for orders 0.14, and work lists 0.13.
