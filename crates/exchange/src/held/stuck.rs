@@ -68,7 +68,8 @@ impl Exchange {
         let now_ms = self.now.steady_ms;
         let plants = self.plants().filter(|it| !self.held.room.is_empty() && it.responsive);
         let in_reach = BTreeSet::from_iter(plants.map(|it| it.enrolment.id()));
-        let is_stuck = move |((writer, _), waiting): &(&ChainTip, &Waiting)| {
+        let mut found = BTreeSet::new();
+        let is_stuck = move |(key @ (writer, _), waiting): &(&ChainTip, &Waiting)| {
             // A plant's own ticks may have come from the sender's shelf.
             let sender = waiting.origin.link.filter(|_| *writer != self.me).and_then(|id| self.links.get(&id));
             let has_help = in_reach.contains(writer)
@@ -77,7 +78,12 @@ impl Exchange {
             let is_late = waiting.since_ms > latest_ms
                 || (has_help && now_ms < waiting.since_ms + self.config.tuning.stuck_from_plant_ms);
             let is_given_up = || self.held.vigil.is_given_up(waiting.suffix());
-            waiting.stage() != Stage::Adopted && ((waiting.is_shelved() && !is_late) || is_given_up())
+            // One with nothing left to show still links the suffix before it to those after it.
+            let is_stuck = match waiting.is_adopted() {
+                true => waiting.awaited().is_some_and(|before| found.contains(&before)),
+                false => (waiting.is_shelved() && !is_late) || is_given_up(),
+            };
+            is_stuck && found.insert(**key)
         };
         let sealed = self.held.room.all().filter(is_stuck).map(|(_, waiting)| waiting.suffix());
         sealed.chain(self.held.loose.since(latest_ms))
@@ -143,6 +149,9 @@ impl Exchange {
     fn on_survey(&mut self, suffixes: Vec<Arc<Verified>>, ids: BTreeSet<Hash>, findings: Vec<Finding>) {
         let (now_ms, held) = (self.now.steady_ms, &mut self.held);
         let is_bare = resting_on(&findings, |finding| !finding.bare_parts.is_empty());
+        let is_known =
+            |suffix: &Verified| key_of(suffix).and_then(|key| held.room.get(&key)).is_some_and(Waiting::is_adopted);
+        let has_news = suffixes.iter().zip(&findings).any(|(suffix, finding)| finding.is_logged && !is_known(suffix));
         for ((suffix, finding), is_bare) in suffixes.iter().zip(&findings).zip(is_bare) {
             match key_of(suffix) {
                 None if finding.is_logged => held.drop_loose(suffix.id()),
@@ -151,7 +160,7 @@ impl Exchange {
                 _ => {}
             }
         }
-        if findings.iter().any(|finding| finding.is_logged) {
+        if has_news {
             // What rested on those must be seen without them.
             held.stuck.is_stale = true;
             return held.stuck.look_at_once();

@@ -2,6 +2,7 @@
 
 use crate::split_fleet::*;
 use serde_json::{Value, json};
+use twinlaw_history::Witness;
 use twinlaw_history::entry::{Action, Entry};
 use twinlaw_runtime::{Code, Contents, WorkList};
 use twinlaw_sim::{NodeId, World};
@@ -137,6 +138,27 @@ fn a_whole_shift_that_is_adopted_with_a_lost_run_is_not_marked_as_a_piece() {
     assert_eq!((cycles(world, west, "B"), world.read(west, "B").unwrap()["pieces"].take()), ("1".into(), json!([])));
     let named = [north, south, west].map(|plant| world.status(plant).unwrap().exchange.adopted_parts).concat();
     assert!(named.iter().all(|part| part == "A"), "{named:?}");
+}
+
+/// The log has every entry of a pack that has none, so that pack counts as adopted.
+#[test]
+fn a_pack_with_no_entries_between_two_deferred_shifts_is_not_taken_to_be_missing() {
+    let mut fleet = with_orphans();
+    let Fleet { south, tablet, .. } = fleet;
+    fleet.hand_over(tablet, south);
+    let (writer, replica) = (fleet.world.identity(tablet).id(), fleet.world.replica(tablet));
+    let tip = replica.store().snapshot().tips(writer)[0];
+    replica.seal(vec![Witness::Suffix { writer, tip, at_ms: 0 }]).unwrap();
+    fleet.world.restart(tablet);
+    fleet.hand_over(tablet, south);
+    count(&mut fleet.world, tablet, "A");
+    fleet.hand_over(tablet, south);
+    fleet.world.run_for(ADOPTED_MS);
+    let deferred = fleet.world.status(fleet.west).unwrap().exchange.deferred;
+    assert!(deferred.iter().all(|it| it.awaits == ["north"]), "{deferred:?}");
+    fleet.destroy_north();
+    fleet.world.run_for(ADOPTED_MS);
+    fleet.assert_settled("2");
 }
 
 #[test]
