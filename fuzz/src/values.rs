@@ -75,7 +75,7 @@ pub fn run(input: &[u8]) -> Option<()> {
 
 /// The same entries under another header.
 pub fn rebuilt(run: &Run, header: &Header) -> RunBuilder {
-    let mut builder = RunBuilder::new(run.writer(), header);
+    let mut builder = RunBuilder::in_schema(run.schema(), run.writer(), header);
     run.decoded().for_each(|(entry, _)| _ = builder.push(&entry));
     builder
 }
