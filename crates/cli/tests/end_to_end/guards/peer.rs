@@ -27,6 +27,9 @@ pub const CREDIT: u64 = 15;
 pub const END: u64 = 16;
 pub const QUESTION: u64 = 50;
 
+/// A kind of want.
+const CHAINS: u64 = 0;
+
 pub fn enrol(site: &Site, name: &str) -> Identity {
     let key = SecretKey::from_seed(std::array::from_fn(|_| fastrand::u8(..)));
     let enrolment = FleetFolder::open(&site.path("fleet")).unwrap().enrol(key.public(), name, Role::Tablet).unwrap();
@@ -74,10 +77,14 @@ pub fn data(transfer: u64, piece: &[u8], last: bool) -> Vec<u8> {
     message(DATA, 2, |w| _ = w.uint(transfer).array(1).array(2).bytes(piece).bool(last))
 }
 
+fn done(transfer: u64) -> Vec<u8> {
+    message(END, 2, |w| _ = w.uint(transfer).array(1).uint(0))
+}
+
 /// Asks for all of these chains.
 pub fn want_chains(transfer: u64, writers: &[WriterId]) -> Vec<u8> {
     message(WANT, 3, |w| {
-        w.uint(transfer).array(3).uint(0).array(writers.len());
+        w.uint(transfer).array(3).uint(CHAINS).array(writers.len());
         writers.iter().for_each(|writer| _ = w.array(2).put(writer).array(0));
         w.bool(false).null();
     })
@@ -153,10 +160,19 @@ impl Peer {
         }
     }
 
-    /// The number of the next transfer that the node asks for.
+    /// The number of the next transfer of chains that the node asks for. It may ask for the causes of an earlier
+    /// suffix at any time, and gets none.
     #[track_caller]
     pub fn wanted(&mut self) -> u64 {
-        Reader::new(&self.expect(WANT)).uint().unwrap()
+        loop {
+            let fields = self.expect(WANT);
+            let mut r = Reader::new(&fields);
+            let (transfer, _fields, kind) = (r.uint().unwrap(), r.array().unwrap(), r.uint().unwrap());
+            if kind == CHAINS {
+                return transfer;
+            }
+            self.send(&done(transfer));
+        }
     }
 
     /// Waits until the node has handled all that was sent, and returns what it said meanwhile. None if the link ended.
@@ -182,7 +198,6 @@ impl Peer {
         self.send(&hand_over(&[tip]));
         let transfer = self.wanted();
         self.send(&data(transfer, suffix, true));
-        let done = |transfer| message(END, 2, |w| _ = w.uint(transfer).array(1).uint(0));
         self.send(&done(transfer));
         loop {
             match self.next().expect("the link ended") {
