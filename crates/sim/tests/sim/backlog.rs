@@ -1,15 +1,8 @@
 //! Plants that fall far behind, on ticks or on shifts. All times are virtual.
 
+use crate::delivery::fleet;
 use serde_json::json;
-use twinlaw_sim::{NodeId, World};
-
-fn fleet<const N: usize>() -> (World, [NodeId; N]) {
-    let mut world = World::new(1);
-    let first = world.add_plant("plant-0", &[]);
-    let plants = std::array::from_fn(|n| if n == 0 { first } else { world.add_plant(&format!("plant-{n}"), &[first]) });
-    world.run_until_quiet();
-    (world, plants)
-}
+use twinlaw_sim::World;
 
 fn hold(part: &str, key: usize) -> String {
     let step = json!({"kind": "hold", "part": part, "ref": format!("H{key}"), "text": "check"});

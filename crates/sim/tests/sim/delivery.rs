@@ -8,7 +8,7 @@ use twinlaw_sim::{NodeId, World};
 const COUNT: &str = r#"{"kind":"count","part":"A","counter":"cycles","delta":1}"#;
 const HOLD: &str = r#"{"key":"h1","by":"quality","steps":[{"kind":"hold","part":"A","ref":"H-1","text":"check"}]}"#;
 
-fn fleet<const N: usize>() -> (World, [NodeId; N]) {
+pub fn fleet<const N: usize>() -> (World, [NodeId; N]) {
     let mut world = World::new(1);
     let first = world.add_plant("plant-0", &[]);
     let plants = std::array::from_fn(|n| if n == 0 { first } else { world.add_plant(&format!("plant-{n}"), &[first]) });

@@ -236,7 +236,16 @@ fn a_connected_tablet_sees_all_of_a_ticks_runs_or_none() {
 
 #[test]
 fn a_hand_over_goes_on_at_once_though_the_plant_has_not_seen_the_old_link_break() {
-    let (mut world, [plant]) = apart();
+    // The seed decides how much of what was on its way still arrives. Now and then that is all of it.
+    let resumed = (1..=6).filter(|seed| resumes_after_a_restart(*seed)).count();
+    assert!(resumed >= 3, "{resumed}");
+}
+
+/// Restarts a tablet in the middle of a hand-over. False if it then had nothing left to send.
+fn resumes_after_a_restart(seed: u64) -> bool {
+    let mut world = World::new(seed);
+    let plant = world.add_plant("plant", &[]);
+    world.run_for(100);
     world.timing.bytes_per_ms = 500;
     let (tablet, mut rng) = (world.add_tablet("tablet", &[]), fastrand::Rng::with_seed(1));
     let mut note = |_| {
@@ -248,10 +257,11 @@ fn a_hand_over_goes_on_at_once_though_the_plant_has_not_seen_the_old_link_break(
     world.run_for(2_000);
     world.restart(tablet);
     let (started_ms, synced) = (world.now_ms(), world.sync(tablet, plant).unwrap());
-    assert_eq!(synced.sent, 1_000);
+    assert_eq!(world.read(plant, "A").unwrap()["entries"], 1_000);
     // In virtual time: the plant gives a silent link 20 s.
     assert!(world.now_ms() - started_ms < 10_000, "{} ms", world.now_ms() - started_ms);
     assert!(synced.bytes_sent < 1_000_000, "it began again: {synced:?}");
+    synced.sent == 1_000
 }
 
 #[test]
