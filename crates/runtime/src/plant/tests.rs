@@ -297,5 +297,8 @@ fn a_large_lane_of_few_runs_is_not_folded_again_for_each_order() {
     shift.offer(suffix);
     shift.unsettled.clear();
     shift.check();
-    assert!(shift.plant.is_folded(PART));
+    shift.read();
+    let (lanes, size_bytes) = shift.plant.folded.load();
+    assert_eq!(lanes, 1);
+    assert!((100_000..500_000).contains(&size_bytes), "{size_bytes} is more than short lanes have, and no giant");
 }
