@@ -26,7 +26,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     let table = Table::find(text, options, &[Field::Value, Field::Verdict, Field::Conforms])?;
     let numbers = Numbers::survey(&table, options)?;
     let (mut pieces, mut features) = (Sameness::default(), Sameness::default());
-    let mut parts = BTreeSet::new();
+    let (mut parts, mut above) = (BTreeSet::new(), results::Above::default());
     let labels = table.each_row(|row| {
         let (serial, number) = (row.of_part(Field::Part)?, row.of_part(Field::PartNumber)?);
         let origin =
@@ -51,7 +51,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         if parts.len() < 2 {
             parts.insert([serial, number].map(|name| name.map(str::to_owned)));
         }
-        results::record(row, &numbers, origin, named, sheet)
+        results::record(row, &numbers, origin, named, &mut above, sheet)
     })?;
 
     let remarks = labels.remarks.iter().filter(|(_, text)| words::tells_of_trouble(text));

@@ -8,7 +8,7 @@ use super::fields::Field;
 use super::limits::{Judging, Numbers, Required};
 use super::row::Row;
 use crate::number::{self, Decimal, Limits};
-use crate::sheet::{Measure, Origin, Sheet};
+use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::words::{self, Verdict};
 use crate::{Error, callout};
 
@@ -53,11 +53,32 @@ impl<'a> Cell<'a> {
     }
 }
 
+/// The characteristic and limits of the row above. A spreadsheet's merged cells give limits only in the first of their rows.
+#[derive(Default)]
+pub(super) struct Above {
+    characteristic: String,
+    limits: Limits,
+}
+
+impl Above {
+    /// Takes the next row, and says whether it requires nothing and has a value that the limits above would fail.
+    fn would_fail(&mut self, characteristic: &str, required: &Required, values: &[Decimal]) -> bool {
+        let is_blank = required.limits.is_open() && required.nominal.is_none() && !required.is_reference;
+        if is_blank && self.characteristic == characteristic {
+            return values.iter().any(|&value| self.limits.exclude(value));
+        }
+        characteristic.clone_into(&mut self.characteristic);
+        self.limits = required.limits;
+        false
+    }
+}
+
 pub(super) fn record(
     row: &Row,
     numbers: &Numbers,
     origin: Origin,
     named: Measure,
+    above: &mut Above,
     sheet: &mut Sheet,
 ) -> Result<(), Error> {
     let cell = Cell::read(row.get(Field::Value), numbers).map_err(|cause| row.error(cause))?;
@@ -67,6 +88,10 @@ pub(super) fn record(
     let limits = with_bonus(row, numbers, &required)?;
     let mut verdict = words::worse(row.verdict()?, cell.verdict);
     check_deviation(row, numbers, &required, limits, cell.value, verdict)?;
+    if above.would_fail(named.characteristic, &required, &values) {
+        let text = "the row has no limits, and its value is outside those of the row above";
+        sheet.flag(origin, UNCLEAR_STATUS, Some(named.characteristic), text)?;
+    }
 
     let is_width = required.is_zone || required.nominal.is_some_and(|nominal| number::sign(nominal).is_eq());
     let is_too_wide = |value| {

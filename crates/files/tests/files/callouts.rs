@@ -143,6 +143,7 @@ fn limits_in_a_name_a_negative_zone_and_trouble_in_other_words_stop_the_part() {
         ("Char,Requirement,Value\n1,Runout 0.05,@\n", "-0.09", "-0.04"),
         ("Char,Nominal,+Tol,-Tol,Value\n1,0,0.1,,@\n", "-0.3", "0.05"),
         ("Char,Description,Upper,Value\n1,@,0.1,-0.3\n", "Flatness of face A", "Radial offset"),
+        ("Char,Lower,Upper,Value,Status\n1,1,2,1.5,Pass\n1,,,1.6,Pass\n1,,,@,Pass\n2,,,9,Pass\n", "3", "1.7"),
         ("Char,Upper,Value\nRunout B,0.1,@\n", "-0.3", "-0.1"),
         ("Char,Status,Comment\n1,Pass,@\n", "check failed", "check for burrs"),
         ("Char,Status,Comment\n1,Pass,@\n", "n.i.O.", "i.O."),
