@@ -26,8 +26,10 @@ pub(crate) struct Place {
     pub ready: bool,
     /// It has far more orders than most plants, and is spared the work of passing history on.
     pub busy: bool,
+    /// It is working off a backlog of ticks, and gains on it sooner if the fleet makes fewer.
+    pub lagging: bool,
 }
-cbor_struct!(Place { site, parent, ready, busy });
+cbor_struct!(Place { site, parent, ready, busy, lagging });
 
 /// A plant as this one sees it.
 #[derive(Debug, Clone, Copy)]
@@ -102,6 +104,15 @@ impl Sites {
 
     pub fn place(&self) -> Place {
         self.me.place
+    }
+
+    pub fn set_lagging(&mut self, lagging: bool) {
+        self.me.place.lagging = lagging;
+    }
+
+    /// The plants that keep up with the fleet's ticks, this one included.
+    pub fn keeping_up(&self) -> usize {
+        self.in_reach().map(|(_, plant)| plant).chain([&self.me]).filter(|plant| !plant.place.lagging).count()
     }
 
     pub fn tree(&self) -> &Tree {
@@ -286,5 +297,16 @@ pub(crate) mod tests {
             share.on_tick(false, others);
             assert_eq!(share.is_busy(39, Share::WINDOW_MS), is_busy);
         }
+    }
+
+    #[test]
+    fn a_plant_that_lags_does_not_count_as_keeping_up() {
+        let (mut plants, _) = fleet(&[3], &[]);
+        let mut others = Vec::from_iter(plants[0].others.values().copied());
+        assert_eq!(plants[0].keeping_up(), 3);
+        others[0].1.place.lagging = true;
+        plants[0].update(true, false, others.into_iter());
+        plants[0].set_lagging(true);
+        assert_eq!(plants[0].keeping_up(), 1);
     }
 }

@@ -8,8 +8,8 @@
 const WAIT_US_PER_TICK: f64 = 8.0;
 /// It is this many times longer in a flood of shifts, which needs the processor time.
 const IN_A_FLOOD: f64 = 6.0;
-/// And up to this many times longer again while plants are out of reach, since they must check all those ticks at once
-/// when they are back.
+/// And up to this many times longer again while plants are out of reach or catching up, since they must check all those
+/// ticks at once.
 const IN_A_SPLIT: f64 = 24.0;
 const WAIT_MS_MAX: u64 = 40;
 const WINDOW_MS: u64 = 250;
@@ -30,7 +30,7 @@ impl Tempo {
         self.ticks += 1;
     }
 
-    /// `away` is the share of the fleet that is out of reach.
+    /// `away` is the share of the fleet that is out of reach or catching up.
     pub fn sweep(&mut self, now_ms: u64, is_flooded: bool, away: f64) {
         let span_ms = now_ms - self.since_ms;
         if span_ms >= WINDOW_MS {

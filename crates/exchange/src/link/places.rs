@@ -87,6 +87,7 @@ impl Exchange {
         };
         let is_busy = self.share.is_busy(self.mesh.len(), now_ms);
         self.sites.update(self.host.is_ready(), is_busy, self.mesh.iter().filter_map(seen));
+        self.sites.set_lagging(self.is_lagging());
         self.is_place_stale = false;
         let in_reach = |id| self.links.get(&id).is_some_and(|link| link.peer_ready && link.is_responsive(now_ms));
         self.holders.set_tree(self.sites.tree(), in_reach, now_ms);
@@ -97,7 +98,7 @@ impl Exchange {
             let is_opening = |id| self.links.get(&id).is_none_or(|link| now_ms < link.greeted_ms + OPENING_MS);
             self.relay.on_new_tree(self.sites.tree(), &old_tree, is_opening, now_ms);
         }
-        let away = 1.0 - (1 + self.sites.in_reach().count()) as f64 / (1 + self.counted_plants().len()) as f64;
+        let away = 1.0 - self.sites.keeping_up() as f64 / (1 + self.counted_plants().len()) as f64;
         self.tempo.sweep(now_ms, self.is_flooded(), away.max(0.0));
     }
 }
