@@ -86,8 +86,10 @@ impl Exchange {
         let is_early = !(nothing_to_hand || packs_done);
         // But a new list is much to fetch, and comes down from a plant while they go up.
         let may_be_early = is_plant && !opening.followed && self.follower.is_new_to(peer, &self.list);
-        if is_due
-            && !self.is_resting(Cargo::Lanes, id)
+        if is_due && self.is_resting(Cargo::Lanes, id) {
+            // Nothing else may stir a link that has just opened.
+            self.follower.ask_at(id, self.rests.until_ms(Cargo::Lanes));
+        } else if is_due
             && (!is_early || may_be_early)
             && let Some(request) = self.follower.begin(id, peer, &self.list, is_early, now_ms)
         {

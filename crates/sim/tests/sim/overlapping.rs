@@ -132,3 +132,21 @@ fn a_held_shift_of_which_no_copy_is_sound_is_fetched_again() {
     fleet.world.run_for(ADOPTED_MS);
     fleet.assert_shift_is_read();
 }
+
+#[test]
+fn a_link_that_opens_while_a_tablet_rests_after_a_full_disk_fetches_its_list_afterwards() {
+    let mut world = World::new(1);
+    let plant = world.add_plant("plant", &[]);
+    let tablet = world.add_tablet("tablet", &[plant]);
+    world.follow(tablet, &["A"]).unwrap();
+    world.run_until_quiet();
+    world.disk(tablet).set_capacity(Some(0));
+    world.order(plant, &hold("A")).unwrap();
+    world.run_for(20_000);
+    // The failure starts a new rest.
+    world.sync(tablet, plant).unwrap_err();
+    world.drop_connections(tablet, plant);
+    world.disk(tablet).set_capacity(None);
+    world.run_for(60_000);
+    assert_eq!(world.read(tablet, "A").unwrap()["status"], "held");
+}
