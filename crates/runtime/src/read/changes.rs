@@ -26,9 +26,8 @@ pub struct PartStatus {
     /// Only for a released part, and only in the feed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreleased_component: Option<Component>,
-    /// It is a released assembly, or an installed part that is not released.
     #[serde(skip)]
-    may_spoil_a_release: bool,
+    has_components: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -57,10 +56,7 @@ impl Reader<'_> {
             status: state.status(),
             installed_in: state.installed_in().map(str::to_owned).collect(),
             unreleased_component: None,
-            may_spoil_a_release: match state.status() {
-                Status::Released => state.components().next().is_some(),
-                _ => state.installed_in().next().is_some(),
-            },
+            has_components: state.components().next().is_some(),
         })
     }
 
@@ -134,15 +130,25 @@ impl Replica {
 
     /// An assembly's lane does not change when a component goes bad, so the feed has to look above each such change.
     fn add_spoiled_assemblies(&self, changes: &mut Vec<PartStatus>) -> Result<()> {
-        let asked: BTreeSet<_> = changes.iter().filter(|it| it.may_spoil_a_release).map(|it| it.part.clone()).collect();
-        if asked.is_empty() {
+        let is_released_assembly = |it: &PartStatus| it.status == Status::Released && it.has_components;
+        let may_be_bad = |it: &&PartStatus| it.status != Status::Released || it.has_components;
+        let mut waiting: Vec<_> = changes.iter().filter(may_be_bad).flat_map(|it| it.installed_in.clone()).collect();
+        let mut met: BTreeSet<_> = changes.iter().filter(|_| !waiting.is_empty()).map(|it| it.part.clone()).collect();
+        let mut above = Vec::new();
+        while !waiting.is_empty() {
+            waiting.retain(|part| met.insert(part.clone()));
+            let level = self.reader().statuses(&waiting)?;
+            waiting = level.iter().flat_map(|it| it.installed_in.clone()).collect();
+            above.extend(level.into_iter().filter(is_released_assembly));
+        }
+        let released = changes.iter().chain(&above).filter(|it| is_released_assembly(it));
+        let released: BTreeSet<_> = released.map(|it| it.part.clone()).collect();
+        if released.is_empty() {
             return Ok(());
         }
-        let mut worst = self.unreleased_components(&asked)?;
-        let listed: BTreeSet<_> = changes.iter().map(|it| &it.part).collect();
-        let above: Vec<_> = worst.keys().filter(|part| !listed.contains(part)).cloned().collect();
-        changes.extend(self.reader().statuses(&above)?);
-        for change in changes.iter_mut().filter(|it| it.status == Status::Released) {
+        let mut worst = self.worst_components(released)?;
+        changes.extend(above.into_iter().filter(|it| worst.contains_key(&it.part)));
+        for change in changes.iter_mut().filter(|it| is_released_assembly(it)) {
             change.unreleased_component = worst.remove(&change.part);
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! What is wrong inside released assemblies, so that a list never shows one as plainly released.
 
 use super::Moment;
-use crate::Result;
+use crate::{Replica, Result};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_laws::{State, Status};
@@ -12,6 +12,13 @@ pub struct Component {
     pub part: String,
     /// None if its lane is not held here.
     pub status: Option<Status>,
+}
+
+impl Replica {
+    /// As [`Moment::worst_components`], for all that is held now.
+    pub(crate) fn worst_components(&self, assemblies: BTreeSet<String>) -> Result<BTreeMap<String, Component>> {
+        self.reader().moment()?.worst_components(assemblies)
+    }
 }
 
 impl Moment<'_> {

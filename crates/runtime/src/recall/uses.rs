@@ -1,6 +1,6 @@
 //! Where parts are used: the assemblies above them, at any height.
 
-use super::{Component, Moment};
+use super::Component;
 use crate::read::no_such_part;
 use crate::{Replica, Result};
 use serde::Serialize;
@@ -38,25 +38,13 @@ impl Replica {
     /// A part with no history is an error, since a mistyped name must not read as "used nowhere".
     pub fn uses(&self, asked: &BTreeSet<String>) -> Result<Uses> {
         let (moment, frontier) = self.moment()?;
-        Ok(Uses { parts: moment.uses(asked)?, frontier })
-    }
-
-    /// The released parts among these and above them that have a component which is not released, each with the worst one.
-    pub(crate) fn unreleased_components(&self, parts: &BTreeSet<String>) -> Result<BTreeMap<String, Component>> {
-        let uses = self.reader().moment()?.uses(parts)?;
-        Ok(uses.into_iter().filter_map(|it| Some((it.part, it.unreleased_component?))).collect())
-    }
-}
-
-impl Moment<'_> {
-    fn uses(&self, asked: &BTreeSet<String>) -> Result<Vec<Use>> {
         let (mut found, mut waiting, mut assemblies) = (BTreeMap::new(), asked.clone(), BTreeSet::new());
         while let Some(part) = waiting.pop_first() {
             let place = |state: &State| {
                 let has_components = state.components().next().is_some();
                 ((state.status(), has_components), state.installed_in().map(str::to_owned).collect())
             };
-            let (standing, installed_in) = self.state(&part, place)?.unzip();
+            let (standing, installed_in) = moment.state(&part, place)?.unzip();
             assemblies.extend((standing == Some((Status::Released, true))).then(|| part.clone()));
             let status = standing.map(|(status, _)| status);
             if status.is_none() && asked.contains(&part) {
@@ -67,8 +55,8 @@ impl Moment<'_> {
             found.insert(part.clone(), Use { part, status, installed_in, unreleased_component: None });
         }
         let is_released = |it: &Use| it.status == Some(Status::Released);
-        let mut worst = self.worst_components(assemblies)?;
+        let mut worst = moment.worst_components(assemblies)?;
         found.values_mut().filter(|it| is_released(it)).for_each(|it| it.unreleased_component = worst.remove(&it.part));
-        Ok(found.into_values().collect())
+        Ok(Uses { parts: found.into_values().collect(), frontier })
     }
 }
