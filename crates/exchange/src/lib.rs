@@ -350,6 +350,7 @@ impl Exchange {
                 }
                 last_commits.remove(&writer);
                 self.pulls.forget(writer, |tip| self.view.holds_seal(writer, tip).unwrap_or(false));
+                self.rests.on_committed(writer);
                 self.settle_owed(writer);
             }
             self.note_photos_of(&commit);

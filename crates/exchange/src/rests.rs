@@ -40,6 +40,11 @@ impl Rests {
         }
     }
 
+    /// Part of this chain has been saved, in whatever way it came, so its trouble is over.
+    pub fn on_committed(&mut self, writer: WriterId) {
+        self.0.remove(&Cargo::Chain(writer));
+    }
+
     pub fn until_ms(&self, cargo: Cargo) -> u64 {
         self.0.get(&cargo).map_or(0, |rest| rest.until_ms)
     }

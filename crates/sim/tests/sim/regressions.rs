@@ -291,3 +291,27 @@ fn a_tick_that_builds_on_a_lone_suffix_has_one_copy_though_a_later_one_of_that_c
         assert!(answer.copies == 1 || entries_under(&world, north, &answer, "A") < 350 || has_spread, "{answer:?}");
     });
 }
+
+/// After a long time with a failing disk, a plant rests for as long before it fetches that chain again.
+#[test]
+fn a_plant_that_has_saved_a_shift_again_fetches_the_next_of_that_tablet_at_once() {
+    under_many_timers(|mut world| {
+        let plants = world.add_sites(&[(Site(0), 2)]);
+        let tablet = world.add_tablet("tablet", &[]);
+        plants.iter().for_each(|plant| world.config(*plant).tuning.flood_bytes = 0);
+        plants.iter().for_each(|plant| world.restart(*plant));
+        world.run_until_quiet();
+        world.disk(plants[1]).fail_after(0);
+        for gap_ms in [20_000, 2_000] {
+            record_bulk(&mut world, tablet, "A", 30);
+            world.import(plants[0], &file_beyond(&world, tablet, plants[0])).unwrap();
+            world.run_for(gap_ms);
+        }
+        world.heal_disk(plants[1]);
+        world.import(plants[1], &file_beyond(&world, tablet, plants[1])).unwrap();
+
+        record_bulk(&mut world, tablet, "A", 30);
+        world.import(plants[0], &file_beyond(&world, tablet, plants[0])).unwrap();
+        assert!(world.run_until(2_000, |world| world.replica(plants[1]).entries() == 90));
+    });
+}
