@@ -142,11 +142,6 @@ impl Exchange {
             .collect()
     }
 
-    /// How many other plants this one has an address for, in reach or not.
-    pub fn fleet_size(&self) -> usize {
-        self.dialler.plants.len()
-    }
-
     /// Whether some known plant has neither greeted this one nor failed to answer yet.
     pub fn is_dialling(&self) -> bool {
         let greeted = |writer| {

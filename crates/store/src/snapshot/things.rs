@@ -59,10 +59,6 @@ impl Snapshot {
             .map(|&(_, photo)| photo)
     }
 
-    pub fn has_adopted(&self, writer: WriterId) -> Result<bool> {
-        Ok(!self.rows_of(Topic::Adoption, &writer.0)?.is_empty())
-    }
-
     /// The runs of `writer` that plants have adopted, in log order, each with its proof if it has one.
     pub fn adopted(&self, writer: WriterId) -> Result<Vec<(Run, Option<Box<Proof>>)>> {
         let mut runs = Vec::new();
