@@ -210,7 +210,7 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 
 At d40880f, 11 of 12 fault runs held: ten from seed 30000, and two from 30100 with `--theme crowd`. In 30009 one of three plants waited for a
 keeper that was in trouble, which looks like [the limit for three plants](../docs/guarantees.md#a-dead-neighbour). Seed 561255 stopped failing at that commit
-with no fix aimed at it, so its cause is probably still there.
+with no fix aimed at it, and was traced later (see the last row below).
 
 All nine planted bugs were caught at 6a0edef, the rarest in 4 seeds of 2,000. All twenty were caught at about a201f01, the rarest within 715 seeds.
 
@@ -224,7 +224,7 @@ tick came after the fleet had gone quiet. That was not traced, and it did not co
 | 330920 | A plant could not start, since indexing its log's tail needed a damaged pack from before the checkpoint. | Fixed in 9c354e7 |
 | 388565 | A stranded tick's run was never tried again once its parent had been adopted. A later tick stayed deferred for good. | Fixed in a12259e |
 | 345999 | Plants asked for lost photos twice a second for ever. | Fixed in 6405f41 |
-| 15, such as 213966 and 510123 | A plant became ready without a copied order, and knew of no plant that had it. In the two that were traced, two wiped plants named only each other. | The third [assumption of keepers](../docs/guarantees.md#keepers). The simulator excuses less than that, and was left so. Waiting for each plant in the history would stop a site with no link. |
+| 15, such as 213966 and 510123 | A plant became ready without a copied order, and knew of no plant that had it. In the two that were traced, two wiped plants named only each other. | Fixed as a kind: a lost store is now [told apart from a new one](../docs/protocol.md#starting), and waits for an established plant. The scripted tests are in `founding::`. |
 | 395874, 475678 | The index and a pack were both damaged, and each repair needed the other. | Fixed: [the pack is mended without the index](delivering.md#the-index-and-a-pack-at-once) |
 | 443810, 572194 | A photo never reached a plant, after a plant and a tablet were wiped. In the first, a carrier seems to have let go when two plants had the pack and one had the photo. | Fixed: [three causes](delivering.md#photos) |
 | 409031 | After 14 lost disks, a carrier's syncs were still deferred after 23 minutes. | Fixed as a kind: a carrier's sync now succeeds once the plant has the suffix on its shelf. The seed no longer replays, so this is scripted. See [gone-for-good.md](gone-for-good.md). |
