@@ -207,12 +207,17 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 | b1a3e35 | 8,000 from 1070000 | 3 |
 | b342f63 | 96,000 from 2000000 | 17: seven of `held`, three of `pieces`, two each of P1, `keepers` and `convergence`, and one of P9 |
 | 977ef5a | 8,000 from 1110000 | 0 |
+| c76838d | 6,000 from 1120000 | 1 |
+| b81dd52 | 8,000 from 1130000 | 4: two pass with c81febf, one was about lost photos, and 1130348 is open |
 
 At d40880f, 11 of 12 fault runs held: ten from seed 30000, and two from 30100 with `--theme crowd`. In 30009 one of three plants waited for a
 keeper that was in trouble, which looks like [the limit for three plants](../docs/guarantees.md#a-dead-neighbour). Seed 561255 stopped failing at that commit
 with no fix aimed at it, and was traced later (see the last row below).
 
 All nine planted bugs were caught at 6a0edef, the rarest in 4 seeds of 2,000. All twenty were caught at about a201f01, the rarest within 715 seeds.
+
+In seed 1130348 an order waited over 3 s for a shift that every plant had. Its eight plants were 0 to 40 ms apart by jitter alone, so their sites kept changing, and each change
+puts off the reports of who has a shift. No answer was wrong. The checker was left as it is.
 
 The faults that were found from 1a1bdb5 on, and each change that a checker needed, are in [simulator.md](simulator.md#what-it-found). The fix for seed 2019198, in which
 a plant stayed out of touch for good, has no scripted test. Two attempts at one passed with the bug put back, and were dropped. On builds before 6d4a8bc, two seeds failed because a witness

@@ -192,6 +192,8 @@ Seeds got dearer. 3,000 took 23 s on 16 threads before the new checkers, and 2,0
 | 1038870 | Two plants each accepted the other's dial just before a cut. Each took its half-open link for a link, and neither dialled for 20 s. |
 | 1040468 | Sorting a tablet's file moved a pack away from its photo, and a carrier let the photo go with another writer's pack. |
 | 1047591, 1050264 | A tablet did not tell one plant of runs that it had fetched from another, since it never asked again, or sent a stale locator. |
+| 1121782 | After a long disk fault a plant still rested from fetching a tablet's chain, though it had since saved more of that chain. |
+| 1136163 | Plants asked each other twice a second for eight lost photos. The earlier fix slowed only questions about many. |
 | 1055538 | A whole-history tablet's hash changed over a backup, when its clone had sealed the runs in its journal. |
 
 ### Where the checkers gave way

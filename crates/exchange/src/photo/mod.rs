@@ -22,6 +22,8 @@ const ASK_MS: u64 = 500;
 /// Photos may be gone for good. So each question in a row that brings none puts the next off by a millisecond more for
 /// each photo in it, up to this many.
 const FRUITLESS_MAX: u64 = 50;
+/// A question about fewer photos counts as one about this many, or it would never be put off.
+const FEW_PHOTOS: usize = 100;
 /// How often a connected tablet is asked for its own. They may be gone for good.
 const ASK_WRITER_MS: u64 = 30_000;
 
@@ -140,7 +142,8 @@ impl Exchange {
             }
             (None, None, None) => {
                 self.photos.fruitless = FRUITLESS_MAX.min(self.photos.fruitless + 1);
-                self.photos.rest_until_ms = self.now.steady_ms + self.photos.fruitless * fetch.ids.len() as u64;
+                self.photos.rest_until_ms =
+                    self.now.steady_ms + self.photos.fruitless * fetch.ids.len().max(FEW_PHOTOS) as u64;
             }
             _ => {}
         }

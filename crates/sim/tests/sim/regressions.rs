@@ -162,7 +162,10 @@ fn the_runs_of_a_stranded_tick_are_read_once_their_own_causes_are() {
 
 #[test]
 fn plants_seldom_ask_each_other_for_photos_that_are_lost() {
-    const PHOTOS: u64 = 200;
+    [8, 200].into_iter().for_each(ask_for_lost_photos);
+}
+
+fn ask_for_lost_photos(photos: u64) {
     under_many_timers(|mut world| {
         let plants = world.add_sites(&[(Site(0), 2)]);
         let (tablet, mut rng) = (world.add_tablet("tablet", &[]), fastrand::Rng::with_seed(1));
@@ -173,21 +176,21 @@ fn plants_seldom_ask_each_other_for_photos_that_are_lost() {
             world.bytes_sent() - before
         };
         let idle_bytes = bytes_in_a_minute(&mut world);
-        for _ in 0..PHOTOS {
+        for _ in 0..photos {
             let base64: String = std::iter::repeat_with(|| rng.alphanumeric()).take(400).collect();
             let attachment = json!({"name": "view.jpg", "type": "image/jpeg", "base64": base64});
             let note = json!({"kind": "note", "part": "A", "text": "see", "attachment": attachment});
             world.record(tablet, &note.to_string()).unwrap();
         }
         drop(world.begin_sync(tablet, plants[0]));
-        assert!(world.run_until(10_000, |world| world.replica(plants[0]).entries() == PHOTOS));
+        assert!(world.run_until(10_000, |world| world.replica(plants[0]).entries() == photos));
         world.wipe(tablet);
 
         let asking_bytes = bytes_in_a_minute(&mut world) - idle_bytes;
         let snapshot = world.replica(plants[1]).store().snapshot();
-        assert_eq!(snapshot.wanted_photos(Default::default()).count() as u64, PHOTOS);
-        // Each of the two may name each photo, in about 34 bytes, once in 5 s.
-        assert!(asking_bytes < 2 * 12 * PHOTOS * 34, "{asking_bytes} bytes a minute");
+        assert_eq!(snapshot.wanted_photos(Default::default()).count() as u64, photos);
+        // Each of the two may name each photo, in about 34 bytes, once in 5 s. A question and its answer take 60 more.
+        assert!(asking_bytes < 2 * 12 * (photos * 34 + 60), "{asking_bytes} bytes a minute");
     });
 }
 
