@@ -137,6 +137,9 @@ def stale(evidence: Evidence, verdict: Verdict) -> None:
         asked = {bool(call.body.get("allow_stale")) for call in calls if call.code != "out-of-touch"}
         if not verdict.holds(bool(receipt.get("allow_stale")) in asked):
             verdict.broken(f"{calls[0]} has a receipt that misstates `allow_stale`, or was refused and has one")
+    for plant, status in record.last("status").items():
+        if plant in record.plants and not verdict.holds(not status.json["out_of_touch_with"]):
+            verdict.broken(f"{status} is still out of touch when all faults are over")
     waits = [
         call
         for call in record.calls("orders")

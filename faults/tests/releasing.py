@@ -1,5 +1,7 @@
 """Stories in which a part is released that should not be, or a release is held up without cause."""
 
+from checker.record import Record
+
 from .story import PLANTS, Story, breaks
 
 RELEASE = {"key": "r", "by": "me", "steps": [{"kind": "release", "part": "A"}]}
@@ -87,6 +89,13 @@ def a_plant_that_can_hear_half_refuses_a_release(story: Story, wrong: bool) -> N
     story.settle()
     cut_off(story, "p1" if wrong else "p0")
     refuse_a_release(story)
+
+
+@breaks("stale")
+def a_plant_stays_out_of_touch(story: Story, wrong: bool) -> Record:
+    story.finish()
+    story.status("p0", final=True, out_of_touch_with=["p1", "p2"] if wrong else [])
+    return Record(story.events)
 
 
 @breaks("stale")

@@ -171,7 +171,13 @@ class Story:
 
     def status(self, plant: str, final: bool = False, **wrong: object) -> None:
         held = sorted(self.held[plant])
-        answer = {"ready": True, "unsent": 1, "entries": len(held), "history_hash": digest(str(held))}
+        answer = {
+            "ready": True,
+            "unsent": 1,
+            "out_of_touch_with": [],
+            "entries": len(held),
+            "history_hash": digest(str(held)),
+        }
         self.call(
             plant,
             "status",
