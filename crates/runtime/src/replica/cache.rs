@@ -234,6 +234,15 @@ mod tests {
     }
 
     #[test]
+    fn a_cache_that_never_rests_has_a_bound_too() {
+        let cache = LaneCache::new(BOUND_BYTES).while_busy(8 * BOUND_BYTES);
+        (0..1000).for_each(|index| use_lane(&cache, &format!("lane {index}"), 10_000));
+        assert!((2 * BOUND_BYTES..=3 * BOUND_BYTES).contains(&cache.load().1));
+        (0..100).for_each(|index| use_lane(&cache, &format!("giant {index}"), BOUND_BYTES));
+        assert!(cache.load().1 <= 11 * BOUND_BYTES);
+    }
+
+    #[test]
     fn a_few_lanes_past_the_bound_stay_and_push_nothing_out() {
         let cache = LaneCache::new(BOUND_BYTES);
         use_lane(&cache, "small", 10_000);
