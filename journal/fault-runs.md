@@ -236,3 +236,61 @@ tick came after the fleet had gone quiet. That was not traced, and it did not co
 | 523229 | A connected tablet with two running clones never got one entry of a part on its list. No disk was lost. It had carried a clone's pack there, and the plant took a writer to have read what it offers. | Fixed: the tablet asks again |
 | 522009 | A plant refused a file that a tablet wrote just after it had changed from everything to a work list. The file had held causes in it. | Fixed |
 | 482716, 561255 | A sync with nothing missing took 528 and 534 bytes, where the checker allows 500. In the first, the tablet also offered a pack that it carried. | [Traced](delivering.md#two-idle-syncs-that-were-too-long): a race on the shelf, and a miscount by the checker |
+
+## After the redesign
+
+The promises had changed: P9 was new, an empty plant no longer founds a fleet, and nothing is adopted by timeout. Plants had also
+begun to relay through hubs. The checks were written again from the documents, and the source was read only to trace failures.
+
+### What changed in the checks
+
+| before | now | why |
+| --- | --- | --- |
+| The runner adopted a tablet's export if no plant had its entries after 8 s. | It never adopts. It starts a plant alone, or has a tablet follow a dropped part again. | Those are the two cases that the manual leaves to an operator in such a run. |
+| A piece was excused in any lane that a status named, from the status before. If a plant might have died unseen, it was excused in every lane. | It is excused only by a mark under the basis of that same answer. | The marks are in the trails, so nothing has to be guessed. |
+| `unaided` asked whether any entry had lost every pack. | `pieces` asks it of each marked run, of its writer and of the plants. | This is what found fault 19. A carrier's copy no longer counts, since plants do not wait for carriers. |
+| `restart` was stricter than the promise. | It allows the stated cases of a dead neighbour. | It had raised alarms on a right product (fault 18 and seed 30009). |
+| | `blind`, `stale`, `empty`, `keepers`, `gaps`, `offline` and `backups` are new. `release` also counts what another plant has deferred. | |
+
+Each has planted records. No wrong product was built to try the new checks, but `pieces` and `stale` have failed on real faults.
+
+### Faults of the runner and the checker
+
+- Faults and shifts were timed from before the nodes had started. On a loaded machine the first ones were silently skipped, and the
+  first `peak` run had no shift at all. The clock now starts once the nodes are up.
+- `idle-sync` failed when a plant sealed a witness between the last two syncs. They are now repeated until the history hash stands still.
+- A cut was recorded 0.8 s after it had begun to end connections, so `keepers` blamed the product (20311). The record now has both times.
+- `unaided` took a backup of a plant that was still empty for a disk (20101). The product was right to wait.
+
+### Runs
+
+The machine's 32 cores were shared, at load averages from 40 to 120. All builds but those for CI's three runs were release builds.
+
+| build | runs | held | findings |
+| --- | --- | --- | --- |
+| f55ccfe, CI's three runs: three times each, twice of those on two cores | 9 | 9 | |
+| f55ccfe | 30 | 24 | 19 (9001, 20101, 20103, 20301), 20 (20113), and the false alarm in 20311 |
+| 677ebd6, with a first fix for 19 | 15 | 13 | 21 (21201, 21203) |
+| f36f13f, with the fixes for 19 and 20. The runs include six of the seven seeds that had shown a fault. | 11 | 11 | |
+| 072d12a | 6 | 6 | |
+
+| | check | fault | state |
+| --- | --- | --- | --- |
+| 19 | `pieces` | A lost run had no proof but its writer's next run, which built on another tablet's shift. The plant then adopted every deferred shift that had its causes, and marked them all as pieces: 139 marks in one run, of which 94 were on shifts of tablets that had lost nothing. | Fixed in 2b25b40. Such shifts are still adopted with the lost run, but they are whole and get no mark. Adopting only those that are needed was not tried. |
+| 20 | `progress` | A tablet had sealed a pack with no entries between two deferred shifts. The log had all of its entries, so it counted as adopted and was left out of the survey. The next shift then seemed to lack that pack, and the tablet, which had it, never denied that. Everything that all ten tablets sealed afterwards stayed deferred for good. | Fixed in 9c7134a |
+| 21 | `stale` | After two plants were wiped together, one or two others stayed out of touch until the run ended, and refused every release. They had fewer ticks on their shelves than the rest. | It looks like the fault that fa72f72 fixed, which that build lacked. It was not traced, since a restart cured it. It has not come again. |
+
+The simulator had shown neither 19 nor 20. Its checker of pieces does not object to a run whose pack is on the adopter's own shelf.
+Both now have scripted tests in `whole_or_nothing.rs`, which fail without the fixes. The first fix for 19 trusted the exchange's list of suffixes that follow no gap,
+and its test showed that a run after a gap then lost its mark. The plant now looks at the seals itself.
+
+### Tests that had become looser
+
+The changes to existing tests since aabd7c5 were read, those of the simulator and of the exchange on real processes in full.
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `a_plant_adopts_a_lost_cause_by_itself_after_the_tablet_is_gone_too` | It compared only the holds and a count, and no longer the whole reading. | It compares all but what the mark changes. |
+| `a_shift_goes_round_relays_that_are_paused` | Its successor pauses one plant, not four. | A new test pauses three of four plants at two sites. Its limit is the successor's 2.5 s, where the old test had 0.6 s. |
+| `the_cache_keeps_to_its_bound_and_a_larger_lane_still_reads` | It looked only after a rest, so nothing tested the bound of a busy tablet. | A unit test does. |
+| `a_chain_with_a_gap_is_adopted_and_its_writer_enrols_again` | After a restart it waits for the adopted suffix to leave the status, where it used to be gone at once. | Left. The plant finds that out in its first survey. |
