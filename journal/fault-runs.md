@@ -209,6 +209,7 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 | 977ef5a | 8,000 from 1110000 | 0 |
 | c76838d | 6,000 from 1120000 | 1 |
 | b81dd52 | 8,000 from 1130000 | 4: two pass with c81febf, one was about lost photos, and 1130348 is open |
+| 440e1fa | 3,000 from 1140000 | 0 |
 
 At d40880f, 11 of 12 fault runs held: ten from seed 30000, and two from 30100 with `--theme crowd`. In 30009 one of three plants waited for a
 keeper that was in trouble, which looks like [the limit for three plants](../docs/guarantees.md#a-dead-neighbour). Seed 561255 stopped failing at that commit
