@@ -142,3 +142,23 @@ known. The sample is random because a fixed first few can starve the rest, as in
 limits lowered to one, the simulator passed 5,000 seeds. No test in CI builds a backlog of this size.
 
 [overload.md](overload.md) goes on from here, and [zeros-ahead.md](zeros-ahead.md) has the cost of a sync.
+
+## The baseline against `dfe19d8`
+
+```sh
+twinlaw fleet --plants 8 --tablets 100 --patches 50000 --order-rate 1000 --duration-s 20 --thorough-plants 0
+```
+
+The two builds ran in turn on a quiet 32-core machine. Each cell is the median of three runs, with their range.
+
+| figure | `ed41364` | `dfe19d8` | ratio |
+| --- | --- | --- | --- |
+| Catch-up, p99, ms | 303 (250 to 303) | 156 (143 to 164) | 0.51 |
+| Reconnect until saved, p99, ms | 68 (60 to 70) | 63 (61 to 68) | 0.92 |
+| Order to receipt, p99, ms | 22.5 (17.9 to 23.0) | 15.4 (14.8 to 15.4) | 0.68 |
+| Hold readable at every plant, p99, ms | 29 (26 to 34) | 32 (24 to 36) | 1.10 |
+| Reading of an ordinary part, p99, ms | 12.3 (11.0 to 13.3) | 3.8 (3.8 to 4.4) | 0.31 |
+| A plant's peak memory, MiB | 297 (271 to 299) | 133 (131 to 135) | 0.45 |
+| The largest idle tablet, MiB | 26.2 (26.1 to 28.2) | 13.3 (13.1 to 13.5) | 0.51 |
+
+Saving and holds differ by less than the ranges.
