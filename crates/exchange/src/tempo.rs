@@ -4,11 +4,13 @@
 //! the wait grows with the ticks that the whole fleet is making. That settles by itself at any size and load: a quiet
 //! fleet's orders do not wait, and a busy one's ticks get fuller instead of more.
 
-/// The wait for each tick that the fleet makes in a second.
-const WAIT_US_PER_TICK: f64 = 8.0;
-/// It is this many times longer in a flood of shifts, which needs the processor time.
+/// This many ticks a second cost a plant too little to be worth any wait.
+const FREE_TICKS: f64 = 500.0;
+/// The wait for each further tick that the fleet makes in a second.
+const WAIT_US_PER_TICK: f64 = 40.0;
+/// A tick counts this many times in a flood of shifts, which needs the processor time.
 const IN_A_FLOOD: f64 = 6.0;
-/// And up to this many times longer again while plants are out of reach or catching up, since they must check all those
+/// And up to this many times again while plants are out of reach or catching up, since they must check all those
 /// ticks at once.
 const IN_A_SPLIT: f64 = 24.0;
 const WAIT_MS_MAX: u64 = 40;
@@ -37,7 +39,7 @@ impl Tempo {
             let rate = std::mem::take(&mut self.ticks) as f64 * 1_000.0 / span_ms as f64;
             self.ticks_a_second += WEIGHT * (rate - self.ticks_a_second);
             let strain = if is_flooded { IN_A_FLOOD } else { 1.0 } * (1.0 + IN_A_SPLIT * away);
-            let wait_ms = (self.ticks_a_second * WAIT_US_PER_TICK * strain / 1_000.0) as u64;
+            let wait_ms = ((self.ticks_a_second * strain - FREE_TICKS) * WAIT_US_PER_TICK / 1_000.0) as u64;
             (self.wait_ms, self.since_ms) = (wait_ms.min(WAIT_MS_MAX), now_ms);
         }
     }
@@ -64,8 +66,8 @@ mod tests {
 
     #[test]
     fn a_quiet_fleet_does_not_wait_and_a_hundred_times_the_orders_do_not_double_a_busy_ones_ticks() {
-        assert_eq!(settled(200.0, 100.0), (0, 100));
+        assert_eq!(settled(200.0, 400.0), (0, 400));
         let (busy, busier) = (settled(30.0, 3_000.0), settled(30.0, 300_000.0));
-        assert!(busier.1 < 2 * busy.1 && busier.0 < 20, "{busy:?} {busier:?}");
+        assert!(busier.1 < 2 * busy.1 && busier.0 < 30, "{busy:?} {busier:?}");
     }
 }
