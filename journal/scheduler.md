@@ -36,13 +36,15 @@ its tunnel and load generator took another 0.5.
 
 The final figures are in [performance.md](../docs/performance.md).
 
-## Two faults in the controller
+## Three faults in the controller
 
 - **It learnt its own delays.** "With no bulk work" meant a window in which no bulk job had *ended*. At a starved plant that is most
   windows, so the usual time rose to the overloaded one and nothing counted as late. Now no job may be waiting or running either.
 - **It throttled the cure.** After a split, the stream that brings a plant up to date made that plant's own ticks late. The scheduler cut it to
   a fifth of the cores with 0.7 of a core idle, and the plant was still behind 58 s after a split of 120 s. History that ticks wait behind is
-  now charged but never held back. The stream went from about 1,700 ticks a second to 2,900, with both cores full.
+  now never held back. The stream went from about 1,700 ticks a second to 2,900, with both cores full.
+- **The cure then took everything.** The stream was still charged, so the allowance was always spent and all other classes got nothing.
+  In the checked run with faults, saving took up to 26 s after the split, and one work list 113 s after the power loss. The stream is now outside the allowance.
 
 ## Wrong guesses
 

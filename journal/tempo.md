@@ -15,16 +15,28 @@ Each figure is one run of 40 two-core plants at the reference rates, stopped aft
 | option | ticks a second | the largest plant's machine is idle | what happened |
 | --- | --- | --- | --- |
 | A fixed gap of 10 ms, trusting relays to make ticks cheap | 3,000 | 0.62 of a core | In a storm, receipts p99 reached 60 s and holds 80 s |
-| **A wait of 8 µs for each tick that the fleet makes in a second** | 1,800 | 0.85 | The wait settles at 14 ms. The median receipt takes 22 ms. |
+| A wait of 8 µs for each tick that the fleet makes in a second | 1,800 | 0.85 | The wait settles at 14 ms. The median receipt takes 22 ms. |
+
+We kept that for a while, and it was wrong at both ends. On 8 plants with cores to spare it only added to each receipt: the median went from 5.6 ms
+at `aabd7c5` to 9.2. On 40 it left the median plant using 0.76 of a core, and the weakest machines set every p99. A second set of machines gave this
+for the first minute, in one run each:
+
+| wait for each tick a second | catch-up, median | receipts, median | receipts p99, by 10 s | holds, median |
+| --- | --- | --- | --- | --- |
+| 8 µs | 319 to 360 ms | 27 to 31 ms | 92 to 135 ms | 188 to 229 ms |
+| 24 µs | 270 to 303 ms | 36 ms | 80 to 115 ms | 176 to 197 ms |
+
+So the rule now has a knee: **no wait up to 500 ticks a second, and 40 µs for each further one.** That gives the reference fleet about the wait of the
+second row. Both numbers are in units of what a tick costs, but they were chosen from these few runs.
 
 A gap *after* a tick does little at a small plant, whose 80 orders a second mostly find it over. So the wait begins with the first
 order, and others join it. That is why it gathers more than a gap of the same length does.
 
-The rule is a feedback loop with no constant in units of a workload: more ticks make the wait longer, and that makes fewer ticks.
-A fleet that makes under 125 ticks a second does not wait at all. The wait is longer in a flood of shifts and during a split, when
+The rule is a feedback loop: more ticks make the wait longer, and that makes fewer ticks.
+The wait is longer in a flood of shifts, during a split and until the plants that were split off have caught up, when
 processor time is worth more than a few milliseconds.
 
 ## What it costs
 
-The wait is most of a median receipt, and its ceiling of 40 ms is a guess at what a person does not notice. Past about 5,000 ticks
+The wait is most of a median receipt, and its ceiling of 40 ms is a guess at what a person does not notice. Past about 1,500 ticks
 a second the ceiling holds, and the cost grows with the fleet again.

@@ -4,7 +4,7 @@
 //! The allowance is every core while urgent jobs end promptly, and shrinks while they take much longer than they do with
 //! no bulk work, down to a floor. So a disk that is slow anyway does not slow the bulk down as well.
 //!
-//! What other plants' ticks wait behind is charged to the allowance, but never waits for it.
+//! What other plants' ticks wait behind is outside the allowance. It neither waits for that, nor uses it up.
 //!
 //! A low priority alone is not enough: each import also brings packets, a write and a turn at the commit lock.
 
@@ -53,6 +53,8 @@ pub(super) struct Schedule<T> {
     allowance: f64,
     /// When the work so far will have been paid for.
     paid: Duration,
+    /// Until then, commits are taken to be of what ticks wait behind.
+    blocked_until: Duration,
     window: Window,
     /// What an urgent job takes with no bulk work.
     usual: Duration,
@@ -80,6 +82,7 @@ impl<T> Schedule<T> {
             level: Duration::ZERO,
             allowance: 1.0,
             paid: Duration::ZERO,
+            blocked_until: Duration::ZERO,
             window: Window::default(),
             usual: Duration::ZERO,
         }
@@ -140,8 +143,12 @@ impl<T> Schedule<T> {
     /// A job has ended. Commits are charged too, though they never wait.
     pub fn charge(&mut self, class: Class, cpu: Duration, now: Duration) {
         self.window.bulk_cpu += cpu;
-        let cost = cpu.div_f64(self.allowance * self.cores as f64);
-        self.paid = (self.paid.max(now.saturating_sub(BURST)) + cost).min(now + BURST);
+        if class == Class::Blocking {
+            self.blocked_until = now + BURST;
+        } else if class != Class::Commit || now >= self.blocked_until {
+            let cost = cpu.div_f64(self.allowance * self.cores as f64);
+            self.paid = (self.paid.max(now.saturating_sub(BURST)) + cost).min(now + BURST);
+        }
         if let Some(index) = index(class) {
             self.lines[index].running -= 1;
             self.lines[index].spent += cpu.min(BURST) / SHARES[index].1;
@@ -199,6 +206,13 @@ mod tests {
     #[test]
     fn a_backlog_of_ticks_is_not_held_back_by_the_delays_that_it_causes() {
         assert!(served([(Class::Blocking, 10)], |now| if now >= 10_000 * MS { 50 * MS } else { MS })[0] >= 1_000);
+    }
+
+    #[test]
+    fn a_backlog_of_ticks_leaves_tablets_their_share() {
+        let late = |now| if now >= 10_000 * MS { 50 * MS } else { MS };
+        let [_, saving] = served([(Class::Blocking, 10), (Class::Saving, 10)], late);
+        assert!(saving >= 120, "{saving}");
     }
 
     #[test]
