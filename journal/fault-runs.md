@@ -265,7 +265,7 @@ Each has planted records. No wrong product was built to try the new checks, but 
 
 ### Runs
 
-The machine's 32 cores were shared, at load averages from 40 to 120. All builds but those for CI's three runs were release builds.
+The machine's 32 cores were shared, at load averages from 10 to 120. Only the first row is of a development build.
 
 | build | runs | held | findings |
 | --- | --- | --- | --- |
@@ -274,12 +274,16 @@ The machine's 32 cores were shared, at load averages from 40 to 120. All builds 
 | 677ebd6, with a first fix for 19 | 15 | 13 | 21 (21201, 21203) |
 | f36f13f, with the fixes for 19 and 20. The runs include six of the seven seeds that had shown a fault. | 11 | 11 | |
 | 072d12a | 6 | 6 | |
+| c81febf: every theme but `crowd`, five harsh runs, and CI's three on two cores | 19 | 18 | 22 (24121) |
+| 1abc17b | 3 | 2 | 23 (25001) |
 
 | | check | fault | state |
 | --- | --- | --- | --- |
 | 19 | `pieces` | A lost run had no proof but its writer's next run, which built on another tablet's shift. The plant then adopted every deferred shift that had its causes, and marked them all as pieces: 139 marks in one run, of which 94 were on shifts of tablets that had lost nothing. | Fixed in 2b25b40. Such shifts are still adopted with the lost run, but they are whole and get no mark. Adopting only those that are needed was not tried. |
 | 20 | `progress` | A tablet had sealed a pack with no entries between two deferred shifts. The log had all of its entries, so it counted as adopted and was left out of the survey. The next shift then seemed to lack that pack, and the tablet, which had it, never denied that. Everything that all ten tablets sealed afterwards stayed deferred for good. | Fixed in 9c7134a |
 | 21 | `stale` | After two plants were wiped together, one or two others stayed out of touch until the run ended, and refused every release. They had fewer ticks on their shelves than the rest. | It looks like the fault that fa72f72 fixed, which that build lacked. It was not traced, since a restart cured it. It has not come again. |
+| 22 | `keepers` | In a fleet of four, a plant's first list of keepers had one name. That keeper was cut off a few seconds after the founding and then wiped, so the list could not be replaced. The plant said `copies: 1` for 20 s, with two other plants in reach. | Open. Nothing was lost, and no answer was false. |
+| 23 | `keepers` | Of nine plants, one was restored from before it had any keepers, and then killed four times. Once it was ready, it said `copies: 1` for some seconds, while at most one other plant was in trouble. | Open, and not traced. Nothing was lost. |
 
 The simulator had shown neither 19 nor 20. Its checker of pieces does not object to a run whose pack is on the adopter's own shelf.
 Both now have scripted tests in `whole_or_nothing.rs`, which fail without the fixes. The first fix for 19 trusted the exchange's list of suffixes that follow no gap,
