@@ -12,7 +12,7 @@ const WAIT_US_PER_TICK: f64 = 40.0;
 const IN_A_FLOOD: f64 = 6.0;
 /// And up to this many times again while plants are out of reach or catching up, since they must check all those
 /// ticks at once.
-const IN_A_SPLIT: f64 = 24.0;
+const IN_A_SPLIT: f64 = 12.0;
 const WAIT_MS_MAX: u64 = 40;
 const WINDOW_MS: u64 = 250;
 /// The weight of the latest window. A greater one would make the wait swing.
