@@ -210,6 +210,23 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 | c76838d | 6,000 from 1120000 | 1 |
 | b81dd52 | 8,000 from 1130000 | 4: two pass with c81febf, one was about lost photos, and 1130348 is open |
 | 440e1fa | 3,000 from 1140000 | 0 |
+| 440e1fa | 200,000 from 4000000 | 23, listed next |
+
+These replay at 440e1fa. Unless a row says otherwise, they are open and have not been traced.
+
+| seeds | what the checker saw |
+| --- | --- |
+| 4082442 | A release was judged without a tick that P9 requires. |
+| 4179010 | A receipt said two copies while one of its causes had one. |
+| 4112008 | A receipt came before any other plant had its tick. |
+| 4003420, 4069489, 4081926, 4146255, 4187661 | A receipt said one copy, though every plant was in reach. |
+| 4083183, 4155311 | A plant became ready without a tick that a keeper had. |
+| 4059802, 4102218 | A run was adopted as a piece while a node still had its pack. |
+| 4003061, 4176689, 4194446 | At the end, a plant lacked a pack that another node had. |
+| 4148584, 4162444 | At the end, a node was not ready or had not sealed its patches. |
+| 4066539, 4174967 | A node never answered a call. |
+| 4027276, 4052937, 4128605 | A sync ended while the plant lacked an entry that the tablet had. |
+| 4159661 | The core's own thread read the disk. |
 
 At d40880f, 11 of 12 fault runs held: ten from seed 30000, and two from 30100 with `--theme crowd`. In 30009 one of three plants waited for a
 keeper that was in trouble, which looks like [the limit for three plants](../docs/guarantees.md#a-dead-neighbour). Seed 561255 stopped failing at that commit

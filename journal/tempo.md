@@ -36,6 +36,8 @@ The rule is a feedback loop: more ticks make the wait longer, and that makes few
 The wait is longer in a flood of shifts, during a split and until the plants that were split off have caught up, when
 processor time is worth more than a few milliseconds.
 
+A split first multiplied the rate by up to 25. With the steeper rule, that doubled the wait in a fleet of four with one plant away, and it is now 13.
+
 ## What it costs
 
 The wait is most of a median receipt, and its ceiling of 40 ms is a guess at what a person does not notice. Past about 1,500 ticks
