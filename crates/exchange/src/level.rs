@@ -133,6 +133,11 @@ impl Owed {
         self.of(writer).any(|(_, owner)| owner == link)
     }
 
+    /// The tips of this chain for which a peer waits for an outcome.
+    pub fn handed(&self, writer: WriterId) -> impl Iterator<Item = (Tip, LinkId)> {
+        self.of(writer).filter(move |(tip, link)| self.tips[&(writer, *tip, *link)])
+    }
+
     fn of(&self, writer: WriterId) -> impl Iterator<Item = (Tip, LinkId)> {
         let range = (writer, FIRST_TIP, LinkId(0))..=(writer, LAST_TIP, LinkId(u64::MAX));
         self.tips.range(range).map(|((_, tip, link), _)| (*tip, *link))

@@ -223,5 +223,11 @@ impl Exchange {
             let unsent = || Problem::deferred("the peer did not send what it offered");
             self.fail_owed(link, (writer, tip), &problem.clone().or(waits).unwrap_or_else(unsent));
         }
+        // A tip that waits here is no longer wanted, but others that handed it over have yet to be asked about its gap.
+        for (tip, other) in Vec::from_iter(self.owed.handed(writer)) {
+            if self.held.missing(writer, tip).is_some() && self.outcome_of(writer, tip).is_some() {
+                self.want(other, (writer, tip), Haste::Handed);
+            }
+        }
     }
 }

@@ -257,7 +257,13 @@ impl Exchange {
             let unwanted = Vec::from_iter(std::mem::take(&mut self.held.shelf.unwanted));
             let remove = move |host: &dyn Host| (host.store().shelf().remove(&unwanted), unwanted);
             self.job(Class::Bulk, remove, |exchange, (removed, ids)| {
-                ids.into_iter().for_each(|id| exchange.forget_if_removed(id));
+                for id in ids {
+                    exchange.forget_if_removed(id);
+                    // What is still there is read again, as at a start. It may have become the last copy by then.
+                    if removed.is_err() && exchange.host.store().shelf().contains(id) {
+                        exchange.held.shelf.unread.entry(id).or_insert(false);
+                    }
+                }
                 exchange.held.shelf.removing = false;
                 removed.err().inspect(|error| tracing::warn!(%error, "could not tidy the shelf"));
             });

@@ -48,9 +48,13 @@ impl Exchange {
                 self.count_plant_answers();
             }
             Talk::Denied(mut denied, tips) => {
-                // It has handed its chain over by now, but this plant may have failed to save it.
-                let is_saved = |tip: &ChainTip| self.holds(tip.0, tip.1) || self.held.room.get(tip).is_some();
-                if !tips.last().is_none_or(is_saved) {
+                // This plant may have failed to save its chain, or it may have got more of it since it handed it over.
+                let is_saved = |tip: &ChainTip| {
+                    self.holds(tip.0, tip.1)
+                        || self.held.room.get(tip).is_some()
+                        || self.held.shelf.is_shelved(tip.0, tip.1)
+                };
+                if !tips.iter().all(is_saved) {
                     denied.fill(false);
                 }
                 self.held.inquiry.on_answer(id, &denied, self.now.steady_ms + self.config.tuning.inquire_again_ms);
@@ -87,7 +91,8 @@ impl Exchange {
         if self.role == Role::Plant {
             self.held.inquiry.on_asked(&packs);
         }
-        // A tablet has handed over its whole shelf before it is asked. A plant lists only what is stuck.
+        // A tablet that was restored may carry packs of its own on its shelf. A plant lists only what is stuck.
+        let carried = if self.role == Role::Tablet { self.held.shelf.tips(Some(self.me)) } else { Vec::new() };
         let unsure = (self.role == Role::Plant).then(|| self.unlisted_writers());
         let is_silent = self.role == Role::Plant && !(self.has_started() && self.has_listed_all(id));
         let look = move |host: &dyn Host| {
@@ -100,7 +105,7 @@ impl Exchange {
             let writers = BTreeSet::from_iter(packs.iter().map(|(writer, _)| *writer));
             let tips =
                 writers.into_iter().flat_map(|writer| log.tips(writer).into_iter().map(move |tip| (writer, tip)));
-            Talk::Denied(packs.iter().map(is_lacked).collect(), tips.collect())
+            Talk::Denied(packs.iter().map(is_lacked).collect(), tips.chain(carried).collect())
         };
         self.job(Class::Bulk, look, move |exchange, denied| {
             exchange.held.answering.remove(&id);

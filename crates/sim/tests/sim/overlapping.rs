@@ -150,3 +150,29 @@ fn a_link_that_opens_while_a_tablet_rests_after_a_full_disk_fetches_its_list_aft
     world.run_for(60_000);
     assert_eq!(world.read(tablet, "A").unwrap()["status"], "held");
 }
+
+#[test]
+fn a_carrier_hands_over_a_pack_that_it_failed_to_remove_once_the_plants_have_lost_it() {
+    let mut world = World::new(1);
+    let north = world.add_plant("north", &[]);
+    let south = world.add_plant("south", &[north]);
+    let [writer, carrier] = ["writer", "carrier"].map(|name| world.add_tablet(name, &[]));
+    world.follow(carrier, &["B"]).unwrap();
+    world.run_until_quiet();
+    let images = [north, south].map(|plant| (plant, world.backup(plant)));
+    count(&mut world, writer, "A");
+    world.sync(writer, carrier).unwrap();
+    world.sync(writer, north).unwrap();
+    world.run_until_quiet();
+    world.disk(carrier).set_capacity(Some(0));
+    // Two plants have the pack, so the carrier lets go of it, though its disk takes no write.
+    drop(world.sync(carrier, north));
+    world.run_for(5_000);
+    world.disk(carrier).set_capacity(None);
+    world.wipe(writer);
+    images.iter().for_each(|(plant, image)| world.restore(*plant, image));
+    images.iter().for_each(|(plant, _)| world.start(*plant).unwrap());
+    world.run_for(60_000);
+    world.sync(carrier, north).unwrap();
+    assert_eq!(cycles(&world, north, "A"), "1");
+}

@@ -309,3 +309,24 @@ fn a_carrier_of_packs_from_after_a_gap_that_have_a_parent_in_it_syncs_at_once() 
         assert_eq!(world.status(plant).unwrap().exchange.deferred.len(), 1);
     }
 }
+
+#[test]
+fn two_carriers_that_hand_over_the_same_adopted_pack_at_once_are_both_answered() {
+    let Fleet { mut world, south, tablet, .. } = split_fleet();
+    world.heal();
+    let [_, second] = ["A", "B"].map(|part| next_pack(&mut world, tablet, part));
+    let carriers = ["one", "other"].map(|name| world.add_tablet(name, &[]));
+    for carrier in carriers {
+        world.follow(carrier, &["C"]).unwrap();
+        drop(world.import(carrier, &second));
+    }
+    assert_eq!(world.import(south, &second).unwrap_err().kind(), Code::Deferred);
+    lose_disk(&mut world, tablet);
+    world.run_for(LONG_MS);
+    world.sync(tablet, south).unwrap();
+    world.run_for(ADOPTED_MS);
+    assert_eq!(cycles(&world, south, "B"), "1");
+    let syncs = carriers.map(|carrier| world.begin_sync(carrier, south));
+    world.run_for(ADOPTED_MS);
+    assert!(syncs.iter().all(|sync| sync.poll().is_some_and(|synced| synced.is_ok())));
+}
