@@ -114,17 +114,18 @@ then passes shows little. Each fault got a scripted test instead, in `overlappin
 Two simpler fixes were rejected by argument. A token could be saved with the log position at which its fetch began, but a start would then state every lane of a first answer again.
 A plant could refuse to deny while it is ahead of the asker, but a plant that was wiped and is taking orders again is nearly always a tick ahead.
 
-## Three faults from a later run
+## Four faults from a later run
 
-Six seeds that failed at 440e1fa had three causes, which were found by reading their traces.
+Eight seeds that failed at 440e1fa had four causes, which were found by reading their traces.
 
 | seeds | cause | fix |
 | --- | --- | --- |
 | 4176689, 4194446 | A carrier let go of a pack that two plants had, and its disk failed to remove it. Both plants then lost their disks. The pack was still on the shelf, but nothing knew of it until a restart. | What could not be removed is read from the shelf again, as at a start. |
 | 4059802, 4102218 | A clone carried the other life's packs on its shelf, and had not yet handed them over when it was asked. It looked only in its log, and denied them. | A tablet's denial names the ends of its own chain on its shelf too, and counts only once the plant has saved every tip that it names. |
 | 4066539, 4174967 | Two tablets handed over a tip that the plant held already. The end of the first fetch dropped the want for both, so the second was never asked about the gap, and its sync never ended. | The tip is wanted again from each peer that still waits for an outcome. |
+| 4027276, 4128605 | A plant's disk failed two rounds of asking one tablet for its lanes. The older heads were put back first, and then replaced the newer ones, which were never asked for again. | Heads that are put back are added to those that are there. |
 
-The first and the third have scripted tests. The second has none, and is shown only by its two seeds passing.
+The first and the third have scripted tests, and the fourth has a unit test. The second has none, and is shown only by its two seeds passing.
 
 ## What is left
 

@@ -59,10 +59,15 @@ impl Ahead {
     }
 
     /// The lanes could not be had over this link. It is tried again at `due_ms`.
-    pub fn put_back(&mut self, tablet: Start, link: LinkId, mut lanes: Lanes, due_ms: u64) {
+    pub fn put_back(&mut self, tablet: Start, link: LinkId, lanes: Lanes, due_ms: u64) {
         if !lanes.is_empty() {
-            lanes.extend(self.remove(tablet));
-            self.add(tablet, link, lanes, due_ms);
+            // Rounds can fail in any order, so neither these heads nor those that are here need be the later ones.
+            let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+            for (part, heads) in lanes.into_iter().chain(self.remove(tablet)) {
+                all.entry(part).or_default().extend(heads);
+            }
+            let lanes = all.into_iter().map(|(part, heads)| (part, Vec::from_iter(heads)));
+            self.add(tablet, link, lanes.collect(), due_ms);
         }
     }
 
@@ -94,6 +99,7 @@ impl Ahead {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use twinlaw_history::{EntryId, Height};
 
     #[test]
     fn lanes_are_asked_for_until_one_link_has_brought_them() {
@@ -106,6 +112,18 @@ mod tests {
         assert_eq!(ahead.take(tablet, false, 499), []);
         assert_eq!(ahead.take(tablet, false, 500), lanes);
         assert_eq!((ahead.take(tablet, true, 900), ahead.weight), (Vec::new(), 0));
+    }
+
+    #[test]
+    fn heads_that_are_put_back_in_any_order_are_all_kept() {
+        let head = |height| Position { height: Height(height), id: EntryId([0; 32]) };
+        for heights in [[1, 2], [2, 1]] {
+            let (mut ahead, tablet) = (Ahead::default(), (WriterId([1; 32]), 7));
+            for height in heights {
+                ahead.put_back(tablet, LinkId(height), vec![("A".to_owned(), vec![head(height)])], 0);
+            }
+            assert_eq!(ahead.take(tablet, true, 0), [("A".to_owned(), vec![head(1), head(2)])]);
+        }
     }
 
     #[test]
