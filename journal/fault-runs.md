@@ -221,11 +221,11 @@ These replay at 440e1fa. Unless a row says otherwise, they are open and have not
 | 4112008 | A receipt came before any other plant had its tick. |
 | 4003420, 4069489, 4081926, 4146255, 4187661 | A receipt said one copy, though every plant was in reach. |
 | 4083183, 4155311 | A plant became ready without a tick that a keeper had. |
-| 4059802, 4102218 | A run was adopted as a piece while a node still had its pack. |
-| 4003061, 4176689, 4194446 | At the end, a plant lacked a pack that another node had. |
-| 4148584, 4162444 | At the end, a node was not ready or had not sealed its patches. |
-| 4066539, 4174967 | A node never answered a call. |
-| 4027276, 4052937, 4128605 | A sync ended while the plant lacked an entry that the tablet had. |
+| 4059802, 4102218 | A run was adopted as a piece while a node still had its pack. A clone denied what was on its own shelf. Fixed by 4688b7e, with no test. |
+| 4003061, 4176689, 4194446 | At the end, a plant lacked a pack that another node had. In the last two, a pack whose removal from the shelf failed was forgotten, which is fixed by 4688b7e. |
+| 4148584, 4162444 | At the end, a node was not ready or had not sealed its patches. Open: a plant stays linked to a clone that is not ready, and never dials the ready one again. |
+| 4066539, 4174967 | A node never answered a call. Two tablets had handed over one tip. Fixed by 4688b7e. |
+| 4027276, 4052937, 4128605 | A sync ended while the plant lacked an entry that the tablet had. In the first and last, older heads overwrote newer ones, which is fixed by 4688b7e. |
 | 4159661 | The core's own thread read the disk. |
 
 At d40880f, 11 of 12 fault runs held: ten from seed 30000, and two from 30100 with `--theme crowd`. In 30009 one of three plants waited for a
