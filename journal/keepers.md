@@ -168,3 +168,11 @@ One scripted test showed a plant answering with one copy just after it became re
 100 ms later. A plant now stays in reach for half a second after its link ends.
 
 Every answer of a keeper used to sort all plants, and each absent keeper was looked for among all links. Both now use a survey that is taken every 40 ms.
+
+## Two faults that seeds found late
+
+A plant that says it cannot write is passed over until it says that it has a tick, so it is asked about the latest one. A plant that had made no tick since its start
+had none to ask about, and its first order said `copies: 1` long after the other disk had healed (seeds 4003420, 4069489 and 4187661). Until its first tick, an idle plant now forgets such refusals.
+
+With many suffixes that no other plant has, a plant merges its records of one chain. Merging took the old record out, and in the middle of a longer suffix the new one was
+put in only if there were still many. So the earlier suffix was forgotten, and a tick that built on it said `copies: 2` (seed 4179010). A merged record is now always kept.

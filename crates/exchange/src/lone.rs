@@ -58,7 +58,7 @@ impl Exchange {
             let is_repeated = earlier.is_some();
             let needed_from =
                 if seal.writer == self.me { SealNumber(0) } else { earlier.map_or(UNNEEDED, |it| it.needed_from) };
-            if !seal.more || needed_from != UNNEEDED || lone.len() >= lone_separate as usize {
+            if !seal.more || is_repeated || needed_from != UNNEEDED || lone.len() >= lone_separate as usize {
                 // A file may repeat a suffix that is here already.
                 let new = Suffix { contents, needed_from, is_repeated, since_ms: self.now.steady_ms };
                 let known = lone.entry((seal.writer, seal.tip)).and_modify(|it| it.is_repeated = true).or_insert(new);

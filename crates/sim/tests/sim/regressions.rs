@@ -295,6 +295,54 @@ fn a_tick_that_builds_on_a_lone_suffix_has_one_copy_though_a_later_one_of_that_c
     });
 }
 
+/// That record must outlast the middle of a suffix that has several packs.
+#[test]
+fn a_tick_that_builds_on_a_lone_suffix_has_one_copy_though_a_longer_one_of_that_chain_has_followed() {
+    under_many_timers(|mut world| {
+        (world.tuning.lone_separate, world.tuning.flood_bytes) = (1, 0);
+        let Fleet { mut world, north, south, west, tablet } = split(world);
+        record_bulk(&mut world, tablet, "A", 14);
+        world.sync(tablet, north).unwrap();
+        // Each call now makes a pack.
+        world.options(tablet).journal_bytes = 200;
+        world.restart(tablet);
+        record_bulk(&mut world, tablet, "B", 3);
+        world.sync(tablet, north).unwrap();
+        world.run_for(20_000);
+        world.timing.bytes_per_ms = 2;
+        world.heal();
+        world.run_for(2_500);
+
+        let answer = world.order(north, &hold("A")).unwrap();
+        let has_spread = [south, west].iter().any(|plant| world.replica(*plant).entries() > 14);
+        assert!(answer.copies == 1 || entries_under(&world, north, &answer, "A") < 14 || has_spread, "{answer:?}");
+    });
+}
+
+/// A plant asks about its latest tick to learn that a keeper can write again, and one that has just started has none.
+#[test]
+fn the_first_order_of_a_start_waits_for_a_keeper_whose_disk_has_healed() {
+    under_many_timers(|mut world| {
+        let plants = world.add_sites(&[(Site(0), 2)]);
+        world.run_until_quiet();
+        world.order(plants[0], &hold("first")).unwrap();
+        world.run_until_quiet();
+        world.disk(plants[1]).set_capacity(Some(0));
+        let tablet = world.add_tablet("tablet", &[]);
+        count(&mut world, tablet, "A");
+        world.sync(tablet, plants[0]).unwrap();
+        world.run_for(5_000);
+        world.restart(plants[0]);
+        world.run_for(5_000);
+        // The plant asks for a second copy of the shift, and is refused.
+        world.sync(tablet, plants[0]).unwrap();
+        world.run_for(10_000);
+        world.heal_disk(plants[1]);
+        world.run_for(10_000);
+        assert_eq!(world.order(plants[0], &hold("second")).unwrap().copies, 2);
+    });
+}
+
 /// After a long time with a failing disk, a plant rests for as long before it fetches that chain again.
 #[test]
 fn a_plant_that_has_saved_a_shift_again_fetches_the_next_of_that_tablet_at_once() {

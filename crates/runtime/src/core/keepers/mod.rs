@@ -207,6 +207,10 @@ impl Core {
 
     /// A keeper may have missed a push, or its answer may have been lost with a link.
     fn ask_silent_keepers(&mut self) {
+        // Before the first tick there is none to ask about, so a plant that could not write has no way to show that it can.
+        if self.plant.keepers.ticks.is_empty() && self.plant.keepers.uncopied() == 0 {
+            self.plant.keepers.failed.clear();
+        }
         let (now_ms, keepers) = (self.now.steady_ms, &self.plant.keepers);
         let (latest, declared_in) =
             (keepers.ticks.back().map(|tip| self.own(*tip)), keepers.lists.declared_in.map(|tip| self.own(tip)));
