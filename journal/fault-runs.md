@@ -216,10 +216,10 @@ These replay at 440e1fa. Unless a row says otherwise, they are open and have not
 
 | seeds | what the checker saw |
 | --- | --- |
-| 4082442 | A release was judged without a tick that P9 requires. |
-| 4179010 | A receipt said two copies while one of its causes had one. |
-| 4112008 | A receipt came before any other plant had its tick. |
-| 4003420, 4069489, 4081926, 4146255, 4187661 | A receipt said one copy, though every plant was in reach. |
+| 4082442 | A release was judged without a tick that P9 requires. Open: one plant had that tick only behind a gap, and echoes name no such ticks. Naming them could leave plants out of touch for good. |
+| 4179010 | A receipt said two copies while one of its causes had one. Fixed in a1ee85f. |
+| 4112008 | A receipt came before any other plant had its tick. Open: a keeper's refusal also rules out its healthy clone. |
+| 4003420, 4069489, 4081926, 4146255, 4187661 | A receipt said one copy, though every plant was in reach. A keeper that had refused was not asked again. Fixed in a1ee85f, though 4081926 and 4146255 were not traced. |
 | 4083183, 4155311 | A plant became ready without a tick that a keeper had. |
 | 4059802, 4102218 | A run was adopted as a piece while a node still had its pack. A clone denied what was on its own shelf. Fixed by 4688b7e, with no test. |
 | 4003061, 4176689, 4194446 | At the end, a plant lacked a pack that another node had. In the last two, a pack whose removal from the shelf failed was forgotten, which is fixed by 4688b7e. |
