@@ -33,6 +33,7 @@ its tunnel and load generator took another 0.5.
 | Orders refused while imports lag by 0.5 s; checked, 148 s in all | 115 s | 8.9 s | Holds pass. Refused orders come back late, since the client doubles its wait each time. |
 | A floor of a sixteenth, shrinking on one very late job, and refusing from 1.5 s | 18 s | 20 s | Saving took 39 s at the p99, against 8. The plant was as full as before. Withdrawn. |
 | The old floor, and refusing from 1.5 s | 17 s | 59 s | Other plants passed the slow one over, so its ticks lacked their causes. It got patience, and the 0.5 s back. |
+| The final build, with one plant's record missing; 141 s in all | 2.5 s | 5.2 s | 1.3% of orders were refused, against 10.7% in the checked run above. |
 
 The final figures are in [performance.md](../docs/performance.md).
 

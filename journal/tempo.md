@@ -29,6 +29,15 @@ for the first minute, in one run each:
 So the rule now has a knee: **no wait up to 500 ticks a second, and 40 µs for each further one.** That gives the reference fleet about the wait of the
 second row. Both numbers are in units of what a tick costs, but they were chosen from these few runs.
 
+Over the whole shift change on that set, with every answer checked, one run each:
+
+| rule | catch-up, median and p99 | receipts | holds | the median plant's cores |
+| --- | --- | --- | --- | --- |
+| 8 µs (2247d54) | 475 ms, 4.0 s | 32 ms, 172 ms | 270 ms, 918 ms | 0.76 |
+| The knee (84fe7cc) | 418 ms, 3.1 s | 36 ms, 152 ms | 193 ms, 2.6 s | 0.66 |
+
+The second run's holds were late mostly in its first 50 s. One small plant was far slower than the rest in that run, and we did not find out why.
+
 A gap *after* a tick does little at a small plant, whose 80 orders a second mostly find it over. So the wait begins with the first
 order, and others join it. That is why it gathers more than a gap of the same length does.
 
