@@ -46,6 +46,8 @@ The final figures are in [performance.md](../docs/performance.md).
   now never held back. The stream went from about 1,700 ticks a second to 2,900, with both cores full.
 - **The cure then took everything.** The stream was still charged, so the allowance was always spent and all other classes got nothing.
   In the checked run with faults, saving took up to 26 s after the split, and one work list 113 s after the power loss. The stream is now outside the allowance.
+  In an unchecked split on other machines, saving then had a p99 of 0.4 s, and converging took 47 s. That build also kept ticks few until the
+  smaller side had caught up. We had expected 33 s from that, and the run shows no gain.
 
 ## Wrong guesses
 
