@@ -104,7 +104,7 @@ impl Carrier {
 impl Exchange {
     /// A whole-history tablet has admitted other tablets' packs, and passes them on like those it would carry.
     pub(crate) fn pass_on(&mut self, suffix: &Verified) {
-        for seal in suffix.seals().iter().filter(|seal| seal.role == Role::Tablet && seal.writer != self.me) {
+        for seal in suffix.seals().iter().filter(|seal| seal.role == Role::Tablet && seal.writer != self.node.me) {
             self.carrier.idle_offers = 0;
             if !self.carrier.marks.passing.contains(&seal.writer) {
                 self.carrier.marks.passing.push(seal.writer);
@@ -115,19 +115,19 @@ impl Exchange {
 
     /// What a tablet hands to a peer of this role. A plant is always offered the tablet's own chain.
     pub(crate) fn tablet_tips(&self, peer: Role) -> Vec<ChainTip> {
-        let snapshot = self.host.store().snapshot();
-        let writers = self.carrier.marks.passing.iter().copied().chain([self.me]);
+        let snapshot = self.node.host.store().snapshot();
+        let writers = self.carrier.marks.passing.iter().copied().chain([self.node.me]);
         let logged = writers.flat_map(|writer| snapshot.tips(writer).into_iter().map(move |tip| (writer, tip)));
         let unsafe_or_own = |(writer, tip): &ChainTip| {
-            !self.carrier.marks.safe.contains(&(*writer, *tip)) || (*writer == self.me && peer == Role::Plant)
+            !self.carrier.marks.safe.contains(&(*writer, *tip)) || (*writer == self.node.me && peer == Role::Plant)
         };
         logged.filter(unsafe_or_own).chain(self.held.shelf().tips(None)).collect()
     }
 
     pub(crate) fn on_plant_outcome(&mut self, link: LinkId, writer: WriterId, tip: Tip, outcome: Outcome) {
-        let (held, carrier) = (self.host.store().snapshot(), &mut self.carrier);
+        let (held, carrier) = (self.node.host.store().snapshot(), &mut self.carrier);
         let awaits_photos = carrier.photos_awaited.remove(&link) == Some((writer, tip));
-        if writer == self.me && held.holds_seal(writer, tip).unwrap_or(false) {
+        if writer == self.node.me && held.holds_seal(writer, tip).unwrap_or(false) {
             carrier.problem = match &outcome {
                 Outcome::Problem(problem) | Outcome::Shelved(Some(problem)) => Some(problem.clone()),
                 _ => None,
@@ -148,7 +148,7 @@ impl Exchange {
         self.held.release(writer, safe);
         let (mut safe_tips, marks) = (Vec::from_iter(carrier.safe(writer)), &mut carrier.marks);
         let passing = marks.passing.contains(&writer);
-        if (writer == self.me || passing) && raise(&mut safe_tips, (writer, safe), &held) {
+        if (writer == self.node.me || passing) && raise(&mut safe_tips, (writer, safe), &held) {
             marks.safe.retain(|(marked, _)| *marked != writer);
             if passing && held.tips(writer).iter().all(|tip| safe_tips.contains(tip)) {
                 marks.passing.retain(|marked| *marked != writer);
@@ -161,10 +161,11 @@ impl Exchange {
 
     pub(crate) fn sweep_carried(&mut self) {
         let carrier = &mut self.carrier;
-        carrier.photos_awaited.retain(|link, _| self.links.contains_key(link));
-        let is_due = self.now.steady_ms >= carrier.rested_ms || self.links.is_empty();
+        carrier.photos_awaited.retain(|link, _| self.node.links.contains_key(link));
+        let is_due = self.node.now.steady_ms >= carrier.rested_ms || self.node.links.is_empty();
         if carrier.unsaved && is_due && !std::mem::replace(&mut carrier.saving, true) {
-            (carrier.unsaved, carrier.rested_ms) = (false, self.now.steady_ms + self.config.tuning.delivered_save_ms);
+            (carrier.unsaved, carrier.rested_ms) =
+                (false, self.node.now.steady_ms + self.node.config.tuning.delivered_save_ms);
             let marks = carrier.marks.to_cbor();
             let save = move |host: &dyn Host| host.set_note(NOTE, &marks);
             self.job(Class::Bulk, save, |exchange, saved| {
@@ -172,16 +173,16 @@ impl Exchange {
                 saved.err().inspect(|error| tracing::warn!(%error, "could not save what plants have said"));
             });
         }
-        let gap_ms = self.config.tuning.offer_again_ms << self.carrier.idle_offers.min(OFFER_DOUBLINGS_MAX);
-        if self.role != Role::Tablet || self.now.steady_ms < self.carrier.offered_ms + gap_ms {
+        let gap_ms = self.node.config.tuning.offer_again_ms << self.carrier.idle_offers.min(OFFER_DOUBLINGS_MAX);
+        if self.node.role != Role::Tablet || self.node.now.steady_ms < self.carrier.offered_ms + gap_ms {
             return;
         }
         self.carrier.idle_offers += 1;
-        self.carrier.offered_ms = self.now.steady_ms;
+        self.carrier.offered_ms = self.node.now.steady_ms;
         let offers: Vec<_> =
             self.tablet_tips(Role::Tablet).into_iter().map(|(writer, tip)| hand(writer, tip)).collect();
-        for id in self.link_ids(|link| link.greeted && !link.once && !offers.is_empty()) {
-            self.send(id, &Message::Offers(offers.clone()));
+        for id in self.node.link_ids(|link| link.greeted && !link.once && !offers.is_empty()) {
+            self.node.send(id, &Message::Offers(offers.clone()));
         }
     }
 }

@@ -140,17 +140,18 @@ impl Downloads {
 impl Exchange {
     /// A tablet may be stopped at any moment, again and again, so it keeps the start of a long suffix on its disk.
     pub(crate) fn load_spill(&mut self) {
-        if self.role != Role::Tablet {
+        if self.node.role != Role::Tablet {
             return;
         }
-        let spill = self.downloads.spill.insert(Arc::new(Spill::new(self.host.disk()))).clone();
+        let spill = self.downloads.spill.insert(Arc::new(Spill::new(self.node.host.disk()))).clone();
         self.downloads.is_loading = true;
         self.job(
             Class::Bulk,
             move |host| Partial::load(&spill, host.store().spool()),
             |exchange, kept| {
-                let kept = kept
-                    .and_then(|(key, partial)| Some((ResumeKey::from_bytes(key)?, (partial, exchange.now.steady_ms))));
+                let kept = kept.and_then(|(key, partial)| {
+                    Some((ResumeKey::from_bytes(key)?, (partial, exchange.node.now.steady_ms)))
+                });
                 exchange.downloads.parked.extend(kept);
                 exchange.downloads.is_loading = false;
                 exchange.stir_silent_links();
@@ -172,7 +173,7 @@ impl Exchange {
         shelf: bool,
         purpose: Purpose,
     ) -> TransferId {
-        let (transfer, snapshot) = (self.open_download(link, purpose), self.host.store().snapshot());
+        let (transfer, snapshot) = (self.open_download(link, purpose), self.node.host.store().snapshot());
         // A locator names seals before the tip, and their ids are only in the log.
         let reads = chains.iter().filter(|(writer, _)| snapshot.tips(*writer).iter().any(|tip| tip.number.0 > 1));
         let reads = reads.count();
@@ -194,7 +195,7 @@ impl Exchange {
     fn send_want(&mut self, transfer: TransferId, want: Want) {
         if let Some(download) = self.downloads.open.get(&transfer).filter(|download| download.end.is_none()) {
             let staged = download.staging.partial.as_ref().map(Partial::staged);
-            self.send(download.link, &Message::Want { transfer, want, staged });
+            self.node.send(download.link, &Message::Want { transfer, want, staged });
         }
     }
 
@@ -202,11 +203,11 @@ impl Exchange {
         let key = match &purpose {
             Purpose::Chain { writer, .. } => Some(ResumeKey::Chain(*writer)),
             Purpose::Stream { .. } => Some(ResumeKey::Stream),
-            Purpose::Photos => Some(ResumeKey::Photos(self.links[&link].peer.id())),
+            Purpose::Photos => Some(ResumeKey::Photos(self.node.links[&link].peer.id())),
             Purpose::Causes | Purpose::Mend => None,
         };
         let partial = key.and_then(|key| self.downloads.parked.remove(&key)).map(|(partial, _)| partial);
-        let (unconfirmed, mut new) = (partial.is_some(), Download::new(link, purpose, self.now.steady_ms));
+        let (unconfirmed, mut new) = (partial.is_some(), Download::new(link, purpose, self.node.now.steady_ms));
         new.staging.partial = partial;
         new.staging.spill = self.downloads.spill.clone().zip(key.map(ResumeKey::to_bytes));
         self.downloads.add(Download { key, unconfirmed, ..new })
@@ -214,8 +215,9 @@ impl Exchange {
 
     /// Goes on as if a transfer had brought this one suffix.
     pub(crate) fn downloaded(&mut self, link: LinkId, purpose: Purpose, suffix: Spool) -> TransferId {
-        let transfer =
-            self.downloads.add(Download { end: Some(End::Done), ..Download::new(link, purpose, self.now.steady_ms) });
+        let transfer = self
+            .downloads
+            .add(Download { end: Some(End::Done), ..Download::new(link, purpose, self.node.now.steady_ms) });
         self.intake.push(Source::Transfer(transfer), suffix, None);
         transfer
     }
@@ -233,7 +235,7 @@ impl Exchange {
         pieces: Vec<(Bytes, bool)>,
     ) -> Result<(), &'static str> {
         let Some(download) = self.downloads.live(link, transfer) else { return Ok(()) };
-        download.heard_ms = self.now.steady_ms;
+        download.heard_ms = self.node.now.steady_ms;
         if std::mem::take(&mut download.unconfirmed) {
             download.staging.partial = None;
         }
@@ -248,7 +250,7 @@ impl Exchange {
 
     fn stage(&mut self, transfer: TransferId) {
         while let Some(addition) = (self.downloads.open.get_mut(&transfer))
-            .and_then(|download| download.staging.next_addition(|| self.host.store().spool()))
+            .and_then(|download| download.staging.next_addition(|| self.node.host.store().spool()))
         {
             if addition.needs_disk() {
                 self.job(
@@ -298,7 +300,7 @@ impl Exchange {
         };
         download.end = Some(End::Failed(problem));
         let link = download.link;
-        self.send(link, &Message::Cancel(transfer));
+        self.node.send(link, &Message::Cancel(transfer));
         self.advance_download(transfer);
     }
 
@@ -310,8 +312,8 @@ impl Exchange {
         if download.end.is_none() {
             if download.uncredited_bytes >= CREDIT_BYTES && backlog.unwrap_or(0) < WINDOW_BYTES {
                 let (link, bytes) = (download.link, std::mem::take(&mut download.uncredited_bytes));
-                download.heard_ms = self.now.steady_ms;
-                self.send(link, &Message::Credit { transfer, bytes });
+                download.heard_ms = self.node.now.steady_ms;
+                self.node.send(link, &Message::Credit { transfer, bytes });
             }
         } else if backlog.is_none() {
             self.conclude(transfer);
@@ -330,7 +332,7 @@ impl Exchange {
         };
         // So far, `problem` can only be this node's own.
         if let Some(cargo) = cargo.filter(|_| problem.is_some() || !matches!(end, End::Failed(_))) {
-            self.rests.on_download_ended(cargo, problem.as_ref(), self.now.steady_ms);
+            self.rests.on_download_ended(cargo, problem.as_ref(), self.node.now.steady_ms);
         }
         let mut partial = staging.partial;
         if let End::Failed(failure) = &end {
@@ -341,7 +343,7 @@ impl Exchange {
         let resumable = matches!(end, End::Failed(Problem::Unreachable(_)));
         if let Some((key, partial)) = key.zip(partial).filter(|_| resumable && self.downloads.parked.len() < PARKED_MAX)
         {
-            self.downloads.parked.insert(key, (partial, self.now.steady_ms));
+            self.downloads.parked.insert(key, (partial, self.node.now.steady_ms));
         }
         match purpose {
             Purpose::Chain { writer, tips, .. } => {
@@ -356,7 +358,7 @@ impl Exchange {
             Purpose::Causes => self.on_causes_fetched(link, problem),
             Purpose::Mend => self.photos.mending = false,
         }
-        self.owed.stir(link);
+        self.node.stir(link);
     }
 
     fn cancel_where(&mut self, reason: &str, doomed: impl Fn(&Exchange, &Download) -> bool) {
@@ -371,17 +373,18 @@ impl Exchange {
     }
 
     pub(crate) fn sweep_downloads(&mut self) {
-        let now_ms = self.now.steady_ms;
+        let now_ms = self.node.now.steady_ms;
         self.cancel_where("the peer stopped sending", |exchange, download| {
             let stalled = now_ms - download.heard_ms > STALL_MS && download.uncredited_bytes < CREDIT_BYTES;
-            stalled || exchange.links.get(&download.link).is_none_or(|link| !link.is_responsive(now_ms))
+            stalled || exchange.node.links.get(&download.link).is_none_or(|link| !link.is_responsive(now_ms))
         });
         let overtaken = self.downloads.open.iter().filter_map(|(transfer, download)| {
             let Purpose::Chain { writer, .. } = download.purpose else { return None };
-            let link = self.links.get(&download.link).filter(|link| !link.mesh && download.end.is_none())?;
+            let link = self.node.links.get(&download.link).filter(|link| !link.mesh && download.end.is_none())?;
             let silent = now_ms - link.pulse.heard_ms() > OVERTAKEN_MS && download.uncredited_bytes < CREDIT_BYTES;
-            let newer =
-                |other: LinkId| self.links.get(&other).is_some_and(|other| other.opened_ms >= link.pulse.heard_ms());
+            let newer = |other: LinkId| {
+                self.node.links.get(&other).is_some_and(|other| other.opened_ms >= link.pulse.heard_ms())
+            };
             (silent && self.pulls.offerers(writer).any(|(other, _)| other != download.link && newer(other)))
                 .then_some((*transfer, writer, download.link))
         });

@@ -101,8 +101,6 @@ pub(crate) struct Owed {
     /// Deferred tips that have no outcome yet, since their causes may be among the rest of what the link brings.
     postponed: BTreeMap<LinkId, Postponed>,
     dialling: BTreeMap<LinkId, Sync>,
-    /// Links whose opening may be able to go on.
-    stirred: BTreeSet<LinkId>,
 }
 
 #[derive(Debug, Default)]
@@ -116,10 +114,6 @@ pub(crate) const FIRST_TIP: Tip = Tip { number: SealNumber(0), id: SealId([0; 32
 pub(crate) const LAST_TIP: Tip = Tip { number: SealNumber(u64::MAX), id: SealId([0xff; 32]) };
 
 impl Owed {
-    pub fn stir(&mut self, link: LinkId) {
-        self.stirred.insert(link);
-    }
-
     pub fn take_sync(&mut self, link: LinkId) -> Option<Sync> {
         self.dialling.remove(&link)
     }
@@ -153,7 +147,7 @@ impl Exchange {
         let Some(address) = spares.pop() else {
             return reply(Err(Problem::Unreachable("no peer was named, and this node has no --peer".to_owned())));
         };
-        if self.owed.dialling.len() + self.link_ids(|link| link.opening.sync.is_some()).len() >= SYNCS_MAX {
+        if self.owed.dialling.len() + self.node.link_ids(|link| link.opening.sync.is_some()).len() >= SYNCS_MAX {
             return reply(Err(Problem::deferred(format!("{SYNCS_MAX} syncs are under way already"))));
         }
         self.dial_for(Sync {
@@ -161,7 +155,7 @@ impl Exchange {
             spares,
             failures: Vec::new(),
             reply,
-            called_ms: self.now.steady_ms,
+            called_ms: self.node.now.steady_ms,
             saved_ms: None,
         });
         self.seal_now();
@@ -185,16 +179,17 @@ impl Exchange {
 
     /// Notes a tip that this node lacks. False if the peer is past its limit, and its link has been closed.
     pub(crate) fn owe(&mut self, id: LinkId, (writer, tip): ChainTip, answer: bool) -> bool {
-        let Some(link) = self.links.get(&id) else { return false };
+        let Some(link) = self.node.links.get(&id) else { return false };
         if (1 + if answer { link.opening.handed } else { link.opening.owed }).is_multiple_of(OWED_STEP) {
-            let theirs = self.links.values().filter(|other| other.peer.id() == link.peer.id()).map(|it| &it.opening);
+            let theirs =
+                self.node.links.values().filter(|other| other.peer.id() == link.peer.id()).map(|it| &it.opening);
             let (owed, handed) = theirs.fold((0, 0), |(owed, handed), it| (owed + it.owed, handed + it.handed));
             if owed >= OWED_MAX || handed >= HANDED_MAX {
                 self.close(id, "too many tips are outstanding");
                 return false;
             }
         }
-        let link = self.links.get_mut(&id).expect("it was just found");
+        let link = self.node.links.get_mut(&id).expect("it was just found");
         let answered = self.owed.tips.entry((writer, tip, id)).or_insert_with(|| {
             link.opening.owed += 1;
             false
@@ -220,7 +215,7 @@ impl Exchange {
 
     fn conclude_owed(&mut self, id: LinkId, (writer, tip): ChainTip, outcome: Outcome) {
         let Some(answer) = self.owed.tips.remove(&(writer, tip, id)) else { return };
-        if let Some(Link { opening, .. }) = self.links.get_mut(&id) {
+        if let Some(Link { opening, .. }) = self.node.links.get_mut(&id) {
             (opening.owed, opening.handed) = (opening.owed - 1, opening.handed - usize::from(answer));
         }
         self.answer(id, (writer, tip), outcome, answer);
@@ -228,9 +223,9 @@ impl Exchange {
 
     /// Records how a peer's tip fared here, and tells the peer if it asked.
     pub(crate) fn answer(&mut self, id: LinkId, tip: ChainTip, outcome: Outcome, asked: bool) {
-        if matches!(outcome, Outcome::Shelved(Some(_))) && self.links.get(&id).is_some_and(|link| !link.mesh) {
+        if matches!(outcome, Outcome::Shelved(Some(_))) && self.node.links.get(&id).is_some_and(|link| !link.mesh) {
             let postponed = self.owed.postponed.entry(id).or_default();
-            postponed.busy_ms = self.now.steady_ms;
+            postponed.busy_ms = self.node.now.steady_ms;
             *postponed.tips.entry(tip).or_default() |= asked;
             return;
         }
@@ -239,9 +234,9 @@ impl Exchange {
 
     /// Answers for deferred tips once nothing that came with them can still change the answer.
     fn answer_postponed(&mut self) {
-        let now_ms = self.now.steady_ms;
+        let now_ms = self.node.now.steady_ms;
         for (id, mut postponed) in std::mem::take(&mut self.owed.postponed) {
-            let Some(link) = self.links.get(&id) else { continue };
+            let Some(link) = self.node.links.get(&id) else { continue };
             let busy = link.opening.comparing || link.opening.owed > 0 || self.awaits_causes(id);
             if busy {
                 postponed.busy_ms = now_ms;
@@ -265,35 +260,28 @@ impl Exchange {
 
     fn answer_now(&mut self, id: LinkId, (writer, tip): ChainTip, mut outcome: Outcome, asked: bool) {
         if let Outcome::Problem(problem) | Outcome::Shelved(Some(problem)) = &outcome {
-            self.note_problem(id, problem);
-            self.links.entry(id).and_modify(|link| link.behind.unadmitted(writer, tip, link.mesh));
+            self.node.note_problem(id, problem);
+            self.node.links.entry(id).and_modify(|link| link.behind.unadmitted(writer, tip, link.mesh));
         }
         if asked {
             // The history may have come over another link, or one that broke before its photos.
-            if self.links.get(&id).is_some_and(|link| !link.mesh)
-                && self.host.store().snapshot().enrolment(writer).is_some()
+            if self.node.links.get(&id).is_some_and(|link| !link.mesh)
+                && self.node.host.store().snapshot().enrolment(writer).is_some()
             {
                 self.photos.expect(id, writer);
                 outcome = self.withhold(id, (writer, tip), outcome);
             }
-            self.send(id, &Message::Outcome { writer, tip, outcome });
+            self.node.send(id, &Message::Outcome { writer, tip, outcome });
         }
-        self.owed.stir(id);
-    }
-
-    pub(crate) fn note_problem(&mut self, id: LinkId, problem: &Problem) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        if !matches!(link.opening.problem, Some(Problem::Refused(_))) {
-            link.opening.problem = Some(problem.clone());
-        }
+        self.node.stir(id);
     }
 
     /// The witnesses from [`Exchange::take_witnesses`] have been sealed, or could not be.
     pub fn witnesses_sealed(&mut self) {
         if self.witnesses.is_empty() {
-            for (id, link) in self.links.iter_mut().filter(|(_, link)| link.opening.awaits_witness) {
+            for (id, link) in self.node.links.iter_mut().filter(|(_, link)| link.opening.awaits_witness) {
                 link.opening.awaits_witness = false;
-                self.owed.stir(*id);
+                self.node.stirred.insert(*id);
             }
         }
     }
@@ -302,27 +290,27 @@ impl Exchange {
         if let Some(Problem::Refused(reason)) = &problem {
             self.note_refusal(Some(id), true, reason);
         }
-        self.links.entry(id).and_modify(|link| link.opening.peer_level = Some((entries, problem)));
-        self.links.entry(id).and_modify(|link| link.opening.standing_levels += 1);
+        self.node.links.entry(id).and_modify(|link| link.opening.peer_level = Some((entries, problem)));
+        self.node.links.entry(id).and_modify(|link| link.opening.standing_levels += 1);
         self.time_catch_up(id);
-        if self.is_whole() && !tips.is_empty() {
+        if self.node.is_whole() && !tips.is_empty() {
             self.on_shown(id, tips, true);
             self.start_stream(id);
         }
-        self.owed.stir(id);
+        self.node.stir(id);
     }
 
     fn time_catch_up(&mut self, id: LinkId) {
-        let Some(Link { opening, mesh: false, opened_ms, .. }) = self.links.get_mut(&id) else { return };
+        let Some(Link { opening, mesh: false, opened_ms, .. }) = self.node.links.get_mut(&id) else { return };
         if opening.level_sent && opening.is_still_level() && !std::mem::replace(&mut opening.is_timed, true) {
-            self.catch_ups.note(self.now.steady_ms - *opened_ms);
+            self.catch_ups.note(self.node.now.steady_ms - *opened_ms);
         }
     }
 
     pub(crate) fn advance_openings(&mut self) {
         self.answer_postponed();
-        while let Some(id) = self.owed.stirred.pop_first() {
-            if self.links.get(&id).is_some_and(|link| !link.spoke) && self.can_speak() {
+        while let Some(id) = self.node.stirred.pop_first() {
+            if self.node.links.get(&id).is_some_and(|link| !link.spoke) && self.can_speak() {
                 self.speak(id);
             }
             self.follow_if_due(id);
@@ -335,21 +323,21 @@ impl Exchange {
         if self.awaits_tablet(id) || self.awaits_second_copy(id) {
             return;
         }
-        let (whole, fetching) = (self.is_whole(), self.photos.is_fetching_on(id));
-        let Some(link) = self.links.get_mut(&id) else { return };
+        let (whole, fetching) = (self.node.is_whole(), self.photos.is_fetching_on(id));
+        let Some(link) = self.node.links.get_mut(&id) else { return };
         let opening = &mut link.opening;
         let busy = opening.comparing || opening.owed > 0 || opening.awaits_witness || (fetching && !link.mesh);
         if !link.greeted || busy || self.owed.postponed.contains_key(&id) || !(whole || opening.followed) {
             return;
         }
-        if self.role == Role::Plant
+        if self.node.role == Role::Plant
             && link.peer_whole
             && !link.mesh
             && !std::mem::replace(&mut opening.asked_photos, true)
         {
             // A whole-history tablet may have photos of history that it did not hand over.
             self.ask_for_any_photos(id);
-            return self.owed.stir(id);
+            return self.node.stir(id);
         }
         // A commit can be seen before the result of the job that made it, which has the count and the witness.
         if link.once && self.downloads.brings_packs(id) {
@@ -358,14 +346,14 @@ impl Exchange {
         opening.caught_up |= link.behind.is_admitted();
         if !std::mem::replace(&mut opening.level_sent, true) {
             // A whole-history tablet should leave with the witness of its own suffix, so that the hashes agree.
-            let witnessed = self.role == Role::Plant && link.peer_whole && !link.mesh && opening.entries > 0;
-            let tips = if witnessed { self.view.tips(self.me) } else { Vec::new() };
-            let tips = tips.into_iter().map(|tip| (self.me, tip)).collect();
+            let witnessed = self.node.role == Role::Plant && link.peer_whole && !link.mesh && opening.entries > 0;
+            let tips = if witnessed { self.node.view.tips(self.node.me) } else { Vec::new() };
+            let tips = tips.into_iter().map(|tip| (self.node.me, tip)).collect();
             let level = Message::Level { entries: opening.entries, problem: opening.problem.clone(), tips };
-            self.send(id, &level);
+            self.node.send(id, &level);
         }
         self.time_catch_up(id);
-        let link = self.links.get_mut(&id).expect("sending leaves the link open");
+        let link = self.node.links.get_mut(&id).expect("sending leaves the link open");
         let Some((sent, theirs)) = link.opening.peer_level.clone().filter(|_| link.opening.standing_levels > 0) else {
             return;
         };
@@ -384,7 +372,7 @@ impl Exchange {
             bytes_sent: link.bytes_sent,
             bytes_received: link.bytes_received,
             round_trips: link.hops.div_ceil(2),
-            saved_ms: sync.saved_ms.unwrap_or(self.now.steady_ms) - sync.called_ms,
+            saved_ms: sync.saved_ms.unwrap_or(self.node.now.steady_ms) - sync.called_ms,
         };
         self.hang_up(id, "the exchange is over");
         self.end_sync(id, sync, problem.map_or(Ok(synced), Err));

@@ -63,6 +63,7 @@ mod tuning;
 mod upload;
 mod vouch;
 mod watch;
+mod wiring;
 
 pub use carry::Delivered;
 pub use catch_up::CatchUpStatus;
@@ -79,10 +80,10 @@ pub use status::{PeerStatus, RefusalStatus, Status};
 pub use tuning::{Timer, Tuning};
 pub use vouch::{Provenance, STANDING_NOTE, Standing};
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use twinlaw_history::{Role, Tip, Witness, WriterId};
-use twinlaw_store::Snapshot;
+use twinlaw_history::Witness;
+use wiring::Node;
 
 /// A longer gap between calls means that this process was paused, and its peers were not silent.
 const PAUSE_MS: u64 = 1_000;
@@ -109,21 +110,9 @@ pub struct Now {
 }
 
 pub struct Exchange {
-    host: Arc<dyn Host>,
-    config: Config,
-    me: WriterId,
-    role: Role,
-    start: u64,
-    rng: fastrand::Rng,
-    now: Now,
+    node: Node,
     started_ms: u64,
     swept_ms: u64,
-    /// The history as of the last commit that has been dealt with here.
-    view: Snapshot,
-    list: Arc<WorkList>,
-    roots: BTreeSet<WriterId>,
-    out: VecDeque<Output>,
-    links: BTreeMap<LinkId, link::Link>,
     dialler: dial::Dialler,
     owed: level::Owed,
     pulls: fetch::Wants,
@@ -139,8 +128,6 @@ pub struct Exchange {
     spread: spread::Spread,
     lone: lone::Lone,
     roster: roster::Roster,
-    /// The standing links to other plants.
-    mesh: Vec<LinkId>,
     sites: sites::Sites,
     share: sites::Share,
     is_place_stale: bool,
@@ -169,23 +156,13 @@ pub struct Exchange {
 impl Exchange {
     /// `seed` must be fresh at each start.
     pub fn new(host: Arc<dyn Host>, config: Config, seed: u64, now: Now) -> Self {
-        let mut rng = fastrand::Rng::with_seed(seed);
-        let (view, start) = (host.take_commits().1, rng.u64(..));
+        let mut node = Node::new(host, config, seed, now);
+        let (host, start) = (&*node.host, node.start);
         let mut exchange = Exchange {
-            me: host.identity().id(),
-            role: host.identity().role(),
-            start,
-            watches: watch::Watches::new(rng.u64(..)),
-            rng,
-            now,
+            watches: watch::Watches::new(node.rng.u64(..)),
             started_ms: now.steady_ms,
             swept_ms: now.steady_ms,
-            roots: view.enrolments().filter(|it| it.role() == Role::Root).map(|root| root.id()).collect(),
-            view,
-            list: host.work_list(),
-            out: VecDeque::new(),
-            links: BTreeMap::new(),
-            dialler: dial::Dialler::new(&*host, &config),
+            dialler: dial::Dialler::new(host, &node.config),
             owed: Default::default(),
             pulls: Default::default(),
             repair: Default::default(),
@@ -194,13 +171,12 @@ impl Exchange {
             rests: Default::default(),
             uploads: Default::default(),
             intake: Default::default(),
-            held: held::Held::new(&*host),
+            held: held::Held::new(host),
             sealer: Default::default(),
-            carrier: carry::Carrier::new(&*host),
+            carrier: carry::Carrier::new(host),
             spread: Default::default(),
             lone: Default::default(),
-            roster: Exchange::load_roster(&*host),
-            mesh: Vec::new(),
+            roster: Exchange::load_roster(host),
             sites: sites::Sites::new(host.identity().id(), start),
             share: Default::default(),
             is_place_stale: false,
@@ -211,16 +187,15 @@ impl Exchange {
             touch: None,
             arrears: None,
             catch_ups: Default::default(),
-            vouching: vouch::Vouching::new(&*host),
+            vouching: vouch::Vouching::new(host),
             follower: Default::default(),
-            loads: referral::Loads::new(config.tuning.referral_queue),
+            loads: referral::Loads::new(node.config.tuning.referral_queue),
             detours: Default::default(),
             photos: Default::default(),
             refusals: VecDeque::new(),
             witnesses: Vec::new(),
             listed_tips: 0,
-            host,
-            config,
+            node,
         };
         exchange.load_shelf();
         exchange.load_tokens();
@@ -233,12 +208,12 @@ impl Exchange {
 
     /// Call this before each batch of other calls.
     pub fn set_time(&mut self, now: Now) {
-        let gap_ms = now.steady_ms.saturating_sub(self.now.steady_ms);
+        let gap_ms = now.steady_ms.saturating_sub(self.node.now.steady_ms);
         if gap_ms > PAUSE_MS {
-            self.links.values_mut().for_each(|link| link.pulse.on_pause(gap_ms, now.steady_ms));
+            self.node.links.values_mut().for_each(|link| link.pulse.on_pause(gap_ms, now.steady_ms));
         }
         self.doubt_touch(now);
-        self.now = now;
+        self.node.now = now;
     }
 
     /// Acts on all that happened since the last call. Call it after each batch of other calls, after any commit or
@@ -247,8 +222,8 @@ impl Exchange {
         self.listed_tips = 0;
         self.take_work_list();
         self.take_commits();
-        if self.now.steady_ms >= self.swept_ms + self.sweep_ms() {
-            self.swept_ms = self.now.steady_ms;
+        if self.node.now.steady_ms >= self.swept_ms + self.sweep_ms() {
+            self.swept_ms = self.node.now.steady_ms;
             self.sweep_links();
             self.sweep_dials();
             self.sweep_lag();
@@ -281,18 +256,19 @@ impl Exchange {
 
     /// When to call [`Exchange::advance`] if nothing else happens.
     pub fn wake_ms(&self) -> u64 {
-        let idle = self.links.is_empty() && self.dialler.is_idle() && self.detours.is_idle() && self.held.is_idle();
+        let idle =
+            self.node.links.is_empty() && self.dialler.is_idle() && self.detours.is_idle() && self.held.is_idle();
         let sweep_ms = self.swept_ms + if idle { PAUSE_MS } else { self.sweep_ms() };
         let touch_ms = self.touch.as_ref().and_then(|touch| touch.wake_ms());
         [self.intake.wake_ms(), self.relay.wake_ms(), touch_ms].into_iter().flatten().fold(sweep_ms, u64::min)
     }
 
     fn sweep_ms(&self) -> u64 {
-        if self.has_just_deferred() { self.config.tuning.busy_sweep_ms } else { self.config.tuning.sweep_ms }
+        if self.has_just_deferred() { self.node.config.tuning.busy_sweep_ms } else { self.node.config.tuning.sweep_ms }
     }
 
     pub fn poll(&mut self) -> Option<Output> {
-        self.out.pop_front()
+        self.node.out.pop_front()
     }
 
     /// The suffixes that this node has admitted from tablets since the last call, to be sealed by a plant's next tick.
@@ -304,23 +280,14 @@ impl Exchange {
         !self.witnesses.is_empty()
     }
 
-    fn is_whole(&self) -> bool {
-        *self.list == WorkList::All
-    }
-
-    /// An index that cannot be read holds nothing, so its history is fetched again.
-    fn holds(&self, writer: WriterId, tip: Tip) -> bool {
-        self.host.store().snapshot().holds_seal(writer, tip).unwrap_or(false)
-    }
-
     fn take_work_list(&mut self) {
-        let list = self.host.work_list();
-        if Arc::ptr_eq(&list, &self.list) {
+        let list = self.node.host.work_list();
+        if Arc::ptr_eq(&list, &self.node.list) {
             return;
         }
-        let was_whole = self.is_whole();
-        self.list = list;
-        if was_whole == self.is_whole() {
+        let was_whole = self.node.is_whole();
+        self.node.list = list;
+        if was_whole == self.node.is_whole() {
             self.on_list_changed();
         } else {
             self.restart_links("the tablet's work list changed its kind");
@@ -330,8 +297,8 @@ impl Exchange {
     }
 
     fn take_commits(&mut self) {
-        let (commits, view) = self.host.take_commits();
-        self.view = view;
+        let (commits, view) = self.node.host.take_commits();
+        self.node.view = view;
         let mut last_commits = BTreeMap::new();
         for (index, commit) in commits.iter().enumerate() {
             last_commits.extend(commit.suffix.seals().iter().map(|seal| (seal.writer, index)));
@@ -349,14 +316,14 @@ impl Exchange {
                     continue;
                 }
                 last_commits.remove(&writer);
-                self.pulls.forget(writer, |tip| self.view.holds_seal(writer, tip).unwrap_or(false));
+                self.pulls.forget(writer, |tip| self.node.view.holds_seal(writer, tip).unwrap_or(false));
                 self.rests.on_committed(writer);
                 self.settle_owed(writer);
             }
             self.note_photos_of(&commit);
             self.offer_commit(&commit);
             self.tell_held(&commit);
-            self.out.push_back(Output::Notice(Notice::Committed(commit)));
+            self.node.out.push_back(Output::Notice(Notice::Committed(commit)));
         }
     }
 
@@ -367,11 +334,11 @@ impl Exchange {
         work: impl FnOnce(&dyn Host) -> R + Send + 'static,
         then: impl FnOnce(&mut Exchange, R) + Send + 'static,
     ) {
-        let host = self.host.clone();
+        let host = self.node.host.clone();
         let then = |exchange: &mut Exchange, result| {
             exchange.take_commits();
             then(exchange, result);
         };
-        self.out.push_back(Output::Job(Job::new(class, move || work(&*host), then)));
+        self.node.out.push_back(Output::Job(Job::new(class, move || work(&*host), then)));
     }
 }

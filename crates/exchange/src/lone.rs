@@ -41,26 +41,28 @@ impl Exchange {
 
     /// A commit is seen before its origin is, so each counts as lone until [`Exchange::note_shared`] says otherwise.
     pub(crate) fn note_lone(&mut self, Commit { suffix, .. }: &Commit) {
-        if self.role != Role::Plant || suffix.parts().next().is_none() {
+        if self.node.role != Role::Plant || suffix.parts().next().is_none() {
             return;
         }
         // A tick from an earlier life may come from a keeper's shelf, and any later one may follow it.
-        let is_fetched = |tip: Tip| self.held.missing(self.me, tip).is_some() || self.pulls.is_coming(self.me);
-        let is_new_tick = |seal: &&SealFacts| seal.writer == self.me && self.host.is_ready() && !is_fetched(seal.tip);
+        let is_fetched =
+            |tip: Tip| self.held.missing(self.node.me, tip).is_some() || self.pulls.is_coming(self.node.me);
+        let is_new_tick =
+            |seal: &&SealFacts| seal.writer == self.node.me && self.node.host.is_ready() && !is_fetched(seal.tip);
         let (own, lone) = (suffix.seals().first().filter(is_new_tick), &mut self.lone.suffixes);
-        let Tuning { lone_remembered, lone_separate, .. } = self.config.tuning;
+        let Tuning { lone_remembered, lone_separate, .. } = self.node.config.tuning;
         let is_remembered =
             lone.len() < lone_remembered as usize && suffix.size_bytes() <= crate::spread::PUSH_BYTES_MAX;
-        for seal in suffix.seals().iter().filter(|seal| own.is_none() || seal.writer != self.me) {
+        for seal in suffix.seals().iter().filter(|seal| own.is_none() || seal.writer != self.node.me) {
             let earlier = seal.previous.filter(|_| lone.len() >= lone_separate as usize);
             let earlier = earlier.and_then(|previous| lone.remove(&(seal.writer, previous)));
             let contents = (is_remembered && earlier.is_none()).then(|| suffix.clone());
             let is_repeated = earlier.is_some();
             let needed_from =
-                if seal.writer == self.me { SealNumber(0) } else { earlier.map_or(UNNEEDED, |it| it.needed_from) };
+                if seal.writer == self.node.me { SealNumber(0) } else { earlier.map_or(UNNEEDED, |it| it.needed_from) };
             if !seal.more || is_repeated || needed_from != UNNEEDED || lone.len() >= lone_separate as usize {
                 // A file may repeat a suffix that is here already.
-                let new = Suffix { contents, needed_from, is_repeated, since_ms: self.now.steady_ms };
+                let new = Suffix { contents, needed_from, is_repeated, since_ms: self.node.now.steady_ms };
                 let known = lone.entry((seal.writer, seal.tip)).and_modify(|it| it.is_repeated = true).or_insert(new);
                 known.needed_from = known.needed_from.min(needed_from);
             }
@@ -78,8 +80,8 @@ impl Exchange {
 
     /// The plant on this link has this chain in its log through `tip`, and so all of its causes.
     pub(crate) fn note_shared(&mut self, link: LinkId, writer: WriterId, tip: Tip) {
-        if self.links.get(&link).is_some_and(|link| link.peer.id() != self.me) {
-            let is_covered = |lone: Tip| lone == tip || self.view.descends(writer, tip, lone).unwrap_or(false);
+        if self.node.links.get(&link).is_some_and(|link| link.peer.id() != self.node.me) {
+            let is_covered = |lone: Tip| lone == tip || self.node.view.descends(writer, tip, lone).unwrap_or(false);
             let chain = (writer, FIRST_TIP)..=(writer, tip);
             self.lone.suffixes.extract_if(chain, |(_, lone), _| is_covered(*lone)).for_each(drop);
         }
@@ -87,22 +89,23 @@ impl Exchange {
 
     /// A plant that fetches a small suffix in a stream does not say so, and an answer can be lost with its link.
     pub(crate) fn sweep_lone(&mut self) {
-        let now_ms = self.now.steady_ms;
+        let now_ms = self.node.now.steady_ms;
         if !self.lone.has_shared_start {
-            let mut others = self.mesh.iter().filter_map(|id| self.links.get(id));
-            self.lone.has_shared_start = others.any(|link| link.peer.id() != self.me && link.opening.is_peer_level());
+            let mut others = self.node.mesh.iter().filter_map(|id| self.node.links.get(id));
+            self.lone.has_shared_start =
+                others.any(|link| link.peer.id() != self.node.me && link.opening.is_peer_level());
         }
-        if self.lone.suffixes.is_empty() || now_ms < self.lone.asked_ms + self.config.tuning.lone_ask_ms {
+        if self.lone.suffixes.is_empty() || now_ms < self.lone.asked_ms + self.node.config.tuning.lone_ask_ms {
             return;
         }
         self.lone.asked_ms = now_ms;
         let is_unanswered = |((writer, tip), it): &(&ChainTip, &Suffix)| {
-            now_ms >= it.since_ms + self.config.tuning.lone_ask_ms && !self.holders.is_spreading((*writer, *tip))
+            now_ms >= it.since_ms + self.node.config.tuning.lone_ask_ms && !self.holders.is_spreading((*writer, *tip))
         };
         let unanswered = self.lone.suffixes.iter().rev().filter(is_unanswered).take(ASKED_MAX);
         let offers: Vec<_> = unanswered.map(|((writer, tip), _)| hand(*writer, *tip)).collect();
-        if let Some(link) = self.nearest_plants().first().filter(|_| !offers.is_empty()) {
-            self.send(*link, &Message::Offers(offers));
+        if let Some(link) = self.node.nearest_plants().first().filter(|_| !offers.is_empty()) {
+            self.node.send(*link, &Message::Offers(offers));
         }
     }
 }

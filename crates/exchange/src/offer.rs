@@ -17,8 +17,8 @@ impl Exchange {
     /// What this node hands to the peer as soon as a link opens. No earlier outcome is trusted, because the peer's
     /// disk may have been restored since.
     pub(crate) fn opening_offers(&mut self, id: LinkId, theirs: &[Offer]) -> Vec<Offer> {
-        let peer = &self.links[&id].peer;
-        let offers = match (self.role, peer.role()) {
+        let peer = &self.node.links[&id].peer;
+        let offers = match (self.node.role, peer.role()) {
             // A plant that lost its disk must learn of the ticks that were kept for it, admitted here or not.
             // Those after a gap were never acknowledged, and waiting for them could keep it from ever starting.
             (Role::Plant, Role::Plant) => self.kept_for(peer.id()),
@@ -30,34 +30,34 @@ impl Exchange {
             !theirs.iter().any(|offer| offer.kind == OfferKind::Root && (offer.writer, offer.tip) == *root)
         });
         let roots = roots.into_iter().map(|(writer, tip)| Offer { kind: OfferKind::Root, ..hand(writer, tip) });
-        let link = self.links.get_mut(&id).expect("the caller found the link");
+        let link = self.node.links.get_mut(&id).expect("the caller found the link");
         link.opening.unanswered.extend(offers.iter().copied());
         offers.into_iter().map(|(writer, tip)| hand(writer, tip)).chain(roots).collect()
     }
 
     fn root_tips(&self) -> Vec<(WriterId, Tip)> {
-        let snapshot = self.host.store().snapshot();
+        let snapshot = self.node.host.store().snapshot();
         let tips = |root: WriterId| snapshot.tips(root).into_iter().map(move |tip| (root, tip));
-        self.roots.iter().copied().flat_map(tips).collect()
+        self.node.roots.iter().copied().flat_map(tips).collect()
     }
 
     /// Offers a commit on the links that would not hear of it otherwise: a root's packs to every peer, and a tablet's
     /// own packs to those that it is linked to.
     pub(crate) fn offer_commit(&mut self, commit: &Commit) {
         let Some(seal) = commit.suffix.seals().last().filter(|seal| !seal.more) else { return };
-        let own = self.role == Role::Tablet && seal.writer == self.me;
+        let own = self.node.role == Role::Tablet && seal.writer == self.node.me;
         let mut roots = commit.suffix.seals().iter().filter(|seal| seal.role == Role::Root).peekable();
         let root = roots.peek().is_some();
-        self.roots.extend(roots.map(|seal| seal.writer));
+        self.node.roots.extend(roots.map(|seal| seal.writer));
         if !own && !root {
             return;
         }
         let tips = if own { vec![(seal.writer, seal.tip)] } else { self.root_tips() };
         let offers = Message::Offers(tips.into_iter().map(|(writer, tip)| hand(writer, tip)).collect());
-        let revoked = root && self.view.decrees().iter().any(|decree| matches!(decree, Decree::Revoke { .. }));
-        for id in self.link_ids(|link| link.spoke) {
-            if self.links.get(&id).is_some_and(|link| !link.once) {
-                self.send(id, &offers);
+        let revoked = root && self.node.view.decrees().iter().any(|decree| matches!(decree, Decree::Revoke { .. }));
+        for id in self.node.link_ids(|link| link.spoke) {
+            if self.node.links.get(&id).is_some_and(|link| !link.once) {
+                self.node.send(id, &offers);
             }
             if revoked {
                 self.close_if_revoked(id);
@@ -68,12 +68,12 @@ impl Exchange {
     pub(crate) fn on_offer(&mut self, id: LinkId, offer: Offer) {
         let Offer { writer, tip, kind, .. } = offer;
         if kind == OfferKind::Root {
-            if !self.holds(writer, tip) {
+            if !self.node.holds(writer, tip) {
                 self.on_offer(id, hand(writer, tip));
             }
             return;
         }
-        let Some(link) = self.links.get(&id) else { return };
+        let Some(link) = self.node.links.get(&id) else { return };
         let (mesh, held_there) = (link.mesh, link.mesh && kind != OfferKind::Hand);
         if kind != OfferKind::Hand && !mesh {
             return;
@@ -81,7 +81,7 @@ impl Exchange {
         if mesh && kind == OfferKind::Hand && link.peer.id() == writer {
             self.held.keep_all(writer, id);
         }
-        if kind == OfferKind::Hand && !self.holds(writer, tip) {
+        if kind == OfferKind::Hand && !self.node.holds(writer, tip) {
             self.expect_causes(id, writer);
         }
         if kind == OfferKind::Hand && self.held.shelf().is_shelved(writer, tip) {
@@ -116,21 +116,21 @@ impl Exchange {
     }
 
     pub(crate) fn on_outcome(&mut self, id: LinkId, writer: WriterId, tip: Tip, outcome: Outcome) {
-        let link = self.links.get_mut(&id).expect("the caller found the link");
+        self.node.stir(id);
+        let link = self.node.links.get_mut(&id).expect("the caller found the link");
         link.opening.unanswered.remove(&(writer, tip));
-        self.owed.stir(id);
         let (peer, mesh, from_plant) = (link.peer.id(), link.mesh, link.peer.role() == Role::Plant);
         let (durable, is_standing) = (!matches!(outcome, Outcome::Problem(_)), !link.once);
-        if let Some(sync) = link.opening.sync.as_mut().filter(|_| durable && writer == self.me) {
-            sync.saved_ms = Some(self.now.steady_ms);
+        if let Some(sync) = link.opening.sync.as_mut().filter(|_| durable && writer == self.node.me) {
+            sync.saved_ms = Some(self.node.now.steady_ms);
         }
         // A plant that starts is offered what is shelved of its own chain, and of no other.
         let admitted = matches!(outcome, Outcome::Held { .. });
-        if mesh && (admitted || (durable && writer == self.me)) && peer != self.me {
-            self.out.push_back(Output::Notice(Notice::Kept { plant: peer, writer, tip, admitted }));
+        if mesh && (admitted || (durable && writer == self.node.me)) && peer != self.node.me {
+            self.node.out.push_back(Output::Notice(Notice::Kept { plant: peer, writer, tip, admitted }));
         }
         if mesh && matches!(&outcome, Outcome::Problem(problem) if problem.is_lasting()) {
-            self.out.push_back(Output::Notice(Notice::CannotKeep(peer)));
+            self.node.out.push_back(Output::Notice(Notice::CannotKeep(peer)));
         }
         if let Outcome::Problem(Problem::Refused(reason)) = &outcome {
             self.note_refusal(Some(id), true, reason);
@@ -140,29 +140,34 @@ impl Exchange {
             self.note_safe(id, writer, tip);
         }
         // A peer sends no notice of a pack that its writer offered, but a tablet may only carry a clone's.
-        if admitted && is_standing && self.role == Role::Tablet && writer == self.me && !self.holds(writer, tip) {
+        if admitted
+            && is_standing
+            && self.node.role == Role::Tablet
+            && writer == self.node.me
+            && !self.node.holds(writer, tip)
+        {
             self.on_changed(id);
         }
         if !durable {
             self.carrier.idle_offers = 0;
         }
-        if self.role == Role::Tablet && from_plant {
+        if self.node.role == Role::Tablet && from_plant {
             self.on_plant_outcome(id, writer, tip, outcome);
         }
     }
 
     /// A peer holds a suffix from here that it cannot admit: tell it which pack it needs first.
     pub(crate) fn on_need(&mut self, id: LinkId, missing: Missing) {
-        let link = self.links.get_mut(&id).expect("the caller found the link");
+        let link = self.node.links.get_mut(&id).expect("the caller found the link");
         if !link.mesh || link.needs >= NEEDS_MAX {
             return;
         }
         link.needs += 1;
         let find = move |host: &dyn crate::Host| host.store().snapshot().holder(&missing);
         self.job(Class::Urgent, find, move |exchange, found| {
-            exchange.links.entry(id).and_modify(|link| link.needs -= 1);
+            exchange.node.links.entry(id).and_modify(|link| link.needs -= 1);
             if let Ok(Some((writer, tip))) = found {
-                exchange.send(id, &Message::Offers(vec![Offer { writer, tip, kind: OfferKind::Hurry }]));
+                exchange.node.send(id, &Message::Offers(vec![Offer { writer, tip, kind: OfferKind::Hurry }]));
             }
         });
     }

@@ -53,7 +53,8 @@ impl Rests {
 impl Exchange {
     /// A sync that somebody has asked for is always tried, so that its answer is true of the disk as it is now.
     pub(crate) fn is_resting(&self, cargo: Cargo, link: LinkId) -> bool {
-        self.now.steady_ms < self.rests.until_ms(cargo) && self.links.get(&link).is_some_and(|link| !link.once)
+        self.node.now.steady_ms < self.rests.until_ms(cargo)
+            && self.node.links.get(&link).is_some_and(|link| !link.once)
     }
 }
 

@@ -23,27 +23,27 @@ impl Exchange {
     }
 
     pub(crate) fn stir_silent_links(&mut self) {
-        self.link_ids(|link| !link.spoke).into_iter().for_each(|id| self.owed.stir(id));
+        self.node.link_ids(|link| !link.spoke).into_iter().for_each(|id| self.node.stir(id));
     }
 
     pub(crate) fn on_link_opened(&mut self) {
-        self.host.set_connected(true);
+        self.node.host.set_connected(true);
         self.carrier.idle_offers = 0;
         self.seal_now();
     }
 
     /// Seals without waiting, for an exchange that is about to begin.
     pub(crate) fn seal_now(&mut self) {
-        if self.host.needs_seal() {
+        if self.node.host.needs_seal() {
             (self.sealer.seal_owed, self.sealer.owed_again) = (true, self.sealer.sealing);
         }
     }
 
     pub(crate) fn seal_if_due(&mut self) {
-        let (now_ms, sealer) = (self.now.steady_ms, &mut self.sealer);
-        let rested = sealer.sealed_ms.is_none_or(|sealed_ms| now_ms >= sealed_ms + self.config.tuning.seal_gap_ms);
-        let streaming = || self.links.values().any(|link| link.spoke && !link.once) && self.host.needs_seal();
-        if self.role != Role::Tablet || sealer.sealing || !(sealer.seal_owed || (rested && streaming())) {
+        let (now_ms, sealer) = (self.node.now.steady_ms, &mut self.sealer);
+        let rested = sealer.sealed_ms.is_none_or(|sealed_ms| now_ms >= sealed_ms + self.node.config.tuning.seal_gap_ms);
+        let streaming = || self.node.links.values().any(|link| link.spoke && !link.once) && self.node.host.needs_seal();
+        if self.node.role != Role::Tablet || sealer.sealing || !(sealer.seal_owed || (rested && streaming())) {
             return;
         }
         (sealer.sealing, sealer.sealed_ms, self.carrier.idle_offers) = (true, Some(now_ms), 0);
@@ -54,10 +54,14 @@ impl Exchange {
             move |exchange, sealed| {
                 exchange.sealer.sealing = false;
                 let newcomers = std::mem::take(&mut exchange.sealer.owed_again);
-                exchange.sealer.seal_owed &= newcomers && sealed.is_ok() && exchange.host.needs_seal();
+                exchange.sealer.seal_owed &= newcomers && sealed.is_ok() && exchange.node.host.needs_seal();
                 if let Err(reason) = sealed {
                     let problem = Problem::deferred(format!("this tablet cannot seal its patches: {reason}"));
-                    exchange.link_ids(|_| true).into_iter().for_each(|id| exchange.note_problem(id, &problem));
+                    exchange
+                        .node
+                        .link_ids(|_| true)
+                        .into_iter()
+                        .for_each(|id| exchange.node.note_problem(id, &problem));
                     exchange.carrier.problem = Some(problem);
                 }
                 exchange.stir_silent_links();

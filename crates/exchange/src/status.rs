@@ -87,7 +87,7 @@ pub(crate) fn shorten(reason: &str) -> String {
 
 impl Exchange {
     pub(crate) fn note_refusal(&mut self, link: Option<LinkId>, by_peer: bool, reason: &str) {
-        let peer = link.and_then(|link| self.links.get(&link)).map(|link| link.peer.name().to_owned());
+        let peer = link.and_then(|link| self.node.links.get(&link)).map(|link| link.peer.name().to_owned());
         let reason = shorten(reason);
         let same =
             |earlier: &RefusalStatus| (&earlier.peer, earlier.by_peer, &earlier.reason) == (&peer, by_peer, &reason);
@@ -97,19 +97,19 @@ impl Exchange {
         }
         let count = earlier.map_or(0, |earlier| earlier.count) + 1;
         self.refusals.truncate(REFUSALS_MAX - 1);
-        self.refusals.push_front(RefusalStatus { peer, by_peer, reason, count, last_at_ms: self.now.wall_ms });
+        self.refusals.push_front(RefusalStatus { peer, by_peer, reason, count, last_at_ms: self.node.now.wall_ms });
     }
 
     /// Why this node last refused history from the peer on this link.
     pub(crate) fn refusal_of(&self, link: LinkId) -> Option<&str> {
-        let name = self.links.get(&link)?.peer.name();
+        let name = self.node.links.get(&link)?.peer.name();
         let refusal = self.refusals.iter().find(|it| !it.by_peer && it.peer.as_deref() == Some(name))?;
         Some(&refusal.reason)
     }
 
     /// A peer that is not connected, with what it lacks if both it and this node are plants.
     fn absent_peer(&self, writer: Option<WriterId>) -> PeerStatus {
-        let enrolment = writer.and_then(|writer| self.view.enrolment(writer));
+        let enrolment = writer.and_then(|writer| self.node.view.enrolment(writer));
         let plant = writer.filter(|writer| self.arrears.is_some() && self.plant_name(*writer).is_some());
         let name = writer.and_then(|writer| self.plant_name(writer)).or(enrolment.as_ref().map(|it| it.name()));
         let mut peer = PeerStatus {
@@ -118,30 +118,30 @@ impl Exchange {
             ..PeerStatus::default()
         };
         if let Some(lack) = plant.filter(|plant| !self.is_gone(*plant)).map(|plant| self.lack_of(plant)) {
-            let since_ms = lack.map(|lack| self.now.wall_ms - lack.age_ms as i64);
-            peer.set_behind(since_ms, Some(lack.map_or(0, |lack| lack.entries)), self.now.wall_ms);
+            let since_ms = lack.map(|lack| self.node.now.wall_ms - lack.age_ms as i64);
+            peer.set_behind(since_ms, Some(lack.map_or(0, |lack| lack.entries)), self.node.now.wall_ms);
         }
         peer
     }
 
     /// The time now, and when this node started.
     pub fn wall_times_ms(&self) -> (i64, i64) {
-        (self.now.wall_ms, self.wall_ms_at(self.started_ms))
+        (self.node.now.wall_ms, self.wall_ms_at(self.started_ms))
     }
 
     fn wall_ms_at(&self, steady_ms: u64) -> i64 {
-        self.now.wall_ms - (self.now.steady_ms - steady_ms) as i64
+        self.node.now.wall_ms - (self.node.now.steady_ms - steady_ms) as i64
     }
 
     fn peer_statuses(&self) -> Vec<PeerStatus> {
-        let now_ms = self.now.steady_ms;
-        let mut links: Vec<_> = self.links.values().filter(|link| link.greeted).collect();
+        let now_ms = self.node.now.steady_ms;
+        let mut links: Vec<_> = self.node.links.values().filter(|link| link.greeted).collect();
         links.sort_by_key(|link| (link.peer.role(), link.peer.name()));
         let linked = links.iter().take(PEERS_MAX).map(|link| {
             let mut peer = self.absent_peer(Some(link.peer.id()));
             if !link.peer_whole {
                 let since_ms = link.unserved.since_ms().map(|since_ms| self.wall_ms_at(since_ms));
-                peer.set_behind(since_ms, None, self.now.wall_ms);
+                peer.set_behind(since_ms, None, self.node.now.wall_ms);
             }
             PeerStatus {
                 name: Some(link.peer.name().to_owned()),
@@ -155,7 +155,7 @@ impl Exchange {
                 ..peer
             }
         });
-        let answers = |writer: WriterId| writer == self.me || links.iter().any(|link| link.peer.id() == writer);
+        let answers = |writer: WriterId| writer == self.node.me || links.iter().any(|link| link.peer.id() == writer);
         let silent =
             self.dialler.targets.iter().filter(|(_, it)| it.guess.is_none() && !it.writer.is_some_and(answers));
         let silent = silent.map(|(address, target)| PeerStatus {
@@ -191,7 +191,7 @@ impl Exchange {
             spreading: self.spreading(),
             catch_up: self.catch_ups.status(),
             at_plant: self.carrier.saved(),
-            at_two_plants: self.carrier.safe(self.me).max(),
+            at_two_plants: self.carrier.safe(self.node.me).max(),
             delivered: self.carrier.delivered().clone(),
             problem: self.carrier.problem.as_ref().map(ToString::to_string),
         }

@@ -135,7 +135,7 @@ impl Exchange {
         if self.uploads.is_open(id, transfer) || self.uploads.on_link(id).count() >= PER_LINK_MAX {
             return Err("too many transfers, or one asked for twice");
         }
-        let link = &self.links[&id];
+        let link = &self.node.links[&id];
         let (peer, want_bytes) = (link.peer.id(), want.size_bytes());
         let upload = Upload { hops: link.hops + 1, peer, want_bytes, ..Upload::default() };
         self.uploads.open.insert((id, transfer), upload);
@@ -147,7 +147,8 @@ impl Exchange {
             self.end_upload(id, transfer, End::Failed(busy));
             return Ok(());
         }
-        let (host, snapshot, fleet) = (self.host.clone(), self.host.store().snapshot(), self.host.identity().fleet());
+        let (host, snapshot, fleet) =
+            (self.node.host.clone(), self.node.host.store().snapshot(), self.node.host.identity().fleet());
         let recipe: Recipe = match want {
             Want::Photos(ids) => Box::new(move || {
                 let logged = source::photos(snapshot.clone(), fleet, ids.clone(), true);
@@ -191,7 +192,7 @@ impl Exchange {
     /// Ends a transfer that has no bytes.
     pub(crate) fn end_upload(&mut self, link: LinkId, transfer: TransferId, end: End) {
         if let Some(upload) = self.uploads.open.get(&(link, transfer)) {
-            self.send_bytes(link, Channel::Bulk, encode(upload.hops, &Message::End { transfer, end }));
+            self.node.send_bytes(link, Channel::Bulk, encode(upload.hops, &Message::End { transfer, end }));
             self.drop_upload(link, transfer);
         }
     }
@@ -240,7 +241,7 @@ impl Exchange {
                 exchange.uploads.unacknowledged_bytes += cost_bytes;
                 let may_have_more = cost_bytes > 0;
                 let end = next.map(|reader| upload.reader = Some(reader)).err();
-                messages.into_iter().for_each(|message| exchange.send_bytes(link, Channel::Bulk, message));
+                messages.into_iter().for_each(|message| exchange.node.send_bytes(link, Channel::Bulk, message));
                 match end {
                     Some(end) => exchange.end_upload(link, transfer, end),
                     None => exchange.uploads.stirred.extend(may_have_more.then_some((link, transfer))),

@@ -103,19 +103,19 @@ impl Vouching {
 impl Exchange {
     /// Whether this plant has been ready with its present disk.
     pub fn is_established(&self) -> bool {
-        self.vouching.note.0 || self.host.is_ready()
+        self.vouching.note.0 || self.node.host.is_ready()
     }
 
     /// For the hello on this link.
     pub(crate) fn standing_for(&mut self, id: LinkId) -> Standing {
         let established = self.is_established();
-        let link = self.links.get_mut(&id).expect("the caller found the link");
+        let link = self.node.links.get_mut(&id).expect("the caller found the link");
         link.vouch.said_vouches = self.vouching.vouches_for(link.peer.name());
         Standing {
-            ready: self.host.is_ready(),
+            ready: self.node.host.is_ready(),
             established,
             vouches: link.vouch.said_vouches,
-            provenance: self.config.provenance,
+            provenance: self.node.config.provenance,
         }
     }
 
@@ -128,12 +128,12 @@ impl Exchange {
         if tips.len() > TIPS_MAX {
             return Err("a plant named too many tips of its own");
         }
-        self.links.entry(id).and_modify(|link| link.vouch.awaited = Some(tips));
+        self.node.links.entry(id).and_modify(|link| link.vouch.awaited = Some(tips));
         Ok(())
     }
 
     pub(crate) fn advance_vouching(&mut self) {
-        let ready = self.role == Role::Plant && self.host.is_ready();
+        let ready = self.node.role == Role::Plant && self.node.host.is_ready();
         self.vouching.note.0 |= ready;
         // An empty plant cannot name a peer that has not answered, and those that hear it must not take it to know none.
         // It learns who is at an address as the link opens, but passes that on only after the hello.
@@ -152,9 +152,9 @@ impl Exchange {
 
     /// True once there is no more to say on this link.
     fn vouch_on(&mut self, id: LinkId, ready: bool, knows_all: bool) -> bool {
-        let Some(link) = self.links.get_mut(&id) else { return true };
+        let Some(link) = self.node.links.get_mut(&id) else { return true };
         let (vouch, peer) = (&mut link.vouch, &link.peer);
-        let is_held = |tip: &Tip| self.view.holds_seal(peer.id(), *tip).unwrap_or(false);
+        let is_held = |tip: &Tip| self.node.view.holds_seal(peer.id(), *tip).unwrap_or(false);
         if vouch.awaited.take_if(|tips| tips.iter().all(is_held)).is_some() {
             self.vouching.note.1.insert(peer.name().to_owned());
         }
@@ -164,21 +164,21 @@ impl Exchange {
         let say_ready = ready && !std::mem::replace(&mut vouch.said_ready, true);
         // What the peer held when the link opened is not what it became ready with.
         let outdated = !ready && link.peer_ready && !vouch.theirs.established && link.opening.caught_up;
-        if outdated && self.now.steady_ms >= link.opened_ms + self.config.tuning.outdated_hello_ms {
+        if outdated && self.node.now.steady_ms >= link.opened_ms + self.node.config.tuning.outdated_hello_ms {
             self.close(id, "the peer has become ready, and must be heard again");
             return true;
         }
         if say_introduced {
-            self.send(id, &Message::Plants(self.dialler.addresses()));
+            self.node.send(id, &Message::Plants(self.dialler.addresses()));
             self.send_roster(id);
-            self.send(id, &Message::Introduced);
+            self.node.send(id, &Message::Introduced);
         }
         if say_ready {
-            let tips = self.host.store().snapshot().tips(self.me);
-            self.send(id, &Message::Ready(tips.into_iter().rev().take(TIPS_MAX).collect()));
+            let tips = self.node.host.store().snapshot().tips(self.node.me);
+            self.node.send(id, &Message::Ready(tips.into_iter().rev().take(TIPS_MAX).collect()));
         }
         if say_vouches {
-            self.send(id, &Message::Vouches);
+            self.node.send(id, &Message::Vouches);
         }
         ready && vouches
     }
@@ -187,14 +187,15 @@ impl Exchange {
         let Vouching { note, saved, save_ms, .. } = &mut self.vouching;
         // Names are only ever added.
         let is_saved = saved.as_ref().is_some_and(|saved| (saved.0, saved.1.len()) == (note.0, note.1.len()));
-        if is_saved || save_ms.take_if(|due_ms| *due_ms <= self.now.steady_ms).is_none() {
+        if is_saved || save_ms.take_if(|due_ms| *due_ms <= self.node.now.steady_ms).is_none() {
             return;
         }
         let note = note.clone();
         let bytes = (note.0, Vec::from_iter(note.1.clone())).to_cbor();
         let save = move |host: &dyn Host| host.set_note(STANDING_NOTE, &bytes);
         self.job(Class::Urgent, save, |exchange, result| {
-            exchange.vouching.save_ms = Some(exchange.now.steady_ms + result.as_ref().map_or(SAVE_RETRY_MS, |()| 0));
+            exchange.vouching.save_ms =
+                Some(exchange.node.now.steady_ms + result.as_ref().map_or(SAVE_RETRY_MS, |()| 0));
             match result {
                 Ok(()) => exchange.vouching.saved = Some(note),
                 Err(error) => tracing::warn!(%error, "could not save which plants this one vouches for"),

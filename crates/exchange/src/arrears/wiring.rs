@@ -10,33 +10,34 @@ const GAP_MS_PER_PLANT: u64 = 50;
 
 impl Exchange {
     pub(crate) fn start_arrears(&mut self) {
-        let tips_of = |writer| self.view.tips(writer).into_iter().map(move |tip| (writer, tip));
-        let tips = self.view.enrolments().flat_map(|enrolment| tips_of(enrolment.id()));
-        self.arrears = (self.role == Role::Plant).then(|| Box::new(Arrears::new(tips, self.now.steady_ms)));
+        let tips_of = |writer| self.node.view.tips(writer).into_iter().map(move |tip| (writer, tip));
+        let tips = self.node.view.enrolments().flat_map(|enrolment| tips_of(enrolment.id()));
+        self.arrears = (self.node.role == Role::Plant).then(|| Box::new(Arrears::new(tips, self.node.now.steady_ms)));
     }
 
     pub(crate) fn tell_arrears(&mut self, commit: &Commit) {
         if let Some(arrears) = &mut self.arrears {
             let seals = commit.suffix.seals().iter().map(|seal| (seal.writer, seal.tip));
-            arrears.on_commit(seals, commit.new_entries, self.now.steady_ms);
+            arrears.on_commit(seals, commit.new_entries, self.node.now.steady_ms);
         }
     }
 
     pub(crate) fn sweep_arrears(&mut self) {
         let Some(arrears) = &mut self.arrears else { return };
-        let gap_ms = GAP_MS_PER_PLANT * self.mesh.len().max(4) as u64;
-        let mut words = arrears.take_confirmations(|(writer, tip)| self.view.holds_seal(writer, tip).unwrap_or(false));
-        words.extend(arrears.take_tallies(|writer| self.view.tips(writer), gap_ms, self.now.steady_ms));
+        let gap_ms = GAP_MS_PER_PLANT * self.node.mesh.len().max(4) as u64;
+        let mut words =
+            arrears.take_confirmations(|(writer, tip)| self.node.view.holds_seal(writer, tip).unwrap_or(false));
+        words.extend(arrears.take_tallies(|writer| self.node.view.tips(writer), gap_ms, self.node.now.steady_ms));
         for (link, word) in words {
             match word {
-                Word::Tally(tally) => self.send(link, &Message::Tally(tally)),
-                Word::Confirm(tallies) => self.send(link, &Message::Confirm(tallies)),
+                Word::Tally(tally) => self.node.send(link, &Message::Tally(tally)),
+                Word::Confirm(tallies) => self.node.send(link, &Message::Confirm(tallies)),
             }
         }
     }
 
     /// What this plant holds and another is not known to.
     pub(crate) fn lack_of(&self, plant: WriterId) -> Option<Lack> {
-        self.arrears.as_ref()?.lack(plant, self.now.steady_ms)
+        self.arrears.as_ref()?.lack(plant, self.node.now.steady_ms)
     }
 }

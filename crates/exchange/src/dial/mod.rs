@@ -129,9 +129,10 @@ impl Exchange {
             None => KnownPlant::Address(address),
         });
         let linked = self.plants().map(|plant| KnownPlant::Writer(plant.enrolment.id()));
-        let is_tablet = |id| self.links.values().any(|link| link.peer.id() == id && link.peer.role() != Role::Plant);
+        let is_tablet =
+            |id| self.node.links.values().any(|link| link.peer.id() == id && link.peer.role() != Role::Plant);
         let counts = |known: &KnownPlant<'_>| match *known {
-            KnownPlant::Writer(id) if id == self.me || self.is_gone(id) => false,
+            KnownPlant::Writer(id) if id == self.node.me || self.is_gone(id) => false,
             KnownPlant::Writer(id) => self.dialler.plants.contains_key(&id) || !is_tablet(id),
             KnownPlant::Address(_) => true,
         };
@@ -145,8 +146,8 @@ impl Exchange {
     /// Whether some known plant has neither greeted this one nor failed to answer yet.
     pub fn is_dialling(&self) -> bool {
         let greeted = |writer| {
-            writer == self.me
-                || self.view.is_revoked(writer)
+            writer == self.node.me
+                || self.node.view.is_revoked(writer)
                 || self.plants().any(|plant| plant.enrolment.id() == writer)
         };
         self.dialler.targets.values().any(|target| target.error.is_none() && !target.writer.is_some_and(greeted))
@@ -155,28 +156,30 @@ impl Exchange {
     pub(crate) fn dial(&mut self, address: &str) -> LinkId {
         self.dialler.dials += 1;
         let link = LinkId(self.dialler.dials * 2 - 1);
-        self.out.push_back(Output::Network(Command::Dial { link, address: address.to_owned() }));
+        self.node.out.push_back(Output::Network(Command::Dial { link, address: address.to_owned() }));
         link
     }
 
     pub(crate) fn sweep_dials(&mut self) {
-        let now_ms = self.now.steady_ms;
-        let is_linked = |plant| self.mesh.iter().any(|id| self.links.get(id).is_some_and(|it| it.peer.id() == plant));
+        let now_ms = self.node.now.steady_ms;
+        let is_linked =
+            |plant| self.node.mesh.iter().any(|id| self.node.links.get(id).is_some_and(|it| it.peer.id() == plant));
         self.dialler.follow_hearsay(is_linked, now_ms);
         // This node's clones have one id, and a link to one of them does not reach the others.
         let reaches = |link: &Link, target: &Target| {
             let writer = link.peer.id();
-            target.writer == Some(writer) && (writer != self.me || target.start == Some(link.peer_start))
+            target.writer == Some(writer) && (writer != self.node.me || target.start == Some(link.peer_start))
         };
         let stands = |link: &Link| !link.once && !link.is_half_open(now_ms);
-        let linked = |target: &Target| self.links.values().any(|link| stands(link) && reaches(link, target));
+        let linked = |target: &Target| self.node.links.values().any(|link| stands(link) && reaches(link, target));
         let due = self.dialler.targets.iter().filter(|(_, target)| target.link.is_none() && target.due_ms <= now_ms);
-        let due = due.filter(|(_, it)| it.configured || !it.writer.is_some_and(|writer| self.view.is_revoked(writer)));
+        let due =
+            due.filter(|(_, it)| it.configured || !it.writer.is_some_and(|writer| self.node.view.is_revoked(writer)));
         let (covered, due): (Vec<_>, Vec<_>) = due
             .map(|(address, target)| (address.clone(), target.is_own || linked(target)))
             .partition(|(_, covered)| *covered);
         for (address, _) in covered {
-            self.dialler.targets.entry(address).or_default().due_ms = now_ms + self.rng.u64(100..400);
+            self.dialler.targets.entry(address).or_default().due_ms = now_ms + self.node.rng.u64(100..400);
         }
         for (address, _) in due {
             let link = self.dial(&address);
@@ -185,7 +188,7 @@ impl Exchange {
         if self.dialler.unsaved && !self.dialler.saving {
             (self.dialler.unsaved, self.dialler.saving) = (false, true);
             let addresses = self.dialler.addresses();
-            self.send_to_plants(&Message::Plants(addresses.clone()));
+            self.node.send_to_plants(&Message::Plants(addresses.clone()));
             self.job(
                 Class::Bulk,
                 move |host| host.set_note(NOTE, &addresses.to_cbor()),
@@ -218,38 +221,40 @@ impl Exchange {
     pub(crate) fn on_dial_ended(&mut self, id: LinkId, reason: &str, link: Option<&Link>) {
         let Some(target) = self.dialler.targets.values_mut().find(|target| target.link == Some(id)) else { return };
         let was_level = link.is_some_and(|link| link.opening.level_sent);
-        target.is_own = target.writer == Some(self.me) && reason.ends_with(OWN_ADDRESS);
+        target.is_own = target.writer == Some(self.node.me) && reason.ends_with(OWN_ADDRESS);
         target.failures = if was_level { 0 } else { target.failures.saturating_add(1) };
-        let tuning = &self.config.tuning;
+        let tuning = &self.node.config.tuning;
         // A dial that nobody answers costs the other end nothing, and a plant that is away holds up the fleet.
-        let is_urgent = link.is_none() && self.role == Role::Plant;
+        let is_urgent = link.is_none() && self.node.role == Role::Plant;
         let most_ms = if is_urgent { tuning.redial_plant_ms } else { tuning.redial_max_ms };
         let backoff_ms = (tuning.redial_first_ms << target.failures.min(10)).min(most_ms);
-        target.due_ms = self.now.steady_ms + self.rng.u64(backoff_ms / 2..=backoff_ms);
+        target.due_ms = self.node.now.steady_ms + self.node.rng.u64(backoff_ms / 2..=backoff_ms);
         (target.link, target.error) = (None, Some(reason.to_owned()));
     }
 
     /// Two plants have greeted each other.
     pub(crate) fn introduce(&mut self, id: LinkId, listen: Option<String>) {
-        let link = &self.links[&id];
+        let link = &self.node.links[&id];
         let address = link.address.clone().or_else(|| reachable(listen?, link.remote_ip.as_deref()));
-        if let Some(address) = address.filter(|_| link.peer.id() != self.me) {
+        if let Some(address) = address.filter(|_| link.peer.id() != self.node.me) {
             let (peer, is_new) = (link.peer.id(), !self.dialler.plants.contains_key(&link.peer.id()));
             self.dialler.learn(peer, address.clone());
             self.dialler.hearsay.forget(peer);
             // At once, so that no plant counts this one's copy of a first list while it takes the fleet to be smaller.
             if is_new {
-                self.send_to_plants(&Message::Plants(vec![(peer, address)]));
+                self.node.send_to_plants(&Message::Plants(vec![(peer, address)]));
             }
         }
-        self.send(id, &Message::Plants(self.dialler.addresses()));
+        self.node.send(id, &Message::Plants(self.dialler.addresses()));
     }
 
     pub(crate) fn on_plants(&mut self, link: LinkId, addresses: Vec<(WriterId, String)>) {
-        if self.role != Role::Plant || self.links[&link].peer.role() != Role::Plant {
+        if self.node.role != Role::Plant || self.node.links[&link].peer.role() != Role::Plant {
             return;
         }
-        for (writer, address) in addresses.into_iter().filter(|it| it.0 != self.me && it.1.len() <= ADDRESS_BYTES_MAX) {
+        for (writer, address) in
+            addresses.into_iter().filter(|it| it.0 != self.node.me && it.1.len() <= ADDRESS_BYTES_MAX)
+        {
             let taken = self.dialler.targets.get(&address).is_some_and(|target| target.writer.is_some());
             match self.dialler.plants.get(&writer) {
                 None if !taken => self.dialler.learn(writer, address),
@@ -262,10 +267,10 @@ impl Exchange {
     /// The `--peer`s in the order in which a sync tries them: first those that answer on a standing link.
     pub(crate) fn peers_to_try(&self) -> Vec<String> {
         let answers = |address: &String| {
-            let link = self.dialler.targets.get(address).and_then(|target| self.links.get(&target.link?));
-            link.is_some_and(|link| link.is_responsive(self.now.steady_ms))
+            let link = self.dialler.targets.get(address).and_then(|target| self.node.links.get(&target.link?));
+            link.is_some_and(|link| link.is_responsive(self.node.now.steady_ms))
         };
-        let mut peers = self.config.peers.clone();
+        let mut peers = self.node.config.peers.clone();
         peers.sort_by_key(|address| !answers(address));
         peers
     }
@@ -273,7 +278,7 @@ impl Exchange {
     /// Adds to a reason to wait which plants this one has no link to and has failed to dial, and what can be done.
     pub fn with_dial_trouble(&self, reason: String) -> String {
         const NAMED_MAX: usize = 3;
-        let linked = BTreeSet::from_iter(self.plants().map(|plant| plant.enrolment.id()).chain([self.me]));
+        let linked = BTreeSet::from_iter(self.plants().map(|plant| plant.enrolment.id()).chain([self.node.me]));
         let failed = self.dialler.targets.iter().filter_map(|(address, target)| {
             let is_needed = target.writer.is_none_or(|plant| !linked.contains(&plant) && !self.is_gone(plant));
             let error = target.error.as_ref().filter(|_| is_needed && target.guess.is_none() && target.failures > 0)?;

@@ -95,18 +95,12 @@ pub fn converse(sides: &mut [ChainFrontier; 2]) -> ([BTreeSet<ChainTip>; 2], usi
 }
 
 impl Exchange {
-    pub(crate) fn chains<T>(&self, visit: impl FnOnce(&mut ChainFrontier) -> T) -> T {
-        let (mut visit, mut result) = (Some(visit), None);
-        self.host.with_chains(&mut |chains| result = visit.take().map(|visit| visit(chains)));
-        result.expect("the host calls the visitor once")
-    }
-
     /// Answers the history hash in a hello or a probe.
     pub(crate) fn on_history_hash(&mut self, link: LinkId, theirs: Hash, opening: bool) {
-        let spans = self.chains(|chains| open(chains, theirs));
+        let spans = self.node.chains(|chains| open(chains, theirs));
         let level = spans.is_empty();
         if opening || !level {
-            self.send(link, &Message::Compare { opening, spans });
+            self.node.send(link, &Message::Compare { opening, spans });
         }
         if level {
             self.on_compared(link, opening);
@@ -114,8 +108,8 @@ impl Exchange {
     }
 
     pub(crate) fn compare_again(&mut self, link: LinkId) {
-        let spans = vec![self.chains(|chains| describe(chains, Prefix::default()))];
-        self.send(link, &Message::Compare { opening: true, spans });
+        let spans = vec![self.node.chains(|chains| describe(chains, Prefix::default()))];
+        self.node.send(link, &Message::Compare { opening: true, spans });
     }
 
     pub(crate) fn on_compare(&mut self, link: LinkId, opening: bool, spans: Vec<Span>) -> Result<(), &'static str> {
@@ -124,16 +118,16 @@ impl Exchange {
             return Err("a comparison's spans are out of order");
         }
         let asked = spans.iter().any(Span::is_question);
-        let is_tablet = self.tablet_at(link).is_some();
+        let is_tablet = self.node.tablet_at(link).is_some();
         if asked && is_tablet && self.listed_tips > BATCH_TIPS_MAX {
             return Err("too many comparisons are under way here; try again later");
         }
-        let (spans, shown) = self.chains(|chains| turn(chains, spans));
+        let (spans, shown) = self.node.chains(|chains| turn(chains, spans));
         let listed = |span: &Span| if let Span::Tips { tips, .. } = span { tips.len() } else { 0 };
         self.listed_tips += spans.iter().map(listed).sum::<usize>();
         let finished = !spans.iter().any(Span::is_question);
         if asked {
-            self.send(link, &Message::Compare { opening, spans });
+            self.node.send(link, &Message::Compare { opening, spans });
         }
         self.on_shown(link, shown, opening);
         if finished {

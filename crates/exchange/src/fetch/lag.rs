@@ -11,36 +11,34 @@ use twinlaw_history::{Role, WriterId};
 
 impl Exchange {
     pub(crate) fn is_lagging(&self) -> bool {
-        self.now.steady_ms < self.lagging_until_ms
-    }
-
-    pub(crate) fn is_plant(&self, writer: WriterId) -> bool {
-        self.view.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Plant)
+        self.node.now.steady_ms < self.lagging_until_ms
     }
 
     fn seals_behind(&self, (writer, tip): ChainTip) -> u64 {
-        tip.number.0.saturating_sub(self.view.tips(writer).last().map_or(0, |ours| ours.number.0))
+        tip.number.0.saturating_sub(self.node.view.tips(writer).last().map_or(0, |ours| ours.number.0))
     }
 
     /// Whether this writer's chain is to come only in a stream for now.
     pub(crate) fn is_set_aside(&self, writer: WriterId) -> bool {
-        self.is_lagging() && self.is_plant(writer)
+        self.is_lagging() && self.node.is_plant(writer)
     }
 
     pub(crate) fn is_too_far_to_pull(&self, tip: ChainTip) -> bool {
-        self.is_plant(tip.0) && self.seals_behind(tip) > self.config.tuning.pull_seals
+        self.node.is_plant(tip.0) && self.seals_behind(tip) > self.node.config.tuning.pull_seals
     }
 
     /// Whether reaching all these tips, which are in order, is a long catch-up.
     pub(crate) fn are_far<'a>(&self, tips: impl IntoIterator<Item = &'a ChainTip>) -> bool {
         let latest = BTreeMap::from_iter(tips.into_iter().copied());
-        latest.into_iter().fold(0, |sum, tip| self.seals_behind(tip).saturating_add(sum)) > self.config.tuning.lag_ticks
+        latest.into_iter().fold(0, |sum, tip| self.seals_behind(tip).saturating_add(sum))
+            > self.node.config.tuning.lag_ticks
     }
 
     pub(crate) fn sweep_lag(&mut self) {
-        let is_far = |id| self.links.get(id).is_some_and(|link| link.behind.is_streaming_far());
-        let is_swamped = self.role == Role::Plant && self.held.in_memory() as u64 > self.config.tuning.lag_ticks;
-        if !is_swamped && !self.mesh.iter().any(is_far) {
+        let is_far = |id| self.node.links.get(id).is_some_and(|link| link.behind.is_streaming_far());
+        let is_swamped =
+            self.node.role == Role::Plant && self.held.in_memory() as u64 > self.node.config.tuning.lag_ticks;
+        if !is_swamped && !self.node.mesh.iter().any(is_far) {
             return;
         }
         let is_new = !self.is_lagging();
@@ -52,6 +50,7 @@ impl Exchange {
             self.drop_waiting(|waiting| waiting.origin.tablet.is_none() && (is_swamped || !waiting.origin.keep));
         }
         // Time for the next comparison to show whether the plant is still far behind.
-        self.lagging_until_ms = self.now.steady_ms + 2 * self.config.tuning.probe_ms + 2 * self.config.tuning.sweep_ms;
+        self.lagging_until_ms =
+            self.node.now.steady_ms + 2 * self.node.config.tuning.probe_ms + 2 * self.node.config.tuning.sweep_ms;
     }
 }

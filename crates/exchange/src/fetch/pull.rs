@@ -81,15 +81,16 @@ impl Exchange {
     /// The peer on `link` offers a suffix that this node lacks.
     pub(crate) fn want(&mut self, link: LinkId, tip: ChainTip, haste: Haste) {
         // A route may name a link that has just ended. Nothing would remove that want, and streams leave its chain to it.
-        if !self.links.contains_key(&link) {
+        if !self.node.links.contains_key(&link) {
             return;
         }
-        let (holder, now_ms) = (if haste == Haste::Spare { Holder::Has } else { Holder::Offers }, self.now.steady_ms);
+        let (holder, now_ms) =
+            (if haste == Haste::Spare { Holder::Has } else { Holder::Offers }, self.node.now.steady_ms);
         let haste = if haste > Haste::Handed && self.holders.is_hurried(tip) { Haste::Awaited } else { haste };
         let rank = match haste {
-            Haste::Spare => now_ms + self.config.tuning.spare_ms,
+            Haste::Spare => now_ms + self.node.config.tuning.spare_ms,
             // So that the head of a long line has many holders.
-            Haste::Duty | Haste::Routed => self.rng.u64(..),
+            Haste::Duty | Haste::Routed => self.node.rng.u64(..),
             Haste::Cause | Haste::Awaited | Haste::Handed => now_ms,
         };
         self.pulls.want(tip, link, holder, haste, rank);
@@ -98,10 +99,10 @@ impl Exchange {
     fn load(&self) -> Load {
         let (mut load, mut slow) = (Load::default(), 0);
         for (transfer, Pull { link, haste, began_ms }) in self.pulls.pulls() {
-            let tablet = self.tablet_at(link);
+            let tablet = self.node.tablet_at(link);
             let is_on_wire = self.intake.backlog_bytes(crate::intake::Source::Transfer(transfer)).is_none();
-            let is_slow = tablet.is_some() && self.now.steady_ms >= began_ms + SLOW_MS && is_on_wire;
-            if let Some(on) = self.links.get(&link).filter(|_| is_on_wire) {
+            let is_slow = tablet.is_some() && self.node.now.steady_ms >= began_ms + SLOW_MS && is_on_wire;
+            if let Some(on) = self.node.links.get(&link).filter(|_| is_on_wire) {
                 load.add_on_wire(link, on, haste);
             }
             slow += usize::from(is_slow);
@@ -117,7 +118,7 @@ impl Exchange {
         let mut load = self.load();
         for haste in Haste::ALL {
             let is_due = |(rank, _): &(u64, ChainTip)| {
-                haste != Haste::Spare || (*rank <= self.now.steady_ms && !self.intake.inbox.is_behind())
+                haste != Haste::Spare || (*rank <= self.node.now.steady_ms && !self.intake.inbox.is_behind())
             };
             let ahead = if !load.has_slot(haste) {
                 0
@@ -131,8 +132,8 @@ impl Exchange {
                     break;
                 }
                 if let Some(link) = self.choose_holder(tip, haste, &load) {
-                    load.add(self.tablet_at(link), haste, true);
-                    load.add_on_wire(link, &self.links[&link], haste);
+                    load.add(self.node.tablet_at(link), haste, true);
+                    load.add_on_wire(link, &self.node.links[&link], haste);
                     self.pull(link, tip.0, haste);
                 }
             }
@@ -147,9 +148,9 @@ impl Exchange {
         let has_choice = || self.pulls.offerers(tip.0).any(|(_, holder)| holder != Holder::Doubted);
         let holders = self.pulls.holders(tip).filter(|(_, holder)| *holder != Holder::Doubted || !has_choice());
         let usable = holders.filter_map(|(id, holder)| {
-            let link = self.links.get(&id)?;
+            let link = self.node.links.get(&id)?;
             // What a whole-history tablet hands over may rest on other history that only it has. That comes first.
-            let usable = link.is_responsive(self.now.steady_ms)
+            let usable = link.is_responsive(self.node.now.steady_ms)
                 && !self.is_resting(Cargo::Chain(tip.0), id)
                 && (link.mesh || !(link.opening.comparing || link.behind.is_pending()))
                 // A tablet that is slow with another's chain must not keep a plant or the writer from sending it.
@@ -162,23 +163,19 @@ impl Exchange {
         usable.min().filter(|(_, is_full, ..)| !is_full).map(|(.., id)| id)
     }
 
-    /// The peer on a link, if it is a tablet.
-    pub(crate) fn tablet_at(&self, link: LinkId) -> Option<WriterId> {
-        self.links.get(&link).map(|link| &link.peer).filter(|peer| peer.role() == Role::Tablet).map(|peer| peer.id())
-    }
-
     pub(crate) fn tablet_sending(&self, transfer: TransferId) -> Option<WriterId> {
-        self.tablet_at(self.downloads.get(transfer)?.0)
+        self.node.tablet_at(self.downloads.get(transfer)?.0)
     }
 
     fn pull(&mut self, link: LinkId, writer: WriterId, haste: Haste) {
         let tips = self.pulls.tips_at(writer, link);
-        let shelve = self.links[&link].peer.role() == Role::Tablet || !self.is_whole() || writer == self.me;
+        let shelve =
+            self.node.links[&link].peer.role() == Role::Tablet || !self.node.is_whole() || writer == self.node.me;
         // All else that comes from a plant is taken to be in its log.
-        let shelf = haste == Haste::Handed && (writer == self.me || !self.links[&link].mesh);
+        let shelf = haste == Haste::Handed && (writer == self.node.me || !self.node.links[&link].mesh);
         let chains = vec![(writer, self.unadmitted(writer, shelve))];
         let transfer = self.download_chains(link, chains, shelf, Purpose::Chain { writer, tips, shelve });
-        self.pulls.claim([writer], transfer, Some(Pull { link, haste, began_ms: self.now.steady_ms }));
+        self.pulls.claim([writer], transfer, Some(Pull { link, haste, began_ms: self.node.now.steady_ms }));
     }
 
     /// Takes a suffix that came unasked as if it had been pulled over `link`. False if there is no room for it.
@@ -189,7 +186,7 @@ impl Exchange {
         }
         let spool = Spool::from(suffix.to_vec());
         let transfer = self.downloaded(link, Purpose::Chain { writer, tips: vec![tip], shelve: false }, spool);
-        self.pulls.claim([writer], transfer, Some(Pull { link, haste, began_ms: self.now.steady_ms }));
+        self.pulls.claim([writer], transfer, Some(Pull { link, haste, began_ms: self.node.now.steady_ms }));
         true
     }
 
@@ -197,7 +194,7 @@ impl Exchange {
     /// `durable`, what it holds only in memory is asked for again.
     pub(crate) fn unadmitted(&self, writer: WriterId, durable: bool) -> Vec<Tip> {
         // The root's chain is admitted and not carried, so a pack after a gap says nothing of those before it.
-        if self.is_whole() || self.roots.contains(&writer) || self.held.has_writer(writer) {
+        if self.node.is_whole() || self.node.roots.contains(&writer) || self.held.has_writer(writer) {
             self.gapless(writer, durable).tips().rev().take(UNADMITTED_MAX).collect()
         } else {
             let shelved = self.held.shelf().tips(Some(writer)).into_iter().map(|(_, tip)| tip);

@@ -67,23 +67,23 @@ pub(crate) struct Repair {
 
 impl Exchange {
     pub(crate) fn on_shown(&mut self, id: LinkId, tips: Vec<ChainTip>, opening: bool) {
-        let (snapshot, lagging) = (self.host.store().snapshot(), self.is_lagging());
+        let (snapshot, lagging) = (self.node.host.store().snapshot(), self.is_lagging());
         for (writer, tip) in tips {
             if (!opening && self.is_left_to_queue(writer, lagging)) || snapshot.holds_seal(writer, tip).unwrap_or(false)
             {
                 continue;
             }
             // In a flood, a shift that is not yet in the queue is on its route.
-            if !opening && self.is_flooded() && !self.is_plant(writer) {
+            if !opening && self.is_flooded() && !self.node.is_plant(writer) {
                 self.want(id, (writer, tip), super::Haste::Spare);
                 continue;
             }
             if opening && !self.owe(id, (writer, tip), false) {
                 return;
             }
-            let Some(link) = self.links.get_mut(&id) else { return };
+            let Some(link) = self.node.links.get_mut(&id) else { return };
             if link.behind.tips.is_empty() && link.mesh && !opening && !lagging {
-                link.behind.due_ms = link.behind.due_ms.max(self.now.steady_ms + self.config.tuning.grace_ms);
+                link.behind.due_ms = link.behind.due_ms.max(self.node.now.steady_ms + self.node.config.tuning.grace_ms);
             }
             if opening || link.behind.tips.len() < 100_000 {
                 link.behind.tips.insert((writer, tip));
@@ -94,23 +94,23 @@ impl Exchange {
     /// Suffixes that are in the queue are left to it, so that missing ticks do not wait behind them. If a stream is to
     /// be `thorough`, that goes only for a flood of shifts.
     fn is_left_to_queue(&self, writer: WriterId, thorough: bool) -> bool {
-        (!thorough || (self.is_flooded() && !self.is_plant(writer))) && self.pulls.is_coming(writer)
+        (!thorough || (self.is_flooded() && !self.node.is_plant(writer))) && self.pulls.is_coming(writer)
     }
 
     pub(crate) fn is_flooded(&self) -> bool {
-        (self.pulls.len() + self.holders.len()) as u64 > self.config.tuning.flood_suffixes
+        (self.pulls.len() + self.holders.len()) as u64 > self.node.config.tuning.flood_suffixes
     }
 
     pub(crate) fn on_compared(&mut self, id: LinkId, opening: bool) {
-        self.links.entry(id).and_modify(|link| link.opening.comparing &= !opening);
+        self.node.links.entry(id).and_modify(|link| link.opening.comparing &= !opening);
         self.start_stream(id);
         self.pulls.stir();
-        self.owed.stir(id);
+        self.node.stir(id);
     }
 
     pub(crate) fn start_stream(&mut self, id: LinkId) {
-        let now_ms = self.now.steady_ms;
-        let Some(link) = self.links.get(&id) else { return };
+        let now_ms = self.node.now.steady_ms;
+        let Some(link) = self.node.links.get(&id) else { return };
         let behind = &link.behind;
         // What a comparison found is most likely among the ticks that have come and wait their turn.
         let is_early = now_ms < behind.due_ms || (link.mesh && self.intake.inbox.is_behind());
@@ -132,9 +132,9 @@ impl Exchange {
         if behind.tips.iter().any(|(writer, _)| pulls.claim_of(*writer).is_some_and(comes_first)) {
             return;
         }
-        let link = self.links.get_mut(&id).expect("it was just found");
+        let link = self.node.links.get_mut(&id).expect("it was just found");
         let behind = &mut link.behind;
-        let snapshot = self.host.store().snapshot();
+        let snapshot = self.node.host.store().snapshot();
         let held = behind.tips.extract_if(.., |(writer, tip)| snapshot.holds_seal(*writer, *tip).unwrap_or(false));
         let held: Vec<_> = held.collect();
         if !held.is_empty() {
@@ -142,18 +142,18 @@ impl Exchange {
             held.into_iter().for_each(|(writer, _)| self.settle_owed(writer));
             return self.start_stream(id);
         }
-        let Link { behind, mesh, .. } = &self.links[&id];
+        let Link { behind, mesh, .. } = &self.node.links[&id];
         let is_far = *mesh && self.are_far(&behind.tips);
         let lagging = is_far || self.is_lagging();
         let thorough = lagging || behind.failures > 0;
-        let everything = !mesh || !self.host.is_ready() || (thorough && !self.is_flooded());
+        let everything = !mesh || !self.node.host.is_ready() || (thorough && !self.is_flooded());
         let mut tips = Vec::from_iter(behind.tips.iter().copied());
         tips.retain(|(writer, _)| everything || !self.is_left_to_queue(*writer, thorough));
-        let link = self.links.get_mut(&id).expect("it was just found");
+        let link = self.node.links.get_mut(&id).expect("it was just found");
         let behind = &mut link.behind;
         self.pulls.stir();
         if tips.is_empty() {
-            behind.due_ms = now_ms + if behind.tips.is_empty() { 0 } else { self.config.tuning.grace_ms };
+            behind.due_ms = now_ms + if behind.tips.is_empty() { 0 } else { self.node.config.tuning.grace_ms };
             return;
         }
         (behind.streaming, behind.is_far) = (true, is_far);
@@ -169,8 +169,8 @@ impl Exchange {
     /// A stream has ended, and all that it brought has been dealt with.
     pub(crate) fn on_streamed(&mut self, id: LinkId, tips: Vec<ChainTip>, everything: bool, problem: Option<Problem>) {
         self.pulls.stir();
-        let lacking: Vec<_> = tips.iter().copied().filter(|(writer, tip)| !self.holds(*writer, *tip)).collect();
-        let Some(link) = self.links.get_mut(&id) else { return };
+        let lacking: Vec<_> = tips.iter().copied().filter(|(writer, tip)| !self.node.holds(*writer, *tip)).collect();
+        let Some(link) = self.node.links.get_mut(&id) else { return };
         let behind = &mut link.behind;
         behind.streaming = false;
         if lacking.len() < tips.len() {
@@ -180,8 +180,8 @@ impl Exchange {
         if lacking.is_empty() {
             return self.start_stream(id);
         }
-        behind.due_ms =
-            self.now.steady_ms + (self.config.tuning.grace_ms << (behind.failures - 1).min(10)).min(BACKOFF_MAX_MS);
+        behind.due_ms = self.node.now.steady_ms
+            + (self.node.config.tuning.grace_ms << (behind.failures - 1).min(10)).min(BACKOFF_MAX_MS);
         if everything && problem.is_none() && behind.failures <= RECOMPARES_MAX {
             // The peer's history moved during the comparison, so what it showed may rest on a chain that it did not.
             (behind.due_ms, link.opening.comparing) = (0, true);
@@ -199,19 +199,19 @@ impl Exchange {
 
     pub(crate) fn sweep_streams(&mut self) {
         self.pulls.stir();
-        for id in self.link_ids(|link| !link.behind.tips.is_empty()) {
+        for id in self.node.link_ids(|link| !link.behind.tips.is_empty()) {
             self.start_stream(id);
         }
-        for id in self.link_ids(|link| !link.behind.is_admitted()) {
-            let kept = Vec::from_iter(self.gapless(self.me, true).tips());
-            let (view, link) = (&self.view, self.links.get_mut(&id).expect("the link was just listed"));
+        for id in self.node.link_ids(|link| !link.behind.is_admitted()) {
+            let kept = Vec::from_iter(self.gapless(self.node.me, true).tips());
+            let (view, link) = (&self.node.view, self.node.links.get_mut(&id).expect("the link was just listed"));
             // A start looks for its own ticks on the shelf too.
-            let is_kept = |(writer, tip): ChainTip| writer == self.me && kept.binary_search(&tip).is_ok();
+            let is_kept = |(writer, tip): ChainTip| writer == self.node.me && kept.binary_search(&tip).is_ok();
             link.behind.unadmitted.retain(|it| !(is_kept(*it) || view.holds_seal(it.0, it.1).unwrap_or(false)));
-            self.owed.stir(id);
+            self.node.stir(id);
         }
-        let now_ms = self.now.steady_ms;
-        if !self.is_whole() || now_ms < self.repair.looked_ms + self.config.tuning.probe_ms {
+        let now_ms = self.node.now.steady_ms;
+        if !self.node.is_whole() || now_ms < self.repair.looked_ms + self.node.config.tuning.probe_ms {
             return;
         }
         self.repair.looked_ms = now_ms;
@@ -221,19 +221,19 @@ impl Exchange {
             return;
         }
         self.repair.probed_ms = now_ms;
-        let peers = self.link_ids(|link| self.can_probe(link));
+        let peers = self.node.link_ids(|link| self.can_probe(link));
         self.repair.probes += 1;
         let fruitful = self.repair.fruitful.filter(|id| self.repair.probes.is_multiple_of(2) && peers.contains(id));
-        if let Some(id) = fruitful.or_else(|| self.rng.choice(peers)) {
-            let hash = self.chains(|chains| chains.history_hash());
-            self.send(id, &Message::Probe(hash));
+        if let Some(id) = fruitful.or_else(|| self.node.rng.choice(peers)) {
+            let hash = self.node.chains(|chains| chains.history_hash());
+            self.node.send(id, &Message::Probe(hash));
         }
     }
 
     fn can_probe(&self, link: &Link) -> bool {
         let idle = link.greeted && !link.opening.comparing && !link.behind.streaming;
         // A plant leaves it to a tablet to keep asking, since it may have thousands of them.
-        let is_ours_to_ask = self.role == Role::Tablet || link.mesh;
-        idle && link.peer_whole && !link.once && is_ours_to_ask && link.is_responsive(self.now.steady_ms)
+        let is_ours_to_ask = self.node.role == Role::Tablet || link.mesh;
+        idle && link.peer_whole && !link.once && is_ours_to_ask && link.is_responsive(self.node.now.steady_ms)
     }
 }

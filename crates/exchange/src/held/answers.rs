@@ -21,16 +21,16 @@ impl Exchange {
 
     /// How a tip stands here, unless it has yet to be fetched.
     pub(crate) fn outcome_of(&self, writer: WriterId, tip: Tip) -> Option<Outcome> {
-        if self.holds(writer, tip) {
+        if self.node.holds(writer, tip) {
             return Some(Outcome::Held { safe: self.safe_through(writer, tip) });
         }
         if !self.held.shelf.is_shelved(writer, tip) {
-            let released = !self.is_whole() && self.held.shelf.released(writer).any(|released| released == tip);
+            let released = !self.node.is_whole() && self.held.shelf.released(writer).any(|released| released == tip);
             return released.then_some(Outcome::Held { safe: None });
         }
         match self.held.room.missing(writer, tip) {
             // Only a work-list tablet carries. Elsewhere, what does not wait under this tip may never be admitted.
-            None => (!self.is_whole()).then_some(Outcome::Shelved(None)),
+            None => (!self.node.is_whole()).then_some(Outcome::Shelved(None)),
             Some(_) if self.held.room.is_adopted(writer, tip) => Some(Outcome::Shelved(None)),
             Some(missing) if self.gapless(writer, true).contains(tip) => {
                 Some(Outcome::Shelved(Some(Problem::missing(missing))))
@@ -52,12 +52,12 @@ impl Exchange {
             return None;
         }
         let (line, problem) = (|| room.line((writer, tip)), Problem::missing(waiting.missing()));
-        let Some((tablet, link)) = self.tablet_at(id).zip(self.links.get(&id)) else {
+        let Some((tablet, link)) = self.node.tablet_at(id).zip(self.node.links.get(&id)) else {
             return outcome.map(|it| if line().all(Waiting::is_given_up) { Outcome::Shelved(None) } else { it });
         };
         let is_unasked = |it: &Waiting| it.lacks_support() && it.asked_ms(tablet).is_none_or(|ms| ms < link.opened_ms);
         let has_lost_some = is_after_gap || line().any(Waiting::lacks_support);
-        let is_over = line().all(Waiting::is_given_up) || (has_lost_some && self.role == Role::Tablet);
+        let is_over = line().all(Waiting::is_given_up) || (has_lost_some && self.node.role == Role::Tablet);
         Some(if line().any(is_unasked) {
             // This is put off until the tablet has been asked for the causes, and then worked out again.
             Outcome::Shelved(Some(problem))
@@ -75,7 +75,7 @@ impl Exchange {
 
     /// The peer's start, if it is one to ask about a gap in this writer's chain.
     fn filler(&self, id: LinkId, writer: WriterId) -> Option<u64> {
-        let link = self.links.get(&id)?;
+        let link = self.node.links.get(&id)?;
         (link.peer.id() == writer || link.peer.role() == Role::Tablet).then_some(link.peer_start)
     }
 

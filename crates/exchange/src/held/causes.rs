@@ -107,15 +107,15 @@ impl Causes {
 impl Exchange {
     /// A tablet has handed over a tip of this chain that is not in the log.
     pub(crate) fn expect_causes(&mut self, id: LinkId, writer: WriterId) {
-        if self.is_whole() && self.tablet_at(id).is_some() {
+        if self.node.is_whole() && self.node.tablet_at(id).is_some() {
             self.held.causes.links.entry(id).or_default().writers.insert(writer);
         }
     }
 
     /// Asks the tablet on this link for lanes, if there are any to ask for. True until they are on the shelf.
     pub(crate) fn awaits_causes(&mut self, id: LinkId) -> bool {
-        let (Some(tablet), held) = (self.tablet_at(id), &self.held) else { return false };
-        let (link, now_ms, asking) = (&self.links[&id], self.now.steady_ms, held.causes.links.get(&id));
+        let (Some(tablet), held) = (self.node.tablet_at(id), &self.held) else { return false };
+        let (link, now_ms, asking) = (&self.node.links[&id], self.node.now.steady_ms, held.causes.links.get(&id));
         if asking.is_some_and(|asking| asking.round.is_some()) {
             return true;
         }
@@ -123,7 +123,7 @@ impl Exchange {
         if !link.greeted || link.opening.comparing || (link.peer_whole && link.opening.owed > 0) {
             return false;
         }
-        let tuning = self.config.tuning;
+        let tuning = self.node.config.tuning;
         let is_due = |waiting: &Waiting| {
             waiting.asked_ms(tablet).is_none_or(|ms| ms < link.opened_ms || ms + tuning.causes_again_ms < now_ms)
         };
@@ -213,7 +213,7 @@ impl Exchange {
     /// Asks for the next page of lanes, or shelves what has come.
     fn ask_next_page(&mut self, id: LinkId, mut problem: Option<Problem>) {
         if let Some(page) = self.round(id).pages.pop().filter(|_| problem.is_none()) {
-            if self.links.contains_key(&id) {
+            if self.node.links.contains_key(&id) {
                 self.download(id, Want::Causes(page), Purpose::Causes);
                 return;
             }
@@ -228,7 +228,7 @@ impl Exchange {
 
     fn fail_round(&mut self, id: LinkId, problem: &Problem) {
         tracing::warn!(%problem, "the lanes that a tablet was asked for are not saved");
-        self.note_problem(
+        self.node.note_problem(
             id,
             &Problem::deferred(format!("runs that only this tablet may have are not saved: {problem}")),
         );
@@ -237,37 +237,39 @@ impl Exchange {
 
     fn end_round(&mut self, id: LinkId, problem: Option<Problem>) {
         problem.into_iter().for_each(|problem| self.fail_round(id, &problem));
-        let (now_ms, asking) = (self.now.steady_ms, self.held.causes.links.get_mut(&id).expect("a round keeps it"));
+        let (now_ms, asking) =
+            (self.node.now.steady_ms, self.held.causes.links.get_mut(&id).expect("a round keeps it"));
         let Round { tablet, batch, heads, .. } = asking.round.take().expect("a round ends once");
         batch.iter().for_each(|key| self.held.room.note_asked(key, tablet.0, now_ms));
         let has_failed = asking.failed;
         if !heads.is_empty() {
-            self.held.causes.end_giving(tablet.0).into_iter().for_each(|other| self.owed.stir(other));
+            self.held.causes.end_giving(tablet.0).into_iter().for_each(|other| self.node.stir(other));
         }
         if has_failed {
-            self.held.ahead.put_back(tablet, id, heads, now_ms + self.config.tuning.causes_again_ms);
+            self.held.ahead.put_back(tablet, id, heads, now_ms + self.node.config.tuning.causes_again_ms);
         }
-        self.owed.stir(id);
+        self.node.stir(id);
     }
 
     /// Lets links go on that were held up by a grace, or whose suffixes have been admitted meanwhile.
     pub(super) fn sweep_askings(&mut self) {
-        self.held.ahead.due_links(self.now.steady_ms).for_each(|id| self.owed.stir(id));
+        self.held.ahead.due_links(self.node.now.steady_ms).for_each(|id| self.node.stir(id));
         self.held.causes.links.retain(|id, asking| {
             let waits = |writer: &WriterId| self.held.room.of(*writer).next().is_some();
             if asking.writers.iter().any(waits) {
-                self.owed.stir(*id);
+                self.node.stir(*id);
             }
             asking.writers.retain(|writer| waits(writer) || self.owed.has(*writer, *id));
-            asking.round.is_some() || ((asking.failed || !asking.writers.is_empty()) && self.links.contains_key(id))
+            asking.round.is_some()
+                || ((asking.failed || !asking.writers.is_empty()) && self.node.links.contains_key(id))
         });
     }
 
     /// The answer to a want of causes: the lanes in the log, and any loose ones that a whole-history tablet holds.
     pub(crate) fn causes_for(&self, lanes: Lanes) -> Recipe {
-        let lanes: BTreeMap<_, _> = lanes.into_iter().filter(|_| self.role == Role::Tablet).collect();
+        let lanes: BTreeMap<_, _> = lanes.into_iter().filter(|_| self.node.role == Role::Tablet).collect();
         let held = self.held.loose.all().filter(|loose| lanes.keys().any(|part| loose.touches(part)));
-        let (host, held): (_, Vec<_>) = (self.host.clone(), held.map(|loose| loose.id()).collect());
+        let (host, held): (_, Vec<_>) = (self.node.host.clone(), held.map(|loose| loose.id()).collect());
         let request = |(part, theirs)| LaneRequest { part, theirs, ..LaneRequest::default() };
         let requests: Vec<_> = lanes.into_iter().map(request).collect();
         Box::new(move || match host.excerpt(&host.store().snapshot(), &requests, &mut Default::default()) {

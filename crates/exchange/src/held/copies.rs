@@ -221,7 +221,7 @@ fn take(host: &dyn Host, spools: Vec<Spool>) -> Taken {
 impl Exchange {
     /// Tells each plant of what has become stuck, once this one has all the history which that plant had.
     pub(super) fn list_stuck(&mut self) {
-        for id in self.link_ids(|link| link.mesh && link.opening.level_sent) {
+        for id in self.node.link_ids(|link| link.mesh && link.opening.level_sent) {
             while let Some(list) = self.held.copies.next_list(id) {
                 self.tell(id, Talk::Stuck(list));
             }
@@ -235,7 +235,7 @@ impl Exchange {
     /// A plant that is starting must not release a part before it has what others hold against that. So it is told of
     /// all that may be stuck, without waiting to see whether it is.
     pub(crate) fn list_for_start(&mut self, id: LinkId) {
-        if self.links.get(&id).is_some_and(|link| !link.peer_ready) {
+        if self.node.links.get(&id).is_some_and(|link| !link.peer_ready) {
             let list = Vec::from_iter(self.held_since(u64::MAX).map(|suffix| Listed::of(suffix)));
             list.chunks(BATCH_SUFFIXES).for_each(|list| self.tell(id, Talk::Stuck(list.to_vec())));
         }
@@ -244,7 +244,7 @@ impl Exchange {
 
     pub(super) fn fetch_copies(&mut self) {
         self.held.copies.note_copied();
-        let (now_ms, copies) = (self.now.steady_ms, &self.held.copies);
+        let (now_ms, copies) = (self.node.now.steady_ms, &self.held.copies);
         // What a lagging plant lacks is mostly in the stream that it is fetching.
         if !copies.is_behind() || copies.fetch.is_some() || now_ms < copies.rest_ms || self.is_lagging() {
             return;
@@ -255,10 +255,11 @@ impl Exchange {
         }
         let is_here = |end: ChainTip| {
             self.held.room.get(&end).is_some_and(|it| it.is_shelved())
-                || self.view.holds_seal(end.0, end.1).unwrap_or(false)
+                || self.node.view.holds_seal(end.0, end.1).unwrap_or(false)
         };
-        let is_usable = |id: &LinkId| self.links.get(id).is_some_and(|link| link.is_responsive(now_ms));
-        let choose = |holders: &BTreeSet<_>| self.rng.choice(Vec::from_iter(holders.iter().copied().filter(is_usable)));
+        let is_usable = |id: &LinkId| self.node.links.get(id).is_some_and(|link| link.is_responsive(now_ms));
+        let choose =
+            |holders: &BTreeSet<_>| self.node.rng.choice(Vec::from_iter(holders.iter().copied().filter(is_usable)));
         if let Some((link, names)) = self.held.copies.begin_fetch(is_here, choose) {
             self.download(link, Want::Stuck(names), Purpose::Causes);
         }
@@ -276,7 +277,7 @@ impl Exchange {
                     let tablet = seal.filter(|seal| seal.role == Role::Tablet).map(|seal| seal.writer);
                     exchange.on_fate(fate, Origin { tablet, ..Origin::default() }, None);
                 }
-                let again_ms = exchange.now.steady_ms + exchange.config.tuning.inquire_again_ms;
+                let again_ms = exchange.node.now.steady_ms + exchange.node.config.tuning.inquire_again_ms;
                 exchange
                     .held
                     .copies
@@ -287,7 +288,7 @@ impl Exchange {
 
     /// The answer to a want of stuck suffixes: those of them that still are.
     pub(crate) fn stuck_for(&self, names: Vec<Hash>) -> Recipe {
-        let (host, names) = (self.host.clone(), BTreeSet::from_iter(names));
+        let (host, names) = (self.node.host.clone(), BTreeSet::from_iter(names));
         let suffixes: Vec<_> = self.held_since(u64::MAX).filter(|it| names.contains(&name_of(it))).cloned().collect();
         Box::new(move || {
             let host = host.clone();

@@ -16,15 +16,18 @@ const PAGE_LANES: usize = 1_000;
 impl Exchange {
     /// The tablet on this link has stated these heads, which the log may lack. Call it before the answer ends.
     pub(crate) fn on_lanes_ahead(&mut self, id: LinkId, heads: Lanes) {
-        let Some(tablet) = self.tablet_at(id).filter(|_| self.role == Role::Plant && !heads.is_empty()) else { return };
-        let due_ms = self.now.steady_ms + self.config.tuning.stuck_ms;
-        self.held.ahead.add((tablet, self.links[&id].peer_start), id, heads, due_ms);
+        let Some(tablet) = self.node.tablet_at(id).filter(|_| self.node.role == Role::Plant && !heads.is_empty())
+        else {
+            return;
+        };
+        let due_ms = self.node.now.steady_ms + self.node.config.tuning.stuck_ms;
+        self.held.ahead.add((tablet, self.node.links[&id].peer_start), id, heads, due_ms);
         // A sync states nothing that the tablet has just stated on another link.
-        for id in self.link_ids(|link| link.once && link.peer.id() == tablet) {
-            if self.links.get_mut(&id).is_some_and(|link| std::mem::take(&mut link.opening.level_sent)) {
+        for id in self.node.link_ids(|link| link.once && link.peer.id() == tablet) {
+            if self.node.links.get_mut(&id).is_some_and(|link| std::mem::take(&mut link.opening.level_sent)) {
                 self.tell(id, Talk::NotLevel);
             }
-            self.owed.stir(id);
+            self.node.stir(id);
         }
     }
 
@@ -36,15 +39,15 @@ impl Exchange {
         }
         // Until then a pack may yet come, either way.
         let is_done = |link: &&crate::link::Link| link.greeted && !link.opening.comparing && link.opening.owed == 0;
-        let Some(link) = self.links.get(&id).filter(is_done) else { return false };
-        match (self.role, link.peer.role(), link.peer.id()) {
+        let Some(link) = self.node.links.get(&id).filter(is_done) else { return false };
+        match (self.node.role, link.peer.role(), link.peer.id()) {
             (Role::Plant, Role::Tablet, tablet) => {
                 self.held.causes.waits_for_other_link(tablet, id) || self.inquire(id, Party::Tablet(tablet))
             }
-            (Role::Tablet, Role::Plant, _) if self.is_whole() => self.state_heads(id),
+            (Role::Tablet, Role::Plant, _) if self.node.is_whole() => self.state_heads(id),
             (Role::Tablet, Role::Plant, _) if link.opening.is_peer_level() && !self.held.unconfirmed.is_empty() => {
                 let is_waiting = self.state_heads(id);
-                if !is_waiting && self.links[&id].opening.is_still_level() {
+                if !is_waiting && self.node.links[&id].opening.is_still_level() {
                     self.held.unconfirmed.on_level(id);
                 }
                 is_waiting
@@ -56,8 +59,8 @@ impl Exchange {
     /// Call it before the link's chains are compared. A pack that comes after that is not shown to this plant, so the
     /// heads in it must still be stated.
     pub(crate) fn note_log_at_hello(&mut self, id: LinkId) {
-        if self.role == Role::Tablet && self.is_whole() && self.links[&id].peer.role() == Role::Plant {
-            self.held.log_at_hello.insert(id, self.view.clone());
+        if self.node.role == Role::Tablet && self.node.is_whole() && self.node.links[&id].peer.role() == Role::Plant {
+            self.held.log_at_hello.insert(id, self.node.view.clone());
         }
     }
 
@@ -66,10 +69,10 @@ impl Exchange {
         if let Some(is_noted) = self.held.stated.get(&id) {
             return !is_noted;
         }
-        self.held.stated.retain(|id, _| self.links.contains_key(id));
+        self.held.stated.retain(|id, _| self.node.links.contains_key(id));
         self.held.stated.insert(id, false);
-        let parts = (!self.is_whole()).then(|| self.held.unconfirmed.state(id));
-        let earlier = self.held.log_at_hello.remove(&id).unwrap_or_else(|| self.view.clone());
+        let parts = (!self.node.is_whole()).then(|| self.held.unconfirmed.state(id));
+        let earlier = self.held.log_at_hello.remove(&id).unwrap_or_else(|| self.node.view.clone());
         let find = move |host: &dyn Host| match parts {
             Some(parts) => parts.into_iter().map(|part| host.locator(&part).map(|held| (part, held))).collect(),
             None => host.loose_heads(&earlier),
@@ -81,7 +84,7 @@ impl Exchange {
                 pages.for_each(|page| exchange.tell(id, Talk::Heads(page.to_vec())));
             }
             Err(reason) => {
-                exchange.note_problem(id, &Problem::deferred(reason));
+                exchange.node.note_problem(id, &Problem::deferred(reason));
                 exchange.on_heads_noted(id);
             }
         });
@@ -90,6 +93,6 @@ impl Exchange {
 
     pub(super) fn on_heads_noted(&mut self, id: LinkId) {
         self.held.stated.entry(id).and_modify(|is_noted| *is_noted = true);
-        self.owed.stir(id);
+        self.node.stir(id);
     }
 }

@@ -31,7 +31,7 @@ impl Forgone {
 impl Exchange {
     /// The first tick of each line on the shelf that goes on from this plant's chain, and what it lacks.
     fn own_waiting_ticks(&self) -> impl Iterator<Item = (Tip, &Missing)> {
-        let ticks = self.held.room.of(self.me).filter(|(_, it)| it.is_open() && it.awaited().is_none());
+        let ticks = self.held.room.of(self.node.me).filter(|(_, it)| it.is_open() && it.awaited().is_none());
         ticks.map(|((_, tip), waiting)| (*tip, waiting.missing()))
     }
 
@@ -42,28 +42,29 @@ impl Exchange {
 
     /// Whether what one of its own waiting ticks lacked has just come.
     pub fn is_admitting_own(&self) -> bool {
-        self.awaits_retry(self.me)
+        self.awaits_retry(self.node.me)
     }
 
     pub(crate) fn sweep_kept(&mut self) {
-        if self.role == Role::Plant {
-            if self.host.is_ready() { self.note_forgone() } else { self.fetch_kept_again() }
+        if self.node.role == Role::Plant {
+            if self.node.host.is_ready() { self.note_forgone() } else { self.fetch_kept_again() }
         }
     }
 
     /// A keeper offers what it has shelved only as a link opens, and this plant's disk may have failed just then.
     fn fetch_kept_again(&mut self) {
-        let has_failed = |link: &Link| link.opening.level_sent && link.behind.has_unadmitted(self.me);
+        let has_failed = |link: &Link| link.opening.level_sent && link.behind.has_unadmitted(self.node.me);
         let is_due = |link: &Link| {
-            !link.behind.is_pending() && self.now.steady_ms >= link.opened_ms + self.config.tuning.own_refetch_ms
+            !link.behind.is_pending()
+                && self.node.now.steady_ms >= link.opened_ms + self.node.config.tuning.own_refetch_ms
         };
-        for id in self.link_ids(|link| has_failed(link) && is_due(link)) {
+        for id in self.node.link_ids(|link| has_failed(link) && is_due(link)) {
             self.close(id, "the ticks that were kept for this plant must be fetched again");
         }
     }
 
     fn note_forgone(&mut self) {
-        if self.held.forgone.save_ms.is_none_or(|due_ms| self.now.steady_ms < due_ms) {
+        if self.held.forgone.save_ms.is_none_or(|due_ms| self.node.now.steady_ms < due_ms) {
             return;
         }
         let tips: Vec<_> = self.own_waiting_ticks().map(|(tip, _)| tip).take(FORGONE_MAX).collect();
@@ -73,7 +74,7 @@ impl Exchange {
         self.held.forgone.save_ms = None;
         let save = move |host: &dyn Host| host.set_note(NOTE, &tips.to_cbor()).map(|()| tips);
         self.job(Class::Bulk, save, |exchange, saved| {
-            exchange.held.forgone.save_ms = Some(exchange.now.steady_ms + SAVE_MS);
+            exchange.held.forgone.save_ms = Some(exchange.node.now.steady_ms + SAVE_MS);
             match saved {
                 Ok(tips) => exchange.held.forgone.tips = tips.into_iter().collect(),
                 Err(error) => tracing::warn!(%error, "could not save which of its ticks this plant goes on without"),

@@ -67,7 +67,7 @@ impl Held {
 impl Exchange {
     /// Ticks are judged against loose lanes too, so a plant releases no part while they show a failure for it.
     pub(super) fn hold_loose(&mut self, lanes: Arc<Verified>) {
-        if !self.is_whole() {
+        if !self.node.is_whole() {
             // The work list changed meanwhile, and a work-list tablet admits lanes.
             self.reread(lanes);
         } else if let Some((held, _)) = self.held.loose.lanes.get_mut(&lanes.id()) {
@@ -77,7 +77,7 @@ impl Exchange {
         } else {
             self.held.room.by_part.add(&lanes);
             self.held.loose.size_bytes += weight(&lanes);
-            self.held.loose.lanes.insert(lanes.id(), (lanes, self.now.steady_ms));
+            self.held.loose.lanes.insert(lanes.id(), (lanes, self.node.now.steady_ms));
         }
     }
 }

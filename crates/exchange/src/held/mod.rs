@@ -160,12 +160,12 @@ impl Exchange {
 
     /// Panics if the indexes of held or wanted history disagree with it. It reads all of it, so it is for tests.
     pub fn check_invariants(&self) {
-        self.pulls.check_invariants(|link| self.links.contains_key(link));
+        self.pulls.check_invariants(|link| self.node.links.contains_key(link));
         self.held.room.check_invariants(self.held.loose.all());
     }
 
     pub(crate) fn sweep_held(&mut self) {
-        self.held.log_at_hello.retain(|id, _| self.links.contains_key(id));
+        self.held.log_at_hello.retain(|id, _| self.node.links.contains_key(id));
         self.sweep_waiting();
         self.sweep_shelf();
         self.sweep_kept();

@@ -129,7 +129,7 @@ impl Exchange {
         let suffixes = waiting.map(|(_, waiting)| waiting.suffix()).chain(self.held.loose.all());
         let mut found = BTreeSet::new();
         for suffix in suffixes {
-            let sealers = suffix.seals().iter().filter_map(|seal| self.view.enrolment(seal.writer));
+            let sealers = suffix.seals().iter().filter_map(|seal| self.node.view.enrolment(seal.writer));
             let is_named = |it: &&Enrolment| it.name() == name || it.id().to_string() == name;
             found.extend(sealers.chain(suffix.enrolments()).filter(is_named).map(Enrolment::id));
         }
@@ -151,30 +151,30 @@ impl Exchange {
 
     /// The plants that may have a missing pack, and have no link to this one. By name, since one may have been replaced.
     pub(super) fn absent_plants(&self) -> BTreeSet<&str> {
-        let enrolled = self.view.enrolments().chain(self.held.stuck.suffixes().flat_map(|it| it.enrolments()));
+        let enrolled = self.node.view.enrolments().chain(self.held.stuck.suffixes().flat_map(|it| it.enrolments()));
         let enrolled = enrolled.filter(|it| it.role() == Role::Plant && !self.is_gone(it.id())).map(Enrolment::name);
         let mut absent: BTreeSet<_> = enrolled.chain(self.counted_plants().values().map(String::as_str)).collect();
-        absent.remove(self.host.identity().enrolment().name());
+        absent.remove(self.node.host.identity().enrolment().name());
         self.plants().filter(|plant| plant.responsive).for_each(|plant| _ = absent.remove(plant.enrolment.name()));
         absent
     }
 
     /// Asks for the missing packs, and concludes what it can.
     pub(super) fn seek_packs(&mut self) {
-        let plants = BTreeSet::from_iter(self.link_ids(|link| link.mesh && link.greeted));
-        self.held.inquiry.set_links(plants.clone(), |id| self.links.contains_key(id));
+        let plants = BTreeSet::from_iter(self.node.link_ids(|link| link.mesh && link.greeted));
+        self.held.inquiry.set_links(plants.clone(), |id| self.node.links.contains_key(id));
         self.count_plant_answers();
         self.held.inquiry.give_up(&self.held.vigil.word);
         // A plant that is catching up may not know of all the others yet.
-        if self.held.inquiry.is_empty() || !self.host.is_ready() {
+        if self.held.inquiry.is_empty() || !self.node.host.is_ready() {
             return;
         }
         let has_all = self.absent_plants().is_empty() && !self.held.copies.is_behind();
-        let (unlisted, revoked) = (self.unlisted_writers(), BTreeSet::from_iter(self.view.revoked()));
+        let (unlisted, revoked) = (self.unlisted_writers(), BTreeSet::from_iter(self.node.view.revoked()));
         self.held.inquiry.conclude(has_all, |writer| revoked.contains(&writer), |writer| unlisted.contains(&writer));
         plants.into_iter().for_each(|id| _ = self.inquire(id, Party::Plant));
-        for id in self.link_ids(|link| !link.mesh && link.opening.level_sent) {
-            self.tablet_at(id).into_iter().for_each(|tablet| _ = self.inquire(id, Party::Tablet(tablet)));
+        for id in self.node.link_ids(|link| !link.mesh && link.opening.level_sent) {
+            self.node.tablet_at(id).into_iter().for_each(|tablet| _ = self.inquire(id, Party::Tablet(tablet)));
         }
     }
 
@@ -212,17 +212,17 @@ impl Exchange {
             trying.insert(suffix.id());
             kind.push(suffix);
         }
-        let (now_ms, has_word) = (self.now.steady_ms, self.held.vigil.has_word());
-        if !self.host.is_ready() || (!has_word && trying.is_subset(&self.held.vigil.tried)) {
+        let (now_ms, has_word) = (self.node.now.steady_ms, self.held.vigil.has_word());
+        if !self.node.host.is_ready() || (!has_word && trying.is_subset(&self.held.vigil.tried)) {
             self.held.vigil.due_ms = None;
             return;
         }
         // Every plant has the same on its shelf, and may conclude at the same moment. Mostly the first adopts for all.
-        let is_first = self.plants().all(|plant| plant.enrolment.id() >= self.me);
-        let stagger_ms = self.config.tuning.adopt_stagger_ms;
+        let is_first = self.plants().all(|plant| plant.enrolment.id() >= self.node.me);
+        let stagger_ms = self.node.config.tuning.adopt_stagger_ms;
         let due_ms = self.held.vigil.due_ms.get_or_insert_with(|| match is_first {
             true => now_ms,
-            false => now_ms + self.rng.u64(stagger_ms..=3 * stagger_ms),
+            false => now_ms + self.node.rng.u64(stagger_ms..=3 * stagger_ms),
         });
         if has_word || now_ms >= *due_ms {
             (self.held.vigil.trying, self.held.vigil.orphans) = (Some(trying), Some(orphans));

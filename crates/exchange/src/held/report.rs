@@ -46,7 +46,7 @@ pub struct DeferredStatus {
 impl Exchange {
     fn writer_name(&self, writer: WriterId, suffix: &Verified) -> String {
         let elsewhere = || self.held.stuck.suffixes().find_map(|other| other.enrolment(writer));
-        let enrolment = suffix.enrolment(writer).or_else(|| self.view.enrolment(writer)).or_else(elsewhere);
+        let enrolment = suffix.enrolment(writer).or_else(|| self.node.view.enrolment(writer)).or_else(elsewhere);
         enrolment.map_or_else(|| writer.to_string(), |it| it.name().to_owned())
     }
 
@@ -61,8 +61,9 @@ impl Exchange {
                 Some(Doubt::Gone(_)) | None => {}
             }
         }
-        if self.role == twinlaw_history::Role::Plant && !(writers.is_empty() && denials.is_empty()) {
-            let linked = self.links.iter().filter(|(id, link)| link.mesh && denials.iter().any(|it| !it.contains(id)));
+        if self.node.role == twinlaw_history::Role::Plant && !(writers.is_empty() && denials.is_empty()) {
+            let linked =
+                self.node.links.iter().filter(|(id, link)| link.mesh && denials.iter().any(|it| !it.contains(id)));
             plants.extend(absent.iter().copied().chain(linked.map(|(_, link)| link.peer.name())));
         }
         let writers = writers.into_iter().map(|writer| self.writer_name(writer, suffix));
@@ -83,7 +84,7 @@ impl Exchange {
             awaits: Vec::new(),
             durable: true,
             causes_held: false,
-            waited_ms: self.now.steady_ms - since_ms,
+            waited_ms: self.node.now.steady_ms - since_ms,
         }
     }
 

@@ -151,7 +151,8 @@ impl Shelf {
 impl Exchange {
     /// Takes each suffix on the shelf through the intake again, one at a time. Peers are not greeted until then.
     pub(crate) fn load_shelf(&mut self) {
-        self.held.shelf.unloaded = self.host.store().shelf().list().iter().rev().map(|shelved| shelved.id).collect();
+        self.held.shelf.unloaded =
+            self.node.host.store().shelf().list().iter().rev().map(|shelved| shelved.id).collect();
         self.held.shelf.loading = true;
         if self.held.shelf.current.is_none() {
             self.load_next_shelved();
@@ -192,7 +193,7 @@ impl Exchange {
             self.held.shelf.loading = false;
             return self.stir_silent_links();
         };
-        let (is_whole, suspect) = (self.is_whole(), self.held.shelf.suspects.remove(&id));
+        let (is_whole, suspect) = (self.node.is_whole(), self.held.shelf.suspects.remove(&id));
         let load = move |host: &dyn Host| match host.store().shelf().load(id)? {
             Some(spool) if is_whole && is_causes(host, &spool) => {
                 host.store().verify(spool, store::Source::Peer).map(Loaded::Causes).map(Some)
@@ -222,14 +223,14 @@ impl Exchange {
     }
 
     pub(crate) fn unshelve(&mut self, id: Hash) {
-        if self.host.store().shelf().contains(id) {
+        if self.node.host.store().shelf().contains(id) {
             self.held.shelf.remove(id);
         }
     }
 
     /// A suffix that is shelved again while it is being removed may be found there, and then go after all.
     fn forget_if_removed(&mut self, id: Hash) {
-        if !self.host.store().shelf().contains(id) {
+        if !self.node.host.store().shelf().contains(id) {
             self.held.shelf.forget(id);
         }
     }
@@ -248,8 +249,8 @@ impl Exchange {
 
     pub(crate) fn sweep_shelf(&mut self) {
         let shelf = &mut self.held.shelf;
-        if shelf.current.is_none() && !shelf.unread.is_empty() && self.now.steady_ms >= shelf.reread_ms {
-            shelf.reread_ms = self.now.steady_ms + self.config.tuning.reread_ms;
+        if shelf.current.is_none() && !shelf.unread.is_empty() && self.node.now.steady_ms >= shelf.reread_ms {
+            shelf.reread_ms = self.node.now.steady_ms + self.node.config.tuning.reread_ms;
             shelf.unloaded = shelf.unread.keys().copied().collect();
             self.load_next_shelved();
         }
@@ -260,7 +261,7 @@ impl Exchange {
                 for id in ids {
                     exchange.forget_if_removed(id);
                     // What is still there is read again, as at a start. It may have become the last copy by then.
-                    if removed.is_err() && exchange.host.store().shelf().contains(id) {
+                    if removed.is_err() && exchange.node.host.store().shelf().contains(id) {
                         exchange.held.shelf.unread.entry(id).or_insert(false);
                     }
                 }

@@ -65,18 +65,19 @@ fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<Vec<Missing>>) -
 impl Exchange {
     /// What is stuck, if all that came by `latest_ms` has waited long enough. Sealed suffixes come first.
     pub(super) fn held_since(&self, latest_ms: u64) -> impl Iterator<Item = &Arc<Verified>> {
-        let now_ms = self.now.steady_ms;
+        let now_ms = self.node.now.steady_ms;
         let plants = self.plants().filter(|it| !self.held.room.is_empty() && it.responsive);
         let in_reach = BTreeSet::from_iter(plants.map(|it| it.enrolment.id()));
         let mut found = BTreeSet::new();
         let is_stuck = move |(key @ (writer, _), waiting): &(&ChainTip, &Waiting)| {
             // A plant's own ticks may have come from the sender's shelf.
-            let sender = waiting.origin.link.filter(|_| *writer != self.me).and_then(|id| self.links.get(&id));
+            let sender =
+                waiting.origin.link.filter(|_| *writer != self.node.me).and_then(|id| self.node.links.get(&id));
             let has_help = in_reach.contains(writer)
                 || sender.is_some_and(|link| link.mesh && link.is_responsive(now_ms))
                 || waiting.awaited().is_some_and(|(writer, _)| self.pulls.is_coming(writer));
             let is_late = waiting.since_ms > latest_ms
-                || (has_help && now_ms < waiting.since_ms + self.config.tuning.stuck_from_plant_ms);
+                || (has_help && now_ms < waiting.since_ms + self.node.config.tuning.stuck_from_plant_ms);
             let is_given_up = || self.held.vigil.is_given_up(waiting.suffix());
             // One with nothing left to show still links the suffix before it to those after it.
             let is_stuck = match waiting.is_adopted() {
@@ -98,7 +99,7 @@ impl Exchange {
     }
 
     pub(super) fn sweep_stuck(&mut self) {
-        let (now_ms, tuning, last) = (self.now.steady_ms, self.config.tuning, &self.held.stuck);
+        let (now_ms, tuning, last) = (self.node.now.steady_ms, self.node.config.tuning, &self.held.stuck);
         // What a lagging or flooded plant lacks is among all that it has yet to fetch.
         if now_ms < last.look_ms
             || last.is_busy
@@ -116,10 +117,10 @@ impl Exchange {
         let patience_ms = if self.held.vigil.has_word() { 0 } else { tuning.stuck_ms };
         let stuck: Vec<_> = self.held_since(now_ms.saturating_sub(patience_ms)).cloned().collect();
         let ids: BTreeSet<_> = stuck.iter().map(|suffix| suffix.id()).collect();
-        let is_old = !ids.is_empty() && now_ms >= last.surveyed_ms + self.config.tuning.survey_again_ms;
+        let is_old = !ids.is_empty() && now_ms >= last.surveyed_ms + self.node.config.tuning.survey_again_ms;
         let must_survey = is_old || last.is_stale || ids != last.ids;
         self.held.stuck.look_ms = now_ms + tuning.stuck_look_ms;
-        self.held.copies.keep_links(|id| self.links.contains_key(id));
+        self.held.copies.keep_links(|id| self.node.links.contains_key(id));
         if !(std::mem::take(&mut self.held.stuck.has_grown) && !ids.is_empty() || must_survey) {
             return self.act_on_survey();
         }
@@ -147,7 +148,7 @@ impl Exchange {
     }
 
     fn on_survey(&mut self, suffixes: Vec<Arc<Verified>>, ids: BTreeSet<Hash>, findings: Vec<Finding>) {
-        let (now_ms, held) = (self.now.steady_ms, &mut self.held);
+        let (now_ms, held) = (self.node.now.steady_ms, &mut self.held);
         let is_bare = resting_on(&findings, |finding| !finding.bare_parts.is_empty());
         let is_known =
             |suffix: &Verified| key_of(suffix).and_then(|key| held.room.get(&key)).is_some_and(Waiting::is_adopted);
@@ -177,7 +178,7 @@ impl Exchange {
 
     /// A tablet adopts nothing. It only has to notice when a plant has.
     fn act_on_survey(&mut self) {
-        if self.role == Role::Plant && (!self.held.stuck.ids.is_empty() || self.held.vigil.has_word()) {
+        if self.node.role == Role::Plant && (!self.held.stuck.ids.is_empty() || self.held.vigil.has_word()) {
             self.list_stuck();
             self.seek_packs();
             if !self.held.stuck.is_stale {

@@ -33,11 +33,11 @@ cbor_enum!(Talk, "a kind of message about held history" {
 
 impl Exchange {
     pub(super) fn tell(&mut self, link: LinkId, talk: Talk) {
-        self.send(link, &Message::Held(talk));
+        self.node.send(link, &Message::Held(talk));
     }
 
     pub(crate) fn on_talk(&mut self, id: LinkId, talk: Talk) -> Result<(), &'static str> {
-        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
+        let Some(link) = self.node.links.get_mut(&id) else { return Ok(()) };
         match talk {
             Talk::Stuck(listed) if link.mesh => self.held.copies.on_listed(id, listed),
             Talk::Ask(packs) if link.peer.role() == Role::Plant && packs.len() <= ASKED_MAX => {
@@ -50,15 +50,19 @@ impl Exchange {
             Talk::Denied(mut denied, tips) => {
                 // This plant may have failed to save its chain, or it may have got more of it since it handed it over.
                 let is_saved = |tip: &ChainTip| {
-                    self.holds(tip.0, tip.1)
+                    self.node.holds(tip.0, tip.1)
                         || self.held.room.get(tip).is_some()
                         || self.held.shelf.is_shelved(tip.0, tip.1)
                 };
                 if !tips.iter().all(is_saved) {
                     denied.fill(false);
                 }
-                self.held.inquiry.on_answer(id, &denied, self.now.steady_ms + self.config.tuning.inquire_again_ms);
-                self.owed.stir(id);
+                self.held.inquiry.on_answer(
+                    id,
+                    &denied,
+                    self.node.now.steady_ms + self.node.config.tuning.inquire_again_ms,
+                );
+                self.node.stir(id);
             }
             Talk::NotLevel if !link.mesh => link.opening.forget_peer_level(),
             Talk::Heads(heads) if heads.is_empty() => self.tell(id, Talk::HeadsNoted),
@@ -72,15 +76,15 @@ impl Exchange {
 
     /// Asks about the missing packs that this peer has yet to deny. True until it has answered.
     pub(super) fn inquire(&mut self, link: LinkId, party: Party) -> bool {
-        if let Some(packs) = self.held.inquiry.question(link, party, self.now.steady_ms) {
+        if let Some(packs) = self.held.inquiry.question(link, party, self.node.now.steady_ms) {
             self.tell(link, Talk::Ask(packs));
         }
         self.held.inquiry.is_asking(link)
     }
 
     pub(super) fn count_plant_answers(&mut self) {
-        let is_logged = |(writer, tip): ChainTip| self.view.holds_seal(writer, tip).unwrap_or(false);
-        let again_ms = self.now.steady_ms + self.config.tuning.inquire_again_ms;
+        let is_logged = |(writer, tip): ChainTip| self.node.view.holds_seal(writer, tip).unwrap_or(false);
+        let again_ms = self.node.now.steady_ms + self.node.config.tuning.inquire_again_ms;
         self.held.inquiry.count_plant_answers(is_logged, again_ms);
     }
 
@@ -88,13 +92,14 @@ impl Exchange {
         if !self.held.answering.insert(id) {
             return Err("a question came before the last one was answered");
         }
-        if self.role == Role::Plant {
+        if self.node.role == Role::Plant {
             self.held.inquiry.on_asked(&packs);
         }
         // A tablet that was restored may carry packs of its own on its shelf. A plant lists only what is stuck.
-        let carried = if self.role == Role::Tablet { self.held.shelf.tips(Some(self.me)) } else { Vec::new() };
-        let unsure = (self.role == Role::Plant).then(|| self.unlisted_writers());
-        let is_silent = self.role == Role::Plant && !(self.has_started() && self.has_listed_all(id));
+        let carried =
+            if self.node.role == Role::Tablet { self.held.shelf.tips(Some(self.node.me)) } else { Vec::new() };
+        let unsure = (self.node.role == Role::Plant).then(|| self.unlisted_writers());
+        let is_silent = self.node.role == Role::Plant && !(self.has_started() && self.has_listed_all(id));
         let look = move |host: &dyn Host| {
             let log = host.store().snapshot();
             let is_lacked = |(writer, what): &(WriterId, Missing)| {

@@ -74,9 +74,10 @@ impl Unconfirmed {
 impl Exchange {
     /// Warns a tablet that what it is about to fetch may be on no other plant. A plant with no fleet never does.
     pub(crate) fn say_if_alone(&mut self, id: LinkId) {
-        let has_list = self.links.get(&id).is_some_and(|link| link.peer.role() == Role::Tablet && !link.peer_whole);
+        let has_list =
+            self.node.links.get(&id).is_some_and(|link| link.peer.role() == Role::Tablet && !link.peer_whole);
         if has_list
-            && self.role == Role::Plant
+            && self.node.role == Role::Plant
             && !self.counted_plants().is_empty()
             && !self.plants().any(|plant| plant.responsive)
         {
@@ -85,8 +86,8 @@ impl Exchange {
     }
 
     pub(super) fn on_plant_alone(&mut self, id: LinkId) {
-        self.held.unconfirmed.alone.retain(|id| self.links.contains_key(id));
-        self.held.unconfirmed.on_alone(id, &self.list);
+        self.held.unconfirmed.alone.retain(|id| self.node.links.contains_key(id));
+        self.held.unconfirmed.on_alone(id, &self.node.list);
         self.save_unconfirmed();
     }
 

@@ -41,12 +41,12 @@ impl Exchange {
     /// Whether a suffix was deferred so lately that it may soon have to be shelved or asked about.
     pub(crate) fn has_just_deferred(&self) -> bool {
         !self.held.room.is_empty()
-            && self.now.steady_ms <= self.held.retries.deferred_ms + 2 * self.config.tuning.cause_ask_ms
+            && self.node.now.steady_ms <= self.held.retries.deferred_ms + 2 * self.node.config.tuning.cause_ask_ms
     }
 
     /// An order waits for the deferred suffixes with these names: ask every plant for their causes, not only their senders.
     pub fn hurry_deferred(&mut self, ids: &[Hash]) {
-        let now_ms = self.now.steady_ms;
+        let now_ms = self.node.now.steady_ms;
         let unasked = |waiting: &Waiting| {
             waiting.origin.handed && waiting.ask_ms <= now_ms && ids.contains(&name_of(waiting.suffix()))
         };
@@ -54,9 +54,9 @@ impl Exchange {
             self.held.room.heads().filter(|(_, waiting)| unasked(waiting)).map(|(key, _)| *key).collect::<Vec<_>>()
         {
             let waiting = self.held.room.get_mut(&key).expect("it was just listed");
-            waiting.ask_ms = now_ms + self.config.tuning.cause_ask_again_ms;
+            waiting.ask_ms = now_ms + self.node.config.tuning.cause_ask_again_ms;
             let need = Message::Need(waiting.missing().clone());
-            self.send_to_plants(&need);
+            self.node.send_to_plants(&need);
         }
     }
 
@@ -69,26 +69,26 @@ impl Exchange {
 
     /// Whether the cause of one of this writer's waiting suffixes has come.
     pub(crate) fn awaits_retry(&self, writer: WriterId) -> bool {
-        let snapshot = self.host.store().snapshot();
+        let snapshot = self.node.host.store().snapshot();
         self.held.room.of(writer).any(|(_, waiting)| snapshot.may_hold(waiting.missing()).unwrap_or(false))
     }
 
     /// The waiting suffixes that go on from this writer's chain in the log with no gap. With `durable`, one that is
     /// only in memory is a gap.
     pub(crate) fn gapless(&self, writer: WriterId, durable: bool) -> Gapless<'_> {
-        self.held.room.gapless(writer, durable, |tip| self.holds(writer, tip))
+        self.held.room.gapless(writer, durable, |tip| self.node.holds(writer, tip))
     }
 
     /// False if there is no room for it.
     pub(crate) fn defer(&mut self, suffix: Arc<Verified>, missing: Missing, origin: Origin, shelved: bool) -> bool {
         let key = key_of(&suffix).expect("only sealed suffixes are deferred");
-        let now_ms = self.now.steady_ms;
+        let now_ms = self.node.now.steady_ms;
         if !self.held.room.put(
             suffix.clone(),
             missing,
             origin,
             shelved,
-            Times { now_ms, ask_ms: now_ms + self.config.tuning.cause_ask_ms },
+            Times { now_ms, ask_ms: now_ms + self.node.config.tuning.cause_ask_ms },
         ) {
             return false;
         }
@@ -102,13 +102,13 @@ impl Exchange {
     }
 
     pub(crate) fn retry_waiting(&mut self) {
-        let (now_ms, room) = (self.now.steady_ms, &self.held.room);
-        let patient =
-            room.heads().len() > EAGER_CHAINS_MAX && now_ms < self.held.retries.looked_ms + self.config.tuning.sweep_ms;
+        let (now_ms, room) = (self.node.now.steady_ms, &self.held.room);
+        let patient = room.heads().len() > EAGER_CHAINS_MAX
+            && now_ms < self.held.retries.looked_ms + self.node.config.tuning.sweep_ms;
         if !self.held.retries.due || room.is_empty() || patient || self.held.retries.running == [true; 2] {
             return;
         }
-        let snapshot = self.host.store().snapshot();
+        let snapshot = self.node.host.store().snapshot();
         let is_large = |waiting: &Waiting| waiting.suffix().size_bytes() > crate::spread::PUSH_BYTES_MAX;
         let (mut ready, mut hopeful) = ([Vec::new(), Vec::new()], Vec::new());
         for ((writer, tip), waiting) in room.heads() {
@@ -180,11 +180,11 @@ impl Exchange {
         if self.held.room.is_empty() {
             return;
         }
-        let now_ms = self.now.steady_ms;
+        let now_ms = self.node.now.steady_ms;
         self.held.retries.due = true;
         if now_ms >= self.held.retries.expired_ms + 1_000 {
             self.held.retries.expired_ms = now_ms;
-            let expiry_ms = self.config.tuning.waiting_expiry_ms;
+            let expiry_ms = self.node.config.tuning.waiting_expiry_ms;
             self.drop_waiting(|waiting| now_ms > waiting.since_ms + expiry_ms);
         }
         let unasked = self.held.room.heads().filter(|(_, waiting)| waiting.origin.single && waiting.ask_ms <= now_ms);
@@ -193,11 +193,14 @@ impl Exchange {
             self.ask_for_cause(key);
         }
         let is_due = |key: &&ChainTip| {
-            self.held.room.get(key).is_some_and(|waiting| now_ms >= waiting.since_ms + self.config.tuning.shelve_ms)
+            self.held
+                .room
+                .get(key)
+                .is_some_and(|waiting| now_ms >= waiting.since_ms + self.node.config.tuning.shelve_ms)
         };
         let unkept = self.held.room.unkept.difference(&self.held.retries.shelving);
         let keys: Vec<_> = unkept.filter(is_due).copied().collect();
-        if !keys.is_empty() && self.host.is_ready() {
+        if !keys.is_empty() && self.node.host.is_ready() {
             self.keep(keys);
         }
     }
@@ -212,13 +215,13 @@ impl Exchange {
 
     fn ask_for_cause(&mut self, key: ChainTip) {
         let waiting = self.held.room.get_mut(&key).expect("the caller found it");
-        let Some(link) = waiting.origin.link.filter(|id| self.links.get(id).is_some_and(|link| link.mesh)) else {
+        let Some(link) = waiting.origin.link.filter(|id| self.node.links.get(id).is_some_and(|link| link.mesh)) else {
             return;
         };
-        waiting.ask_ms = self.now.steady_ms + self.config.tuning.cause_ask_again_ms;
+        waiting.ask_ms = self.node.now.steady_ms + self.node.config.tuning.cause_ask_again_ms;
         match waiting.missing().clone() {
             Missing::Seal { writer, tip } => self.on_offer(link, Offer { writer, tip, kind: OfferKind::Hurry }),
-            missing => self.send(link, &Message::Need(missing)),
+            missing => self.node.send(link, &Message::Need(missing)),
         }
     }
 
@@ -247,7 +250,7 @@ impl Exchange {
                 exchange.settle_owed(writer);
                 let last = exchange.gapless(writer, true).tips().next_back();
                 if let Some(tip) = last {
-                    exchange.send(link, &Message::Outcome { writer, tip, outcome: Outcome::Shelved(None) });
+                    exchange.node.send(link, &Message::Outcome { writer, tip, outcome: Outcome::Shelved(None) });
                 }
             }
         });

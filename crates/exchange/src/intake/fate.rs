@@ -69,16 +69,16 @@ impl Exchange {
     fn on_held(&mut self, suffix: &Verified, origin: Origin, new_entries: u64) {
         self.unshelve(suffix.id());
         let Some(id) = origin.link else { return };
-        let Some(link) = self.links.get_mut(&id) else { return };
+        let Some(link) = self.node.links.get_mut(&id) else { return };
         link.opening.entries += new_entries;
         let mesh = link.mesh;
         let Some(seal) = suffix.seals().last() else { return };
         // This plant's own ticks may have come from the sender's shelf.
-        if mesh && seal.writer != self.me {
+        if mesh && seal.writer != self.node.me {
             self.on_held_by_plant(id, seal.writer, seal.tip);
         }
         if origin.keep {
-            self.send(
+            self.node.send(
                 id,
                 &Message::Outcome { writer: seal.writer, tip: seal.tip, outcome: Outcome::Held { safe: None } },
             );
@@ -96,9 +96,10 @@ impl Exchange {
     fn witness(&mut self, suffix: &Verified, origin: Origin) {
         let tablets = suffix.seals().iter().filter(|seal| origin.handed && seal.role == Role::Tablet && !seal.more);
         for seal in tablets.take(WITNESSES_MAX.saturating_sub(self.witnesses.len())) {
-            self.witnesses.push(Witness::Suffix { writer: seal.writer, tip: seal.tip, at_ms: self.now.wall_ms });
-            if let Some(link) = origin.link.and_then(|id| self.links.get_mut(&id)) {
-                link.opening.awaits_witness = self.role == Role::Plant && link.peer_whole && self.host.is_ready();
+            self.witnesses.push(Witness::Suffix { writer: seal.writer, tip: seal.tip, at_ms: self.node.now.wall_ms });
+            if let Some(link) = origin.link.and_then(|id| self.node.links.get_mut(&id)) {
+                link.opening.awaits_witness =
+                    self.node.role == Role::Plant && link.peer_whole && self.node.host.is_ready();
             }
         }
     }

@@ -135,7 +135,7 @@ impl Exchange {
     /// With `rush`, it does not wait for others to share its commit.
     pub(crate) fn on_push(&mut self, pushed: Pushed, rush: bool) {
         let jumps = pushed.keep && (rush || self.is_lagging());
-        self.intake.inbox.push(pushed, jumps, self.now.steady_ms);
+        self.intake.inbox.push(pushed, jumps, self.node.now.steady_ms);
         if rush {
             self.intake.inbox.rush();
         }
@@ -143,14 +143,14 @@ impl Exchange {
 
     /// How long other plants' ticks wait here because this plant is too busy to import them.
     pub fn import_lag_ms(&self) -> u64 {
-        self.intake.inbox.lag_ms(self.now.steady_ms)
+        self.intake.inbox.lag_ms(self.node.now.steady_ms)
     }
 
     /// Whether a suffix of one pack is in the log. Nothing of it is checked.
     fn is_logged(&self, suffix: &[u8]) -> bool {
         let pack = suffix.split_first_chunk().filter(|(size, pack)| u32::from_be_bytes(**size) as usize == pack.len());
-        let head = pack.and_then(|(_, pack)| PackHead::parse(pack, self.host.identity().fleet()).ok());
-        head.as_ref().and_then(PackHead::seal).is_some_and(|seal| self.holds(seal.writer, seal.tip()))
+        let head = pack.and_then(|(_, pack)| PackHead::parse(pack, self.node.host.identity().fleet()).ok());
+        head.as_ref().and_then(PackHead::seal).is_some_and(|seal| self.node.holds(seal.writer, seal.tip()))
     }
 
     fn take_pushed(&mut self) {
@@ -160,7 +160,7 @@ impl Exchange {
             return;
         }
         let is_stale = self.intake.inbox.is_stale();
-        for Pushed { bytes, link, keep } in self.intake.inbox.take(self.now.steady_ms, self.gather_ms()) {
+        for Pushed { bytes, link, keep } in self.intake.inbox.take(self.node.now.steady_ms, self.gather_ms()) {
             if keep || !is_stale || !self.is_logged(&bytes) {
                 let origin = Origin { link, tablet: None, keep, handed: false, single: true };
                 self.intake.push(Source::Pushed, Spool::from(Vec::from(bytes)), Some(origin));
@@ -172,7 +172,7 @@ impl Exchange {
         self.retry_waiting();
         self.take_pushed();
         let idle = self.intake.queues.iter().filter(|(_, queue)| !queue.busy);
-        let now_ms = self.now.steady_ms;
+        let now_ms = self.node.now.steady_ms;
         let mut group = Vec::new();
         let idle = Vec::from_iter(idle.map(|(source, _)| *source));
         self.intake.awaits_group = false;
@@ -194,7 +194,7 @@ impl Exchange {
 
     fn is_small_from_tablet(&self, source: Source) -> bool {
         let is_from_tablet = || matches!(source, Source::Transfer(transfer) if self.tablet_sending(transfer).is_some());
-        self.role == Role::Plant && self.intake.queues[&source].bytes <= GROUPED_BYTES && is_from_tablet()
+        self.node.role == Role::Plant && self.intake.queues[&source].bytes <= GROUPED_BYTES && is_from_tablet()
     }
 
     fn start_import(&mut self, source: Source, group: Option<&mut Vec<Batch>>) {
@@ -213,13 +213,14 @@ impl Exchange {
                 Some(Haste::Cause) => Class::Blocking,
                 Some(Haste::Awaited | Haste::Duty) => Class::Hurried,
                 // Until a stream ends, the plant may be missing holds.
-                None if is_stream && self.mesh.contains(&link) => Class::Blocking,
+                None if is_stream && self.node.mesh.contains(&link) => Class::Blocking,
                 None if is_stream => Class::Hurried,
                 _ => Class::Bulk,
             };
-            origin.handed = self.links.get(&link).map_or(shelve, |link| link.peer.role() == Role::Tablet);
+            origin.handed = self.node.links.get(&link).map_or(shelve, |link| link.peer.role() == Role::Tablet);
         }
-        let (tablet, fleet) = (origin.link.and_then(|link| self.tablet_at(link)), self.host.identity().fleet());
+        let (tablet, fleet) =
+            (origin.link.and_then(|link| self.node.tablet_at(link)), self.node.host.identity().fleet());
         origin.tablet = tablet;
         shelve &= tablet.is_none_or(|tablet| self.held.can_shelve_for(tablet));
         let queue = self.intake.queues.get_mut(&source).expect("the caller found it");
@@ -263,7 +264,7 @@ impl Exchange {
 
     /// With one fsync for all. They must agree on whether to shelve.
     fn import_batches(&mut self, class: Class, mut batches: Vec<Batch>, then: fn(&mut Exchange)) {
-        let (whole, shelve) = (self.is_whole(), batches[0].shelve);
+        let (whole, shelve) = (self.node.is_whole(), batches[0].shelve);
         let arrivals = batches.iter_mut().flat_map(|batch| std::mem::take(&mut batch.arrivals)).collect();
         self.job(
             class,

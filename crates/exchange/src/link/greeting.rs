@@ -8,7 +8,7 @@ use twinlaw_history::{Role, WriterId};
 impl Exchange {
     /// Speaks first on a link that this node dialled, and otherwise answers what came before it could.
     pub(crate) fn speak(&mut self, id: LinkId) {
-        let Some(link) = self.links.get_mut(&id) else { return };
+        let Some(link) = self.node.links.get_mut(&id) else { return };
         if id.0 % 2 == 1 {
             self.send_hello(id, &[]);
         } else {
@@ -19,30 +19,30 @@ impl Exchange {
     fn send_hello(&mut self, id: LinkId, theirs: &[Offer]) {
         self.note_log_at_hello(id);
         let (offers, standing) = (self.opening_offers(id, theirs), self.standing_for(id));
-        let whole = self.is_whole().then(|| self.chains(|chains| chains.history_hash()));
+        let whole = self.node.is_whole().then(|| self.node.chains(|chains| chains.history_hash()));
         let may_be_referred = self.may_be_referred(id);
-        let link = self.links.get_mut(&id).expect("the caller found the link");
+        let link = self.node.links.get_mut(&id).expect("the caller found the link");
         (link.spoke, link.may_be_referred) = (true, may_be_referred);
-        let listen = self.config.advertise.clone().filter(|_| link.peer.role() == Role::Plant && !link.once);
-        let hello = Hello { start: self.start, whole, once: link.once, may_be_referred, standing, listen, offers };
-        self.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
+        let listen = self.node.config.advertise.clone().filter(|_| link.peer.role() == Role::Plant && !link.once);
+        let hello = Hello { start: self.node.start, whole, once: link.once, may_be_referred, standing, listen, offers };
+        self.node.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
     }
 
     pub(super) fn on_hello(&mut self, id: LinkId, hello: Hello) {
         if hello.may_be_referred && self.refer(id) {
             return;
         }
-        let both_whole = hello.whole.filter(|_| self.is_whole());
-        let link = self.links.get_mut(&id).expect("the caller found the link");
+        let both_whole = hello.whole.filter(|_| self.node.is_whole());
+        let link = self.node.links.get_mut(&id).expect("the caller found the link");
         (link.greeted, link.peer_start, link.peer_ready) = (true, hello.start, hello.standing.ready);
         link.peer_whole = hello.whole.is_some();
         link.vouch.theirs = hello.standing;
         link.once |= hello.once;
-        link.greeted_ms = self.now.steady_ms;
-        link.mesh = self.role == Role::Plant && link.peer.role() == Role::Plant && !link.once;
+        link.greeted_ms = self.node.now.steady_ms;
+        link.mesh = self.node.role == Role::Plant && link.peer.role() == Role::Plant && !link.once;
         link.opening.comparing = both_whole.is_some();
         let (listener, mesh) = (!link.spoke, link.mesh);
-        if link.peer.id() == self.me && hello.start == self.start {
+        if link.peer.id() == self.node.me && hello.start == self.node.start {
             return self.close(id, crate::dial::OWN_ADDRESS);
         }
         if listener {
@@ -54,7 +54,7 @@ impl Exchange {
             if let Some(spare) = self.spare_link(id) {
                 self.close(spare, "these plants have another link");
             }
-            if !self.links.contains_key(&id) {
+            if !self.node.links.contains_key(&id) {
                 return;
             }
             self.ping(id);
@@ -63,7 +63,9 @@ impl Exchange {
             self.join_mesh(id);
             self.begin_vouching(id);
             self.begin_touch(id);
-            self.arrears.iter_mut().for_each(|it| it.on_link_up(id, self.links[&id].peer.id(), self.now.steady_ms));
+            self.arrears
+                .iter_mut()
+                .for_each(|it| it.on_link_up(id, self.node.links[&id].peer.id(), self.node.now.steady_ms));
             self.list_for_start(id);
         }
         self.say_if_alone(id);
@@ -71,17 +73,17 @@ impl Exchange {
         if let Some(hash) = both_whole.filter(|_| listener) {
             self.on_history_hash(id, hash, true);
         }
-        let overtook = self.links.get_mut(&id).map(|link| std::mem::take(&mut link.early));
+        let overtook = self.node.links.get_mut(&id).map(|link| std::mem::take(&mut link.early));
         overtook.into_iter().flatten().for_each(|message| self.handle(id, message));
-        self.owed.stir(id);
+        self.node.stir(id);
     }
 
     /// When two plants have dialled each other, both ends drop the link that the one with the higher id dialled.
     fn spare_link(&self, new: LinkId) -> Option<LinkId> {
         let life = |link: &Link| (link.peer.id(), link.peer_start);
-        let theirs: (WriterId, u64) = life(&self.links[&new]);
-        let (old, link) = self.links.iter().find(|(id, link)| **id != new && link.mesh && life(link) == theirs)?;
-        let preferred = |id: LinkId| (id.0 % 2 == 1) == ((self.me, self.start) < theirs);
-        Some(if preferred(*old) && !preferred(new) && link.is_responsive(self.now.steady_ms) { new } else { *old })
+        let theirs: (WriterId, u64) = life(&self.node.links[&new]);
+        let (old, link) = self.node.links.iter().find(|(id, link)| **id != new && link.mesh && life(link) == theirs)?;
+        let preferred = |id: LinkId| (id.0 % 2 == 1) == ((self.node.me, self.node.start) < theirs);
+        Some(if preferred(*old) && !preferred(new) && link.is_responsive(self.node.now.steady_ms) { new } else { *old })
     }
 }

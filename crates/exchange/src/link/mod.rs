@@ -5,7 +5,7 @@ mod places;
 mod pulse;
 mod traffic;
 
-pub(crate) use traffic::encode;
+pub(crate) use traffic::{channel, encode};
 
 use crate::catch_up::Unserved;
 use crate::fetch::Behind;
@@ -15,7 +15,6 @@ use crate::sites::Place;
 use crate::vouch::{Standing, Vouch};
 use crate::{Command, Exchange, LinkId, Output, Problem};
 use pulse::Pulse;
-use std::collections::BTreeSet;
 use twinlaw_history::Enrolment;
 
 /// How long a ping to a plant may go unanswered before the plant is out of reach, and before its link is ended.
@@ -123,9 +122,9 @@ impl Exchange {
             peer_whole: false,
             peer_ready: false,
             mesh: false,
-            opened_ms: self.now.steady_ms,
+            opened_ms: self.node.now.steady_ms,
             greeted_ms: 0,
-            pulse: Pulse::new(self.now.steady_ms),
+            pulse: Pulse::new(self.node.now.steady_ms),
             place: None,
             is_warm: false,
             hops: 0,
@@ -133,15 +132,15 @@ impl Exchange {
             bytes_received: 0,
             opening,
             behind: Behind::default(),
-            unserved: Unserved::new(self.now.steady_ms),
+            unserved: Unserved::new(self.node.now.steady_ms),
             asked_hops: 0,
             may_be_referred: false,
             is_referred: false,
             vouch: Vouch::default(),
             needs: 0,
         };
-        self.links.insert(id, link);
-        self.owed.stir(id);
+        self.node.links.insert(id, link);
+        self.node.stir(id);
         self.on_link_opened();
         self.close_if_revoked(id);
         self.close_if_not_mate(id);
@@ -149,7 +148,7 @@ impl Exchange {
 
     /// A link has ended, or a dial has failed.
     pub fn link_down(&mut self, id: LinkId, reason: &str) {
-        let link = self.links.remove(&id);
+        let link = self.node.links.remove(&id);
         self.on_dial_ended(id, reason, link.as_ref());
         let sync = self.owed.take_sync(id);
         let Some(mut link) = link else {
@@ -166,7 +165,7 @@ impl Exchange {
             let problem = Problem::Unreachable(format!("the link to {} ended early: {reason}", sync.address));
             self.end_sync(id, sync, Err(link.opening.problem.take().unwrap_or(problem)));
         }
-        self.mesh.retain(|other| *other != id);
+        self.node.mesh.retain(|other| *other != id);
         self.is_place_stale |= link.mesh;
         self.owed.forget_link(id);
         self.touch.iter_mut().for_each(|touch| touch.on_link_down(id));
@@ -177,74 +176,62 @@ impl Exchange {
         self.abandon_follow(id);
         self.watches.forget_link(id);
         self.loads.forget_link(id);
-        self.host.set_connected(!self.links.is_empty());
+        self.node.host.set_connected(!self.node.links.is_empty());
     }
 
     pub(crate) fn close(&mut self, id: LinkId, reason: &str) {
-        self.send(id, &Message::Bye(reason.to_owned()));
+        self.node.send(id, &Message::Bye(reason.to_owned()));
         self.hang_up(id, reason);
     }
 
     pub(crate) fn hang_up(&mut self, id: LinkId, reason: &str) {
-        self.out.push_back(Output::Network(Command::Close(id)));
+        self.node.out.push_back(Output::Network(Command::Close(id)));
         self.link_down(id, reason);
     }
 
     /// Ends the links on which this node has said what it is.
     pub(crate) fn restart_links(&mut self, reason: &str) {
-        for id in self.link_ids(|link| link.spoke) {
+        for id in self.node.link_ids(|link| link.spoke) {
             self.close(id, reason);
         }
     }
 
     pub(crate) fn close_if_revoked(&mut self, id: LinkId) {
-        let peer = &self.links[&id].peer;
-        if self.host.store().snapshot().is_revoked(peer.id()) {
+        let peer = &self.node.links[&id].peer;
+        if self.node.host.store().snapshot().is_revoked(peer.id()) {
             self.close(id, &format!("{}{IS_REVOKED}", peer.name()));
         }
     }
 
-    pub(crate) fn link_ids(&self, wanted: impl Fn(&Link) -> bool) -> Vec<LinkId> {
-        self.links.iter().filter(|(_, link)| wanted(link)).map(|(id, _)| *id).collect()
-    }
-
     /// The standing links to other plants.
     pub fn plants(&self) -> impl Iterator<Item = PlantLink<'_>> {
-        let mesh = self.mesh.iter().filter_map(|id| self.links.get_key_value(id));
-        mesh.filter(|(_, link)| link.peer.id() != self.me).map(|(id, link)| PlantLink {
-            has_ours: !link.opening.caught_up && (self.owed.has(self.me, *id) || link.behind.has_unadmitted(self.me)),
+        let mesh = self.node.mesh.iter().filter_map(|id| self.node.links.get_key_value(id));
+        mesh.filter(|(_, link)| link.peer.id() != self.node.me).map(|(id, link)| PlantLink {
+            has_ours: !link.opening.caught_up
+                && (self.owed.has(self.node.me, *id) || link.behind.has_unadmitted(self.node.me)),
             greeted_ms: link.greeted_ms,
             enrolment: &link.peer,
             round_trip_ms: link.pulse.round_trip_ms(),
             heard_ms: link.pulse.heard_ms(),
-            responsive: link.is_responsive(self.now.steady_ms),
+            responsive: link.is_responsive(self.node.now.steady_ms),
             ready: link.peer_ready,
             caught_up: link.opening.caught_up && link.vouch.introduced && self.held.has_copied(*id),
             standing: link.vouch.theirs,
         })
     }
 
-    /// The plants in reach, nearest first.
-    pub(crate) fn nearest_plants(&self) -> Vec<LinkId> {
-        let near = self.mesh.iter().filter_map(|id| Some((*id, self.links.get(id)?)));
-        let near = near
-            .filter(|(_, link)| link.peer.id() != self.me && link.peer_ready && link.is_responsive(self.now.steady_ms));
-        let near: BTreeSet<_> = near.map(|(id, link)| (link.pulse.round_trip_ms().unwrap_or(u64::MAX), id)).collect();
-        near.into_iter().map(|(_, id)| id).collect()
-    }
-
     fn ping(&mut self, id: LinkId) {
-        self.links.entry(id).and_modify(|link| link.pulse.on_ping(self.now.steady_ms));
-        self.send(id, &Message::Ping { sent_ms: self.now.steady_ms, ready: self.host.is_ready() });
+        self.node.links.entry(id).and_modify(|link| link.pulse.on_ping(self.node.now.steady_ms));
+        self.node.send(id, &Message::Ping { sent_ms: self.node.now.steady_ms, ready: self.node.host.is_ready() });
     }
 
     pub(crate) fn sweep_links(&mut self) {
-        let now_ms = self.now.steady_ms;
-        for id in self.link_ids(|link| link.is_dead(now_ms)) {
+        let now_ms = self.node.now.steady_ms;
+        for id in self.node.link_ids(|link| link.is_dead(now_ms)) {
             self.hang_up(id, "the peer fell silent");
         }
         self.ping_quiet_links();
         self.warm_a_link();
-        self.is_place_stale = self.role == twinlaw_history::Role::Plant;
+        self.is_place_stale = self.node.role == twinlaw_history::Role::Plant;
     }
 }

@@ -4,14 +4,14 @@ use super::IS_REVOKED;
 use crate::held::Talk;
 use crate::intake::Pushed;
 use crate::message::{FIRST_OPTIONAL_KIND, Message, PROTOCOL_VERSION};
-use crate::{Channel, Command, Exchange, LinkId, Output};
+use crate::{Channel, Exchange, LinkId};
 use bytes::Bytes;
 use twinlaw_history::Role;
 use twinlaw_history::cbor::{Codec, Reader, Writer};
 
 const NOT_OF_VERSION: &str = "a message is not of protocol version ";
 
-fn channel(message: &Message) -> Channel {
+pub(crate) fn channel(message: &Message) -> Channel {
     match message {
         Message::Resumed(_) | Message::Data { .. } | Message::End { .. } | Message::Response(_) => Channel::Bulk,
         Message::Filler(_) => Channel::Bulk,
@@ -46,39 +46,17 @@ fn version_in(last_words: &str) -> Option<u64> {
 }
 
 impl Exchange {
-    pub(crate) fn send(&mut self, id: LinkId, message: &Message) {
-        let Some(link) = self.links.get(&id) else { return };
-        self.send_bytes(id, channel(message), encode(link.hops + 1, message));
-        if matches!(message, Message::Pong { .. }) {
-            self.links.entry(id).and_modify(|link| link.pulse.on_answered());
-        }
-    }
-
-    pub(crate) fn send_bytes(&mut self, id: LinkId, channel: Channel, message: Bytes) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        link.pulse.on_sent();
-        link.bytes_sent += message.len() as u64 + 4;
-        self.out.push_back(Output::Network(Command::Send { link: id, channel, message }));
-    }
-
-    pub(crate) fn send_to_plants(&mut self, message: &Message) {
-        let bytes = encode(0, message);
-        for id in self.mesh.clone() {
-            self.send_bytes(id, Channel::Urgent, bytes.clone());
-        }
-    }
-
     /// More of a message has come, which is taking long. Its sender is told, since its own pings wait behind it.
     pub fn receiving(&mut self, id: LinkId) {
         // It is no step of the conversation, so it adds no round trip.
-        self.send_bytes(id, Channel::Urgent, encode(0, &Message::Receiving));
-        self.links.entry(id).and_modify(|link| link.pulse.on_heard(self.now.steady_ms));
-        self.downloads.on_progress(id, self.now.steady_ms);
+        self.node.send_bytes(id, Channel::Urgent, encode(0, &Message::Receiving));
+        self.node.links.entry(id).and_modify(|link| link.pulse.on_heard(self.node.now.steady_ms));
+        self.downloads.on_progress(id, self.node.now.steady_ms);
     }
 
     pub fn received(&mut self, id: LinkId, bytes: &[u8]) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        link.pulse.on_heard(self.now.steady_ms);
+        let Some(link) = self.node.links.get_mut(&id) else { return };
+        link.pulse.on_heard(self.node.now.steady_ms);
         link.bytes_received += bytes.len() as u64 + 4;
         if let Some(theirs) = hello_version(bytes).filter(|theirs| *theirs != PROTOCOL_VERSION) {
             return self.refuse_version(id, theirs);
@@ -97,7 +75,7 @@ impl Exchange {
     }
 
     fn refuse_version(&mut self, id: LinkId, theirs: u64) {
-        let (peer, me) = (self.links[&id].peer.name(), self.host.identity().enrolment().name());
+        let (peer, me) = (self.node.links[&id].peer.name(), self.node.host.identity().enrolment().name());
         let reason = format!(
             "{peer} speaks protocol version {theirs} and {me} speaks version {PROTOCOL_VERSION}: upgrade the older"
         );
@@ -116,21 +94,21 @@ impl Exchange {
         const EARLY_MESSAGES_MAX: usize = 64;
         const EARLY_BULK_MAX: usize = 256;
         let can_speak = self.can_speak();
-        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
+        let Some(link) = self.node.links.get_mut(&id) else { return Ok(()) };
         if let Message::Bye(reason) = &message {
             if let Some(theirs) = version_in(reason).filter(|theirs| *theirs != PROTOCOL_VERSION) {
                 self.refuse_version(id, theirs);
                 return Ok(());
             }
             let reason = crate::status::shorten(reason);
-            if self.role == Role::Tablet && link.peer.role() == Role::Plant && reason.ends_with(IS_REVOKED) {
+            if self.node.role == Role::Tablet && link.peer.role() == Role::Plant && reason.ends_with(IS_REVOKED) {
                 self.carrier.problem = Some(crate::Problem::Refused(reason.clone()));
             }
             self.hang_up(id, &format!("the peer said: {reason}"));
             return Ok(());
         }
         if matches!(message, Message::Receiving) {
-            self.downloads.on_progress(id, self.now.steady_ms);
+            self.downloads.on_progress(id, self.node.now.steady_ms);
             return Ok(());
         }
         if link.is_referred {
@@ -148,7 +126,7 @@ impl Exchange {
             link.early.push(message);
             return if link.early.len() <= EARLY_BULK_MAX { Ok(()) } else { Err("too many messages came early") };
         }
-        let both_whole = link.peer_whole && *self.list == crate::WorkList::All;
+        let both_whole = link.peer_whole && *self.node.list == crate::WorkList::All;
         match message {
             Message::Hello { hello, .. } if !link.greeted => self.on_hello(id, hello),
             Message::Hello { .. } | Message::Bye(_) | Message::Receiving => return Err("one hello was expected"),
@@ -156,10 +134,10 @@ impl Exchange {
             _ if !link.greeted => return Err("a hello was expected"),
             Message::Ping { sent_ms, ready } => {
                 link.peer_ready = ready;
-                self.send(id, &Message::Pong { sent_ms, ready: self.host.is_ready() });
+                self.node.send(id, &Message::Pong { sent_ms, ready: self.node.host.is_ready() });
             }
             Message::Pong { sent_ms, ready } => {
-                link.pulse.on_pong(self.now.steady_ms.saturating_sub(sent_ms));
+                link.pulse.on_pong(self.node.now.steady_ms.saturating_sub(sent_ms));
                 link.peer_ready = ready;
             }
             Message::Plants(addresses) => self.on_plants(id, addresses),

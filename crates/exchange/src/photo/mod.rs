@@ -79,7 +79,7 @@ pub(crate) fn admit_attached(host: &dyn Host, suffix: &Verified) -> Result<(), s
 impl Exchange {
     /// Fetches one photo from a linked peer, for a tablet that wants to show it.
     pub fn fetch_photo(&mut self, id: PhotoId, reply: Reply<()>) {
-        let linked = self.links.iter().filter(|(_, link)| link.greeted && !link.once);
+        let linked = self.node.links.iter().filter(|(_, link)| link.greeted && !link.once);
         match linked.min_by_key(|(_, link)| link.peer.role()).map(|(link, _)| *link) {
             Some(link) => self.fetch_photos(Fetch { link, ids: vec![id], writer: None, reply: Some(reply) }),
             None => reply(Err(Problem::Unreachable("no peer is connected".to_owned()))),
@@ -94,15 +94,16 @@ impl Exchange {
     /// A plant takes every photo. A whole-history tablet takes those that it may be the only one to deliver.
     fn takes_photos_from(&self, link: LinkId) -> bool {
         !self.is_resting(Cargo::Photos, link)
-            && self.links.get(&link).is_some_and(|link| {
-                link.greeted && (self.role == Role::Plant || (self.is_whole() && link.peer.role() == Role::Tablet))
+            && self.node.links.get(&link).is_some_and(|link| {
+                link.greeted
+                    && (self.node.role == Role::Plant || (self.node.is_whole() && link.peer.role() == Role::Tablet))
             })
     }
 
     pub(crate) fn on_photos_cited(&mut self, suffix: &Verified, origin: Origin) {
         if let Some(link) = origin.link.filter(|_| origin.handed) {
             suffix.seals().iter().for_each(|seal| self.photos.expect(link, seal.writer));
-            self.owed.stir(link);
+            self.node.stir(link);
         }
     }
 
@@ -116,7 +117,7 @@ impl Exchange {
             let Some((writer, from)) = self.photos.due.get_mut(&link).and_then(BTreeMap::pop_first) else {
                 return self.answer_withheld(link);
             };
-            let snapshot = self.host.store().snapshot();
+            let snapshot = self.node.host.store().snapshot();
             let mut wanted = snapshot.wanted_photos_of(writer).skip_while(|id| *id < from);
             let ids: Vec<_> = wanted.by_ref().take(BATCH_PHOTOS).collect();
             self.photos.due.entry(link).or_default().extend(wanted.next().map(|next| (writer, next)));
@@ -128,13 +129,13 @@ impl Exchange {
 
     pub(crate) fn on_photos_fetched(&mut self, link: LinkId, transfer: TransferId, problem: Option<Problem>) {
         let fetch = self.photos.fetches.remove(&transfer).expect("each photo transfer has its fetch");
-        let snapshot = self.host.store().snapshot();
+        let snapshot = self.node.host.store().snapshot();
         let fruitful = fetch.ids.iter().any(|id| snapshot.holds_photo(*id).unwrap_or(false));
         match (fetch.reply, problem, fetch.writer) {
             (Some(reply), problem, _) => reply(problem.map_or(Ok(()), Err)),
             (None, Some(problem), Some(_)) => {
                 self.photos.withheld.remove(&link);
-                self.note_problem(link, &problem);
+                self.node.note_problem(link, &problem);
             }
             (None, None, None) if fruitful => {
                 (self.photos.fruitless, self.photos.rest_until_ms) = (0, 0);
@@ -143,59 +144,60 @@ impl Exchange {
             (None, None, None) => {
                 self.photos.fruitless = FRUITLESS_MAX.min(self.photos.fruitless + 1);
                 self.photos.rest_until_ms =
-                    self.now.steady_ms + self.photos.fruitless * fetch.ids.len().max(FEW_PHOTOS) as u64;
+                    self.node.now.steady_ms + self.photos.fruitless * fetch.ids.len().max(FEW_PHOTOS) as u64;
             }
             _ => {}
         }
     }
 
     pub(crate) fn ask_for_any_photos(&mut self, link: LinkId) {
-        let from = PhotoId(std::array::from_fn(|_| self.rng.u8(..)));
-        let snapshot = self.host.store().snapshot();
+        let from = PhotoId(std::array::from_fn(|_| self.node.rng.u8(..)));
+        let snapshot = self.node.host.store().snapshot();
         let wrapped = snapshot.wanted_photos(PhotoId::default()).take_while(|id| *id < from);
         let ids = self.unclaimed(snapshot.wanted_photos(from).chain(wrapped).take(MESH_BATCH_PHOTOS).collect());
         let fetching = self.photos.fetches.values().filter(|fetch| fetch.writer.is_none()).count();
-        if !ids.is_empty() && fetching < MESH_FETCHES_MAX && self.links.contains_key(&link) {
+        if !ids.is_empty() && fetching < MESH_FETCHES_MAX && self.node.links.contains_key(&link) {
             self.fetch_photos(Fetch { link, ids, writer: None, reply: None });
         }
     }
 
     /// A connected tablet's history may have come by way of a plant that then lost the photos with its disk.
     fn ask_a_writer_for_photos(&mut self) {
-        if self.role != Role::Plant || self.view.wanted_photos(PhotoId::default()).next().is_none() {
+        if self.node.role != Role::Plant || self.node.view.wanted_photos(PhotoId::default()).next().is_none() {
             return;
         }
-        let now_ms = self.now.steady_ms;
+        let now_ms = self.node.now.steady_ms;
         self.photos.writers_asked_ms.retain(|_, asked_ms| now_ms < *asked_ms + ASK_WRITER_MS);
-        let has_wanted = |writer| self.view.wanted_photos_of(writer).next().is_some();
+        let has_wanted = |writer| self.node.view.wanted_photos_of(writer).next().is_some();
         let writers =
-            self.link_ids(|link| link.greeted && !link.once && !link.peer_whole && has_wanted(link.peer.id()));
+            self.node.link_ids(|link| link.greeted && !link.once && !link.peer_whole && has_wanted(link.peer.id()));
         let is_due =
             |link: &LinkId| !self.photos.writers_asked_ms.contains_key(link) && !self.photos.is_fetching_on(*link);
         if let Some(link) = writers.into_iter().find(is_due) {
             self.photos.writers_asked_ms.insert(link, now_ms);
-            self.photos.expect(link, self.links[&link].peer.id());
-            self.owed.stir(link);
+            self.photos.expect(link, self.node.links[&link].peer.id());
+            self.node.stir(link);
         }
     }
 
     pub(crate) fn sweep_photos(&mut self) {
-        let now_ms = self.now.steady_ms;
+        let now_ms = self.node.now.steady_ms;
         if now_ms < self.photos.asked_ms + ASK_MS {
             return;
         }
         self.photos.asked_ms = now_ms;
-        self.photos.due.retain(|link, writers| self.links.contains_key(link) && !writers.is_empty());
-        self.photos.withheld.retain(|link, _| self.links.contains_key(link));
+        self.photos.due.retain(|link, writers| self.node.links.contains_key(link) && !writers.is_empty());
+        self.photos.withheld.retain(|link, _| self.node.links.contains_key(link));
         self.take_up_questions();
         self.ask_a_writer_for_photos();
-        let holders = self.link_ids(|link| link.greeted && link.peer_whole && link.is_responsive(now_ms));
-        let Some(link) = self.rng.choice(holders) else { return };
-        if self.role == Role::Plant && now_ms >= self.photos.rest_until_ms && !self.is_resting(Cargo::Photos, link) {
+        let holders = self.node.link_ids(|link| link.greeted && link.peer_whole && link.is_responsive(now_ms));
+        let Some(link) = self.node.rng.choice(holders) else { return };
+        if self.node.role == Role::Plant && now_ms >= self.photos.rest_until_ms && !self.is_resting(Cargo::Photos, link)
+        {
             self.ask_for_any_photos(link);
         }
-        let damaged: Vec<_> = self.host.store().damage().into_iter().filter_map(|damage| damage.pack).collect();
-        if let Some((writer, tip)) = self.rng.choice(damaged).filter(|_| !self.photos.mending) {
+        let damaged: Vec<_> = self.node.host.store().damage().into_iter().filter_map(|damage| damage.pack).collect();
+        if let Some((writer, tip)) = self.node.rng.choice(damaged).filter(|_| !self.photos.mending) {
             self.photos.mending = true;
             self.download(link, Want::Pack { writer, tip }, Purpose::Mend);
         }

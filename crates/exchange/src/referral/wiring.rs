@@ -9,7 +9,8 @@ use twinlaw_history::{Role, WriterId};
 impl Exchange {
     /// The syncs that wait for this plant. One that is only downloading waits for its own link.
     fn waiting_syncs(&self) -> u64 {
-        let syncs = self.links.iter().filter(|(_, link)| link.once && link.greeted && link.peer.role() == Role::Tablet);
+        let syncs =
+            self.node.links.iter().filter(|(_, link)| link.once && link.greeted && link.peer.role() == Role::Tablet);
         syncs.filter(|(id, link)| !link.opening.level_sent || self.watches.is_working_for(**id)).count() as u64
     }
 
@@ -19,41 +20,45 @@ impl Exchange {
         let mates = self.sites.mates().filter(|(_, mate)| address(mate.writer).is_some());
         let mates: Vec<_> = mates.map(|(link, mate)| (link, mate.place.busy)).collect();
         let (queue, is_busy) = (self.waiting_syncs(), self.sites.place().busy);
-        let Some(mate) = self.loads.choose(queue, is_busy, mates.into_iter(), self.now.steady_ms) else { return false };
-        let Some(mate) = self.links.get(&mate).map(|link| link.peer.id()) else { return false };
+        let Some(mate) = self.loads.choose(queue, is_busy, mates.into_iter(), self.node.now.steady_ms) else {
+            return false;
+        };
+        let Some(mate) = self.node.links.get(&mate).map(|link| link.peer.id()) else { return false };
         let Some(address) = self.dialler.address_of(mate).map(str::to_owned) else { return false };
-        self.links.entry(id).and_modify(|link| link.is_referred = true);
-        self.send(id, &Message::Referral { mate, address });
+        self.node.links.entry(id).and_modify(|link| link.is_referred = true);
+        self.node.send(id, &Message::Referral { mate, address });
         true
     }
 
     /// Only a tablet that has a whole list to fetch may be referred. Any other sync is small, or has its token here.
     pub(crate) fn may_be_referred(&self, id: LinkId) -> bool {
-        self.links.get(&id).filter(|link| link.opening.sync.is_some() && link.peer.role() == Role::Plant).is_some_and(
-            |link| {
-                self.follower.is_new_to(link.peer.id(), &self.list)
-                    && self.detours.may_be_referred(id, link.peer.id(), self.now.steady_ms)
-            },
-        )
+        self.node
+            .links
+            .get(&id)
+            .filter(|link| link.opening.sync.is_some() && link.peer.role() == Role::Plant)
+            .is_some_and(|link| {
+                self.follower.is_new_to(link.peer.id(), &self.node.list)
+                    && self.detours.may_be_referred(id, link.peer.id(), self.node.now.steady_ms)
+            })
     }
 
     pub(crate) fn on_referral(&mut self, id: LinkId, mate: WriterId, address: String) -> Result<(), &'static str> {
         const UNASKED: &str = "a referral was not expected";
-        let link = self.links.get_mut(&id).filter(|link| link.may_be_referred).ok_or(UNASKED)?;
+        let link = self.node.links.get_mut(&id).filter(|link| link.may_be_referred).ok_or(UNASKED)?;
         let mut sync = link.opening.sync.take().ok_or(UNASKED)?;
         // The mate is as far away as this plant, and may be nearly as busy.
-        let patience_ms = self.config.tuning.referral_patience_ms + 2 * (self.now.steady_ms - sync.called_ms);
+        let patience_ms = self.node.config.tuning.referral_patience_ms + 2 * (self.node.now.steady_ms - sync.called_ms);
         let home = (link.peer.id(), std::mem::replace(&mut sync.address, address));
         self.hang_up(id, "the plant referred this tablet to another");
         let link = self.dial_for(sync);
-        self.detours.begin(link, Detour { home, mate, deadline_ms: self.now.steady_ms + patience_ms });
+        self.detours.begin(link, Detour { home, mate, deadline_ms: self.node.now.steady_ms + patience_ms });
         Ok(())
     }
 
     /// An address can mean another machine to the tablet than it does to the plant. And a mate may answer just after
     /// the tablet has given it up.
     pub(crate) fn close_if_not_mate(&mut self, id: LinkId) {
-        let Some(link) = self.links.get(&id).filter(|_| self.role == Role::Tablet) else { return };
+        let Some(link) = self.node.links.get(&id).filter(|_| self.node.role == Role::Tablet) else { return };
         let was_given_up = id.0 % 2 == 1 && link.address.is_none();
         if was_given_up || self.detours.is_wrong_peer(id, link.peer.id()) {
             self.close(id, "this tablet is looking for another node");
@@ -62,7 +67,7 @@ impl Exchange {
 
     /// Answers the call, unless a referral has failed. Then the sync starts again at the plant that was asked for.
     pub(crate) fn end_sync(&mut self, id: LinkId, mut sync: Sync, outcome: Result<Synced, Problem>) {
-        let Some(home) = self.detours.end(id, outcome.is_err(), self.now.steady_ms) else {
+        let Some(home) = self.detours.end(id, outcome.is_err(), self.node.now.steady_ms) else {
             return self.answer_sync(sync, outcome);
         };
         tracing::info!(address = sync.address, problem = ?outcome.err(), "a referral failed, so the sync goes back");
@@ -71,8 +76,8 @@ impl Exchange {
     }
 
     pub(crate) fn sweep_referrals(&mut self) {
-        for id in self.detours.overdue(self.now.steady_ms) {
-            if self.links.get(&id).is_none_or(|link| !link.greeted) {
+        for id in self.detours.overdue(self.node.now.steady_ms) {
+            if self.node.links.get(&id).is_none_or(|link| !link.greeted) {
                 self.hang_up(id, "the plant that this tablet was referred to did not answer");
             }
         }
@@ -80,7 +85,7 @@ impl Exchange {
             && let Some(queue) = self.loads.report(self.waiting_syncs())
         {
             let mates: Vec<_> = self.sites.mates().map(|(link, _)| link).collect();
-            mates.into_iter().for_each(|mate| self.send(mate, &Message::Queue(queue)));
+            mates.into_iter().for_each(|mate| self.node.send(mate, &Message::Queue(queue)));
         }
     }
 }

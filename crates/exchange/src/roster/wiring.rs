@@ -49,7 +49,7 @@ impl Exchange {
     }
 
     fn is_linked(&self, id: WriterId) -> bool {
-        id == self.me || self.plants().any(|plant| plant.enrolment.id() == id)
+        id == self.node.me || self.plants().any(|plant| plant.enrolment.id() == id)
     }
 
     pub(crate) fn load_roster(host: &dyn Host) -> Roster {
@@ -58,9 +58,9 @@ impl Exchange {
     }
 
     pub(crate) fn start_roster(&mut self) {
-        if self.role == Role::Plant && self.host.note(NOTE).is_none() {
+        if self.node.role == Role::Plant && self.node.host.note(NOTE).is_none() {
             // Release 0.1.0 kept only the plants' addresses.
-            let name = |id| self.view.enrolment(id).map_or("", |enrolment| enrolment.name()).to_owned();
+            let name = |id| self.node.view.enrolment(id).map_or("", |enrolment| enrolment.name()).to_owned();
             let members = self.dialler.addresses().into_iter().map(|(id, _)| Member { id, name: name(id), turns: 0 });
             self.roster.merge(members.collect(), |_| false);
         }
@@ -74,7 +74,7 @@ impl Exchange {
     }
 
     fn take_revocations(&mut self) {
-        for decree in self.view.decrees() {
+        for decree in self.node.view.decrees() {
             if let Decree::Revoke { writer, .. } = decree {
                 self.roster.on_revoked(*writer);
             }
@@ -83,29 +83,29 @@ impl Exchange {
 
     /// Two plants have greeted each other.
     pub(crate) fn enter_in_roster(&mut self, id: LinkId) {
-        for plant in [&self.links[&id].peer, self.host.identity().enrolment()] {
+        for plant in [&self.node.links[&id].peer, self.node.host.identity().enrolment()] {
             self.roster.on_linked(plant.id(), plant.name());
         }
     }
 
     pub(crate) fn send_roster(&mut self, id: LinkId) {
-        self.send(id, &Message::Roster(self.roster.members()));
+        self.node.send(id, &Message::Roster(self.roster.members()));
     }
 
     pub(crate) fn on_roster(&mut self, members: Vec<Member>) {
-        let (me, links) = (self.me, &self.links);
+        let (me, links) = (self.node.me, &self.node.links);
         self.roster.merge(members, |id| id == me || links.values().any(|link| link.mesh && link.peer.id() == id));
     }
 
     pub(crate) fn advance_roster(&mut self) {
-        if let Some(news) = self.roster.take_news(self.now.steady_ms) {
-            self.send_to_plants(&Message::Roster(news));
+        if let Some(news) = self.roster.take_news(self.node.now.steady_ms) {
+            self.node.send_to_plants(&Message::Roster(news));
         }
-        if let Some(members) = self.roster.take_unsaved(self.now.steady_ms) {
+        if let Some(members) = self.roster.take_unsaved(self.node.now.steady_ms) {
             let save = move |host: &dyn Host| host.set_note(NOTE, &members.to_cbor());
             self.job(Class::Urgent, save, |exchange, result| {
                 let result = result.inspect_err(|error| tracing::warn!(%error, "could not save the list of plants"));
-                exchange.roster.on_saved(result.is_ok(), exchange.now.steady_ms);
+                exchange.roster.on_saved(result.is_ok(), exchange.node.now.steady_ms);
             });
         }
     }

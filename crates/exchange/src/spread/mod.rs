@@ -47,7 +47,8 @@ impl Exchange {
     /// The places in the log whose tablet runs a tick must not build on yet. The last is open-ended, since a commit
     /// that has not been looked at may be a large suffix.
     pub fn unsettled(&self) -> Vec<Range<LogPosition>> {
-        let mut ranges: Vec<_> = self.holders.ranges().chain([self.view.position()..LogPosition(u64::MAX)]).collect();
+        let mut ranges: Vec<_> =
+            self.holders.ranges().chain([self.node.view.position()..LogPosition(u64::MAX)]).collect();
         ranges.dedup();
         ranges
     }
@@ -58,17 +59,17 @@ impl Exchange {
     }
 
     pub(crate) fn begin_spread(&mut self, commit: &Commit) {
-        let Some(last) = commit.suffix.seals().last().filter(|_| self.role == Role::Plant) else { return };
+        let Some(last) = commit.suffix.seals().last().filter(|_| self.node.role == Role::Plant) else { return };
         if last.role == Role::Plant {
-            self.share.on_tick(last.writer == self.me, commit.new_entries);
+            self.share.on_tick(last.writer == self.node.me, commit.new_entries);
         }
         let tablets = commit.suffix.seals().iter().filter(|seal| seal.role == Role::Tablet);
         for tip in tablets.map(|seal| (seal.writer, seal.tip)).collect::<BTreeMap<_, _>>() {
             if commit.suffix.size_bytes() > PUSH_BYTES_MAX || self.holders.has_writer(tip.0) {
-                self.holders.begin(tip, commit.range.clone(), self.now.steady_ms);
+                self.holders.begin(tip, commit.range.clone(), self.node.now.steady_ms);
             }
             if let Some(targets) = self.spread.duties.remove(&tip) {
-                self.pass_along(Route { tip, from: self.start, targets, suffix: None }, false);
+                self.pass_along(Route { tip, from: self.node.start, targets, suffix: None }, false);
             }
         }
     }
@@ -76,7 +77,7 @@ impl Exchange {
     /// A suffix has entered here, from a tablet or a file.
     pub(crate) fn on_handed(&mut self, suffix: &Verified, origin: Origin) {
         let Some(seal) = suffix.seals().last() else { return };
-        if self.role == Role::Tablet {
+        if self.node.role == Role::Tablet {
             return self.pass_on(suffix);
         }
         let (tip, parts) = ((seal.writer, seal.tip), suffix.parts().map(str::to_owned).collect());
@@ -88,16 +89,16 @@ impl Exchange {
             self.start_route(tip, suffix);
         } else if seal.role == Role::Tablet && suffix.size_bytes() <= PUSH_BYTES_MAX {
             // The nearest plant's answer tells the tablet that two plants have it.
-            let keeper = self.nearest_plants().first().copied().filter(|_| origin.link.is_some());
+            let keeper = self.node.nearest_plants().first().copied().filter(|_| origin.link.is_some());
             self.flood(suffix, keeper.as_slice());
-            self.out.push_back(Output::Notice(Notice::Settled { start: None, parts }));
+            self.node.out.push_back(Output::Notice(Notice::Settled { start: None, parts }));
         }
     }
 
     /// A plant says that it has a suffix that is, or was, spreading.
     pub(crate) fn on_report(&mut self, link: LinkId, Offer { writer, tip, kind }: Offer) {
-        let (tip, now_ms) = ((writer, tip), self.now.steady_ms);
-        let is_here = self.view.holds_seal(writer, tip.1).unwrap_or(false);
+        let (tip, now_ms) = ((writer, tip), self.node.now.steady_ms);
+        let is_here = self.node.view.holds_seal(writer, tip.1).unwrap_or(false);
         match kind {
             OfferKind::Covered(cover) => self.holders.on_covered(link, tip, cover, is_here, now_ms),
             _ if !is_here || self.holders.is_spreading(tip) => self.holders.on_announced(link, tip, now_ms),
@@ -112,14 +113,14 @@ impl Exchange {
     pub(crate) fn on_held_by_plant(&mut self, link: LinkId, writer: WriterId, tip: Tip) {
         self.note_shared(link, writer, tip);
         // Plants' ticks are too many to note unasked, and tablets carry them only from files.
-        if self.view.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Tablet) {
+        if self.node.view.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Tablet) {
             self.note_safe(link, writer, tip);
         }
     }
 
     pub(crate) fn advance_spread(&mut self) {
-        let now_ms = self.now.steady_ms;
-        if now_ms >= self.spread.swept_ms + self.config.tuning.spreading_look_ms {
+        let now_ms = self.node.now.steady_ms;
+        if now_ms >= self.spread.swept_ms + self.node.config.tuning.spreading_look_ms {
             self.spread.swept_ms = now_ms;
             self.holders.sweep(now_ms);
             self.sweep_uncopied();
@@ -129,7 +130,7 @@ impl Exchange {
             match step {
                 Step::Tell(link, offer) => self.relay.tell(self.sites.tree(), link, offer),
                 Step::Settled(start, parts) => {
-                    self.out.push_back(Output::Notice(Notice::Settled { start: Some(start), parts }));
+                    self.node.out.push_back(Output::Notice(Notice::Settled { start: Some(start), parts }));
                 }
             }
         }

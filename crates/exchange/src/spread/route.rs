@@ -32,10 +32,10 @@ cbor_struct!(Route { tip, from, targets, suffix });
 impl Exchange {
     pub(super) fn start_route(&mut self, tip: ChainTip, suffix: &Verified) {
         let targets = self.sites.in_reach().map(|(_, plant)| plant.member).collect();
-        let has_room = self.holders.bytes() <= self.config.tuning.flood_bytes
+        let has_room = self.holders.bytes() <= self.node.config.tuning.flood_bytes
             && self.pulls.line(Haste::Handed).chain(self.pulls.line(Haste::Routed)).nth(FLOOD_WANTS).is_none();
         let suffix = has_room.then(|| unasked_bytes(suffix)).flatten();
-        self.pass_along(Route { tip, from: self.start, targets, suffix }, true);
+        self.pass_along(Route { tip, from: self.node.start, targets, suffix }, true);
     }
 
     pub(super) fn pass_along(&mut self, route: Route, enters: bool) {
@@ -44,12 +44,12 @@ impl Exchange {
         let mut shares = Vec::from_iter(self.sites.delegate(&route.targets, enters, salt));
         shares.sort_by_key(|(_, targets)| Reverse(targets.len()));
         for (link, targets) in shares {
-            self.send(link, &Message::Route(Route { targets, suffix: route.suffix.clone(), ..route }));
+            self.node.send(link, &Message::Route(Route { targets, suffix: route.suffix.clone(), ..route }));
         }
     }
 
     pub(crate) fn on_route(&mut self, link: LinkId, route: Route) {
-        let (tip, is_here) = (route.tip, self.view.holds_seal(route.tip.0, route.tip.1).unwrap_or(false));
+        let (tip, is_here) = (route.tip, self.node.view.holds_seal(route.tip.0, route.tip.1).unwrap_or(false));
         let holder = self.sites.link_to(route.from).filter(|_| !is_here);
         if let Some(suffix) = route.suffix.clone() {
             self.pass_along(route, false);
@@ -59,7 +59,7 @@ impl Exchange {
                 self.want(holder, tip, Haste::Spare);
             }
         } else if is_here {
-            self.pass_along(Route { from: self.start, ..route }, false);
+            self.pass_along(Route { from: self.node.start, ..route }, false);
         } else if route.targets.is_empty() {
             self.want(link, tip, Haste::Routed);
         } else {

@@ -10,12 +10,12 @@ const DRIFT_MS_MAX: i64 = 500;
 
 impl Holdings for Exchange {
     fn admitted_tips(&self, writer: WriterId) -> Vec<Tip> {
-        self.view.tips(writer)
+        self.node.view.tips(writer)
     }
 
     fn has_for_good(&self, writer: WriterId, tip: Tip) -> bool {
         // Ticks before such a one may be missing here for good, if they have no runs that the log lacks.
-        self.held.is_stranded(writer, tip) || self.held.is_adopted(writer, tip) || self.holds(writer, tip)
+        self.held.is_stranded(writer, tip) || self.held.is_adopted(writer, tip) || self.node.holds(writer, tip)
     }
 
     fn unadmitted(&self, writer: WriterId, durable: bool) -> impl Iterator<Item = Tip> {
@@ -32,7 +32,7 @@ impl Exchange {
 
     /// The plants that count and have not been heard in the last 5 s.
     pub fn unheard_plants(&self) -> Vec<String> {
-        self.touch.as_ref().map_or_else(Vec::new, |touch| touch.unheard(self.now.steady_ms))
+        self.touch.as_ref().map_or_else(Vec::new, |touch| touch.unheard(self.node.now.steady_ms))
     }
 
     /// None at a tablet.
@@ -47,10 +47,10 @@ impl Exchange {
     }
 
     pub(crate) fn start_touch(&mut self) {
-        if self.role == Role::Plant {
-            let mut touch = Touch::new(self.config.tuning.touch_round_ms);
-            for plant in self.view.enrolments().filter(|it| it.role() == Role::Plant) {
-                self.view.tips(plant.id()).into_iter().for_each(|tip| touch.on_admitted(plant.id(), tip, None));
+        if self.node.role == Role::Plant {
+            let mut touch = Touch::new(self.node.config.tuning.touch_round_ms);
+            for plant in self.node.view.enrolments().filter(|it| it.role() == Role::Plant) {
+                self.node.view.tips(plant.id()).into_iter().for_each(|tip| touch.on_admitted(plant.id(), tip, None));
             }
             self.touch = Some(Box::new(touch));
         }
@@ -66,7 +66,8 @@ impl Exchange {
     /// A steady clock stands still while its machine is suspended, which only the wall clock shows. That clock is used
     /// only to doubt.
     pub(crate) fn doubt_touch(&mut self, now: Now) {
-        let gained_ms = (now.wall_ms - self.now.wall_ms) - now.steady_ms.saturating_sub(self.now.steady_ms) as i64;
+        let gained_ms =
+            (now.wall_ms - self.node.now.wall_ms) - now.steady_ms.saturating_sub(self.node.now.steady_ms) as i64;
         if let Some(touch) = self.touch.as_mut().filter(|_| gained_ms > DRIFT_MS_MAX) {
             touch.distrust(now.steady_ms);
         }
@@ -74,26 +75,26 @@ impl Exchange {
 
     /// Two plants have greeted each other.
     pub(crate) fn begin_touch(&mut self, id: LinkId) {
-        self.touch.iter_mut().for_each(|touch| touch.on_link_up(id, self.links[&id].peer.name()));
+        self.touch.iter_mut().for_each(|touch| touch.on_link_up(id, self.node.links[&id].peer.name()));
     }
 
     /// Suffixes that waited for a cause have been dropped.
     pub(crate) fn recheck_touch(&mut self) {
-        self.with_touch(|touch, exchange| touch.on_dropped(exchange, exchange.now.steady_ms));
+        self.with_touch(|touch, exchange| touch.on_dropped(exchange, exchange.node.now.steady_ms));
     }
 
     pub(crate) fn on_echo(&mut self, id: LinkId, echo: Echo) {
-        self.with_touch(|touch, exchange| touch.on_echo(id, echo, exchange.now.steady_ms));
+        self.with_touch(|touch, exchange| touch.on_echo(id, echo, exchange.node.now.steady_ms));
     }
 
     pub(crate) fn advance_touch(&mut self) {
         let advance = |touch: &mut Touch, exchange: &Exchange| {
             // A disk that has not caught up may have lost what it held.
             let echoes = if exchange.is_established() { touch.take_echoes(exchange) } else { Vec::new() };
-            (echoes, touch.advance(exchange, exchange.now.steady_ms))
+            (echoes, touch.advance(exchange, exchange.node.now.steady_ms))
         };
         let Some((echoes, asks)) = self.with_touch(advance) else { return };
-        echoes.into_iter().for_each(|(link, echo)| self.send(link, &Message::Echo(echo)));
-        asks.into_iter().for_each(|(link, ask)| self.send(link, &Message::Ask(ask)));
+        echoes.into_iter().for_each(|(link, echo)| self.node.send(link, &Message::Echo(echo)));
+        asks.into_iter().for_each(|(link, ask)| self.node.send(link, &Message::Ask(ask)));
     }
 }

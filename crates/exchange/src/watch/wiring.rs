@@ -12,23 +12,23 @@ impl Exchange {
         let mut sources = Vec::new();
         if let [seal] = commit.suffix.seals() {
             let holders = self.pulls.holders((seal.writer, seal.tip)).map(|(link, _)| link);
-            sources.extend(holders.filter(|link| self.tablet_at(*link) == Some(seal.writer)));
+            sources.extend(holders.filter(|link| self.node.tablet_at(*link) == Some(seal.writer)));
         }
         self.watches.mark(commit, &sources);
     }
 
     pub(crate) fn on_question(&mut self, id: LinkId, question: Question) -> Result<(), &'static str> {
         self.take_commits();
-        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
+        let Some(link) = self.node.links.get_mut(&id) else { return Ok(()) };
         if matches!(question, Question::Ask(_) | Question::Restated) {
             link.asked_hops = link.hops;
         }
         if matches!(question, Question::Ask(_)) {
             link.unserved.on_asked();
         }
-        let (owner, now_ms) = ((link.peer.id(), link.peer_start), self.now.steady_ms);
+        let (owner, now_ms) = ((link.peer.id(), link.peer_start), self.node.now.steady_ms);
         self.watches
-            .on_question(&Asker { link: id, owner, listens: !link.once, view: &self.view, now_ms }, question)?;
+            .on_question(&Asker { link: id, owner, listens: !link.once, view: &self.node.view, now_ms }, question)?;
         self.act_on_watches();
         Ok(())
     }
@@ -48,16 +48,16 @@ impl Exchange {
         for action in self.watches.take_actions() {
             match action {
                 Action::Send(id, Response::Changed) => {
-                    self.links.entry(id).and_modify(|link| link.unserved.on_changed(self.now.steady_ms));
-                    self.send(id, &Message::Response(Response::Changed));
+                    self.node.links.entry(id).and_modify(|link| link.unserved.on_changed(self.node.now.steady_ms));
+                    self.node.send(id, &Message::Response(Response::Changed));
                 }
                 Action::Send(id, response) => {
                     if matches!(response, Response::End(Ending::Level(_))) {
-                        self.links.entry(id).and_modify(|link| link.unserved.on_answered());
+                        self.node.links.entry(id).and_modify(|link| link.unserved.on_answered());
                     }
                     // An answer counts as following its question, whatever else has come since.
-                    let hops = self.links.get(&id).map_or(0, |link| link.asked_hops + 1);
-                    self.send_bytes(id, Channel::Bulk, encode(hops, &Message::Response(response)));
+                    let hops = self.node.links.get(&id).map_or(0, |link| link.asked_hops + 1);
+                    self.node.send_bytes(id, Channel::Bulk, encode(hops, &Message::Response(response)));
                 }
                 Action::Close(id, reason) => self.close(id, reason),
                 Action::Ahead(id, lanes) => self.on_lanes_ahead(id, lanes),

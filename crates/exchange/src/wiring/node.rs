@@ -1,0 +1,130 @@
+//! What every part is handed: this node's facts and links, which it may read, and the outbox.
+
+use crate::link::{Link, channel, encode};
+use crate::message::Message;
+use crate::{Channel, Command, Config, Host, LinkId, Now, Output, Problem, WorkList};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use twinlaw_history::{ChainFrontier, Role, Tip, WriterId};
+use twinlaw_store::Snapshot;
+
+/// It holds no part, so one part cannot reach another through it.
+pub(crate) struct Node {
+    pub host: Arc<dyn Host>,
+    pub config: Config,
+    pub me: WriterId,
+    pub role: Role,
+    /// New at each start of the process.
+    pub start: u64,
+    pub rng: fastrand::Rng,
+    pub now: Now,
+    /// The history as of the last commit that has been dealt with here.
+    pub view: Snapshot,
+    pub list: Arc<WorkList>,
+    pub roots: BTreeSet<WriterId>,
+    pub links: BTreeMap<LinkId, Link>,
+    /// The standing links to other plants.
+    pub mesh: Vec<LinkId>,
+    /// The links whose opening may be able to go on.
+    pub stirred: BTreeSet<LinkId>,
+    pub out: VecDeque<Output>,
+}
+
+/// What a part may read.
+impl Node {
+    pub fn new(host: Arc<dyn Host>, config: Config, seed: u64, now: Now) -> Node {
+        let (mut rng, view) = (fastrand::Rng::with_seed(seed), host.take_commits().1);
+        Node {
+            me: host.identity().id(),
+            role: host.identity().role(),
+            start: rng.u64(..),
+            rng,
+            now,
+            roots: view.enrolments().filter(|it| it.role() == Role::Root).map(|root| root.id()).collect(),
+            view,
+            list: host.work_list(),
+            links: BTreeMap::new(),
+            mesh: Vec::new(),
+            stirred: BTreeSet::new(),
+            out: VecDeque::new(),
+            host,
+            config,
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        *self.list == WorkList::All
+    }
+
+    /// An index that cannot be read holds nothing, so its history is fetched again.
+    pub fn holds(&self, writer: WriterId, tip: Tip) -> bool {
+        self.host.store().snapshot().holds_seal(writer, tip).unwrap_or(false)
+    }
+
+    pub fn is_plant(&self, writer: WriterId) -> bool {
+        self.view.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Plant)
+    }
+
+    pub fn chains<T>(&self, visit: impl FnOnce(&mut ChainFrontier) -> T) -> T {
+        let (mut visit, mut result) = (Some(visit), None);
+        self.host.with_chains(&mut |chains| result = visit.take().map(|visit| visit(chains)));
+        result.expect("the host calls the visitor once")
+    }
+
+    pub fn link_ids(&self, wanted: impl Fn(&Link) -> bool) -> Vec<LinkId> {
+        self.links.iter().filter(|(_, link)| wanted(link)).map(|(id, _)| *id).collect()
+    }
+
+    /// The peer on a link, if it is a tablet.
+    pub fn tablet_at(&self, link: LinkId) -> Option<WriterId> {
+        self.links.get(&link).map(|link| &link.peer).filter(|peer| peer.role() == Role::Tablet).map(|peer| peer.id())
+    }
+
+    /// The plants in reach, nearest first.
+    pub fn nearest_plants(&self) -> Vec<LinkId> {
+        let near = self.mesh.iter().filter_map(|id| Some((*id, self.links.get(id)?)));
+        let near = near
+            .filter(|(_, link)| link.peer.id() != self.me && link.peer_ready && link.is_responsive(self.now.steady_ms));
+        let near: BTreeSet<_> = near.map(|(id, link)| (link.pulse.round_trip_ms().unwrap_or(u64::MAX), id)).collect();
+        near.into_iter().map(|(_, id)| id).collect()
+    }
+}
+
+/// What a part may do. Each of these ignores a link that has ended.
+impl Node {
+    pub fn send(&mut self, id: LinkId, message: &Message) {
+        let Some(link) = self.links.get(&id) else { return };
+        self.send_bytes(id, channel(message), encode(link.hops + 1, message));
+        if matches!(message, Message::Pong { .. }) {
+            self.links.entry(id).and_modify(|link| link.pulse.on_answered());
+        }
+    }
+
+    pub fn send_bytes(&mut self, id: LinkId, channel: Channel, message: Bytes) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        link.pulse.on_sent();
+        link.bytes_sent += message.len() as u64 + 4;
+        self.out.push_back(Output::Network(Command::Send { link: id, channel, message }));
+    }
+
+    pub fn send_to_plants(&mut self, message: &Message) {
+        let bytes = encode(0, message);
+        for id in self.mesh.clone() {
+            self.send_bytes(id, Channel::Urgent, bytes.clone());
+        }
+    }
+
+    /// Something that the opening of this link may wait for has happened.
+    pub fn stir(&mut self, id: LinkId) {
+        self.stirred.insert(id);
+    }
+
+    /// Something has kept the peer's history out of this node, so the exchange on this link cannot end well.
+    pub fn note_problem(&mut self, id: LinkId, problem: &Problem) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        if !matches!(link.opening.problem, Some(Problem::Refused(_))) {
+            link.opening.problem = Some(problem.clone());
+        }
+    }
+}
