@@ -3,11 +3,12 @@
 
 mod shifts;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use shifts::{SHIFT_PATCHES, Shifts};
+use shifts::{Checked, SHIFT_PATCHES, Shifts};
 use std::fs;
+use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -50,6 +51,12 @@ struct Args {
     /// With 0, it only makes the history
     #[arg(long, default_value_t = 3)]
     runs: u32,
+    /// The parts of each shift that are read back after the clock has stopped
+    #[arg(long, default_value = "first-and-last")]
+    check: Checked,
+    /// Also writes the shifts' measurements to this file, for other systems to import
+    #[arg(long)]
+    csv: Option<PathBuf>,
 }
 
 #[derive(Debug, Clone, Copy, clap::ValueEnum)]
@@ -163,7 +170,7 @@ impl Bench<'_> {
         let (address, began) = (plant.launch.listen.as_deref().expect("a plant listens"), Instant::now());
         let syncs = stream::iter(&tablets).map(|tablet| tablet.api.sync(address)).buffer_unordered(SYNCS_AT_ONCE);
         syncs.try_collect::<Vec<_>>().await?;
-        shifts.check(&plant.api, shifts.count - 1).await?;
+        shifts.check(&plant.api, shifts.count - 1, Checked::FirstAndLast).await?;
         Ok((began.elapsed(), cpu_s(plant.pid())?, plant))
     }
 
@@ -185,7 +192,7 @@ impl Bench<'_> {
             Ok(())
         };
         match &self.shifts {
-            Some(shifts) => shifts.check(&plant.api, shifts.count - 1).await?,
+            Some(shifts) => shifts.check(&plant.api, shifts.count - 1, Checked::FirstAndLast).await?,
             None => compare(0).await?,
         }
         let time = began.elapsed();
@@ -209,7 +216,7 @@ impl Bench<'_> {
         ensure!(status.entries == expected, "the plant has {} entries, not {expected}", status.entries);
         if let Some(shifts) = &self.shifts {
             for shift in 0..shifts.count {
-                shifts.check(&plant.api, shift).await?;
+                shifts.check(&plant.api, shift, self.args.check).await?;
             }
         }
         let (time_s, bytes) = (time.as_secs_f64(), (status.log_bytes + status.index_bytes) as f64 / expected as f64);
@@ -244,6 +251,9 @@ async fn main() -> Result<()> {
     let stores = args.folder.join(format!("{:?}-{}-{}", args.load, args.millions, args.held_millions));
     let bench = Bench { args: &args, workload: &workload, shifts, stores };
     fs::create_dir_all(&args.folder)?;
+    if let Some(path) = &args.csv {
+        bench.shifts.as_ref().context("this load has no shifts")?.write_csv(BufWriter::new(fs::File::create(path)?))?;
+    }
     if !bench.stores.exists() && (args.held_millions > 0 || !matches!(args.load, Load::Tablets)) {
         bench.make_stores()?;
     }

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
+use std::io::Write;
 use std::sync::atomic::{AtomicU32, Ordering};
 use twinlaw_fleet::Api;
 use twinlaw_fleet::keys::Keys;
@@ -11,6 +12,13 @@ use twinlaw_history::entry::{Entry, Patch, Time};
 use twinlaw_history::{Header, Identity, Item, Pack, Role, Run, RunBuilder, seal_suffix};
 
 pub const SHIFT_PATCHES: u32 = 50_000;
+
+/// Which of a shift's parts are read back.
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Checked {
+    FirstAndLast,
+    All,
+}
 
 pub struct Shifts<'a> {
     pub workload: &'a Workload,
@@ -81,12 +89,26 @@ impl Shifts<'_> {
         })
     }
 
-    /// Reads a shift's first and last parts, and compares each value with what was measured.
-    pub async fn check(&self, plant: &Api, shift: u32) -> Result<()> {
+    /// Writes a line for each measurement: shift, part, characteristic, value, gauge, inspector and time.
+    pub fn write_csv(&self, mut out: impl Write) -> Result<()> {
+        for shift in 0..self.count {
+            let mut inspector = self.inspector(shift, false);
+            for part in self.parts(shift) {
+                for taken in self.measure(&mut inspector, part, self.patches) {
+                    let Measurement { characteristic, value, gauge, at_ms } = taken;
+                    writeln!(out, "{shift},{part},{},{value},{gauge},{},{at_ms}", characteristic.name, inspector.name)?;
+                }
+            }
+        }
+        Ok(out.flush()?)
+    }
+
+    /// Reads some of a shift's parts, and compares each value with what was measured.
+    pub async fn check(&self, plant: &Api, shift: u32, checked: Checked) -> Result<()> {
         let (mut inspector, parts) = (self.inspector(shift, false), self.parts(shift));
         for (index, &part) in parts.iter().enumerate() {
             let measured = self.measure(&mut inspector, part, self.patches);
-            if index > 0 && index + 1 < parts.len() {
+            if checked == Checked::FirstAndLast && index > 0 && index + 1 < parts.len() {
                 continue;
             }
             let reading: Value = plant.parse(&plant.reading(part, "").await?.context("a part is missing")?)?;
