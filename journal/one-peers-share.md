@@ -77,3 +77,53 @@ fuzzed only with their checksums left wrong, and the TLS handshake itself was no
 
 Eight targets ran again for 600 s each at a0dc682, after the log's layout had changed, and found nothing: `log` 2,279,581 runs, `index` 409,100, `damage` 59,112, `suffix` 1,391,090,
 `peer` 333,142, `history` 22,233, `export` 115,975 and `run` 10,424,908.
+
+## Every bound, as it stood at `070532d`
+
+[The manual](../docs/limits.md) keeps those that an operator can meet. This is the whole list.
+
+### Connections
+
+| what | limit | past it |
+| --- | --- | --- |
+| Connections that have sent nothing; handshakes in progress | 8,192; 1,024 | Further ones wait, and those older than 3 s are closed |
+| Time until a link is up | 10 s | It is closed |
+| Links that peers open; that one peer opens | 16,384; 128 | The connection is closed |
+| A message, either way | 8 MiB | The link ends |
+| Messages before the hellos are over | 16 MiB | The link ends |
+| Bytes received and not yet handled | 16 MiB for a peer and kind of socket, 256 MiB in all | The socket is not read. Nothing else holds up a plant's ticks. |
+| Bytes queued to send | 64 MiB for a peer, 1 GiB in all | Links with more than 1 MiB queued end, and are dialled again |
+| Silence on a link between plants; on a tablet's. Any part of a message ends a silence. | 6 s; 20 s | The link ends, and is dialled again within 0.5 s; 2 s |
+| Other addresses that are remembered for one plant | 4 | The oldest is forgotten |
+| A reason that a peer gives | 500 characters | It is cut short |
+
+### Fetching
+
+| what | limit | past it |
+| --- | --- | --- |
+| Tips that a peer has shown and this node lacks; those of them handed over | 200,000; 20,000 | The link ends |
+| Announced suffixes waiting for their turn | 100,000 | Dropped, and found by comparison |
+| Fetches at once: for ticks, for waiting orders, handed over, small, announced | 64, 16, 48, 32, 12 | They queue |
+| Fetches from tablets that still wait for bytes after 1 s, and so give up their place | 256 | They keep their place |
+| Fetches from one tablet | 16 | They queue |
+| Silence in a transfer; before a work list's answer | 30 s; 10 minutes | It is given up, and asked for again |
+| Broken-off suffixes that are kept to resume | 256, for an hour | They are fetched from their start |
+| Relayed ticks and small suffixes waiting to be checked | 64 MiB, and as much for those to keep | The oldest are dropped, and found by comparison |
+| Deferred suffixes, with what is known of their runs: from one tablet; in all | 64 MiB; 1 GiB | A tablet's next one is held only in memory, and is not reported as saved |
+| Loose lanes: from one tablet at once; held in all | 256 MiB; 1 GiB | The sync is a 503, and they are asked for again |
+| Deferred suffixes, or loose lanes, with the copies of what is stuck at other plants | 2 GiB | No more are copied, and the log says so |
+| Deferred suffixes held only in memory | 64 MiB, 20,000, 30 s | Dropped. The sender still has them. |
+
+### Serving
+
+| what | limit | past it |
+| --- | --- | --- |
+| Bytes of one transfer on their way; of all | 4 MiB; 128 MiB | The sender waits |
+| Transfers on one link | 256 | The link ends |
+| Transfers to one tablet; answers to its work list; memory for a peer's wants | 24; 4; 16 MiB | The want is deferred |
+| Answers to work lists that are on their way: to one tablet; to all | 4 MiB; 128 MiB | The answer waits. Past the second, each tablet is sent 128 KiB at a time. |
+| Work lists that are arriving or wait for an answer | 384 MiB | The link with the largest one arriving ends |
+| Remembered work lists: their lanes; those of one tablet and its clones | 2,000,000; 8 | The longest unused is forgotten, and its tablet states it again |
+| Causes being looked up for one link | 256 | The question is dropped, and asked again |
+| Tips listed for tablets' comparisons at one moment | 500,000 | The next tablet's link ends |
+| Writers in a fleet | 100,000 | A comparison with an empty node does not fit in a message, and its link ends |

@@ -1,7 +1,7 @@
 //! Turns inspection files into patches and plans, and a part's results into a table.
 //!
 //! Nothing here does I/O or reads a clock, so a result depends only on the bytes and the [`Options`].
-//! A file is converted whole or refused whole. `docs/files.md` says how each format is read.
+//! A file is converted whole or refused whole. `README.md` says how each format is read.
 
 mod callout;
 mod dfq;

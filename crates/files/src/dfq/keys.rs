@@ -59,7 +59,7 @@ pub(super) const CHARACTERISTIC_REMARKS: [u16; 12] =
 /// The fields that may give limits in words.
 pub(super) const WORDS: [u16; 3] = [TOLERANCE_TEXT, NAME[1], CHARACTERISTIC_REMARKS[0]];
 
-/// `docs/files.md` says what each of these holds.
+/// The crate's `README.md` says what each of these holds.
 const KNOWN: [RangeInclusive<u16>; 25] = [
     0..=2,
     4..=12,
