@@ -58,7 +58,7 @@ A fifth of the ticks were compressed, each alone. But what repeats does so *betw
 | Compressing cold stretches of the log in blocks | No. Positions are in the index, cursors and tokens, and the log is never rewritten. Reading one tick would decode a block. |
 | A dictionary in each node's own log | Built. No id, pack or export changes, so neither does the second verifier. |
 
-[storage.md](../docs/storage.md#abridged-packs) has the layout. We did not time zstd or LZ4 with a dictionary. Mending writes a
+[storage.md](../crates/store/README.md#abridged-packs) has the layout. We did not time zstd or LZ4 with a dictionary. Mending writes a
 peer's copy into the damaged record's place, so the same pack must give the same length under every later build, and no library
 promises that.
 

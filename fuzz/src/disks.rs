@@ -1,4 +1,4 @@
-//! The files that a node reads when it starts. The layouts here are written from `docs/storage.md`.
+//! The files that a node reads when it starts. The layouts here are written from `crates/store/README.md`.
 
 use crate::fixtures::*;
 use crate::pieces;

@@ -4,7 +4,7 @@
 //! a [`Writer`]. Everything is read through a [`Snapshot`]. What cannot be admitted yet waits on the [`Shelf`].
 //!
 //! The store starts no threads and reads no clock or randomness, so a simulator can run it on a [`MemoryDisk`].
-//! `docs/storage.md` gives the files to the byte.
+//! `README.md` gives the files to the byte.
 
 mod admit;
 mod cache;

@@ -1,4 +1,4 @@
-//! A file of rows in the order of their parts' names. It never changes. `docs/recalls.md` gives the layout.
+//! A file of rows in the order of their parts' names. It never changes. `crates/store/README.md` gives the layout.
 
 use super::row::{Row, Term};
 use crate::{Code, Error, Result};

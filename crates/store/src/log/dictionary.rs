@@ -209,7 +209,7 @@ mod tests {
         assert!(abridged > 1000, "{abridged}");
     }
 
-    /// The example of docs/storage.md.
+    /// The example in the crate's README.
     #[test]
     fn sequences_mean_what_the_docs_say() {
         let sequences = b"\x21ab\x02\x00\x90-\x02\x01\x40\x70\x01the rest";

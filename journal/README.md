@@ -1,0 +1,97 @@
+# The journal
+
+Each entry is about one design decision. It gives the problem, the options that were tried with their numbers, the wrong guesses, and why the choice
+went as it did. An entry describes the code as it was then, and [the manual](../README.md#documents) describes it as it is.
+[experiments/](../experiments) has the code of some options that lost.
+
+For a first look, read these in order:
+
+1. [One state machine, and jobs](one-state-machine.md), which is the shape of the whole node.
+2. [The stored format](format.md) and [the settled view](settled-view.md), for how two laws share one history.
+3. [Keepers](keepers.md), for why an acknowledged order survives a lost disk.
+4. [Shift change: the bottleneck as it moved](shift-change-speed.md), for how it was made faster.
+5. [Checking real processes from outside](fault-runs.md), for the faults that were found.
+
+## History and its laws
+
+- [The stored format](format.md)
+- [The enrolment is the TLS certificate](enrolment-as-certificate.md)
+- [Recording what a writer saw](what-a-writer-saw.md)
+- [Laws 2 and schema 2](laws-2.md)
+- [Costs in the laws that grew faster than the work](costs-that-grew.md)
+- [Carrying a recall into every lane](gauge-recalls.md)
+- [What an export carries](exports.md)
+- [A second verifier, from the documents alone](second-verifier.md)
+
+## Storage
+
+- [The index: our own sorted segments, not redb or fjall](index.md)
+- [Telling a torn tail from damage, and what to do with damage](recovery.md)
+- [Rows or columns inside frames](rows-or-columns.md)
+- [Small ticks: what an order costs on disk](small-ticks.md)
+- [Writing zeros ahead of a log](zeros-ahead.md)
+- [Import through the socket](import-speed.md)
+
+## Orders
+
+- [One state machine, and jobs](one-state-machine.md)
+- [The settled view](settled-view.md)
+- [The lane cache](lane-cache.md)
+- [The scheduler keeps states, not lanes](folded-lanes.md)
+- [Cold lanes: fold only what is asked about](cold-lanes.md)
+- [Orders on a busy part](orders-on-a-busy-part.md)
+- [What grows in the largest plant](orders-as-history-grows.md)
+- [The order queue: past capacity, and what an order costs](order-queue.md)
+- [Ticks are spaced, and bundled for far plants](tick-spacing.md)
+- [The wait for a tick follows the fleet's rate of ticks](tempo.md)
+
+## Staying right under faults
+
+- [Keepers: who must have a tick, and who may say so](keepers.md)
+- [Being in touch: how a plant knows that it lacks no old hold](in-touch.md)
+- [A saved suffix whose cause is lost](lost-causes.md)
+- [Showing a piece only when its whole is gone for good](gone-for-good.md)
+- [Links in the field](links-in-the-field.md)
+- [What one peer may take, and what fuzzing did not find](one-peers-share.md)
+- [What the code assumes of others](reliances.md)
+
+## Spreading history among plants
+
+- [Shift change: the bottleneck as it moved](shift-change-speed.md)
+- [Finding the chains that differ: a trie, not a rateless IBLT](trie-or-iblt.md)
+- [Shifts are pulled, not pushed down a tree](pull-or-push.md)
+- [What each added plant cost in version 0.1.0](cost-of-more-plants.md)
+- [Ticks and shifts are relayed by site](relays-by-site.md)
+- [Why the first 20 s of a shift change set its p99](the-first-seconds.md)
+- [One scheduler, fed by what jobs really cost](scheduler.md)
+- [A plant that falls behind must be able to catch up](overload.md)
+- [Showing who is behind](who-is-behind.md)
+
+## Tablets and work lists
+
+- [The tablet's journal](tablet-journal.md)
+- [What a tablet keeps in memory, and when it seals](tablet-memory.md)
+- [The allocator: an idle tablet under 15 MiB](allocator.md)
+- [A tablet delivers what it acknowledged, and says truly how far it has got](delivering.md)
+- [Connected tablets share commits](connected-tablets.md)
+- [Work lists: a token and marks, not a second trie](work-list-tokens.md)
+- [Serving and fetching lanes](serving-lanes.md)
+- [Compact answers to work lists](compact-answers.md)
+- [Sending a busy plant's tablets to its neighbours](referrals.md)
+
+## What users see
+
+- [Reading inspection files](reading-inspection-files.md)
+- [Readers that fail closed](readers-fail-closed.md)
+- [Recalls: a catalogue that follows the log, not rows written at import](recall-catalogue.md)
+- [The feed: read what the scheduler has folded, and stand back in a flood](feed.md)
+- [Reads that wait](waiting-reads.md)
+- [Showing a million entries in a browser](web-pages.md)
+
+## Testing and measuring
+
+- [A simulator that reads the logs](simulator.md)
+- [Checking real processes from outside](fault-runs.md)
+- [Measuring and checking a fleet whose hosts cannot talk](hosts-with-no-channel.md)
+- [Making 100 million earlier entries on each host](earlier-history.md)
+- [Sites on one machine](sites-on-one-machine.md)
