@@ -17,6 +17,7 @@ mod harness;
 mod large_orders;
 mod leaving;
 mod lifecycle;
+mod links;
 mod mistakes;
 mod openapi;
 mod operating;
