@@ -9,9 +9,7 @@
 //! | `offer`, `fetch` | offering suffixes, finding the chains that differ, and fetching what is lacking |
 //! | `follow`, `watch` | a work list, on the tablet and on the node that serves it |
 //! | `referral` | sending a busy plant's tablets to others at its site |
-//! | `download`, `staging`, `spill`, `upload`, `source` | moving bytes, with flow control and resumption |
-//! | `rests` | waiting before what a full disk could not take is fetched again |
-//! | `causal` | the order of packs in a tablet's file |
+//! | `transfer` | moving bytes, with flow control and resumption |
 //! | `intake`, `parcel` | admitting suffixes, or shelving them to be carried |
 //! | `held` | all history that is held and not admitted |
 //! | `sealing`, `carry` | a tablet's own packs, and those that it carries |
@@ -29,9 +27,7 @@
 mod arrears;
 mod carry;
 mod catch_up;
-mod causal;
 mod dial;
-mod download;
 mod fetch;
 mod follow;
 mod held;
@@ -47,20 +43,16 @@ mod photo;
 mod problem;
 mod referral;
 mod relay;
-mod rests;
 mod roster;
 mod sealing;
 mod seam;
 mod sites;
-mod source;
-mod spill;
 mod spread;
-mod staging;
 mod status;
 mod tempo;
 mod touch;
+mod transfer;
 mod tuning;
-mod upload;
 mod vouch;
 mod watch;
 mod wiring;
@@ -75,8 +67,8 @@ pub use level::Synced;
 pub use link::PlantLink;
 pub use problem::{Deferral, Delay, Problem};
 pub use seam::*;
-pub use source::{write_spool, write_suffix};
 pub use status::{PeerStatus, RefusalStatus, Status};
+pub use transfer::{write_spool, write_suffix};
 pub use tuning::{Timer, Tuning};
 pub use vouch::{Provenance, STANDING_NOTE, Standing};
 
@@ -118,9 +110,9 @@ pub struct Exchange {
     pulls: fetch::Wants,
     repair: fetch::Repair,
     lagging_until_ms: u64,
-    downloads: download::Downloads,
-    rests: rests::Rests,
-    uploads: upload::Uploads,
+    downloads: transfer::Downloads,
+    rests: transfer::Rests,
+    uploads: transfer::Uploads,
     intake: intake::Intake,
     held: held::Held,
     sealer: sealing::Sealer,
@@ -199,7 +191,7 @@ impl Exchange {
         };
         exchange.load_shelf();
         exchange.load_tokens();
-        exchange.load_spill();
+        exchange.downloads.start(&mut exchange.node);
         exchange.start_roster();
         exchange.start_touch();
         exchange.start_arrears();
@@ -250,7 +242,7 @@ impl Exchange {
         self.advance_touch();
         self.start_pulls();
         self.start_imports();
-        self.start_uploads();
+        self.uploads.advance(&mut self.node);
         self.advance_watches();
     }
 
@@ -325,20 +317,5 @@ impl Exchange {
             self.tell_held(&commit);
             self.node.out.push_back(Output::Notice(Notice::Committed(commit)));
         }
-    }
-
-    /// Runs `work` off this state machine, and then `then` on it, after the commits that `work` made.
-    fn job<R: Send + 'static>(
-        &mut self,
-        class: Class,
-        work: impl FnOnce(&dyn Host) -> R + Send + 'static,
-        then: impl FnOnce(&mut Exchange, R) + Send + 'static,
-    ) {
-        let host = self.node.host.clone();
-        let then = |exchange: &mut Exchange, result| {
-            exchange.take_commits();
-            then(exchange, result);
-        };
-        self.node.out.push_back(Output::Job(Job::new(class, move || work(&*host), then)));
     }
 }

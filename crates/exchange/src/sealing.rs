@@ -22,10 +22,6 @@ impl Exchange {
             && !self.downloads.is_loading()
     }
 
-    pub(crate) fn stir_silent_links(&mut self) {
-        self.node.link_ids(|link| !link.spoke).into_iter().for_each(|id| self.node.stir(id));
-    }
-
     pub(crate) fn on_link_opened(&mut self) {
         self.node.host.set_connected(true);
         self.carrier.idle_offers = 0;
@@ -64,7 +60,7 @@ impl Exchange {
                         .for_each(|id| exchange.node.note_problem(id, &problem));
                     exchange.carrier.problem = Some(problem);
                 }
-                exchange.stir_silent_links();
+                exchange.node.stir_silent_links();
             },
         );
     }

@@ -1,10 +1,10 @@
 //! The choice of which wanted suffix to fetch next, and from whom.
 
 use super::wants::{Haste, Holder, Pull};
-use crate::download::Purpose;
 use crate::link::Link;
 use crate::message::{ChainTip, TransferId};
-use crate::rests::Cargo;
+use crate::transfer::Cargo;
+use crate::transfer::Purpose;
 use crate::{Exchange, LinkId, Problem};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -151,7 +151,7 @@ impl Exchange {
             let link = self.node.links.get(&id)?;
             // What a whole-history tablet hands over may rest on other history that only it has. That comes first.
             let usable = link.is_responsive(self.node.now.steady_ms)
-                && !self.is_resting(Cargo::Chain(tip.0), id)
+                && !self.rests.is_resting(&self.node, Cargo::Chain(tip.0), id)
                 && (link.mesh || !(link.opening.comparing || link.behind.is_pending()))
                 // A tablet that is slow with another's chain must not keep a plant or the writer from sending it.
                 && (claim.is_none() || link.mesh || link.peer.id() == tip.0)
@@ -174,7 +174,8 @@ impl Exchange {
         // All else that comes from a plant is taken to be in its log.
         let shelf = haste == Haste::Handed && (writer == self.node.me || !self.node.links[&link].mesh);
         let chains = vec![(writer, self.unadmitted(writer, shelve))];
-        let transfer = self.download_chains(link, chains, shelf, Purpose::Chain { writer, tips, shelve });
+        let transfer =
+            self.downloads.open_chains(&mut self.node, link, chains, shelf, Purpose::Chain { writer, tips, shelve });
         self.pulls.claim([writer], transfer, Some(Pull { link, haste, began_ms: self.node.now.steady_ms }));
     }
 

@@ -3,10 +3,10 @@
 //! Pushes and announcements bring most history. Plants also keep comparing with one peer after another, so whatever
 //! those miss (a broken link, a dead writer, a dropped message) is found and fetched from any node that has it.
 
-use crate::download::Purpose;
 use crate::link::Link;
 use crate::message::{ChainTip, Message, TransferId};
-use crate::rests::Cargo;
+use crate::transfer::Cargo;
+use crate::transfer::Purpose;
 use crate::{Exchange, LinkId, Problem};
 use std::collections::BTreeSet;
 use twinlaw_history::{Role, Tip, WriterId};
@@ -118,7 +118,7 @@ impl Exchange {
             || behind.streaming
             || behind.tips.is_empty()
             || is_early
-            || self.is_resting(Cargo::Stream, id)
+            || self.rests.is_resting(&self.node, Cargo::Stream, id)
         {
             if behind.tips.is_empty() {
                 self.pulls.stir();
@@ -162,7 +162,8 @@ impl Exchange {
         // What waits here is sent again to a plant that lags, or all that builds on it would wait too.
         let unadmitted = |writer| if lagging && !shelve { Vec::new() } else { self.unadmitted(writer, shelve) };
         let chains = writers.iter().map(|writer| (*writer, unadmitted(*writer))).collect();
-        let transfer = self.download_chains(id, chains, false, Purpose::Stream { tips, everything, shelve });
+        let transfer =
+            self.downloads.open_chains(&mut self.node, id, chains, false, Purpose::Stream { tips, everything, shelve });
         self.pulls.claim(writers, transfer, None);
     }
 

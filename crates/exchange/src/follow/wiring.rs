@@ -4,7 +4,7 @@ use super::receiving::{Fetched, Next};
 use super::{Locators, Request, Sequel, parts, statement, token};
 use crate::link::{Link, encode};
 use crate::message::Message;
-use crate::rests::Cargo;
+use crate::transfer::Cargo;
 use crate::watch::KEPT_MAX;
 use crate::watch::message::{Ask, Ending, Page, Question, Response};
 use crate::{Channel, Class, Commit, Exchange, Host, LinkId, Problem};
@@ -27,7 +27,7 @@ impl Exchange {
             move |host| (token::load(host, &list), list),
             |exchange, (loaded, list)| {
                 exchange.follower.restore(&list, loaded);
-                exchange.stir_silent_links();
+                exchange.node.stir_silent_links();
             },
         );
     }
@@ -86,7 +86,7 @@ impl Exchange {
         let is_early = !(nothing_to_hand || packs_done);
         // But a new list is much to fetch, and comes down from a plant while they go up.
         let may_be_early = is_plant && !opening.followed && self.follower.is_new_to(peer, &self.node.list);
-        if is_due && self.is_resting(Cargo::Lanes, id) {
+        if is_due && self.rests.is_resting(&self.node, Cargo::Lanes, id) {
             // Nothing else may stir a link that has just opened.
             self.follower.ask_at(id, self.rests.until_ms(Cargo::Lanes));
         } else if is_due

@@ -8,10 +8,11 @@ use super::ahead::Start;
 use super::loose::{is_causes, shelve_loose};
 use super::room::{Stage, Waiting, key_of};
 use super::survey::{Lanes, resting_on, survey};
-use crate::download::Purpose;
 use crate::message::{ChainTip, Want};
-use crate::upload::Recipe;
-use crate::{Class, Exchange, Host, LaneRequest, LinkId, Problem, source};
+use crate::transfer::Purpose;
+use crate::transfer::Recipe;
+use crate::transfer::source;
+use crate::{Class, Exchange, Host, LaneRequest, LinkId, Problem};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{Role, WriterId};
@@ -214,7 +215,7 @@ impl Exchange {
     fn ask_next_page(&mut self, id: LinkId, mut problem: Option<Problem>) {
         if let Some(page) = self.round(id).pages.pop().filter(|_| problem.is_none()) {
             if self.node.links.contains_key(&id) {
-                self.download(id, Want::Causes(page), Purpose::Causes);
+                self.downloads.open(&mut self.node, id, Want::Causes(page), Purpose::Causes);
                 return;
             }
             problem = Some(Problem::Unreachable("the link ended".to_owned()));

@@ -7,11 +7,12 @@ use super::loose::shelve_loose;
 use super::room::{is_compound, key_of, name_of};
 use super::survey::is_loose;
 use super::talk::Talk;
-use crate::download::Purpose;
 use crate::intake::{self, Fate, Origin};
 use crate::message::{ChainTip, Want};
-use crate::upload::Recipe;
-use crate::{Class, Exchange, Host, LinkId, Problem, source};
+use crate::transfer::Purpose;
+use crate::transfer::Recipe;
+use crate::transfer::source;
+use crate::{Class, Exchange, Host, LinkId, Problem};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{Hash, Item, PackBuilder, Role, cbor_struct};
@@ -261,7 +262,7 @@ impl Exchange {
         let choose =
             |holders: &BTreeSet<_>| self.node.rng.choice(Vec::from_iter(holders.iter().copied().filter(is_usable)));
         if let Some((link, names)) = self.held.copies.begin_fetch(is_here, choose) {
-            self.download(link, Want::Stuck(names), Purpose::Causes);
+            self.downloads.open(&mut self.node, link, Want::Stuck(names), Purpose::Causes);
         }
     }
 

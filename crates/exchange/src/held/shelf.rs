@@ -191,7 +191,7 @@ impl Exchange {
         self.held.shelf.current = self.held.shelf.unloaded.pop();
         let Some(id) = self.held.shelf.current else {
             self.held.shelf.loading = false;
-            return self.stir_silent_links();
+            return self.node.stir_silent_links();
         };
         let (is_whole, suspect) = (self.node.is_whole(), self.held.shelf.suspects.remove(&id));
         let load = move |host: &dyn Host| match host.store().shelf().load(id)? {

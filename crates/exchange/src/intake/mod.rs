@@ -12,9 +12,9 @@ pub(crate) use fate::Fate;
 pub(crate) use import::admit;
 pub(crate) use inbox::Pushed;
 
-use crate::download::Purpose;
 use crate::fetch::Haste;
 use crate::message::TransferId;
+use crate::transfer::Purpose;
 use crate::{Class, Exchange, Host, LinkId, Reply};
 use arrival::Arrival;
 use std::collections::{BTreeMap, VecDeque};

@@ -172,7 +172,7 @@ impl Exchange {
         self.arrears.iter_mut().for_each(|arrears| arrears.on_link_down(id));
         self.pulls.forget_link(id);
         self.abandon_downloads(id);
-        self.abandon_uploads(id);
+        self.uploads.forget_link(id);
         self.abandon_follow(id);
         self.watches.forget_link(id);
         self.loads.forget_link(id);

@@ -199,11 +199,11 @@ impl Exchange {
             }
             Message::Response(response) => self.on_response(id, response)?,
             Message::Want { transfer, want, staged } => self.on_want(id, transfer, want, staged)?,
-            Message::Resumed(transfer) => self.on_resumed(id, transfer),
+            Message::Resumed(transfer) => self.downloads.on_resumed(id, transfer),
             Message::Data { transfer, pieces } => self.on_data(id, transfer, pieces)?,
-            Message::Credit { transfer, bytes } => self.on_credit(id, transfer, bytes),
+            Message::Credit { transfer, bytes } => self.uploads.on_credit(id, transfer, bytes),
             Message::End { transfer, end } => self.on_end(id, transfer, end),
-            Message::Cancel(transfer) => self.drop_upload(id, transfer),
+            Message::Cancel(transfer) => self.uploads.remove(id, transfer),
             Message::Level { entries, problem, tips } => self.on_level(id, entries, problem, tips),
         }
         Ok(())

@@ -3,10 +3,10 @@
 mod answers;
 mod copies;
 
-use crate::download::Purpose;
 use crate::intake::Origin;
 use crate::message::{ChainTip, TransferId, Want};
-use crate::rests::Cargo;
+use crate::transfer::Cargo;
+use crate::transfer::Purpose;
 use crate::{Exchange, Host, LinkId, Problem, Reply};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -87,13 +87,14 @@ impl Exchange {
     }
 
     fn fetch_photos(&mut self, fetch: Fetch) {
-        let transfer = self.download(fetch.link, Want::Photos(fetch.ids.clone()), Purpose::Photos);
+        let transfer =
+            self.downloads.open(&mut self.node, fetch.link, Want::Photos(fetch.ids.clone()), Purpose::Photos);
         self.photos.fetches.insert(transfer, fetch);
     }
 
     /// A plant takes every photo. A whole-history tablet takes those that it may be the only one to deliver.
     fn takes_photos_from(&self, link: LinkId) -> bool {
-        !self.is_resting(Cargo::Photos, link)
+        !self.rests.is_resting(&self.node, Cargo::Photos, link)
             && self.node.links.get(&link).is_some_and(|link| {
                 link.greeted
                     && (self.node.role == Role::Plant || (self.node.is_whole() && link.peer.role() == Role::Tablet))
@@ -192,14 +193,16 @@ impl Exchange {
         self.ask_a_writer_for_photos();
         let holders = self.node.link_ids(|link| link.greeted && link.peer_whole && link.is_responsive(now_ms));
         let Some(link) = self.node.rng.choice(holders) else { return };
-        if self.node.role == Role::Plant && now_ms >= self.photos.rest_until_ms && !self.is_resting(Cargo::Photos, link)
+        if self.node.role == Role::Plant
+            && now_ms >= self.photos.rest_until_ms
+            && !self.rests.is_resting(&self.node, Cargo::Photos, link)
         {
             self.ask_for_any_photos(link);
         }
         let damaged: Vec<_> = self.node.host.store().damage().into_iter().filter_map(|damage| damage.pack).collect();
         if let Some((writer, tip)) = self.node.rng.choice(damaged).filter(|_| !self.photos.mending) {
             self.photos.mending = true;
-            self.download(link, Want::Pack { writer, tip }, Purpose::Mend);
+            self.downloads.open(&mut self.node, link, Want::Pack { writer, tip }, Purpose::Mend);
         }
     }
 }

@@ -53,6 +53,32 @@ impl Node {
         }
     }
 
+    pub fn host(&self) -> &Arc<dyn Host> {
+        &self.host
+    }
+
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    /// By the steady clock.
+    pub fn now_ms(&self) -> u64 {
+        self.now.steady_ms
+    }
+
+    /// The history as it is now, with commits that the parts have yet to hear of.
+    pub fn snapshot(&self) -> Snapshot {
+        self.host.store().snapshot()
+    }
+
+    pub fn links(&self) -> &BTreeMap<LinkId, Link> {
+        &self.links
+    }
+
+    pub fn link(&self, id: LinkId) -> Option<&Link> {
+        self.links.get(&id)
+    }
+
     pub fn is_whole(&self) -> bool {
         *self.list == WorkList::All
     }
@@ -118,6 +144,11 @@ impl Node {
     /// Something that the opening of this link may wait for has happened.
     pub fn stir(&mut self, id: LinkId) {
         self.stirred.insert(id);
+    }
+
+    /// Something that this node's hello waited for is done.
+    pub fn stir_silent_links(&mut self) {
+        self.stirred.extend(self.links.iter().filter(|(_, link)| !link.spoke).map(|(id, _)| *id));
     }
 
     /// Something has kept the peer's history out of this node, so the exchange on this link cannot end well.

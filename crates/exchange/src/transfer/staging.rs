@@ -3,8 +3,8 @@
 //! A piece is added at once while its suffix fits in memory. Otherwise the suffix goes to a job that writes it, and the
 //! pieces that come meanwhile wait here.
 
+use super::spill::{Claim, KEPT_BYTES_MIN, Key, Spill};
 use crate::message::Staged;
-use crate::spill::{Claim, KEPT_BYTES_MIN, Key, Spill};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -81,7 +81,7 @@ pub(crate) struct Staging {
 
 impl Staging {
     pub fn push(&mut self, pieces: Vec<(Bytes, bool)>) {
-        self.waiting_bytes += pieces.iter().map(|(piece, _)| crate::upload::cost(piece)).sum::<u64>();
+        self.waiting_bytes += pieces.iter().map(|(piece, _)| super::cost(piece)).sum::<u64>();
         self.waiting.extend(pieces);
     }
 
@@ -98,7 +98,7 @@ impl Staging {
         let last = self.waiting.iter().position(|(_, is_last)| *is_last);
         let count = last.map_or(self.waiting.len(), |last| last + 1);
         let pieces: Vec<_> = self.waiting.drain(..count).map(|(piece, _)| piece).collect();
-        self.waiting_bytes -= pieces.iter().map(crate::upload::cost).sum::<u64>();
+        self.waiting_bytes -= pieces.iter().map(super::cost).sum::<u64>();
         self.is_adding = true;
         let partial =
             self.partial.take().unwrap_or_else(|| Partial { spool: new_spool(), hasher: Box::default(), claim: None });

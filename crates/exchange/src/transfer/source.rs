@@ -152,7 +152,7 @@ pub fn write_suffix(host: Arc<dyn Host>, wanted: &[(WriterId, Vec<Tip>)], out: &
     }
     let mut unordered = host.store().outgoing_spool();
     logged.chain(shelf(host.clone(), shelved)).try_for_each(|piece| unordered.append(&piece?.0))?;
-    let places = crate::causal::sort(&unordered, host.identity().fleet())?;
+    let places = super::causal::sort(&unordered, host.identity().fleet())?;
     write(places.into_iter().map(|(offset, size_bytes)| Ok((unordered.read(offset, size_bytes)?, false))), out)
 }
 

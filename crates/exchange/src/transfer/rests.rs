@@ -3,7 +3,7 @@
 //! Only a write shows whether there is room again, and each try costs a whole download. So the wait after a failure is
 //! as long as the trouble has lasted. Each kind of download rests by itself, since a small one may still fit.
 
-use crate::{Delay, Exchange, LinkId, Problem};
+use crate::{Delay, LinkId, Node, Problem};
 use std::collections::BTreeMap;
 use twinlaw_history::WriterId;
 
@@ -48,13 +48,10 @@ impl Rests {
     pub fn until_ms(&self, cargo: Cargo) -> u64 {
         self.0.get(&cargo).map_or(0, |rest| rest.until_ms)
     }
-}
 
-impl Exchange {
     /// A sync that somebody has asked for is always tried, so that its answer is true of the disk as it is now.
-    pub(crate) fn is_resting(&self, cargo: Cargo, link: LinkId) -> bool {
-        self.node.now.steady_ms < self.rests.until_ms(cargo)
-            && self.node.links.get(&link).is_some_and(|link| !link.once)
+    pub fn is_resting(&self, node: &Node, cargo: Cargo, link: LinkId) -> bool {
+        node.now_ms() < self.until_ms(cargo) && node.link(link).is_some_and(|link| !link.once)
     }
 }
 

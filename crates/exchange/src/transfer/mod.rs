@@ -1,0 +1,37 @@
+//! Moving suffixes over links, with flow control and resumption.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `download`, `purpose` | the part that receives transfers, and what each is for |
+//! | `staging`, `spill` | gathering pieces into suffixes, and keeping the start of one on a tablet's disk |
+//! | `rests` | the part that waits before what a full disk could not take is fetched again |
+//! | `upload`, `reader` | the part that sends transfers, and the job that reads their next messages |
+//! | `source`, `causal` | the bytes that answer each want, and their order in a tablet's file |
+
+mod causal;
+mod download;
+mod purpose;
+mod reader;
+mod rests;
+pub(crate) mod source;
+mod spill;
+mod staging;
+#[cfg(test)]
+mod tests;
+mod upload;
+
+pub(crate) use download::{Downloads, Ended};
+pub(crate) use purpose::Purpose;
+pub(crate) use reader::Recipe;
+pub(crate) use rests::{Cargo, Rests};
+pub use source::{write_spool, write_suffix};
+pub(crate) use staging::Added;
+pub(crate) use upload::Uploads;
+
+/// Bytes of one transfer that may be on their way.
+const WINDOW_BYTES: u64 = 4 << 20;
+
+/// What a piece counts against the window. It is never nothing, so that empty pieces cannot come without end.
+fn cost(piece: &bytes::Bytes) -> u64 {
+    piece.len() as u64 + 16
+}

@@ -1,0 +1,69 @@
+//! What a download is for. It is handed back when the download ends.
+
+use super::{Cargo, spill};
+use crate::message::ChainTip;
+use twinlaw_history::{Tip, WriterId};
+
+#[derive(Debug)]
+pub(crate) enum Purpose {
+    /// With `shelve`, a suffix that cannot be admitted is held durably.
+    Chain {
+        writer: WriterId,
+        tips: Vec<Tip>,
+        shelve: bool,
+    },
+    Stream {
+        tips: Vec<ChainTip>,
+        everything: bool,
+        shelve: bool,
+    },
+    Photos,
+    Causes,
+    Mend,
+}
+
+impl Purpose {
+    /// What rests if the disk cannot take this download.
+    pub(super) fn cargo(&self) -> Option<Cargo> {
+        match self {
+            Purpose::Chain { writer, .. } => Some(Cargo::Chain(*writer)),
+            Purpose::Stream { .. } => Some(Cargo::Stream),
+            Purpose::Photos => Some(Cargo::Photos),
+            Purpose::Causes | Purpose::Mend => None,
+        }
+    }
+
+    pub(super) fn resume_key(&self, peer: impl FnOnce() -> WriterId) -> Option<ResumeKey> {
+        match self {
+            Purpose::Chain { writer, .. } => Some(ResumeKey::Chain(*writer)),
+            Purpose::Stream { .. } => Some(ResumeKey::Stream),
+            Purpose::Photos => Some(ResumeKey::Photos(peer())),
+            Purpose::Causes | Purpose::Mend => None,
+        }
+    }
+}
+
+/// Which later transfer may start with the same bytes. The sender checks that it does.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ResumeKey {
+    Chain(WriterId),
+    Stream,
+    Photos(WriterId),
+}
+
+impl ResumeKey {
+    pub fn to_bytes(self) -> spill::Key {
+        let (kind, writer) = match self {
+            ResumeKey::Chain(writer) => (0, writer),
+            ResumeKey::Stream => (1, WriterId::default()),
+            ResumeKey::Photos(peer) => (2, peer),
+        };
+        std::array::from_fn(|index| index.checked_sub(1).map_or(kind, |index| writer.0[index]))
+    }
+
+    pub fn from_bytes([kind, writer @ ..]: spill::Key) -> Option<ResumeKey> {
+        [ResumeKey::Chain(WriterId(writer)), ResumeKey::Stream, ResumeKey::Photos(WriterId(writer))]
+            .get(usize::from(kind))
+            .copied()
+    }
+}

@@ -1,0 +1,126 @@
+//! Sending transfers, no faster than the receiver takes them in.
+
+use super::WINDOW_BYTES;
+use super::reader::{BATCH_BYTES, Batch, Reader, Recipe};
+use crate::link::encode;
+use crate::message::{End, Message, Staged, TransferId, Want};
+use crate::{Channel, Class, LinkId, Node, Problem};
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::{Role, WriterId};
+
+/// Bytes of all transfers that may be on their way. Past this, each transfer has only one batch out at a time.
+const TOTAL_BYTES: u64 = 128 << 20;
+const PER_LINK_MAX: usize = 256;
+/// Transfers to one tablet over all its links, and the memory for any peer's
+/// wants. A want past these is told to try again later.
+pub(super) const PER_TABLET_MAX: usize = 24;
+const WANT_BYTES_MAX: usize = 16 << 20;
+
+#[derive(Default)]
+struct Upload {
+    /// None while a job has it.
+    reader: Option<Reader>,
+    unacknowledged_bytes: u64,
+    /// The answer counts as following the want, whatever else has come since.
+    hops: u64,
+    peer: WriterId,
+    want_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Uploads {
+    open: BTreeMap<(LinkId, TransferId), Upload>,
+    /// Those that may be able to send.
+    stirred: BTreeSet<(LinkId, TransferId)>,
+    unacknowledged_bytes: u64,
+}
+
+impl Uploads {
+    /// Opens a transfer, which [`Uploads::serve`] then gives its bytes. False if the peer was told to try again later.
+    pub fn accept(
+        &mut self,
+        node: &mut Node,
+        id: LinkId,
+        transfer: TransferId,
+        want: &Want,
+    ) -> Result<bool, &'static str> {
+        if self.open.contains_key(&(id, transfer)) || self.on_link(id).count() >= PER_LINK_MAX {
+            return Err("too many transfers, or one asked for twice");
+        }
+        let link = &node.links()[&id];
+        let (peer, want_bytes) = (link.peer.id(), want.size_bytes());
+        self.open.insert((id, transfer), Upload { hops: link.hops + 1, peer, want_bytes, ..Upload::default() });
+        let theirs = self.open.values().filter(|upload| upload.peer == peer);
+        let is_too_much = (link.peer.role() == Role::Tablet && theirs.clone().count() > PER_TABLET_MAX)
+            || theirs.map(|upload| upload.want_bytes).sum::<usize>() > WANT_BYTES_MAX;
+        if is_too_much {
+            let busy = Problem::deferred("the peer is sending this node too much already");
+            self.end(node, id, transfer, End::Failed(busy));
+        }
+        Ok(!is_too_much)
+    }
+
+    pub fn serve(&mut self, link: LinkId, transfer: TransferId, recipe: Recipe, staged: Option<Staged>) {
+        if let Some(upload) = self.open.get_mut(&(link, transfer)) {
+            upload.reader = Some(Reader::new(recipe, staged));
+            self.stirred.insert((link, transfer));
+        }
+    }
+
+    pub fn on_credit(&mut self, link: LinkId, transfer: TransferId, bytes: u64) {
+        if let Some(upload) = self.open.get_mut(&(link, transfer)) {
+            let bytes = bytes.min(upload.unacknowledged_bytes);
+            upload.unacknowledged_bytes -= bytes;
+            self.unacknowledged_bytes -= bytes;
+            self.stirred.insert((link, transfer));
+        }
+    }
+
+    pub fn remove(&mut self, link: LinkId, transfer: TransferId) {
+        if let Some(upload) = self.open.remove(&(link, transfer)) {
+            self.unacknowledged_bytes -= upload.unacknowledged_bytes;
+        }
+    }
+
+    pub fn forget_link(&mut self, link: LinkId) {
+        for transfer in self.on_link(link).collect::<Vec<_>>() {
+            self.remove(link, transfer);
+        }
+    }
+
+    /// Reads the next batch of each transfer whose window has room.
+    pub fn advance(&mut self, node: &mut Node) {
+        while let Some((link, transfer)) = self.stirred.pop_first() {
+            let Some(upload) = self.open.get_mut(&(link, transfer)) else { continue };
+            let window = if self.unacknowledged_bytes < TOTAL_BYTES { WINDOW_BYTES } else { BATCH_BYTES };
+            let Some(reader) = upload.reader.take_if(|_| upload.unacknowledged_bytes < window) else { continue };
+            let hops = upload.hops;
+            let then = move |uploads: &mut Self, node: &mut Node, batch| uploads.on_read(node, link, transfer, batch);
+            node.job(Class::Urgent, move |_| reader.read(transfer, hops), then);
+        }
+    }
+
+    fn on_read(&mut self, node: &mut Node, link: LinkId, transfer: TransferId, batch: Batch) {
+        let Some(upload) = self.open.get_mut(&(link, transfer)) else { return };
+        upload.unacknowledged_bytes += batch.cost_bytes;
+        self.unacknowledged_bytes += batch.cost_bytes;
+        batch.messages.into_iter().for_each(|message| node.send_bytes(link, Channel::Bulk, message));
+        match batch.next {
+            Ok(reader) => {
+                upload.reader = Some(reader);
+                self.stirred.extend((batch.cost_bytes > 0).then_some((link, transfer)));
+            }
+            Err(end) => self.end(node, link, transfer, end),
+        }
+    }
+
+    fn end(&mut self, node: &mut Node, link: LinkId, transfer: TransferId, end: End) {
+        let hops = self.open[&(link, transfer)].hops;
+        node.send_bytes(link, Channel::Bulk, encode(hops, &Message::End { transfer, end }));
+        self.remove(link, transfer);
+    }
+
+    fn on_link(&self, link: LinkId) -> impl Iterator<Item = TransferId> {
+        self.open.range((link, 0)..=(link, TransferId::MAX)).map(|((_, transfer), _)| *transfer)
+    }
+}

@@ -1,0 +1,65 @@
+//! Handing out jobs, and bringing each result back to the part that asked for it.
+
+use super::Node;
+use crate::{Class, Exchange, Host, Job, Output};
+
+/// A part that runs jobs of its own.
+pub(crate) trait Part: 'static {
+    fn within(exchange: &mut Exchange) -> (&mut Self, &mut Node);
+}
+
+macro_rules! parts {
+    ($($field:ident: $part:ty,)+) => {
+        $(impl Part for $part {
+            fn within(exchange: &mut Exchange) -> (&mut Self, &mut Node) {
+                (&mut exchange.$field, &mut exchange.node)
+            }
+        })+
+    };
+}
+
+parts! {
+    downloads: crate::transfer::Downloads,
+    uploads: crate::transfer::Uploads,
+}
+
+impl Node {
+    /// Runs `work` off this state machine, and then `then` on the part, after the commits that `work` made.
+    pub fn job<P: Part, R: Send + 'static>(
+        &mut self,
+        class: Class,
+        work: impl FnOnce(&dyn Host) -> R + Send + 'static,
+        then: impl FnOnce(&mut P, &mut Node, R) + Send + 'static,
+    ) {
+        self.push_job(class, work, |exchange, result| {
+            let (part, node) = P::within(exchange);
+            then(part, node, result);
+        });
+    }
+
+    fn push_job<R: Send + 'static>(
+        &mut self,
+        class: Class,
+        work: impl FnOnce(&dyn Host) -> R + Send + 'static,
+        then: impl FnOnce(&mut Exchange, R) + Send + 'static,
+    ) {
+        let host = self.host.clone();
+        let then = |exchange: &mut Exchange, result| {
+            exchange.take_commits();
+            then(exchange, result);
+        };
+        self.out.push_back(Output::Job(Job::new(class, move || work(&*host), then)));
+    }
+}
+
+impl Exchange {
+    /// As [`Node::job`], for a result that more than one part must hear of.
+    pub(crate) fn job<R: Send + 'static>(
+        &mut self,
+        class: Class,
+        work: impl FnOnce(&dyn Host) -> R + Send + 'static,
+        then: impl FnOnce(&mut Exchange, R) + Send + 'static,
+    ) {
+        self.node.push_job(class, work, then);
+    }
+}

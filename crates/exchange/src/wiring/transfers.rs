@@ -1,0 +1,157 @@
+//! Takes what downloads bring to the parts that asked for it, and finds the bytes that answer a want.
+
+use crate::intake::Source;
+use crate::message::{End, Staged, TransferId, Want};
+use crate::transfer::{Added, Ended, Purpose, Recipe, source};
+use crate::{Class, Exchange, LinkId, Problem};
+use bytes::Bytes;
+use twinlaw_store::Spool;
+
+impl Exchange {
+    pub(crate) fn on_want(
+        &mut self,
+        id: LinkId,
+        transfer: TransferId,
+        want: Want,
+        staged: Option<Staged>,
+    ) -> Result<(), &'static str> {
+        if self.uploads.accept(&mut self.node, id, transfer, &want)? {
+            let recipe = self.recipe_for(id, want);
+            self.uploads.serve(id, transfer, recipe, staged);
+        }
+        Ok(())
+    }
+
+    fn recipe_for(&self, id: LinkId, want: Want) -> Recipe {
+        let (host, snapshot, fleet) = (self.node.host.clone(), self.node.snapshot(), self.node.host.identity().fleet());
+        match want {
+            Want::Photos(ids) => Box::new(move || {
+                let logged = source::photos(snapshot.clone(), fleet, ids.clone(), true);
+                Box::new(logged.chain(source::shelved_photos(host.clone(), ids.clone())))
+            }),
+            Want::Causes(lanes) => self.causes_for(lanes),
+            Want::Stuck(names) => self.stuck_for(names),
+            Want::Pack { writer, tip } => Box::new(move || source::pack(&snapshot, writer, tip)),
+            Want::Chains { mut chains, shelf } => {
+                let carrier = !self.node.links[&id].peer_whole;
+                let mut shelved = Vec::new();
+                for (writer, locator) in &mut chains {
+                    // A tablet need not carry what two plants have.
+                    locator.extend(self.carrier.safe(*writer).filter(|_| carrier));
+                    shelved.extend(self.held.shelf().shelved_beyond(*writer, locator).filter(|_| shelf));
+                }
+                Box::new(move || {
+                    let logged = source::chains(snapshot.clone(), fleet, &chains, carrier);
+                    Box::new(logged.chain(source::shelf(host.clone(), shelved.clone())))
+                })
+            }
+        }
+    }
+
+    /// Goes on as if a transfer had brought this one suffix.
+    pub(crate) fn downloaded(&mut self, link: LinkId, purpose: Purpose, suffix: Spool) -> TransferId {
+        let transfer = self.downloads.open_ended(link, purpose, self.node.now_ms());
+        self.intake.push(Source::Transfer(transfer), suffix, None);
+        transfer
+    }
+
+    pub(crate) fn on_data(
+        &mut self,
+        link: LinkId,
+        transfer: TransferId,
+        pieces: Vec<(Bytes, bool)>,
+    ) -> Result<(), &'static str> {
+        if self.downloads.on_data(link, transfer, pieces, self.node.now_ms())? {
+            self.stage(transfer);
+        }
+        Ok(())
+    }
+
+    fn stage(&mut self, transfer: TransferId) {
+        while let Some(addition) = self.downloads.next_addition(&self.node, transfer) {
+            if addition.needs_disk() {
+                let then = move |exchange: &mut Exchange, added| {
+                    exchange.on_added(transfer, added);
+                    exchange.stage(transfer);
+                };
+                self.job(Class::Commit, |_| addition.run(), then);
+            } else {
+                self.on_added(transfer, addition.run());
+            }
+        }
+        self.advance_download(transfer);
+    }
+
+    fn on_added(&mut self, transfer: TransferId, added: twinlaw_store::Result<Added>) {
+        match (self.downloads.on_added(transfer, added), self.downloads.get(transfer)) {
+            (Ok(Some(suffix)), Some((link, Purpose::Causes))) => {
+                if let Err(problem) = self.held.add_causes(link, suffix) {
+                    self.downloads.set_problem(transfer, problem);
+                }
+            }
+            (Ok(Some(suffix)), _) => {
+                self.intake.push(Source::Transfer(transfer), suffix, None);
+                self.pulls.stir();
+            }
+            (Ok(None), _) => {}
+            (Err(problem), _) => {
+                self.downloads.note_problem(transfer, problem.clone());
+                self.cancel(transfer, problem);
+            }
+        }
+    }
+
+    pub(crate) fn on_end(&mut self, link: LinkId, transfer: TransferId, end: End) {
+        if self.downloads.on_end(link, transfer, end) {
+            self.advance_download(transfer);
+        }
+    }
+
+    pub(crate) fn cancel(&mut self, transfer: TransferId, problem: Problem) {
+        if self.downloads.cancel(&mut self.node, transfer, problem) {
+            self.advance_download(transfer);
+        }
+    }
+
+    /// Lets the sender go on, or concludes the transfer, as far as its suffixes have been dealt with.
+    pub(crate) fn advance_download(&mut self, transfer: TransferId) {
+        let backlog = self.intake.backlog_bytes(Source::Transfer(transfer));
+        let Some(ended) = self.downloads.advance(&mut self.node, transfer, backlog) else { return };
+        let Ended { link, purpose, problem, trial } = ended;
+        if let Some((cargo, problem)) = trial {
+            self.rests.on_download_ended(cargo, problem.as_ref(), self.node.now_ms());
+        }
+        match purpose {
+            Purpose::Chain { writer, tips, .. } => {
+                self.pulls.release([writer], transfer);
+                self.on_pulled(link, writer, tips, problem);
+            }
+            Purpose::Stream { tips, everything, .. } => {
+                self.pulls.release(tips.iter().map(|(writer, _)| *writer), transfer);
+                self.on_streamed(link, tips, everything, problem);
+            }
+            Purpose::Photos => self.on_photos_fetched(link, transfer, problem),
+            Purpose::Causes => self.on_causes_fetched(link, problem),
+            Purpose::Mend => self.photos.mending = false,
+        }
+        self.node.stir(link);
+    }
+
+    pub(crate) fn abandon_downloads(&mut self, link: LinkId) {
+        for transfer in self.downloads.on_link(link) {
+            self.cancel(transfer, Problem::Unreachable("the link ended".to_owned()));
+        }
+    }
+
+    pub(crate) fn sweep_downloads(&mut self) {
+        for transfer in self.downloads.stalled(&self.node) {
+            self.cancel(transfer, Problem::Unreachable("the peer stopped sending".to_owned()));
+        }
+        let offerers = |writer| self.pulls.offerers(writer).map(|(link, _)| link);
+        for (transfer, writer, link) in self.downloads.overtaken(&self.node, offerers) {
+            self.pulls.pass_over(writer, link);
+            self.cancel(transfer, Problem::Unreachable("the peer came back on another link".to_owned()));
+        }
+        self.downloads.expire_parked(self.node.now_ms());
+    }
+}
