@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::entry::Plan;
 use twinlaw_history::{Enrolment, EntryId, FleetId, Lane, PhotoId, PlanId, Position, ProofChecker, Run, WriterId};
-use twinlaw_laws::{Archive, Check, Laws, Rejudge};
+use twinlaw_laws::{Archive, Check, Laws, Rejudge, turn_of};
 
 /// Each stretch holds states of its own, and more of them would gain little.
 const STRETCHES_MAX: usize = 4;
@@ -79,38 +79,43 @@ impl Dossier {
     /// Each stretch of the receipts is judged on a thread of its own, which first folds all that came before it.
     fn judge_receipts(&self) -> Result<(u64, Vec<Unchecked>), Fault> {
         let runs = self.lanes.values().flat_map(|proven| proven.lane.runs()).map(|held| &*held.run);
-        let orders: Vec<_> = runs.filter(|run| run.summary().key.is_some()).collect();
+        let mut orders: Vec<_> = runs.filter(|run| run.summary().key.is_some()).enumerate().collect();
+        orders.sort_by_cached_key(|(_, run)| turn_of(run));
         let stretches = rayon::current_num_threads().min(STRETCHES_MAX);
         let judged = orders.par_chunks(orders.len().div_ceil(stretches).max(STRETCH_ORDERS_LEAST));
+        let mut doubts: Vec<_> = judged.flat_map_iter(|orders| self.judge_stretch(orders)).collect();
+        // In the file's order, so that the first false receipt is the one reported.
+        doubts.sort_by_key(|(place, ..)| *place);
         let mut unchecked = Vec::new();
-        // In order, so that the first false receipt is the one reported.
-        for stretch in judged.map(|orders| self.judge_stretch(orders)).collect::<Vec<_>>() {
-            unchecked.extend(stretch?);
+        for (_, run, check) in doubts {
+            let (part, receipt) = (run.part().to_owned(), run.last());
+            match check {
+                Check::True => {}
+                Check::Unchecked(lacks) => unchecked.push(Unchecked { part, receipt, lacks }),
+                Check::False(why) => {
+                    let plant = self.name_of(run.writer()).to_owned();
+                    return Err(Fault::FalseReceipt { part, receipt, plant, why });
+                }
+            }
         }
         Ok(((orders.len() - unchecked.len()) as u64, unchecked))
     }
 
-    fn judge_stretch(&self, orders: &[&Run]) -> Result<Vec<Unchecked>, Fault> {
-        let (mut rejudge, mut unchecked) = (Rejudge::default(), Vec::new());
+    /// The receipts that are not shown to be true, each with its place among the file's.
+    fn judge_stretch<'a>(&self, orders: &[(usize, &'a Run)]) -> Vec<(usize, &'a Run, Check)> {
+        let (mut rejudge, mut doubts) = (Rejudge::default(), Vec::new());
         let (part, whole) = (&self.claim.part, &self.lanes[&self.claim.part]);
         let newest = whole.lane.runs().iter().rev().map(|held| &held.run).find(|run| run.summary().key.is_some());
-        for run in orders {
-            let (own_part, receipt) = (|| run.part().to_owned(), run.last());
-            match rejudge.check(run, self) {
-                Check::True => {}
-                Check::Unchecked(lacks) => unchecked.push(Unchecked { part: own_part(), receipt, lacks }),
-                Check::False(why) => {
-                    let plant = self.name_of(run.writer()).to_owned();
-                    return Err(Fault::FalseReceipt { part: own_part(), receipt, plant, why });
-                }
-            }
+        for &(place, run) in orders {
+            let check = rejudge.check(run, self);
+            doubts.extend((check != Check::True).then_some((place, run, check)));
             // Every use of a dossier needs the part's state, and nearly all of it has just been folded.
-            if newest.is_some_and(|newest| newest.last() == receipt) {
+            if newest.is_some_and(|newest| newest.last() == run.last()) {
                 let state = rejudge.whole_state(part, run.writer(), self).expect("each cited plan is in the file");
                 whole.state.get_or_init(|| state);
             }
         }
-        Ok(unchecked)
+        doubts
     }
 
     pub fn exporter(&self) -> &Enrolment {

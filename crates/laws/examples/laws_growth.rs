@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use std::time::Instant;
 use twinlaw_history::{EntryId, WriterId};
 use twinlaw_laws::testing::Site;
-use twinlaw_laws::{Archive, Check, Rejudge, reading, replay};
+use twinlaw_laws::{Archive, Check, Rejudge, reading, replay, turn_of};
 
 const SIZES: [usize; 2] = [1_000, 10_000];
 
@@ -74,7 +74,74 @@ const SHAPES: &[(&str, Shape)] = &[
         }
         record(site, measure(round, "5"));
     }),
+    ("one part that is released in many assemblies", |site, round| {
+        once(site, round);
+        record(site, measure(round, "5"));
+        in_assembly(site, round, &["P"]);
+    }),
+    ("two parts that are released together in many assemblies", |site, round| {
+        once(site, round);
+        if round == 0 {
+            accept(site, with(revise("Q", 0), "characteristics", json!([])));
+        }
+        record(site, with(measure(round, "5"), "verdict", "pass"));
+        record(site, json!({"kind": "note", "part": "Q", "text": "seen"}));
+        in_assembly(site, round, &["P", "Q"]);
+    }),
+    ("holds that pile up, and are lifted late", |site, round| {
+        accept(site, json!({"kind": "hold", "part": "P", "ref": format!("H{round}"), "text": "check"}));
+        if round % 2 == 1 {
+            accept(site, json!({"kind": "lift", "part": "P", "hold": format!("H{}", round / 2)}));
+        }
+    }),
+    ("corrections of one measurement", |site, round| {
+        once(site, round);
+        if round == 0 {
+            record(site, measure(0, "5"));
+        }
+        let target = site.log[1].last().id;
+        record(
+            site,
+            json!({"kind": "correct", "part": "P", "target": target, "value": format!("5.{round}"), "text": "typo"}),
+        );
+        accept(site, release("P"));
+    }),
+    ("flags with one reference, each disposed of", |site, round| {
+        once(site, round);
+        record(site, measure(round, "5"));
+        let finding = record(site, json!({"kind": "flag", "part": "P", "code": "dent", "text": "dent", "ref": "F"}));
+        accept(site, json!({"kind": "dispose", "part": "P", "finding": finding, "verdict": "use-as-is"}));
+        accept(site, release("P"));
+    }),
+    ("voids of single measurements", |site, round| {
+        once(site, round);
+        let wrong = record(site, measure(round, "5"));
+        accept(site, json!({"kind": "void", "part": "P", "measurements": [wrong], "text": "slip"}));
+        record(site, measure(round, "6"));
+        accept(site, release("P"));
+    }),
+    ("an assembly whose one component is swapped, and that is released each time", |site, round| {
+        once(site, round);
+        record(site, measure(round, "5"));
+        let part = shuffled(round);
+        accept(site, with(revise(&part, 0), "characteristics", json!([])));
+        accept(site, json!({"kind": "install", "part": part, "assembly": "P"}));
+        [release(&part), release("P")].into_iter().for_each(|step| accept(site, step));
+        accept(site, json!({"kind": "remove", "part": part, "assembly": "P"}));
+    }),
 ];
+
+/// Puts parts in a new assembly, releases that, and takes them out again.
+fn in_assembly(site: &mut Site, round: usize, parts: &[&str]) {
+    let assembly = shuffled(round);
+    accept(site, with(revise(&assembly, 0), "characteristics", json!([])));
+    for part in parts {
+        accept(site, json!({"kind": "install", "part": part, "assembly": assembly}));
+        accept(site, release(part));
+    }
+    accept(site, release(&assembly));
+    parts.iter().for_each(|part| accept(site, json!({"kind": "remove", "part": part, "assembly": assembly})));
+}
 
 fn main() {
     let wanted = std::env::args().nth(1).unwrap_or_default();
@@ -99,9 +166,10 @@ fn costs(shape: Shape, rounds: usize) -> [f64; 4] {
     // Lane by lane, as `verify` and `replay` do.
     let judging = timed(&mut || {
         let mut rejudge = Rejudge::default();
-        for lane in site.parts().filter_map(|part| site.lane(part)) {
-            assert!(lane.runs().iter().all(|held| rejudge.check(&held.run, &site) == Check::True));
-        }
+        let lanes = Vec::from_iter(site.parts().filter_map(|part| site.lane(part)));
+        let mut runs = Vec::from_iter(lanes.iter().flat_map(|lane| lane.runs()).map(|held| &held.run));
+        runs.sort_by_cached_key(|run| turn_of(run));
+        assert!(runs.iter().all(|run| rejudge.check(run, &site) == Check::True));
     });
     let bytes = site.log.iter().map(|run| run.bytes().len()).sum::<usize>() as f64;
     [writing, replaying, judging, bytes].map(|cost| cost / rounds as f64)

@@ -6,10 +6,12 @@ mod judge;
 mod kept;
 mod rejudge;
 mod steps;
+mod turn;
 
 pub use answer::Answer;
 pub use judge::{JudgeError, Judgement, LaneWrite, Lanes, Stamp, judge, judge_by};
 pub use rejudge::{Archive, Check, Rejudge};
+pub use turn::{Turn, turn_of};
 
 use crate::State;
 use crate::state::Effect;

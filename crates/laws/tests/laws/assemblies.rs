@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use twinlaw_history::entry::Plan;
 use twinlaw_history::{Lane, PlanId};
-use twinlaw_laws::{Archive, Check, Rejudge, deep};
+use twinlaw_laws::{Archive, Check, Rejudge, deep, turn_of};
 
 fn install(part: &str, assembly: &str) -> Value {
     json!({"kind": "install", "part": part, "assembly": assembly})
@@ -159,20 +159,22 @@ fn an_order_over_many_parts_costs_each_lane_its_own_share() {
     assert!(bytes_each(1000) <= bytes_each(100) + 4);
 }
 
+/// A plan is looked up each time that its revision is folded.
+struct Counting<'a>(&'a Site, Cell<usize>);
+
+impl Archive for Counting<'_> {
+    fn lane(&self, part: &str) -> Option<Arc<Lane>> {
+        self.0.lane(part)
+    }
+
+    fn plan(&self, id: &PlanId) -> Option<Arc<Plan>> {
+        self.1.update(|count| count + 1);
+        self.0.plan(id)
+    }
+}
+
 #[test]
 fn an_assembly_is_not_folded_again_for_each_component_whose_receipt_is_checked() {
-    /// A plan is looked up each time that its revision is folded.
-    struct Counting<'a>(&'a Site, Cell<usize>);
-    impl Archive for Counting<'_> {
-        fn lane(&self, part: &str) -> Option<Arc<Lane>> {
-            self.0.lane(part)
-        }
-
-        fn plan(&self, id: &PlanId) -> Option<Arc<Plan>> {
-            self.1.update(|count| count + 1);
-            self.0.plan(id)
-        }
-    }
     let (mut site, mut parts) = (site(1), Vec::from_iter((0..500).map(|n| format!("S{n}"))));
     fastrand::Rng::with_seed(1).shuffle(&mut parts);
     for part in &parts {
@@ -184,4 +186,22 @@ fn an_assembly_is_not_folded_again_for_each_component_whose_receipt_is_checked()
         lane.runs().iter().for_each(|held| assert_eq!(rejudge.check(&held.run, &archive), Check::True));
     }
     assert!(archive.1.get() < 500 * 8, "{}", archive.1.get());
+}
+
+#[test]
+fn a_part_is_not_folded_again_for_each_assembly_that_it_was_released_in() {
+    let (mut site, mut assemblies) = (site(1), Vec::from_iter((0..300).map(|n| format!("A{n}"))));
+    fastrand::Rng::with_seed(1).shuffle(&mut assemblies);
+    for assembly in &assemblies {
+        site.make(P);
+        site.accept(install(P, assembly));
+        site.make(assembly);
+        site.accept(remove(P, assembly));
+    }
+    let lanes = Vec::from_iter(site.parts().filter_map(|part| site.lane(part)));
+    let mut runs = Vec::from_iter(lanes.iter().flat_map(|lane| lane.runs()).map(|held| &held.run));
+    runs.sort_by_cached_key(|run| turn_of(run));
+    let (archive, mut rejudge) = (Counting(&site, Cell::new(0)), Rejudge::default());
+    runs.iter().for_each(|run| assert_eq!(rejudge.check(run, &archive), Check::True));
+    assert!(archive.1.get() < 300 * 24, "{}", archive.1.get());
 }

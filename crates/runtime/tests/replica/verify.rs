@@ -76,3 +76,20 @@ fn damage_is_found_though_the_caches_still_answer() {
     let report = plant.verify(&mut |_| {}).unwrap();
     assert!(matches!(&report.faults[..], [one] if one.contains("damaged")), "{report:?}");
 }
+
+#[test]
+fn a_release_that_is_checked_last_is_still_checked() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    site.accept(&plant, &[revise("A"), revise("top"), install("A", "top")]);
+    fetch(&tablet, &plant, &["A", "top"]);
+    record(&tablet, &[vec![measure("A", "1.5"); 100], vec![measure("top", "1.5")]].concat());
+    send(&tablet, &plant);
+    site.accept(&plant, &[release("A")]);
+    site.accept(&plant, &[release("top")]);
+    let partial = site.tablet();
+    fetch(&partial, &plant, &["top"]);
+    let [whole, partial] = [&plant, &partial].map(|node| assert_sound(node));
+    assert_eq!((whole.receipts, whole.unchecked_receipt_count), (4, 0));
+    assert_eq!((partial.receipts, partial.unchecked_receipt_count), (2, 2));
+}

@@ -7,17 +7,23 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::Plan;
-use twinlaw_history::{Invalid, Lane, LaneRun, Outline, PlanId, vouch};
-use twinlaw_laws::{Archive, Check, Rejudge};
+use twinlaw_history::{Invalid, Lane, LaneRun, Outline, PlanId, Run, vouch};
+use twinlaw_laws::{Archive, Check, Rejudge, Turn, turn_of};
 use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
 /// The lanes that receipts named are let go once this many bytes of them were loaded. An assembly that many components
 /// name is loaded once in that time, and not once for each.
 const KEPT_BYTES_MAX: usize = 128 << 20;
+/// Receipts that wait for their [`Turn`] are checked once they have this many bytes.
+const WAITING_BYTES_MAX: usize = 32 << 20;
 
 pub(super) struct Lanes<'a> {
     archive: Log<'a>,
     rejudge: Rejudge,
+    /// The most that was loaded for one receipt since `rejudge` was made.
+    needed_bytes: usize,
+    waiting: Vec<(Turn, Arc<Run>)>,
+    waiting_bytes: usize,
     pub tally: Tally,
 }
 
@@ -63,7 +69,8 @@ impl<'a> Lanes<'a> {
     pub fn new(snapshot: &'a Snapshot) -> Self {
         let archive =
             Log { snapshot, current: Default::default(), loaded_bytes: Cell::new(0), error: RefCell::new(None) };
-        Lanes { archive, rejudge: Rejudge::default(), tally: Tally::default() }
+        let (rejudge, needed_bytes, waiting, waiting_bytes, tally) = Default::default();
+        Lanes { archive, rejudge, needed_bytes, waiting, waiting_bytes, tally }
     }
 
     /// Checks the lane if `root` is its first run, so that each is checked once.
@@ -80,21 +87,51 @@ impl<'a> Lanes<'a> {
             let detail = format!("a parent of entry {:.12} does not come before it", orphan.run.last().id);
             return Err(Error::new(Code::Damaged, detail));
         }
-        if self.archive.loaded_bytes.get() > KEPT_BYTES_MAX {
-            (self.rejudge, self.archive.loaded_bytes) = Default::default();
-        }
+        self.let_go_if_full();
         self.archive.current = (part.to_owned(), lane.clone());
         for run in lane.runs().iter().map(|held| &held.run).filter(|run| run.summary().key.is_some()) {
-            report.receipts += 1;
-            let check = self.rejudge.check(run, &self.archive);
-            self.archive.error.take().map_or(Ok(()), Err)?;
-            let (count, listed, why) = match check {
-                Check::True => continue,
-                Check::False(why) => (&mut report.false_receipt_count, &mut report.false_receipts, why),
-                Check::Unchecked(why) => (&mut report.unchecked_receipt_count, &mut report.unchecked_receipts, why),
+            let Some(turn) = turn_of(run) else {
+                self.check_receipt(run, report)?;
+                continue;
             };
-            list(count, listed, format_args!("receipt {} of part {part:?}: {why}", run.last().id));
+            self.waiting.push((turn, run.clone()));
+            self.waiting_bytes += run.bytes().len();
         }
+        if self.waiting_bytes > WAITING_BYTES_MAX { self.check_waiting(report) } else { Ok(()) }
+    }
+
+    /// Checks the receipts that [`Lanes::check`] has put off.
+    pub fn check_waiting(&mut self, report: &mut Verification) -> Result<()> {
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.sort_by_key(|(turn, _)| *turn);
+        self.waiting_bytes = 0;
+        for (_, run) in waiting {
+            self.let_go_if_full();
+            let checked = self.check_receipt(&run, report);
+            report.unless_fault(format_args!("part {:?}", run.part()), checked)?;
+        }
+        Ok(())
+    }
+
+    /// What one receipt needs must not count as full, or it would all be loaded again for the next.
+    fn let_go_if_full(&mut self) {
+        if self.archive.loaded_bytes.get() > KEPT_BYTES_MAX + self.needed_bytes {
+            (self.rejudge, self.archive.loaded_bytes, self.needed_bytes) = Default::default();
+        }
+    }
+
+    fn check_receipt(&mut self, run: &Run, report: &mut Verification) -> Result<()> {
+        report.receipts += 1;
+        let before_bytes = self.archive.loaded_bytes.get();
+        let check = self.rejudge.check(run, &self.archive);
+        self.needed_bytes = self.needed_bytes.max(self.archive.loaded_bytes.get() - before_bytes);
+        self.archive.error.take().map_or(Ok(()), Err)?;
+        let (count, listed, why) = match check {
+            Check::True => return Ok(()),
+            Check::False(why) => (&mut report.false_receipt_count, &mut report.false_receipts, why),
+            Check::Unchecked(why) => (&mut report.unchecked_receipt_count, &mut report.unchecked_receipts, why),
+        };
+        list(count, listed, format_args!("receipt {} of part {:?}: {why}", run.last().id, run.part()));
         Ok(())
     }
 

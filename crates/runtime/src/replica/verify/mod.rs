@@ -99,6 +99,7 @@ impl Replica {
                 report.unless_fault(format_args!("part {part:?}"), checked)?;
             }
         }
+        lanes.check_waiting(&mut report)?;
         for part in &packs.unproven {
             let checked = lanes.check_vouching(part);
             report.unless_fault(format_args!("part {part:?}"), checked)?;
