@@ -41,4 +41,28 @@ A tick that waits for a tablet's shift counts as held, or one slow shift would s
 The plant remembers which ones it has relied on, and forgets all that it has heard if one goes.
 
 An echo also names the last tick of each chain that its sender has only shelved. Seed 2019198, one of 96,000, showed what that can cost. Two plants had shelved ticks whose runs were all in
-the log already, and such ticks are copied to nobody, so the third plant was out of touch for good. They are now left out, and a tick that is stranded counts as held whatever comes before it.
+the log already, and such ticks are copied to nobody, so the third plant was out of touch for good. They are now left out.
+
+## Every way to hold an order
+
+An echo used to name only the last shelved tick of each chain, and only if it went on from the log with no gap. In seed 4082442 one plant of the majority had the tick
+behind a gap, and a release missed it. Reading the code for that kind showed five more ways to miss an order:
+
+- It is on the other branch of a fork on the shelf.
+- Its writer has no tick in the echoing plant's log.
+- It is in a file of several ticks, which waits as a whole.
+- It is in a loose lane, which a tablet gave without its pack.
+- The asker has a later tick of that chain stranded or adopted, which counted for all before it.
+
+The fear had been that naming such things leaves a plant out of touch for good, as in seed 2019198. That cannot happen if an echo names exactly what is copied to every
+plant once it is stuck, and asks for no more than that. So an echo names *spans*: the ticks of one chain between two seals, whatever comes before them. A file or a loose
+lane is named by its id, for as long as the log lacks one of its orders. The index alone tells that, and a cursor keeps the cost at one look-up for each echo.
+
+| option | why not |
+| --- | --- |
+| Name every shelved tick | A keeper may have thousands after a split. They lie in two or three spans. |
+| Name only what is stuck | A tick from a plant in reach is stuck only after 20 s, and the promise is 5 s. |
+| Name every loose lane | Lanes stay until the next survey, and there is none in a flood, so releases would wait for no reason. |
+
+A loose lane can leave the shelf before it is copied, so an echo that names it is never satisfied. Echoes of one link are therefore no longer looked at strictly in turn.
+The price is that a plant with a tick behind a gap cannot be heard until that tick has been copied or has come by itself. Any other half of the fleet will do meanwhile.

@@ -82,6 +82,10 @@ impl Copies {
         self.wanted.remove(&name);
     }
 
+    pub fn has_seen(&self, name: Hash) -> bool {
+        self.seen.contains(&name)
+    }
+
     /// This plant has lost its copy, so it takes another when one is next listed.
     pub fn forget_seen(&mut self, suffix: &Verified) {
         self.seen.remove(&name_of(suffix));

@@ -46,6 +46,10 @@ impl Loose {
         self.since(u64::MAX)
     }
 
+    pub fn get(&self, id: Hash) -> Option<&Arc<Verified>> {
+        self.lanes.get(&id).map(|(lanes, _)| lanes)
+    }
+
     pub fn since_ms(&self, id: Hash) -> Option<u64> {
         self.lanes.get(&id).map(|(_, since_ms)| *since_ms)
     }

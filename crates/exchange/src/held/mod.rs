@@ -13,6 +13,7 @@
 //! | `inquiry`, `talk` | finding out whether a missing pack is gone for good |
 //! | `orphans` | what to adopt once it is |
 //! | `kept` | a plant's own ticks from before it lost its disk |
+//! | `orders` | where it may have orders, for echoes |
 //! | `report` | the status |
 
 mod ahead;
@@ -23,6 +24,7 @@ mod heads;
 mod inquiry;
 mod kept;
 mod loose;
+mod orders;
 mod orphans;
 mod report;
 mod room;
@@ -104,16 +106,6 @@ impl Held {
     /// What the suffix that ends with `tip` waits for, if it is here.
     pub fn missing(&self, writer: WriterId, tip: Tip) -> Option<&Missing> {
         self.room.missing(writer, tip)
-    }
-
-    /// Whether the suffix that ends with `tip` is here, and the log has all its runs. Such a one is not copied to others.
-    pub fn is_adopted(&self, writer: WriterId, tip: Tip) -> bool {
-        self.room.get(&(writer, tip)).is_some_and(|waiting| waiting.is_adopted())
-    }
-
-    /// Whether it is here, and one of its causes is on no plant.
-    pub fn is_stranded(&self, writer: WriterId, tip: Tip) -> bool {
-        self.room.get(&(writer, tip)).is_some_and(|waiting| waiting.stage() == room::Stage::Stranded)
     }
 
     /// How many suffixes wait in memory only.

@@ -176,7 +176,7 @@ impl Exchange {
         }
         self.forget_if_removed(suffix.id());
         self.held.copies.forget_seen(suffix);
-        self.recheck_touch();
+        self.touch.iter_mut().for_each(|touch| touch.distrust(self.node.now.steady_ms));
     }
 
     pub(crate) fn on_shelved_read(&mut self, problem: Option<&Problem>) {

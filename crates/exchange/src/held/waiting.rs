@@ -210,7 +210,7 @@ impl Exchange {
         let unshelved = self.held.room.unshelved().filter(|(key, _)| !self.held.retries.shelving.contains(key));
         let gone: Vec<_> = unshelved.filter(|(_, waiting)| goes(waiting)).map(|(key, _)| *key).collect();
         gone.iter().for_each(|key| self.held.room.remove(key));
-        self.recheck_touch();
+        self.touch.iter_mut().for_each(|touch| touch.on_dropped(&gone, self.node.now.steady_ms));
     }
 
     fn ask_for_cause(&mut self, key: ChainTip) {

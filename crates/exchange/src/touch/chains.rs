@@ -3,26 +3,33 @@
 //! A full tip takes 70 bytes, and a seal's number three. So a summary has a number for each plant's chain, and one sum
 //! of those seals' ids. The asker adds up its own seals of the same numbers, which it remembers for a while.
 
+use super::holdings::{Holdings, Span};
 use crate::message::ChainTip;
 use std::collections::{BTreeMap, VecDeque};
-use twinlaw_history::{SealNumber, Tip, WriterId, cbor_struct};
+use twinlaw_history::{Hash, SealNumber, Tip, WriterId, cbor_struct};
 
 /// How many of each chain's latest seals are remembered.
 const RECENT_MAX: usize = 1_024;
-/// A summary that names more tips than this is not looked into.
+/// A summary that names more than this is not looked into.
 const NAMED_MAX: usize = 20_000;
 
-/// What a node holds of the plants' chains.
-pub(crate) trait Holdings {
-    fn admitted_tips(&self, writer: WriterId) -> Vec<Tip>;
-    /// Whether the tick is admitted, or is held for good without that.
-    fn has_for_good(&self, writer: WriterId, tip: Tip) -> bool;
-    /// The ticks that are held unadmitted and go on from the log with no gap, the latest first. Orders are judged
-    /// against them. With `durable`, they are only those that are on disk and that other plants will be given.
-    fn unadmitted(&self, writer: WriterId, durable: bool) -> impl Iterator<Item = Tip>;
+/// What numbers cannot stand for.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+struct Named {
+    /// The branches of chains that have forked, and the ticks that are only shelved.
+    spans: Vec<Span>,
+    /// The bundles that have an order which the log lacks.
+    bundles: Vec<Hash>,
+}
+cbor_struct!(Named { spans, bundles });
+
+impl Named {
+    fn len(&self) -> usize {
+        self.spans.len() + self.bundles.len()
+    }
 }
 
-/// The ticks that one plant holds.
+/// The orders that one plant holds.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Summary {
     /// The sum of the ids of the writers that `numbers` stands for.
@@ -31,19 +38,20 @@ pub(crate) struct Summary {
     numbers: Vec<u64>,
     /// The sum of the ids of those seals.
     seals: u64,
-    /// The tips of chains that have forked, and of ticks that are only shelved.
-    named: Vec<ChainTip>,
+    named: Named,
 }
 cbor_struct!(Summary { writers, numbers, seals, named });
 
 impl Summary {
     pub(super) fn sum_of_named(&self) -> u64 {
-        self.named.iter().fold(0, |sum, (_, tip)| sum.wrapping_add(short(&tip.id.0)))
+        // The factor is odd, so it loses no bit of the id.
+        let spans = self.named.spans.iter().map(|span| short(&span.last.id.0).wrapping_mul(span.after << 1 | 1));
+        spans.chain(self.named.bundles.iter().map(|name| short(&name.0))).fold(0, u64::wrapping_add)
     }
 
-    /// Leaves out the named tips if they have this sum, so that the asker has the same.
+    /// Leaves out what is named if that has this sum, so that the asker has the same.
     pub(super) fn without(&self, named: u64) -> Summary {
-        let named = if named == self.sum_of_named() { Vec::new() } else { self.named.clone() };
+        let named = if named == self.sum_of_named() { Named::default() } else { self.named.clone() };
         Summary { named, numbers: self.numbers.clone(), ..*self }
     }
 }
@@ -54,7 +62,7 @@ pub(super) struct Lacking {
     numbered: Vec<(WriterId, SealNumber)>,
     /// The sum of their ids.
     seals: u64,
-    named: Vec<ChainTip>,
+    named: Named,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -64,9 +72,6 @@ pub(super) enum Found {
     /// The numbers do not stand for the same seals here, or for ones that are remembered. Full tips will tell.
     Unclear,
 }
-
-/// Each chain's unadmitted ticks, so that they are listed once for all echoes.
-pub(super) type Listed = BTreeMap<WriterId, Vec<Tip>>;
 
 /// The latest admitted seals of one chain, each after the one before.
 struct Recent {
@@ -78,8 +83,10 @@ struct Recent {
 pub(super) struct Chains {
     recent: BTreeMap<WriterId, Recent>,
     writers: u64,
-    /// The latest unadmitted tick of each chain that has been counted as held.
-    relied_on: BTreeMap<WriterId, Tip>,
+    /// The highest number of each chain's unadmitted ticks that have been counted as held.
+    relied_on: BTreeMap<WriterId, SealNumber>,
+    /// How many of each bundle's runs are known to be no order that the log lacks.
+    logged_runs: BTreeMap<Hash, usize>,
 }
 
 /// Ids are hashes, so any eight bytes of one stand for it.
@@ -104,7 +111,7 @@ impl Chains {
         recent.last = tip;
     }
 
-    pub fn summary(&self, in_full: bool, holdings: &impl Holdings) -> Summary {
+    pub fn summary(&mut self, in_full: bool, holdings: &impl Holdings) -> Summary {
         let mut summary = Summary { writers: self.writers, ..Summary::default() };
         for writer in self.recent.keys().copied() {
             match holdings.admitted_tips(writer)[..] {
@@ -114,10 +121,16 @@ impl Chains {
                 }
                 ref tips => {
                     summary.numbers.extend((!in_full).then_some(0));
-                    summary.named.extend(tips.iter().map(|tip| (writer, *tip)));
+                    summary.named.spans.extend(tips.iter().map(|tip| Span::through(writer, *tip)));
                 }
             }
-            summary.named.extend(holdings.unadmitted(writer, true).next().map(|tip| (writer, tip)));
+        }
+        summary.named.spans.extend(holdings.shelved());
+        let before = std::mem::take(&mut self.logged_runs);
+        for bundle in holdings.bundles() {
+            let unlogged = holdings.unlogged_order(bundle, before.get(&bundle).copied().unwrap_or(0));
+            summary.named.bundles.extend(unlogged.map(|_| bundle));
+            self.logged_runs.insert(bundle, unlogged.unwrap_or(usize::MAX));
         }
         summary
     }
@@ -134,14 +147,15 @@ impl Chains {
     }
 
     /// Takes out of `lacking` what is held now.
-    pub fn find(&mut self, lacking: &mut Lacking, holdings: &impl Holdings, listed: &mut Listed) -> Found {
+    pub fn find(&mut self, lacking: &mut Lacking, holdings: &impl Holdings) -> Found {
         let (recent, mut is_unclear) = (&self.recent, false);
-        let mut find_unadmitted = |writer, number, is_wanted: &dyn Fn(&Tip) -> bool| {
-            let tips: &Vec<_> = listed.entry(writer).or_insert_with(|| holdings.unadmitted(writer, false).collect());
-            let from = tips[tips.partition_point(|tip| tip.number > number)..].iter().copied();
-            let tip = from.take_while(|tip| tip.number == number).find(is_wanted)?;
-            self.relied_on.entry(writer).and_modify(|latest| *latest = tip.max(*latest)).or_insert(tip);
-            Some(tip)
+        let mut rely_on = |span: Span| {
+            let is_held = holdings.has_all(span);
+            if is_held && !holdings.has_admitted(span.writer, span.last) {
+                let highest = self.relied_on.entry(span.writer).or_insert(span.last.number);
+                *highest = span.last.number.max(*highest);
+            }
+            is_held
         };
         lacking.numbered.retain(|&(writer, number)| {
             let Recent { last, ids } = &recent[&writer];
@@ -150,27 +164,29 @@ impl Chains {
                     is_unclear = true;
                     None
                 }),
-                None => find_unadmitted(writer, number, &|_| true).map(|tip| short(&tip.id.0)),
+                None => {
+                    let mut tips = holdings.waiting(writer, number).into_iter();
+                    tips.find(|tip| rely_on(Span::through(writer, *tip))).map(|tip| short(&tip.id.0))
+                }
             };
             lacking.seals = lacking.seals.wrapping_sub(id.unwrap_or(0));
             id.is_none()
         });
-        lacking.named.retain(|&(writer, tip)| {
-            !holdings.has_for_good(writer, tip) && find_unadmitted(writer, tip.number, &|it| *it == tip).is_none()
-        });
-        match (lacking.numbered.is_empty(), lacking.named.is_empty()) {
+        lacking.named.spans.retain(|span| !rely_on(*span));
+        lacking.named.bundles.retain(|bundle| !holdings.has_had(*bundle));
+        match (lacking.numbered.is_empty(), lacking.named.len() == 0) {
             (all_numbers, _) if is_unclear || (all_numbers && lacking.seals != 0) => Found::Unclear,
             (true, true) => Found::All,
             _ => Found::NotYet,
         }
     }
 
-    /// Whether a tick that was counted as held has been dropped since, as one that waits only in memory may be.
-    pub fn has_dropped_any(&mut self, holdings: &impl Holdings) -> bool {
-        self.relied_on.retain(|writer, tip| !holdings.has_for_good(*writer, *tip));
-        let is_dropped = |writer: &WriterId, tip: &mut Tip| {
-            !holdings.unadmitted(*writer, false).take_while(|it| it.number >= tip.number).any(|it| it == *tip)
-        };
-        self.relied_on.extract_if(.., is_dropped).count() > 0
+    /// Whether this unadmitted tick may have been counted as held.
+    pub fn relies_on(&self, (writer, tip): ChainTip) -> bool {
+        self.relied_on.get(&writer).is_some_and(|highest| tip.number <= *highest)
+    }
+
+    pub fn rely_on_none(&mut self) {
+        self.relied_on.clear();
     }
 }

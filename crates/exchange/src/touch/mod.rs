@@ -5,14 +5,15 @@
 //! through a pause bears an old time, so it counts for nothing. Any half of the plants includes one of each majority.
 
 mod chains;
+mod holdings;
 #[cfg(test)]
 mod tests;
 mod wiring;
 
-pub(crate) use chains::{Holdings, Summary};
-
 use crate::LinkId;
-use chains::{Chains, Found, Lacking, Listed};
+use crate::message::ChainTip;
+use chains::{Chains, Found, Lacking, Summary};
+use holdings::Holdings;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_history::{Tip, WriterId, cbor_struct};
 
@@ -164,8 +165,9 @@ impl Touch {
     /// Forgets all that has been heard, and asks again.
     pub fn distrust(&mut self, now_ms: u64) {
         self.heard.values_mut().for_each(|heard_ms| *heard_ms = None);
-        self.peers.values_mut().for_each(|peer| peer.awaited.clear());
+        self.peers.values_mut().for_each(|peer| (peer.heard_ms, peer.awaited) = (None, VecDeque::new()));
         self.urgent.extend(self.peers.keys());
+        self.chains.rely_on_none();
         (self.trusted_from_ms, self.until_ms) = (now_ms, None);
     }
 
@@ -184,9 +186,9 @@ impl Touch {
         })
     }
 
-    /// Call this when suffixes that were held have been dropped unadmitted.
-    pub fn on_dropped(&mut self, holdings: &impl Holdings, now_ms: u64) {
-        if self.chains.has_dropped_any(holdings) {
+    /// These suffixes waited only in memory, and have been dropped unadmitted.
+    pub fn on_dropped(&mut self, dropped: &[ChainTip], now_ms: u64) {
+        if dropped.iter().any(|tick| self.chains.relies_on(*tick)) {
             self.distrust(now_ms);
         }
     }
@@ -221,22 +223,21 @@ impl Touch {
     }
 
     fn look_at_echoes(&mut self, holdings: &impl Holdings, now_ms: u64) {
-        self.on_dropped(holdings, now_ms);
-        let mut listed = Listed::new();
         self.awaiting.retain(|link| {
             let peer = self.peers.get_mut(link).expect("a link's part goes with it");
             peer.awaited.retain(|(sent_ms, _)| *sent_ms >= self.trusted_from_ms && now_ms < sent_ms + TOUCH_MS);
-            while let Some((sent_ms, lacking)) = peer.awaited.front_mut() {
-                match self.chains.find(lacking, holdings, &mut listed) {
-                    Found::NotYet => break,
-                    Found::All => {
-                        peer.heard_ms = Some(*sent_ms);
-                        self.heard.get_mut(&peer.name).into_iter().for_each(|it| *it = peer.heard_ms.max(*it));
-                        self.until_ms = None;
-                    }
-                    Found::Unclear => self.urgent.extend(peer.on_unclear().then_some(*link)),
-                }
-                peer.awaited.pop_front();
+            // What an earlier echo names may never come, if it has left its sender's shelf since.
+            let mut is_unclear = false;
+            peer.awaited.retain_mut(|(sent_ms, lacking)| {
+                let found = self.chains.find(lacking, holdings);
+                is_unclear |= found == Found::Unclear;
+                peer.heard_ms = peer.heard_ms.max((found == Found::All).then_some(*sent_ms));
+                found == Found::NotYet
+            });
+            peer.awaited.retain(|(sent_ms, _)| Some(*sent_ms) > peer.heard_ms);
+            self.urgent.extend((is_unclear && peer.on_unclear()).then_some(*link));
+            if let Some(heard_ms) = self.heard.get_mut(&peer.name).filter(|heard_ms| **heard_ms < peer.heard_ms) {
+                (*heard_ms, self.until_ms) = (peer.heard_ms, None);
             }
             !peer.awaited.is_empty()
         });

@@ -1,6 +1,7 @@
+use super::holdings::Span;
 use super::*;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Domain, SealId, SealNumber};
+use twinlaw_history::{Domain, Hash, SealId, SealNumber};
 
 const ROUND_MS: u64 = 1_500;
 
@@ -14,6 +15,7 @@ struct Plant {
 struct Ticks {
     admitted: BTreeMap<WriterId, Vec<Tip>>,
     unadmitted: BTreeMap<WriterId, Vec<Tip>>,
+    bundles: Vec<Hash>,
 }
 
 impl Holdings for Ticks {
@@ -21,12 +23,37 @@ impl Holdings for Ticks {
         self.admitted[&writer].last().copied().into_iter().collect()
     }
 
-    fn has_for_good(&self, writer: WriterId, tip: Tip) -> bool {
+    fn has_admitted(&self, writer: WriterId, tip: Tip) -> bool {
         self.admitted.get(&writer).is_some_and(|tips| tips.contains(&tip))
     }
 
-    fn unadmitted(&self, writer: WriterId, _: bool) -> impl Iterator<Item = Tip> {
-        self.unadmitted.get(&writer).into_iter().flatten().rev().copied()
+    fn shelved(&self) -> Vec<Span> {
+        let span = |(writer, tips): (&WriterId, &Vec<Tip>)| Span {
+            after: tips[0].number.0 - 1,
+            ..Span::through(*writer, tips[tips.len() - 1])
+        };
+        self.unadmitted.iter().map(span).collect()
+    }
+
+    fn waiting(&self, writer: WriterId, number: SealNumber) -> Vec<Tip> {
+        self.unadmitted.get(&writer).into_iter().flatten().copied().filter(|tip| tip.number == number).collect()
+    }
+
+    fn has_all(&self, Span { writer, after, last }: Span) -> bool {
+        let all = || [&self.admitted, &self.unadmitted].into_iter().filter_map(|it| it.get(&writer)).flatten();
+        all().any(|tip| *tip == last) && (after + 1..last.number.0).all(|it| all().any(|tip| tip.number.0 == it))
+    }
+
+    fn bundles(&self) -> Vec<Hash> {
+        self.bundles.clone()
+    }
+
+    fn unlogged_order(&self, _: Hash, from: usize) -> Option<usize> {
+        Some(from)
+    }
+
+    fn has_had(&self, bundle: Hash) -> bool {
+        self.bundles.contains(&bundle)
     }
 }
 
@@ -57,7 +84,7 @@ impl Plant {
 
     fn echo(&mut self, ask: Ask) -> Echo {
         self.touch.on_ask(LinkId(1), ask);
-        self.touch.take_echoes(&self.ticks).remove(0).1
+        Echo::from_cbor(&self.touch.take_echoes(&self.ticks).remove(0).1.to_cbor()).unwrap()
     }
 
     /// Lets `other` answer for the first `answering` links, and returns how many were asked.
@@ -109,8 +136,32 @@ fn a_plant_is_heard_only_once_its_ticks_are_held_admitted_or_not() {
     assert!(!plant.is_in_touch(10), "the other has shelved a tick that is missing here");
     plant.admit(1, tip(1, 2, 0));
     assert!(plant.is_in_touch(20));
-    plant.ticks.unadmitted.clear();
+    plant.touch.on_dropped(&[(writer(2), tip(2, 4, 0))], 25);
+    assert!(plant.is_in_touch(25));
+    plant.touch.on_dropped(&[(writer(2), tip(2, 3, 0))], 30);
     assert!(!plant.is_in_touch(30), "a tick that it relied on was dropped");
+}
+
+#[test]
+fn shelves_that_end_with_the_same_tick_are_not_taken_for_equal() {
+    let (mut plant, mut other) = (Plant::new(3), Plant::new(3));
+    let shelf = |from| [(writer(7), (from..=9).map(|number| tip(7, number, 0)).collect())].into();
+    (plant.ticks.unadmitted, other.ticks.unadmitted) = (shelf(6), shelf(5));
+    plant.round(&mut other, 1, 0);
+    assert!(!plant.is_in_touch(10));
+    plant.ticks.unadmitted = shelf(5);
+    assert!(plant.is_in_touch(20), "the ticks before the gap are on neither plant");
+}
+
+#[test]
+fn an_echo_that_names_what_never_comes_holds_up_no_later_one() {
+    let (mut plant, mut other) = (Plant::new(3), Plant::new(3));
+    other.ticks.bundles.push(Hash([1; 32]));
+    plant.round(&mut other, 1, 0);
+    assert!(!plant.is_in_touch(10));
+    other.ticks.bundles.clear();
+    plant.round(&mut other, 1, ROUND_MS);
+    assert!(plant.is_in_touch(ROUND_MS));
 }
 
 #[test]

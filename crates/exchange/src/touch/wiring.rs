@@ -1,28 +1,13 @@
 //! Connects being in touch to links, the roster and the history.
 
-use super::{Echo, Holdings, Touch};
+use super::holdings::Stock;
+use super::{Echo, Touch};
 use crate::message::Message;
 use crate::{Commit, Exchange, LinkId, Now};
-use twinlaw_history::{Role, Tip, WriterId};
+use twinlaw_history::Role;
 
 /// The wall clock may gain this much on the steady one between two readings.
 const DRIFT_MS_MAX: i64 = 500;
-
-impl Holdings for Exchange {
-    fn admitted_tips(&self, writer: WriterId) -> Vec<Tip> {
-        self.node.view.tips(writer)
-    }
-
-    fn has_for_good(&self, writer: WriterId, tip: Tip) -> bool {
-        // Ticks before such a one may be missing here for good, if they have no runs that the log lacks.
-        self.held.is_stranded(writer, tip) || self.held.is_adopted(writer, tip) || self.node.holds(writer, tip)
-    }
-
-    fn unadmitted(&self, writer: WriterId, durable: bool) -> impl Iterator<Item = Tip> {
-        let tips = self.held.has_writer(writer).then(|| self.gapless(writer, durable).tips().rev());
-        tips.into_iter().flatten().filter(move |tip| !(durable && self.held.is_adopted(writer, *tip)))
-    }
-}
 
 impl Exchange {
     /// Before this time by the steady clock, this plant holds every order that a majority held 5 s earlier.
@@ -78,20 +63,17 @@ impl Exchange {
         self.touch.iter_mut().for_each(|touch| touch.on_link_up(id, self.node.links[&id].peer.name()));
     }
 
-    /// Suffixes that waited for a cause have been dropped.
-    pub(crate) fn recheck_touch(&mut self) {
-        self.with_touch(|touch, exchange| touch.on_dropped(exchange, exchange.node.now.steady_ms));
-    }
-
     pub(crate) fn on_echo(&mut self, id: LinkId, echo: Echo) {
         self.with_touch(|touch, exchange| touch.on_echo(id, echo, exchange.node.now.steady_ms));
     }
 
     pub(crate) fn advance_touch(&mut self) {
         let advance = |touch: &mut Touch, exchange: &Exchange| {
-            // A disk that has not caught up may have lost what it held.
-            let echoes = if exchange.is_established() { touch.take_echoes(exchange) } else { Vec::new() };
-            (echoes, touch.advance(exchange, exchange.node.now.steady_ms))
+            let stock = Stock { log: &exchange.node.view, held: &exchange.held };
+            // A disk that has not caught up may have lost what it held, and a shelf that is unread may have anything.
+            let is_sure = exchange.is_established() && exchange.has_started();
+            let echoes = if is_sure { touch.take_echoes(&stock) } else { Vec::new() };
+            (echoes, touch.advance(&stock, exchange.node.now.steady_ms))
         };
         let Some((echoes, asks)) = self.with_touch(advance) else { return };
         echoes.into_iter().for_each(|(link, echo)| self.node.send(link, &Message::Echo(echo)));

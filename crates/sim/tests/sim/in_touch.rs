@@ -2,7 +2,7 @@
 
 use crate::keepers::{fleet, hold};
 use serde_json::json;
-use twinlaw_runtime::Code;
+use twinlaw_runtime::{Code, Contents};
 use twinlaw_sim::{NodeId, World};
 
 /// Makes a part that can be released, and returns the order that does it.
@@ -93,4 +93,92 @@ fn a_retired_plant_does_not_count_after_a_restart_or_a_wipe_until_it_is_linked_a
     world.isolate(&[plant, near]);
     world.run_for(6_000);
     assert_eq!(world.status(plant).unwrap().out_of_touch_with.len(), 3);
+}
+
+/// A file with the ticks of these orders.
+fn file_of(world: &mut World, plant: NodeId, orders: &[String]) -> Vec<u8> {
+    let (before, mut file) = (world.replica(plant).frontier().unwrap(), Vec::new());
+    orders.iter().for_each(|order| drop(world.order(plant, order).unwrap()));
+    world.replica(plant).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+    file
+}
+
+/// Three plants are cut off from each other. `share` has the first put A on hold, and gives that to the second in a
+/// form that it cannot admit. The third is then asked to release A, and meets only the second.
+fn assert_release_meets_hold(share: impl Fn(&mut World, [NodeId; 3])) {
+    let (mut world, plant, [writer, holder]) = fleet::<2>();
+    let release = releasable(&mut world, plant, "A");
+    world.run_until_quiet();
+    [writer, holder].into_iter().for_each(|other| world.isolate(&[other]));
+    world.run_for(10_000);
+    world.order(writer, &hold("gap")).unwrap();
+    share(&mut world, [writer, holder, plant]);
+    world.run_for(10_000);
+    assert_ne!(world.read(holder, "A").unwrap()["status"], "held");
+    let pending = world.begin_order(plant, &release.to_string());
+    world.heal_between(plant, holder);
+    assert_eq!(world.wait(pending).map(drop).map_err(|error| error.kind()), Err(Code::Deferred));
+
+    let release = releasable(&mut world, plant, "B");
+    let answer = world.order(plant, &release.to_string()).unwrap();
+    assert!(answer.decision.answer.is_accepted() && !answer.waited_for_touch, "the hold stops only its own part");
+}
+
+#[test]
+fn a_release_meets_a_hold_that_another_plant_has_only_behind_a_gap() {
+    assert_release_meets_hold(|world, [writer, holder, _]| {
+        let file = file_of(world, writer, &[hold("A")]);
+        world.import(holder, &file).unwrap_err();
+    });
+}
+
+#[test]
+fn a_release_meets_a_shelved_hold_though_both_plants_have_the_tick_after_it() {
+    assert_release_meets_hold(|world, [writer, holder, plant]| {
+        let files = ["A", "later"].map(|part| file_of(world, writer, &[hold(part)]));
+        for (node, file) in [(holder, &files[0]), (holder, &files[1]), (plant, &files[1])] {
+            world.import(node, file).unwrap_err();
+        }
+    });
+}
+
+#[test]
+fn a_release_meets_a_hold_that_another_plant_has_only_in_a_file_of_several_ticks() {
+    assert_release_meets_hold(|world, [writer, holder, _]| {
+        let file = file_of(world, writer, &[hold("A"), hold("later")]);
+        world.import(holder, &file).unwrap_err();
+    });
+}
+
+#[test]
+fn a_release_meets_a_hold_that_another_plant_has_only_from_a_tablets_lane() {
+    assert_release_meets_hold(|world, [writer, holder, _]| {
+        let tablet = world.add_tablet("tablet", &[]);
+        world.follow(tablet, &["A"]).unwrap();
+        world.order(writer, &hold("A")).unwrap();
+        [writer, holder].into_iter().for_each(|plant| drop(world.sync(tablet, plant).unwrap()));
+    });
+}
+
+/// A tick whose runs are all in the log is copied to no other plant, so none may wait for it.
+#[test]
+fn a_plant_stays_in_touch_with_those_that_have_shelved_a_tick_which_was_adopted() {
+    let (mut world, plant, [writer, holder]) = fleet::<2>();
+    let image = world.backup(plant);
+    world.isolate(&[writer]);
+    world.run_for(10_000);
+    world.order(writer, &hold("gap")).unwrap();
+    let file = file_of(&mut world, writer, &[hold("A")]);
+    world.import(holder, &file).unwrap_err();
+    world.wipe(writer);
+    world.start(writer).unwrap();
+    world.heal();
+    assert!(world.run_until(60_000, |world| world.read(plant, "A").is_ok()));
+    world.run_until_quiet();
+    world.restore(plant, &image);
+    world.start(plant).unwrap();
+    world.run_until_quiet();
+    let shelves = [plant, writer, holder].map(|it| world.replica(it).store().shelf().list().len());
+    assert_eq!(shelves, [0, 1, 1]);
+    assert_eq!(world.status(plant).unwrap().out_of_touch_with, [""; 0]);
 }

@@ -137,6 +137,17 @@ impl Snapshot {
             || self.unsearched(part, *position)?.1.iter().any(|row| row.first_height() <= position.height.0))
     }
 
+    /// The index of the first of a suffix's runs, from `from` on, that is an order which this log lacks. It reads the
+    /// index alone, and one that cannot be read has nothing.
+    pub fn first_lacked_order(&self, suffix: &crate::Verified, from: usize) -> Option<usize> {
+        let facts = suffix.facts();
+        (from..facts.runs.len()).filter(|index| facts.runs[*index].is_ordered()).find(|index| {
+            let (part, own) = (facts.part(&facts.runs[*index]), facts.runs[*index].row);
+            let rows = self.rows(Topic::Run, part.as_bytes(), own.number()..=own.number(), LogPosition(0));
+            !rows.is_ok_and(|rows| rows.iter().any(|row| Keys::same_id(row.print(), own.print())))
+        })
+    }
+
     pub(crate) fn ends_run_at_another_height(&self, part: &str, entry: Position) -> Result<bool> {
         let (height, print) = (entry.height.0, self.keys().print(&entry.id.0));
         let near = height.saturating_sub(FALSE_HEIGHT_REACH)..=height + FALSE_HEIGHT_REACH;

@@ -60,6 +60,10 @@ impl RunFacts {
         self.row.position().0 as usize
     }
 
+    pub fn is_ordered(&self) -> bool {
+        self.law == Law::Ordered
+    }
+
     /// Orders runs as the suffix does.
     pub fn place(&self) -> (usize, u32) {
         (self.pack(), self.row.item())

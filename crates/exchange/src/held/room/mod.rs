@@ -208,6 +208,7 @@ impl Room {
                 // Its runs are in the log now, so no tick need look at it.
                 if stage == Stage::Adopted {
                     self.by_part.remove(&waiting.suffix);
+                    self.mend_stretches(*key);
                 }
             }
             Some(waiting) if !waiting.is_shelved() && stage == Stage::Adopted => self.remove(key),

@@ -1,13 +1,13 @@
 //! Which waiting suffixes go on from the log with no gap, found without walking along them.
 //!
-//! A *stretch* is a row of neighbours in the room, each following the seal of the one before, that are all on the shelf
-//! or all off it. After a split, a chain may have thousands of waiting ticks, in two or three stretches.
+//! A *stretch* is a row of neighbours in the room, each following the seal of the one before, that are all in memory,
+//! all open or all adopted. After a split, a chain may have thousands of waiting ticks, in two or three stretches.
 
 use super::{Room, Waiting};
 use crate::held::shelf::previous_of;
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
-use std::ops::Bound::{Excluded, Included};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use twinlaw_history::{Tip, WriterId};
 
 /// One writer's waiting suffixes that go on from its chain in the log.
@@ -49,14 +49,28 @@ impl Room {
         found
     }
 
-    /// A suffix has come, gone or been shelved. That can only change whether it and the next one start a stretch.
+    /// The first suffix of each stretch, and the key of its last.
+    pub fn stretches(&self) -> impl Iterator<Item = (&Waiting, ChainTip)> {
+        let ends = self.starts.iter().skip(1).map(Excluded).chain([Unbounded]);
+        self.starts.iter().zip(ends).map(|(start, end)| {
+            let last = self.waiting.range((Included(start), end)).next_back().expect("it has its start").0;
+            (&self.waiting[start], *last)
+        })
+    }
+
+    /// The first suffix of the stretch that has this one.
+    pub fn stretch_start(&self, key: ChainTip) -> Option<&Waiting> {
+        self.get(&key).and(self.starts.range(..=key).next_back()).map(|start| &self.waiting[start])
+    }
+
+    /// A suffix has come or gone, or has been shelved or adopted. That can only change whether it and the next one start a stretch.
     pub(super) fn mend_stretches(&mut self, changed: ChainTip) {
         self.starts.remove(&changed);
         let mut before = self.waiting.range(..changed).next_back();
         for (key, waiting) in self.waiting.range(changed..).take(2) {
             let goes_on = |((writer, tip), earlier): (&ChainTip, &Waiting)| {
                 *writer == key.0
-                    && earlier.is_shelved() == waiting.is_shelved()
+                    && (earlier.is_shelved(), earlier.is_adopted()) == (waiting.is_shelved(), waiting.is_adopted())
                     && previous_of(&waiting.suffix, key.0) == Some(*tip)
             };
             match before.is_some_and(goes_on) {
@@ -119,6 +133,14 @@ mod tests {
                 let gapless = room.gapless(writer, durable, is_logged);
                 assert!(ticks.iter().all(|(tip, _)| gapless.contains(*tip) == walked.contains(tip)), "seed {seed}");
                 assert_eq!(Vec::from_iter(gapless.tips()), walked, "seed {seed}");
+                let mut all = room.all().peekable();
+                for (first, last) in room.stretches() {
+                    while let Some((key, it)) = all.next_if(|(key, _)| **key <= last) {
+                        assert_eq!((it.is_open(), it.is_adopted()), (first.is_open(), first.is_adopted()));
+                        assert!(std::ptr::eq(room.stretch_start(*key).unwrap(), first), "seed {seed}");
+                    }
+                }
+                assert!(all.next().is_none());
                 longest = longest.max(walked.len());
             }
         }
