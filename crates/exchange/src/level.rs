@@ -158,7 +158,7 @@ impl Exchange {
             called_ms: self.node.now.steady_ms,
             saved_ms: None,
         });
-        self.seal_now();
+        self.sealer.hurry(&self.node);
     }
 
     /// Answers the call, unless its peer could not be reached and there is another to try.
@@ -247,7 +247,7 @@ impl Exchange {
                 continue;
             }
             for ((writer, tip), asked) in postponed.tips {
-                let gone = match (self.held.missing(writer, tip), self.refusal_of(id)) {
+                let gone = match (self.held.missing(writer, tip), self.refusals.last_of(&self.node, id)) {
                     (Some(missing), _) => Problem::missing(missing),
                     (None, Some(reason)) => Problem::Refused(reason.to_owned()),
                     (None, None) => Problem::deferred("the suffix is no longer held here: offer it again"),
@@ -269,7 +269,7 @@ impl Exchange {
                 && self.node.host.store().snapshot().enrolment(writer).is_some()
             {
                 self.photos.expect(id, writer);
-                outcome = self.withhold(id, (writer, tip), outcome);
+                outcome = self.photos.withhold(&mut self.node, id, (writer, tip), outcome);
             }
             self.node.send(id, &Message::Outcome { writer, tip, outcome });
         }
@@ -288,7 +288,7 @@ impl Exchange {
 
     pub(crate) fn on_level(&mut self, id: LinkId, entries: u64, problem: Option<Problem>, tips: Vec<ChainTip>) {
         if let Some(Problem::Refused(reason)) = &problem {
-            self.note_refusal(Some(id), true, reason);
+            self.refusals.note(&self.node, Some(id), true, reason);
         }
         self.node.links.entry(id).and_modify(|link| link.opening.peer_level = Some((entries, problem)));
         self.node.links.entry(id).and_modify(|link| link.opening.standing_levels += 1);
@@ -336,7 +336,7 @@ impl Exchange {
             && !std::mem::replace(&mut opening.asked_photos, true)
         {
             // A whole-history tablet may have photos of history that it did not hand over.
-            self.ask_for_any_photos(id);
+            self.fetch_photos(|it| it.photos.any(&mut it.node, id));
             return self.node.stir(id);
         }
         // A commit can be seen before the result of the job that made it, which has the count and the witness.

@@ -25,8 +25,6 @@
 //! | `tuning` | every timer |
 
 mod arrears;
-mod carry;
-mod catch_up;
 mod dial;
 mod fetch;
 mod follow;
@@ -37,18 +35,19 @@ mod level;
 mod link;
 mod lone;
 mod message;
-mod offer;
-mod parcel;
+mod needs;
+mod note;
 mod photo;
 mod problem;
 mod referral;
 mod relay;
 mod roster;
-mod sealing;
+mod safe;
 mod seam;
 mod sites;
 mod spread;
 mod status;
+mod tablet;
 mod tempo;
 mod touch;
 mod transfer;
@@ -57,8 +56,8 @@ mod vouch;
 mod watch;
 mod wiring;
 
-pub use carry::Delivered;
-pub use catch_up::CatchUpStatus;
+pub use tablet::Delivered;
+
 pub use dial::KnownPlant;
 pub use fetch::compare::converse;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
@@ -67,15 +66,15 @@ pub use level::Synced;
 pub use link::PlantLink;
 pub use problem::{Deferral, Delay, Problem};
 pub use seam::*;
-pub use status::{PeerStatus, RefusalStatus, Status};
+pub use status::{CatchUpStatus, PeerStatus, RefusalStatus, Status};
 pub use transfer::{write_spool, write_suffix};
 pub use tuning::{Timer, Tuning};
 pub use vouch::{Provenance, STANDING_NOTE, Standing};
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::Witness;
-use wiring::Node;
+use wiring::{Node, Part};
 
 /// A longer gap between calls means that this process was paused, and its peers were not silent.
 const PAUSE_MS: u64 = 1_000;
@@ -115,9 +114,10 @@ pub struct Exchange {
     uploads: transfer::Uploads,
     intake: intake::Intake,
     held: held::Held,
-    sealer: sealing::Sealer,
-    carrier: carry::Carrier,
+    sealer: tablet::Sealer,
+    carrier: tablet::Carrier,
     spread: spread::Spread,
+    safe: safe::Safe,
     lone: lone::Lone,
     roster: roster::Roster,
     sites: sites::Sites,
@@ -132,14 +132,15 @@ pub struct Exchange {
     touch: Option<Box<touch::Touch>>,
     /// None at a tablet.
     arrears: Option<Box<arrears::Arrears>>,
-    catch_ups: catch_up::CatchUps,
+    catch_ups: status::CatchUps,
     vouching: vouch::Vouching,
     watches: watch::Watches,
     follower: follow::Follower,
     loads: referral::Loads,
     detours: referral::Detours,
     photos: photo::Photos,
-    refusals: VecDeque<RefusalStatus>,
+    refusals: status::Refusals,
+    needs: needs::Needs,
     witnesses: Vec<Witness>,
     /// In answers to comparisons, since the last [`Exchange::advance`].
     listed_tips: usize,
@@ -165,8 +166,9 @@ impl Exchange {
             intake: Default::default(),
             held: held::Held::new(host),
             sealer: Default::default(),
-            carrier: carry::Carrier::new(host),
+            carrier: tablet::Carrier::new(host),
             spread: Default::default(),
+            safe: Default::default(),
             lone: Default::default(),
             roster: Exchange::load_roster(host),
             sites: sites::Sites::new(host.identity().id(), start),
@@ -184,7 +186,8 @@ impl Exchange {
             loads: referral::Loads::new(node.config.tuning.referral_queue),
             detours: Default::default(),
             photos: Default::default(),
-            refusals: VecDeque::new(),
+            refusals: Default::default(),
+            needs: Default::default(),
             witnesses: Vec::new(),
             listed_tips: 0,
             node,
@@ -226,7 +229,7 @@ impl Exchange {
             self.sweep_follows();
             self.sweep_referrals();
             self.sweep_downloads();
-            self.sweep_carried();
+            self.carrier.sweep(&mut self.node, || self.held.shelf().tips(None));
             self.sweep_photos();
             self.sweep_arrears();
         }
@@ -312,7 +315,7 @@ impl Exchange {
                 self.rests.on_committed(writer);
                 self.settle_owed(writer);
             }
-            self.note_photos_of(&commit);
+            self.photos.on_commit(&self.node, &commit);
             self.offer_commit(&commit);
             self.tell_held(&commit);
             self.node.out.push_back(Output::Notice(Notice::Committed(commit)));

@@ -4,8 +4,7 @@
 //! disk too. Nearly always they came from another plant, or got to one before the tick did, so nothing waits for this.
 
 use crate::level::FIRST_TIP;
-use crate::message::{ChainTip, Message};
-use crate::offer::hand;
+use crate::message::{ChainTip, Message, hand};
 use crate::{Commit, Exchange, LinkId, Tuning};
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -217,6 +217,10 @@ pub(crate) struct Offer {
 }
 cbor_struct!(Offer { writer, tip, kind });
 
+pub(crate) fn hand(writer: WriterId, tip: Tip) -> Offer {
+    Offer { writer, tip, kind: OfferKind::Hand }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum OfferKind {
     /// It is still spreading, and the sender wants to hear when the receiver covers it.

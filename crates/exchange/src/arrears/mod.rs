@@ -5,7 +5,6 @@
 
 #[cfg(test)]
 mod tests;
-mod wiring;
 
 use crate::LinkId;
 use crate::message::ChainTip;

@@ -199,7 +199,7 @@ impl Exchange {
         self.rests.on_download_ended(Cargo::Lanes, problem, self.node.now.steady_ms);
         if let Some(problem) = problem {
             if let Problem::Refused(reason) = problem {
-                self.note_refusal(Some(id), false, reason);
+                self.refusals.note(&self.node, Some(id), false, reason);
             }
             self.node.note_problem(id, problem);
             self.follower.ask_at(id, self.node.now.steady_ms + self.node.config.tuning.list_retry_ms);

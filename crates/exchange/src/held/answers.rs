@@ -22,7 +22,7 @@ impl Exchange {
     /// How a tip stands here, unless it has yet to be fetched.
     pub(crate) fn outcome_of(&self, writer: WriterId, tip: Tip) -> Option<Outcome> {
         if self.node.holds(writer, tip) {
-            return Some(Outcome::Held { safe: self.safe_through(writer, tip) });
+            return Some(Outcome::Held { safe: self.safe.through(&self.node, writer, tip) });
         }
         if !self.held.shelf.is_shelved(writer, tip) {
             let released = !self.node.is_whole() && self.held.shelf.released(writer).any(|released| released == tip);

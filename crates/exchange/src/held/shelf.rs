@@ -241,10 +241,7 @@ impl Exchange {
         let writers: BTreeSet<_> = suffix.seals().iter().map(|seal| seal.writer).collect();
         writers.into_iter().for_each(|writer| self.settle_owed(writer));
         self.follow_carried(suffix, origin.link);
-        if origin.link.is_some() {
-            self.carrier.offered_ms = 0;
-        }
-        self.carrier.idle_offers = 0;
+        self.carrier.on_carried(origin.link.is_some());
     }
 
     pub(crate) fn sweep_shelf(&mut self) {

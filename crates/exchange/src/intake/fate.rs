@@ -87,7 +87,7 @@ impl Exchange {
 
     fn on_admitted(&mut self, suffix: &Verified, origin: Origin) {
         self.witness(suffix, origin);
-        self.on_photos_cited(suffix, origin);
+        self.photos.on_cited(&mut self.node, suffix, origin);
         if origin.handed {
             self.on_handed(suffix, origin);
         }
@@ -106,7 +106,7 @@ impl Exchange {
 
     fn on_failed(&mut self, problem: &Problem, origin: Origin, source: Option<Source>) {
         if let Problem::Refused(reason) = problem {
-            self.note_refusal(origin.link, false, reason);
+            self.refusals.note(&self.node, origin.link, false, reason);
         } else {
             tracing::debug!(%problem, "a suffix was not admitted");
         }

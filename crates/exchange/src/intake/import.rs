@@ -63,7 +63,7 @@ pub(super) fn import(host: &dyn Host, arrivals: Vec<Arc<Arrival>>, whole: bool, 
                 batch.push(suffix);
                 continue;
             }
-            Ok(suffix) => crate::parcel::carry(host, suffix).map(Fate::Carried),
+            Ok(suffix) => crate::tablet::carry(host, suffix).map(Fate::Carried),
             Err(error) => Err(error),
         };
         flush(&mut fates, &mut batch);

@@ -7,11 +7,11 @@ mod traffic;
 
 pub(crate) use traffic::{channel, encode};
 
-use crate::catch_up::Unserved;
 use crate::fetch::Behind;
 use crate::level::Opening;
 use crate::message::Message;
 use crate::sites::Place;
+use crate::status::Unserved;
 use crate::vouch::{Standing, Vouch};
 use crate::{Command, Exchange, LinkId, Output, Problem};
 use pulse::Pulse;
@@ -60,8 +60,6 @@ pub(crate) struct Link {
     /// The peer has been referred, so all else that it has sent is ignored.
     pub is_referred: bool,
     pub vouch: Vouch,
-    /// The peer's questions about causes that are being looked up.
-    pub needs: usize,
 }
 
 impl Link {
@@ -137,7 +135,6 @@ impl Exchange {
             may_be_referred: false,
             is_referred: false,
             vouch: Vouch::default(),
-            needs: 0,
         };
         self.node.links.insert(id, link);
         self.node.stir(id);

@@ -79,7 +79,7 @@ impl Exchange {
         let reason = format!(
             "{peer} speaks protocol version {theirs} and {me} speaks version {PROTOCOL_VERSION}: upgrade the older"
         );
-        self.note_refusal(Some(id), false, &reason);
+        self.refusals.note(&self.node, Some(id), false, &reason);
         self.close(id, &reason);
     }
 
@@ -102,7 +102,7 @@ impl Exchange {
             }
             let reason = crate::status::shorten(reason);
             if self.node.role == Role::Tablet && link.peer.role() == Role::Plant && reason.ends_with(IS_REVOKED) {
-                self.carrier.problem = Some(crate::Problem::Refused(reason.clone()));
+                self.carrier.set_problem(crate::Problem::Refused(reason.clone()));
             }
             self.hang_up(id, &format!("the peer said: {reason}"));
             return Ok(());
@@ -159,7 +159,9 @@ impl Exchange {
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
             Message::Ready(tips) if link.mesh => self.on_peer_ready(id, tips)?,
             Message::Roster(members) if link.mesh => self.on_roster(members),
-            Message::CopyPhotos { writer, tip } if link.mesh => self.on_copy_photos(id, (writer, tip)),
+            Message::CopyPhotos { writer, tip } if link.mesh => {
+                self.photos.on_copy_photos(&mut self.node, id, (writer, tip))
+            }
             Message::CopiedPhotos { writer, tip, lacked } if link.mesh => {
                 self.on_photos_copied(id, (writer, tip), lacked)
             }
@@ -191,7 +193,7 @@ impl Exchange {
             }
             Message::Offers(offers) => offers.into_iter().for_each(|offer| self.on_offer(id, offer)),
             Message::Held(talk) => self.on_talk(id, talk)?,
-            Message::Need(missing) => self.on_need(id, missing),
+            Message::Need(missing) => self.needs.on_need(&mut self.node, id, missing),
             Message::Outcome { writer, tip, outcome } => self.on_outcome(id, writer, tip, outcome),
             Message::Question(question) => {
                 self.say_if_alone(id);

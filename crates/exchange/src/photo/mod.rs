@@ -2,12 +2,14 @@
 
 mod answers;
 mod copies;
+#[cfg(test)]
+mod tests;
 
 use crate::intake::Origin;
 use crate::message::{ChainTip, TransferId, Want};
-use crate::transfer::Cargo;
-use crate::transfer::Purpose;
-use crate::{Exchange, Host, LinkId, Problem, Reply};
+use crate::safe::Safe;
+use crate::transfer::{Cargo, Rests};
+use crate::{Host, LinkId, Node, Problem, Reply};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{PhotoId, Role, WriterId};
@@ -27,12 +29,19 @@ const FEW_PHOTOS: usize = 100;
 /// How often a connected tablet is asked for its own. They may be gone for good.
 const ASK_WRITER_MS: u64 = 30_000;
 
-struct Fetch {
+/// Photos to download. [`Photos::on_began`] must be told of its transfer.
+pub(crate) struct Fetch {
     link: LinkId,
     ids: Vec<PhotoId>,
     /// Whose photos these are, to ask for more of them next.
     writer: Option<WriterId>,
     reply: Option<Reply<()>>,
+}
+
+impl Fetch {
+    pub fn want(&self) -> (LinkId, Want) {
+        (self.link, Want::Photos(self.ids.clone()))
+    }
 }
 
 #[derive(Default)]
@@ -51,7 +60,7 @@ pub(crate) struct Photos {
     rest_until_ms: u64,
     /// The links on which the photos' writer was asked lately, and when.
     writers_asked_ms: BTreeMap<LinkId, u64>,
-    pub mending: bool,
+    is_mending: bool,
 }
 
 impl Photos {
@@ -61,6 +70,138 @@ impl Photos {
 
     pub fn expect(&mut self, link: LinkId, writer: WriterId) {
         self.due.entry(link).or_default().insert(writer, PhotoId::default());
+    }
+
+    /// One photo from a linked peer, for a tablet that wants to show it.
+    pub fn one(node: &Node, id: PhotoId, reply: Reply<()>) -> Option<Fetch> {
+        let linked = node.links().iter().filter(|(_, link)| link.greeted && !link.once);
+        let Some((&link, _)) = linked.min_by_key(|(_, link)| link.peer.role()) else {
+            reply(Err(Problem::Unreachable("no peer is connected".to_owned())));
+            return None;
+        };
+        Some(Fetch { link, ids: vec![id], writer: None, reply: Some(reply) })
+    }
+
+    pub fn on_began(&mut self, transfer: TransferId, fetch: Fetch) {
+        self.fetches.insert(transfer, fetch);
+    }
+
+    /// The next photos that this peer is likely to have. Once there are none, it gets the answers that were withheld.
+    pub fn next_due(&mut self, node: &mut Node, link: LinkId, rests: &Rests, safe: &Safe) -> Option<Fetch> {
+        // A plant takes every photo. A whole-history tablet takes those that it may be the only one to deliver.
+        let takes_from = |peer: Role| node.role() == Role::Plant || (node.is_whole() && peer == Role::Tablet);
+        let takes = node.link(link).is_some_and(|link| link.greeted && takes_from(link.peer.role()));
+        if !takes || rests.is_resting(node, Cargo::Photos, link) || self.is_fetching_on(link) {
+            return None;
+        }
+        while let Some((writer, from)) = self.due.get_mut(&link).and_then(BTreeMap::pop_first) {
+            let snapshot = node.snapshot();
+            let mut wanted = snapshot.wanted_photos_of(writer).skip_while(|id| *id < from);
+            let ids: Vec<_> = wanted.by_ref().take(BATCH_PHOTOS).collect();
+            self.due.entry(link).or_default().extend(wanted.next().map(|next| (writer, next)));
+            if !ids.is_empty() {
+                return Some(Fetch { link, ids, writer: Some(writer), reply: None });
+            }
+        }
+        self.answer_withheld(node, link, safe);
+        None
+    }
+
+    /// Returns the fetch that is to follow it.
+    pub fn on_fetched(&mut self, node: &mut Node, transfer: TransferId, problem: Option<Problem>) -> Option<Fetch> {
+        let Fetch { link, ids, writer, reply } =
+            self.fetches.remove(&transfer).expect("each photo transfer has its fetch");
+        let snapshot = node.snapshot();
+        match (reply, problem, writer) {
+            (Some(reply), problem, _) => reply(problem.map_or(Ok(()), Err)),
+            (None, Some(problem), Some(_)) => {
+                self.withheld.remove(&link);
+                node.note_problem(link, &problem);
+            }
+            (None, None, None) if ids.iter().any(|id| snapshot.holds_photo(*id).unwrap_or(false)) => {
+                (self.fruitless, self.rest_until_ms) = (0, 0);
+                return self.any(node, link);
+            }
+            (None, None, None) => {
+                self.fruitless = FRUITLESS_MAX.min(self.fruitless + 1);
+                self.rest_until_ms = node.now_ms() + self.fruitless * ids.len().max(FEW_PHOTOS) as u64;
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Some of the photos that are missing, whoever wrote them.
+    pub fn any(&self, node: &mut Node, link: LinkId) -> Option<Fetch> {
+        let (from, snapshot) = (PhotoId(std::array::from_fn(|_| node.rng().u8(..))), node.snapshot());
+        let wrapped = snapshot.wanted_photos(PhotoId::default()).take_while(|id| *id < from);
+        let ids = self.unclaimed(snapshot.wanted_photos(from).chain(wrapped).take(MESH_BATCH_PHOTOS).collect());
+        let fetching = self.fetches.values().filter(|fetch| fetch.writer.is_none()).count();
+        let is_due = !ids.is_empty() && fetching < MESH_FETCHES_MAX && node.link(link).is_some();
+        is_due.then_some(Fetch { link, ids, writer: None, reply: None })
+    }
+
+    pub fn on_cited(&mut self, node: &mut Node, suffix: &Verified, origin: Origin) {
+        if let Some(link) = origin.link.filter(|_| origin.handed) {
+            suffix.seals().iter().for_each(|seal| self.expect(link, seal.writer));
+            node.stir(link);
+        }
+    }
+
+    fn unclaimed(&self, wanted: Vec<PhotoId>) -> Vec<PhotoId> {
+        let claimed: BTreeSet<_> = self.fetches.values().flat_map(|fetch| &fetch.ids).collect();
+        wanted.into_iter().filter(|id| !claimed.contains(id)).collect()
+    }
+
+    /// A connected tablet's history may have come by way of a plant that then lost the photos with its disk.
+    fn ask_a_writer_for_photos(&mut self, node: &mut Node) {
+        if node.role() != Role::Plant || node.view().wanted_photos(PhotoId::default()).next().is_none() {
+            return;
+        }
+        let now_ms = node.now_ms();
+        self.writers_asked_ms.retain(|_, asked_ms| now_ms < *asked_ms + ASK_WRITER_MS);
+        let has_wanted = |writer| node.view().wanted_photos_of(writer).next().is_some();
+        let writers =
+            node.link_ids(|link| link.greeted && !link.once && !link.peer_whole && has_wanted(link.peer.id()));
+        let is_due = |link: &LinkId| !self.writers_asked_ms.contains_key(link) && !self.is_fetching_on(*link);
+        if let Some(link) = writers.into_iter().find(is_due) {
+            self.writers_asked_ms.insert(link, now_ms);
+            self.expect(link, node.links()[&link].peer.id());
+            node.stir(link);
+        }
+    }
+
+    /// Now and then, returns a peer to ask for whatever is still missing or damaged.
+    pub fn sweep(&mut self, node: &mut Node) -> Option<LinkId> {
+        let now_ms = node.now_ms();
+        if now_ms < self.asked_ms + ASK_MS {
+            return None;
+        }
+        self.asked_ms = now_ms;
+        self.due.retain(|link, writers| node.link(*link).is_some() && !writers.is_empty());
+        self.withheld.retain(|link, _| node.link(*link).is_some());
+        self.take_up_questions(node);
+        self.ask_a_writer_for_photos(node);
+        let holders = node.link_ids(|link| link.greeted && link.peer_whole && link.is_responsive(now_ms));
+        node.rng().choice(holders)
+    }
+
+    /// As [`Photos::any`], unless the last questions were in vain or the disk could not take their answers.
+    pub fn any_if_rested(&self, node: &mut Node, link: LinkId, rests: &Rests) -> Option<Fetch> {
+        let has_rested = node.now_ms() >= self.rest_until_ms && !rests.is_resting(node, Cargo::Photos, link);
+        (node.role() == Role::Plant && has_rested).then(|| self.any(node, link))?
+    }
+
+    /// A damaged pack to download. [`Photos::on_mended`] must follow.
+    pub fn next_mend(&mut self, node: &mut Node) -> Option<Want> {
+        let damaged: Vec<_> = node.host().store().damage().into_iter().filter_map(|damage| damage.pack).collect();
+        let (writer, tip) = node.rng().choice(damaged).filter(|_| !self.is_mending)?;
+        self.is_mending = true;
+        Some(Want::Pack { writer, tip })
+    }
+
+    pub fn on_mended(&mut self) {
+        self.is_mending = false;
     }
 }
 
@@ -74,135 +215,4 @@ pub(crate) fn admit_attached(host: &dyn Host, suffix: &Verified) -> Result<(), s
         host.admit(&[photos]).map_err(|deferral| std::io::Error::other(deferral.reason))?;
     }
     Ok(())
-}
-
-impl Exchange {
-    /// Fetches one photo from a linked peer, for a tablet that wants to show it.
-    pub fn fetch_photo(&mut self, id: PhotoId, reply: Reply<()>) {
-        let linked = self.node.links.iter().filter(|(_, link)| link.greeted && !link.once);
-        match linked.min_by_key(|(_, link)| link.peer.role()).map(|(link, _)| *link) {
-            Some(link) => self.fetch_photos(Fetch { link, ids: vec![id], writer: None, reply: Some(reply) }),
-            None => reply(Err(Problem::Unreachable("no peer is connected".to_owned()))),
-        }
-    }
-
-    fn fetch_photos(&mut self, fetch: Fetch) {
-        let transfer =
-            self.downloads.open(&mut self.node, fetch.link, Want::Photos(fetch.ids.clone()), Purpose::Photos);
-        self.photos.fetches.insert(transfer, fetch);
-    }
-
-    /// A plant takes every photo. A whole-history tablet takes those that it may be the only one to deliver.
-    fn takes_photos_from(&self, link: LinkId) -> bool {
-        !self.rests.is_resting(&self.node, Cargo::Photos, link)
-            && self.node.links.get(&link).is_some_and(|link| {
-                link.greeted
-                    && (self.node.role == Role::Plant || (self.node.is_whole() && link.peer.role() == Role::Tablet))
-            })
-    }
-
-    pub(crate) fn on_photos_cited(&mut self, suffix: &Verified, origin: Origin) {
-        if let Some(link) = origin.link.filter(|_| origin.handed) {
-            suffix.seals().iter().for_each(|seal| self.photos.expect(link, seal.writer));
-            self.node.stir(link);
-        }
-    }
-
-    fn unclaimed(&self, wanted: Vec<PhotoId>) -> Vec<PhotoId> {
-        let claimed: BTreeSet<_> = self.photos.fetches.values().flat_map(|fetch| &fetch.ids).collect();
-        wanted.into_iter().filter(|id| !claimed.contains(id)).collect()
-    }
-
-    pub(crate) fn fetch_photos_if_due(&mut self, link: LinkId) {
-        while self.takes_photos_from(link) && !self.photos.is_fetching_on(link) {
-            let Some((writer, from)) = self.photos.due.get_mut(&link).and_then(BTreeMap::pop_first) else {
-                return self.answer_withheld(link);
-            };
-            let snapshot = self.node.host.store().snapshot();
-            let mut wanted = snapshot.wanted_photos_of(writer).skip_while(|id| *id < from);
-            let ids: Vec<_> = wanted.by_ref().take(BATCH_PHOTOS).collect();
-            self.photos.due.entry(link).or_default().extend(wanted.next().map(|next| (writer, next)));
-            if !ids.is_empty() {
-                self.fetch_photos(Fetch { link, ids, writer: Some(writer), reply: None });
-            }
-        }
-    }
-
-    pub(crate) fn on_photos_fetched(&mut self, link: LinkId, transfer: TransferId, problem: Option<Problem>) {
-        let fetch = self.photos.fetches.remove(&transfer).expect("each photo transfer has its fetch");
-        let snapshot = self.node.host.store().snapshot();
-        let fruitful = fetch.ids.iter().any(|id| snapshot.holds_photo(*id).unwrap_or(false));
-        match (fetch.reply, problem, fetch.writer) {
-            (Some(reply), problem, _) => reply(problem.map_or(Ok(()), Err)),
-            (None, Some(problem), Some(_)) => {
-                self.photos.withheld.remove(&link);
-                self.node.note_problem(link, &problem);
-            }
-            (None, None, None) if fruitful => {
-                (self.photos.fruitless, self.photos.rest_until_ms) = (0, 0);
-                self.ask_for_any_photos(link);
-            }
-            (None, None, None) => {
-                self.photos.fruitless = FRUITLESS_MAX.min(self.photos.fruitless + 1);
-                self.photos.rest_until_ms =
-                    self.node.now.steady_ms + self.photos.fruitless * fetch.ids.len().max(FEW_PHOTOS) as u64;
-            }
-            _ => {}
-        }
-    }
-
-    pub(crate) fn ask_for_any_photos(&mut self, link: LinkId) {
-        let from = PhotoId(std::array::from_fn(|_| self.node.rng.u8(..)));
-        let snapshot = self.node.host.store().snapshot();
-        let wrapped = snapshot.wanted_photos(PhotoId::default()).take_while(|id| *id < from);
-        let ids = self.unclaimed(snapshot.wanted_photos(from).chain(wrapped).take(MESH_BATCH_PHOTOS).collect());
-        let fetching = self.photos.fetches.values().filter(|fetch| fetch.writer.is_none()).count();
-        if !ids.is_empty() && fetching < MESH_FETCHES_MAX && self.node.links.contains_key(&link) {
-            self.fetch_photos(Fetch { link, ids, writer: None, reply: None });
-        }
-    }
-
-    /// A connected tablet's history may have come by way of a plant that then lost the photos with its disk.
-    fn ask_a_writer_for_photos(&mut self) {
-        if self.node.role != Role::Plant || self.node.view.wanted_photos(PhotoId::default()).next().is_none() {
-            return;
-        }
-        let now_ms = self.node.now.steady_ms;
-        self.photos.writers_asked_ms.retain(|_, asked_ms| now_ms < *asked_ms + ASK_WRITER_MS);
-        let has_wanted = |writer| self.node.view.wanted_photos_of(writer).next().is_some();
-        let writers =
-            self.node.link_ids(|link| link.greeted && !link.once && !link.peer_whole && has_wanted(link.peer.id()));
-        let is_due =
-            |link: &LinkId| !self.photos.writers_asked_ms.contains_key(link) && !self.photos.is_fetching_on(*link);
-        if let Some(link) = writers.into_iter().find(is_due) {
-            self.photos.writers_asked_ms.insert(link, now_ms);
-            self.photos.expect(link, self.node.links[&link].peer.id());
-            self.node.stir(link);
-        }
-    }
-
-    pub(crate) fn sweep_photos(&mut self) {
-        let now_ms = self.node.now.steady_ms;
-        if now_ms < self.photos.asked_ms + ASK_MS {
-            return;
-        }
-        self.photos.asked_ms = now_ms;
-        self.photos.due.retain(|link, writers| self.node.links.contains_key(link) && !writers.is_empty());
-        self.photos.withheld.retain(|link, _| self.node.links.contains_key(link));
-        self.take_up_questions();
-        self.ask_a_writer_for_photos();
-        let holders = self.node.link_ids(|link| link.greeted && link.peer_whole && link.is_responsive(now_ms));
-        let Some(link) = self.node.rng.choice(holders) else { return };
-        if self.node.role == Role::Plant
-            && now_ms >= self.photos.rest_until_ms
-            && !self.rests.is_resting(&self.node, Cargo::Photos, link)
-        {
-            self.ask_for_any_photos(link);
-        }
-        let damaged: Vec<_> = self.node.host.store().damage().into_iter().filter_map(|damage| damage.pack).collect();
-        if let Some((writer, tip)) = self.node.rng.choice(damaged).filter(|_| !self.photos.mending) {
-            self.photos.mending = true;
-            self.downloads.open(&mut self.node, link, Want::Pack { writer, tip }, Purpose::Mend);
-        }
-    }
 }

@@ -53,7 +53,7 @@ impl Exchange {
     }
 
     pub(crate) fn load_roster(host: &dyn Host) -> Roster {
-        let saved = host.note(NOTE).and_then(|bytes| Vec::from_cbor(&bytes).ok());
+        let saved = crate::note::read(host, NOTE);
         Roster::new(host.identity().enrolment().name(), saved.unwrap_or_default())
     }
 

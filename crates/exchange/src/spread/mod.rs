@@ -28,10 +28,6 @@ const UNASKED_BYTES_MAX: u64 = 1 << 20;
 pub(crate) struct Spread {
     /// The plants that a suffix is to be offered to once this one has it.
     duties: BTreeMap<ChainTip, Vec<Member>>,
-    /// The latest seals of each writer that this plant and another are known to hold.
-    safe: BTreeMap<WriterId, Vec<Tip>>,
-    /// What each sync under way has handed over, and until when it waits for a second plant to have that.
-    uncopied: BTreeMap<LinkId, (Vec<ChainTip>, u64)>,
     swept_ms: u64,
 }
 
@@ -78,11 +74,11 @@ impl Exchange {
     pub(crate) fn on_handed(&mut self, suffix: &Verified, origin: Origin) {
         let Some(seal) = suffix.seals().last() else { return };
         if self.node.role == Role::Tablet {
-            return self.pass_on(suffix);
+            return self.carrier.pass_on(&self.node, suffix);
         }
         let (tip, parts) = ((seal.writer, seal.tip), suffix.parts().map(str::to_owned).collect());
         if let Some(link) = origin.link.filter(|_| seal.role == Role::Tablet) {
-            self.await_second_copy(link, tip);
+            self.safe.await_second_copy(&self.node, link, tip);
         }
         if self.holders.is_spreading(tip) {
             self.holders.set_parts(tip, parts);
@@ -114,7 +110,7 @@ impl Exchange {
         self.note_shared(link, writer, tip);
         // Plants' ticks are too many to note unasked, and tablets carry them only from files.
         if self.node.view.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Tablet) {
-            self.note_safe(link, writer, tip);
+            self.safe.note(&mut self.node, link, writer, tip);
         }
     }
 
@@ -123,7 +119,7 @@ impl Exchange {
         if now_ms >= self.spread.swept_ms + self.node.config.tuning.spreading_look_ms {
             self.spread.swept_ms = now_ms;
             self.holders.sweep(now_ms);
-            self.sweep_uncopied();
+            self.safe.sweep(&mut self.node);
             self.spread.duties.retain(|(writer, _), _| self.pulls.is_coming(*writer));
         }
         for step in self.holders.take_steps(now_ms) {

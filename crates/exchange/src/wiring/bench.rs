@@ -12,6 +12,7 @@ use twinlaw_history::{ChainFrontier, Identity, Position, Role, SecretKey, Witnes
 use twinlaw_store::{Disk, MemoryDisk, Options, Snapshot, Spool, Store, Verified};
 
 pub(crate) struct Bench {
+    pub host: Arc<EmptyHost>,
     root: Identity,
     exchange: Exchange,
     sent: Vec<(LinkId, Message)>,
@@ -30,7 +31,7 @@ impl Bench {
             has_patches: AtomicBool::new(false),
         });
         let exchange = Exchange::new(host.clone(), Config::default(), 1, Now::default());
-        let mut bench = Bench { root, exchange, sent: Vec::new() };
+        let mut bench = Bench { host, root, exchange, sent: Vec::new() };
         bench.run_jobs();
         bench
     }

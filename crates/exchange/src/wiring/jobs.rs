@@ -21,6 +21,8 @@ macro_rules! parts {
 parts! {
     downloads: crate::transfer::Downloads,
     uploads: crate::transfer::Uploads,
+    carrier: crate::tablet::Carrier,
+    needs: crate::needs::Needs,
 }
 
 impl Node {

@@ -2,7 +2,7 @@
 
 use crate::link::{Link, channel, encode};
 use crate::message::Message;
-use crate::{Channel, Command, Config, Host, LinkId, Now, Output, Problem, WorkList};
+use crate::{Channel, Command, Config, Host, LinkId, Now, Output, Problem, Tuning, WorkList};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -79,6 +79,24 @@ impl Node {
         self.links.get(&id)
     }
 
+    pub fn me(&self) -> WriterId {
+        self.me
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.config.tuning
+    }
+
+    /// The history as of the last commit that the parts have heard of.
+    pub fn view(&self) -> &Snapshot {
+        &self.view
+    }
+
+    /// Since 1970, for claimed times.
+    pub fn wall_ms(&self) -> i64 {
+        self.now.wall_ms
+    }
+
     pub fn is_whole(&self) -> bool {
         *self.list == WorkList::All
     }
@@ -139,6 +157,10 @@ impl Node {
         for id in self.mesh.clone() {
             self.send_bytes(id, Channel::Urgent, bytes.clone());
         }
+    }
+
+    pub fn rng(&mut self) -> &mut fastrand::Rng {
+        &mut self.rng
     }
 
     /// Something that the opening of this link may wait for has happened.

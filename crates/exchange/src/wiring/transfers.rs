@@ -130,9 +130,9 @@ impl Exchange {
                 self.pulls.release(tips.iter().map(|(writer, _)| *writer), transfer);
                 self.on_streamed(link, tips, everything, problem);
             }
-            Purpose::Photos => self.on_photos_fetched(link, transfer, problem),
+            Purpose::Photos => self.fetch_photos(|it| it.photos.on_fetched(&mut it.node, transfer, problem)),
             Purpose::Causes => self.on_causes_fetched(link, problem),
-            Purpose::Mend => self.photos.mending = false,
+            Purpose::Mend => self.photos.on_mended(),
         }
         self.node.stir(link);
     }

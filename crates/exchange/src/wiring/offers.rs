@@ -1,17 +1,9 @@
 //! Offering suffixes one at a time, and answering offers.
 
 use crate::fetch::Haste;
-use crate::message::{Message, Offer, OfferKind, Outcome};
-use crate::{Class, Commit, Exchange, LinkId, Notice, Output, Problem};
+use crate::message::{Message, Offer, OfferKind, Outcome, hand};
+use crate::{Commit, Exchange, LinkId, Notice, Output, Problem};
 use twinlaw_history::{Decree, Role, Tip, WriterId};
-use twinlaw_store::Missing;
-
-/// Causes that are being looked up for one link. A question past this is dropped, and its sender asks again.
-const NEEDS_MAX: usize = 256;
-
-pub(crate) fn hand(writer: WriterId, tip: Tip) -> Offer {
-    Offer { writer, tip, kind: OfferKind::Hand }
-}
 
 impl Exchange {
     /// What this node hands to the peer as soon as a link opens. No earlier outcome is trusted, because the peer's
@@ -23,7 +15,7 @@ impl Exchange {
             // Those after a gap were never acknowledged, and waiting for them could keep it from ever starting.
             (Role::Plant, Role::Plant) => self.kept_for(peer.id()),
             (Role::Plant, _) => Vec::new(),
-            (_, peer) => self.tablet_tips(peer),
+            (_, peer) => [self.carrier.logged_tips(&self.node, peer), self.held.shelf().tips(None)].concat(),
         };
         let mut roots = self.root_tips();
         roots.retain(|root| {
@@ -133,11 +125,11 @@ impl Exchange {
             self.node.out.push_back(Output::Notice(Notice::CannotKeep(peer)));
         }
         if let Outcome::Problem(Problem::Refused(reason)) = &outcome {
-            self.note_refusal(Some(id), true, reason);
+            self.refusals.note(&self.node, Some(id), true, reason);
         }
         if mesh && admitted {
             self.on_held_by_plant(id, writer, tip);
-            self.note_safe(id, writer, tip);
+            self.safe.note(&mut self.node, id, writer, tip);
         }
         // A peer sends no notice of a pack that its writer offered, but a tablet may only carry a clone's.
         if admitted
@@ -149,26 +141,13 @@ impl Exchange {
             self.on_changed(id);
         }
         if !durable {
-            self.carrier.idle_offers = 0;
+            self.carrier.on_news();
         }
         if self.node.role == Role::Tablet && from_plant {
-            self.on_plant_outcome(id, writer, tip, outcome);
-        }
-    }
-
-    /// A peer holds a suffix from here that it cannot admit: tell it which pack it needs first.
-    pub(crate) fn on_need(&mut self, id: LinkId, missing: Missing) {
-        let link = self.node.links.get_mut(&id).expect("the caller found the link");
-        if !link.mesh || link.needs >= NEEDS_MAX {
-            return;
-        }
-        link.needs += 1;
-        let find = move |host: &dyn crate::Host| host.store().snapshot().holder(&missing);
-        self.job(Class::Urgent, find, move |exchange, found| {
-            exchange.node.links.entry(id).and_modify(|link| link.needs -= 1);
-            if let Ok(Some((writer, tip))) = found {
-                exchange.node.send(id, &Message::Offers(vec![Offer { writer, tip, kind: OfferKind::Hurry }]));
+            self.carrier.on_plant_outcome(&self.node, id, (writer, tip), &outcome);
+            if let Outcome::Held { safe: Some(safe) } = outcome {
+                self.held.release(writer, safe);
             }
-        });
+        }
     }
 }

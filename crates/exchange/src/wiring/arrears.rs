@@ -1,6 +1,6 @@
 //! Connects the arrears to links and the history.
 
-use super::{Arrears, Lack, Word};
+use crate::arrears::{Arrears, Lack, Word};
 use crate::message::Message;
 use crate::{Commit, Exchange};
 use twinlaw_history::{Role, WriterId};

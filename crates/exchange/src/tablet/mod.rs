@@ -1,0 +1,12 @@
+//! A tablet's own packs, and those that it carries for others.
+
+mod carry;
+mod parcel;
+mod sealing;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use carry::Carrier;
+pub use carry::Delivered;
+pub(crate) use parcel::carry;
+pub(crate) use sealing::Sealer;

@@ -1,0 +1,58 @@
+//! When a tablet seals its patches: before it greets a peer, and every so often while a link streams.
+
+use crate::Node;
+use twinlaw_history::Role;
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+enum State {
+    #[default]
+    Idle,
+    /// A link waits for the patches that were saved before it opened.
+    Owed,
+    /// No link waits for the seal that is under way.
+    Sealing,
+    SealingOwed,
+    /// A link opened after the seal that is under way began, which may have missed its patches.
+    SealingTooEarly,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Sealer {
+    state: State,
+    sealed_ms: Option<u64>,
+}
+
+impl Sealer {
+    /// Whether hellos must wait for a seal.
+    pub fn is_owed(&self) -> bool {
+        !matches!(self.state, State::Idle | State::Sealing)
+    }
+
+    /// Seals without waiting, for an exchange that is about to begin.
+    pub fn hurry(&mut self, node: &Node) {
+        if node.host().needs_seal() {
+            self.state =
+                if matches!(self.state, State::Idle | State::Owed) { State::Owed } else { State::SealingTooEarly };
+        }
+    }
+
+    /// If true, the caller seals, and then calls [`Sealer::on_sealed`].
+    pub fn begin_if_due(&mut self, node: &Node) -> bool {
+        let has_rested = || self.sealed_ms.is_none_or(|ms| node.now_ms() >= ms + node.tuning().seal_gap_ms);
+        let is_streaming = || node.links().values().any(|link| link.spoke && !link.once) && node.host().needs_seal();
+        self.state = match self.state {
+            _ if node.role() != Role::Tablet => return false,
+            State::Owed => State::SealingOwed,
+            State::Idle if has_rested() && is_streaming() => State::Sealing,
+            _ => return false,
+        };
+        self.sealed_ms = Some(node.now_ms());
+        true
+    }
+
+    pub fn on_sealed(&mut self, node: &mut Node, has_worked: bool) {
+        let is_owed = self.state == State::SealingTooEarly && has_worked && node.host().needs_seal();
+        self.state = if is_owed { State::Owed } else { State::Idle };
+        node.stir_silent_links();
+    }
+}

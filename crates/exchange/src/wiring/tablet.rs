@@ -1,0 +1,39 @@
+//! Seals a tablet's patches, and holds its hellos back until they would be true.
+
+use crate::{Class, Exchange, Problem};
+
+impl Exchange {
+    /// Whether this node's hello would tell the whole truth.
+    pub(crate) fn can_speak(&self) -> bool {
+        !self.held.shelf().loading
+            && !self.sealer.is_owed()
+            && !self.follower.is_loading()
+            && !self.downloads.is_loading()
+    }
+
+    pub(crate) fn on_link_opened(&mut self) {
+        self.node.host.set_connected(true);
+        self.carrier.on_news();
+        self.sealer.hurry(&self.node);
+    }
+
+    pub(crate) fn seal_if_due(&mut self) {
+        if !self.sealer.begin_if_due(&self.node) {
+            return;
+        }
+        self.carrier.on_news();
+        let witnesses = self.take_witnesses();
+        self.job(
+            Class::Bulk,
+            |host| host.seal(witnesses),
+            |Exchange { node, sealer, carrier, .. }, sealed| {
+                sealer.on_sealed(node, sealed.is_ok());
+                if let Err(reason) = sealed {
+                    let problem = Problem::deferred(format!("this tablet cannot seal its patches: {reason}"));
+                    node.link_ids(|_| true).into_iter().for_each(|id| node.note_problem(id, &problem));
+                    carrier.set_problem(problem);
+                }
+            },
+        );
+    }
+}
