@@ -95,3 +95,4 @@ For a first look, read these in order:
 - [Measuring and checking a fleet whose hosts cannot talk](hosts-with-no-channel.md)
 - [Making 100 million earlier entries on each host](earlier-history.md)
 - [Sites on one machine](sites-on-one-machine.md)
+- [A fair race against Loro, Yrs and SQLite](other-systems.md)
