@@ -8,6 +8,12 @@ mod seeded;
 mod tally;
 mod world;
 
-pub use seeded::{Report, run};
+pub use seeded::{Report, Theme, run};
 pub use tally::Tally;
 pub use world::{NodeId, Pending, Site, Timing, World, draw_tuning};
+
+/// Prints every action, fault and message from now on. A scripted test does so if `TWINLAW_TRACE` is set.
+pub fn trace() {
+    let printer = tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).without_time().with_target(false);
+    drop(printer.try_init());
+}

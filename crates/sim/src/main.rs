@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
-use twinlaw_sim::Tally;
+use twinlaw_sim::{Tally, Theme};
 
 #[derive(Parser)]
 #[command(about = "Runs seeded simulations of a twinlaw fleet, and checks every promise in each")]
@@ -17,6 +17,9 @@ struct Arguments {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1_000)]
     seeds: u64,
+    /// Draws these faults far more often. A seed is another run with each theme.
+    #[arg(long)]
+    theme: Option<Theme>,
     /// One for each core, unless given.
     #[arg(long)]
     threads: Option<usize>,
@@ -33,10 +36,10 @@ thread_local! {
 }
 
 fn main() -> ExitCode {
-    let Arguments { first, seeds, threads, stop_at, trace } = Arguments::parse();
+    let Arguments { first, seeds, theme, threads, stop_at, trace } = Arguments::parse();
     if let Some(seed) = trace {
-        tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).without_time().with_target(false).init();
-        println!("{:#?}", twinlaw_sim::run(seed));
+        twinlaw_sim::trace();
+        println!("{:#?}", twinlaw_sim::run(seed, theme));
         return ExitCode::SUCCESS;
     }
     std::panic::set_hook(Box::new(|panic| PANIC.set(panic.to_string().replacen('\n', " ", 1))));
@@ -47,7 +50,7 @@ fn main() -> ExitCode {
         let next = |taken| (taken < seeds && !is_stopped.load(Ordering::Relaxed)).then_some(taken + 1);
         let indexes = std::iter::from_fn(|| taken.fetch_update(Ordering::Relaxed, Ordering::Relaxed, next).ok());
         for seed in indexes.map(|index| first.wrapping_add(index)) {
-            match std::panic::catch_unwind(|| twinlaw_sim::run(seed)) {
+            match std::panic::catch_unwind(|| twinlaw_sim::run(seed, theme)) {
                 Ok(report) => tally.lock().expect("merging does not panic").merge(&report.tally),
                 Err(_) => {
                     let panic = PANIC.take();

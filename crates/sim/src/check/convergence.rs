@@ -34,7 +34,7 @@ fn can_pass_on(machine: &Machine, id: SealId) -> bool {
 
 impl Checker {
     fn first_plant(&self) -> &Holdings {
-        &self.plants().next().expect("a fleet has a plant").1.holdings
+        &self.remaining_plants().next().expect("a fleet has a plant").1.holdings
     }
 
     /// The packs that some node is bound to pass on, and that the plants lack.
@@ -46,7 +46,7 @@ impl Checker {
     /// The first thing that still has to happen, if any does.
     pub fn unconverged(&self, world: &World) -> Option<String> {
         let plant = self.first_plant();
-        for (node, machine) in &self.machines {
+        for (node, machine) in self.remaining() {
             let (replica, held) = (world.replica(*node), &machine.holdings);
             if !replica.is_ready() || replica.needs_seal() {
                 return Some(format!("{node} is not ready, or has not sealed its patches"));
@@ -74,7 +74,7 @@ impl Checker {
         let delivered =
             self.ledger.saved.iter().filter(|it| it.patches.iter().all(|(_, id)| plant.things.contains(&id.0)));
         for photo in delivered.flat_map(|saved| &saved.photos).filter(|id| !self.ledger.destroyed.contains(&id.0)) {
-            if let Some((node, _)) = self.plants().find(|(_, it)| !it.holdings.things.contains(&photo.0)) {
+            if let Some((node, _)) = self.remaining_plants().find(|(_, it)| !it.holdings.things.contains(&photo.0)) {
                 return Some(format!("{node} lacks the photo {photo:?}"));
             }
         }
@@ -83,15 +83,16 @@ impl Checker {
 
     /// A run that some plant lacks even on its shelf, though another plant has it there, or a tablet shows it.
     fn left_behind(&self, world: &World) -> Option<String> {
-        let shelved = self.plants().flat_map(|(node, it)| it.holdings.shelved_with_causes().map(move |it| (node, it)));
+        let shelved =
+            self.remaining_plants().flat_map(|(node, it)| it.holdings.shelved_with_causes().map(move |it| (node, it)));
         let shelved = shelved.flat_map(|(node, pack)| pack.runs.iter().map(move |run| (node, run)));
-        let tablets = self.machines.iter().filter(|(_, it)| it.role == Role::Tablet);
+        let tablets = self.remaining().filter(|(_, it)| it.role == Role::Tablet);
         let shown = tablets.flat_map(|(node, tablet)| {
             let list = world.replica(*node).work_list();
             tablet.holdings.runs().filter(move |run| list.follows(&run.part)).map(|run| (*node, run))
         });
         let runs: Vec<_> = shelved.chain(shown).collect();
-        self.plants().find_map(|(plant, Machine { holdings, .. })| {
+        self.remaining_plants().find_map(|(plant, Machine { holdings, .. })| {
             let shelved: HashSet<_> = holdings.shelved_with_causes().flat_map(|pack| pack.ids()).collect();
             let lacks =
                 |run: &RunFacts| run.ids.iter().any(|id| !holdings.things.contains(&id.0) && !shelved.contains(id));

@@ -40,6 +40,7 @@ pub(super) struct PackFacts {
     pub runs: Vec<RunFacts>,
     /// Its plans and photos.
     pub blobs: Vec<Thing>,
+    pub declares_keepers: bool,
 }
 
 impl RunFacts {
@@ -83,6 +84,7 @@ impl PackFacts {
                 Item::Run(run) => facts.runs.push(RunFacts::of(run, false)),
                 Item::Foreign { run, .. } => facts.runs.push(RunFacts::of(run, true)),
                 Item::Plan(bytes) => facts.blobs.push(Domain::Plan.hash(bytes)),
+                Item::Keepers(_) => facts.declares_keepers = true,
                 Item::Photo(bytes) => facts.blobs.push(Domain::Photo.hash(bytes)),
                 _ => {}
             }

@@ -76,6 +76,16 @@ impl Holdings {
         self.shelf.values().flatten()
     }
 
+    /// The packs of the shelved suffix that a status calls by this name: its own id, or that of its last seal.
+    pub fn shelved_as(&self, name: &str) -> impl Iterator<Item = &Rc<PackFacts>> {
+        let last = |packs: &[Rc<PackFacts>]| packs.iter().rev().find_map(|pack| pack.id()).map(|id| id.to_string());
+        let named = self
+            .shelf
+            .iter()
+            .filter(move |(id, packs)| id.to_string() == name || last(packs).is_some_and(|it| it == name));
+        named.flat_map(|(_, packs)| packs)
+    }
+
     /// The shelved suffixes of several shifts or ticks, which are admitted only as a whole.
     pub fn compounds(&self) -> impl Iterator<Item = &[Rc<PackFacts>]> {
         let ends = |pack: &&Rc<PackFacts>| pack.seal.as_ref().is_some_and(|seal| !seal.more);

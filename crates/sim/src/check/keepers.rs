@@ -3,7 +3,7 @@
 //! The second half rests on a few assumptions. Each is an exact excuse here, and each use of one is counted.
 
 use super::facts::{PackFacts, RunFacts, Thing};
-use super::{Checker, demand};
+use super::{Checker, Machine, demand};
 use crate::{NodeId, World};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,10 +43,28 @@ impl Checker {
         self.tally.add("fleets that an operator founds again", 1);
     }
 
+    /// A tick, and those before it.
+    fn chain_to(&self, tick: SealId) -> impl Iterator<Item = &Rc<PackFacts>> + Clone {
+        let previous = |pack: &&Rc<PackFacts>| self.catalogue.sealed.get(&pack.seal.as_ref()?.previous?);
+        std::iter::successors(self.catalogue.sealed.get(&tick), previous)
+    }
+
+    /// Whether a keeper in the list that this start believes had a later list, and an image of its disk took that away.
+    fn is_misled_by_an_image(&self, world: &World, node: NodeId, tick: SealId) -> bool {
+        let (machine, log) = (&self.machines[&node], world.replica(node).store().snapshot());
+        let believed = log.keepers(machine.writer).unwrap_or_default();
+        let later = self.chain_to(tick).filter(|pack| pack.declares_keepers).filter_map(|pack| pack.id());
+        later.filter(|list| !machine.holdings.seals.contains(list)).any(|list| {
+            self.copied_to[&list].iter().filter(|it| self.keepers.rolled_back.get(it) == Some(&true)).any(|keeper| {
+                let Machine { writer, held_from_ms, .. } = &self.machines[keeper];
+                believed.contains(writer) && held_from_ms.get(&list).is_none_or(|ms| *ms >= machine.started_ms)
+            })
+        })
+    }
+
     /// What a tick and those before it in its chain build on, and do not bring.
     fn causes_of(&self, tick: SealId) -> BTreeSet<Thing> {
-        let previous = |pack: &&Rc<PackFacts>| self.catalogue.sealed.get(&pack.seal.as_ref()?.previous?);
-        let chain = std::iter::successors(self.catalogue.sealed.get(&tick), previous);
+        let chain = self.chain_to(tick);
         let brought: BTreeSet<_> = chain.clone().flat_map(|pack| pack.things()).collect();
         let causes = chain.flat_map(|pack| &pack.runs).flat_map(RunFacts::needs);
         causes.copied().filter(|cause| !brought.contains(cause)).collect()
@@ -96,7 +114,8 @@ impl Checker {
     /// Slow keepers cost time and not copies, and with no quorum in reach a tick still goes to any plant that is.
     pub(super) fn check_not_hurried(&mut self, plant: NodeId, sent_ms: u64, answer: &OrderAnswer) {
         let (tick, writer) = (answer.decision.tip.id, self.machines[&plant].writer);
-        let others: Vec<_> = self.plants().filter(|(_, it)| it.writer != writer).map(|(node, _)| node).collect();
+        let others: Vec<_> =
+            self.remaining_plants().filter(|(_, it)| it.writer != writer).map(|(node, _)| node).collect();
         if answer.copies >= 2 || others.is_empty() {
             return;
         }
@@ -148,6 +167,8 @@ impl Checker {
                 "excused: starts without an order, since every plant with one of its causes lost a disk or has a clone"
             } else if copied.lacked_unawares_ms >= since_ms {
                 "excused: starts without an order, since a keeper's disk was rolled back unawares"
+            } else if self.is_misled_by_an_image(world, node, tick) {
+                "excused: starts without an order, since a keeper was rolled back unawares to before its list"
             } else if self.keepers.from_when_alone.contains(&node) && known.is_empty() {
                 "excused: starts without an order, since its disk was put back to when it was a fleet of one"
             } else {

@@ -76,6 +76,8 @@ struct Machine {
     ready_ms: Option<u64>,
     /// It has been ready since its disk was last replaced, for long enough to note that there.
     is_established: bool,
+    /// It has been destroyed, and will never start again.
+    has_left: bool,
 }
 
 impl Machine {
@@ -123,6 +125,7 @@ impl Checker {
             started_ms: 0,
             ready_ms: None,
             is_established: false,
+            has_left: false,
         };
         self.machines.insert(node, machine);
     }
@@ -133,6 +136,25 @@ impl Checker {
 
     fn plants(&self) -> impl Iterator<Item = (NodeId, &Machine)> {
         self.machines.iter().filter(|(_, it)| it.role == Role::Plant).map(|(node, machine)| (*node, machine))
+    }
+
+    /// The nodes that have not left.
+    fn remaining(&self) -> impl Iterator<Item = (&NodeId, &Machine)> {
+        self.machines.iter().filter(|(_, it)| !it.has_left)
+    }
+
+    fn remaining_plants(&self) -> impl Iterator<Item = (NodeId, &Machine)> {
+        self.plants().filter(|(_, it)| !it.has_left)
+    }
+
+    /// Call this once the node has lost its disk.
+    pub fn on_left(&mut self, node: NodeId) {
+        self.machine(node).has_left = true;
+    }
+
+    /// How often the node's disk has been replaced.
+    pub fn losses(&self, node: NodeId) -> u32 {
+        self.machines[&node].losses
     }
 
     /// Call this after each thing that the node does.

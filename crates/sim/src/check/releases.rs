@@ -24,6 +24,8 @@ pub(super) struct Releases {
     stops: BTreeMap<EntryId, (String, Vec<String>)>,
     ended: BTreeSet<String>,
     orders: BTreeMap<KeyId, Order>,
+    /// The entries that some order has been asked to clear. They stop a release again once they are in the log.
+    cleared: BTreeSet<EntryId>,
     /// Since when a start of a plant has known that one of them is on its shelf.
     shelved_ms: BTreeMap<(NodeId, u64, EntryId), u64>,
 }
@@ -47,6 +49,13 @@ impl Releases {
 impl Checker {
     pub fn add_failure(&mut self, id: EntryId, part: &str, reference: Option<String>) {
         self.releases.stops.insert(id, (part.to_owned(), reference.into_iter().chain([id.to_string()]).collect()));
+    }
+
+    /// Call this before an order is sent to clear, for one part, the suffix that has this name on the plant's shelf.
+    pub fn add_clear(&mut self, plant: NodeId, name: &str, part: &str) {
+        let runs = self.machines[&plant].holdings.shelved_as(name).flat_map(|pack| &pack.runs);
+        self.releases.cleared.extend(runs.filter(|run| run.part == part).flat_map(|run| &run.ids));
+        self.tally.add("suffixes cleared", 1);
     }
 
     /// Call this each time before the order is sent.
@@ -87,7 +96,8 @@ impl Checker {
             let (machine, releases, part) = (&self.machines[&node], &self.releases, &run.part);
             let Some(order) = releases.accepted(run).filter(|order| order.releases.contains(part)) else { continue };
             for (id, _) in releases.open().filter(|(_, of)| of == part) {
-                let shelved_ms = releases.shelved_ms.get(&(node, machine.seen.0, id));
+                let shelved_ms =
+                    releases.shelved_ms.get(&(node, machine.seen.0, id)).filter(|_| !releases.cleared.contains(&id));
                 let is_held =
                     shelved_ms.is_some_and(|ms| *ms < order.first_sent_ms) || machine.holdings.things.contains(&id.0);
                 demand!("releases", !is_held, "{node} released {part} while it held the failure or hold {id:?}");

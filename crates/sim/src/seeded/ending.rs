@@ -30,9 +30,8 @@ const WITNESS_MS: u64 = 62_000;
 impl Run {
     pub(super) fn end(&mut self) {
         self.faults.over = true;
-        while let Some(((due_ms, _), _)) = self.agenda.last_key_value() {
-            self.run_for(due_ms - self.world.now_ms());
-        }
+        self.finish_agenda();
+        self.repeat_departures();
         self.faults.marked.clear();
         tracing::info!(ms = self.world.now_ms(), "the faults are over");
         self.converge();
@@ -55,7 +54,7 @@ impl Run {
             self.measure_syncs();
             self.check_promptness();
         }
-        for node in self.world.nodes() {
+        for node in self.nodes() {
             self.check.check_reads(&self.world, node);
             self.check.check_log(&self.world, node);
             let status = self.status(node);
@@ -64,6 +63,12 @@ impl Run {
         }
         if self.one_in(16) && !self.check.has_orphans() {
             self.damage_and_mend();
+        }
+    }
+
+    fn finish_agenda(&mut self) {
+        while let Some(((due_ms, _), _)) = self.agenda.last_key_value() {
+            self.run_for(due_ms - self.world.now_ms());
         }
     }
 
@@ -93,6 +98,11 @@ impl Run {
             let plant = self.plants[self.rng.usize(..self.plants.len())];
             self.order_release(plant, &part);
             self.check.tally.add("releases tried against a shelf", 1);
+            if self.one_in(3) {
+                let status = self.status(plant);
+                self.clear_one_of(plant, &status);
+                self.finish_agenda();
+            }
         }
         self.converge();
     }
@@ -171,6 +181,7 @@ impl Run {
                 if waited_ms >= OPERATOR_MS {
                     self.found_again_if_all_is_lost();
                 }
+                self.repeat_departures();
                 sync_ms = waited_ms + waited_ms / 4;
                 for tablet in self.offline_tablets() {
                     let plant = self.plants[self.rng.usize(..self.plants.len())];
@@ -202,7 +213,7 @@ impl Run {
     }
 
     fn trace_statuses(&mut self) {
-        for node in self.world.nodes() {
+        for node in self.nodes() {
             tracing::info!("{node}: {:?}", self.world.status(node));
         }
     }

@@ -32,6 +32,7 @@ pub(super) const LOSSES: &[Action] = &[
     ("fault: wipe", Run::wipe),
     ("fault: lost cause", Run::lose_cause),
     ("fault: lost lane", Run::lose_lane),
+    ("fault: a node leaves", Run::leave),
 ];
 
 const CLONES_MAX: usize = 2;
@@ -65,6 +66,7 @@ pub(super) struct Faults {
     pub marked: BTreeMap<NodeId, Vec<NodeId>>,
     backups: BTreeMap<NodeId, Replacement>,
     clones: usize,
+    pub departures: Vec<super::leaving::Departure>,
 }
 
 impl Run {
@@ -73,19 +75,20 @@ impl Run {
         self.rng.u64(..=longest_ms)
     }
 
-    fn end_later(&mut self, end: impl FnOnce(&mut Run) + 'static) {
+    pub(super) fn end_later(&mut self, end: impl FnOnce(&mut Run) + 'static) {
         let outage_ms = self.draw_outage_ms();
         self.later(outage_ms, end);
     }
 
-    fn victim(&mut self) -> NodeId {
+    pub(super) fn victim(&mut self) -> NodeId {
         let node = if self.rng.bool() { self.plants[self.rng.usize(..self.plants.len())] } else { self.any_node() };
         tracing::info!("strikes {node}");
         node
     }
 
     pub(super) fn note_splits(&mut self) {
-        self.check.reach.look(&self.world, &self.plants, &self.faults.failing);
+        let counted = Vec::from_iter(self.plants.iter().copied().chain(self.missed_plants()));
+        self.check.reach.look(&self.world, &counted, &self.faults.failing);
     }
 
     pub(super) fn plan_start(&mut self, node: NodeId) {
@@ -97,6 +100,9 @@ impl Run {
     }
 
     pub(super) fn start(&mut self, node: NodeId) {
+        if self.has_left(node) {
+            return;
+        }
         let (is_tablet, is_again) = (self.world.identity(node).role() == Role::Tablet, self.world.life(node) > 0);
         if is_again && is_tablet && self.one_in(4) {
             self.draw_peers(node);
@@ -240,7 +246,8 @@ impl Run {
     }
 
     fn clone_node(&mut self) -> Option<()> {
-        let original = if self.one_in(4) { self.victim() } else { self.pick(&self.tablets.clone())? };
+        let is_any = self.shape.theme == Some(super::Theme::Clones) || self.one_in(4);
+        let original = if is_any { self.victim() } else { self.pick(&self.tablets.clone())? };
         (self.faults.clones < CLONES_MAX).then(|| self.faults.clones += 1)?;
         let clone = self.world.clone_node(original);
         tracing::info!("{clone} is a clone of {original}");
@@ -261,6 +268,9 @@ impl Run {
     }
 
     fn replace_disk(&mut self, node: NodeId, Replacement { disk, kept, is_image, was_alone }: Replacement) {
+        if self.has_left(node) {
+            return;
+        }
         tracing::info!(ms = self.world.now_ms(), "{node} loses its disk");
         self.world.crash(node);
         // Answers that it has given are checked against the disk that gave them.

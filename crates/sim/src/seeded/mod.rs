@@ -4,12 +4,14 @@ mod blind;
 mod ending;
 mod faults;
 mod forgery;
+mod leaving;
 mod lost_cause;
 mod mending;
 mod orders;
 mod patches;
 mod prompt;
 mod shape;
+mod theme;
 mod work;
 
 use crate::check::Checker;
@@ -17,6 +19,7 @@ use crate::{NodeId, Tally, World};
 use fastrand::Rng;
 use shape::Shape;
 use std::collections::{BTreeMap, BTreeSet};
+pub use theme::Theme;
 
 /// What a run that kept every promise did.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -51,12 +54,12 @@ struct Run {
 }
 
 /// Runs one seed. It panics with the name of the first promise that is broken.
-pub fn run(seed: u64) -> Report {
+pub fn run(seed: u64, theme: Option<Theme>) -> Report {
     let mut rng = Rng::with_seed(seed);
     let mut run = Run {
         world: World::new(rng.u64(..)),
         check: Checker::default(),
-        shape: Shape::draw(&mut rng),
+        shape: Shape::draw(&mut rng, theme),
         rng,
         plants: Vec::new(),
         tablets: Vec::new(),
@@ -131,7 +134,7 @@ impl Run {
         if self.world.is_running(node) && self.world.replica(node).store().is_stuck() {
             self.world.kill(node);
         }
-        if !self.world.is_running(node) && self.starting.insert(node) {
+        if !self.world.is_running(node) && !self.has_left(node) && self.starting.insert(node) {
             self.plan_start(node);
         }
     }
@@ -156,6 +159,6 @@ impl Run {
     }
 
     fn any_node(&mut self) -> NodeId {
-        NodeId(self.rng.usize(..self.plants.len() + self.tablets.len()))
+        self.rng.choice(self.nodes()).expect("a fleet has nodes")
     }
 }

@@ -4,7 +4,8 @@ use super::Run;
 use crate::NodeId;
 use serde_json::{Value, json};
 use twinlaw_history::entry::key_id;
-use twinlaw_runtime::Code;
+use twinlaw_runtime::core::Core;
+use twinlaw_runtime::{Code, Status};
 
 const USUAL_ERRORS: &[Code] =
     &[Code::Stopping, Code::CatchingUp, Code::TooFewCopies, Code::Deferred, Code::BasisNotHeld];
@@ -87,6 +88,30 @@ impl Run {
         let kind = self.pick(&[Some("recall"), Some("end-recall"), None, None])??;
         self.order_new(plant, vec![json!({"kind": kind, "gauge": gauge, "text": "dropped"})]);
         Some(())
+    }
+
+    pub(super) fn clear_suffix(&mut self) -> Option<()> {
+        let plant = self.awake(self.plants.clone())?;
+        let pending = self.world.begin(plant, Core::status);
+        self.when(plant, pending, move |run, status| match status {
+            Ok(status) => run.clear_one_of(plant, &status),
+            Err(error) => run.check.check_error(plant, &error, &[Code::Stopping]),
+        });
+        Some(())
+    }
+
+    /// An order clears one of the suffixes that the plant cannot read, for one part, and another tries to release that.
+    pub(super) fn clear_one_of(&mut self, plant: NodeId, status: &Status) {
+        let unread = Vec::from_iter(status.exchange.deferred.iter().chain(&status.exchange.stranded));
+        let Some(suffix) = self.pick(&unread) else { return };
+        let Some(part) = self.pick(&suffix.parts) else { return };
+        self.check.add_clear(plant, &suffix.id, &part);
+        self.order_as_is(
+            plant,
+            json!({"steps": [{"kind": "clear", "part": part, "suffix": suffix.id, "text": "lost"}]}),
+        );
+        let (other, delay_ms) = (self.plants[self.rng.usize(..self.plants.len())], self.rng.u64(..2_000));
+        self.later(delay_ms, move |run| run.order_release(other, &part));
     }
 
     /// Only a failure or a hold can stand in the way of this release.

@@ -1,7 +1,7 @@
 //! What a seed draws before it starts. Each leaves out about half of the kinds of fault, since a mix of all of them
 //! seldom lets any one get far.
 
-use super::{Run, faults, work};
+use super::{Run, Theme, faults, work};
 use crate::{NodeId, Site, Timing, draw_tuning};
 use fastrand::Rng;
 use twinlaw_exchange::Tuning;
@@ -26,6 +26,7 @@ pub(super) struct Shape {
     /// One answered call in this many is followed at once by the loss of its node's power, or disk.
     pub sudden_odds: Option<u32>,
     pub loses_disks: bool,
+    pub theme: Option<Theme>,
     gap_ms: u64,
     /// Each action as often as its weight.
     deck: Vec<Action>,
@@ -42,7 +43,7 @@ fn draw_timers(rng: &mut Rng) -> Tuning {
 }
 
 impl Shape {
-    pub fn draw(rng: &mut Rng) -> Shape {
+    pub fn draw(rng: &mut Rng, theme: Option<Theme>) -> Shape {
         let (mut deck, loses_disks) = (Vec::new(), rng.bool());
         for (weight, action) in work::ACTIONS {
             deck.extend(std::iter::repeat_n(*action, weight * among(rng, &[1, 2, 2, 4])));
@@ -51,6 +52,9 @@ impl Shape {
         for action in faults::ACTIONS.iter().chain(faults::LOSSES.iter().filter(|_| loses_disks)) {
             deck.extend(std::iter::repeat_n(*action, severity * among(rng, &[0, 0, 1, 3])));
         }
+        let themed =
+            faults::ACTIONS.iter().chain(faults::LOSSES).filter(|it| theme.is_some_and(|theme| theme.has(it.0)));
+        themed.for_each(|action| deck.extend(std::iter::repeat_n(*action, among(rng, &[4, 8, 16]))));
         Shape {
             actions: if rng.u8(..8) == 0 { rng.usize(60..150) } else { rng.usize(15..60) },
             parts: rng.usize(1..6),
@@ -58,6 +62,7 @@ impl Shape {
             outage_ms: among(rng, &[100, 1_000, 3_000, 10_000, 40_000]),
             sudden_odds: (severity > 0 && rng.u8(..3) == 0).then(|| among(rng, &[5, 20])),
             loses_disks,
+            theme,
             gap_ms: among(rng, &[30, 200, 1_000, 2_000]),
             deck,
         }

@@ -26,6 +26,7 @@ pub(super) const ACTIONS: &[(usize, Action)] = &[
     (1, ("work: import an invalid file", Run::import_forgery)),
     (1, ("work: recall a gauge", Run::recall)),
     (1, ("work: decree", Run::decree)),
+    (1, ("work: clear a suffix", Run::clear_suffix)),
 ];
 
 #[derive(Default)]
@@ -158,10 +159,16 @@ impl Run {
     /// The root revokes a key that no node has, which only gives its chain something to carry.
     fn decree(&mut self) -> Option<()> {
         let writer = WriterId(std::array::from_fn(|_| self.rng.u8(..)));
-        let decree = Item::Decree(Decree::Revoke { writer, last: None });
-        let packs = seal_suffix(self.world.root(), self.work.root_tip, [decree], false).expect("a decree is valid");
+        let file = self.seal_decree(Decree::Revoke { writer, last: None });
+        self.import(&file)
+    }
+
+    /// Returns the root's whole chain, as a file.
+    pub(super) fn seal_decree(&mut self, decree: Decree) -> Vec<u8> {
+        let packs = seal_suffix(self.world.root(), self.work.root_tip, [Item::Decree(decree)], false)
+            .expect("a decree is valid");
         packs[0].append_to(&mut self.work.root_chain);
         self.work.root_tip = packs[0].seal().map(|seal| seal.tip());
-        self.import(&self.work.root_chain.clone())
+        self.work.root_chain.clone()
     }
 }

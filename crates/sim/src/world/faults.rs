@@ -112,6 +112,7 @@ impl World {
         self.crash(node);
         self.heal_disk(node);
         self.disk(node).restore(backup);
+        self.nodes[node.0].is_new = false;
     }
 
     /// Restores an empty disk.
@@ -123,6 +124,7 @@ impl World {
     pub fn clone_node(&mut self, node: NodeId) -> NodeId {
         let clone = self.add_machine(self.identity(node).clone());
         self.disk(clone).restore(&self.backup(node));
+        self.nodes[clone.0].is_new = self.nodes[node.0].is_new;
         self.config(clone).peers = self.config(node).peers.clone();
         self.config(clone).tuning = self.config(node).tuning;
         self.site(node).inspect(|site| self.place(&[clone], *site));

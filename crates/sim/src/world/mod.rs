@@ -75,6 +75,9 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64) -> World {
+        if std::env::var_os("TWINLAW_TRACE").is_some() {
+            crate::trace();
+        }
         let mut rng = Rng::with_seed(seed);
         World {
             timing: Timing::default(),

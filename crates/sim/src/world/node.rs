@@ -70,6 +70,8 @@ pub(super) struct Node {
     pub doomed_after: Option<u64>,
     /// Bytes of its peers' messages that it takes for others.
     pub misreads: Option<(Vec<u8>, Vec<u8>)>,
+    /// Its folder still has the mark that enrolment leaves, and that the first start uses up.
+    pub is_new: bool,
     life: u64,
     /// It outlasts the process, since what a job wrote just before a crash is seen only at the next start.
     job_handed_out_ms: u64,
@@ -127,6 +129,7 @@ impl World {
             slowed_ms: 0,
             doomed_after: None,
             misreads: None,
+            is_new: true,
             life: 0,
             job_handed_out_ms: 0,
             running: None,
@@ -216,10 +219,10 @@ impl World {
             seed,
             machine.options.clone(),
         );
-        let mark = (machine.life == 0).then_some(twinlaw_runtime::Provenance::New);
+        let mark = machine.is_new.then_some(twinlaw_runtime::Provenance::New);
         let opened = opened.and_then(|replica| replica.settle_provenance(mark).map(|()| replica));
         let started = opened.map(|replica| {
-            machine.life += 1;
+            (machine.life, machine.is_new) = (machine.life + 1, false);
             machine.running = Some(Running {
                 core: Core::new(Arc::new(replica), machine.config.clone(), self.rng.u64(..), now),
                 started_ms: self.now_ms,

@@ -23,7 +23,7 @@ fn run_from(first: u64) {
     let mut tally = Tally::default();
     for seed in first..first + SEEDS_PER_HALF {
         println!("seed {seed}");
-        tally.merge(&twinlaw_sim::run(seed).tally);
+        tally.merge(&twinlaw_sim::run(seed, None).tally);
     }
     for wanted in EXERCISED {
         assert!(tally.count(wanted) > 0, "no seed had {wanted}");
@@ -44,7 +44,7 @@ fn the_second_hundred_seeds_keep_every_promise() {
 fn a_seed_replays_exactly() {
     for seed in 200..215 {
         // Another thread has other hashers and other compression contexts.
-        let again = std::thread::spawn(move || twinlaw_sim::run(seed));
-        assert_eq!(twinlaw_sim::run(seed), again.join().unwrap(), "seed {seed}");
+        let again = std::thread::spawn(move || twinlaw_sim::run(seed, None));
+        assert_eq!(twinlaw_sim::run(seed, None), again.join().unwrap(), "seed {seed}");
     }
 }

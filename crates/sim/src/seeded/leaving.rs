@@ -1,0 +1,116 @@
+//! A node is destroyed and never comes back, and an operator revokes it or, if it is a plant, may retire it instead.
+//!
+//! Until then others may rightly wait for it. Afterwards nothing may.
+
+use super::Run;
+use crate::NodeId;
+use twinlaw_history::{Decree, Role};
+use twinlaw_runtime::Code;
+
+#[derive(Clone, Copy)]
+pub(super) struct Departure {
+    node: NodeId,
+    is_retired: bool,
+    /// The plant that has taken the operator's word, and how many disks it had lost by then.
+    told: Option<(NodeId, u32)>,
+}
+
+impl Run {
+    pub(super) fn has_left(&self, node: NodeId) -> bool {
+        self.faults.departures.iter().any(|it| it.node == node)
+    }
+
+    /// All that have not left.
+    pub(super) fn nodes(&self) -> Vec<NodeId> {
+        self.world.nodes().filter(|node| !self.has_left(*node)).collect()
+    }
+
+    /// A fleet keeps a plant and a tablet. A plant leaves only once all have met it, since no other can be retired.
+    pub(super) fn leave(&mut self) -> Option<()> {
+        let node = self.victim();
+        let is_plant = self.plants.contains(&node);
+        let kind = if is_plant { &mut self.plants } else { &mut self.tablets };
+        if kind.len() < 2 || self.check.has_clone(node) || (is_plant && !self.check.reach.is_formed) {
+            return None;
+        }
+        kind.retain(|other| *other != node);
+        self.lose_disk(node);
+        self.check.on_left(node);
+        self.faults.flipped.remove(&node);
+        let (index, is_retired) = (self.faults.departures.len(), is_plant && self.rng.bool());
+        self.faults.departures.push(Departure { node, is_retired, told: None });
+        self.end_later(move |run| {
+            run.reconfigure_without(node);
+            run.tell_of_departure(index);
+        });
+        Some(())
+    }
+
+    /// A plant that was given the node as a peer or as a keeper is given the other plants too.
+    fn reconfigure_without(&mut self, node: NodeId) {
+        let (address, name) = (self.world.address(node), self.world.identity(node).enrolment().name().to_owned());
+        let others = Vec::from_iter(self.plants.iter().map(|plant| self.world.address(*plant)));
+        for plant in self.plants.clone() {
+            let is_waiting = self.world.is_running(plant) && !self.world.replica(plant).is_ready();
+            let config = self.world.config(plant);
+            let (was_peer, was_keeper) = (config.peers.contains(&address), config.keepers.contains(&name));
+            if was_peer {
+                config.peers.retain(|peer| *peer != address && !others.contains(peer));
+                config.peers.extend(others.clone());
+            }
+            config.keepers.retain(|keeper| *keeper != name);
+            if was_keeper || (was_peer && is_waiting) {
+                self.world.kill(plant);
+            }
+        }
+    }
+
+    /// No plant has taken the operator's word, or the one that did has lost a disk since.
+    fn is_untold(&self, departure: &Departure) -> bool {
+        departure.told.is_none_or(|(plant, losses)| self.check.losses(plant) > losses)
+    }
+
+    /// The plants that have left, and may still count.
+    pub(super) fn missed_plants(&self) -> impl Iterator<Item = NodeId> {
+        let untold = self.faults.departures.iter().filter(|it| self.is_untold(it)).map(|it| it.node);
+        untold.filter(|node| self.world.identity(*node).role() == Role::Plant)
+    }
+
+    pub(super) fn repeat_departures(&mut self) {
+        for (index, departure) in self.faults.departures.clone().iter().enumerate() {
+            if self.is_untold(departure) {
+                self.tell_of_departure(index);
+            }
+        }
+    }
+
+    fn tell_of_departure(&mut self, index: usize) -> Option<()> {
+        let (plant, Departure { node, is_retired, .. }) =
+            (self.awake(self.plants.clone())?, self.faults.departures[index]);
+        let (writer, name) = (self.world.identity(node).id(), self.world.identity(node).enrolment().name().to_owned());
+        let (told, verb) = (Some((plant, self.check.losses(plant))), if is_retired { "retired" } else { "revoked" });
+        tracing::info!(ms = self.world.now_ms(), "{node} is {verb} at {plant}");
+        let answered = move |run: &mut Run, answer: twinlaw_runtime::Result<()>| match answer {
+            Ok(()) => {
+                run.faults.departures[index].told = told;
+                // The word needs as long to spread as plants do to find each other again.
+                run.plants.iter().for_each(|other| run.check.reach.part(plant, *other));
+                run.check.tally.add(if is_retired { "plants retired" } else { "nodes revoked" }, 1);
+            }
+            // The plant may still have a link to it, or may have forgotten it with a disk.
+            Err(error) if is_retired => run.check.check_error(plant, &error, &[Code::Stopping, Code::BadInput]),
+            Err(error) => run.check.check_error(plant, &error, &[Code::Stopping]),
+        };
+        if is_retired {
+            let pending = self.world.begin(plant, move |core, reply| core.retire(&[name], reply));
+            self.when(plant, pending, move |run, answer| answered(run, answer.map(drop)));
+        } else {
+            let last = self.world.replica(plant).store().snapshot().tips(writer).last().copied();
+            let last = last.filter(|_| !self.one_in(4));
+            let file = self.seal_decree(Decree::Revoke { writer, last });
+            let pending = self.world.begin_import(plant, &file);
+            self.when(plant, pending, move |run, answer| answered(run, answer.map(drop)));
+        }
+        Some(())
+    }
+}

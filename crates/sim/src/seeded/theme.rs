@@ -1,0 +1,30 @@
+//! Aiming seeds at a few kinds of fault, so that what needs several of them at once comes up sooner.
+
+/// A seed with a theme has all of that theme's faults, and often. It draws everything else as usual.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Theme {
+    /// Clones, of plants as often as of tablets, and lost disks.
+    Clones,
+    /// Lost disks, and lost causes.
+    Losses,
+    /// Disks that fail, fill up or flip bits.
+    Disks,
+    /// Splits, broken links and pauses.
+    Links,
+    /// Nodes that leave for good, and lost causes.
+    Leaving,
+}
+
+impl Theme {
+    /// Whether the action of this name is one of the theme's.
+    pub(super) fn has(self, action: &str) -> bool {
+        let faults: &[&str] = match self {
+            Theme::Clones => &["clone", "wipe", "restore"],
+            Theme::Losses => &["wipe", "restore", "lost cause", "lost lane"],
+            Theme::Disks => &["failing writes", "failed fsync", "full disk", "flipped bit", "power loss in a job"],
+            Theme::Links => &["partition", "one-way cut", "dropped connections", "pause", "release behind a split"],
+            Theme::Leaving => &["a node leaves", "lost cause", "lost lane"],
+        };
+        action.strip_prefix("fault: ").is_some_and(|fault| faults.contains(&fault))
+    }
+}
