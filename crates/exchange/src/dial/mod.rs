@@ -14,6 +14,8 @@ const NOTE: &str = "plants";
 pub(crate) const OWN_ADDRESS: &str = "this address is the node's own";
 /// A plant's address is in doubt once a dial has failed there, or has gone unanswered for this long.
 const DOUBT_MS: u64 = 1_000;
+/// A plant that has waited this long beside another with an empty disk looks for that one at its other addresses too.
+const CLONE_DOUBT_MS: u64 = 5_000;
 const PLANTS_MAX: usize = 4_096;
 const ADDRESS_BYTES_MAX: usize = 300;
 
@@ -85,12 +87,18 @@ impl Dialler {
     }
 
     /// Dials the other addresses that are told of each plant that is not found at its own, and stops once it is.
-    fn follow_hearsay(&mut self, is_linked: impl Fn(WriterId) -> bool, now_ms: u64) {
+    fn follow_hearsay(
+        &mut self,
+        is_linked: impl Fn(WriterId) -> bool,
+        may_be_clone: impl Fn(WriterId) -> bool,
+        now_ms: u64,
+    ) {
         let is_doubted =
             |target: &Target| target.failures > 0 || (target.link.is_some() && now_ms >= target.dialled_ms + DOUBT_MS);
         let is_lost = |plant: WriterId| {
             let ours = self.plants.get(&plant).and_then(|ours| self.targets.get(ours));
-            ours.is_none_or(|ours| ours.writer != Some(plant) || is_doubted(ours)) && !is_linked(plant)
+            (ours.is_none_or(|ours| ours.writer != Some(plant) || is_doubted(ours)) || may_be_clone(plant))
+                && !is_linked(plant)
         };
         let guesses = self.hearsay.all().filter(|(plant, at)| !self.targets.contains_key(*at) && is_lost(*plant));
         for (plant, address) in Vec::from_iter(guesses.map(|(plant, address)| (plant, address.clone()))) {
@@ -162,13 +170,21 @@ impl Exchange {
 
     pub(crate) fn sweep_dials(&mut self) {
         let now_ms = self.node.now.steady_ms;
-        let is_linked =
-            |plant| self.node.mesh.iter().any(|id| self.node.links.get(id).is_some_and(|it| it.peer.id() == plant));
-        self.dialler.follow_hearsay(is_linked, now_ms);
-        // This node's clones have one id, and a link to one of them does not reach the others.
+        // Clones have one id, and a link to one of them does not reach the others. That matters for this node's own, and
+        // for a plant that cannot help this one to start, since its clone may have kept its disk.
+        let is_waiting = !self.node.host.is_ready();
+        let is_no_help = |link: &Link| {
+            let is_empty = link.mesh && !link.peer_ready && !link.vouch.theirs.established;
+            is_waiting && is_empty && now_ms >= link.opened_ms + CLONE_DOUBT_MS
+        };
+        let mesh = || self.node.mesh.iter().filter_map(|id| self.node.links.get(id));
+        let is_linked = |plant| mesh().any(|link| link.peer.id() == plant && !is_no_help(link));
+        let may_be_clone = |plant| is_waiting && mesh().any(|link| link.peer.id() == plant && is_no_help(link));
+        self.dialler.follow_hearsay(is_linked, may_be_clone, now_ms);
         let reaches = |link: &Link, target: &Target| {
-            let writer = link.peer.id();
-            target.writer == Some(writer) && (writer != self.node.me || target.start == Some(link.peer_start))
+            let is_same_start = target.start == Some(link.peer_start);
+            target.writer == Some(link.peer.id())
+                && (is_same_start || !(link.peer.id() == self.node.me || is_no_help(link)))
         };
         let stands = |link: &Link| !link.once && !link.is_half_open(now_ms);
         let linked = |target: &Target| self.node.links.values().any(|link| stands(link) && reaches(link, target));
@@ -238,8 +254,13 @@ impl Exchange {
         let address = link.address.clone().or_else(|| reachable(listen?, link.remote_ip.as_deref()));
         if let Some(address) = address.filter(|_| link.peer.id() != self.node.me) {
             let (peer, is_new) = (link.peer.id(), !self.dialler.plants.contains_key(&link.peer.id()));
+            let earlier = self.dialler.plants.get(&peer).filter(|earlier| **earlier != address).cloned();
             self.dialler.learn(peer, address.clone());
-            self.dialler.hearsay.forget(peer);
+            match link.vouch.theirs.established {
+                true => self.dialler.hearsay.forget(peer),
+                // It may be an empty clone of a plant that still listens there.
+                false => earlier.into_iter().for_each(|earlier| self.dialler.hearsay.tell(peer, earlier)),
+            }
             // At once, so that no plant counts this one's copy of a first list while it takes the fleet to be smaller.
             if is_new {
                 self.node.send_to_plants(&Message::Plants(vec![(peer, address)]));

@@ -40,9 +40,9 @@ impl Exchange {
     }
 
     /// Fetches the lanes of a carried suffix too, so that the tablet can read them and holds their causes.
-    pub(crate) fn follow_carried(&mut self, suffix: &Verified, link: Option<LinkId>) {
+    pub(crate) fn follow_carried(&mut self, suffix: &Verified, is_read: bool, link: Option<LinkId>) {
         let Some(writer) = suffix.seals().last().map(|seal| seal.writer) else { return };
-        if link.is_some() || !self.node.view.holds_entries(suffix).unwrap_or(false) {
+        if link.is_some() || !is_read {
             self.follower.want_carried(writer, suffix.parts().map(str::to_owned));
         }
         link.into_iter().for_each(|id| self.follow_once(id, writer));

@@ -7,7 +7,7 @@
 use super::ahead::Start;
 use super::loose::{is_causes, shelve_loose};
 use super::room::{Stage, Waiting, key_of};
-use super::survey::{Lanes, resting_on, survey};
+use super::survey::{Lanes, below, is_loose, resting_on, survey};
 use crate::message::{ChainTip, Want};
 use crate::transfer::Purpose;
 use crate::transfer::Recipe;
@@ -172,15 +172,18 @@ impl Exchange {
             key_of(it).is_none_or(|key| room.get(&key).is_some_and(|it| it.stage() == Stage::Supported))
         };
         let others = parts.flat_map(|part| room.by_part.touching(part)).filter(is_supported);
-        let mut others: Vec<_> = BTreeMap::from_iter(others.map(|it| (it.id(), it))).into_values().collect();
+        let others = BTreeMap::from_iter(others.map(|it| (it.id(), it))).into_values();
+        let (loose, supported): (Vec<_>, Vec<_>) = others.partition(|it| is_loose(it));
         let mut new = Vec::new();
         let work = move |host: &dyn Host, new: &mut Vec<_>| {
             let answers = answers.into_iter().filter(|answer| is_causes(host, answer));
             let lanes = answers.map(|answer| host.store().verify(answer, Source::Peer).map(Arc::new));
             *new = shelve_loose(host, lanes.collect::<Result<_, _>>()?)?;
-            others.extend(new.iter().cloned());
-            let findings = survey(host, &suffixes, &others, &heads)?;
-            let parts = findings.iter().flat_map(|finding| &finding.bare_parts).filter(|_| goes_on);
+            // Loose lanes that were copied from another plant lack what that one's log had, so they are surveyed too.
+            let subjects = [&suffixes[..], new, &loose].concat();
+            let findings = survey(host, &subjects, &supported, &heads)?;
+            let needed = below(&findings, (0..suffixes.len()).chain([subjects.len()]));
+            let parts = needed.into_iter().flat_map(|index| &findings[index].bare_parts).filter(|_| goes_on);
             Ok::<_, Error>((resting_on(&findings, |it| !it.bare_parts.is_empty()), pages(host, parts.collect())?))
         };
         self.job(

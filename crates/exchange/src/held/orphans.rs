@@ -149,10 +149,15 @@ impl Exchange {
         self.held.vigil.word_outcome.take()
     }
 
+    /// The plants that the log names, or what is stuck.
+    pub(crate) fn enrolled_plants(&self) -> impl Iterator<Item = &Enrolment> {
+        let enrolled = self.node.view.enrolments().chain(self.held.stuck.suffixes().flat_map(|it| it.enrolments()));
+        enrolled.filter(|it| it.role() == Role::Plant)
+    }
+
     /// The plants that may have a missing pack, and have no link to this one. By name, since one may have been replaced.
     pub(super) fn absent_plants(&self) -> BTreeSet<&str> {
-        let enrolled = self.node.view.enrolments().chain(self.held.stuck.suffixes().flat_map(|it| it.enrolments()));
-        let enrolled = enrolled.filter(|it| it.role() == Role::Plant && !self.is_gone(it.id())).map(Enrolment::name);
+        let enrolled = self.enrolled_plants().filter(|it| !self.is_gone(it.id())).map(Enrolment::name);
         let mut absent: BTreeSet<_> = enrolled.chain(self.counted_plants().values().map(String::as_str)).collect();
         absent.remove(self.node.host.identity().enrolment().name());
         self.plants().filter(|plant| plant.responsive).for_each(|plant| _ = absent.remove(plant.enrolment.name()));

@@ -21,8 +21,9 @@ struct Shelved {
 
 #[derive(Debug, Default)]
 pub(crate) struct Shelf {
-    /// By the last seal of each branch in each suffix.
-    ends: BTreeMap<ChainTip, Shelved>,
+    /// By the last seal of each branch in each suffix. A pack can be here in several suffixes, since copies of it differ
+    /// in what comes with it. The latest is last, and there is at least one.
+    ends: BTreeMap<ChainTip, Vec<Shelved>>,
     /// The same by suffix.
     ends_of: BTreeMap<Hash, Vec<ChainTip>>,
     /// What this start has let go of. A tablet that has not met a plant goes on offering it.
@@ -67,7 +68,7 @@ impl Shelf {
 
     /// The seal before the shelved suffix that ends with `tip`.
     pub fn previous(&self, writer: WriterId, tip: Tip) -> Option<Tip> {
-        self.ends.get(&(writer, tip))?.previous
+        self.ends.get(&(writer, tip))?.last()?.previous
     }
 
     pub fn released(&self, writer: WriterId) -> impl DoubleEndedIterator<Item = Tip> {
@@ -81,19 +82,23 @@ impl Shelf {
             let continued = seal.previous.and_then(|previous| ends.remove(&(seal.writer, previous)));
             ends.insert((seal.writer, seal.tip), continued.unwrap_or(seal.previous));
         }
+        self.forget(suffix.id());
         self.ends_of.insert(suffix.id(), ends.keys().copied().collect());
-        self.ends.extend(ends.into_iter().map(|(end, previous)| (end, Shelved { id: suffix.id(), previous })));
+        for (end, previous) in ends {
+            self.ends.entry(end).or_default().push(Shelved { id: suffix.id(), previous });
+        }
         self.unwanted.remove(&suffix.id());
     }
 
     fn of(&self, writer: WriterId) -> impl DoubleEndedIterator<Item = (Tip, &Shelved)> {
-        self.ends.range((writer, FIRST_TIP)..=(writer, LAST_TIP)).map(|((_, tip), shelved)| (*tip, shelved))
+        let chain = self.ends.range((writer, FIRST_TIP)..=(writer, LAST_TIP));
+        chain.filter_map(|((_, tip), copies)| Some((*tip, copies.last()?)))
     }
 
     /// The ends of the chains on the shelf, of one writer or of all.
     pub fn tips(&self, of: Option<WriterId>) -> Vec<ChainTip> {
         let shelved = self.ends.iter().filter(|((writer, _), _)| of.is_none_or(|of| of == *writer));
-        let before = shelved.clone().filter_map(|((writer, _), shelved)| Some((*writer, shelved.previous?)));
+        let before = shelved.clone().filter_map(|((writer, _), copies)| Some((*writer, copies.last()?.previous?)));
         let before: BTreeSet<_> = before.collect();
         shelved.map(|(tip, _)| *tip).filter(|tip| !before.contains(tip)).collect()
     }
@@ -122,24 +127,34 @@ impl Shelf {
             self.released.clear();
         }
         self.released.extend(done.iter().map(|tip| (writer, *tip)).filter(|tip| self.ends.contains_key(tip)));
-        let freed: BTreeSet<_> =
-            done.iter().filter_map(|tip| self.ends.remove(&(writer, *tip))).map(|gone| gone.id).collect();
-        for id in freed {
-            if self.ends_in(id).is_empty() {
+        for id in self.copies_of(done.into_iter().map(|tip| (writer, tip))) {
+            // Until all of a suffix can go, all of it is offered. The plants may yet lose what they have.
+            if self.ends_of[&id].iter().all(|end| self.released.contains(end)) {
                 self.remove(id);
             }
         }
     }
 
-    /// The ends that are held as part of this suffix. Another copy of one may have taken its place.
-    fn ends_in(&self, id: Hash) -> Vec<ChainTip> {
-        let ends = self.ends_of.get(&id).into_iter().flatten().copied();
-        ends.filter(|end| self.ends.get(end).is_some_and(|shelved| shelved.id == id)).collect()
+    /// The suffixes in which a branch has one of these ends.
+    fn copies_of(&self, ends: impl Iterator<Item = ChainTip>) -> BTreeSet<Hash> {
+        ends.filter_map(|end| self.ends.get(&end)).flatten().map(|copy| copy.id).collect()
+    }
+
+    /// Lets go of a suffix, and of each other copy of its packs that has nothing but what `is_logged`.
+    fn remove_with_copies(&mut self, id: Hash, is_logged: impl Fn(&ChainTip) -> bool) {
+        let mut copies = self.copies_of(self.ends_of.get(&id).into_iter().flatten().copied());
+        copies.retain(|copy| self.ends_of[copy].iter().all(&is_logged));
+        copies.into_iter().chain([id]).for_each(|copy| self.remove(copy));
     }
 
     fn forget(&mut self, id: Hash) {
-        self.ends_in(id).iter().for_each(|end| _ = self.ends.remove(end));
-        self.ends_of.remove(&id);
+        for end in self.ends_of.remove(&id).into_iter().flatten() {
+            let copies = self.ends.get_mut(&end).expect("the two maps agree");
+            copies.retain(|copy| copy.id != id);
+            if copies.is_empty() {
+                self.ends.remove(&end);
+            }
+        }
     }
 
     fn remove(&mut self, id: Hash) {
@@ -224,7 +239,7 @@ impl Exchange {
 
     pub(crate) fn unshelve(&mut self, id: Hash) {
         if self.node.host.store().shelf().contains(id) {
-            self.held.shelf.remove(id);
+            self.held.shelf.remove_with_copies(id, |(writer, tip)| self.node.holds(*writer, *tip));
         }
     }
 
@@ -235,12 +250,13 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn on_carried(&mut self, suffix: &Verified, origin: Origin) {
+    /// `is_read` if the log has all its entries.
+    pub(crate) fn on_carried(&mut self, suffix: &Verified, is_read: bool, origin: Origin) {
         self.held.shelf.shelved(suffix);
         self.forget_if_removed(suffix.id());
         let writers: BTreeSet<_> = suffix.seals().iter().map(|seal| seal.writer).collect();
         writers.into_iter().for_each(|writer| self.settle_owed(writer));
-        self.follow_carried(suffix, origin.link);
+        self.follow_carried(suffix, is_read, origin.link);
         self.carrier.on_carried(origin.link.is_some());
     }
 

@@ -17,8 +17,8 @@ pub(crate) enum Fate {
         missing: Missing,
         shelved: bool,
     },
-    /// On a work-list tablet's shelf.
-    Carried(Vec<Arc<Verified>>),
+    /// On a work-list tablet's shelf. True for each whose entries are all in the log.
+    Carried(Vec<(Arc<Verified>, bool)>),
     Failed(Problem),
 }
 
@@ -39,11 +39,11 @@ impl Exchange {
                 Ok(Imported { outcome: "known", entries: 0 })
             }
             Fate::Carried(parcels) => {
-                for parcel in &parcels {
-                    self.on_carried(parcel, origin);
+                for (parcel, is_read) in &parcels {
+                    self.on_carried(parcel, *is_read, origin);
                     self.witness(parcel, origin);
                 }
-                Ok(Imported { outcome: "carried", entries: parcels.iter().map(|parcel| parcel.entries()).sum() })
+                Ok(Imported { outcome: "carried", entries: parcels.iter().map(|(parcel, _)| parcel.entries()).sum() })
             }
             Fate::Deferred { suffix, missing, shelved } => {
                 let problem = Problem::missing(&missing);

@@ -180,6 +180,8 @@ impl Photos {
         self.asked_ms = now_ms;
         self.due.retain(|link, writers| node.link(*link).is_some() && !writers.is_empty());
         self.withheld.retain(|link, _| node.link(*link).is_some());
+        // A rest may have ended.
+        self.due.keys().chain(self.withheld.keys()).for_each(|link| node.stir(*link));
         self.take_up_questions(node);
         self.ask_a_writer_for_photos(node);
         let holders = node.link_ids(|link| link.greeted && link.peer_whole && link.is_responsive(now_ms));

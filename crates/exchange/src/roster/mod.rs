@@ -85,8 +85,8 @@ impl Roster {
         self.members.values().cloned().collect()
     }
 
-    /// Takes in another list. A plant that `is_linked` here is alive, so it comes back if that list has retired it.
-    pub fn merge(&mut self, members: Vec<Member>, is_linked: impl Fn(WriterId) -> bool) {
+    /// Takes in another list. A plant that `is_alive` comes back if that list has retired it.
+    pub fn merge(&mut self, members: Vec<Member>, is_alive: impl Fn(WriterId) -> bool) {
         for mut member in members.into_iter().filter(|member| member.name.len() <= limits::NAME_BYTES) {
             match self.members.get(&member.id) {
                 Some(ours) => {
@@ -96,7 +96,7 @@ impl Roster {
                 None if self.members.len() >= MEMBERS_MAX => continue,
                 None => {}
             }
-            if member.is_retired() && is_linked(member.id) {
+            if member.is_retired() && is_alive(member.id) {
                 member.turns = member.turns.saturating_add(1);
             }
             if self.members.get(&member.id) != Some(&member) {

@@ -28,18 +28,21 @@ impl Exchange {
 
     /// Stops counting the plants of these names, until one of them is linked again. On an error nothing has changed.
     pub fn retire(&mut self, names: &[String]) -> Result<(), String> {
-        let (members, mut retired) = (self.roster.members(), Vec::new());
+        // A plant of which only history has come does not count, but it is asked for missing packs.
+        let enrolled = self.enrolled_plants().map(|it| Member { id: it.id(), name: it.name().to_owned(), turns: 0 });
+        let (members, mut retired) = (Vec::from_iter(enrolled.chain(self.roster.members())), Vec::new());
         for name in names {
             let is_named = |it: &&Member| it.name == *name || format!("{:.12}", it.id) == *name;
             let (linked, absent): (Vec<_>, Vec<_>) =
-                members.iter().filter(is_named).map(|it| it.id).partition(|id| self.is_linked(*id));
+                members.iter().filter(is_named).cloned().partition(|it| self.is_linked(it.id));
             match (linked.is_empty(), absent.is_empty()) {
-                (true, true) => return Err(format!("no plant named {name:?} has been linked to this fleet")),
+                (true, true) => return Err(format!("this plant knows of no plant named {name:?}")),
                 (false, true) => return Err(format!("{name:?} is linked to this plant now: stop it first")),
                 _ => retired.extend(absent),
             }
         }
-        retired.into_iter().for_each(|id| self.roster.retire(id));
+        self.roster.merge(retired.clone(), |_| false);
+        retired.into_iter().for_each(|member| self.roster.retire(member.id));
         Ok(())
     }
 
@@ -93,8 +96,8 @@ impl Exchange {
     }
 
     pub(crate) fn on_roster(&mut self, members: Vec<Member>) {
-        let (me, links) = (self.node.me, &self.node.links);
-        self.roster.merge(members, |id| id == me || links.values().any(|link| link.mesh && link.peer.id() == id));
+        // A link can outlast its plant by seconds, so only the plant itself says that it is alive. It hears of this too.
+        self.roster.merge(members, |id| id == self.node.me);
     }
 
     pub(crate) fn advance_roster(&mut self) {

@@ -53,8 +53,9 @@ fn cut(host: &dyn Host, suffix: &Verified) -> Result<Vec<Arc<Verified>>, Error> 
     spools.into_iter().map(|spool| store.verify(spool, Source::Peer).map(Arc::new)).collect()
 }
 
-/// Shelves all of the suffix or none, and returns the parcels that are on the shelf.
-pub(crate) fn carry(host: &dyn Host, suffix: Arc<Verified>) -> Result<Vec<Arc<Verified>>, Error> {
+/// Shelves all of the suffix or none, and returns the parcels that are on the shelf, each with whether the log has all
+/// its entries.
+pub(crate) fn carry(host: &dyn Host, suffix: Arc<Verified>) -> Result<Vec<(Arc<Verified>, bool)>, Error> {
     let mut parcels = match is_compound(&suffix).then(|| cut(host, &suffix)) {
         // Some part of it cannot be checked without another, such as one with an enrolment.
         None | Some(Err(Error::Missing(_) | Error::Refused(_))) => vec![suffix.clone()],
@@ -70,5 +71,6 @@ pub(crate) fn carry(host: &dyn Host, suffix: Arc<Verified>) -> Result<Vec<Arc<Ve
         // It was deferred while this tablet followed everything.
         host.store().shelf().remove(&[suffix.id()])?;
     }
-    Ok(parcels)
+    let log = host.store().snapshot();
+    Ok(parcels.into_iter().map(|parcel| (parcel.clone(), log.holds_entries(&parcel).unwrap_or(false))).collect())
 }

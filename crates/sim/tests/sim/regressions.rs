@@ -10,7 +10,7 @@ use twinlaw_store::Disk;
 /// Longer than any wait for a cause.
 const SETTLED_MS: u64 = 700_000;
 
-fn under_many_timers(test: impl Fn(World)) {
+pub fn under_many_timers(test: impl Fn(World)) {
     for seed in 0..6 {
         println!("the timers of seed {seed}");
         let mut world = World::new(seed);
@@ -21,21 +21,21 @@ fn under_many_timers(test: impl Fn(World)) {
     }
 }
 
-fn order(key: &str, steps: &[Value]) -> String {
+pub fn order(key: &str, steps: &[Value]) -> String {
     json!({"key": key, "by": "quality", "steps": steps}).to_string()
 }
 
-fn hold_step(part: &str, reference: &str) -> Value {
+pub fn hold_step(part: &str, reference: &str) -> Value {
     json!({"kind": "hold", "part": part, "ref": reference, "text": "check"})
 }
 
-fn file_of(world: &World, node: NodeId, contents: &Contents) -> Vec<u8> {
+pub fn file_of(world: &World, node: NodeId, contents: &Contents) -> Vec<u8> {
     let mut file = Vec::new();
     world.replica(node).write_suffix(contents, &mut file).unwrap();
     file
 }
 
-fn file_beyond(world: &World, node: NodeId, receiver: NodeId) -> Vec<u8> {
+pub fn file_beyond(world: &World, node: NodeId, receiver: NodeId) -> Vec<u8> {
     file_of(world, node, &Contents::Beyond(world.replica(receiver).frontier().unwrap()))
 }
 
@@ -47,14 +47,14 @@ fn entries_under(world: &World, plant: NodeId, answer: &OrderAnswer, part: &str)
 }
 
 /// A file with only the tick of this order.
-fn tick_of(world: &mut World, plant: NodeId, order: &str) -> Vec<u8> {
+pub fn tick_of(world: &mut World, plant: NodeId, order: &str) -> Vec<u8> {
     let before = world.replica(plant).frontier().unwrap();
     world.order(plant, order).unwrap();
     file_of(world, plant, &Contents::Beyond(before))
 }
 
 /// Notes on the part that do not compress, of about this size.
-fn record_bulk(world: &mut World, tablet: NodeId, part: &str, kilobytes: usize) {
+pub fn record_bulk(world: &mut World, tablet: NodeId, part: &str, kilobytes: usize) {
     let mut rng = fastrand::Rng::with_seed(world.now_ms());
     for _ in 0..kilobytes {
         let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(1_000).collect();

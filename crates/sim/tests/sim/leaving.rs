@@ -1,0 +1,50 @@
+//! Nodes that are retired or revoked.
+
+use crate::regressions::{file_of, under_many_timers};
+use crate::split_fleet::*;
+use std::collections::BTreeSet;
+use twinlaw_runtime::Contents;
+use twinlaw_sim::{NodeId, World};
+
+/// Returns the plants that still count.
+fn retire(world: &mut World, plant: NodeId, names: &[&str]) -> BTreeSet<String> {
+    let names = Vec::from_iter(names.iter().map(|name| (*name).to_owned()));
+    let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
+    world.wait(pending).unwrap()
+}
+
+#[test]
+fn a_plant_that_has_yet_to_notice_a_death_does_not_undo_the_retirement() {
+    for is_dead in [true, false] {
+        under_many_timers(|world| {
+            let Fleet { mut world, north, south, west, .. } = split(world);
+            world.heal_between(north, west);
+            world.run_until_quiet();
+            if is_dead {
+                world.crash(north);
+            }
+            retire(&mut world, south, &["north"]);
+            world.run_until_quiet();
+            for plant in [south, west] {
+                assert_eq!(retire(&mut world, plant, &[]).contains("north"), !is_dead);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_plant_of_which_only_history_has_come_can_be_retired_so_that_no_adoption_waits_for_it() {
+    let mut fleet = with_orphans();
+    let Fleet { ref mut world, south, tablet, .. } = fleet;
+    let far = world.add_plant("far", &[]);
+    world.order(far, &hold("F")).unwrap();
+    world.import(south, &file_of(world, far, &Contents::Everything)).unwrap();
+    fleet.hand_over(tablet, south);
+    fleet.destroy_north();
+    fleet.world.run_for(ADOPTED_MS);
+    assert_eq!(fleet.world.status(south).unwrap().exchange.deferred[0].awaits, ["far"]);
+
+    retire(&mut fleet.world, south, &["far"]);
+    fleet.world.run_for(ADOPTED_MS);
+    fleet.assert_shift_is_read();
+}

@@ -1,0 +1,121 @@
+//! What is on a shelf twice or only in part, and what waits for room on a disk.
+
+use crate::regressions::{file_of, hold_step, order, under_many_timers};
+use crate::split_fleet::*;
+use base64::{Engine, engine::general_purpose::STANDARD};
+use serde_json::json;
+use twinlaw_runtime::{Contents, WorkList};
+use twinlaw_sim::{NodeId, World};
+
+fn shelved(world: &World, node: NodeId) -> usize {
+    world.replica(node).store().shelf().list().len()
+}
+
+fn record_photo(world: &mut World, tablet: NodeId, part: &str, size_bytes: usize) {
+    let mut bytes = vec![0; size_bytes];
+    fastrand::Rng::with_seed(1).fill(&mut bytes);
+    let attachment = json!({"name": "view.jpg", "type": "image/jpeg", "base64": STANDARD.encode(bytes)});
+    let note = json!({"kind": "note", "part": part, "text": "see the photo", "attachment": attachment});
+    world.record(tablet, &note.to_string()).unwrap();
+}
+
+#[test]
+fn a_plant_that_has_copied_only_the_end_of_a_lane_asks_a_tablet_for_the_rest() {
+    let mut world = World::new(1);
+    // So that a tick which one plant gets by file stays there.
+    (world.tuning.probe_ms, world.tuning.lone_ask_ms) = (LONG_MS, LONG_MS);
+    let Fleet { mut world, north, south, west, tablet } = split(world);
+    world.order(north, &order("first", &[hold_step("A", "H1")])).unwrap();
+    world.import(south, &file_of(&world, north, &Contents::Everything)).unwrap();
+    world.order(north, &order("second", &[hold_step("A", "H2")])).unwrap();
+    world.sync(tablet, north).unwrap();
+    world.sync(tablet, south).unwrap();
+    assert!(world.run_until(10_000, |world| shelved(world, west) == 1));
+    world.cut(south, west);
+    world.run_for(10_000);
+    assert!(world.read(west, "A").is_err());
+
+    world.sync(tablet, west).unwrap();
+    [north, south, tablet].into_iter().for_each(|node| world.wipe(node));
+    world.run_for(10_000);
+    give_up(&mut world, west, "north");
+    assert_eq!(world.read(west, "A").unwrap()["holds"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_carrier_lets_go_of_every_copy_of_a_pack() {
+    under_many_timers(|world| {
+        let Fleet { mut world, south, tablet, .. } = split(world);
+        let carrier = world.add_tablet("carrier", &[]);
+        record_photo(&mut world, tablet, "A", 10);
+        world.sync(tablet, carrier).unwrap();
+        // A tablet that follows everything has the pack without its photo.
+        let whole = world.add_tablet("whole", &[]);
+        world.set_work_list(whole, WorkList::All).unwrap();
+        world.sync(tablet, south).unwrap();
+        world.sync(whole, south).unwrap();
+        world.import(carrier, &file_of(&world, whole, &Contents::Everything)).unwrap();
+        assert_eq!(shelved(&world, carrier), world.status(carrier).unwrap().exchange.shelved + 1, "one is there twice");
+
+        for _ in 0..3 {
+            world.sync(carrier, south).unwrap();
+            world.run_for(5_000);
+        }
+        assert_eq!(shelved(&world, carrier), 0);
+    });
+}
+
+#[test]
+fn a_plant_lets_go_of_every_copy_of_a_suffix_that_it_has_admitted() {
+    let mut fleet = with_orphans();
+    let Fleet { south, tablet, .. } = fleet;
+    record_photo(&mut fleet.world, tablet, "A", 10);
+    fleet.hand_over(tablet, south);
+    let (before, world) = (shelved(&fleet.world, south), &mut fleet.world);
+    world.import(south, &file_of(world, tablet, &Contents::Everything)).unwrap_err();
+    assert_eq!(shelved(world, south), before + 1);
+    world.heal();
+    world.run_until_quiet();
+    assert_eq!(shelved(world, south), 0);
+}
+
+#[test]
+fn a_carrier_compares_a_restored_writers_run_with_its_log_in_a_job() {
+    let mut world = World::new(1);
+    let plant = world.add_plant("plant", &[]);
+    let (writer, carrier) = (world.add_tablet("writer", &[]), world.add_tablet("carrier", &[]));
+    world.follow(carrier, &["A"]).unwrap();
+    count(&mut world, writer, "A");
+    let image = world.backup(writer);
+    count(&mut world, writer, "A");
+    world.sync(writer, plant).unwrap();
+    world.sync(carrier, plant).unwrap();
+    world.restore(writer, &image);
+    world.start(writer).unwrap();
+    let shorter = file_of(&world, writer, &Contents::Everything);
+    world.options(carrier).store.frame_cache_bytes = 0;
+    world.restart(carrier);
+
+    // The simulator panics if the core's thread reads the disk.
+    assert_eq!(world.import(carrier, &shorter).unwrap().outcome, "carried");
+    assert_eq!(cycles(&world, carrier, "A"), "2");
+}
+
+#[test]
+fn a_connected_tablets_photo_is_fetched_as_soon_as_the_rest_after_a_full_disk_has_ended() {
+    /// The longest rest, and a moment.
+    const LIMIT_MS: u64 = 32_000;
+    for full_ms in (100_000..160_000).step_by(10_000) {
+        let mut world = World::new(1);
+        let plant = world.add_plant("plant", &[]);
+        let tablet = world.add_tablet("tablet", &[plant]);
+        world.run_until_quiet();
+        world.disk(plant).set_capacity(Some(world.disk(plant).used_bytes() + 300_000));
+        record_photo(&mut world, tablet, "A", 600_000);
+        world.run_for(full_ms);
+        assert_eq!(world.status(plant).unwrap().photos_missing, 1);
+        world.heal_disk(plant);
+        world.run_for(LIMIT_MS);
+        assert_eq!(world.status(plant).unwrap().photos_missing, 0, "after {full_ms} ms");
+    }
+}
