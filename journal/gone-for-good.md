@@ -125,7 +125,7 @@ Eight seeds that failed at 440e1fa had four causes, which were found by reading 
 | 4066539, 4174967 | Two tablets handed over a tip that the plant held already. The end of the first fetch dropped the want for both, so the second was never asked about the gap, and its sync never ended. | The tip is wanted again from each peer that still waits for an outcome. |
 | 4027276, 4128605 | A plant's disk failed two rounds of asking one tablet for its lanes. The older heads were put back first, and then replaced the newer ones, which were never asked for again. | Heads that are put back are added to those that are there. |
 
-The first and the third have scripted tests, and the fourth has a unit test. The second has none, and is shown only by its two seeds passing.
+The first three have scripted tests, and the fourth has a unit test.
 
 ## What is left
 

@@ -176,3 +176,27 @@ had none to ask about, and its first order said `copies: 1` long after the other
 
 With many suffixes that no other plant has, a plant merges its records of one chain. Merging took the old record out, and in the middle of a longer suffix the new one was
 put in only if there were still many. So the earlier suffix was forgotten, and a tick that built on it said `copies: 2` (seed 4179010). A merged record is now always kept.
+
+## A first list of one name
+
+A plant used to name only plants that vouched for it, and it declared as soon as one did. So nearly every first list had one name for a moment. If that keeper died just
+then, nothing could replace the list, since an old disk would believe it and ask only that keeper. Fault run 24121 said `copies: 1` for 20 s in this way. The scripted
+test kills a plant at 15 moments of a founding, and failed at the second.
+
+| option | why, or why not |
+| --- | --- |
+| Let a majority of the fleet replace a short list too | An old disk and its one keeper may both know only of each other. They would start without orders that were answered with three copies. That trades a right answer for copies. |
+| Declare nothing until three plants vouch | One dead plant of four would then stop every first list. |
+| Count ticks under the short list and a long one at once | It is sound if a start satisfies both. But it adds a third kind of list, and helps only while a new plant catches up. |
+| **Fill the list with plants that do not vouch yet** | Chosen. A start already treats such a keeper as missing, so the proof is unchanged. |
+
+A first list is filled at once, because it waits for a majority anyway. A short list that is in force is filled only when two of the three could answer. Otherwise two plants that
+join a fleet of two would cost it its second copy for as long as they took to catch up.
+
+## A clone that cannot write
+
+A refusal was noted under the plant's id, so a clone with a full disk also ruled out its healthy twin (seed 4112008). It is now noted under the start that sent it, and each
+plant is represented by its best start.
+
+One wrong guess on the way: I thought that a busy link, which is seldom pinged, could leave a keeper marked as catching up for 10 s. A test of that passed with no fix,
+because the message that gives a plant's place in the tree also says that it is ready.

@@ -201,6 +201,9 @@ pub enum Output {
     Notice(Notice),
 }
 
+/// A plant, and one start of it. A plant and its clone differ only in the second.
+pub type PlantStart = (WriterId, u64);
+
 /// News for the runtime.
 #[derive(Debug)]
 pub enum Notice {
@@ -208,9 +211,9 @@ pub enum Notice {
     Committed(Commit),
     /// A plant has a chain on its disk through `tip`, and would give it to this node at a start. If it has
     /// `admitted` it, it has its causes too.
-    Kept { plant: WriterId, writer: WriterId, tip: Tip, admitted: bool },
+    Kept { plant: PlantStart, writer: WriterId, tip: Tip, admitted: bool },
     /// A plant that was asked to keep a tick has refused it, or cannot write.
-    CannotKeep(WriterId),
+    CannotKeep(PlantStart),
     /// Ticks may now build on a suffix. It has a `start` in the log if it was spreading, and `parts` if a tablet handed
     /// it to this plant.
     Settled { start: Option<LogPosition>, parts: Vec<String> },

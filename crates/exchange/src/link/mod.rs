@@ -84,6 +84,8 @@ impl Link {
 #[derive(Debug, Clone, Copy)]
 pub struct PlantLink<'a> {
     pub enrolment: &'a Enrolment,
+    /// Tells it from its other starts, and from its clones.
+    pub start: u64,
     pub round_trip_ms: Option<u64>,
     pub heard_ms: u64,
     pub responsive: bool,
@@ -208,6 +210,7 @@ impl Exchange {
                 && (self.owed.has(self.node.me, *id) || link.behind.has_unadmitted(self.node.me)),
             greeted_ms: link.greeted_ms,
             enrolment: &link.peer,
+            start: link.peer_start,
             round_trip_ms: link.pulse.round_trip_ms(),
             heard_ms: link.pulse.heard_ms(),
             responsive: link.is_responsive(self.node.now.steady_ms),

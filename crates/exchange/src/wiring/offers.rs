@@ -112,17 +112,17 @@ impl Exchange {
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
         link.opening.unanswered.remove(&(writer, tip));
         let (peer, mesh, from_plant) = (link.peer.id(), link.mesh, link.peer.role() == Role::Plant);
-        let (durable, is_standing) = (!matches!(outcome, Outcome::Problem(_)), !link.once);
+        let (durable, is_standing, start) = (!matches!(outcome, Outcome::Problem(_)), !link.once, link.peer_start);
         if let Some(sync) = link.opening.sync.as_mut().filter(|_| durable && writer == self.node.me) {
             sync.saved_ms = Some(self.node.now.steady_ms);
         }
         // A plant that starts is offered what is shelved of its own chain, and of no other.
         let admitted = matches!(outcome, Outcome::Held { .. });
         if mesh && (admitted || (durable && writer == self.node.me)) && peer != self.node.me {
-            self.node.out.push_back(Output::Notice(Notice::Kept { plant: peer, writer, tip, admitted }));
+            self.node.out.push_back(Output::Notice(Notice::Kept { plant: (peer, start), writer, tip, admitted }));
         }
         if mesh && matches!(&outcome, Outcome::Problem(problem) if problem.is_lasting()) {
-            self.node.out.push_back(Output::Notice(Notice::CannotKeep(peer)));
+            self.node.out.push_back(Output::Notice(Notice::CannotKeep((peer, start))));
         }
         if let Outcome::Problem(Problem::Refused(reason)) = &outcome {
             self.refusals.note(&self.node, Some(id), true, reason);

@@ -155,8 +155,15 @@ fn a_release_meets_a_hold_that_another_plant_has_only_from_a_tablets_lane() {
     assert_release_meets_hold(|world, [writer, holder, _]| {
         let tablet = world.add_tablet("tablet", &[]);
         world.follow(tablet, &["A"]).unwrap();
-        world.order(writer, &hold("A")).unwrap();
+        for index in 0..50 {
+            let step = json!({"kind": "hold", "part": "A", "ref": format!("H-{index}"), "text": "check"});
+            world
+                .order(writer, &json!({"key": index.to_string(), "by": "quality", "steps": [step]}).to_string())
+                .unwrap();
+        }
         [writer, holder].into_iter().for_each(|plant| drop(world.sync(tablet, plant).unwrap()));
+        // The lane now takes seconds to copy.
+        world.timing.bytes_per_ms = 10;
     });
 }
 

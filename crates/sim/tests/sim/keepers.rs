@@ -229,3 +229,23 @@ fn a_plant_starts_with_damaged_notes_and_keeps_them_if_one_copy_was_sound_each_t
     assert!(!has_notes_after_flips(&mut world, &[0, 1]));
     assert!(world.run_until(10_000, |world| is_ready(world, plant)));
 }
+
+/// Two of the plants are slow to vouch, so at first only one could be a keeper.
+#[test]
+fn one_of_four_plants_that_dies_just_after_the_founding_costs_no_copies_and_stops_no_start() {
+    for lived_ms in (0..600).step_by(40) {
+        let mut world = World::new(lived_ms);
+        let plants @ [plant, dead, ..] = [0, 1, 2, 3].map(|it| world.enrol(&format!("p{it}"), Role::Plant));
+        plants.iter().for_each(|it| world.set_peers(*it, &plants));
+        plants.iter().for_each(|it| world.start(*it).unwrap());
+        assert!(world.run_until(10_000, |world| is_ready(world, plant)));
+        plants[2..].iter().for_each(|slow| world.slow_down(*slow, 400));
+        world.run_for(lived_ms);
+        world.kill(dead);
+        plants[2..].iter().for_each(|slow| world.slow_down(*slow, 0));
+        world.run_for(20_000);
+        assert!(world.order(plant, &hold("first")).unwrap().copies >= 2, "{lived_ms}");
+        world.restart(plant);
+        assert!(world.run_until(10_000, |world| is_ready(world, plant)), "{lived_ms}");
+    }
+}

@@ -2,7 +2,7 @@
 
 use crate::split_fleet::*;
 use serde_json::json;
-use twinlaw_runtime::WorkList;
+use twinlaw_runtime::{Contents, WorkList};
 use twinlaw_sim::{NodeId, World};
 use twinlaw_store::Disk;
 
@@ -87,6 +87,28 @@ fn a_run_is_not_adopted_while_an_earlier_pack_of_its_writer_is_on_its_way() {
     let shows_a = |world: &World| [south, west].into_iter().find(|plant| cycles(world, *plant, "A") == "1");
     assert!(world.run_until(LONG_MS, |world| shows_a(world).is_some()));
     assert_eq!(cycles(&world, shows_a(&world).unwrap(), "C"), "1");
+}
+
+#[test]
+fn a_run_is_not_adopted_while_its_restored_writer_carries_the_pack_on_its_shelf() {
+    let Fleet { mut world, north, south, tablet, .. } = split_fleet();
+    let (writer, mut file) = (world.add_tablet("writer", &[]), Vec::new());
+    record_bulk(&mut world, writer, "C");
+    count(&mut world, writer, "C");
+    count(&mut world, writer, "A");
+    world.sync(writer, north).unwrap();
+    world.replica(writer).write_suffix(&Contents::Everything, &mut file).unwrap();
+    world.sync(tablet, north).unwrap();
+    world.set_peers(writer, &[south]);
+    [north, writer].into_iter().for_each(|node| lose_disk(&mut world, node));
+    world.follow(writer, &["D"]).unwrap();
+    world.heal();
+    world.run_until_quiet();
+    world.timing.bytes_per_ms = SLOW_BYTES_PER_MS;
+    assert_eq!(world.import(writer, &file).unwrap().outcome, "carried");
+    world.sync(tablet, south).unwrap();
+    assert!(world.run_until(LONG_MS, |world| cycles(world, south, "A") == "1"));
+    assert_eq!(cycles(&world, south, "C"), "1");
 }
 
 #[test]

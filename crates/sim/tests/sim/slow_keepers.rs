@@ -54,3 +54,21 @@ fn with_no_quorum_an_order_is_on_some_other_plant_before_its_answer() {
     assert_eq!(world.order(plant, &hold("second")).unwrap().copies, 1);
     assert_eq!(world.read(spare, "second").unwrap()["status"], "held");
 }
+
+#[test]
+fn a_keeper_that_cannot_write_does_not_rule_out_its_clone() {
+    for is_clone_full in [false, true] {
+        let (mut world, plant, [keeper]) = fleet();
+        let clone = world.clone_node(keeper);
+        world.start(clone).unwrap();
+        world.run_until_quiet();
+        let (full, sound) = if is_clone_full { (clone, keeper) } else { (keeper, clone) };
+        world.disk(full).fail_after(0);
+        for key in ["second", "third"] {
+            world.pause(sound, 800);
+            assert_eq!(world.order(plant, &hold(key)).unwrap().copies, 2);
+            assert_eq!(world.read(sound, key).unwrap()["status"], "held");
+            world.run_for(1_000);
+        }
+    }
+}

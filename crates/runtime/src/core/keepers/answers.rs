@@ -82,7 +82,7 @@ impl Core {
     /// How many copies could count, with only the plants that pass `test`.
     pub(super) fn possible_copies(&self, test: fn(&Neighbour) -> bool) -> usize {
         let keepers = &self.plant.keepers;
-        let possible = keepers.reach.all().filter(|it| it.may_keep && test(it) && !keepers.failed.contains(&it.id));
+        let possible = keepers.reach.all().filter(|it| it.may_keep && it.can_write && test(it));
         1 + if self.quorum_in_reach(test) { possible.take(KEEPERS_MAX).count() } else { 0 }
     }
 
@@ -182,9 +182,9 @@ impl Core {
         let is_behind = |plant: &&Neighbour| {
             !plant.ready && now_ms >= oldest.since_ms + STARTING_MS_MAX && !self.has(plant.id, oldest.tick)
         };
-        let behind: Vec<_> = keepers.reach.all().filter(is_behind).map(|plant| plant.id).collect();
+        let behind: Vec<_> = keepers.reach.all().filter(is_behind).map(|plant| (plant.id, plant.start)).collect();
         self.plant.keepers.late.extend(late);
-        self.plant.keepers.failed.extend(behind);
+        behind.into_iter().for_each(|start| self.plant.keepers.cannot_keep(start));
     }
 
     /// While no list is working, the nearest plants are asked for each tick. They take it, or say that they cannot.
@@ -193,7 +193,7 @@ impl Core {
         let is_working = self.quorum_in_reach(|plant| plant.ready && plant.responsive && plant.vouches);
         let mut able = Vec::<&Neighbour>::new();
         if !is_working || keepers.lists.now.keepers.is_empty() || keepers.lists.declared_in.is_none() {
-            able.extend(keepers.reach.all().filter(|plant| !keepers.failed.contains(&plant.id)));
+            able.extend(keepers.reach.all().filter(|plant| plant.can_write));
             able.sort_by_key(|plant| (!plant.responsive, !plant.ready, plant.round_trip_ms.unwrap_or(u64::MAX)));
         }
         self.plant.keepers.stand_ins = able.iter().take(STAND_INS).map(|plant| plant.id).collect();

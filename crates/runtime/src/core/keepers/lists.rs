@@ -6,6 +6,7 @@
 
 use super::Core;
 use super::reach::Neighbour;
+use std::collections::BTreeSet;
 use twinlaw_exchange::KnownPlant;
 use twinlaw_history::{Item, Role, Tip, WriterId};
 use twinlaw_store::limits::KEEPER_LISTS_MAX;
@@ -123,7 +124,7 @@ impl Core {
     /// The best plants that could keep a tick now, and those of the latest list that could. Each has the best first.
     fn candidates(&self) -> (Vec<&Neighbour>, Vec<&Neighbour>) {
         let keepers = &self.plant.keepers;
-        let is_able = |it: &&Neighbour| it.responsive && it.vouches && it.may_keep && !keepers.failed.contains(&it.id);
+        let is_able = |it: &&Neighbour| it.responsive && it.vouches && it.may_keep && it.can_write;
         let mut able: Vec<_> = keepers.reach.all().filter(is_able).collect();
         // Plants that are all slow must not keep passing their keepers on to each other.
         let minds_lateness = keepers.lists.may_improve(self.now.steady_ms);
@@ -160,7 +161,7 @@ impl Core {
     /// Whether a tick could count as copied now, under the latest list or a new one, with the plants that pass `test`.
     pub(super) fn quorum_in_reach(&self, test: fn(&Neighbour) -> bool) -> bool {
         let keepers = &self.plant.keepers;
-        let in_reach = |id| !keepers.failed.contains(&id) && keepers.reach.get(id).is_some_and(test);
+        let in_reach = |id| keepers.reach.get(id).is_some_and(|plant| plant.can_write && test(plant));
         keepers.lists.in_force().all(|list| self.has_quorum(list, in_reach))
     }
 
@@ -198,12 +199,30 @@ impl Core {
         highest > self.plant.keepers.lists.repeated_in
     }
 
+    /// The plants that bring a list up to three names, the best first, though they may not vouch yet or may be away. A
+    /// shorter list could not be replaced if one of its keepers died, and this plant could not start. There are none
+    /// unless the fleet has three such plants, and two of them could answer for a tick now.
+    fn fillers(&self) -> List {
+        let (lists, reach) = (&self.plant.keepers.lists, &self.plant.keepers.reach);
+        // A first list waits for a majority in any case, so plants that are still catching up cost it nothing.
+        let is_first = lists.in_force().all(Vec::is_empty) || lists.now.outgoing.iter().any(Vec::is_empty);
+        let answers = |id| reach.get(id).is_some_and(|it| it.responsive && it.can_write && (it.ready || is_first));
+        let allowed = self.exchange.counted_plants().iter().filter(|(_, name)| may_keep(&self.config.keepers, name));
+        let mut plants: Vec<_> = allowed.filter(|(id, _)| !self.is_gone(**id)).collect();
+        plants.sort_by_key(|(id, _)| (!answers(**id), !lists.now.keepers.contains(id), reach.get(**id).is_none()));
+        // A plant and its replacement are one.
+        let mut names = BTreeSet::new();
+        plants.retain(|(_, name)| names.insert(*name));
+        let is_enough = plants.len() >= KEEPERS_WITH_SPARE && answers(*plants[quorum(KEEPERS_WITH_SPARE) - 1].0);
+        plants.into_iter().filter(|_| is_enough).map(|(id, _)| *id).collect()
+    }
+
     fn better_list(&self, busy: bool) -> Option<List> {
         let (keepers, latest) = (&self.plant.keepers, &self.plant.keepers.lists.now.keepers);
         let (best, current) = self.candidates();
         best.first()?;
         let broken = current.len() < latest.len().max(1);
-        let short = latest.len() < best.len().min(KEEPERS_WITH_SPARE);
+        let short = latest.len() < KEEPERS_WITH_SPARE && (latest.len() < best.len() || !self.fillers().is_empty());
         // The slowest of the quorum sets the time to a receipt.
         let cost_ms = |plant: &Neighbour| if plant.ready { plant.round_trip_ms.unwrap_or(1_000) } else { 1_000 };
         let slowest = quorum(latest.len()) - 1;
@@ -224,6 +243,9 @@ impl Core {
                 return None;
             }
             next.extend(absent.into_iter().take(KEEPERS_WITH_SPARE.saturating_sub(next.len())));
+        } else {
+            let others: List = self.fillers().into_iter().filter(|id| !next.contains(id)).collect();
+            next.extend(others.into_iter().take(KEEPERS_WITH_SPARE - next.len()));
         }
         next.sort_unstable();
         (next != *latest).then_some(next)

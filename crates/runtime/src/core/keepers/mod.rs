@@ -15,6 +15,7 @@ use answers::Uncopied;
 use lists::Lists;
 use reach::Reach;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use twinlaw_exchange::PlantStart;
 use twinlaw_history::{Tip, WriterId};
 
 const KEPT_TIPS_MAX: usize = 4;
@@ -48,9 +49,8 @@ pub(super) struct Keepers {
     kept: BTreeMap<(WriterId, WriterId, Depth), VecDeque<Tip>>,
     /// Some plant has said that, or some answer has begun to wait, since the answers were last looked at.
     has_news: bool,
-    /// Keepers that were late, and plants that cannot take ticks, until they next say that they have one.
+    /// Keepers that were late, until they next say that they have one.
     late: BTreeSet<WriterId>,
-    failed: BTreeSet<WriterId>,
     /// The plants that are asked for a copy while no quorum is in reach.
     stand_ins: Vec<WriterId>,
     uncopied: Uncopied,
@@ -101,7 +101,7 @@ impl Keepers {
         self.uncopied.ticks().any(|(of, _)| of == writer)
     }
 
-    pub fn kept(&mut self, keeper: WriterId, (writer, tip): Tick, admitted: bool) {
+    pub fn kept(&mut self, (keeper, start): PlantStart, (writer, tip): Tick, admitted: bool) {
         for depth in std::iter::once(Depth::OnDisk).chain(admitted.then_some(Depth::Admitted)) {
             let tips = self.kept.entry((keeper, writer, depth)).or_default();
             tips.push_front(tip);
@@ -109,12 +109,12 @@ impl Keepers {
         }
         self.has_news = true;
         self.late.remove(&keeper);
-        self.failed.remove(&keeper);
+        self.reach.set_can_write((keeper, start), true);
     }
 
     /// A plant has said that it cannot take a tick, as when its disk is full.
-    pub fn cannot_keep(&mut self, keeper: WriterId) {
-        self.failed.insert(keeper);
+    pub fn cannot_keep(&mut self, keeper: PlantStart) {
+        self.reach.set_can_write(keeper, false);
     }
 
     pub fn on_tick(&mut self, tip: Tip, declared: Option<Declaration>, now_ms: u64) {
@@ -158,7 +158,6 @@ impl Core {
         let stays = |keeper: &WriterId| !relinked.contains(keeper) && keepers.reach.get(*keeper).is_some();
         keepers.kept.retain(|(keeper, ..), _| stays(keeper));
         keepers.late.retain(stays);
-        keepers.failed.retain(stays);
         keepers.has_looked = true;
         self.count_fleet();
     }
@@ -209,13 +208,13 @@ impl Core {
     fn ask_silent_keepers(&mut self) {
         // Before the first tick there is none to ask about, so a plant that could not write has no way to show that it can.
         if self.plant.keepers.ticks.is_empty() && self.plant.keepers.uncopied() == 0 {
-            self.plant.keepers.failed.clear();
+            self.plant.keepers.reach.forget_failures();
         }
         let (now_ms, keepers) = (self.now.steady_ms, &self.plant.keepers);
         let (latest, declared_in) =
             (keepers.ticks.back().map(|tip| self.own(*tip)), keepers.lists.declared_in.map(|tip| self.own(tip)));
-        let passed_over = keepers.late.union(&keepers.failed);
-        let mut asks: BTreeSet<_> = passed_over.filter_map(|keeper| Some((*keeper, latest?))).collect();
+        let passed_over = keepers.late.iter().copied().chain(keepers.reach.failed());
+        let mut asks: BTreeSet<_> = passed_over.filter_map(|keeper| Some((keeper, latest?))).collect();
         let outgoing = keepers.lists.now.outgoing.iter().flat_map(|list| keepers.lists.members(list));
         let unanswered = |(keeper, tick): &(WriterId, Tick)| !self.has(*keeper, *tick);
         asks.extend(outgoing.filter_map(|keeper| Some((*keeper, declared_in?))).filter(unanswered));

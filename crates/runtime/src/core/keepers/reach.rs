@@ -3,7 +3,7 @@
 //! Looking at every link costs in proportion to the fleet, so it is done a few times a second and not for each message.
 
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_exchange::PlantLink;
+use twinlaw_exchange::{PlantLink, PlantStart};
 use twinlaw_history::WriterId;
 
 /// A link that breaks is often back at once, so its plant stays in reach this long.
@@ -13,11 +13,14 @@ const RELINK_MS: u64 = 500;
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Neighbour {
     pub id: WriterId,
+    pub start: u64,
     pub round_trip_ms: Option<u64>,
     /// It is linked, and has spoken lately.
     pub responsive: bool,
     pub ready: bool,
     pub vouches: bool,
+    /// It has not said that it cannot take a tick, or it has said since that it has one.
+    pub can_write: bool,
     /// `--keeper` allows it.
     pub may_keep: bool,
     greeted_ms: u64,
@@ -26,6 +29,10 @@ pub(super) struct Neighbour {
 
 #[derive(Default)]
 pub(super) struct Reach {
+    /// A plant and its clone each have a link, and what is true of one need not be of the other.
+    starts: BTreeMap<PlantStart, Neighbour>,
+    failed: BTreeSet<PlantStart>,
+    /// The best start of each plant.
     plants: BTreeMap<WriterId, Neighbour>,
     /// Plants in whose place a new enrolment of the same name is linked.
     replaced: BTreeSet<WriterId>,
@@ -40,33 +47,74 @@ impl Reach {
         may_keep: impl Fn(&str) -> bool,
         now_ms: u64,
     ) -> BTreeSet<WriterId> {
-        let (before, mut names) = (std::mem::take(&mut self.plants), BTreeSet::new());
+        let (before, mut names) = (std::mem::take(&mut self.starts), BTreeSet::new());
         for link in links {
             let (id, name) = (link.enrolment.id(), link.enrolment.name());
-            let PlantLink { round_trip_ms, responsive, ready, greeted_ms, .. } = link;
+            let PlantLink { start, round_trip_ms, responsive, ready, greeted_ms, .. } = link;
             let (vouches, may_keep) = (link.standing.vouches, may_keep(name));
-            let seen =
-                Neighbour { id, round_trip_ms, responsive, ready, vouches, may_keep, greeted_ms, seen_ms: now_ms };
-            // A plant and its clone each have a link.
-            let known = self.plants.entry(id).or_insert(seen);
-            if (responsive, vouches, ready) > (known.responsive, known.vouches, known.ready) {
-                *known = seen;
-            }
+            let (can_write, seen_ms) = (true, now_ms);
+            self.starts.insert(
+                (id, start),
+                Neighbour {
+                    id,
+                    start,
+                    round_trip_ms,
+                    responsive,
+                    ready,
+                    vouches,
+                    can_write,
+                    may_keep,
+                    greeted_ms,
+                    seen_ms,
+                },
+            );
             names.insert(name);
         }
-        let is_replaced =
-            |(id, name): &(&WriterId, &String)| !self.plants.contains_key(id) && names.contains(&name[..]);
+        let linked = BTreeSet::from_iter(self.starts.keys().map(|(id, _)| *id));
+        let is_replaced = |(id, name): &(&WriterId, &String)| !linked.contains(id) && names.contains(&name[..]);
         self.replaced = counted.iter().filter(is_replaced).map(|(id, _)| *id).collect();
         let mut changed = BTreeSet::new();
-        for (id, old) in before {
-            if self.plants.get(&id).is_none_or(|new| new.greeted_ms != old.greeted_ms) {
-                changed.insert(id);
+        for (start, old) in before {
+            if self.starts.get(&start).is_none_or(|new| new.greeted_ms != old.greeted_ms) {
+                changed.insert(old.id);
+                self.failed.remove(&start);
             }
-            if now_ms < old.seen_ms + RELINK_MS {
-                self.plants.entry(id).or_insert(Neighbour { responsive: false, ..old });
+            if now_ms < old.seen_ms + RELINK_MS && !linked.contains(&old.id) {
+                self.starts.insert(start, Neighbour { responsive: false, ..old });
             }
         }
+        self.failed.retain(|start| self.starts.contains_key(start));
+        self.choose_starts();
         changed
+    }
+
+    fn choose_starts(&mut self) {
+        let rank = |it: &Neighbour| (it.can_write, it.responsive, it.vouches, it.ready);
+        self.plants.clear();
+        for (start, seen) in &self.starts {
+            let seen = Neighbour { can_write: !self.failed.contains(start), ..*seen };
+            let best = self.plants.entry(seen.id).or_insert(seen);
+            if rank(&seen) > rank(best) {
+                *best = seen;
+            }
+        }
+    }
+
+    pub fn set_can_write(&mut self, start: PlantStart, can_write: bool) {
+        if if can_write { self.failed.remove(&start) } else { self.failed.insert(start) } {
+            self.choose_starts();
+        }
+    }
+
+    /// The plants of which some start cannot write.
+    pub fn failed(&self) -> impl Iterator<Item = WriterId> {
+        self.failed.iter().map(|(id, _)| *id)
+    }
+
+    pub fn forget_failures(&mut self) {
+        if !std::mem::take(&mut self.failed).is_empty() {
+            self.choose_starts();
+        }
     }
 
     /// A plant that is linked, or was a moment ago. One that is silent may only be slow, until its link is given up.
