@@ -13,6 +13,7 @@ mod options;
 mod parts;
 mod plan;
 mod qif;
+mod remarks;
 mod report;
 mod sheet;
 mod table;

@@ -6,11 +6,11 @@ use serde::Serialize;
 use sha2::{Digest, Sha256};
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 
-use crate::number::{Decimal, Limits, as_text};
+use crate::number::{self, Decimal, Limits, as_text};
 use crate::parts::Parts;
 use crate::report::{Warnings, quoted};
 use crate::words::{self, Verdict};
-use crate::{Error, MAX_FILE_BYTES, Options, time};
+use crate::{Error, MAX_FILE_BYTES, Options, remarks, time};
 
 /// The codes of the flags that a file can give rise to.
 pub(crate) const PART_FAILED: &str = "part-failed";
@@ -53,6 +53,12 @@ pub(crate) struct Measure<'a> {
     /// Further gauges that the value rests on.
     #[serde(skip)]
     pub more_gauges: &'a [&'a str],
+}
+
+impl Measure<'_> {
+    fn fails(&self) -> bool {
+        self.verdict == Some(Verdict::Fail) || self.value.is_some_and(|value| self.limits.exclude(value))
+    }
 }
 
 /// A patch whose part has no name yet, since that depends on what else the file holds.
@@ -153,6 +159,45 @@ impl<'a> Sheet<'a> {
             return Ok(());
         }
         self.flag(origin, ADVERSE_REMARK, characteristic, &format!("the file remarks {}", quoted(text)))
+    }
+
+    /// As [`Sheet::remark`], for text about one result. It may also give another value than the one that is recorded.
+    pub fn remark_on(&mut self, origin: Origin, result: Measure, text: &str) -> Result<(), Error> {
+        match remarks::other_value(text, result).filter(|_| !result.fails()) {
+            Some(value) => {
+                let text = format!("the file remarks {}, and {value} is not recorded", quoted(text));
+                self.flag(origin, ADVERSE_REMARK, Some(result.characteristic), &text)
+            }
+            None => self.remark(origin, Some(result.characteristic), text),
+        }
+    }
+
+    /// Flags a result that its own description contradicts. One that fails is a finding already.
+    pub fn described<'t>(
+        &mut self,
+        origin: Origin,
+        result: Measure,
+        descriptions: impl IntoIterator<Item = &'t str>,
+    ) -> Result<(), Error> {
+        // In `Missing teeth`, 0, the description names what was counted.
+        let is_none = |value: Decimal| value.scale() == 0 && number::sign(value).is_eq();
+        if result.fails() || result.value.is_some_and(is_none) {
+            return Ok(());
+        }
+        let amount = result.value.filter(|&value| result.limits.is_open() && number::sign(value).is_ne());
+        // In `Bore`, `no burrs`, 10.02, the value is of the bore. A bare whole number is a count.
+        let is_count = amount.is_some_and(|amount| amount.scale() == 0 && result.unit.is_none());
+        let mut denial = amount.map(|_| result.characteristic).filter(|name| remarks::demands_none(name));
+        for text in descriptions {
+            if remarks::reports_trouble(text) {
+                let text = format!("the file describes it as {}", quoted(text));
+                return self.flag(origin, ADVERSE_REMARK, Some(result.characteristic), &text);
+            }
+            denial = denial.or((is_count && remarks::demands_none(text)).then_some(text));
+        }
+        let Some((denial, amount)) = denial.zip(amount) else { return Ok(()) };
+        let text = format!("the file requires {}, but its value is {amount}", quoted(denial));
+        self.flag(origin, UNCLEAR_STATUS, Some(result.characteristic), &text)
     }
 
     /// A plan notices a characteristic with no result. It cannot notice that one of several results is missing.

@@ -9,12 +9,12 @@ const FAILS: &str = "fail failed f nok notok ng reject rejected rej nogo bad non
 /// Unlike `no go` or `rework`, these are never the name of a check or an operation.
 pub(crate) const PLAIN_FAILS: &str = "fail failed nok ng reject rejected scrap oot";
 /// In free text, these say that something is wrong, unless one of `EXCUSES` comes shortly before.
-const TROUBLE: &str = "fail fails failed failure reject rejected rej scrap scrapped rework repair nok ng nio oot oos \
+pub(crate) const TROUBLE: &str = "fail fails failed failure reject rejected rej scrap scrapped rework repair nok ng nio oot oos \
     nogo nonconforming nonconformance nonconformity ncr mrb quarantine quarantined hold invalid void aborted \
     incomplete suspect discrepant discrepancy defect defects defective crack cracks cracked burr burrs dent dented \
     scratch scratched damage damaged broken corrosion porosity oversize undersize missing wrong expired overdue \
     estimated skipped waiver concession unacceptable exceed exceeds exceeded leaks leaking leaked bent chipped pitted \
-    rust rusty ausschuss nacharbeit gesperrt riss risse fehlerhaft beschädigt fissure fissuré rebut rebuté refusé bavure \
+    rust rusty corroded fractured gouged warped deformed ausschuss nacharbeit gesperrt riss risse fehlerhaft beschädigt fissure fissuré rebut rebuté refusé bavure \
     défaut rechazado grieta scarto";
 const TROUBLE_PHRASES: [&str; 27] = [
     "out of tol",

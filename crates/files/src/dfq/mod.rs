@@ -44,8 +44,16 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             return Err(Error::at(value.line, format_args!("{cause}; {}", or_ignore(&keys::name(EVENT)))));
         }
         record(&file, value, origin, characteristic, sheet)?;
+        let result = Measure {
+            characteristic: &characteristic.name,
+            value: value.get(VALUE).and_then(decimal).filter(|_| !file.is_counted(value.characteristic)),
+            unit: file.text(UNIT, value.characteristic),
+            limits: characteristic.limits,
+            ..Measure::default()
+        };
+        sheet.described(origin, result, file.text(NAME[1], value.characteristic))?;
         if let Some(text) = value.get(TEXT) {
-            sheet.remark(origin, Some(&characteristic.name), text)?;
+            sheet.remark_on(origin, result, text)?;
         }
         let remarks = CHARACTERISTIC_REMARKS.into_iter().filter_map(|key| file.field(key, value.characteristic));
         for remark in remarks.filter(|remark| remarked.insert((value.characteristic, serial, remark.line))) {

@@ -65,7 +65,8 @@ impl<'a> Measurement<'a, '_> {
             Measure { characteristic, feature: feature.as_deref(), verdict, gauge, more_gauges, ..Measure::default() };
         // An attribute's value is a word, such as a colour.
         let reading = reading.filter(|_| required.quantity != "Attribute");
-        let sample = self.values(element, reading, required.zone.as_ref(), measure, sheet)?;
+        let (sample, result) = self.values(element, reading, required.zone.as_ref(), measure, sheet)?;
+        sheet.described(origin, result, required.descriptions.iter().copied())?;
 
         let overall = OVERALL_VALUES.into_iter().find_map(|tag| element.at(tag));
         if let Some(overall) = overall.filter(|_| !required.is_per_unit) {
@@ -97,7 +98,7 @@ impl<'a> Measurement<'a, '_> {
         if element.at("DatumsOk").is_some_and(Element::is_false) {
             sheet.flag(origin, UNCLEAR_STATUS, Some(characteristic), "its datum features did not pass")?;
         }
-        status::remarks(element).try_for_each(|text| sheet.remark(origin, Some(characteristic), text))
+        status::remarks(element).try_for_each(|text| sheet.remark_on(origin, result, text))
     }
 
     fn status(&self, of: Element, sheet: &mut Sheet) -> Result<Option<Verdict>, Error> {
@@ -142,15 +143,19 @@ impl<'a> Measurement<'a, '_> {
         }))
     }
 
-    /// Records `reading`, and the extremes and deviations that `holder` gives for the same zone.
-    fn values(
+    /// Records `reading`, and the extremes and deviations that `holder` gives for the same zone. Returns its sample, and
+    /// the result.
+    fn values<'m>(
         &self,
         holder: Element<'a>,
         reading: Option<Element<'a>>,
         zone: Option<&Zone>,
-        measure: Measure,
+        measure: Measure<'m>,
         sheet: &mut Sheet,
-    ) -> Result<Option<String>, Error> {
+    ) -> Result<(Option<String>, Measure<'m>), Error>
+    where
+        'a: 'm,
+    {
         let listed = |tags: [(&str, &'static str); 2]| {
             tags.into_iter().filter_map(|(tag, which)| Some((holder.at(tag)?, which))).collect::<Vec<_>>()
         };
@@ -179,16 +184,16 @@ impl<'a> Measurement<'a, '_> {
             }
         });
         let verdict = if is_too_wide { Some(Verdict::Fail) } else { measure.verdict };
-        let measure = Measure { value, verdict, unit, limits, ..measure };
-        let sample = sheet.measure(self.origin, text, measure)?;
-        let measure = Measure { sample: sample.as_deref(), ..measure };
+        let result = Measure { value, verdict, unit, limits, ..measure };
+        let sample = sheet.measure(self.origin, text, result)?;
+        let measure = Measure { sample: sample.as_deref(), ..result };
         extremes.into_iter().try_for_each(|(extreme, which)| self.extreme(extreme, measure, which, sheet))?;
         if let Some(limits) = zone.and_then(|zone| zone.band) {
             let name = format!("{} deviation", measure.characteristic);
             let measure = Measure { characteristic: &name, limits, ..measure };
             deviations.into_iter().try_for_each(|(deviation, which)| self.extreme(deviation, measure, which, sheet))?;
         }
-        Ok(sample)
+        Ok((sample, result))
     }
 
     fn extreme(&self, element: Element<'a>, of: Measure, which: &str, sheet: &mut Sheet) -> Result<(), Error> {

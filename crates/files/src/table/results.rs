@@ -132,7 +132,10 @@ pub(super) fn record(
     for (which, value) in others {
         sheet.extreme(origin, Measure { sample: sample.as_deref(), ..measure }, which, "", Some(value))?;
     }
-    row.all(Field::Remark).try_for_each(|(_, text)| sheet.remark(origin, Some(named.characteristic), text))
+    let descriptions = [Field::Description, Field::Requirement, Field::Feature, Field::Detail, Field::Piece];
+    let descriptions = descriptions.into_iter().flat_map(|field| row.all(field)).map(|(_, text)| text);
+    sheet.described(origin, Measure { value, ..measure }, descriptions)?;
+    row.all(Field::Remark).try_for_each(|(_, text)| sheet.remark_on(origin, Measure { value, ..measure }, text))
 }
 
 /// `G-3, G-7` is two gauges, and `Caliper, 150 mm` is one.

@@ -9,6 +9,7 @@ mod form3;
 mod keys;
 mod qif;
 mod qif_doubts;
+mod remarks;
 
 use serde_json::Value;
 use twinlaw_files::{Options, Patches};
