@@ -116,11 +116,6 @@ impl Draft {
         self.reads_state || state.has_long_list()
     }
 
-    /// Whether it adds to a counter, so that saving it twice changes a reading.
-    pub fn is_count(&self) -> bool {
-        matches!(self.decoded().body, Body::Count { .. })
-    }
-
     /// Refuses a `correct` whose target `state` shows to be no measurement. Anything else gets at most a warning.
     pub fn check(&self, state: &State) -> Result<Option<Warning>, BadInput> {
         let part = || self.part.clone();

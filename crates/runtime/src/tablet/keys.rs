@@ -4,7 +4,6 @@ use crate::{Code, Error, Result};
 use twinlaw_history::entry::key_id;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 use twinlaw_history::{Domain, EntryId, Hash, KeyId, Lane, Nonce, Position, cbor_struct};
-use twinlaw_laws::Draft;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Key {
@@ -25,11 +24,9 @@ impl Key {
     /// The nonce of the runs of a call with this key and body. A restore takes the key's memo, but those runs come back
     /// from a plant, and show that the call was saved.
     ///
-    /// Such runs hold no other call's patches, and a run costs ten times as much as a patch. So a call of one patch has
-    /// none unless it is a count. Saved twice, any other patch is only shown and tallied twice.
-    pub fn mark(&self, drafts: &[Draft]) -> Option<Nonce> {
-        let hash = || Domain::Key.hash(&[self.id.0, self.content.0].concat());
-        (drafts.len() > 1 || drafts.iter().any(Draft::is_count)).then(|| *hash().first_chunk().expect("8 of 32 bytes"))
+    /// Such runs hold no other call's patches. A run costs ten times as much as a patch, so a large batch is cheapest in one call.
+    pub fn mark(&self) -> Nonce {
+        *Domain::Key.hash(&[self.id.0, self.content.0].concat()).first_chunk().expect("8 of 32 bytes")
     }
 }
 

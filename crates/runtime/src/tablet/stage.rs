@@ -66,7 +66,7 @@ impl<'a> Stage<'a> {
         if let Some(memo) = call.key.map(|key| self.memo(key)).transpose()?.flatten() {
             return self.repeat(&call.drafts, memo);
         }
-        let (parts, mark) = (by_part(&call.drafts), call.key.and_then(|key| key.mark(&call.drafts)));
+        let (parts, mark) = (by_part(&call.drafts), call.key.map(|key| key.mark()));
         if parts.len() > CALL_PARTS_MAX {
             let detail =
                 format!("one call writes to at most {CALL_PARTS_MAX} parts, not {}: send them in several", parts.len());

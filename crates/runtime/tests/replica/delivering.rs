@@ -112,7 +112,8 @@ fn a_patch_that_damage_took_from_the_end_of_the_journal_is_reported_until_someon
 
 #[test]
 fn a_call_counts_once_though_a_restore_took_the_memory_of_its_key() {
-    for patches in [vec![count("A")], vec![measure("A", "1"), measure("B", "1"), measure("A", "2")]] {
+    let several = vec![measure("A", "1"), measure("B", "1"), measure("A", "2")];
+    for patches in [vec![count("A")], vec![measure("A", "1")], several] {
         let site = Site::new();
         let (tablet, plant) = (site.tablet(), site.plant());
         let call = |tablet: &Replica, key| tablet.record(&lines(&patches), Some(key), NOW_MS + site.next() as i64);

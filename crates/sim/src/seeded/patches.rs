@@ -17,7 +17,9 @@ pub(super) struct Batch {
     photos: Vec<PhotoId>,
     /// The ids that it was given, if it has been acknowledged.
     ids: Option<Vec<EntryId>>,
-    /// The tablet has lost a disk since.
+    /// Only calls that are sent without their key share runs.
+    pub has_key: bool,
+    /// The tablet has lost a disk since, or never had the key.
     pub is_forgotten: bool,
 }
 
@@ -93,7 +95,8 @@ impl Run {
     pub(super) fn record_new(&mut self, tablet: NodeId, mut patches: Vec<Value>, photos: Vec<PhotoId>) {
         let key = self.check.number_call(patches.len()).to_string();
         patches.iter_mut().for_each(|patch| patch["by"] = json!(key));
-        self.work.calls.push(Batch { tablet, key, patches, photos, ids: None, is_forgotten: false });
+        let has_key = !self.one_in(3);
+        self.work.calls.push(Batch { tablet, key, patches, photos, ids: None, has_key, is_forgotten: !has_key });
         self.send_batch(self.work.calls.len() - 1);
     }
 
@@ -102,7 +105,7 @@ impl Run {
         let unanswered = self.work.calls.iter().rposition(|batch| batch.ids.is_none() && !batch.is_forgotten);
         // A tablet can know a call that it has forgotten only once it has fetched the call's patches back.
         let is_back = |batch: &Batch| {
-            batch.ids.as_ref().is_some_and(|ids| ids.len() > 1 && self.check.has_logged(batch.tablet, ids))
+            batch.has_key && batch.ids.as_ref().is_some_and(|ids| self.check.has_logged(batch.tablet, ids))
         };
         let known = |is_forgotten: bool| {
             let calls = self.work.calls.iter().enumerate().filter(move |(_, it)| it.is_forgotten == is_forgotten);
@@ -115,9 +118,9 @@ impl Run {
     }
 
     fn send_batch(&mut self, index: usize) {
-        let Batch { tablet, key, patches, photos, ids, .. } = self.work.calls[index].clone();
+        let Batch { tablet, key, patches, photos, ids, has_key, .. } = self.work.calls[index].clone();
         let lines: String = patches.iter().map(|patch| format!("{patch}\n")).collect();
-        let answer = self.world.record_with_key(tablet, &lines, Some(&key));
+        let answer = self.world.record_with_key(tablet, &lines, has_key.then_some(&*key));
         tracing::info!("{tablet} records call {key} of {} bytes: {:?}", lines.len(), answer.as_ref().map(|it| &it.ids));
         let recorded = match (answer, ids) {
             (Err(error), _) => return self.check.check_error(tablet, &error, &[]),
