@@ -6,12 +6,16 @@
 //! | `statement` | what the tablet holds in the lanes that it asks for |
 //! | `receiving` | taking answers in |
 //! | `token` | keeping tokens across a restart |
+//! | `former` | the lanes that have left the list |
 //! | `wiring` | how the exchange drives all this |
 
+mod former;
 mod receiving;
 mod statement;
 mod token;
 mod wiring;
+
+pub(crate) use former::{Fate, Named};
 
 use crate::watch::message::{Change, Ending, Page, Token};
 use crate::{LinkId, Problem, WorkList};
@@ -102,6 +106,7 @@ pub(crate) struct Follower {
     /// The last list that was asked for, with its digest.
     digested: Option<(Arc<WorkList>, u64)>,
     downloads: Downloads,
+    former: former::Checks,
 }
 
 fn parts(list: &WorkList) -> &BTreeSet<String> {
@@ -124,7 +129,8 @@ impl Follower {
 
     /// Forgets all about peers, for a tablet whose list has changed its kind. Jobs that are under way still end.
     pub fn reset(&mut self) {
-        *self = Follower { downloads: std::mem::take(&mut self.downloads), ..Follower::default() };
+        let Follower { downloads, former, .. } = std::mem::take(self);
+        *self = Follower { downloads, former, ..Follower::default() };
     }
 
     fn restore(&mut self, list: &Arc<WorkList>, loaded: Vec<(Saved, Vec<String>)>) {

@@ -37,6 +37,9 @@ impl Exchange {
         let is_fetched = commit.suffix.seals().is_empty();
         let followed = || commit.suffix.parts().filter(|part| is_fetched || self.node.list.follows(part));
         self.follower.mark(commit.suffix.seals().is_empty().then(|| commit.suffix.id()), followed);
+        if is_fetched && commit.suffix.parts().any(|part| !self.node.list.follows(part)) {
+            self.on_former_lanes_changed();
+        }
     }
 
     /// Fetches the lanes of a carried suffix too, so that the tablet can read them and holds their causes.
@@ -56,6 +59,7 @@ impl Exchange {
     }
 
     pub(crate) fn on_list_changed(&mut self) {
+        self.on_former_lanes_changed();
         self.node.link_ids(|_| true).into_iter().for_each(|id| self.on_changed(id));
     }
 
@@ -65,6 +69,7 @@ impl Exchange {
     }
 
     pub(crate) fn sweep_follows(&mut self) {
+        self.sweep_former_lanes();
         // A plant may have no other way to learn of those runs.
         let is_due =
             |link: &Link| !link.once && link.peer.role() == Role::Plant && self.follower.has_news_for(link.peer.id());

@@ -1,8 +1,7 @@
 //! Keeping an exchange with a tablet open until the plant has all that only this tablet may have.
 //!
 //! A tablet states its heads with its work list. One that follows everything compares chains instead, so it states
-//! the heads that no chain names apart. It has such heads if it once had a list. The same goes for the
-//! [unconfirmed](super::unconfirmed) parts of a tablet that has one.
+//! the heads that no chain names apart. It has such heads if it once had a list.
 
 use super::inquiry::Party;
 use super::survey::Lanes;
@@ -45,13 +44,7 @@ impl Exchange {
                 self.held.causes.waits_for_other_link(tablet, id) || self.inquire(id, Party::Tablet(tablet))
             }
             (Role::Tablet, Role::Plant, _) if self.node.is_whole() => self.state_heads(id),
-            (Role::Tablet, Role::Plant, _) if link.opening.is_peer_level() && !self.held.unconfirmed.is_empty() => {
-                let is_waiting = self.state_heads(id);
-                if !is_waiting && self.node.links[&id].opening.is_still_level() {
-                    self.held.unconfirmed.on_level(id);
-                }
-                is_waiting
-            }
+            (Role::Tablet, Role::Plant, _) => self.awaits_former_lanes(id),
             _ => false,
         }
     }
@@ -71,18 +64,11 @@ impl Exchange {
         }
         self.held.stated.retain(|id, _| self.node.links.contains_key(id));
         self.held.stated.insert(id, false);
-        let parts = (!self.node.is_whole()).then(|| self.held.unconfirmed.state(id));
         let earlier = self.held.log_at_hello.remove(&id).unwrap_or_else(|| self.node.view.clone());
-        let find = move |host: &dyn Host| match parts {
-            Some(parts) => parts.into_iter().map(|part| host.locator(&part).map(|held| (part, held))).collect(),
-            None => host.loose_heads(&earlier),
-        };
+        let find = move |host: &dyn Host| host.loose_heads(&earlier);
         self.job(Class::Bulk, find, move |exchange, heads| match heads {
             Ok(heads) if heads.is_empty() => exchange.on_heads_noted(id),
-            Ok(heads) => {
-                let pages = heads.chunks(PAGE_LANES).chain([&[][..]]);
-                pages.for_each(|page| exchange.tell(id, Talk::Heads(page.to_vec())));
-            }
+            Ok(heads) => exchange.tell_heads(id, &heads),
             Err(reason) => {
                 exchange.node.note_problem(id, &Problem::deferred(reason));
                 exchange.on_heads_noted(id);
@@ -91,7 +77,12 @@ impl Exchange {
         true
     }
 
+    pub(crate) fn tell_heads(&mut self, id: LinkId, heads: &Lanes) {
+        heads.chunks(PAGE_LANES).chain([&[][..]]).for_each(|page| self.tell(id, Talk::Heads(page.to_vec())));
+    }
+
     pub(super) fn on_heads_noted(&mut self, id: LinkId) {
+        self.on_former_lanes_noted(id);
         self.held.stated.entry(id).and_modify(|is_noted| *is_noted = true);
         self.node.stir(id);
     }

@@ -7,7 +7,6 @@
 //! | `answers` | what a peer is told of a suffix that is held |
 //! | `loose` | runs that are held without their packs |
 //! | `causes`, `ahead`, `heads` | fetching from a tablet the runs that this node lacks |
-//! | `unconfirmed` | the parts that a tablet has fetched from a plant that was alone |
 //! | `stuck`, `survey` | what has waited too long to be merely late, and what it lacks |
 //! | `copies` | getting that onto the shelf of every plant |
 //! | `inquiry`, `talk` | finding out whether a missing pack is gone for good |
@@ -32,7 +31,6 @@ mod shelf;
 mod stuck;
 mod survey;
 mod talk;
-mod unconfirmed;
 mod waiting;
 
 pub(crate) use loose::is_causes;
@@ -65,7 +63,6 @@ pub(crate) struct Held {
     stated: BTreeMap<LinkId, bool>,
     /// For the links on which it has yet to, its log when they opened.
     log_at_hello: BTreeMap<LinkId, Snapshot>,
-    unconfirmed: unconfirmed::Unconfirmed,
     vigil: orphans::Vigil,
     forgone: kept::Forgone,
 }
@@ -87,7 +84,6 @@ impl Held {
             answering,
             stated,
             log_at_hello: BTreeMap::new(),
-            unconfirmed: unconfirmed::Unconfirmed::new(host),
             vigil,
             forgone: kept::Forgone::new(host),
         }
@@ -163,7 +159,6 @@ impl Exchange {
         self.sweep_kept();
         self.sweep_askings();
         self.sweep_stuck();
-        self.save_unconfirmed();
         self.fetch_copies();
     }
 

@@ -3,6 +3,7 @@
 use super::copies::Listed;
 use super::inquiry::{ASKED_MAX, Party};
 use super::survey::Lanes;
+use crate::follow::{Fate, Named};
 use crate::message::{ChainTip, Message};
 use crate::{Class, Exchange, Host, LinkId};
 use std::collections::BTreeSet;
@@ -24,15 +25,18 @@ pub(crate) enum Talk {
     Heads(Lanes),
     /// The sender has taken back its [`Message::Level`], if those heads are a reason to.
     HeadsNoted,
-    /// The sender is a plant with no other in reach.
-    Alone,
+    /// Asks a plant about seals under which a tablet has runs in lanes that it no longer follows.
+    Seals(Named),
+    /// One for each of those seals.
+    Fates(Vec<Fate>),
 }
 cbor_enum!(Talk, "a kind of message about held history" {
-    0 => Stuck(listed), 1 => Ask(packs), 2 => Denied(flags, tips), 3 => NotLevel, 4 => Heads(lanes), 5 => HeadsNoted, 6 => Alone,
+    0 => Stuck(listed), 1 => Ask(packs), 2 => Denied(flags, tips), 3 => NotLevel, 4 => Heads(lanes), 5 => HeadsNoted,
+    6 => Seals(named), 7 => Fates(fates),
 });
 
 impl Exchange {
-    pub(super) fn tell(&mut self, link: LinkId, talk: Talk) {
+    pub(crate) fn tell(&mut self, link: LinkId, talk: Talk) {
         self.node.send(link, &Message::Held(talk));
     }
 
@@ -67,7 +71,8 @@ impl Exchange {
             Talk::NotLevel if !link.mesh => link.opening.forget_peer_level(),
             Talk::Heads(heads) if heads.is_empty() => self.tell(id, Talk::HeadsNoted),
             Talk::Heads(heads) => self.on_lanes_ahead(id, heads),
-            Talk::Alone => self.on_plant_alone(id),
+            Talk::Seals(named) => return self.on_seals_named(id, named),
+            Talk::Fates(fates) => return self.on_fates(id, fates),
             Talk::HeadsNoted => self.on_heads_noted(id),
             Talk::Stuck(_) | Talk::Ask(_) | Talk::NotLevel => return Err("this message is not for this kind of link"),
         }

@@ -68,7 +68,6 @@ impl Exchange {
                 .for_each(|it| it.on_link_up(id, self.node.links[&id].peer.id(), self.node.now.steady_ms));
             self.list_for_start(id);
         }
-        self.say_if_alone(id);
         hello.offers.into_iter().for_each(|offer| self.on_offer(id, offer));
         if let Some(hash) = both_whole.filter(|_| listener) {
             self.on_history_hash(id, hash, true);

@@ -195,10 +195,7 @@ impl Exchange {
             Message::Held(talk) => self.on_talk(id, talk)?,
             Message::Need(missing) => self.needs.on_need(&mut self.node, id, missing),
             Message::Outcome { writer, tip, outcome } => self.on_outcome(id, writer, tip, outcome),
-            Message::Question(question) => {
-                self.say_if_alone(id);
-                self.on_question(id, question)?
-            }
+            Message::Question(question) => self.on_question(id, question)?,
             Message::Response(response) => self.on_response(id, response)?,
             Message::Want { transfer, want, staged } => self.on_want(id, transfer, want, staged)?,
             Message::Resumed(transfer) => self.downloads.on_resumed(id, transfer),

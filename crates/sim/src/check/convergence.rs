@@ -78,19 +78,16 @@ impl Checker {
                 return Some(format!("{node} lacks the photo {photo:?}"));
             }
         }
-        self.left_behind(world)
+        self.left_behind()
     }
 
     /// A run that some plant lacks even on its shelf, though another plant has it there, or a tablet shows it.
-    fn left_behind(&self, world: &World) -> Option<String> {
+    fn left_behind(&self) -> Option<String> {
         let shelved =
             self.remaining_plants().flat_map(|(node, it)| it.holdings.shelved_with_causes().map(move |it| (node, it)));
         let shelved = shelved.flat_map(|(node, pack)| pack.runs.iter().map(move |run| (node, run)));
         let tablets = self.remaining().filter(|(_, it)| it.role == Role::Tablet);
-        let shown = tablets.flat_map(|(node, tablet)| {
-            let list = world.replica(*node).work_list();
-            tablet.holdings.runs().filter(move |run| list.follows(&run.part)).map(|run| (*node, run))
-        });
+        let shown = tablets.flat_map(|(node, tablet)| tablet.holdings.runs().map(|run| (*node, run)));
         let runs: Vec<_> = shelved.chain(shown).collect();
         self.remaining_plants().find_map(|(plant, Machine { holdings, .. })| {
             let shelved: HashSet<_> = holdings.shelved_with_causes().flat_map(|pack| pack.ids()).collect();

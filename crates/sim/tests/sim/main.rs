@@ -5,6 +5,7 @@ mod connected;
 mod delivery;
 mod field_links;
 mod first_contact;
+mod former_lanes;
 mod founding;
 mod hard_cases;
 mod in_touch;

@@ -1,0 +1,199 @@
+//! The check of a tablet's former lanes on each link to a plant. It runs beside the rest of the exchange.
+
+use super::log::{FEW_BYTES, Fetched, lacking_parts};
+use super::{Fate, Lacking, NAMED_MAX, Named, fates};
+use crate::held::{Lanes, Talk};
+use crate::{Class, Exchange, Host, LinkId, WorkList};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, PoisonError};
+use twinlaw_history::Role;
+
+/// New history is read ahead of the next sync once it has been in the log for this long.
+const READ_AHEAD_MS: u64 = 30_000;
+
+/// How far one check has come.
+struct Check {
+    /// Which start of the plant it is with.
+    start: u64,
+    /// The plant has been asked about all the seals up to this round.
+    round: u64,
+    lacking: Lacking,
+}
+
+enum Stage {
+    InJob,
+    Asked(Check, Named),
+    Stated(Check),
+    Done,
+}
+
+enum Next {
+    Ask(Named),
+    State(Lanes),
+}
+
+/// It is loaded by the first job that needs it.
+#[derive(Default, Clone)]
+struct Shared(Arc<Mutex<Option<Fetched>>>);
+
+impl Shared {
+    fn with<T>(&self, host: &dyn Host, work: impl FnOnce(&mut Fetched) -> T) -> T {
+        work(self.0.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert_with(|| Fetched::load(host)))
+    }
+}
+
+#[derive(Default)]
+pub(in crate::follow) struct Checks {
+    fetched: Shared,
+    links: BTreeMap<LinkId, Stage>,
+    /// The standing links whose check began before some lane became a former one.
+    outdated: BTreeSet<LinkId>,
+    /// The links whose question this plant is answering.
+    answering: BTreeSet<LinkId>,
+    /// The end of the log at the last reading ahead, and when the next is due.
+    read_ahead: (u64, Option<u64>),
+}
+
+impl Check {
+    fn go_on(&mut self, host: &dyn Host, fetched: &mut Fetched, list: &Arc<WorkList>) -> Result<Next, String> {
+        self.round = self.round.max(fetched.summary.told(self.start));
+        loop {
+            let has_more = fetched.step(host, list).map_err(|error| error.to_string())?;
+            let named = fetched.summary.name(self.round, &mut self.lacking);
+            self.round = fetched.summary.round;
+            if !named.is_empty() {
+                return Ok(Next::Ask(named));
+            } else if !has_more {
+                break;
+            }
+        }
+        let parts = lacking_parts(&host.store().snapshot(), list, &self.lacking).map_err(|error| error.to_string())?;
+        let located = parts.into_iter().map(|part| host.locator(&part).map(|held| (part, held)));
+        located.collect::<Result<_, _>>().map(Next::State)
+    }
+}
+
+impl Exchange {
+    /// Whether this tablet has yet to tell the plant on this link of all that it lacks in the former lanes.
+    pub(crate) fn awaits_former_lanes(&mut self, id: LinkId) -> bool {
+        let checks = &mut self.follower.former;
+        match checks.links.get(&id) {
+            Some(Stage::Done) if !checks.outdated.contains(&id) => return false,
+            Some(Stage::Done) | None => _ = checks.outdated.remove(&id),
+            Some(_) => return true,
+        }
+        self.advance_check(
+            id,
+            Check { start: self.node.links[&id].peer_start, round: 0, lacking: Lacking::new() },
+            None,
+        );
+        true
+    }
+
+    /// A lane has left the list, or one that is not on it has got entries.
+    pub(in crate::follow) fn on_former_lanes_changed(&mut self) {
+        for id in self.node.link_ids(|link| !link.once && link.peer.role() == Role::Plant) {
+            self.follower.former.outdated.insert(id);
+            self.node.stir(id);
+        }
+    }
+
+    fn advance_check(&mut self, id: LinkId, mut check: Check, answer: Option<(Named, Vec<Fate>)>) {
+        self.follower.former.links.insert(id, Stage::InJob);
+        let (fetched, list) = (self.follower.former.fetched.clone(), self.node.list.clone());
+        let work = move |host: &dyn Host| {
+            let next = fetched.with(host, |fetched| {
+                answer.inspect(|(named, fates)| fetched.summary.on_answer(named, fates, &mut check.lacking));
+                check.go_on(host, fetched, &list)
+            });
+            (check, next)
+        };
+        self.job(Class::Saving, work, move |exchange, (check, next)| match next {
+            Ok(Next::Ask(named)) => {
+                exchange.tell(id, Talk::Seals(named.clone()));
+                exchange.follower.former.links.insert(id, Stage::Asked(check, named));
+            }
+            Ok(Next::State(heads)) if heads.is_empty() => exchange.end_check(id, Some(check)),
+            Ok(Next::State(heads)) => {
+                exchange.tell_heads(id, &heads);
+                exchange.follower.former.links.insert(id, Stage::Stated(check));
+            }
+            // The exchange goes on, since it is what mends a damaged log. The next one checks again.
+            Err(error) => {
+                tracing::warn!(%error, "could not check the lanes that this tablet no longer follows");
+                exchange.end_check(id, None);
+            }
+        });
+    }
+
+    fn end_check(&mut self, id: LinkId, passed: Option<Check>) {
+        self.follower.former.links.insert(id, Stage::Done);
+        self.node.stir(id);
+        let Some(Check { start, round, .. }) = passed.filter(|check| check.round > 0) else { return };
+        let fetched = self.follower.former.fetched.clone();
+        let save = move |host: &dyn Host| {
+            fetched.with(host, |fetched| {
+                fetched.has_changed |= fetched.summary.told(start) < round;
+                fetched.summary.on_told(start, round);
+                fetched.save_if_due(host);
+            });
+        };
+        self.job(Class::Bulk, save, |_, ()| {});
+    }
+
+    pub(crate) fn on_seals_named(&mut self, id: LinkId, named: Named) -> Result<(), &'static str> {
+        if self.node.role != Role::Plant || named.iter().map(|(_, tips)| tips.len()).sum::<usize>() > NAMED_MAX {
+            return Err("seals were named to a tablet, or too many were");
+        }
+        if !self.follower.former.answering.insert(id) {
+            return Err("seals were named before the last ones were answered");
+        }
+        self.job(
+            Class::Saving,
+            move |host| fates(&host.store().snapshot(), &named),
+            move |exchange, fates| {
+                exchange.follower.former.answering.remove(&id);
+                exchange.tell(id, Talk::Fates(fates));
+            },
+        );
+        Ok(())
+    }
+
+    pub(crate) fn on_fates(&mut self, id: LinkId, fates: Vec<Fate>) -> Result<(), &'static str> {
+        let Some(Stage::Asked(check, named)) = self.follower.former.links.remove(&id) else {
+            return Err("the fates of seals came unasked");
+        };
+        self.advance_check(id, check, Some((named, fates)));
+        Ok(())
+    }
+
+    /// From now on this start of the plant asks for those lanes until it has them.
+    pub(crate) fn on_former_lanes_noted(&mut self, id: LinkId) {
+        let mut stated = self.follower.former.links.extract_if(id..=id, |_, stage| matches!(stage, Stage::Stated(_)));
+        if let Some((_, Stage::Stated(check))) = stated.next() {
+            drop(stated);
+            self.end_check(id, Some(check));
+        }
+    }
+
+    pub(in crate::follow) fn sweep_former_lanes(&mut self) {
+        let (checks, now_ms, end) = (&mut self.follower.former, self.node.now.steady_ms, self.node.view.position().0);
+        checks.links.retain(|id, _| self.node.links.contains_key(id));
+        checks.outdated.retain(|id| self.node.links.contains_key(id));
+        let (read, due_ms) = &mut checks.read_ahead;
+        let has_much = *self.node.list != WorkList::All && end >= *read + FEW_BYTES;
+        if !has_much || now_ms < *due_ms.get_or_insert(now_ms + READ_AHEAD_MS) {
+            return;
+        }
+        checks.read_ahead = (end, None);
+        let (fetched, list) = (checks.fetched.clone(), self.node.list.clone());
+        let read = move |host: &dyn Host| {
+            fetched.with(host, |fetched| {
+                // The next check meets any error again, and reports it.
+                let _ = fetched.step(host, &list);
+                fetched.save_if_due(host);
+            });
+        };
+        self.job(Class::Heavy, read, |_, ()| {});
+    }
+}
