@@ -54,7 +54,8 @@ fn is_a_list_of_what_must_not_be(text: &str) -> bool {
 }
 
 fn is_defect(word: &str) -> bool {
-    let is_listed = |word: &str| listed(TROUBLE, word) && !listed(NO_DEFECTS, word) || listed("leak pore pit chip", word);
+    let is_listed =
+        |word: &str| listed(TROUBLE, word) && !listed(NO_DEFECTS, word) || listed("leak pore pit chip", word);
     is_listed(word) || word.strip_suffix('s').is_some_and(is_listed) || word.strip_suffix("es").is_some_and(is_listed)
 }
 
@@ -82,7 +83,8 @@ pub(crate) fn other_value(text: &str, beside: Measure) -> Option<Decimal> {
             || rest.trim_start().starts_with(['±', '+']);
         let unit = words::unit(after).filter(|_| after != "in");
         let is_other_unit = unit.is_some() && words::one_unit([beside.unit, unit]).is_err() || after.starts_with("°c");
-        let is_a_count = !digits.contains(['.', ',']) && unit.is_none() && listed("x times places pcs pieces points", after);
+        let is_a_count =
+            !digits.contains(['.', ',']) && unit.is_none() && listed("x times places pcs pieces points", after);
         if is_in_a_name || is_a_limit || is_other_unit || is_a_count || listed("max min ref basic c f", after) {
             return None;
         }

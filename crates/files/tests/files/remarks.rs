@@ -12,7 +12,8 @@ fn assert_all(template: &str, fillings: &[&str], is_bad: bool) {
 
 #[test]
 fn a_description_that_reports_a_bad_state_is_flagged_and_one_that_names_a_check_is_not() {
-    let reports = ["cracked", "Flange (cracked)", "hole no 3 damaged", "crack found at the root", "edge chipped", "NOK, see tag"];
+    let reports =
+        ["cracked", "Flange (cracked)", "hole no 3 damaged", "crack found at the root", "edge chipped", "NOK, see tag"];
     let checks = [
         "Crack test",
         "Burr height",
@@ -84,7 +85,14 @@ fn a_count_of_what_must_not_be_there_is_flagged() {
     ] {
         assert_twins("a.csv", template, "2", "0");
     }
-    let ordinary = ["Bore,no burrs,10.02", "No. of holes,,4", "No of defects,,2", "Burr height,,0.05", "Free length,,40", "5,Missing teeth,0"];
+    let ordinary = [
+        "Bore,no burrs,10.02",
+        "No. of holes,,4",
+        "No of defects,,2",
+        "Burr height,,0.05",
+        "Free length,,40",
+        "5,Missing teeth,0",
+    ];
     assert_all("Char,Description,Value,Status\n@,Pass\n", &ordinary, false);
 }
 
