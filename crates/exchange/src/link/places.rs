@@ -79,10 +79,13 @@ impl Exchange {
 
     pub(crate) fn update_place(&mut self) {
         let (now_ms, was, old_tree) = (self.node.now.steady_ms, self.sites.place(), self.sites.tree().clone());
-        let doubt_ms = self.node.config.tuning.relay_doubt_ms;
+        let (doubt_ms, is_spreading) = (self.node.config.tuning.relay_doubt_ms, self.holders.len() > 0);
+        for id in &self.node.mesh {
+            self.node.links.entry(*id).and_modify(|link| link.pulse.place(is_spreading, now_ms));
+        }
         let seen = |id: &LinkId| {
             let Link { peer, peer_start, place, pulse, .. } = self.node.links.get(id)?;
-            let least_round_trip_ms = pulse.least_round_trip_ms().unwrap_or(u64::MAX);
+            let least_round_trip_ms = pulse.placed_round_trip_ms().unwrap_or(u64::MAX);
             let prompt = pulse.unanswered_ms(now_ms) < doubt_ms + pulse.round_trip_ms().unwrap_or(doubt_ms);
             Some((*id, Plant { member: *peer_start, writer: peer.id(), place: (*place)?, least_round_trip_ms, prompt }))
         };

@@ -7,6 +7,8 @@
 const FIRST_PINGS: u32 = 3;
 const FIRST_PINGS_MS: u64 = 500;
 const MEASURE_MS: u64 = 10_000;
+/// The longest that the tree goes without a better measurement.
+const PLACED_MS: u64 = 30_000;
 /// A peer that keeps sending is pinged if it has been sent nothing for this long. On a slow link its own pings wait
 /// behind its data, and it would take this node for dead.
 const MUTE_MS: u64 = 700;
@@ -24,6 +26,8 @@ pub(crate) struct Pulse {
     is_used: bool,
     round_trip_ms: Option<u64>,
     least_round_trip_ms: Option<u64>,
+    /// What that was when the tree last took note of it, and when.
+    placed: (Option<u64>, u64),
 }
 
 impl Pulse {
@@ -38,6 +42,7 @@ impl Pulse {
             is_used: false,
             round_trip_ms,
             least_round_trip_ms,
+            placed: (None, now_ms),
         }
     }
 
@@ -55,6 +60,20 @@ impl Pulse {
 
     pub fn least_round_trip_ms(&self) -> Option<u64> {
         self.least_round_trip_ms
+    }
+
+    /// The least round trip, as the tree is to see it.
+    pub fn placed_round_trip_ms(&self) -> Option<u64> {
+        self.placed.0
+    }
+
+    /// On a link with jitter, a lucky ping can make two plants one site at any time. Each change of the tree puts off
+    /// the reports on who has a shift, so it waits while one `is_spreading`, unless the link has only just been measured.
+    pub fn place(&mut self, is_spreading: bool, now_ms: u64) {
+        if !is_spreading || self.pings <= FIRST_PINGS || self.placed.0.is_none() || now_ms >= self.placed.1 + PLACED_MS
+        {
+            self.placed = (self.least_round_trip_ms, now_ms);
+        }
     }
 
     pub fn is_used(&self) -> bool {

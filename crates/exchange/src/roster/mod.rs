@@ -105,8 +105,9 @@ impl Roster {
         }
     }
 
+    /// A hello can outlast its plant too, so this brings no retired plant back.
     pub fn on_linked(&mut self, id: WriterId, name: &str) {
-        self.merge(vec![Member { id, name: name.to_owned(), turns: 0 }], |_| true);
+        self.merge(vec![Member { id, name: name.to_owned(), turns: 0 }], |_| false);
     }
 
     pub fn retire(&mut self, id: WriterId) {
@@ -184,6 +185,7 @@ mod tests {
         roster.on_revoked(id(1));
         roster.retire(id(2));
         roster.merge(fleet().members(), |_| false);
+        roster.on_linked(id(2), "b");
         assert_eq!(names(&roster), ["c"]);
         assert_eq!([1, 2, 3].map(|byte| roster.is_gone(id(byte))), [true, true, false]);
     }

@@ -31,7 +31,7 @@ impl Run {
     pub(super) fn end(&mut self) {
         self.faults.over = true;
         self.finish_agenda();
-        self.repeat_departures();
+        self.settle_departures();
         self.faults.marked.clear();
         tracing::info!(ms = self.world.now_ms(), "the faults are over");
         self.converge();

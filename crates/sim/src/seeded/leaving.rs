@@ -7,6 +7,9 @@ use crate::NodeId;
 use twinlaw_history::{Decree, Role};
 use twinlaw_runtime::Code;
 
+const RETRIES: usize = 10;
+const RETRY_MS: u64 = 1_000;
+
 #[derive(Clone, Copy)]
 pub(super) struct Departure {
     node: NodeId,
@@ -80,6 +83,16 @@ impl Run {
         for (index, departure) in self.faults.departures.clone().iter().enumerate() {
             if self.is_untold(departure) {
                 self.tell_of_departure(index);
+            }
+        }
+    }
+
+    /// A plant refuses to retire another until it has noticed that the link is dead.
+    pub(super) fn settle_departures(&mut self) {
+        for _ in 0..RETRIES {
+            if self.faults.departures.iter().any(|it| self.is_untold(it)) {
+                self.repeat_departures();
+                self.run_for(RETRY_MS);
             }
         }
     }
