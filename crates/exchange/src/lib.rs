@@ -55,6 +55,7 @@ mod tuning;
 mod vouch;
 mod watch;
 mod wiring;
+mod witnesses;
 
 pub use tablet::Delivered;
 
@@ -73,7 +74,6 @@ pub use vouch::{Provenance, STANDING_NOTE, Standing};
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use twinlaw_history::Witness;
 use wiring::{Node, Part};
 
 /// A longer gap between calls means that this process was paused, and its peers were not silent.
@@ -106,9 +106,8 @@ pub struct Exchange {
     swept_ms: u64,
     dialler: dial::Dialler,
     owed: level::Owed,
-    pulls: fetch::Wants,
-    repair: fetch::Repair,
-    lagging_until_ms: u64,
+    syncs: level::Syncs,
+    fetch: fetch::Fetch,
     downloads: transfer::Downloads,
     rests: transfer::Rests,
     uploads: transfer::Uploads,
@@ -141,9 +140,7 @@ pub struct Exchange {
     photos: photo::Photos,
     refusals: status::Refusals,
     needs: needs::Needs,
-    witnesses: Vec<Witness>,
-    /// In answers to comparisons, since the last [`Exchange::advance`].
-    listed_tips: usize,
+    witnesses: witnesses::Witnesses,
 }
 
 impl Exchange {
@@ -157,9 +154,8 @@ impl Exchange {
             swept_ms: now.steady_ms,
             dialler: dial::Dialler::new(host, &node.config),
             owed: Default::default(),
-            pulls: Default::default(),
-            repair: Default::default(),
-            lagging_until_ms: 0,
+            syncs: Default::default(),
+            fetch: Default::default(),
             downloads: Default::default(),
             rests: Default::default(),
             uploads: Default::default(),
@@ -170,7 +166,7 @@ impl Exchange {
             spread: Default::default(),
             safe: Default::default(),
             lone: Default::default(),
-            roster: Exchange::load_roster(host),
+            roster: roster::Roster::load(host),
             sites: sites::Sites::new(host.identity().id(), start),
             share: Default::default(),
             is_place_stale: false,
@@ -188,14 +184,13 @@ impl Exchange {
             photos: Default::default(),
             refusals: Default::default(),
             needs: Default::default(),
-            witnesses: Vec::new(),
-            listed_tips: 0,
+            witnesses: Default::default(),
             node,
         };
         exchange.load_shelf();
         exchange.load_tokens();
         exchange.downloads.start(&mut exchange.node);
-        exchange.start_roster();
+        exchange.roster.start(&exchange.node, exchange.dialler.addresses());
         exchange.start_touch();
         exchange.start_arrears();
         exchange
@@ -214,17 +209,17 @@ impl Exchange {
     /// Acts on all that happened since the last call. Call it after each batch of other calls, after any commit or
     /// change of work list, and at [`Exchange::wake_ms`].
     pub fn advance(&mut self) {
-        self.listed_tips = 0;
+        self.fetch.on_batch_ended();
         self.take_work_list();
         self.take_commits();
         if self.node.now.steady_ms >= self.swept_ms + self.sweep_ms() {
             self.swept_ms = self.node.now.steady_ms;
             self.sweep_links();
-            self.sweep_dials();
+            self.dialler.sweep(&mut self.node);
             self.sweep_lag();
             self.sweep_held();
             self.sweep_streams();
-            self.sweep_lone();
+            self.lone.sweep(&mut self.node, &self.holders);
             self.sweep_watches();
             self.sweep_follows();
             self.sweep_referrals();
@@ -236,7 +231,7 @@ impl Exchange {
         self.seal_if_due();
         self.advance_follows();
         self.advance_openings();
-        self.advance_roster();
+        self.roster.advance(&mut self.node);
         self.advance_vouching();
         if self.is_place_stale {
             self.update_place();
@@ -266,15 +261,6 @@ impl Exchange {
         self.node.out.pop_front()
     }
 
-    /// The suffixes that this node has admitted from tablets since the last call, to be sealed by a plant's next tick.
-    pub fn take_witnesses(&mut self) -> Vec<Witness> {
-        std::mem::take(&mut self.witnesses)
-    }
-
-    pub fn has_witnesses(&self) -> bool {
-        !self.witnesses.is_empty()
-    }
-
     fn take_work_list(&mut self) {
         let list = self.node.host.work_list();
         if Arc::ptr_eq(&list, &self.node.list) {
@@ -299,19 +285,21 @@ impl Exchange {
             last_commits.extend(commit.suffix.seals().iter().map(|seal| (seal.writer, index)));
         }
         for (index, commit) in commits.into_iter().enumerate() {
-            self.mark_roster(&commit);
+            self.roster.on_commit(&self.node, &commit);
             self.tell_touch(&commit);
             self.tell_arrears(&commit);
             self.mark_watches(&commit);
             self.mark_followed(&commit);
             self.begin_spread(&commit);
-            self.note_lone(&commit);
+            let me = self.node.me;
+            let is_fetched = |tip| self.held.missing(me, tip).is_some() || self.fetch.wants.is_coming(me);
+            self.lone.on_commit(&self.node, &commit, &self.holders, is_fetched);
             for writer in commit.suffix.seals().iter().map(|seal| seal.writer) {
                 if last_commits.get(&writer) != Some(&index) {
                     continue;
                 }
                 last_commits.remove(&writer);
-                self.pulls.forget(writer, |tip| self.node.view.holds_seal(writer, tip).unwrap_or(false));
+                self.fetch.wants.forget(writer, |tip| self.node.view.holds_seal(writer, tip).unwrap_or(false));
                 self.rests.on_committed(writer);
                 self.settle_owed(writer);
             }

@@ -3,9 +3,10 @@
 //! A keeper may shelve a tick that it cannot admit. That copy is of use only if the tick's causes outlive this plant's
 //! disk too. Nearly always they came from another plant, or got to one before the tick did, so nothing waits for this.
 
+use crate::holders::Holders;
 use crate::level::FIRST_TIP;
 use crate::message::{ChainTip, Message, hand};
-use crate::{Commit, Exchange, LinkId, Tuning};
+use crate::{Commit, LinkId, Node, Tuning};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::{Role, SealNumber, Tip, WriterId};
@@ -32,36 +33,40 @@ pub(crate) struct Lone {
     asked_ms: u64,
 }
 
-impl Exchange {
+impl Lone {
     /// Whether all that this plant's chain builds on, through `tip`, is known to be in other plants' logs too.
     pub fn has_shared_causes(&self, tip: Tip) -> bool {
-        self.lone.has_shared_start && self.lone.suffixes.values().all(|suffix| suffix.needed_from > tip.number)
+        self.has_shared_start && self.suffixes.values().all(|suffix| suffix.needed_from > tip.number)
     }
 
-    /// A commit is seen before its origin is, so each counts as lone until [`Exchange::note_shared`] says otherwise.
-    pub(crate) fn note_lone(&mut self, Commit { suffix, .. }: &Commit) {
-        if self.node.role != Role::Plant || suffix.parts().next().is_none() {
+    /// A commit is seen before its origin is, so each counts as lone until [`Lone::note_shared`] says otherwise.
+    /// A tick of this plant that `is_fetched` is from an earlier life, and any later one may follow it.
+    pub fn on_commit(
+        &mut self,
+        node: &Node,
+        Commit { suffix, .. }: &Commit,
+        holders: &Holders,
+        is_fetched: impl Fn(Tip) -> bool,
+    ) {
+        if node.role() != Role::Plant || suffix.parts().next().is_none() {
             return;
         }
-        // A tick from an earlier life may come from a keeper's shelf, and any later one may follow it.
-        let is_fetched =
-            |tip: Tip| self.held.missing(self.node.me, tip).is_some() || self.pulls.is_coming(self.node.me);
         let is_new_tick =
-            |seal: &&SealFacts| seal.writer == self.node.me && self.node.host.is_ready() && !is_fetched(seal.tip);
-        let (own, lone) = (suffix.seals().first().filter(is_new_tick), &mut self.lone.suffixes);
-        let Tuning { lone_remembered, lone_separate, .. } = self.node.config.tuning;
+            |seal: &&SealFacts| seal.writer == node.me() && node.host().is_ready() && !is_fetched(seal.tip);
+        let (own, lone) = (suffix.seals().first().filter(is_new_tick), &mut self.suffixes);
+        let Tuning { lone_remembered, lone_separate, .. } = *node.tuning();
         let is_remembered =
             lone.len() < lone_remembered as usize && suffix.size_bytes() <= crate::spread::PUSH_BYTES_MAX;
-        for seal in suffix.seals().iter().filter(|seal| own.is_none() || seal.writer != self.node.me) {
+        for seal in suffix.seals().iter().filter(|seal| own.is_none() || seal.writer != node.me()) {
             let earlier = seal.previous.filter(|_| lone.len() >= lone_separate as usize);
             let earlier = earlier.and_then(|previous| lone.remove(&(seal.writer, previous)));
             let contents = (is_remembered && earlier.is_none()).then(|| suffix.clone());
             let is_repeated = earlier.is_some();
             let needed_from =
-                if seal.writer == self.node.me { SealNumber(0) } else { earlier.map_or(UNNEEDED, |it| it.needed_from) };
+                if seal.writer == node.me() { SealNumber(0) } else { earlier.map_or(UNNEEDED, |it| it.needed_from) };
             if !seal.more || is_repeated || needed_from != UNNEEDED || lone.len() >= lone_separate as usize {
                 // A file may repeat a suffix that is here already.
-                let new = Suffix { contents, needed_from, is_repeated, since_ms: self.node.now.steady_ms };
+                let new = Suffix { contents, needed_from, is_repeated, since_ms: node.now_ms() };
                 let known = lone.entry((seal.writer, seal.tip)).and_modify(|it| it.is_repeated = true).or_insert(new);
                 known.needed_from = known.needed_from.min(needed_from);
             }
@@ -70,7 +75,7 @@ impl Exchange {
         // An adoption is not made on the settled lanes.
         let avoids_spreading = !suffix.has_adoptions();
         for ((writer, tip), earlier) in lone.iter_mut().filter(|(_, it)| it.needed_from > own.tip.number) {
-            let is_avoided = avoids_spreading && !earlier.is_repeated && self.holders.is_spreading((*writer, *tip));
+            let is_avoided = avoids_spreading && !earlier.is_repeated && holders.is_spreading((*writer, *tip));
             if !is_avoided && earlier.contents.as_ref().is_none_or(|contents| suffix.may_build_on(contents)) {
                 earlier.needed_from = own.tip.number;
             }
@@ -78,33 +83,29 @@ impl Exchange {
     }
 
     /// The plant on this link has this chain in its log through `tip`, and so all of its causes.
-    pub(crate) fn note_shared(&mut self, link: LinkId, writer: WriterId, tip: Tip) {
-        if self.node.links.get(&link).is_some_and(|link| link.peer.id() != self.node.me) {
-            let is_covered = |lone: Tip| lone == tip || self.node.view.descends(writer, tip, lone).unwrap_or(false);
+    pub fn note_shared(&mut self, node: &Node, link: LinkId, writer: WriterId, tip: Tip) {
+        if node.link(link).is_some_and(|link| link.peer.id() != node.me()) {
+            let is_covered = |lone: Tip| lone == tip || node.view().descends(writer, tip, lone).unwrap_or(false);
             let chain = (writer, FIRST_TIP)..=(writer, tip);
-            self.lone.suffixes.extract_if(chain, |(_, lone), _| is_covered(*lone)).for_each(drop);
+            self.suffixes.extract_if(chain, |(_, lone), _| is_covered(*lone)).for_each(drop);
         }
     }
 
     /// A plant that fetches a small suffix in a stream does not say so, and an answer can be lost with its link.
-    pub(crate) fn sweep_lone(&mut self) {
-        let now_ms = self.node.now.steady_ms;
-        if !self.lone.has_shared_start {
-            let mut others = self.node.mesh.iter().filter_map(|id| self.node.links.get(id));
-            self.lone.has_shared_start =
-                others.any(|link| link.peer.id() != self.node.me && link.opening.is_peer_level());
-        }
-        if self.lone.suffixes.is_empty() || now_ms < self.lone.asked_ms + self.node.config.tuning.lone_ask_ms {
+    pub fn sweep(&mut self, node: &mut Node, holders: &Holders) {
+        let now_ms = node.now_ms();
+        self.has_shared_start = self.has_shared_start || node.plants().any(|link| link.opening.is_peer_level());
+        if self.suffixes.is_empty() || now_ms < self.asked_ms + node.tuning().lone_ask_ms {
             return;
         }
-        self.lone.asked_ms = now_ms;
+        self.asked_ms = now_ms;
         let is_unanswered = |((writer, tip), it): &(&ChainTip, &Suffix)| {
-            now_ms >= it.since_ms + self.node.config.tuning.lone_ask_ms && !self.holders.is_spreading((*writer, *tip))
+            now_ms >= it.since_ms + node.tuning().lone_ask_ms && !holders.is_spreading((*writer, *tip))
         };
-        let unanswered = self.lone.suffixes.iter().rev().filter(is_unanswered).take(ASKED_MAX);
+        let unanswered = self.suffixes.iter().rev().filter(is_unanswered).take(ASKED_MAX);
         let offers: Vec<_> = unanswered.map(|((writer, tip), _)| hand(*writer, *tip)).collect();
-        if let Some(link) = self.node.nearest_plants().first().filter(|_| !offers.is_empty()) {
-            self.node.send(*link, &Message::Offers(offers));
+        if let Some(link) = node.nearest_plants().first().filter(|_| !offers.is_empty()) {
+            node.send(*link, &Message::Offers(offers));
         }
     }
 }

@@ -4,9 +4,8 @@
 //! note that only its present disk has. Its hello repeats the note, as a [`Standing`].
 
 use crate::message::Message;
-use crate::{Class, Exchange, Host, KnownPlant, LinkId};
-use std::collections::BTreeSet;
-
+use crate::{Class, Host, LinkId, Node, note};
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::{Codec, Malformed, Reader, Writer};
 use twinlaw_history::{Role, Tip};
 
@@ -69,137 +68,155 @@ pub(crate) struct Vouching {
     /// None while the note is being saved.
     save_ms: Option<u64>,
     /// The links on which something is still to be said.
-    open: BTreeSet<LinkId>,
+    open: BTreeMap<LinkId, Said>,
 }
 
-/// One link's share.
+/// What has passed on one link.
 #[derive(Debug, Default)]
 pub(crate) struct Vouch {
     pub theirs: Standing,
     /// The peer has said which plants it knows.
     pub introduced: bool,
-    said_introduced: bool,
-    said_ready: bool,
-    said_vouches: bool,
+    /// What this node's hello said.
+    pub ours: Standing,
+}
+
+#[derive(Debug, Default)]
+struct Said {
+    introduced: bool,
+    ready: bool,
+    vouches: bool,
     /// The peer's own tips, from when it was ready.
     awaited: Option<Vec<Tip>>,
 }
 
 impl Vouching {
     pub fn new(host: &dyn Host) -> Self {
-        let read = host.note(STANDING_NOTE).and_then(|bytes| <(bool, Vec<String>)>::from_cbor(&bytes).ok());
+        let read = note::read::<(bool, Vec<String>)>(host, STANDING_NOTE);
         let read = read.map_or_else(Note::default, |(established, names)| (established, BTreeSet::from_iter(names)));
         // A log that was cut at a damaged place has forgotten something.
         let saved = host.store().recovery().cut_at.is_none().then_some(read);
-        Vouching { note: saved.clone().unwrap_or_default(), saved, save_ms: Some(0), open: BTreeSet::new() }
+        Vouching { note: saved.clone().unwrap_or_default(), saved, save_ms: Some(0), open: BTreeMap::new() }
     }
 
     /// Only once that is durable, so that a peer can count on it after this plant's restart.
     fn vouches_for(&self, name: &str) -> bool {
         self.saved.as_ref().is_some_and(|(_, names)| names.contains(name))
     }
-}
 
-impl Exchange {
     /// Whether this plant has been ready with its present disk.
-    pub fn is_established(&self) -> bool {
-        self.vouching.note.0 || self.node.host.is_ready()
+    pub fn is_established(&self, node: &Node) -> bool {
+        self.note.0 || node.host().is_ready()
     }
 
     /// For the hello on this link.
-    pub(crate) fn standing_for(&mut self, id: LinkId) -> Standing {
-        let established = self.is_established();
-        let link = self.node.links.get_mut(&id).expect("the caller found the link");
-        link.vouch.said_vouches = self.vouching.vouches_for(link.peer.name());
+    pub fn standing_for(&self, node: &Node, id: LinkId) -> Standing {
         Standing {
-            ready: self.node.host.is_ready(),
-            established,
-            vouches: link.vouch.said_vouches,
-            provenance: self.node.config.provenance,
+            ready: node.host().is_ready(),
+            established: self.is_established(node),
+            vouches: self.vouches_for(node.links()[&id].peer.name()),
+            provenance: node.config().provenance,
         }
     }
 
     /// Two plants have greeted each other.
-    pub(crate) fn begin_vouching(&mut self, id: LinkId) {
-        self.vouching.open.insert(id);
+    pub fn on_greeted(&mut self, node: &Node, id: LinkId) {
+        self.open.insert(id, Said { vouches: node.links()[&id].vouch.ours.vouches, ..Said::default() });
     }
 
-    pub(crate) fn on_peer_ready(&mut self, id: LinkId, tips: Vec<Tip>) -> Result<(), &'static str> {
+    pub fn on_peer_ready(&mut self, id: LinkId, tips: Vec<Tip>) -> Result<(), &'static str> {
         if tips.len() > TIPS_MAX {
             return Err("a plant named too many tips of its own");
         }
-        self.node.links.entry(id).and_modify(|link| link.vouch.awaited = Some(tips));
+        self.open.entry(id).and_modify(|said| said.awaited = Some(tips));
         Ok(())
     }
 
-    pub(crate) fn advance_vouching(&mut self) {
-        let ready = self.node.role == Role::Plant && self.node.host.is_ready();
-        self.vouching.note.0 |= ready;
-        // An empty plant cannot name a peer that has not answered, and those that hear it must not take it to know none.
-        // It learns who is at an address as the link opens, but passes that on only after the hello.
-        let is_named = |known: &KnownPlant<'_>| {
-            let KnownPlant::Writer(id) = *known else { return false };
-            self.plants().any(|it| it.enrolment.id() == id) || self.dialler.addresses().iter().any(|it| it.0 == id)
-        };
-        let knows_all = self.is_established() || self.known_plants().iter().all(is_named);
-        for id in self.vouching.open.clone() {
-            if self.vouch_on(id, ready, knows_all) {
-                self.vouching.open.remove(&id);
-            }
-        }
-        self.save_standing();
+    /// The links on which something is still to be said.
+    pub fn open_links(&self) -> Vec<LinkId> {
+        self.open.keys().copied().collect()
     }
 
-    /// True once there is no more to say on this link.
-    fn vouch_on(&mut self, id: LinkId, ready: bool, knows_all: bool) -> bool {
-        let Some(link) = self.node.links.get_mut(&id) else { return true };
-        let (vouch, peer) = (&mut link.vouch, &link.peer);
-        let is_held = |tip: &Tip| self.node.view.holds_seal(peer.id(), *tip).unwrap_or(false);
-        if vouch.awaited.take_if(|tips| tips.iter().all(is_held)).is_some() {
-            self.vouching.note.1.insert(peer.name().to_owned());
+    /// Says what has become true. Once this plant can name all that it knows, `introduction` gives the messages that do.
+    /// On an error the link must be closed.
+    pub fn speak(
+        &mut self,
+        node: &mut Node,
+        id: LinkId,
+        introduction: Option<impl FnOnce() -> [Message; 2]>,
+    ) -> Result<(), &'static str> {
+        let (Some(mut said), Some(link)) = (self.open.remove(&id), node.link(id)) else { return Ok(()) };
+        let (ready, peer) = (node.host().is_ready(), &link.peer);
+        let is_held = |tip: &Tip| node.view().holds_seal(peer.id(), *tip).unwrap_or(false);
+        if said.awaited.take_if(|tips| tips.iter().all(is_held)).is_some() {
+            self.note.1.insert(peer.name().to_owned());
         }
-        let vouches = self.vouching.vouches_for(peer.name());
-        let say_vouches = vouches && !std::mem::replace(&mut vouch.said_vouches, true);
-        let say_introduced = knows_all && !std::mem::replace(&mut vouch.said_introduced, true);
-        let say_ready = ready && !std::mem::replace(&mut vouch.said_ready, true);
+        let vouches = self.vouches_for(peer.name());
         // What the peer held when the link opened is not what it became ready with.
-        let outdated = !ready && link.peer_ready && !vouch.theirs.established && link.opening.caught_up;
-        if outdated && self.node.now.steady_ms >= link.opened_ms + self.node.config.tuning.outdated_hello_ms {
-            self.close(id, "the peer has become ready, and must be heard again");
-            return true;
+        let outdated = !ready && link.peer_ready && !link.vouch.theirs.established && link.opening.caught_up;
+        if outdated && node.now_ms() >= link.opened_ms + node.tuning().outdated_hello_ms {
+            return Err("the peer has become ready, and must be heard again");
         }
-        if say_introduced {
-            self.node.send(id, &Message::Plants(self.dialler.addresses()));
-            self.send_roster(id);
-            self.node.send(id, &Message::Introduced);
+        if let Some(introduction) = introduction.filter(|_| !std::mem::replace(&mut said.introduced, true)) {
+            introduction().iter().chain([&Message::Introduced]).for_each(|message| node.send(id, message));
         }
-        if say_ready {
-            let tips = self.node.host.store().snapshot().tips(self.node.me);
-            self.node.send(id, &Message::Ready(tips.into_iter().rev().take(TIPS_MAX).collect()));
+        if ready && !std::mem::replace(&mut said.ready, true) {
+            let tips = node.snapshot().tips(node.me());
+            node.send(id, &Message::Ready(tips.into_iter().rev().take(TIPS_MAX).collect()));
         }
-        if say_vouches {
-            self.node.send(id, &Message::Vouches);
+        if vouches && !std::mem::replace(&mut said.vouches, true) {
+            node.send(id, &Message::Vouches);
         }
-        ready && vouches
+        self.open.extend((!(ready && vouches)).then_some((id, said)));
+        Ok(())
     }
 
-    fn save_standing(&mut self) {
-        let Vouching { note, saved, save_ms, .. } = &mut self.vouching;
+    pub fn save_if_due(&mut self, node: &mut Node) {
+        self.note.0 |= node.role() == Role::Plant && node.host().is_ready();
         // Names are only ever added.
-        let is_saved = saved.as_ref().is_some_and(|saved| (saved.0, saved.1.len()) == (note.0, note.1.len()));
-        if is_saved || save_ms.take_if(|due_ms| *due_ms <= self.node.now.steady_ms).is_none() {
+        let is_saved = self.saved.as_ref().is_some_and(|it| (it.0, it.1.len()) == (self.note.0, self.note.1.len()));
+        if is_saved || self.save_ms.take_if(|due_ms| *due_ms <= node.now_ms()).is_none() {
             return;
         }
-        let note = note.clone();
-        let bytes = (note.0, Vec::from_iter(note.1.clone())).to_cbor();
-        let save = move |host: &dyn Host| host.set_note(STANDING_NOTE, &bytes);
-        self.job(Class::Urgent, save, |exchange, result| {
-            exchange.vouching.save_ms =
-                Some(exchange.node.now.steady_ms + result.as_ref().map_or(SAVE_RETRY_MS, |()| 0));
-            match result {
-                Ok(()) => exchange.vouching.saved = Some(note),
-                Err(error) => tracing::warn!(%error, "could not save which plants this one vouches for"),
+        let (value, new) = ((self.note.0, Vec::from_iter(self.note.1.clone())), self.note.clone());
+        note::save(node, Class::Urgent, STANDING_NOTE, &value, |vouching: &mut Self, node, worked| {
+            vouching.save_ms = Some(node.now_ms() + if worked { 0 } else { SAVE_RETRY_MS });
+            if worked {
+                vouching.saved = Some(new);
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wiring::bench::Bench;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    fn says_vouches(bench: &mut Bench, link: LinkId) -> bool {
+        bench.with(|vouching: &mut Vouching, node| {
+            vouching.speak(node, link, None::<fn() -> _>).unwrap();
+            vouching.save_if_due(node);
+        });
+        bench.sent().iter().any(|(_, message)| matches!(message, Message::Vouches))
+    }
+
+    #[test]
+    fn a_plant_vouches_once_it_has_the_peers_ticks_and_has_saved_that() {
+        let mut bench = Bench::new(Role::Plant);
+        let link = bench.link(Role::Plant);
+        bench.with(|vouching: &mut Vouching, node| vouching.on_greeted(node, link));
+        bench.with(|it: &mut Vouching, _| it.on_peer_ready(link, vec![crate::level::LAST_TIP])).unwrap();
+        assert_eq!([(); 2].map(|()| says_vouches(&mut bench, link)), [false; 2]);
+
+        bench.host.is_failing.store(true, Relaxed);
+        bench.with(|it: &mut Vouching, _| it.on_peer_ready(link, Vec::new())).unwrap();
+        assert_eq!([(); 2].map(|()| says_vouches(&mut bench, link)), [false; 2]);
+
+        bench.host.is_failing.store(false, Relaxed);
+        bench.pass(SAVE_RETRY_MS);
+        assert_eq!([(); 3].map(|()| says_vouches(&mut bench, link)), [false, true, false]);
+        assert!(Vouching::new(&*bench.host).standing_for(bench.node(), link).vouches);
     }
 }

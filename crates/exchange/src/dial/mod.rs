@@ -1,13 +1,18 @@
 //! Which addresses to keep a link to, and when to try each again.
 
 mod hearsay;
+mod report;
+#[cfg(test)]
+mod tests;
+
+pub use report::KnownPlant;
 
 use crate::link::Link;
 use crate::message::Message;
-use crate::{Class, Command, Config, Exchange, Host, LinkId, Output};
+use crate::note::{self, Hint};
+use crate::{Config, Host, LinkId, Node};
 use hearsay::Hearsay;
-use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::cbor::Codec;
+use std::collections::BTreeMap;
 use twinlaw_history::{Role, WriterId};
 
 const NOTE: &str = "plants";
@@ -19,22 +24,15 @@ const CLONE_DOUBT_MS: u64 = 5_000;
 const PLANTS_MAX: usize = 4_096;
 const ADDRESS_BYTES_MAX: usize = 300;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum KnownPlant<'a> {
-    Writer(WriterId),
-    /// A `--peer` at which nobody has answered yet.
-    Address(&'a str),
-}
-
 #[derive(Debug, Default)]
-pub(crate) struct Target {
+struct Target {
     /// Who answered there last, or is said to listen there.
-    pub writer: Option<WriterId>,
-    pub link: Option<LinkId>,
-    pub error: Option<String>,
+    writer: Option<WriterId>,
+    link: Option<LinkId>,
+    error: Option<String>,
     configured: bool,
     /// The plant that is looked for there on hearsay alone.
-    pub guess: Option<WriterId>,
+    guess: Option<WriterId>,
     /// This very process answered there, and not a clone of it.
     is_own: bool,
     /// Which start answered there last.
@@ -46,13 +44,11 @@ pub(crate) struct Target {
 
 #[derive(Debug, Default)]
 pub(crate) struct Dialler {
-    pub targets: BTreeMap<String, Target>,
+    targets: BTreeMap<String, Target>,
     /// Where each other plant listens.
     plants: BTreeMap<WriterId, String>,
     hearsay: Hearsay,
-    unsaved: bool,
-    saving: bool,
-    dials: u64,
+    note: Hint,
 }
 
 impl Dialler {
@@ -61,9 +57,9 @@ impl Dialler {
         for address in &config.peers {
             dialler.targets.insert(address.clone(), Target { configured: true, ..Target::default() });
         }
-        let known = host.note(NOTE).and_then(|bytes| Vec::<(WriterId, String)>::from_cbor(&bytes).ok());
+        let known: Option<Vec<(WriterId, String)>> = note::read(host, NOTE);
         known.into_iter().flatten().for_each(|(writer, address)| dialler.learn(writer, address));
-        dialler.unsaved = false;
+        dialler.note = Hint::default();
         dialler
     }
 
@@ -83,7 +79,8 @@ impl Dialler {
             self.targets.remove(&old);
         }
         let target = self.targets.entry(address).or_default();
-        (target.writer, target.guess, self.unsaved) = (Some(writer), None, true);
+        (target.writer, target.guess) = (Some(writer), None);
+        self.note.on_changed();
     }
 
     /// Dials the other addresses that are told of each plant that is not found at its own, and stops once it is.
@@ -117,6 +114,119 @@ impl Dialler {
     pub fn addresses(&self) -> Vec<(WriterId, String)> {
         self.plants.iter().map(|(writer, address)| (*writer, address.clone())).collect()
     }
+
+    pub fn sweep(&mut self, node: &mut Node) {
+        let now_ms = node.now_ms();
+        // Clones have one id, and a link to one of them does not reach the others. That matters for this node's own, and
+        // for a plant that cannot help this one to start, since its clone may have kept its disk.
+        let is_waiting = !node.host().is_ready();
+        let is_no_help = |link: &Link| {
+            let is_empty = link.mesh && !link.peer_ready && !link.vouch.theirs.established;
+            is_waiting && is_empty && now_ms >= link.opened_ms + CLONE_DOUBT_MS
+        };
+        let mesh = || node.mesh().iter().filter_map(|id| node.link(*id));
+        let is_linked = |plant| mesh().any(|link| link.peer.id() == plant && !is_no_help(link));
+        let may_be_clone = |plant| is_waiting && mesh().any(|link| link.peer.id() == plant && is_no_help(link));
+        self.follow_hearsay(is_linked, may_be_clone, now_ms);
+        let reaches = |link: &Link, target: &Target| {
+            let is_same_start = target.start == Some(link.peer_start);
+            target.writer == Some(link.peer.id())
+                && (is_same_start || !(link.peer.id() == node.me() || is_no_help(link)))
+        };
+        let stands = |link: &Link| !link.once && !link.is_half_open(now_ms);
+        let linked = |target: &Target| node.links().values().any(|link| stands(link) && reaches(link, target));
+        let due = self.targets.iter().filter(|(_, target)| target.link.is_none() && target.due_ms <= now_ms);
+        let due =
+            due.filter(|(_, it)| it.configured || !it.writer.is_some_and(|writer| node.view().is_revoked(writer)));
+        let (covered, due): (Vec<_>, Vec<_>) = due
+            .map(|(address, target)| (address.clone(), target.is_own || linked(target)))
+            .partition(|(_, covered)| *covered);
+        for (address, _) in covered {
+            self.targets.entry(address).or_default().due_ms = now_ms + node.rng().u64(100..400);
+        }
+        for (address, _) in due {
+            let link = node.dial(&address);
+            self.targets.entry(address).and_modify(|it| (it.link, it.dialled_ms) = (Some(link), now_ms));
+        }
+        if self.note.is_due() {
+            let addresses = self.addresses();
+            node.send_to_plants(&Message::Plants(addresses.clone()));
+            self.note.save(node, NOTE, &addresses, |dialler: &mut Self| &mut dialler.note);
+        }
+    }
+
+    /// The address of a standing link that this node dialled, now that `peer` has answered there.
+    pub fn on_answered(&mut self, link: LinkId, peer: WriterId) -> Option<String> {
+        let (address, target) = self.targets.iter_mut().find(|(_, target)| target.link == Some(link))?;
+        target.writer = Some(peer);
+        Some(address.clone())
+    }
+
+    pub fn on_greeted(&mut self, link: LinkId, start: u64) {
+        self.targets.values_mut().filter(|target| target.link == Some(link)).for_each(|it| it.start = Some(start));
+    }
+
+    /// `link` is none if nobody answered.
+    pub fn on_ended(&mut self, node: &mut Node, id: LinkId, reason: &str, link: Option<&Link>) {
+        let Some(target) = self.targets.values_mut().find(|target| target.link == Some(id)) else { return };
+        let was_level = link.is_some_and(|link| link.opening.level_sent);
+        target.is_own = target.writer == Some(node.me()) && reason.ends_with(OWN_ADDRESS);
+        target.failures = if was_level { 0 } else { target.failures.saturating_add(1) };
+        let tuning = node.tuning();
+        // A dial that nobody answers costs the other end nothing, and a plant that is away holds up the fleet.
+        let is_urgent = link.is_none() && node.role() == Role::Plant;
+        let most_ms = if is_urgent { tuning.redial_plant_ms } else { tuning.redial_max_ms };
+        let backoff_ms = (tuning.redial_first_ms << target.failures.min(10)).min(most_ms);
+        target.due_ms = node.now_ms() + node.rng().u64(backoff_ms / 2..=backoff_ms);
+        (target.link, target.error) = (None, Some(reason.to_owned()));
+    }
+
+    /// Two plants have greeted each other.
+    pub fn introduce(&mut self, node: &mut Node, id: LinkId, listen: Option<String>) {
+        let link = &node.links()[&id];
+        let address = link.address.clone().or_else(|| reachable(listen?, link.remote_ip.as_deref()));
+        if let Some(address) = address.filter(|_| link.peer.id() != node.me()) {
+            let (peer, is_new) = (link.peer.id(), !self.plants.contains_key(&link.peer.id()));
+            let earlier = self.plants.get(&peer).filter(|earlier| **earlier != address).cloned();
+            self.learn(peer, address.clone());
+            match link.vouch.theirs.established {
+                true => self.hearsay.forget(peer),
+                // It may be an empty clone of a plant that still listens there.
+                false => earlier.into_iter().for_each(|earlier| self.hearsay.tell(peer, earlier)),
+            }
+            // At once, so that no plant counts this one's copy of a first list while it takes the fleet to be smaller.
+            if is_new {
+                node.send_to_plants(&Message::Plants(vec![(peer, address)]));
+            }
+        }
+        node.send(id, &Message::Plants(self.addresses()));
+    }
+
+    pub fn on_plants(&mut self, node: &Node, link: LinkId, addresses: Vec<(WriterId, String)>) {
+        if node.role() != Role::Plant || node.links()[&link].peer.role() != Role::Plant {
+            return;
+        }
+        for (writer, address) in addresses.into_iter().filter(|it| it.0 != node.me() && it.1.len() <= ADDRESS_BYTES_MAX)
+        {
+            let taken = self.targets.get(&address).is_some_and(|target| target.writer.is_some());
+            match self.plants.get(&writer) {
+                None if !taken => self.learn(writer, address),
+                Some(ours) if *ours == address => {}
+                _ => self.hearsay.tell(writer, address),
+            }
+        }
+    }
+
+    /// The `--peer`s in the order in which a sync tries them: first those that answer on a standing link.
+    pub fn peers_to_try(&self, node: &Node) -> Vec<String> {
+        let answers = |address: &String| {
+            let link = self.targets.get(address).and_then(|target| node.link(target.link?));
+            link.is_some_and(|link| link.is_responsive(node.now_ms()))
+        };
+        let mut peers = node.config().peers.clone();
+        peers.sort_by_key(|address| !answers(address));
+        peers
+    }
 }
 
 /// A plant that listens on every interface is reached at the address that its link came from.
@@ -126,196 +236,5 @@ fn reachable(listen: String, remote_ip: Option<&str>) -> Option<String> {
         ("0.0.0.0" | "[::]", Some(ip)) if ip.contains(':') => Some(format!("[{ip}]:{port}")),
         ("0.0.0.0" | "[::]", ip) => Some(format!("{}:{port}", ip?)),
         _ => Some(listen),
-    }
-}
-
-impl Exchange {
-    /// The other plants that this one was given, has met or has been told of, and that are not revoked or retired.
-    pub fn known_plants(&self) -> BTreeSet<KnownPlant<'_>> {
-        let dialled = self.dialler.targets.iter().map(|(address, target)| match target.guess.or(target.writer) {
-            Some(writer) => KnownPlant::Writer(writer),
-            None => KnownPlant::Address(address),
-        });
-        let linked = self.plants().map(|plant| KnownPlant::Writer(plant.enrolment.id()));
-        let is_tablet =
-            |id| self.node.links.values().any(|link| link.peer.id() == id && link.peer.role() != Role::Plant);
-        let counts = |known: &KnownPlant<'_>| match *known {
-            KnownPlant::Writer(id) if id == self.node.me || self.is_gone(id) => false,
-            KnownPlant::Writer(id) => self.dialler.plants.contains_key(&id) || !is_tablet(id),
-            KnownPlant::Address(_) => true,
-        };
-        dialled
-            .chain(linked)
-            .filter(counts)
-            .chain(self.counted_plants().keys().copied().map(KnownPlant::Writer))
-            .collect()
-    }
-
-    /// Whether some known plant has neither greeted this one nor failed to answer yet.
-    pub fn is_dialling(&self) -> bool {
-        let greeted = |writer| {
-            writer == self.node.me
-                || self.node.view.is_revoked(writer)
-                || self.plants().any(|plant| plant.enrolment.id() == writer)
-        };
-        self.dialler.targets.values().any(|target| target.error.is_none() && !target.writer.is_some_and(greeted))
-    }
-
-    pub(crate) fn dial(&mut self, address: &str) -> LinkId {
-        self.dialler.dials += 1;
-        let link = LinkId(self.dialler.dials * 2 - 1);
-        self.node.out.push_back(Output::Network(Command::Dial { link, address: address.to_owned() }));
-        link
-    }
-
-    pub(crate) fn sweep_dials(&mut self) {
-        let now_ms = self.node.now.steady_ms;
-        // Clones have one id, and a link to one of them does not reach the others. That matters for this node's own, and
-        // for a plant that cannot help this one to start, since its clone may have kept its disk.
-        let is_waiting = !self.node.host.is_ready();
-        let is_no_help = |link: &Link| {
-            let is_empty = link.mesh && !link.peer_ready && !link.vouch.theirs.established;
-            is_waiting && is_empty && now_ms >= link.opened_ms + CLONE_DOUBT_MS
-        };
-        let mesh = || self.node.mesh.iter().filter_map(|id| self.node.links.get(id));
-        let is_linked = |plant| mesh().any(|link| link.peer.id() == plant && !is_no_help(link));
-        let may_be_clone = |plant| is_waiting && mesh().any(|link| link.peer.id() == plant && is_no_help(link));
-        self.dialler.follow_hearsay(is_linked, may_be_clone, now_ms);
-        let reaches = |link: &Link, target: &Target| {
-            let is_same_start = target.start == Some(link.peer_start);
-            target.writer == Some(link.peer.id())
-                && (is_same_start || !(link.peer.id() == self.node.me || is_no_help(link)))
-        };
-        let stands = |link: &Link| !link.once && !link.is_half_open(now_ms);
-        let linked = |target: &Target| self.node.links.values().any(|link| stands(link) && reaches(link, target));
-        let due = self.dialler.targets.iter().filter(|(_, target)| target.link.is_none() && target.due_ms <= now_ms);
-        let due =
-            due.filter(|(_, it)| it.configured || !it.writer.is_some_and(|writer| self.node.view.is_revoked(writer)));
-        let (covered, due): (Vec<_>, Vec<_>) = due
-            .map(|(address, target)| (address.clone(), target.is_own || linked(target)))
-            .partition(|(_, covered)| *covered);
-        for (address, _) in covered {
-            self.dialler.targets.entry(address).or_default().due_ms = now_ms + self.node.rng.u64(100..400);
-        }
-        for (address, _) in due {
-            let link = self.dial(&address);
-            self.dialler.targets.entry(address).and_modify(|it| (it.link, it.dialled_ms) = (Some(link), now_ms));
-        }
-        if self.dialler.unsaved && !self.dialler.saving {
-            (self.dialler.unsaved, self.dialler.saving) = (false, true);
-            let addresses = self.dialler.addresses();
-            self.node.send_to_plants(&Message::Plants(addresses.clone()));
-            self.job(
-                Class::Bulk,
-                move |host| host.set_note(NOTE, &addresses.to_cbor()),
-                |exchange, saved| {
-                    exchange.dialler.saving = false;
-                    if let Err(error) = saved {
-                        tracing::warn!(%error, "could not save the other plants' addresses");
-                    }
-                },
-            );
-        }
-    }
-
-    /// The address of a standing link that this node dialled, now that `peer` has answered there.
-    pub(crate) fn on_dial_answered(&mut self, link: LinkId, peer: WriterId) -> Option<String> {
-        let (address, target) = self.dialler.targets.iter_mut().find(|(_, target)| target.link == Some(link))?;
-        target.writer = Some(peer);
-        Some(address.clone())
-    }
-
-    pub(crate) fn on_dial_greeted(&mut self, link: LinkId, start: u64) {
-        self.dialler
-            .targets
-            .values_mut()
-            .filter(|target| target.link == Some(link))
-            .for_each(|it| it.start = Some(start));
-    }
-
-    /// `link` is none if nobody answered.
-    pub(crate) fn on_dial_ended(&mut self, id: LinkId, reason: &str, link: Option<&Link>) {
-        let Some(target) = self.dialler.targets.values_mut().find(|target| target.link == Some(id)) else { return };
-        let was_level = link.is_some_and(|link| link.opening.level_sent);
-        target.is_own = target.writer == Some(self.node.me) && reason.ends_with(OWN_ADDRESS);
-        target.failures = if was_level { 0 } else { target.failures.saturating_add(1) };
-        let tuning = &self.node.config.tuning;
-        // A dial that nobody answers costs the other end nothing, and a plant that is away holds up the fleet.
-        let is_urgent = link.is_none() && self.node.role == Role::Plant;
-        let most_ms = if is_urgent { tuning.redial_plant_ms } else { tuning.redial_max_ms };
-        let backoff_ms = (tuning.redial_first_ms << target.failures.min(10)).min(most_ms);
-        target.due_ms = self.node.now.steady_ms + self.node.rng.u64(backoff_ms / 2..=backoff_ms);
-        (target.link, target.error) = (None, Some(reason.to_owned()));
-    }
-
-    /// Two plants have greeted each other.
-    pub(crate) fn introduce(&mut self, id: LinkId, listen: Option<String>) {
-        let link = &self.node.links[&id];
-        let address = link.address.clone().or_else(|| reachable(listen?, link.remote_ip.as_deref()));
-        if let Some(address) = address.filter(|_| link.peer.id() != self.node.me) {
-            let (peer, is_new) = (link.peer.id(), !self.dialler.plants.contains_key(&link.peer.id()));
-            let earlier = self.dialler.plants.get(&peer).filter(|earlier| **earlier != address).cloned();
-            self.dialler.learn(peer, address.clone());
-            match link.vouch.theirs.established {
-                true => self.dialler.hearsay.forget(peer),
-                // It may be an empty clone of a plant that still listens there.
-                false => earlier.into_iter().for_each(|earlier| self.dialler.hearsay.tell(peer, earlier)),
-            }
-            // At once, so that no plant counts this one's copy of a first list while it takes the fleet to be smaller.
-            if is_new {
-                self.node.send_to_plants(&Message::Plants(vec![(peer, address)]));
-            }
-        }
-        self.node.send(id, &Message::Plants(self.dialler.addresses()));
-    }
-
-    pub(crate) fn on_plants(&mut self, link: LinkId, addresses: Vec<(WriterId, String)>) {
-        if self.node.role != Role::Plant || self.node.links[&link].peer.role() != Role::Plant {
-            return;
-        }
-        for (writer, address) in
-            addresses.into_iter().filter(|it| it.0 != self.node.me && it.1.len() <= ADDRESS_BYTES_MAX)
-        {
-            let taken = self.dialler.targets.get(&address).is_some_and(|target| target.writer.is_some());
-            match self.dialler.plants.get(&writer) {
-                None if !taken => self.dialler.learn(writer, address),
-                Some(ours) if *ours == address => {}
-                _ => self.dialler.hearsay.tell(writer, address),
-            }
-        }
-    }
-
-    /// The `--peer`s in the order in which a sync tries them: first those that answer on a standing link.
-    pub(crate) fn peers_to_try(&self) -> Vec<String> {
-        let answers = |address: &String| {
-            let link = self.dialler.targets.get(address).and_then(|target| self.node.links.get(&target.link?));
-            link.is_some_and(|link| link.is_responsive(self.node.now.steady_ms))
-        };
-        let mut peers = self.node.config.peers.clone();
-        peers.sort_by_key(|address| !answers(address));
-        peers
-    }
-
-    /// Adds to a reason to wait which plants this one has no link to and has failed to dial, and what can be done.
-    pub fn with_dial_trouble(&self, reason: String) -> String {
-        const NAMED_MAX: usize = 3;
-        let linked = BTreeSet::from_iter(self.plants().map(|plant| plant.enrolment.id()).chain([self.node.me]));
-        let failed = self.dialler.targets.iter().filter_map(|(address, target)| {
-            let is_needed = target.writer.is_none_or(|plant| !linked.contains(&plant) && !self.is_gone(plant));
-            let error = target.error.as_ref().filter(|_| is_needed && target.guess.is_none() && target.failures > 0)?;
-            Some((target.writer.and_then(|plant| self.plant_name(plant)).unwrap_or("a peer"), address, error))
-        });
-        let named =
-            failed.clone().take(NAMED_MAX).map(|(name, address, error)| format!("{name} at {address} ({error})"));
-        let named = Vec::from_iter(named).join(", ");
-        let more = match failed.count() {
-            0 => return reason,
-            1..=NAMED_MAX => String::new(),
-            count => format!(" and {} more", count - NAMED_MAX),
-        };
-        format!(
-            "{reason}. This plant cannot reach {named}{more}. Of any two plants that are running, one must be able to dial the \
-             other: check firewalls, NAT and --advertise"
-        )
     }
 }

@@ -3,8 +3,9 @@
 //! The two take turns to go one level down the trie of tips wherever their hashes differ, so a level costs half a
 //! round trip. Neither keeps any state: history that moves meanwhile is found by the next comparison.
 
+use super::Fetch;
 use crate::message::{ChainTip, Message, Span};
-use crate::{Exchange, LinkId};
+use crate::{LinkId, Node};
 use std::collections::BTreeSet;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{ChainFrontier, Hash, Prefix, WriterId};
@@ -94,46 +95,47 @@ pub fn converse(sides: &mut [ChainFrontier; 2]) -> ([BTreeSet<ChainTip>; 2], usi
     (learned, turns, bytes)
 }
 
-impl Exchange {
-    /// Answers the history hash in a hello or a probe.
-    pub(crate) fn on_history_hash(&mut self, link: LinkId, theirs: Hash, opening: bool) {
-        let spans = self.node.chains(|chains| open(chains, theirs));
+impl Fetch {
+    /// Answers the history hash in a hello or a probe. True if the two are level, which ends the comparison.
+    pub fn on_history_hash(&self, node: &mut Node, link: LinkId, theirs: Hash, opening: bool) -> bool {
+        let spans = node.chains(|chains| open(chains, theirs));
         let level = spans.is_empty();
         if opening || !level {
-            self.node.send(link, &Message::Compare { opening, spans });
+            node.send(link, &Message::Compare { opening, spans });
         }
-        if level {
-            self.on_compared(link, opening);
-        }
+        level
     }
 
-    pub(crate) fn compare_again(&mut self, link: LinkId) {
-        let spans = vec![self.node.chains(|chains| describe(chains, Prefix::default()))];
-        self.node.send(link, &Message::Compare { opening: true, spans });
+    pub(super) fn compare_again(&self, node: &mut Node, link: LinkId) {
+        let spans = vec![node.chains(|chains| describe(chains, Prefix::default()))];
+        node.send(link, &Message::Compare { opening: true, spans });
     }
 
-    pub(crate) fn on_compare(&mut self, link: LinkId, opening: bool, spans: Vec<Span>) -> Result<(), &'static str> {
+    /// Returns the tips that the peer has shown, and whether the comparison is over.
+    pub fn on_compare(
+        &mut self,
+        node: &mut Node,
+        link: LinkId,
+        opening: bool,
+        spans: Vec<Span>,
+    ) -> Result<(Vec<ChainTip>, bool), &'static str> {
         // Each node at most once, so that a short message cannot ask for the whole trie many times over.
         if !spans.is_sorted_by(|a, b| a.prefix() < b.prefix()) {
             return Err("a comparison's spans are out of order");
         }
         let asked = spans.iter().any(Span::is_question);
-        let is_tablet = self.node.tablet_at(link).is_some();
+        let is_tablet = node.tablet_at(link).is_some();
         if asked && is_tablet && self.listed_tips > BATCH_TIPS_MAX {
             return Err("too many comparisons are under way here; try again later");
         }
-        let (spans, shown) = self.node.chains(|chains| turn(chains, spans));
+        let (spans, shown) = node.chains(|chains| turn(chains, spans));
         let listed = |span: &Span| if let Span::Tips { tips, .. } = span { tips.len() } else { 0 };
         self.listed_tips += spans.iter().map(listed).sum::<usize>();
         let finished = !spans.iter().any(Span::is_question);
         if asked {
-            self.node.send(link, &Message::Compare { opening, spans });
+            node.send(link, &Message::Compare { opening, spans });
         }
-        self.on_shown(link, shown, opening);
-        if finished {
-            self.on_compared(link, opening);
-        }
-        Ok(())
+        Ok((shown, finished))
     }
 }
 

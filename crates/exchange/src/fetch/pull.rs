@@ -1,18 +1,18 @@
 //! The choice of which wanted suffix to fetch next, and from whom.
 
 use super::wants::{Haste, Holder, Pull};
+use super::{Fetch, Pressure};
+use crate::holders::Holders;
+use crate::intake::{Intake, Source};
 use crate::link::Link;
 use crate::message::{ChainTip, TransferId};
 use crate::transfer::Cargo;
-use crate::transfer::Purpose;
-use crate::{Exchange, LinkId, Problem};
-use bytes::Bytes;
+use crate::{LinkId, Node};
 use std::collections::BTreeMap;
-use twinlaw_history::{Role, Tip, WriterId};
-use twinlaw_store::Spool;
+use twinlaw_history::{Tip, WriterId};
 
 /// Hand-overs from one tablet at once.
-const PER_TABLET_MAX: usize = 16;
+pub(super) const PER_TABLET_MAX: usize = 16;
 /// A hand-over does not say how large it is. One that still waits for its sender after this long gives up its place to
 /// the next, and goes on as one of at most this many.
 const SLOW_MS: u64 = 1_000;
@@ -25,8 +25,6 @@ const PER_LINK_MAX: usize = 8;
 const NEAR_MAX: usize = 2;
 /// How far down one line a node looks for a want whose holder is free.
 const LOOK_AHEAD: usize = 256;
-/// The latest of the suffixes held unadmitted that a locator names.
-const UNADMITTED_MAX: usize = 8;
 
 /// How many pulls may be under way at once. Each pool serves its own kinds, so that none starves another.
 const SLOTS: [usize; 4] = [64, 16, 48, 24];
@@ -77,32 +75,31 @@ impl Load {
     }
 }
 
-impl Exchange {
+impl Fetch {
     /// The peer on `link` offers a suffix that this node lacks.
-    pub(crate) fn want(&mut self, link: LinkId, tip: ChainTip, haste: Haste) {
+    pub fn want(&mut self, node: &mut Node, holders: &Holders, link: LinkId, tip: ChainTip, haste: Haste) {
         // A route may name a link that has just ended. Nothing would remove that want, and streams leave its chain to it.
-        if !self.node.links.contains_key(&link) {
+        if !node.links().contains_key(&link) {
             return;
         }
-        let (holder, now_ms) =
-            (if haste == Haste::Spare { Holder::Has } else { Holder::Offers }, self.node.now.steady_ms);
-        let haste = if haste > Haste::Handed && self.holders.is_hurried(tip) { Haste::Awaited } else { haste };
+        let (holder, now_ms) = (if haste == Haste::Spare { Holder::Has } else { Holder::Offers }, node.now_ms());
+        let haste = if haste > Haste::Handed && holders.is_hurried(tip) { Haste::Awaited } else { haste };
         let rank = match haste {
-            Haste::Spare => now_ms + self.node.config.tuning.spare_ms,
+            Haste::Spare => now_ms + node.tuning().spare_ms,
             // So that the head of a long line has many holders.
-            Haste::Duty | Haste::Routed => self.node.rng.u64(..),
+            Haste::Duty | Haste::Routed => node.rng().u64(..),
             Haste::Cause | Haste::Awaited | Haste::Handed => now_ms,
         };
-        self.pulls.want(tip, link, holder, haste, rank);
+        self.wants.want(tip, link, holder, haste, rank);
     }
 
-    fn load(&self) -> Load {
+    fn load(&self, node: &Node, intake: &Intake) -> Load {
         let (mut load, mut slow) = (Load::default(), 0);
-        for (transfer, Pull { link, haste, began_ms }) in self.pulls.pulls() {
-            let tablet = self.node.tablet_at(link);
-            let is_on_wire = self.intake.backlog_bytes(crate::intake::Source::Transfer(transfer)).is_none();
-            let is_slow = tablet.is_some() && self.node.now.steady_ms >= began_ms + SLOW_MS && is_on_wire;
-            if let Some(on) = self.node.links.get(&link).filter(|_| is_on_wire) {
+        for (transfer, Pull { link, haste, began_ms }) in self.wants.pulls() {
+            let tablet = node.tablet_at(link);
+            let is_on_wire = intake.backlog_bytes(Source::Transfer(transfer)).is_none();
+            let is_slow = tablet.is_some() && node.now_ms() >= began_ms + SLOW_MS && is_on_wire;
+            if let Some(on) = node.link(link).filter(|_| is_on_wire) {
                 load.add_on_wire(link, on, haste);
             }
             slow += usize::from(is_slow);
@@ -111,14 +108,20 @@ impl Exchange {
         load
     }
 
-    pub(crate) fn start_pulls(&mut self) {
-        if !self.pulls.take_stirred() {
+    /// `download` begins to fetch these tips of one chain.
+    pub fn start_pulls(
+        &mut self,
+        node: &mut Node,
+        pressure: Pressure<'_>,
+        mut download: impl FnMut(&mut Node, LinkId, WriterId, Vec<Tip>, Haste) -> TransferId,
+    ) {
+        if !self.wants.take_stirred() {
             return;
         }
-        let mut load = self.load();
+        let mut load = self.load(node, pressure.intake);
         for haste in Haste::ALL {
             let is_due = |(rank, _): &(u64, ChainTip)| {
-                haste != Haste::Spare || (*rank <= self.node.now.steady_ms && !self.intake.inbox.is_behind())
+                haste != Haste::Spare || (*rank <= node.now_ms() && !pressure.intake.inbox().is_behind())
             };
             let ahead = if !load.has_slot(haste) {
                 0
@@ -127,31 +130,39 @@ impl Exchange {
             } else {
                 LOOK_AHEAD
             };
-            for (_, tip) in Vec::from_iter(self.pulls.line(haste).take_while(is_due).take(ahead)) {
+            for (_, tip) in Vec::from_iter(self.wants.line(haste).take_while(is_due).take(ahead)) {
                 if !load.has_slot(haste) {
                     break;
                 }
-                if let Some(link) = self.choose_holder(tip, haste, &load) {
-                    load.add(self.node.tablet_at(link), haste, true);
-                    load.add_on_wire(link, &self.node.links[&link], haste);
-                    self.pull(link, tip.0, haste);
+                if let Some(link) = self.choose_holder(node, pressure, tip, haste, &load) {
+                    load.add(node.tablet_at(link), haste, true);
+                    load.add_on_wire(link, &node.links()[&link], haste);
+                    let transfer = download(node, link, tip.0, self.wants.tips_at(tip.0, link), haste);
+                    self.claim(node, link, tip.0, transfer, haste);
                 }
             }
         }
     }
 
-    fn choose_holder(&self, tip: ChainTip, haste: Haste, load: &Load) -> Option<LinkId> {
-        let claim = self.pulls.claim_of(tip.0).map(|transfer| self.tablet_sending(transfer));
-        if self.is_set_aside(tip.0) || claim.is_some_and(|sender| sender.is_none_or(|sender| sender == tip.0)) {
+    fn choose_holder(
+        &self,
+        node: &Node,
+        pressure: Pressure<'_>,
+        tip: ChainTip,
+        haste: Haste,
+        load: &Load,
+    ) -> Option<LinkId> {
+        let claim = self.wants.claim_of(tip.0).map(|(_, link)| node.tablet_at(link));
+        if self.is_set_aside(node, tip.0) || claim.is_some_and(|sender| sender.is_none_or(|sender| sender == tip.0)) {
             return None;
         }
-        let has_choice = || self.pulls.offerers(tip.0).any(|(_, holder)| holder != Holder::Doubted);
-        let holders = self.pulls.holders(tip).filter(|(_, holder)| *holder != Holder::Doubted || !has_choice());
+        let has_choice = || self.wants.offerers(tip.0).any(|(_, holder)| holder != Holder::Doubted);
+        let holders = self.wants.holders(tip).filter(|(_, holder)| *holder != Holder::Doubted || !has_choice());
         let usable = holders.filter_map(|(id, holder)| {
-            let link = self.node.links.get(&id)?;
+            let link = node.link(id)?;
             // What a whole-history tablet hands over may rest on other history that only it has. That comes first.
-            let usable = link.is_responsive(self.node.now.steady_ms)
-                && !self.rests.is_resting(&self.node, Cargo::Chain(tip.0), id)
+            let usable = link.is_responsive(node.now_ms())
+                && !pressure.rests.is_resting(node, Cargo::Chain(tip.0), id)
                 && (link.mesh || !(link.opening.comparing || link.behind.is_pending()))
                 // A tablet that is slow with another's chain must not keep a plant or the writer from sending it.
                 && (claim.is_none() || link.mesh || link.peer.id() == tip.0)
@@ -163,69 +174,12 @@ impl Exchange {
         usable.min().filter(|(_, is_full, ..)| !is_full).map(|(.., id)| id)
     }
 
-    pub(crate) fn tablet_sending(&self, transfer: TransferId) -> Option<WriterId> {
-        self.node.tablet_at(self.downloads.get(transfer)?.0)
+    /// Whether there is room for a suffix of this writer that came unasked.
+    pub fn can_take(&self, node: &Node, intake: &Intake, writer: WriterId) -> bool {
+        self.wants.claim_of(writer).is_none() && self.load(node, intake).has_slot(Haste::Routed)
     }
 
-    fn pull(&mut self, link: LinkId, writer: WriterId, haste: Haste) {
-        let tips = self.pulls.tips_at(writer, link);
-        let shelve =
-            self.node.links[&link].peer.role() == Role::Tablet || !self.node.is_whole() || writer == self.node.me;
-        // All else that comes from a plant is taken to be in its log.
-        let shelf = haste == Haste::Handed && (writer == self.node.me || !self.node.links[&link].mesh);
-        let chains = vec![(writer, self.unadmitted(writer, shelve))];
-        let transfer =
-            self.downloads.open_chains(&mut self.node, link, chains, shelf, Purpose::Chain { writer, tips, shelve });
-        self.pulls.claim([writer], transfer, Some(Pull { link, haste, began_ms: self.node.now.steady_ms }));
-    }
-
-    /// Takes a suffix that came unasked as if it had been pulled over `link`. False if there is no room for it.
-    pub(crate) fn take_unasked(&mut self, link: LinkId, (writer, tip): ChainTip, suffix: &Bytes) -> bool {
-        let haste = Haste::Routed;
-        if self.pulls.claim_of(writer).is_some() || !self.load().has_slot(haste) {
-            return false;
-        }
-        let spool = Spool::from(suffix.to_vec());
-        let transfer = self.downloaded(link, Purpose::Chain { writer, tips: vec![tip], shelve: false }, spool);
-        self.pulls.claim([writer], transfer, Some(Pull { link, haste, began_ms: self.node.now.steady_ms }));
-        true
-    }
-
-    /// What this node holds unadmitted of a chain, next after its log. With
-    /// `durable`, what it holds only in memory is asked for again.
-    pub(crate) fn unadmitted(&self, writer: WriterId, durable: bool) -> Vec<Tip> {
-        // The root's chain is admitted and not carried, so a pack after a gap says nothing of those before it.
-        if self.node.is_whole() || self.node.roots.contains(&writer) || self.held.has_writer(writer) {
-            self.gapless(writer, durable).tips().rev().take(UNADMITTED_MAX).collect()
-        } else {
-            let shelved = self.held.shelf().tips(Some(writer)).into_iter().map(|(_, tip)| tip);
-            self.held.shelf().released(writer).chain(shelved).rev().take(UNADMITTED_MAX).collect()
-        }
-    }
-
-    /// A pull has ended, and all that it brought has been dealt with. `tips` are those that the peer had offered.
-    pub(crate) fn on_pulled(&mut self, link: LinkId, writer: WriterId, tips: Vec<Tip>, problem: Option<Problem>) {
-        if problem.is_none() {
-            self.note_unfilled(link, writer, &tips);
-        }
-        self.settle_owed(writer);
-        if matches!(problem, Some(Problem::Unreachable(_))) {
-            return;
-        }
-        for tip in tips {
-            let waits = self.held.missing(writer, tip).map(Problem::missing);
-            if self.outcome_of(writer, tip).is_some() || self.gapless(writer, false).contains(tip) {
-                self.pulls.forget(writer, |wanted| wanted == tip);
-            }
-            self.pulls.forget_holder((writer, tip), link);
-            let unsent = || Problem::deferred("the peer did not send what it offered");
-            self.fail_owed(link, (writer, tip), &problem.clone().or(waits).unwrap_or_else(unsent));
-        }
-        // A tip that waits here is no longer wanted, but others that handed it over have yet to be asked about its gap.
-        for (tip, other) in Vec::from_iter(self.owed.handed(writer)) {
-            if self.held.missing(writer, tip).is_some() && self.outcome_of(writer, tip).is_some() {
-                self.want(other, (writer, tip), Haste::Handed);
-            }
-        }
+    pub fn claim(&mut self, node: &Node, link: LinkId, writer: WriterId, transfer: TransferId, haste: Haste) {
+        self.wants.claim([writer], transfer, link, Some(Pull { link, haste, began_ms: node.now_ms() }));
     }
 }

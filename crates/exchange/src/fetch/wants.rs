@@ -59,8 +59,8 @@ pub(crate) struct Pull {
 pub(crate) struct Wants {
     wanted: BTreeMap<ChainTip, Wanted>,
     line: BTreeSet<(Haste, u64, ChainTip)>,
-    /// The transfer that is fetching each writer's chain.
-    claims: BTreeMap<WriterId, TransferId>,
+    /// The transfer that is fetching each writer's chain, and its link.
+    claims: BTreeMap<WriterId, (TransferId, LinkId)>,
     pulls: BTreeMap<TransferId, Pull>,
     is_stirred: bool,
 }
@@ -149,7 +149,7 @@ impl Wants {
         self.claims.contains_key(&writer) || self.of(writer).next().is_some()
     }
 
-    pub fn claim_of(&self, writer: WriterId) -> Option<TransferId> {
+    pub fn claim_of(&self, writer: WriterId) -> Option<(TransferId, LinkId)> {
         self.claims.get(&writer).copied()
     }
 
@@ -163,14 +163,20 @@ impl Wants {
     }
 
     /// No other transfer fetches these chains until this one is released. `pull` is none for a stream.
-    pub fn claim(&mut self, writers: impl IntoIterator<Item = WriterId>, transfer: TransferId, pull: Option<Pull>) {
-        self.claims.extend(writers.into_iter().map(|writer| (writer, transfer)));
+    pub fn claim(
+        &mut self,
+        writers: impl IntoIterator<Item = WriterId>,
+        transfer: TransferId,
+        link: LinkId,
+        pull: Option<Pull>,
+    ) {
+        self.claims.extend(writers.into_iter().map(|writer| (writer, (transfer, link))));
         self.pulls.extend(pull.map(|pull| (transfer, pull)));
     }
 
     pub fn release(&mut self, writers: impl IntoIterator<Item = WriterId>, transfer: TransferId) {
         for writer in writers {
-            if self.claims.get(&writer) == Some(&transfer) {
+            if self.claim_of(writer).is_some_and(|(claim, _)| claim == transfer) {
                 self.claims.remove(&writer);
             }
         }

@@ -2,17 +2,34 @@
 
 use super::room::Waiting;
 use crate::message::{ChainTip, Outcome};
-use crate::{Exchange, LinkId, Problem};
+use crate::{Exchange, LinkId, Node, Problem};
 use std::collections::BTreeSet;
 use twinlaw_history::{Role, Tip, WriterId};
 
 /// The tablets that are remembered not to have the packs of one gap. One that is forgotten is asked again.
 const UNFILLED_MAX: usize = 32;
 
+/// The latest of the suffixes held unadmitted that a locator names.
+const UNADMITTED_MAX: usize = 8;
+
+impl super::Held {
+    /// What this node holds unadmitted of a chain, next after its log. With
+    /// `durable`, what it holds only in memory is asked for again.
+    pub fn unadmitted(&self, node: &Node, writer: WriterId, durable: bool) -> Vec<Tip> {
+        // The root's chain is admitted and not carried, so a pack after a gap says nothing of those before it.
+        if node.is_whole() || node.is_root(writer) || self.has_writer(writer) {
+            self.gapless(node, writer, durable).tips().rev().take(UNADMITTED_MAX).collect()
+        } else {
+            let shelved = self.shelf().tips(Some(writer)).into_iter().map(|(_, tip)| tip);
+            self.shelf().released(writer).chain(shelved).rev().take(UNADMITTED_MAX).collect()
+        }
+    }
+}
+
 impl Exchange {
     /// The ends of a plant's ticks that are on the shelf here, and go on from the log with no gap.
     pub(crate) fn kept_for(&self, plant: WriterId) -> Vec<ChainTip> {
-        let mut kept: Vec<_> = self.gapless(plant, true).tips().collect();
+        let mut kept: Vec<_> = self.held.gapless(&self.node, plant, true).tips().collect();
         // The runs of one that was adopted come with the rest of the history.
         kept.retain(|tip| !self.held.room.is_adopted(plant, *tip));
         let followed: BTreeSet<_> = kept.iter().filter_map(|tip| self.held.shelf.previous(plant, *tip)).collect();
@@ -32,7 +49,7 @@ impl Exchange {
             // Only a work-list tablet carries. Elsewhere, what does not wait under this tip may never be admitted.
             None => (!self.node.is_whole()).then_some(Outcome::Shelved(None)),
             Some(_) if self.held.room.is_adopted(writer, tip) => Some(Outcome::Shelved(None)),
-            Some(missing) if self.gapless(writer, true).contains(tip) => {
+            Some(missing) if self.held.gapless(&self.node, writer, true).contains(tip) => {
                 Some(Outcome::Shelved(Some(Problem::missing(missing))))
             }
             // There is a gap before it, which the peer may be able to fill.

@@ -42,7 +42,7 @@ impl Exchange {
 
     /// Whether what one of its own waiting ticks lacked has just come.
     pub fn is_admitting_own(&self) -> bool {
-        self.awaits_retry(self.node.me)
+        self.held.awaits_retry(&self.node, self.node.me)
     }
 
     pub(crate) fn sweep_kept(&mut self) {

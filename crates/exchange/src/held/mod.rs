@@ -148,7 +148,7 @@ impl Exchange {
 
     /// Panics if the indexes of held or wanted history disagree with it. It reads all of it, so it is for tests.
     pub fn check_invariants(&self) {
-        self.pulls.check_invariants(|link| self.node.links.contains_key(link));
+        self.fetch.wants.check_invariants(|link| self.node.links.contains_key(link));
         self.held.room.check_invariants(self.held.loose.all());
     }
 

@@ -6,7 +6,7 @@
 use super::inquiry::Party;
 use super::room::{Stage, key_of};
 use super::survey::{below, is_loose, resting_on};
-use crate::Exchange;
+use crate::{Exchange, Node};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_history::{Enrolment, Hash, Role, WriterId};
@@ -93,6 +93,14 @@ impl Vigil {
     }
 }
 
+impl super::Held {
+    /// The plants that the log names, or what is stuck.
+    pub fn enrolled_plants<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = &'a Enrolment> {
+        let enrolled = node.view().enrolments().chain(self.stuck.suffixes().flat_map(|it| it.enrolments()));
+        enrolled.filter(|it| it.role() == Role::Plant)
+    }
+}
+
 impl Exchange {
     /// The caller adopts what it can of them, and then calls [`Exchange::orphans_done`].
     pub fn take_orphans(&mut self) -> Option<Orphans> {
@@ -149,15 +157,9 @@ impl Exchange {
         self.held.vigil.word_outcome.take()
     }
 
-    /// The plants that the log names, or what is stuck.
-    pub(crate) fn enrolled_plants(&self) -> impl Iterator<Item = &Enrolment> {
-        let enrolled = self.node.view.enrolments().chain(self.held.stuck.suffixes().flat_map(|it| it.enrolments()));
-        enrolled.filter(|it| it.role() == Role::Plant)
-    }
-
     /// The plants that may have a missing pack, and have no link to this one. By name, since one may have been replaced.
     pub(super) fn absent_plants(&self) -> BTreeSet<&str> {
-        let enrolled = self.enrolled_plants().filter(|it| !self.is_gone(it.id())).map(Enrolment::name);
+        let enrolled = self.held.enrolled_plants(&self.node).filter(|it| !self.is_gone(it.id())).map(Enrolment::name);
         let mut absent: BTreeSet<_> = enrolled.chain(self.counted_plants().values().map(String::as_str)).collect();
         absent.remove(self.node.host.identity().enrolment().name());
         self.plants().filter(|plant| plant.responsive).for_each(|plant| _ = absent.remove(plant.enrolment.name()));
@@ -236,6 +238,6 @@ impl Exchange {
 
     fn is_after_gap(&self, key: crate::message::ChainTip) -> bool {
         matches!(self.held.room.missing(key.0, key.1), Some(Missing::Seal { .. }))
-            && !self.gapless(key.0, false).contains(key.1)
+            && !self.held.gapless(&self.node, key.0, false).contains(key.1)
     }
 }

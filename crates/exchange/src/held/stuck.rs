@@ -75,7 +75,7 @@ impl Exchange {
                 waiting.origin.link.filter(|_| *writer != self.node.me).and_then(|id| self.node.links.get(&id));
             let has_help = in_reach.contains(writer)
                 || sender.is_some_and(|link| link.mesh && link.is_responsive(now_ms))
-                || waiting.awaited().is_some_and(|(writer, _)| self.pulls.is_coming(writer));
+                || waiting.awaited().is_some_and(|(writer, _)| self.fetch.wants.is_coming(writer));
             let is_late = waiting.since_ms > latest_ms
                 || (has_help && now_ms < waiting.since_ms + self.node.config.tuning.stuck_from_plant_ms);
             let is_given_up = || self.held.vigil.is_given_up(waiting.suffix());

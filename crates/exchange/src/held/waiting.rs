@@ -3,7 +3,7 @@
 use crate::held::room::{Gapless, Times, Waiting, is_compound, key_of, name_of};
 use crate::intake::{self, Fate, Origin};
 use crate::message::{ChainTip, Message, Offer, OfferKind, Outcome};
-use crate::{Class, Deferred, Exchange};
+use crate::{Class, Deferred, Exchange, Node};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{Hash, WriterId};
@@ -30,6 +30,20 @@ pub(crate) struct Retries {
     expired_ms: u64,
     /// Those on their way to the shelf.
     shelving: BTreeSet<ChainTip>,
+}
+
+impl super::Held {
+    /// The waiting suffixes that go on from this writer's chain in the log with no gap. With `durable`, one that is
+    /// only in memory is a gap.
+    pub fn gapless(&self, node: &Node, writer: WriterId, durable: bool) -> Gapless<'_> {
+        self.room.gapless(writer, durable, |tip| node.holds(writer, tip))
+    }
+
+    /// Whether the cause of one of this writer's waiting suffixes has come.
+    pub fn awaits_retry(&self, node: &Node, writer: WriterId) -> bool {
+        let snapshot = node.snapshot();
+        self.room.of(writer).any(|(_, waiting)| snapshot.may_hold(waiting.missing()).unwrap_or(false))
+    }
 }
 
 impl Exchange {
@@ -65,18 +79,6 @@ impl Exchange {
         let waiting = self.held.room.all().filter(|(_, it)| !it.is_adopted()).map(|(_, it)| it.suffix());
         let suffixes: Vec<_> = waiting.chain(self.held.loose.all()).cloned().collect();
         suffixes.into_iter().for_each(|suffix| self.reread(suffix));
-    }
-
-    /// Whether the cause of one of this writer's waiting suffixes has come.
-    pub(crate) fn awaits_retry(&self, writer: WriterId) -> bool {
-        let snapshot = self.node.host.store().snapshot();
-        self.held.room.of(writer).any(|(_, waiting)| snapshot.may_hold(waiting.missing()).unwrap_or(false))
-    }
-
-    /// The waiting suffixes that go on from this writer's chain in the log with no gap. With `durable`, one that is
-    /// only in memory is a gap.
-    pub(crate) fn gapless(&self, writer: WriterId, durable: bool) -> Gapless<'_> {
-        self.held.room.gapless(writer, durable, |tip| self.node.holds(writer, tip))
     }
 
     /// False if there is no room for it.
@@ -189,7 +191,7 @@ impl Exchange {
         }
         let unasked = self.held.room.heads().filter(|(_, waiting)| waiting.origin.single && waiting.ask_ms <= now_ms);
         // A plant that is working off its inbox will most likely find the causes there.
-        for key in unasked.filter(|_| !self.intake.inbox.is_behind()).map(|(key, _)| *key).collect::<Vec<_>>() {
+        for key in unasked.filter(|_| !self.intake.inbox().is_behind()).map(|(key, _)| *key).collect::<Vec<_>>() {
             self.ask_for_cause(key);
         }
         let is_due = |key: &&ChainTip| {
@@ -248,7 +250,7 @@ impl Exchange {
             }
             for (writer, link) in senders {
                 exchange.settle_owed(writer);
-                let last = exchange.gapless(writer, true).tips().next_back();
+                let last = exchange.held.gapless(&exchange.node, writer, true).tips().next_back();
                 if let Some(tip) = last {
                     exchange.node.send(link, &Message::Outcome { writer, tip, outcome: Outcome::Shelved(None) });
                 }

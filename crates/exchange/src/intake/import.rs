@@ -1,11 +1,24 @@
 //! The work of one job: verifying a batch of suffixes, and committing or holding each.
 
-use super::Fate;
 use super::arrival::Arrival;
 use crate::{Admit, Host, Problem};
 use std::sync::Arc;
 use twinlaw_history::{Item, Pack, PackBuilder, Role};
-use twinlaw_store::{self as store, Verified};
+use twinlaw_store::{self as store, Missing, Verified};
+
+/// What became of a suffix.
+pub(crate) enum Fate {
+    Admitted(Arc<Verified>, u64),
+    Known(Arc<Verified>),
+    Deferred {
+        suffix: Arc<Verified>,
+        missing: Missing,
+        shelved: bool,
+    },
+    /// On a work-list tablet's shelf. True for each whose entries are all in the log.
+    Carried(Vec<(Arc<Verified>, bool)>),
+    Failed(Problem),
+}
 
 /// A new writer's enrolment is admitted ahead of its deferred first pack, so that its later packs can be verified and
 /// held too.

@@ -4,19 +4,20 @@
 //! it with one fsync. Meanwhile a second job verifies the next batch of a plant's long stream.
 
 mod arrival;
-mod fate;
+mod batch;
 mod import;
 mod inbox;
+#[cfg(test)]
+mod tests;
 
-pub(crate) use fate::Fate;
-pub(crate) use import::admit;
+pub(crate) use batch::{Batch, Import, Work};
+pub(crate) use import::{Fate, admit};
 pub(crate) use inbox::Pushed;
 
-use crate::fetch::Haste;
 use crate::message::TransferId;
-use crate::transfer::Purpose;
-use crate::{Class, Exchange, Host, LinkId, Reply};
+use crate::{Class, LinkId, Node, Problem, Reply};
 use arrival::Arrival;
+use batch::Early;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use twinlaw_history::{PackHead, Role, WriterId};
@@ -65,13 +66,15 @@ pub(crate) struct Origin {
     pub single: bool,
 }
 
-/// What one job takes from a queue.
-struct Batch {
-    source: Source,
-    arrivals: Vec<Arc<Arrival>>,
-    origins: Vec<Origin>,
-    bytes: u64,
-    shelve: bool,
+/// How the suffixes from one source are to be imported.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Terms {
+    pub origin: Origin,
+    /// One that lacks a cause is held durably.
+    pub shelve: bool,
+    /// For verifying them, if they are large.
+    pub class: Class,
+    pub is_stream: bool,
 }
 
 #[derive(Default)]
@@ -86,7 +89,7 @@ pub(crate) struct Intake {
     queues: BTreeMap<Source, Queue>,
     files: BTreeMap<u64, Reply<Imported>>,
     files_started: u64,
-    pub inbox: inbox::Inbox,
+    inbox: inbox::Inbox,
     /// A job is importing a group.
     is_grouping: bool,
     /// The earliest time for the next, and whether any suffix waits for that.
@@ -118,178 +121,120 @@ impl Intake {
     pub fn backlog_bytes(&self, source: Source) -> Option<u64> {
         self.queues.get(&source).map(|queue| queue.bytes)
     }
-}
 
-impl Exchange {
-    /// Admits a suffix that came as a file, whole or not at all. One that lacks a cause is held durably.
-    pub fn import(&mut self, suffix: Spool, reply: Reply<Imported>) {
-        self.intake.files_started += 1;
-        self.intake.files.insert(self.intake.files_started, reply);
-        self.intake.push(
-            Source::File(self.intake.files_started),
-            suffix,
-            Some(Origin { handed: true, ..Origin::default() }),
-        );
+    pub fn push_file(&mut self, suffix: Spool, reply: Reply<Imported>) {
+        self.files_started += 1;
+        self.files.insert(self.files_started, reply);
+        self.push(Source::File(self.files_started), suffix, Some(Origin { handed: true, ..Origin::default() }));
+    }
+
+    pub fn answer_file(&mut self, file: u64, result: Result<Imported, Problem>) {
+        self.files.remove(&file).expect("a file is one suffix")(result);
     }
 
     /// With `rush`, it does not wait for others to share its commit.
-    pub(crate) fn on_push(&mut self, pushed: Pushed, rush: bool) {
-        let jumps = pushed.keep && (rush || self.is_lagging());
-        self.intake.inbox.push(pushed, jumps, self.node.now.steady_ms);
+    pub fn push_unasked(&mut self, pushed: Pushed, rush: bool, is_lagging: bool, now_ms: u64) {
+        let jumps = pushed.keep && (rush || is_lagging);
+        self.inbox.push(pushed, jumps, now_ms);
         if rush {
-            self.intake.inbox.rush();
+            self.inbox.rush();
         }
     }
 
-    /// How long other plants' ticks wait here because this plant is too busy to import them.
-    pub fn import_lag_ms(&self) -> u64 {
-        self.intake.inbox.lag_ms(self.node.now.steady_ms)
+    pub fn inbox(&self) -> &inbox::Inbox {
+        &self.inbox
     }
 
-    /// Whether a suffix of one pack is in the log. Nothing of it is checked.
-    fn is_logged(&self, suffix: &[u8]) -> bool {
-        let pack = suffix.split_first_chunk().filter(|(size, pack)| u32::from_be_bytes(**size) as usize == pack.len());
-        let head = pack.and_then(|(_, pack)| PackHead::parse(pack, self.node.host.identity().fleet()).ok());
-        head.as_ref().and_then(PackHead::seal).is_some_and(|seal| self.node.holds(seal.writer, seal.tip()))
-    }
-
-    fn take_pushed(&mut self) {
-        let is_lagging = self.is_lagging();
-        self.intake.inbox.set_paused(is_lagging);
-        if self.intake.queues.contains_key(&Source::Pushed) {
+    /// Queues the next batch of what came unasked, if it is due.
+    pub fn empty_inbox(&mut self, node: &Node, is_lagging: bool, gather_ms: u64) {
+        self.inbox.set_paused(is_lagging);
+        if self.queues.contains_key(&Source::Pushed) {
             return;
         }
-        let is_stale = self.intake.inbox.is_stale();
-        for Pushed { bytes, link, keep } in self.intake.inbox.take(self.node.now.steady_ms, self.gather_ms()) {
-            if keep || !is_stale || !self.is_logged(&bytes) {
+        let is_stale = self.inbox.is_stale();
+        for Pushed { bytes, link, keep } in self.inbox.take(node.now_ms(), gather_ms) {
+            if keep || !is_stale || !is_logged(node, &bytes) {
                 let origin = Origin { link, tablet: None, keep, handed: false, single: true };
-                self.intake.push(Source::Pushed, Spool::from(Vec::from(bytes)), Some(origin));
+                self.push(Source::Pushed, Spool::from(Vec::from(bytes)), Some(origin));
             }
         }
     }
 
-    pub(crate) fn start_imports(&mut self) {
-        self.retry_waiting();
-        self.take_pushed();
-        let idle = self.intake.queues.iter().filter(|(_, queue)| !queue.busy);
-        let now_ms = self.node.now.steady_ms;
-        let mut group = Vec::new();
-        let idle = Vec::from_iter(idle.map(|(source, _)| *source));
-        self.intake.awaits_group = false;
-        for source in idle {
-            let may_group = self.is_small_from_tablet(source);
-            if may_group
-                && (self.intake.is_grouping || now_ms < self.intake.grouped_ms || group.len() >= BATCH_SUFFIXES)
-            {
-                self.intake.awaits_group = true;
+    /// The jobs to start for the queues that have none.
+    pub fn take_work(
+        &mut self,
+        node: &Node,
+        is_from_tablet: impl Fn(Source) -> bool,
+        terms: impl Fn(Source) -> Terms,
+    ) -> Vec<(Class, Work)> {
+        let (mut work, mut group) = (Vec::new(), Vec::new());
+        self.awaits_group = false;
+        for (source, queue) in self.queues.iter_mut().filter(|(_, queue)| !queue.busy) {
+            let may_group = node.role() == Role::Plant && queue.bytes <= GROUPED_BYTES && is_from_tablet(*source);
+            if may_group && (self.is_grouping || node.now_ms() < self.grouped_ms || group.len() >= BATCH_SUFFIXES) {
+                self.awaits_group = true;
                 continue;
             }
-            self.start_import(source, may_group.then_some(&mut group));
+            let terms = terms(*source);
+            let (batch, work_bytes) = queue.take_batch(node, *source, terms);
+            let ahead = if terms.is_stream && terms.origin.tablet.is_none() { batch.arrivals.len() } else { 0 };
+            if may_group && terms.shelve && work_bytes <= GROUPED_BYTES {
+                group.push(batch);
+            } else if *source == Source::Pushed || work_bytes <= URGENT_BYTES {
+                work.push((Class::Urgent, Work::Import(Import::single(batch))));
+            } else if work_bytes > GIANT_BYTES {
+                work.push((terms.class, Work::Import(Import::single(batch))));
+            } else {
+                work.push((terms.class, Work::Verify(Early(batch.arrivals.clone()), Some(Import::single(batch)))));
+            }
+            // From the back, so that if their own job starts meanwhile, the two share the work.
+            let next: Vec<_> = queue.spools.iter().take(ahead).rev().map(|(arrival, _)| arrival.clone()).collect();
+            work.extend((!next.is_empty()).then(|| (terms.class, Work::Verify(Early(next), None))));
         }
         if !group.is_empty() {
-            (self.intake.is_grouping, self.intake.grouped_ms) = (true, now_ms + GROUP_GAP_MS);
-            self.import_batches(Class::Urgent, group, |exchange| exchange.intake.is_grouping = false);
+            (self.is_grouping, self.grouped_ms) = (true, node.now_ms() + GROUP_GAP_MS);
+            work.push((Class::Urgent, Work::Import(Import { batches: group, is_group: true })));
+        }
+        work
+    }
+
+    /// Call it once the fates of this batch's suffixes have been dealt with.
+    pub fn on_imported(&mut self, batch: &Batch) {
+        let queue = self.queues.get_mut(&batch.source).expect("a busy queue stays");
+        (queue.busy, queue.bytes) = (false, queue.bytes - batch.bytes);
+        if queue.spools.is_empty() {
+            self.queues.remove(&batch.source);
         }
     }
 
-    fn is_small_from_tablet(&self, source: Source) -> bool {
-        let is_from_tablet = || matches!(source, Source::Transfer(transfer) if self.tablet_sending(transfer).is_some());
-        self.node.role == Role::Plant && self.intake.queues[&source].bytes <= GROUPED_BYTES && is_from_tablet()
+    pub fn on_group_imported(&mut self) {
+        self.is_grouping = false;
     }
+}
 
-    fn start_import(&mut self, source: Source, group: Option<&mut Vec<Batch>>) {
-        let (mut origin, mut shelve, mut class) = (Origin::default(), source != Source::Pushed, Class::Bulk);
-        let mut is_stream = false;
-        if let Source::Transfer(transfer) = source {
-            let (link, purpose) = self.downloads.get(transfer).expect("a transfer outlives its queue");
-            (origin.link, is_stream) = (Some(link), matches!(purpose, Purpose::Stream { .. }));
-            (shelve, origin.single) = match purpose {
-                Purpose::Chain { shelve, .. } => (*shelve, true),
-                Purpose::Stream { shelve, .. } => (*shelve, false),
-                _ => (false, false),
-            };
-            class = match self.pulls.pull(transfer).map(|pull| pull.haste) {
-                Some(Haste::Handed) => Class::Saving,
-                Some(Haste::Cause) => Class::Blocking,
-                Some(Haste::Awaited | Haste::Duty) => Class::Hurried,
-                // Until a stream ends, the plant may be missing holds.
-                None if is_stream && self.node.mesh.contains(&link) => Class::Blocking,
-                None if is_stream => Class::Hurried,
-                _ => Class::Bulk,
-            };
-            origin.handed = self.node.links.get(&link).map_or(shelve, |link| link.peer.role() == Role::Tablet);
-        }
-        let (tablet, fleet) =
-            (origin.link.and_then(|link| self.node.tablet_at(link)), self.node.host.identity().fleet());
-        origin.tablet = tablet;
-        shelve &= tablet.is_none_or(|tablet| self.held.can_shelve_for(tablet));
-        let queue = self.intake.queues.get_mut(&source).expect("the caller found it");
-        let (mut spools, mut origins, mut bytes, mut work_bytes) = (Vec::new(), Vec::new(), 0, 0);
-        while work_bytes < BATCH_BYTES && (spools.len() < BATCH_SUFFIXES || source == Source::Pushed) {
-            let Some((arrival, own)) = queue.spools.pop_front() else { break };
+impl Queue {
+    /// With the bytes that it counts as for the work of importing it.
+    fn take_batch(&mut self, node: &Node, source: Source, Terms { origin, shelve, .. }: Terms) -> (Batch, u64) {
+        let (mut arrivals, mut origins, mut bytes, mut work_bytes) = (Vec::new(), Vec::new(), 0, 0);
+        while work_bytes < BATCH_BYTES && (arrivals.len() < BATCH_SUFFIXES || source == Source::Pushed) {
+            let Some((arrival, own)) = self.spools.pop_front() else { break };
             let spool = arrival.spool();
             bytes += cost(spool);
             // A tablet's suffix that is short only because it compresses well must not take the threads of ticks.
-            let is_short = tablet.is_some() && spool.in_memory_bytes().is_some() && spool.len() <= URGENT_BYTES;
-            let raw_bytes = if is_short { spool.raw_bytes(fleet).unwrap_or(0) } else { 0 };
+            let is_short = origin.tablet.is_some() && spool.in_memory_bytes().is_some() && spool.len() <= URGENT_BYTES;
+            let raw_bytes = if is_short { spool.raw_bytes(node.host().identity().fleet()).unwrap_or(0) } else { 0 };
             work_bytes += spool.len().max(raw_bytes / USUAL_COMPRESSION);
-            spools.push(arrival);
+            arrivals.push(arrival);
             origins.push(own.unwrap_or(origin));
         }
-        let next = queue.spools.iter().take(if is_stream && tablet.is_none() { spools.len() } else { 0 });
-        let next: Vec<_> = next.map(|(arrival, _)| arrival.clone()).collect();
-        queue.busy = true;
-        let batch = Batch { source, arrivals: spools, origins, bytes, shelve };
-        if let Some(group) = group.filter(|_| shelve && work_bytes <= GROUPED_BYTES) {
-            group.push(batch);
-        } else if source == Source::Pushed || work_bytes <= URGENT_BYTES {
-            self.import_batch(Class::Urgent, batch);
-        } else if work_bytes > GIANT_BYTES {
-            self.import_batch(class, batch);
-        } else {
-            let arrivals = batch.arrivals.clone();
-            let verify = move |host: &dyn Host| arrivals.iter().for_each(|it| it.verify_early(host.store()));
-            self.job(class, verify, |exchange, ()| exchange.import_batch(Class::Commit, batch));
-        }
-        if !next.is_empty() {
-            // From the back, so that if their own job starts meanwhile, the two share the work.
-            let verify = move |host: &dyn Host| next.iter().rev().for_each(|it| it.verify_early(host.store()));
-            self.job(class, verify, |_, ()| {});
-        }
+        self.busy = true;
+        (Batch { source, arrivals, origins, bytes, shelve }, work_bytes)
     }
+}
 
-    fn import_batch(&mut self, class: Class, batch: Batch) {
-        self.import_batches(class, vec![batch], |_| {});
-    }
-
-    /// With one fsync for all. They must agree on whether to shelve.
-    fn import_batches(&mut self, class: Class, mut batches: Vec<Batch>, then: fn(&mut Exchange)) {
-        let (whole, shelve) = (self.node.is_whole(), batches[0].shelve);
-        let arrivals = batches.iter_mut().flat_map(|batch| std::mem::take(&mut batch.arrivals)).collect();
-        self.job(
-            class,
-            move |host| import::import(host, arrivals, whole, shelve),
-            move |exchange, fates| {
-                let mut fates = fates.into_iter();
-                batches.into_iter().for_each(|batch| exchange.on_imported(batch, &mut fates));
-                then(exchange);
-            },
-        );
-    }
-
-    fn on_imported(&mut self, Batch { source, origins, bytes, .. }: Batch, fates: impl Iterator<Item = Fate>) {
-        for (origin, fate) in origins.into_iter().zip(fates) {
-            self.on_fate(fate, origin, Some(source));
-        }
-        let queue = self.intake.queues.get_mut(&source).expect("a busy queue stays");
-        (queue.busy, queue.bytes) = (false, queue.bytes - bytes);
-        if queue.spools.is_empty() {
-            self.intake.queues.remove(&source);
-        }
-        match source {
-            Source::Transfer(transfer) => self.advance_download(transfer),
-            Source::Shelf => self.load_next_shelved(),
-            Source::Pushed | Source::File(_) => {}
-        }
-    }
+/// Whether a suffix of one pack is in the log. Nothing of it is checked.
+fn is_logged(node: &Node, suffix: &[u8]) -> bool {
+    let pack = suffix.split_first_chunk().filter(|(size, pack)| u32::from_be_bytes(**size) as usize == pack.len());
+    let head = pack.and_then(|(_, pack)| PackHead::parse(pack, node.host().identity().fleet()).ok());
+    head.as_ref().and_then(PackHead::seal).is_some_and(|seal| node.holds(seal.writer, seal.tip()))
 }

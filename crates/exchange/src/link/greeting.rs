@@ -18,11 +18,11 @@ impl Exchange {
 
     fn send_hello(&mut self, id: LinkId, theirs: &[Offer]) {
         self.note_log_at_hello(id);
-        let (offers, standing) = (self.opening_offers(id, theirs), self.standing_for(id));
+        let (offers, standing) = (self.opening_offers(id, theirs), self.vouching.standing_for(&self.node, id));
         let whole = self.node.is_whole().then(|| self.node.chains(|chains| chains.history_hash()));
         let may_be_referred = self.may_be_referred(id);
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
-        (link.spoke, link.may_be_referred) = (true, may_be_referred);
+        (link.spoke, link.may_be_referred, link.vouch.ours) = (true, may_be_referred, standing);
         let listen = self.node.config.advertise.clone().filter(|_| link.peer.role() == Role::Plant && !link.once);
         let hello = Hello { start: self.node.start, whole, once: link.once, may_be_referred, standing, listen, offers };
         self.node.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
@@ -48,7 +48,7 @@ impl Exchange {
         if listener {
             self.send_hello(id, &hello.offers);
         } else {
-            self.on_dial_greeted(id, hello.start);
+            self.dialler.on_greeted(id, hello.start);
         }
         if mesh {
             if let Some(spare) = self.spare_link(id) {
@@ -58,10 +58,10 @@ impl Exchange {
                 return;
             }
             self.ping(id);
-            self.enter_in_roster(id);
-            self.introduce(id, hello.listen);
+            self.roster.on_greeted(&self.node, id);
+            self.dialler.introduce(&mut self.node, id, hello.listen);
             self.join_mesh(id);
-            self.begin_vouching(id);
+            self.vouching.on_greeted(&self.node, id);
             self.begin_touch(id);
             self.arrears
                 .iter_mut()

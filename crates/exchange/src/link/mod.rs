@@ -107,11 +107,11 @@ impl Exchange {
     /// A link has opened, and TLS has shown that the other end holds the key of `peer`.
     pub fn link_up(&mut self, id: LinkId, peer: Enrolment, remote_ip: Option<String>) {
         let mut opening = Opening::default();
-        opening.sync = self.owed.take_sync(id);
+        opening.sync = self.syncs.take(id);
         let address = opening.sync.as_ref().map(|sync| sync.address.clone());
         let once = address.is_some();
         let link = Link {
-            address: address.or_else(|| self.on_dial_answered(id, peer.id())),
+            address: address.or_else(|| self.dialler.on_answered(id, peer.id())),
             peer,
             remote_ip,
             once,
@@ -148,8 +148,8 @@ impl Exchange {
     /// A link has ended, or a dial has failed.
     pub fn link_down(&mut self, id: LinkId, reason: &str) {
         let link = self.node.links.remove(&id);
-        self.on_dial_ended(id, reason, link.as_ref());
-        let sync = self.owed.take_sync(id);
+        self.dialler.on_ended(&mut self.node, id, reason, link.as_ref());
+        let sync = self.syncs.take(id);
         let Some(mut link) = link else {
             if let Some(sync) = sync {
                 let problem = Problem::Unreachable(format!("{}: {reason}", sync.address));
@@ -169,7 +169,7 @@ impl Exchange {
         self.owed.forget_link(id);
         self.touch.iter_mut().for_each(|touch| touch.on_link_down(id));
         self.arrears.iter_mut().for_each(|arrears| arrears.on_link_down(id));
-        self.pulls.forget_link(id);
+        self.fetch.wants.forget_link(id);
         self.abandon_downloads(id);
         self.uploads.forget_link(id);
         self.abandon_follow(id);

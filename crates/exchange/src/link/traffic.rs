@@ -140,7 +140,7 @@ impl Exchange {
                 link.pulse.on_pong(self.node.now.steady_ms.saturating_sub(sent_ms));
                 link.peer_ready = ready;
             }
-            Message::Plants(addresses) => self.on_plants(id, addresses),
+            Message::Plants(addresses) => self.dialler.on_plants(&self.node, id, addresses),
             Message::Probe(hash) if both_whole => self.on_history_hash(id, hash, false),
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
             Message::Keep(suffix) if link.mesh => {
@@ -157,8 +157,8 @@ impl Exchange {
             Message::Queue(syncs) if link.mesh => self.loads.on_report(id, syncs),
             Message::Introduced if link.mesh => link.vouch.introduced = true,
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
-            Message::Ready(tips) if link.mesh => self.on_peer_ready(id, tips)?,
-            Message::Roster(members) if link.mesh => self.on_roster(members),
+            Message::Ready(tips) if link.mesh => self.vouching.on_peer_ready(id, tips)?,
+            Message::Roster(members) if link.mesh => self.roster.on_members(&self.node, members),
             Message::CopyPhotos { writer, tip } if link.mesh => {
                 self.photos.on_copy_photos(&mut self.node, id, (writer, tip))
             }

@@ -50,7 +50,7 @@ impl Exchange {
         let patience_ms = self.node.config.tuning.referral_patience_ms + 2 * (self.node.now.steady_ms - sync.called_ms);
         let home = (link.peer.id(), std::mem::replace(&mut sync.address, address));
         self.hang_up(id, "the plant referred this tablet to another");
-        let link = self.dial_for(sync);
+        let link = self.syncs.dial(&mut self.node, sync);
         self.detours.begin(link, Detour { home, mate, deadline_ms: self.node.now.steady_ms + patience_ms });
         Ok(())
     }
@@ -68,11 +68,11 @@ impl Exchange {
     /// Answers the call, unless a referral has failed. Then the sync starts again at the plant that was asked for.
     pub(crate) fn end_sync(&mut self, id: LinkId, mut sync: Sync, outcome: Result<Synced, Problem>) {
         let Some(home) = self.detours.end(id, outcome.is_err(), self.node.now.steady_ms) else {
-            return self.answer_sync(sync, outcome);
+            return self.syncs.answer(&mut self.node, sync, outcome);
         };
         tracing::info!(address = sync.address, problem = ?outcome.err(), "a referral failed, so the sync goes back");
         sync.address = home;
-        self.dial_for(sync);
+        self.syncs.dial(&mut self.node, sync);
     }
 
     pub(crate) fn sweep_referrals(&mut self) {

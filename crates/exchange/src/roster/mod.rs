@@ -3,7 +3,7 @@
 //! History cannot say who they are, since it also has the ticks of sites with no link. So each plant keeps a list in a
 //! note, and gives it to every plant that it meets. Two lists merge in any order to the same result.
 
-mod wiring;
+mod events;
 
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{WriterId, cbor_struct, limits};

@@ -88,7 +88,7 @@ impl Exchange {
                 Cargo::Hurry(tip) if self.node.holds(tip.0, tip.1) && !self.holders.is_spreading(tip) => {}
                 Cargo::Hurry(tip) => {
                     self.holders.hurry(tip, self.node.now.steady_ms);
-                    self.pulls.hasten(tip, Haste::Awaited, self.node.now.steady_ms);
+                    self.fetch.wants.hasten(tip, Haste::Awaited, self.node.now.steady_ms);
                 }
             }
         }

@@ -107,7 +107,7 @@ impl Exchange {
     }
 
     pub(crate) fn on_held_by_plant(&mut self, link: LinkId, writer: WriterId, tip: Tip) {
-        self.note_shared(link, writer, tip);
+        self.lone.note_shared(&self.node, link, writer, tip);
         // Plants' ticks are too many to note unasked, and tablets carry them only from files.
         if self.node.view.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Tablet) {
             self.safe.note(&mut self.node, link, writer, tip);
@@ -120,7 +120,7 @@ impl Exchange {
             self.spread.swept_ms = now_ms;
             self.holders.sweep(now_ms);
             self.safe.sweep(&mut self.node);
-            self.spread.duties.retain(|(writer, _), _| self.pulls.is_coming(*writer));
+            self.spread.duties.retain(|(writer, _), _| self.fetch.wants.is_coming(*writer));
         }
         for step in self.holders.take_steps(now_ms) {
             match step {

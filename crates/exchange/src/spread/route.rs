@@ -33,7 +33,13 @@ impl Exchange {
     pub(super) fn start_route(&mut self, tip: ChainTip, suffix: &Verified) {
         let targets = self.sites.in_reach().map(|(_, plant)| plant.member).collect();
         let has_room = self.holders.bytes() <= self.node.config.tuning.flood_bytes
-            && self.pulls.line(Haste::Handed).chain(self.pulls.line(Haste::Routed)).nth(FLOOD_WANTS).is_none();
+            && self
+                .fetch
+                .wants
+                .line(Haste::Handed)
+                .chain(self.fetch.wants.line(Haste::Routed))
+                .nth(FLOOD_WANTS)
+                .is_none();
         let suffix = has_room.then(|| unasked_bytes(suffix)).flatten();
         self.pass_along(Route { tip, from: self.node.start, targets, suffix }, true);
     }

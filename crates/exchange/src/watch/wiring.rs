@@ -11,7 +11,7 @@ impl Exchange {
         // A tablet is not told of a pack of its own that it has just offered.
         let mut sources = Vec::new();
         if let [seal] = commit.suffix.seals() {
-            let holders = self.pulls.holders((seal.writer, seal.tip)).map(|(link, _)| link);
+            let holders = self.fetch.wants.holders((seal.writer, seal.tip)).map(|(link, _)| link);
             sources.extend(holders.filter(|link| self.node.tablet_at(*link) == Some(seal.writer)));
         }
         self.watches.mark(commit, &sources);

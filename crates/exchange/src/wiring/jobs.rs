@@ -21,6 +21,9 @@ macro_rules! parts {
 parts! {
     downloads: crate::transfer::Downloads,
     uploads: crate::transfer::Uploads,
+    vouching: crate::vouch::Vouching,
+    roster: crate::roster::Roster,
+    dialler: crate::dial::Dialler,
     carrier: crate::tablet::Carrier,
     needs: crate::needs::Needs,
 }

@@ -1,5 +1,7 @@
 //! What every part is handed: this node's facts and links, which it may read, and the outbox.
 
+use crate::fetch::Behind;
+use crate::level::Opening;
 use crate::link::{Link, channel, encode};
 use crate::message::Message;
 use crate::{Channel, Command, Config, Host, LinkId, Now, Output, Problem, Tuning, WorkList};
@@ -29,6 +31,7 @@ pub(crate) struct Node {
     /// The links whose opening may be able to go on.
     pub stirred: BTreeSet<LinkId>,
     pub out: VecDeque<Output>,
+    dials: u64,
 }
 
 /// What a part may read.
@@ -48,6 +51,7 @@ impl Node {
             mesh: Vec::new(),
             stirred: BTreeSet::new(),
             out: VecDeque::new(),
+            dials: 0,
             host,
             config,
         }
@@ -95,6 +99,25 @@ impl Node {
     /// Since 1970, for claimed times.
     pub fn wall_ms(&self) -> i64 {
         self.now.wall_ms
+    }
+
+    /// The standing links to other plants, but for this plant's clones.
+    pub fn plants(&self) -> impl Iterator<Item = &Link> + Clone {
+        self.mesh.iter().filter_map(|id| self.links.get(id)).filter(|link| link.peer.id() != self.me)
+    }
+
+    /// The standing links to other plants.
+    pub fn mesh(&self) -> &[LinkId] {
+        &self.mesh
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    /// Whether this writer is the fleet's root.
+    pub fn is_root(&self, writer: WriterId) -> bool {
+        self.roots.contains(&writer)
     }
 
     pub fn is_whole(&self) -> bool {
@@ -157,6 +180,23 @@ impl Node {
         for id in self.mesh.clone() {
             self.send_bytes(id, Channel::Urgent, bytes.clone());
         }
+    }
+
+    pub fn dial(&mut self, address: &str) -> LinkId {
+        self.dials += 1;
+        let link = LinkId(self.dials * 2 - 1);
+        self.out.push_back(Output::Network(Command::Dial { link, address: address.to_owned() }));
+        link
+    }
+
+    /// The record of a link's exchange, to which several parts add.
+    pub fn opening_mut(&mut self, id: LinkId) -> Option<&mut Opening> {
+        self.links.get_mut(&id).map(|link| &mut link.opening)
+    }
+
+    /// What the peer on a link has shown, and this node lacks.
+    pub fn behind_mut(&mut self, id: LinkId) -> Option<&mut Behind> {
+        self.links.get_mut(&id).map(|link| &mut link.behind)
     }
 
     pub fn rng(&mut self) -> &mut fastrand::Rng {

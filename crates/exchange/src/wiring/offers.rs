@@ -96,9 +96,9 @@ impl Exchange {
             }
             (Some(_), _) => {}
             (None, OfferKind::Hand) if !self.owe(id, (writer, tip), true) => {}
-            (None, OfferKind::Hurry) if self.is_too_far_to_pull((writer, tip)) => {}
+            (None, OfferKind::Hurry) if crate::fetch::is_too_far_to_pull(&self.node, (writer, tip)) => {}
             // A writer asks about a tick that is most likely in the inbox. The answer is owed all the same.
-            (None, OfferKind::Hand) if mesh && self.intake.inbox.is_behind() => {
+            (None, OfferKind::Hand) if mesh && self.intake.inbox().is_behind() => {
                 self.want(id, (writer, tip), Haste::Spare)
             }
             (None, OfferKind::Hand) => self.want(id, (writer, tip), Haste::Handed),

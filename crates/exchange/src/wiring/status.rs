@@ -56,15 +56,13 @@ impl Exchange {
             }
         });
         let answers = |writer: WriterId| writer == self.node.me || links.iter().any(|link| link.peer.id() == writer);
-        let silent =
-            self.dialler.targets.iter().filter(|(_, it)| it.guess.is_none() && !it.writer.is_some_and(answers));
-        let silent = silent.map(|(address, target)| PeerStatus {
+        let silent = self.dialler.targets().filter(|(_, writer, _)| !writer.is_some_and(answers));
+        let silent = silent.map(|(address, writer, error)| PeerStatus {
             address: Some(address.clone()),
-            problem: target.error.clone(),
-            ..self.absent_peer(target.writer)
+            problem: error.cloned(),
+            ..self.absent_peer(writer)
         });
-        let is_dialled =
-            |plant: WriterId| self.dialler.targets.values().any(|it| it.guess.is_none() && it.writer == Some(plant));
+        let is_dialled = |plant: WriterId| self.dialler.targets().any(|(_, writer, _)| writer == Some(plant));
         let undialled = self.counted_plants().keys().copied().filter(|plant| !answers(*plant) && !is_dialled(*plant));
         linked.chain(silent).chain(undialled.map(|plant| self.absent_peer(Some(plant)))).collect()
     }
@@ -87,7 +85,7 @@ impl Exchange {
             adopted,
             adopted_parts,
             shelved,
-            queued: self.pulls.len(),
+            queued: self.fetch.wants.len(),
             spreading: self.spreading(),
             catch_up: self.catch_ups.status(),
             at_plant: self.carrier.saved(),

@@ -91,7 +91,7 @@ impl Exchange {
             }
             (Ok(Some(suffix)), _) => {
                 self.intake.push(Source::Transfer(transfer), suffix, None);
-                self.pulls.stir();
+                self.fetch.wants.stir();
             }
             (Ok(None), _) => {}
             (Err(problem), _) => {
@@ -123,11 +123,11 @@ impl Exchange {
         }
         match purpose {
             Purpose::Chain { writer, tips, .. } => {
-                self.pulls.release([writer], transfer);
+                self.fetch.wants.release([writer], transfer);
                 self.on_pulled(link, writer, tips, problem);
             }
             Purpose::Stream { tips, everything, .. } => {
-                self.pulls.release(tips.iter().map(|(writer, _)| *writer), transfer);
+                self.fetch.wants.release(tips.iter().map(|(writer, _)| *writer), transfer);
                 self.on_streamed(link, tips, everything, problem);
             }
             Purpose::Photos => self.fetch_photos(|it| it.photos.on_fetched(&mut it.node, transfer, problem)),
@@ -147,9 +147,9 @@ impl Exchange {
         for transfer in self.downloads.stalled(&self.node) {
             self.cancel(transfer, Problem::Unreachable("the peer stopped sending".to_owned()));
         }
-        let offerers = |writer| self.pulls.offerers(writer).map(|(link, _)| link);
+        let offerers = |writer| self.fetch.wants.offerers(writer).map(|(link, _)| link);
         for (transfer, writer, link) in self.downloads.overtaken(&self.node, offerers) {
-            self.pulls.pass_over(writer, link);
+            self.fetch.wants.pass_over(writer, link);
             self.cancel(transfer, Problem::Unreachable("the peer came back on another link".to_owned()));
         }
         self.downloads.expire_parked(self.node.now_ms());

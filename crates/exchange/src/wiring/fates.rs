@@ -1,26 +1,9 @@
 //! What became of a suffix, and who must hear of it.
 
-use super::{Imported, Origin, Source};
+use crate::intake::{Fate, Imported, Origin, Source};
 use crate::message::{Message, Outcome};
 use crate::{Exchange, Problem};
-use std::sync::Arc;
-use twinlaw_history::{Role, Witness};
-use twinlaw_store::{Missing, Verified};
-
-const WITNESSES_MAX: usize = 100_000;
-
-pub(crate) enum Fate {
-    Admitted(Arc<Verified>, u64),
-    Known(Arc<Verified>),
-    Deferred {
-        suffix: Arc<Verified>,
-        missing: Missing,
-        shelved: bool,
-    },
-    /// On a work-list tablet's shelf. True for each whose entries are all in the log.
-    Carried(Vec<(Arc<Verified>, bool)>),
-    Failed(Problem),
-}
+use twinlaw_store::Verified;
 
 impl Exchange {
     /// `source` is none for a suffix that was tried again after waiting.
@@ -41,7 +24,7 @@ impl Exchange {
             Fate::Carried(parcels) => {
                 for (parcel, is_read) in &parcels {
                     self.on_carried(parcel, *is_read, origin);
-                    self.witness(parcel, origin);
+                    self.witnesses.note(&mut self.node, parcel, origin);
                 }
                 Ok(Imported { outcome: "carried", entries: parcels.iter().map(|(parcel, _)| parcel.entries()).sum() })
             }
@@ -61,7 +44,7 @@ impl Exchange {
             }
         };
         if let Some(Source::File(file)) = source {
-            self.intake.files.remove(&file).expect("a file is one suffix")(result);
+            self.intake.answer_file(file, result);
         }
     }
 
@@ -86,21 +69,10 @@ impl Exchange {
     }
 
     fn on_admitted(&mut self, suffix: &Verified, origin: Origin) {
-        self.witness(suffix, origin);
+        self.witnesses.note(&mut self.node, suffix, origin);
         self.photos.on_cited(&mut self.node, suffix, origin);
         if origin.handed {
             self.on_handed(suffix, origin);
-        }
-    }
-
-    fn witness(&mut self, suffix: &Verified, origin: Origin) {
-        let tablets = suffix.seals().iter().filter(|seal| origin.handed && seal.role == Role::Tablet && !seal.more);
-        for seal in tablets.take(WITNESSES_MAX.saturating_sub(self.witnesses.len())) {
-            self.witnesses.push(Witness::Suffix { writer: seal.writer, tip: seal.tip, at_ms: self.node.now.wall_ms });
-            if let Some(link) = origin.link.and_then(|id| self.node.links.get_mut(&id)) {
-                link.opening.awaits_witness =
-                    self.node.role == Role::Plant && link.peer_whole && self.node.host.is_ready();
-            }
         }
     }
 

@@ -1,0 +1,40 @@
+use super::*;
+use crate::wiring::bench::Bench;
+
+fn dials(dialler: &Dialler) -> Vec<(&str, LinkId)> {
+    dialler.targets.iter().filter_map(|(address, target)| Some((address.as_str(), target.link?))).collect()
+}
+
+#[test]
+fn the_wait_between_dials_grows_to_its_limit() {
+    let (mut bench, tuning) = (Bench::new(Role::Tablet), crate::Tuning::default());
+    let mut dialler = Dialler::new(&*bench.host, &Config { peers: vec!["a:1".to_owned()], ..Config::default() });
+    let mut dialled_ms = Vec::new();
+    for now_ms in 0..20_000 {
+        dialler.sweep(bench.node());
+        if let [(_, link)] = dials(&dialler)[..] {
+            dialled_ms.push(now_ms);
+            dialler.on_ended(bench.node(), link, "refused", None);
+        }
+        bench.pass(1);
+    }
+    let gaps_ms = Vec::from_iter(dialled_ms.windows(2).map(|pair| pair[1] - pair[0]));
+    assert!(gaps_ms[0] <= 2 * tuning.redial_first_ms && gaps_ms.len() > 6, "{gaps_ms:?}");
+    assert!(gaps_ms[5..].iter().all(|ms| (tuning.redial_max_ms / 2..=tuning.redial_max_ms).contains(ms)));
+}
+
+#[test]
+fn a_plants_first_address_is_saved_and_a_second_is_tried_only_once_the_first_fails() {
+    let (mut bench, plant) = (Bench::new(Role::Plant), WriterId([9; 32]));
+    let teller = bench.link(Role::Plant);
+    bench.with(|dialler: &mut Dialler, node| {
+        dialler.on_plants(node, teller, vec![(plant, "a:1".to_owned()), (plant, "b:1".to_owned())]);
+        dialler.sweep(node);
+        let [("a:1", first)] = dials(dialler)[..] else { panic!("{dialler:?}") };
+        dialler.on_ended(node, first, "refused", None);
+        dialler.sweep(node);
+        assert!(matches!(dials(dialler)[..], [("b:1", _)]));
+    });
+    bench.run_jobs();
+    assert_eq!(Dialler::new(&*bench.host, &Config::default()).address_of(plant), Some("a:1"));
+}

@@ -1,0 +1,67 @@
+use super::*;
+use crate::LinkId;
+use crate::level::FIRST_TIP;
+use crate::message::{ChainTip, Message};
+use crate::wiring::bench::Bench;
+use twinlaw_history::{Role, WriterId};
+
+fn tip(writer: u8) -> ChainTip {
+    (WriterId([writer; 32]), FIRST_TIP)
+}
+
+fn idle<T>(call: impl FnOnce(Pressure<'_>) -> T) -> T {
+    call(Pressure { holders: &Default::default(), intake: &Default::default(), rests: &Default::default() })
+}
+
+/// The links and writers of the pulls that start. Each transfer has its writer's number.
+fn start_pulls(fetch: &mut Fetch, bench: &mut Bench) -> Vec<(LinkId, u8)> {
+    let mut started = Vec::new();
+    fetch.wants.stir();
+    idle(|pressure| {
+        fetch.start_pulls(bench.node(), pressure, |_, link, writer, _, _| {
+            started.push((link, writer.0[0]));
+            writer.0[0].into()
+        })
+    });
+    started
+}
+
+#[test]
+fn one_tablet_cannot_take_all_the_places_for_hand_overs() {
+    let (mut bench, mut fetch, holders) = (Bench::new(Role::Plant), Fetch::default(), Holders::default());
+    let [busy, other] = [(); 2].map(|()| bench.link(Role::Tablet));
+    (0..40).for_each(|writer| fetch.want(bench.node(), &holders, busy, tip(writer), Haste::Handed));
+    fetch.want(bench.node(), &holders, other, tip(99), Haste::Handed);
+    let started = start_pulls(&mut fetch, &mut bench);
+    assert_eq!((started.len(), started.last()), (pull::PER_TABLET_MAX + 1, Some(&(other, 99))));
+}
+
+#[test]
+fn a_suffix_that_was_only_heard_of_waits_for_its_route_and_is_then_pulled_once() {
+    let (mut bench, mut fetch, holders) = (Bench::new(Role::Plant), Fetch::default(), Holders::default());
+    let links = [(); 2].map(|()| bench.link(Role::Plant));
+    links.into_iter().for_each(|link| fetch.want(bench.node(), &holders, link, tip(1), Haste::Spare));
+    assert_eq!(start_pulls(&mut fetch, &mut bench), []);
+    bench.pass(crate::Tuning::default().spare_ms);
+    assert_eq!(start_pulls(&mut fetch, &mut bench), [(links[0], 1)]);
+    assert_eq!(start_pulls(&mut fetch, &mut bench), []);
+}
+
+#[test]
+fn a_stream_that_brings_nothing_leads_to_three_more_comparisons_and_then_fails() {
+    let (mut bench, mut fetch) = (Bench::new(Role::Plant), Fetch::default());
+    let link = bench.link(Role::Tablet);
+    fetch.on_shown(bench.node(), link, tip(1), true);
+    for round in 0..4 {
+        let Next::Stream { tips, everything, .. } = idle(|it| fetch.next_stream(bench.node(), it, link)) else {
+            panic!()
+        };
+        assert!(matches!(idle(|it| fetch.next_stream(bench.node(), it, link)), Next::Wait));
+        match (fetch.on_streamed(bench.node(), link, &tips, everything, false), &bench.sent()[..]) {
+            (Streamed::Short, [(_, Message::Compare { .. })]) => assert!(round < 3),
+            (Streamed::GivenUp(failed), []) => assert_eq!((round, failed), (3, [tip(1)].into())),
+            _ => panic!(),
+        }
+        bench.node().opening_mut(link).unwrap().comparing = false;
+    }
+}

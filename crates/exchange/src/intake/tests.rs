@@ -1,0 +1,40 @@
+use super::*;
+use crate::wiring::bench::Bench;
+
+fn push(intake: &mut Intake, transfer: TransferId, size_bytes: u64) {
+    intake.push(Source::Transfer(transfer), Spool::from(vec![0; size_bytes as usize]), None);
+}
+
+fn take_work(intake: &mut Intake, bench: &mut Bench, tablet: Option<WriterId>) -> Vec<(Class, Work)> {
+    let terms =
+        Terms { origin: Origin { tablet, ..Origin::default() }, shelve: true, class: Class::Saving, is_stream: true };
+    intake.take_work(bench.node(), |_| tablet.is_some(), |_| terms)
+}
+
+#[test]
+fn small_suffixes_from_tablets_share_one_job_at_a_time() {
+    let (mut bench, mut intake, tablet) = (Bench::new(Role::Plant), Intake::default(), Some(WriterId::default()));
+    (0..3).for_each(|transfer| push(&mut intake, transfer, 500));
+    let [(Class::Urgent, Work::Import(group))] = &take_work(&mut intake, &mut bench, tablet)[..] else { panic!() };
+    assert_eq!((group.batches.len(), group.is_group), (3, true));
+    push(&mut intake, 3, 500);
+    assert!(take_work(&mut intake, &mut bench, tablet).is_empty() && intake.wake_ms().is_none());
+    group.batches.iter().for_each(|batch| intake.on_imported(batch));
+    intake.on_group_imported();
+    assert_eq!((intake.backlog_bytes(Source::Transfer(0)), intake.wake_ms()), (None, Some(GROUP_GAP_MS)));
+    assert!(take_work(&mut intake, &mut bench, tablet).is_empty());
+    bench.pass(GROUP_GAP_MS);
+    assert_eq!(take_work(&mut intake, &mut bench, tablet).len(), 1);
+}
+
+#[test]
+fn a_plants_stream_is_verified_before_its_commit_and_one_batch_ahead() {
+    let (mut bench, mut intake) = (Bench::new(Role::Plant), Intake::default());
+    (0..6).for_each(|_| push(&mut intake, 1, BATCH_BYTES / 2));
+    let work = take_work(&mut intake, &mut bench, None);
+    let [(Class::Saving, Work::Verify(first, Some(_))), (Class::Saving, Work::Verify(next, None))] = &work[..] else {
+        panic!()
+    };
+    assert_eq!((first.0.len(), next.0.len()), (2, 2));
+    assert!(take_work(&mut intake, &mut bench, None).is_empty());
+}

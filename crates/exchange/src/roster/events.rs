@@ -1,0 +1,88 @@
+//! How the roster follows links and the history, and is saved and passed on.
+
+use super::{Member, Roster};
+use crate::message::Message;
+use crate::{Class, Commit, Host, LinkId, Node, note};
+use twinlaw_history::{Decree, Enrolment, Role, WriterId};
+
+const NOTE: &str = "roster";
+
+impl Roster {
+    pub fn load(host: &dyn Host) -> Roster {
+        Roster::new(host.identity().enrolment().name(), note::read(host, NOTE).unwrap_or_default())
+    }
+
+    pub fn retire_named<'a>(
+        &mut self,
+        node: &Node,
+        names: &[String],
+        enrolled: impl Iterator<Item = &'a Enrolment>,
+    ) -> Result<(), String> {
+        // A plant of which only history has come does not count, but it is asked for missing packs.
+        let enrolled = enrolled.map(|it| Member { id: it.id(), name: it.name().to_owned(), turns: 0 });
+        let (members, mut retired) = (Vec::from_iter(enrolled.chain(self.members())), Vec::new());
+        for name in names {
+            let is_named = |it: &&Member| it.name == *name || format!("{:.12}", it.id) == *name;
+            let (linked, absent): (Vec<_>, Vec<_>) = members
+                .iter()
+                .filter(is_named)
+                .cloned()
+                .partition(|it| it.id == node.me() || node.plants().any(|plant| plant.peer.id() == it.id));
+            match (linked.is_empty(), absent.is_empty()) {
+                (true, true) => return Err(format!("this plant knows of no plant named {name:?}")),
+                (false, true) => return Err(format!("{name:?} is linked to this plant now: stop it first")),
+                _ => retired.extend(absent),
+            }
+        }
+        self.merge(retired.clone(), |_| false);
+        retired.into_iter().for_each(|member| self.retire(member.id));
+        Ok(())
+    }
+
+    pub fn start(&mut self, node: &Node, addresses: Vec<(WriterId, String)>) {
+        if node.role() == Role::Plant && node.host().note(NOTE).is_none() {
+            // Release 0.1.0 kept only the plants' addresses.
+            let name = |id| node.view().enrolment(id).map_or("", |enrolment| enrolment.name()).to_owned();
+            let members = addresses.into_iter().map(|(id, _)| Member { id, name: name(id), turns: 0 });
+            self.merge(members.collect(), |_| false);
+        }
+        self.take_revocations(node);
+    }
+
+    pub fn on_commit(&mut self, node: &Node, commit: &Commit) {
+        if commit.suffix.seals().iter().any(|seal| seal.role == Role::Root) {
+            self.take_revocations(node);
+        }
+    }
+
+    fn take_revocations(&mut self, node: &Node) {
+        for decree in node.view().decrees() {
+            if let Decree::Revoke { writer, .. } = decree {
+                self.on_revoked(*writer);
+            }
+        }
+    }
+
+    /// Two plants have greeted each other.
+    pub fn on_greeted(&mut self, node: &Node, id: LinkId) {
+        for plant in [&node.links()[&id].peer, node.host().identity().enrolment()] {
+            self.on_linked(plant.id(), plant.name());
+        }
+    }
+
+    pub fn on_members(&mut self, node: &Node, members: Vec<Member>) {
+        // A link can outlast its plant by seconds, so only the plant itself says that it is alive. It hears of this too.
+        self.merge(members, |id| id == node.me());
+    }
+
+    pub fn advance(&mut self, node: &mut Node) {
+        if let Some(news) = self.take_news(node.now_ms()) {
+            node.send_to_plants(&Message::Roster(news));
+        }
+        if let Some(members) = self.take_unsaved(node.now_ms()) {
+            note::save(node, Class::Urgent, NOTE, &members, |it: &mut Self, node, worked| {
+                it.on_saved(worked, node.now_ms())
+            });
+        }
+    }
+}

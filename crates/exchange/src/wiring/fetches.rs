@@ -1,0 +1,167 @@
+//! Starts the downloads that the fetch asks for, and answers for the tips that they were to bring.
+
+use crate::fetch::{Haste, Next, Pressure, Streamed};
+use crate::message::{ChainTip, Span};
+use crate::transfer::Purpose;
+use crate::{Exchange, LinkId, Problem};
+use bytes::Bytes;
+use std::collections::BTreeSet;
+use twinlaw_history::{Hash, Role, Tip, WriterId};
+use twinlaw_store::Spool;
+
+impl Exchange {
+    pub(crate) fn is_lagging(&self) -> bool {
+        self.fetch.is_lagging(&self.node)
+    }
+
+    pub(crate) fn is_flooded(&self) -> bool {
+        self.fetch.is_flooded(&self.node, &self.holders)
+    }
+
+    pub(crate) fn sweep_lag(&mut self) {
+        let is_swamped = self.node.role == Role::Plant && self.held.in_memory() as u64 > self.node.tuning().lag_ticks;
+        if self.fetch.sweep_lag(&self.node, is_swamped) || is_swamped {
+            // Without a tick that it is to keep, this plant could not answer for that writer's later ones either.
+            self.drop_waiting(|waiting| waiting.origin.tablet.is_none() && (is_swamped || !waiting.origin.keep));
+        }
+    }
+
+    pub(crate) fn want(&mut self, link: LinkId, tip: ChainTip, haste: Haste) {
+        self.fetch.want(&mut self.node, &self.holders, link, tip, haste);
+    }
+
+    pub(crate) fn start_pulls(&mut self) {
+        let pressure = Pressure { holders: &self.holders, intake: &self.intake, rests: &self.rests };
+        self.fetch.start_pulls(&mut self.node, pressure, |node, id, writer, tips, haste| {
+            let (link, is_own) = (&node.links[&id], writer == node.me);
+            let shelve = link.peer.role() == Role::Tablet || !node.is_whole() || is_own;
+            // All else that comes from a plant is taken to be in its log.
+            let shelf = haste == Haste::Handed && (is_own || !link.mesh);
+            let chains = vec![(writer, self.held.unadmitted(node, writer, shelve))];
+            self.downloads.open_chains(node, id, chains, shelf, Purpose::Chain { writer, tips, shelve })
+        });
+    }
+
+    /// Takes a suffix that came unasked as if it had been pulled over `link`. False if there is no room for it.
+    pub(crate) fn take_unasked(&mut self, link: LinkId, (writer, tip): ChainTip, suffix: &Bytes) -> bool {
+        if !self.fetch.can_take(&self.node, &self.intake, writer) {
+            return false;
+        }
+        let spool = Spool::from(suffix.to_vec());
+        let transfer = self.downloaded(link, Purpose::Chain { writer, tips: vec![tip], shelve: false }, spool);
+        self.fetch.claim(&self.node, link, writer, transfer, Haste::Routed);
+        true
+    }
+
+    /// A pull has ended, and all that it brought has been dealt with. `tips` are those that the peer had offered.
+    pub(crate) fn on_pulled(&mut self, link: LinkId, writer: WriterId, tips: Vec<Tip>, problem: Option<Problem>) {
+        if problem.is_none() {
+            self.note_unfilled(link, writer, &tips);
+        }
+        self.settle_owed(writer);
+        if matches!(problem, Some(Problem::Unreachable(_))) {
+            return;
+        }
+        for tip in tips {
+            let waits = self.held.missing(writer, tip).map(Problem::missing);
+            if self.outcome_of(writer, tip).is_some() || self.held.gapless(&self.node, writer, false).contains(tip) {
+                self.fetch.wants.forget(writer, |wanted| wanted == tip);
+            }
+            self.fetch.wants.forget_holder((writer, tip), link);
+            let unsent = || Problem::deferred("the peer did not send what it offered");
+            self.fail_owed(link, (writer, tip), &problem.clone().or(waits).unwrap_or_else(unsent));
+        }
+        // A tip that waits here is no longer wanted, but others that handed it over have yet to be asked about its gap.
+        for (tip, other) in Vec::from_iter(self.owed.handed(writer)) {
+            if self.held.missing(writer, tip).is_some() && self.outcome_of(writer, tip).is_some() {
+                self.want(other, (writer, tip), Haste::Handed);
+            }
+        }
+    }
+
+    pub(crate) fn on_history_hash(&mut self, link: LinkId, theirs: Hash, opening: bool) {
+        if self.fetch.on_history_hash(&mut self.node, link, theirs, opening) {
+            self.on_compared(link, opening);
+        }
+    }
+
+    pub(crate) fn on_compare(&mut self, link: LinkId, opening: bool, spans: Vec<Span>) -> Result<(), &'static str> {
+        let (shown, is_over) = self.fetch.on_compare(&mut self.node, link, opening, spans)?;
+        self.on_shown(link, shown, opening);
+        if is_over {
+            self.on_compared(link, opening);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_shown(&mut self, id: LinkId, tips: Vec<ChainTip>, opening: bool) {
+        let snapshot = self.node.snapshot();
+        for tip in tips.into_iter().filter(|(writer, tip)| !snapshot.holds_seal(*writer, *tip).unwrap_or(false)) {
+            if !self.fetch.is_for_stream(&mut self.node, &self.holders, id, tip, opening) {
+                continue;
+            }
+            if opening && !self.owe(id, tip, false) {
+                return;
+            }
+            self.fetch.on_shown(&mut self.node, id, tip, opening);
+        }
+    }
+
+    fn on_compared(&mut self, id: LinkId, opening: bool) {
+        self.node.links.entry(id).and_modify(|link| link.opening.comparing &= !opening);
+        self.start_stream(id);
+        self.fetch.wants.stir();
+        self.node.stir(id);
+    }
+
+    pub(crate) fn start_stream(&mut self, id: LinkId) {
+        let pressure = Pressure { holders: &self.holders, intake: &self.intake, rests: &self.rests };
+        match self.fetch.next_stream(&mut self.node, pressure, id) {
+            Next::Wait => {}
+            Next::Held(tips) => {
+                tips.into_iter().for_each(|(writer, _)| self.settle_owed(writer));
+                self.start_stream(id);
+            }
+            Next::Stream { tips, everything, shelve, resends } => {
+                let writers: BTreeSet<_> = tips.iter().map(|(writer, _)| *writer).collect();
+                let held = |writer| if resends { Vec::new() } else { self.held.unadmitted(&self.node, writer, shelve) };
+                let chains = writers.iter().map(|writer| (*writer, held(*writer))).collect();
+                let purpose = Purpose::Stream { tips, everything, shelve };
+                let transfer = self.downloads.open_chains(&mut self.node, id, chains, false, purpose);
+                self.fetch.wants.claim(writers, transfer, id, None);
+            }
+        }
+    }
+
+    pub(crate) fn on_streamed(&mut self, id: LinkId, tips: Vec<ChainTip>, everything: bool, problem: Option<Problem>) {
+        match self.fetch.on_streamed(&mut self.node, id, &tips, everything, problem.is_some()) {
+            Streamed::Whole => self.start_stream(id),
+            Streamed::Short => {}
+            Streamed::GivenUp(tips) => {
+                let unsent = || Problem::deferred("the peer did not send what it showed");
+                for (writer, tip) in tips {
+                    let waits = self.held.missing(writer, tip).map(Problem::missing);
+                    self.fail_owed(id, (writer, tip), &problem.clone().or(waits).unwrap_or_else(unsent));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn sweep_streams(&mut self) {
+        self.fetch.wants.stir();
+        for id in self.node.link_ids(|link| link.behind.has_tips()) {
+            self.start_stream(id);
+        }
+        for id in self.node.link_ids(|link| !link.behind.is_admitted()) {
+            let (me, view) = (self.node.me, &self.node.view);
+            // A start looks for its own ticks on the shelf too.
+            let kept = Vec::from_iter(self.held.gapless(&self.node, me, true).tips());
+            let is_here = |(writer, tip): ChainTip| {
+                (writer == me && kept.binary_search(&tip).is_ok()) || view.holds_seal(writer, tip).unwrap_or(false)
+            };
+            self.node.links.get_mut(&id).expect("the link was just listed").behind.forget_admitted(is_here);
+            self.node.stir(id);
+        }
+        self.fetch.probe_if_due(&mut self.node, &self.holders);
+    }
+}

@@ -1,0 +1,77 @@
+//! What a plant knows of the other plants, for the runtime and for those plants.
+
+use crate::message::Message;
+use crate::{Exchange, KnownPlant};
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::{Tip, WriterId};
+
+impl Exchange {
+    /// The other plants that count, with their names: all that have ever been linked to the fleet, less those that are
+    /// revoked or retired. A plant and its replacement have one name, and are one plant.
+    pub fn counted_plants(&self) -> &BTreeMap<WriterId, String> {
+        self.roster.counted()
+    }
+
+    /// Whether a plant is revoked or retired, so that nothing should wait for it.
+    pub fn is_gone(&self, id: WriterId) -> bool {
+        self.roster.is_gone(id)
+    }
+
+    /// The name of a plant that has been linked to the fleet.
+    pub fn plant_name(&self, id: WriterId) -> Option<&str> {
+        self.roster.name(id)
+    }
+
+    /// Whether the list of plants that count would be the same after a restart.
+    pub fn is_roster_durable(&self) -> bool {
+        self.roster.is_durable()
+    }
+
+    /// Stops counting the plants of these names, until one of them is linked again. On an error nothing has changed.
+    pub fn retire(&mut self, names: &[String]) -> Result<(), String> {
+        self.roster.retire_named(&self.node, names, self.held.enrolled_plants(&self.node))
+    }
+
+    /// The other plants that this one was given, has met or has been told of, and that are not revoked or retired.
+    pub fn known_plants(&self) -> BTreeSet<KnownPlant<'_>> {
+        self.dialler.known_plants(&self.node, &self.roster)
+    }
+
+    /// Whether some known plant has neither greeted this one nor failed to answer yet.
+    pub fn is_dialling(&self) -> bool {
+        self.dialler.is_dialling(&self.node)
+    }
+
+    /// Adds to a reason to wait which plants this one has no link to and has failed to dial, and what can be done.
+    pub fn with_dial_trouble(&self, reason: String) -> String {
+        self.dialler.with_trouble(&self.node, &self.roster, reason)
+    }
+
+    /// Whether this plant has been ready with its present disk.
+    pub fn is_established(&self) -> bool {
+        self.vouching.is_established(&self.node)
+    }
+
+    /// Whether all that this plant's chain builds on, through `tip`, is known to be in other plants' logs too.
+    pub fn has_shared_causes(&self, tip: Tip) -> bool {
+        self.lone.has_shared_causes(tip)
+    }
+
+    pub(crate) fn advance_vouching(&mut self) {
+        let links = self.vouching.open_links();
+        // An empty plant cannot name a peer that has not answered, and those that hear it must not take it to know none.
+        // It learns who is at an address as the link opens, but passes that on only after the hello.
+        let is_named = |known: &KnownPlant<'_>| {
+            let KnownPlant::Writer(id) = *known else { return false };
+            self.node.plants().any(|it| it.peer.id() == id) || self.dialler.address_of(id).is_some()
+        };
+        let knows_all = !links.is_empty() && (self.is_established() || self.known_plants().iter().all(is_named));
+        for id in links {
+            let introduction = || [Message::Plants(self.dialler.addresses()), Message::Roster(self.roster.members())];
+            if let Err(reason) = self.vouching.speak(&mut self.node, id, knows_all.then_some(introduction)) {
+                self.close(id, reason);
+            }
+        }
+        self.vouching.save_if_due(&mut self.node);
+    }
+}

@@ -1,0 +1,110 @@
+//! Tells the intake how urgent each source is, and runs its jobs.
+
+use crate::fetch::Haste;
+use crate::intake::{Batch, Import, Origin, Pushed, Source, Terms, Work};
+use crate::transfer::Purpose;
+use crate::{Class, Exchange, Host, Imported, Reply};
+use twinlaw_history::{Role, Witness};
+use twinlaw_store::Spool;
+
+impl Exchange {
+    /// Admits a suffix that came as a file, whole or not at all. One that lacks a cause is held durably.
+    pub fn import(&mut self, suffix: Spool, reply: Reply<Imported>) {
+        self.intake.push_file(suffix, reply);
+    }
+
+    /// How long other plants' ticks wait here because this plant is too busy to import them.
+    pub fn import_lag_ms(&self) -> u64 {
+        self.intake.inbox().lag_ms(self.node.now_ms())
+    }
+
+    /// The suffixes that this node has admitted from tablets since the last call, to be sealed by a plant's next tick.
+    pub fn take_witnesses(&mut self) -> Vec<Witness> {
+        self.witnesses.take()
+    }
+
+    pub fn has_witnesses(&self) -> bool {
+        !self.witnesses.is_empty()
+    }
+
+    /// The witnesses from [`Exchange::take_witnesses`] have been sealed, or could not be.
+    pub fn witnesses_sealed(&mut self) {
+        self.witnesses.on_sealed(&mut self.node);
+    }
+
+    pub(crate) fn on_push(&mut self, pushed: Pushed, rush: bool) {
+        self.intake.push_unasked(pushed, rush, self.is_lagging(), self.node.now_ms());
+    }
+
+    pub(crate) fn start_imports(&mut self) {
+        self.retry_waiting();
+        self.intake.empty_inbox(&self.node, self.is_lagging(), self.gather_ms());
+        let Exchange { node, intake, downloads, fetch, held, .. } = self;
+        let download = |source| match source {
+            Source::Transfer(id) => Some((id, downloads.get(id).expect("a transfer outlives its queue"))),
+            _ => None,
+        };
+        let terms = |source| {
+            let Some((transfer, (link, purpose))) = download(source) else {
+                let (origin, shelve) = (Origin::default(), source != Source::Pushed);
+                return Terms { origin, shelve, class: Class::Bulk, is_stream: false };
+            };
+            let (shelve, single, is_stream) = match *purpose {
+                Purpose::Chain { shelve, .. } => (shelve, true, false),
+                Purpose::Stream { shelve, .. } => (shelve, false, true),
+                _ => (false, false, false),
+            };
+            let class = match fetch.wants.pull(transfer).map(|pull| pull.haste) {
+                Some(Haste::Handed) => Class::Saving,
+                Some(Haste::Cause) => Class::Blocking,
+                Some(Haste::Awaited | Haste::Duty) => Class::Hurried,
+                // Until a stream ends, the plant may be missing holds.
+                None if is_stream && node.mesh.contains(&link) => Class::Blocking,
+                None if is_stream => Class::Hurried,
+                _ => Class::Bulk,
+            };
+            let (tablet, handed) =
+                (node.tablet_at(link), node.link(link).map_or(shelve, |it| it.peer.role() == Role::Tablet));
+            let shelve = shelve && tablet.is_none_or(|tablet| held.can_shelve_for(tablet));
+            Terms { origin: Origin { link: Some(link), tablet, keep: false, handed, single }, shelve, class, is_stream }
+        };
+        let is_from_tablet = |source| download(source).is_some_and(|(_, (link, _))| node.tablet_at(link).is_some());
+        for (class, work) in intake.take_work(node, is_from_tablet, terms) {
+            match work {
+                Work::Import(import) => self.run_import(class, import),
+                Work::Verify(early, import) => self.job(
+                    class,
+                    |host| early.run(host),
+                    |exchange, ()| {
+                        import.into_iter().for_each(|import| exchange.run_import(Class::Commit, import));
+                    },
+                ),
+            }
+        }
+    }
+
+    fn run_import(&mut self, class: Class, mut import: Import) {
+        let whole = self.node.is_whole();
+        let run = move |host: &dyn Host| (import.run(host, whole).into_iter(), import);
+        self.job(class, run, |exchange, (mut fates, Import { batches, is_group })| {
+            for batch in &batches {
+                for (origin, fate) in batch.origins.iter().zip(&mut fates) {
+                    exchange.on_fate(fate, *origin, Some(batch.source));
+                }
+                exchange.on_imported(batch);
+            }
+            if is_group {
+                exchange.intake.on_group_imported();
+            }
+        });
+    }
+
+    fn on_imported(&mut self, batch: &Batch) {
+        self.intake.on_imported(batch);
+        match batch.source {
+            Source::Transfer(transfer) => self.advance_download(transfer),
+            Source::Shelf => self.load_next_shelved(),
+            Source::Pushed | Source::File(_) => {}
+        }
+    }
+}

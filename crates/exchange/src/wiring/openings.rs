@@ -1,0 +1,94 @@
+//! Takes the exchange that opens each link as far as it can go, and ends it when no part has more to do for it.
+
+use crate::message::{ChainTip, Message};
+use crate::{Exchange, LinkId, Problem, Reply, Synced};
+use twinlaw_history::Role;
+
+impl Exchange {
+    /// One exchange with the node at `address`, both ways, on a link of its own. Without an address, it is with the
+    /// first `--peer` that can be reached.
+    pub fn sync(&mut self, address: Option<String>, reply: Reply<Synced>) {
+        let addresses = address.map_or_else(|| self.dialler.peers_to_try(&self.node), |address| vec![address]);
+        if self.syncs.begin(&mut self.node, addresses, reply) {
+            self.sealer.hurry(&self.node);
+        }
+    }
+
+    fn time_catch_up(&mut self, id: LinkId) {
+        if let Some(link) = self.node.links.get_mut(&id).filter(|link| !link.mesh)
+            && link.opening.take_level()
+        {
+            self.catch_ups.note(self.node.now.steady_ms - link.opened_ms);
+        }
+    }
+
+    pub(crate) fn on_level(&mut self, id: LinkId, entries: u64, problem: Option<Problem>, tips: Vec<ChainTip>) {
+        if let Some(Problem::Refused(reason)) = &problem {
+            self.refusals.note(&self.node, Some(id), true, reason);
+        }
+        self.node.links.entry(id).and_modify(|link| link.opening.on_peer_level(entries, problem));
+        self.time_catch_up(id);
+        if self.node.is_whole() && !tips.is_empty() {
+            self.on_shown(id, tips, true);
+            self.start_stream(id);
+        }
+        self.node.stir(id);
+    }
+
+    pub(crate) fn advance_openings(&mut self) {
+        self.answer_postponed();
+        while let Some(id) = self.node.stirred.pop_first() {
+            if self.node.links.get(&id).is_some_and(|link| !link.spoke) && self.can_speak() {
+                self.speak(id);
+            }
+            self.follow_if_due(id);
+            self.fetch_photos_if_due(id);
+            self.finish_opening(id);
+        }
+    }
+
+    fn finish_opening(&mut self, id: LinkId) {
+        if self.awaits_tablet(id) || self.awaits_second_copy(id) {
+            return;
+        }
+        let (whole, fetching) = (self.node.is_whole(), self.photos.is_fetching_on(id));
+        let Some(link) = self.node.links.get_mut(&id) else { return };
+        let opening = &mut link.opening;
+        let busy = opening.comparing || opening.owed > 0 || opening.awaits_witness || (fetching && !link.mesh);
+        if !link.greeted || busy || self.owed.has_postponed(id) || !(whole || opening.followed) {
+            return;
+        }
+        if self.node.role == Role::Plant && link.peer_whole && !link.mesh && opening.ask_for_photos() {
+            // A whole-history tablet may have photos of history that it did not hand over.
+            self.fetch_photos(|it| it.photos.any(&mut it.node, id));
+            return self.node.stir(id);
+        }
+        // A commit can be seen before the result of the job that made it, which has the count and the witness.
+        if link.once && self.downloads.brings_packs(id) {
+            return;
+        }
+        opening.caught_up |= link.behind.is_admitted();
+        if !std::mem::replace(&mut opening.level_sent, true) {
+            // A whole-history tablet should leave with the witness of its own suffix, so that the hashes agree.
+            let witnessed = self.node.role == Role::Plant && link.peer_whole && !link.mesh && opening.entries > 0;
+            let tips = if witnessed { self.node.view.tips(self.node.me) } else { Vec::new() };
+            let tips = tips.into_iter().map(|tip| (self.node.me, tip)).collect();
+            let level = Message::Level { entries: opening.entries, problem: opening.problem.clone(), tips };
+            self.node.send(id, &level);
+        }
+        self.time_catch_up(id);
+        let link = self.node.links.get_mut(&id).expect("sending leaves the link open");
+        let Some((sync, sent)) = link.opening.end_sync(link.peer.name()) else { return };
+        let outcome = sent.map(|sent| Synced {
+            peer: link.peer.name().to_owned(),
+            sent,
+            received: link.opening.entries,
+            bytes_sent: link.bytes_sent,
+            bytes_received: link.bytes_received,
+            round_trips: link.hops.div_ceil(2),
+            saved_ms: sync.saved_ms.unwrap_or(self.node.now.steady_ms) - sync.called_ms,
+        });
+        self.hang_up(id, "the exchange is over");
+        self.end_sync(id, sync, outcome);
+    }
+}
