@@ -39,11 +39,35 @@ impl Domain {
 #[error("an id is 64 hexadecimal digits")]
 pub struct NotAnId;
 
+/// The order of the bytes, without the call of `memcmp` that comparing arrays makes.
+#[inline]
+fn compare(a: &[u8; 32], b: &[u8; 32]) -> std::cmp::Ordering {
+    let halves = |id: &[u8; 32]| {
+        let half = |index: usize| u128::from_be_bytes(id.as_chunks().0[index]);
+        (half(0), half(1))
+    };
+    halves(a).cmp(&halves(b))
+}
+
 macro_rules! ids {
     ($($(#[$doc:meta])* $name:ident,)*) => {$(
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash, Default)]
         pub struct $name(pub [u8; 32]);
+
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                compare(&self.0, &other.0)
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl fmt::Display for $name {
             /// Lower-case hexadecimal. A precision, as in `{:.12}`, shortens it.
