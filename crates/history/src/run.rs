@@ -1,7 +1,7 @@
 //! Consecutive entries by one writer in one lane.
 
 use crate::cbor::{Codec, Reader, Writer};
-use crate::entry::{self, Entry, Summary};
+use crate::entry::{self, Entry, Law, Summary};
 use crate::{Basis, Domain, EffectId, EntryId, Height, Invalid, Position, WriterId, limits};
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
@@ -135,6 +135,16 @@ impl Run {
     pub fn summary(&self) -> &Summary {
         let scan = || entry::scan_in(schema_of(&self.bytes), self.entry_bytes());
         self.summary.get_or_init(|| scan().expect("the run was verified earlier"))
+    }
+
+    /// As in its summary, which this does not need.
+    pub fn law(&self) -> Law {
+        entry::law_of(self.entry_bytes())
+    }
+
+    /// Whether it is a submission and its receipt.
+    pub fn is_order(&self) -> bool {
+        entry::is_order(self.entry_bytes())
     }
 
     /// How many entries it has: at least one.

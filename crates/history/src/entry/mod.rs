@@ -23,7 +23,7 @@ pub use patch::{Attachment, Body, Correction, Flag, Measure, Patch, Time};
 pub use plan::{BadPlan, Characteristic, Plan};
 pub use receipt::{Blocker, Named, Outcome, Receipt, Rejection};
 pub use scan::{Law, Summary, scan};
-pub(crate) use scan::{is_order, scan_in};
+pub(crate) use scan::{is_order, law_of, scan_in};
 pub use sketch::Sketch;
 pub use words::{Disposition, Reason, Verdict};
 

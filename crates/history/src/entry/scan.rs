@@ -38,6 +38,12 @@ pub(crate) fn is_order(entries: &[u8]) -> bool {
     r.array().and_then(|_| r.uint()) == Ok(super::SUBMISSION)
 }
 
+/// Of well-formed entries.
+pub(crate) fn law_of(entries: &[u8]) -> Law {
+    let mut r = Reader::new(entries);
+    if r.array().and_then(|_| r.uint()).is_ok_and(|kind| kind < super::SUBMISSION) { Law::Merge } else { Law::Ordered }
+}
+
 /// As [`scan`], for a run whose header has `schema`.
 pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed> {
     let mut summary =

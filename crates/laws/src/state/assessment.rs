@@ -7,7 +7,7 @@ use super::evidence::{Evidence, NONE, Subject};
 use super::examiner::{Examiner, Fate};
 use super::samples::{self, Counts, Samples};
 use super::values::{Values, moved_limits};
-use super::{Map, SortedMap, SortedSet, adjust};
+use super::{Key, Map, SortedMap, SortedSet, adjust};
 use std::sync::Arc;
 use twinlaw_history::entry::{Characteristic, Decimal};
 use twinlaw_history::{EffectId, EntryId};
@@ -177,9 +177,9 @@ impl Assessment {
             if open != self.open.contains_key(&id) {
                 adjust(&mut self.open_by_view, view, if open { 1 } else { -1 });
                 if open {
-                    self.open.insert_mut(id, subject);
+                    self.open.insert(id, subject);
                 } else {
-                    self.open.remove_mut(&id);
+                    self.open.remove(&id);
                 }
             }
         }
@@ -215,7 +215,7 @@ impl Assessment {
         values.catch_up(evidence, examiner.decisions, characteristic);
         self.values_bytes += values.size_bytes();
         let rows = values.affected(evidence, old, new).unwrap_or_else(|| evidence.rows_of(characteristic).collect());
-        self.values.insert_mut(characteristic, values);
+        self.values.insert(characteristic, values);
         rows
     }
 
@@ -236,10 +236,10 @@ impl Assessment {
     }
 }
 
-fn include<T: Ord>(set: &mut SortedSet<T>, id: T, wanted: bool) {
+fn include<T: Key + Clone + 'static>(set: &mut SortedSet<T>, id: T, wanted: bool) {
     match (set.contains(&id), wanted) {
-        (false, true) => set.insert_mut(id),
-        (true, false) => _ = set.remove_mut(&id),
+        (false, true) => set.insert(id),
+        (true, false) => _ = set.remove(&id),
         _ => {}
     }
 }

@@ -6,7 +6,7 @@ use super::notices::Notices;
 use super::recalls::Recalls;
 use super::register::{Merge, Register, differ, unite};
 use super::voids::GaugeVoids;
-use super::{Map, Set, SortedMap, SortedSet, adjust};
+use super::{Key, Map, Set, SortedMap, SortedSet, adjust};
 use crate::Laws;
 use std::sync::Arc;
 use twinlaw_history::entry::{Action, Disposition, Outcome, Plan, Step, Time, Voided};
@@ -105,7 +105,7 @@ impl Decisions {
                 self.hold(id, Hold { reference: reference.clone(), text: text.clone(), saw_ended: ended.clone() });
             }
             (_, Outcome::Lifted { hold }) => {
-                self.lifted.insert_mut(*hold);
+                self.lifted.insert(*hold);
                 self.take_hold(hold);
             }
             (Action::Dispose { verdict, .. }, Outcome::Disposed { finding, replaces, ends }) => {
@@ -114,11 +114,11 @@ impl Decisions {
                     update(&mut self.reworks, &id, |findings| unite(findings, &[*finding]));
                     self.change(id, ends);
                 } else if *verdict == Disposition::Scrap {
-                    self.scrapped.insert_mut(*finding);
+                    self.scrapped.insert(*finding);
                 }
             }
             (Action::Void { what: Voided::Measurements(ids), .. }, _) => {
-                ids.iter().for_each(|measurement| self.voided.insert_mut(*measurement));
+                ids.iter().for_each(|measurement| self.voided.insert(*measurement));
             }
             (Action::Void { what: Voided::Gauge(gauge), text }, _) => {
                 update(&mut self.voided_gauges, gauge, |voids| voids.void(id, effect.at, text));
@@ -134,8 +134,8 @@ impl Decisions {
                     Release { certificate: certificate.clone(), revisions: revisions.clone(), changes: *changes };
                 self.releases.insert(id, release, replaces);
                 for change in covers {
-                    self.covered.insert_mut(*change);
-                    self.uncovered.remove_mut(change);
+                    self.covered.insert(*change);
+                    self.uncovered.remove(change);
                 }
             }
             (action, Outcome::Moved { replaces, ends }) => {
@@ -153,11 +153,11 @@ impl Decisions {
     }
 
     fn change(&mut self, id: EffectId, ends: &[EffectId]) {
-        self.changes.insert_mut(id);
+        self.changes.insert(id);
         if !self.covered.contains(&id) {
-            self.uncovered.insert_mut(id);
+            self.uncovered.insert(id);
         }
-        ends.iter().for_each(|release| self.ended.insert_mut(*release));
+        ends.iter().for_each(|release| self.ended.insert(*release));
     }
 
     fn hold(&mut self, id: EffectId, mut hold: Hold) {
@@ -167,17 +167,17 @@ impl Decisions {
         if let Some(copy) = self.take_hold(&id) {
             hold.merge(copy);
         }
-        update(&mut self.holds_by_reference, &hold.reference, |holds| holds.insert_mut(id));
+        update(&mut self.holds_by_reference, &hold.reference, |holds| holds.insert(id));
         adjust(&mut self.holds_by_sight, hold.saw_ended.clone(), 1);
-        self.open_holds.insert_mut(id, hold);
+        self.open_holds.insert(id, hold);
     }
 
     fn take_hold(&mut self, id: &EffectId) -> Option<Hold> {
         let hold = self.open_holds.get(id)?.clone();
-        self.open_holds.remove_mut(id);
+        self.open_holds.remove(id);
         adjust(&mut self.holds_by_sight, hold.saw_ended.clone(), -1);
-        if update(&mut self.holds_by_reference, &hold.reference, |holds| holds.remove_mut(id) && holds.is_empty()) {
-            self.holds_by_reference.remove_mut(&hold.reference);
+        if update(&mut self.holds_by_reference, &hold.reference, |holds| holds.remove(id) && holds.is_empty()) {
+            self.holds_by_reference.remove(&hold.reference);
         }
         Some(hold)
     }
@@ -188,9 +188,9 @@ impl Decisions {
             moves.groups().flatten().any(|(_, is_in)| *is_in)
         });
         if is_component {
-            self.components.insert_mut(component.clone());
+            self.components.insert(component.clone());
         } else {
-            self.components.remove_mut(component);
+            self.components.remove(component);
         }
     }
 
@@ -252,13 +252,13 @@ fn one_for_each_plan<'a>(revisions: impl IntoIterator<Item = &'a Revision>) -> i
 }
 
 /// Changes the value at `key`, which starts as the default.
-fn update<K: Clone + Eq + std::hash::Hash, V: Clone + Default, T>(
+fn update<K: Key + Clone + 'static, V: Clone + Default + 'static, T>(
     map: &mut Map<K, V>,
     key: &K,
     change: impl FnOnce(&mut V) -> T,
 ) -> T {
     if !map.contains_key(key) {
-        map.insert_mut(key.clone(), V::default());
+        map.insert(key.clone(), V::default());
     }
     change(map.get_mut(key).expect("it was just inserted"))
 }

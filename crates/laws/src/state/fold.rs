@@ -12,7 +12,7 @@ use super::{Life, State, ascending};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{
-    Action, Body, Characteristic, Entry, Law, Outcome, Patch, Plan, Receipt, Submission, Voided, effect_id,
+    Action, Body, Characteristic, Entry, Law, Outcome, Patch, Plan, Receipt, Step, Submission, Time, Voided, effect_id,
 };
 use twinlaw_history::{Basis, EffectId, Lane, LaneRun, PlanId, Position, Run};
 
@@ -51,10 +51,10 @@ pub fn replay_at(lane: &Lane, basis: &Basis, plans: &impl Plans) -> Result<(Stat
 
 /// The submission and receipt of an order's run.
 pub fn order_of(run: &Run) -> Option<(Box<Submission>, Box<Receipt>)> {
-    let mut entries = run.summary().key.map(|_| run.decoded().map(|(entry, _)| entry))?;
+    let mut entries = run.is_order().then(|| run.decoded().map(|(entry, _)| entry))?;
     match (entries.next(), entries.next()) {
         (Some(Entry::Submission(submission)), Some(Entry::Receipt(receipt))) => Some((submission, receipt)),
-        _ => unreachable!("a run with a key is a submission and its receipt"),
+        _ => unreachable!("an order's run is a submission and its receipt"),
     }
 }
 
@@ -67,30 +67,40 @@ pub(crate) fn effects_of(
     places: impl Iterator<Item = usize>,
 ) -> Result<Vec<(u32, Effect)>, MissingPlan> {
     let order = submission.order_id(lane);
-    let effects = places.map(|place| {
+    let effect = |place| {
         let (index, step, outcome) = (submission.index(place), &submission.steps[place], &receipt.outcomes[place]);
-        let plan = match &step.action {
-            Action::Revise { plan, .. } => Some(plans(plan).ok_or(MissingPlan(*plan))?),
-            _ => None,
-        };
-        let mut step = step.clone();
-        step.part.take_if(|part| part == lane);
-        Ok((index, Effect { id: effect_id(&order, index), step, outcome: outcome.clone(), plan, at: receipt.at }))
-    });
-    effects.collect()
+        Ok((index, effect(lane, effect_id(&order, index), step.clone(), outcome.clone(), receipt.at, plans)?))
+    };
+    places.map(effect).collect()
+}
+
+fn effect(
+    lane: &str,
+    id: EffectId,
+    mut step: Step,
+    outcome: Outcome,
+    at: Time,
+    plans: &impl Plans,
+) -> Result<Effect, MissingPlan> {
+    let plan = match &step.action {
+        Action::Revise { plan, .. } => Some(plans(plan).ok_or(MissingPlan(*plan))?),
+        _ => None,
+    };
+    step.part.take_if(|part| part == lane);
+    Ok(Effect { id, step, outcome, plan, at })
 }
 
 impl State {
     /// Prepares for folding these runs. It only saves time.
     pub fn reserve(&mut self, runs: &[LaneRun]) {
-        let of_tablets = runs.iter().filter(|held| held.run.summary().law == Law::Merge);
+        let of_tablets = runs.iter().filter(|held| held.run.law() == Law::Merge);
         Patches::reserve(&mut self.evidence, of_tablets.map(|held| held.run.count() as usize).sum());
     }
 
     /// As [`State::fold`] of what a lane's run adds to the earlier ones. Patches may wait until they are asked about.
     pub fn fold_next(&mut self, LaneRun { run, held, .. }: &LaneRun, plans: &impl Plans) -> Result<(), MissingPlan> {
         let range = *held as usize..run.count() as usize;
-        if run.summary().law == Law::Merge && Patches::put_off(&mut self.evidence, run, range.clone()) {
+        if run.law() == Law::Merge && Patches::put_off(&mut self.evidence, run, range.clone()) {
             self.entries += range.len() as u64;
             let sifted = self.take_derived().sifted.into_inner().flatten();
             self.keep_sifted(sifted.and_then(|sifted| sifted.add(&self.decisions, run, range)));
@@ -106,19 +116,23 @@ impl State {
         if range.is_empty() {
             return Ok(());
         }
-        if run.summary().law == Law::Merge {
+        if run.law() == Law::Merge {
             Patches::to_mut(&mut self.evidence).rows.reserve(range.len());
             self.fold_patches(&life_of(run), &run.header().seen, patches_of(run, range));
             return Ok(());
         }
-        if let Some((submission, receipt)) = order_of(run)
+        if let Some((mut submission, receipt)) = order_of(run)
             && range.contains(&1)
             && receipt.rejection.is_none()
         {
-            for (_, effect) in effects_of(run.part(), &submission, &receipt, plans, 0..receipt.outcomes.len())? {
-                self.apply(run.part(), &effect);
-            }
-            self.decisions_bytes += run.entry_bytes().len() + submission.steps.len() * 128;
+            let (lane, order) = (run.part(), submission.order_id(run.part()));
+            let steps = std::mem::take(&mut submission.steps).into_iter().zip(receipt.outcomes).enumerate();
+            let effects = steps.map(|(place, (step, outcome))| {
+                effect(lane, effect_id(&order, submission.index(place)), step, outcome, receipt.at, plans)
+            });
+            let effects = effects.collect::<Result<Vec<_>, _>>()?;
+            effects.iter().for_each(|effect| self.apply(lane, effect));
+            self.decisions_bytes += run.entry_bytes().len() + effects.len() * 128;
         }
         self.entries += range.len() as u64;
         Ok(())

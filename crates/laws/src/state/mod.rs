@@ -5,6 +5,7 @@
 //! with each fold. `patches` puts off making the evidence, and `sieve` answers some questions without it.
 
 mod assessment;
+mod collections;
 mod decisions;
 mod evidence;
 mod examiner;
@@ -35,17 +36,12 @@ pub(crate) use trial::has_other_unit;
 
 use crate::Laws;
 use assessment::Assessment;
+use collections::{Key, Map, Set, SortedMap, SortedSet};
 use decisions::Decisions;
 use examiner::Examiner;
-use foldhash::fast::FixedState;
 use patches::Patches;
 use sieve::{Derived, Sifted};
 use std::sync::Arc;
-
-type Map<K, V> = rpds::HashTrieMapSync<K, V, FixedState>;
-type Set<T> = rpds::HashTrieSetSync<T, FixedState>;
-type SortedMap<K, V> = rpds::RedBlackTreeMapSync<K, V>;
-type SortedSet<T> = rpds::RedBlackTreeSetSync<T>;
 
 /// What a set of one lane's entries amounts to.
 ///
@@ -91,7 +87,7 @@ impl State {
     pub fn size_bytes(&self) -> usize {
         let assessment = self.derived.assessment.get().map_or(0, Assessment::size_bytes);
         let sifted = self.derived.sifted.get().and_then(Option::as_ref).map_or(0, Sifted::size_bytes);
-        2560 + assessment + sifted + self.evidence.size_bytes() + self.decisions_bytes
+        1536 + assessment + sifted + self.evidence.size_bytes() + self.decisions_bytes
     }
 
     /// The ids of its open findings, ascending.
@@ -143,13 +139,13 @@ pub(crate) fn ascending<T: Ord>(values: impl IntoIterator<Item = T>) -> std::vec
 }
 
 /// Adds `step` to the count at `key`, and returns it. A count of 0 is not kept.
-fn adjust<K: Clone + Eq + std::hash::Hash>(counts: &mut Map<K, u32>, key: K, step: i32) -> u32 {
+fn adjust<K: Key + Clone + 'static>(counts: &mut Map<K, u32>, key: K, step: i32) -> u32 {
     let count = counts.get(&key).copied().unwrap_or(0).checked_add_signed(step);
     let count = count.expect("only what was counted is taken off");
     if count == 0 {
-        counts.remove_mut(&key);
+        counts.remove(&key);
     } else {
-        counts.insert_mut(key, count);
+        counts.insert(key, count);
     }
     count
 }

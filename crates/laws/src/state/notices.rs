@@ -15,8 +15,8 @@ pub(crate) struct Notices {
 impl Notices {
     pub fn apply(&mut self, action: &Action) {
         match action {
-            Action::Piece { writer, runs, .. } => runs.iter().for_each(|run| self.pieces.insert_mut((*run, *writer))),
-            Action::Clear { suffix, .. } => self.cleared.insert_mut(*suffix),
+            Action::Piece { writer, runs, .. } => runs.iter().for_each(|run| self.pieces.insert((*run, *writer))),
+            Action::Clear { suffix, .. } => self.cleared.insert(*suffix),
             _ => unreachable!("no other step is a notice"),
         }
     }

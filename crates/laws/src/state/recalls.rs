@@ -27,13 +27,13 @@ impl Recalls {
     pub fn begin(&mut self, id: EffectId, gauge: &str, text: &str) {
         let new = (gauge.to_owned(), text.to_owned());
         if self.begun.get(&id).is_none_or(|known| new < *known) {
-            self.begun.insert_mut(id, new);
+            self.begun.insert(id, new);
         }
     }
 
     pub fn end(&mut self, id: EffectId, at: Time) {
         if self.ended.get(&id) < Some(&at) {
-            self.ended.insert_mut(id, at);
+            self.ended.insert(id, at);
         }
     }
 }

@@ -23,7 +23,7 @@ struct Node<V> {
 }
 
 /// Combines what two copies of one effect say. It is commutative, associative and idempotent.
-pub(crate) trait Merge: Clone {
+pub(crate) trait Merge: Clone + 'static {
     fn merge(&mut self, other: Self);
 }
 
@@ -37,7 +37,7 @@ impl<V: Merge> Register<V> {
     pub fn insert(&mut self, effect: EffectId, value: V, replaces: &[EffectId]) {
         let is_newest = !self.replaced.contains(&effect) && !replaces.contains(&effect);
         for replaced in replaces {
-            self.replaced.insert_mut(*replaced);
+            self.replaced.insert(*replaced);
         }
         if let Some(node) = self.effects.get_mut(&effect) {
             node.value.merge(value);
@@ -46,7 +46,7 @@ impl<V: Merge> Register<V> {
             }
             return;
         }
-        self.effects.insert_mut(effect, Node { value, replaces: replaces.to_vec() });
+        self.effects.insert(effect, Node { value, replaces: replaces.to_vec() });
         if is_newest {
             // Always so for a first copy folded in causal order, which therefore never searches the graph.
             self.standing.retain(|group| !group.iter().any(|member| replaces.binary_search(member).is_ok()));
@@ -80,7 +80,7 @@ impl<V: Merge> Register<V> {
     }
 }
 
-impl<V> Register<V> {
+impl<V: Merge> Register<V> {
     pub fn get(&self, effect: &EffectId) -> Option<&V> {
         self.effects.get(effect).map(|node| &node.value)
     }

@@ -39,7 +39,7 @@ impl Values {
                 self.dependent.push_front_mut(index);
             }
             if !self.units.contains(&row.unit) {
-                self.units.insert_mut(row.unit);
+                self.units.insert(row.unit);
             }
             new.extend(row.value.map(|value| (value, index)));
         }

@@ -26,7 +26,7 @@ impl GaugeVoids {
         let (mark, latest) = self.mark.get_or_insert((EffectId::default(), at));
         *latest = at.max(*latest);
         if !self.plain.contains(&id) {
-            self.plain.insert_mut(id);
+            self.plain.insert(id);
             mark.0.iter_mut().zip(id.0).for_each(|(a, b)| *a ^= b);
         }
         self.note(at, text);
@@ -36,7 +36,7 @@ impl GaugeVoids {
         let known = self.recalls.get(&recall).copied();
         let bound = before.max(known.flatten());
         self.open_recalls = self.open_recalls + usize::from(bound.is_none()) - usize::from(known == Some(None));
-        self.recalls.insert_mut(recall, bound);
+        self.recalls.insert(recall, bound);
         self.recalled_before = self.recalled_before.max(before);
         self.note(at, text);
     }

@@ -2,7 +2,7 @@
 
 use crate::{Replica, Result};
 use std::collections::BTreeMap;
-use twinlaw_history::entry::{Entry, Law};
+use twinlaw_history::entry::Law;
 use twinlaw_history::{Basis, LaneRun, PlanId, Position, Run};
 use twinlaw_laws::{Order, State};
 
@@ -15,7 +15,7 @@ pub(super) struct Standing {
 }
 
 pub(super) fn is_tablets(run: &Run) -> bool {
-    run.summary().law == Law::Merge
+    run.law() == Law::Merge
 }
 
 impl Standing {
@@ -49,7 +49,7 @@ impl Standing {
 
     fn advance(&mut self, run: &Run) {
         run.parents().iter().for_each(|parent| _ = self.heads.remove(parent));
-        let is_join = run.count() == 1 && matches!(run.decoded().next(), Some((Entry::Join, _)));
+        let is_join = !is_tablets(run) && !run.is_order();
         self.heads.insert(run.last(), is_join);
     }
 }

@@ -64,7 +64,14 @@ pub(crate) fn load_in_batches(
     places: &[RunPlace],
     mut take: impl FnMut(RunPlace, Arc<Run>) -> Result<()>,
 ) -> Result<()> {
-    let load = |places| snapshot.load(part, places).map(|runs| Vec::from_iter(runs.into_iter().map(Arc::new)));
+    // Each was checked when it was admitted, and the log's checksums show that it has not changed.
+    let load = |places: &[RunPlace]| {
+        let (mut reader, mut runs) = (snapshot.run_reader(), Vec::with_capacity(places.len()));
+        for place in places {
+            runs.extend(reader.run_to_send(part, place)?.map(Arc::new));
+        }
+        Result::<_>::Ok(runs)
+    };
     let mut take_all = |places: &[RunPlace], runs: Vec<Arc<Run>>| {
         let mut places = places.iter().copied();
         runs.into_iter().try_for_each(|run| {

@@ -47,9 +47,10 @@ impl Replica {
 
     /// Folds what a run adds to its lane. The store must hold the plans that it cites.
     pub(crate) fn fold(&self, state: &mut State, held: &LaneRun) -> Result<()> {
-        let cited = &held.run.summary().plans;
-        let plans = cited.iter().map(|id| self.plan(*id)).collect::<Result<Vec<_>>>()?;
-        let find = |id: &PlanId| plans[cited.binary_search(id).ok()?].clone();
-        state.fold_next(held, &find).map_err(|cause| Error::unreadable(&format!("part {:?}", held.run.part()), cause))
+        let failed = std::cell::Cell::new(None);
+        let folded =
+            state.fold_next(held, &|id: &PlanId| self.plan(*id).map_err(|error| failed.set(Some(error))).ok()?);
+        let missing = |cause| Error::unreadable(&format!("part {:?}", held.run.part()), cause);
+        folded.map_err(|cause| failed.take().unwrap_or_else(|| missing(cause)))
     }
 }
