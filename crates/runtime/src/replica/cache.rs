@@ -34,7 +34,7 @@ pub(crate) struct LaneCache<T> {
     slots: Mutex<Slots<T>>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
     Short,
     Long,
@@ -46,6 +46,8 @@ struct Slot<T> {
     kind: Kind,
     size_bytes: usize,
     used: u64,
+    /// Its key in its rank. A use leaves that alone, and it is put right when the lane comes to the front.
+    listed: u64,
 }
 
 /// The lanes of one kind.
@@ -68,7 +70,7 @@ impl<T> Slots<T> {
     fn remove(&mut self, part: &str) -> Option<(Arc<str>, Slot<T>)> {
         let (part, slot) = self.by_part.remove_entry(part)?;
         let rank = &mut self.ranks[slot.kind as usize];
-        rank.by_use.remove(&slot.used);
+        rank.by_use.remove(&slot.listed);
         rank.size_bytes -= slot.size_bytes;
         Some((part, slot))
     }
@@ -78,28 +80,55 @@ impl<T> Slots<T> {
         let rank = &mut self.ranks[kind as usize];
         rank.by_use.insert(self.uses, part.clone());
         rank.size_bytes += size_bytes;
-        self.by_part.insert(part, Slot { lane, kind, size_bytes, used: self.uses });
+        self.by_part.insert(part, Slot { lane, kind, size_bytes, used: self.uses, listed: self.uses });
+    }
+
+    /// Notes a use of a lane, unless it is not here as that kind.
+    fn touch(&mut self, part: &str, lane: &Handle<T>, size_bytes: usize, kind: Kind) -> bool {
+        let slot = self.by_part.get_mut(part).filter(|slot| slot.kind == kind && Arc::ptr_eq(&slot.lane, lane));
+        let Some(slot) = slot else { return false };
+        self.uses += 1;
+        let rank = &mut self.ranks[kind as usize];
+        rank.size_bytes = rank.size_bytes + size_bytes - slot.size_bytes;
+        (slot.size_bytes, slot.used) = (size_bytes, self.uses);
+        true
+    }
+
+    /// The lane of a kind that has gone unused for longest, with its last use.
+    fn oldest(&mut self, kind: Kind) -> Option<(u64, Arc<str>)> {
+        let by_use = &mut self.ranks[kind as usize].by_use;
+        loop {
+            let first = by_use.first_entry()?;
+            let slot = self.by_part.get_mut(first.get()).expect("each rank follows the map");
+            if slot.listed == slot.used {
+                return Some((slot.used, first.get().clone()));
+            }
+            let part = first.remove();
+            slot.listed = slot.used;
+            by_use.insert(slot.used, part);
+        }
     }
 
     fn size_bytes(&self) -> usize {
         self.ranks.iter().map(|rank| rank.size_bytes).sum()
     }
 
-    fn next_to_go(&self, bound_bytes: usize, busy_bytes: usize) -> Option<Arc<str>> {
+    fn next_to_go(&mut self, bound_bytes: usize, busy_bytes: usize) -> Option<Arc<str>> {
         let [short, long, giants] = &self.ranks;
         let are_many = giants.by_use.len() > GIANTS_MAX && giants.size_bytes > busy_bytes;
-        let giant =
-            giants.by_use.first_key_value().filter(|(used, _)| are_many || self.uses - *used > GIANT_IDLE_USES_MAX);
-        let oldest_short = short.by_use.first_key_value().filter(|_| short.size_bytes > bound_bytes / 16);
+        let are_many_short = short.size_bytes > bound_bytes / 16;
         let is_full = short.size_bytes + long.size_bytes > bound_bytes + busy_bytes / 4;
-        giant.or(oldest_short).or(long.by_use.first_key_value().filter(|_| is_full)).map(|(_, part)| part.clone())
+        let giant = self.oldest(Kind::Giant).filter(|(used, _)| are_many || self.uses - *used > GIANT_IDLE_USES_MAX);
+        let mut oldest_if = |is_due: bool, kind| is_due.then(|| self.oldest(kind)).flatten();
+        let next = giant.or_else(|| oldest_if(are_many_short, Kind::Short)).or_else(|| oldest_if(is_full, Kind::Long));
+        next.map(|(_, part)| part)
     }
 
     /// The lane to let go at a rest: one that has not been used since the last, while more than the bound is held.
-    fn next_idle(&self, bound_bytes: usize) -> Option<Arc<str>> {
-        let oldest = self.ranks.iter().rev().filter_map(|rank| rank.by_use.first_key_value());
-        let idle = oldest.filter(|(used, _)| **used <= self.rested).map(|(_, part)| part.clone());
-        idle.take(usize::from(self.size_bytes() > bound_bytes)).next()
+    fn next_idle(&mut self, bound_bytes: usize) -> Option<Arc<str>> {
+        let (rested, is_over) = (self.rested, self.size_bytes() > bound_bytes);
+        let mut oldest = [Kind::Giant, Kind::Long, Kind::Short].into_iter().filter_map(|kind| self.oldest(kind));
+        oldest.find(|(used, _)| is_over && *used <= rested).map(|(_, part)| part)
     }
 }
 
@@ -154,15 +183,13 @@ impl<T: Cached> LaneCache<T> {
         // Freeing a large lane takes a while, so it happens after the lock is released.
         let mut dropped = Vec::new();
         let mut slots = self.slots.lock();
-        let earlier = slots.remove(part);
-        let name = earlier.as_ref().map_or_else(|| part.into(), |(name, _)| name.clone());
-        slots.insert(
-            name,
-            handle.clone(),
-            size_bytes,
-            if size_bytes > self.bound_bytes / 2 { Kind::Giant } else { ordinary },
-        );
-        dropped.push(earlier);
+        let kind = if size_bytes > self.bound_bytes / 2 { Kind::Giant } else { ordinary };
+        if !slots.touch(part, handle, size_bytes, kind) {
+            let earlier = slots.remove(part);
+            let name = earlier.as_ref().map_or_else(|| part.into(), |(name, _)| name.clone());
+            slots.insert(name, handle.clone(), size_bytes, kind);
+            dropped.push(earlier);
+        }
         while let Some(part) = slots.next_to_go(self.bound_bytes, self.busy_bytes) {
             dropped.push(slots.remove(&part));
         }
