@@ -1,4 +1,5 @@
-//! The thread that keeps a plant's catalogue of parts up. It only saves time: a listing does whatever is left.
+//! The thread that keeps a plant's catalogue of parts up, and its filters of orders' keys. It only saves time: a listing
+//! does whatever is left, and an order searches the index.
 
 use super::pool;
 use crate::{Replica, Upkeep};
@@ -31,6 +32,8 @@ impl Cataloguer {
             let entries = || replica.store().snapshot().entries();
             let (mut watched, mut last_rate, mut rest) = ((Instant::now(), entries()), 0.0_f64, PERIOD);
             while stopped.recv_timeout(rest) == Err(RecvTimeoutError::Timeout) {
+                // The store mends an index that this finds damaged.
+                let _ = replica.store().snapshot().filter_order_keys();
                 let (started, span, now) = (Instant::now(), watched.0.elapsed(), entries());
                 let new_rate = (now - watched.1) as f64 / span.max(PERIOD).as_secs_f64();
                 let rate = new_rate.max(last_rate);

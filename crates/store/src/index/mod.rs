@@ -2,6 +2,7 @@
 //! are mapped files. No layer ever changes, so a copy of the list is a snapshot.
 
 mod build;
+mod key_filter;
 mod keys;
 mod memory;
 mod packed;
@@ -120,7 +121,7 @@ impl Index {
         let mut keep = |row: Row| found.extend((row.position() >= after).then_some(row));
         for segment in self.segments.iter().filter(|segment| segment.info.end > after.0) {
             if Keys::is_packed(key) {
-                segment.packed().find(key, numbers.clone(), &mut keep)?;
+                segment.find_packed(key, numbers.clone(), &mut keep)?;
             } else if let Some(rows) = segment.bucket(key, Scrutiny::Always)? {
                 Bucket::of(segment, key, rows, Scrutiny::Always)
                     .rows(numbers.clone())?

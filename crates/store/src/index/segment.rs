@@ -2,11 +2,13 @@
 //! the rows that are packed.
 
 use super::Row;
+use super::key_filter::KeyFilter;
 use super::packed::{self, Packed};
 use crate::checksum::checksum;
 use crate::{Disk, Error, Result};
 use bytes::Bytes;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use twinlaw_history::cbor_struct;
 
@@ -83,6 +85,7 @@ pub struct Segment {
     pub info: SegmentInfo,
     bytes: Bytes,
     checked: Box<[AtomicU64]>,
+    key_filter: OnceLock<KeyFilter>,
 }
 
 impl Segment {
@@ -95,7 +98,7 @@ impl Segment {
             return Err(Error::IndexDamaged);
         }
         let checked = (0..(info.checksums_offset() / BLOCK_BYTES).div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
-        Ok(Segment { info, bytes, checked })
+        Ok(Segment { info, bytes, checked, key_filter: OnceLock::new() })
     }
 
     #[inline]
@@ -123,6 +126,19 @@ impl Segment {
 
     pub(super) fn packed(&self) -> Packed<'_> {
         Packed { info: &self.info, blocks: self.bytes[self.info.packed_offset()..].as_chunks().0 }
+    }
+
+    /// Makes [`Segment::find_packed`] quick for keys that are not here. The first call reads every packed row.
+    pub fn filter_keys(&self) -> Result<()> {
+        if self.key_filter.get().is_none() {
+            let _ = self.key_filter.set(KeyFilter::of(self.packed())?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn find_packed(&self, key: u64, numbers: RangeInclusive<u64>, visit: impl FnMut(Row)) -> Result<()> {
+        let may_have = self.key_filter.get().is_none_or(|filter| filter.may_have(key));
+        if may_have { self.packed().find(key, numbers, visit) } else { Ok(()) }
     }
 
     /// All rows that are not packed. None may be relied on before [`Segment::check_rows`] has passed it.

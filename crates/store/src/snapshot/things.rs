@@ -89,6 +89,12 @@ impl Snapshot {
         Ok(!self.rows(Topic::Order, &key.0, 0..=0, after)?.is_empty())
     }
 
+    /// Makes [`Snapshot::may_have_order`] quick for new keys, in this and later snapshots. It takes some 40 ms for each
+    /// million orders that no earlier call has read.
+    pub fn filter_order_keys(&self) -> Result<()> {
+        self.watch(self.state.index.segments.iter().try_for_each(|segment| segment.filter_keys()))
+    }
+
     pub fn enrolment(&self, writer: WriterId) -> Option<&Enrolment> {
         self.state.enrolments.get(&writer)
     }
