@@ -3,7 +3,7 @@
 use super::Core;
 use super::blocked::Blocked;
 use super::keepers::{Declaration, Keepers};
-use super::queue::{Joins, LARGE_ORDER_BYTES, ORDERS_MAX, Pressure, QUEUED_BYTES_MAX, Queue, Submitted};
+use super::queue::{Joins, LARGE_ORDER_BYTES, ORDERS_MAX, Pressure, QUEUED_BYTES_MAX, Queue, Submitted, was_slow_disk};
 use super::releases::Releases;
 use super::retiring::Retirements;
 use super::start::Start;
@@ -234,10 +234,12 @@ impl Core {
         let tick = move |replica: &Replica| {
             let began_ms = clock.steady_ms();
             input.warmed.push(Arc::new(replica.preload(&input)));
-            (clock.steady_ms() - began_ms, replica.tick(input))
+            (was_slow_disk(input.orders.len(), clock.steady_ms() - began_ms), replica.tick(input))
         };
-        self.job(Class::Urgent, tick, |core, (loading_ms, output)| {
-            core.note_loading(given.orders.len(), loading_ms);
+        self.job(Class::Urgent, tick, |core, (is_slow, output)| {
+            if is_slow {
+                core.warm_all_for_a_while();
+            }
             core.on_tick(given, output);
         });
     }

@@ -12,6 +12,7 @@ mod warming;
 
 pub(super) use joins::Joins;
 pub(super) use pressure::Pressure;
+pub(super) use warming::was_slow_disk;
 
 use super::{OrderAnswer, Reply};
 use crate::{Result, WaitingOrder, Warmed};

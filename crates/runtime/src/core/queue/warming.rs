@@ -2,15 +2,27 @@
 
 use crate::core::Core;
 use crate::{TickInput, WaitingOrder};
+use std::cell::Cell;
 use std::sync::Arc;
 use twinlaw_exchange::Class;
 
 /// Jobs that warm orders at once.
 const WARMING_MAX: usize = 5;
-/// A tick that spent longer than this on loading, and half a millisecond for each order, has waited for the disk.
+/// A tick that spent longer than this on loading, and half a millisecond for each order, may have waited for the disk.
 const SLOW_LOADING_MS: u64 = 10;
 /// How long all orders are then warmed side by side.
 const ALL_COLD_MS: u64 = 2_000;
+
+/// Whether a tick's loading, which has just ended on this thread, waited long for the disk. Waiting for a core takes as
+/// long, but more jobs would only make that worse.
+pub(in crate::core) fn was_slow_disk(orders: usize, loading_ms: u64) -> bool {
+    thread_local!(static READ_BYTES: Cell<u64> = const { Cell::new(0) });
+    let read_bytes = || {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").ok()?;
+        counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok())
+    };
+    loading_ms > SLOW_LOADING_MS + orders as u64 / 2 && read_bytes().is_none_or(|now| READ_BYTES.replace(now) < now)
+}
 
 impl Core {
     pub(super) fn trial(&mut self, orders: Vec<WaitingOrder>, joins: Vec<String>) -> TickInput {
@@ -37,9 +49,7 @@ impl Core {
         }
     }
 
-    pub(in crate::core) fn note_loading(&mut self, orders: usize, loading_ms: u64) {
-        if loading_ms > SLOW_LOADING_MS + orders as u64 / 2 {
-            self.plant.queue.all_cold_until_ms = self.now.steady_ms + ALL_COLD_MS;
-        }
+    pub(in crate::core) fn warm_all_for_a_while(&mut self) {
+        self.plant.queue.all_cold_until_ms = self.now.steady_ms + ALL_COLD_MS;
     }
 }
