@@ -11,7 +11,7 @@ mod recall;
 mod replica;
 mod tablet;
 
-pub use core::{Adoption, Config, Contents, Fork, OrderAnswer, Recovery, Reply, Status};
+pub use core::{Adoption, Config, Contents, Fork, OrderAnswer, Readable, Recovery, Reply, Status};
 pub use driver::{Network, Runtime, wall_ms};
 pub use error::{Code, Error, Result};
 pub use export::ExportRequest;

@@ -1,15 +1,16 @@
 //! Requests that wait for history to arrive.
 //!
-//! While any request waits, one thread looks at all of them as soon as something is committed. With many waiters it
-//! rests between looks, so that its cost does not grow with the rate of commits.
+//! While any request waits, one thread looks at all of them as soon as something is committed to a part that one
+//! waits for. With many waiters it rests between looks, so that its cost does not grow with the rate of commits.
 
 use super::limits::{WAIT_MS, WAITING_REQUESTS};
 use super::problem::{Answer, Problem};
+use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{Semaphore, SetOnce, oneshot};
-use twinlaw_runtime::{Code, Replica, Runtime};
+use twinlaw_runtime::{Code, Readable, Replica, Runtime};
 
 /// About twenty times what a look at one waiter costs. The look is not timed, since on a busy machine its time is
 /// mostly a wait for a core, and would be multiplied into every answer's delay.
@@ -31,6 +32,42 @@ struct News {
     newcomers: Vec<Waiter>,
     worth_a_look: bool,
     has_thread: bool,
+    /// How many requests wait for each part, and how many for any.
+    by_part: HashMap<String, usize>,
+    for_any: usize,
+}
+
+impl News {
+    fn count(&mut self, part: Option<&str>, step: isize) {
+        let count = part.map_or(&mut self.for_any, |part| self.by_part.entry(part.to_owned()).or_default());
+        *count = count.checked_add_signed(step).expect("only a request that was counted leaves");
+        if let Some(part) = part.filter(|_| *count == 0) {
+            self.by_part.remove(part);
+        }
+    }
+
+    fn is_concerned_by(&self, readable: &Readable) -> bool {
+        self.for_any > 0 || (!self.by_part.is_empty() && readable.has_part(|part| self.by_part.contains_key(part)))
+    }
+}
+
+/// Counts a request as waiting, until it is dropped.
+struct Interest<'a> {
+    news: &'a Mutex<News>,
+    part: Option<&'a str>,
+}
+
+impl<'a> Interest<'a> {
+    fn new(news: &'a Mutex<News>, part: Option<&'a str>) -> Self {
+        news.lock().count(part, 1);
+        Interest { news, part }
+    }
+}
+
+impl Drop for Interest<'_> {
+    fn drop(&mut self) {
+        self.news.lock().count(self.part, -1);
+    }
 }
 
 pub(crate) struct Waiting {
@@ -59,17 +96,25 @@ impl Waiting {
             stopped: SetOnce::new(),
         });
         let watched = waiting.clone();
-        runtime.on_commit(Box::new(move || watched.ask_for_a_look()));
+        runtime.on_commit(Box::new(move |readable| {
+            let is_concerned = watched.news.lock().is_concerned_by(readable);
+            if is_concerned {
+                watched.ask_for_a_look();
+            }
+        }));
         waiting
     }
 
-    /// Returns once `arrived` holds, or at the deadline. `arrived` must be quick.
+    /// Returns once `arrived` holds, or at the deadline. `arrived` must be quick. If it is about one `part`, only a
+    /// commit to that part may make it true.
     pub async fn until(
         self: &Arc<Self>,
         deadline: Instant,
+        part: Option<&str>,
         arrived: impl FnMut(&Replica) -> bool + Send + 'static,
     ) -> Answer<()> {
         let _slot = self.slots.try_acquire().map_err(|_| Problem::new(Code::Busy, "too many requests are waiting"))?;
+        let _interest = Interest::new(&self.news, part);
         let (wake, woken) = oneshot::channel();
         let had_thread = {
             let mut news = self.news.lock();

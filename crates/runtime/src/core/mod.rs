@@ -29,7 +29,7 @@ use twinlaw_exchange::{
     self as exchange, Class, Command, Deferral, Delay, Exchange, Imported, Job, Notice, Now, Problem, Synced,
 };
 use twinlaw_history::{PhotoId, Role};
-use twinlaw_store::Spool;
+use twinlaw_store::{Spool, Verified};
 
 /// Answers one call, once.
 pub type Reply<T> = Box<dyn FnOnce(Result<T>) + Send>;
@@ -52,8 +52,24 @@ pub struct Config {
 pub enum Output {
     Network(Command),
     Job(Job<Core>),
-    /// Something has become readable.
-    Committed,
+    Committed(Readable),
+}
+
+/// What has just become readable.
+pub enum Readable {
+    Suffixes(Vec<Arc<Verified>>),
+    /// It may be in any part.
+    Anything,
+}
+
+impl Readable {
+    /// Whether it may be in a part that passes `test`.
+    pub fn has_part(&self, test: impl FnMut(&str) -> bool) -> bool {
+        match self {
+            Readable::Suffixes(suffixes) => suffixes.iter().flat_map(|suffix| suffix.parts()).any(test),
+            Readable::Anything => true,
+        }
+    }
 }
 
 pub struct Core {
@@ -199,7 +215,7 @@ impl Core {
     }
 
     fn take_from_exchange(&mut self) {
-        let mut committed = false;
+        let mut committed = Vec::new();
         while let Some(output) = self.exchange.poll() {
             match output {
                 exchange::Output::Network(command) => self.out.push_back(Output::Network(command)),
@@ -208,15 +224,17 @@ impl Core {
                         .push_back(Output::Job(Job::new(class, run, |core: &mut Core, done| done(&mut core.exchange))));
                 }
                 exchange::Output::Notice(notice) => {
-                    committed |= matches!(notice, Notice::Committed(_));
+                    if let Notice::Committed(commit) = &notice {
+                        committed.push(commit.suffix.clone());
+                    }
                     if self.replica.role() == Role::Plant {
                         self.on_notice(notice);
                     }
                 }
             }
         }
-        if committed {
-            self.out.push_back(Output::Committed);
+        if !committed.is_empty() {
+            self.out.push_back(Output::Committed(Readable::Suffixes(committed)));
         }
     }
 

@@ -66,7 +66,7 @@ impl Core {
         tracing::info!(waited_ms = self.now.steady_ms - self.plant.start.started_ms, "ready");
         self.inherit_keepers();
         self.replica.set_ready(true);
-        self.out.push_back(super::Output::Committed);
+        self.out.push_back(super::Output::Committed(super::Readable::Anything));
         if self.replica.provenance() == Provenance::Lost {
             // If this fails, a copy of the store only waits for more than it has to.
             self.job(Class::Urgent, |replica| drop(replica.forget_loss()), |_, ()| {});

@@ -6,7 +6,7 @@ pub(crate) mod pool;
 mod schedule;
 mod workers;
 
-use crate::core::{Adoption, Config, Core, OrderAnswer, Output, Reply, Status};
+use crate::core::{Adoption, Config, Core, OrderAnswer, Output, Readable, Reply, Status};
 use crate::{Code, Error, Recorded, Replica, Result, WaitingOrder};
 use bytes::Bytes;
 use cataloguer::Cataloguer;
@@ -40,7 +40,8 @@ enum Input {
     Stop,
 }
 
-type Listeners = RwLock<Vec<Box<dyn Fn() + Send + Sync>>>;
+type Listener = Box<dyn Fn(&Readable) + Send + Sync>;
+type Listeners = RwLock<Vec<Listener>>;
 
 #[derive(Default)]
 struct Orders {
@@ -140,7 +141,7 @@ impl Runtime {
     /// Saves a tablet's patches, all or none. It blocks until they are durable.
     pub fn record(&self, json_lines: &[u8], key: Option<&str>) -> Result<Recorded> {
         let recorded = self.0.replica.record(json_lines, key, wall_ms())?;
-        self.0.listeners.read().iter().for_each(|listener| listener());
+        self.0.listeners.read().iter().for_each(|listener| listener(&Readable::Anything));
         self.call(|_| {});
         Ok(recorded)
     }
@@ -201,7 +202,7 @@ impl Runtime {
     }
 
     /// `listener` is called after anything has become readable. It must not block.
-    pub fn on_commit(&self, listener: Box<dyn Fn() + Send + Sync>) {
+    pub fn on_commit(&self, listener: Listener) {
         self.0.listeners.write().push(listener);
     }
 
@@ -272,7 +273,9 @@ impl Driver {
                         self.network.send(link, channel, message)
                     }
                     Output::Network(Command::Close(link)) => self.network.close(link),
-                    Output::Committed => self.listeners.read().iter().for_each(|listener| listener()),
+                    Output::Committed(readable) => {
+                        self.listeners.read().iter().for_each(|listener| listener(&readable))
+                    }
                     Output::Job(job) => {
                         let inputs = self.inputs.clone();
                         workers.run(job.class, Box::new(move || _ = inputs.send(Input::Call((job.run)()))));

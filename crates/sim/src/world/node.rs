@@ -318,7 +318,7 @@ impl World {
         for output in outputs {
             match output {
                 Output::Network(command) => self.carry_out(process, command),
-                Output::Committed => self.committed_ms = self.now_ms,
+                Output::Committed(_) => self.committed_ms = self.now_ms,
                 Output::Job(job) => {
                     let delay_ms = self.job_delay_ms(process.node);
                     self.schedule(delay_ms, Event::Task(process, Task::Run(job, self.now_ms)));

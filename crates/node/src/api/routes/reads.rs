@@ -114,7 +114,7 @@ async fn fetch_once_held<T: Send + 'static>(
     };
     match attempt().await {
         Err(Problem(error)) if matches!(error.kind(), Code::NoSuchPart | Code::BasisNotHeld) && wait_ms > 0 => {
-            let asked = asked.clone();
+            let (part, asked) = (&*asked.0, asked.clone());
             // An error ends the wait too, and the second attempt reports it.
             let mut looked = Default::default();
             let arrived = move |replica: &Replica| {
@@ -122,7 +122,7 @@ async fn fetch_once_held<T: Send + 'static>(
                 let is_held = || if let At::Basis(basis) = at { replica.holds(part, basis) } else { Ok(true) };
                 replica.has_gained(part, &mut looked).and_then(|gained| Ok(gained && is_held()?)).unwrap_or(true)
             };
-            api.waiting.until(deadline, arrived).await?;
+            api.waiting.until(deadline, Some(part), arrived).await?;
             attempt().await
         }
         outcome => outcome,
@@ -159,7 +159,7 @@ async fn changes(State(api): State<Api>, Query(asked): Query<Changes>) -> Answer
             return Ok(Json(page));
         }
         if !page.more {
-            api.waiting.until(deadline, move |replica| replica.entries() != entries).await?;
+            api.waiting.until(deadline, None, move |replica| replica.entries() != entries).await?;
         }
         after = Some(page.cursor);
     }
