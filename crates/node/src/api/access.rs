@@ -4,7 +4,7 @@ use super::Api;
 use super::problem::{Answer, Problem};
 use crate::tokens::{Access, Caller};
 use axum::extract::{Request, State};
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use twinlaw_runtime::{Code, WaitingOrder};
@@ -14,7 +14,19 @@ const POSTED_READS: [&str; 6] = ["/v1/export", "/v1/graph", "/v1/known", "/v1/re
 
 /// Lets a request through with its [`Caller`]. Any method but GET and HEAD counts as a write.
 pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Next) -> Answer<Response> {
-    let credentials = request.headers().get(header::AUTHORIZATION).map(|value| value.as_bytes());
+    let caller = caller(&api, request.headers()).await?;
+    let is_read = request.method().is_safe() || POSTED_READS.contains(&request.uri().path());
+    if !is_read {
+        require(&caller, Access::ReadWrite)?;
+    }
+    request.extensions_mut().insert(caller);
+    let response = next.run(request).await;
+    // A write has happened, so its answer is never refused.
+    if is_read { api.crowding.charge(response).await } else { Ok(response) }
+}
+
+pub(crate) async fn caller(api: &Api, headers: &HeaderMap) -> Answer<Caller> {
+    let credentials = headers.get(header::AUTHORIZATION).map(|value| value.as_bytes());
     let token = match credentials.and_then(|credentials| credentials.split_at_checked("Bearer ".len())) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"Bearer ") => token.trim_ascii(),
         _ => return Err(Problem::new(Code::Unauthorized, "send `Authorization: Bearer` with the node's API token")),
@@ -22,15 +34,7 @@ pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Ne
     let caller = api.tokens.caller(token).await;
     let caller =
         caller.map_err(|cause| Problem::new(Code::Storage, format!("cannot read the named tokens: {cause}")))?;
-    let caller = caller.ok_or_else(|| Problem::new(Code::Unauthorized, "this is not one of the node's tokens"))?;
-    let is_read = request.method().is_safe() || POSTED_READS.contains(&request.uri().path());
-    if !is_read {
-        require(&caller, if request.uri().path() == "/v1/orders" { Access::SomeSteps } else { Access::ReadWrite })?;
-    }
-    request.extensions_mut().insert(caller);
-    let response = next.run(request).await;
-    // A write has happened, so its answer is never refused.
-    if is_read { api.crowding.charge(response).await } else { Ok(response) }
+    caller.ok_or_else(|| Problem::new(Code::Unauthorized, "this is not one of the node's tokens"))
 }
 
 pub(crate) fn require(caller: &Caller, access: Access) -> Answer<()> {

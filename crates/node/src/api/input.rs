@@ -4,6 +4,7 @@ use super::problem::{Answer, Problem};
 use super::{Api, limits};
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::Uri;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -25,10 +26,16 @@ impl<T: DeserializeOwned> FromRequestParts<Api> for Query<T> {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &Api) -> Answer<Self> {
+        Query::of(&parts.uri)
+    }
+}
+
+impl<T: DeserializeOwned> Query<T> {
+    pub fn of(uri: &Uri) -> Answer<Self> {
         // The decoder below would replace bad bytes, and so name some other part.
-        let decoded = percent_encoding::percent_decode_str(parts.uri.query().unwrap_or_default()).decode_utf8();
+        let decoded = percent_encoding::percent_decode_str(uri.query().unwrap_or_default()).decode_utf8();
         decoded.map_err(|_| Problem::bad_input("the query is not UTF-8"))?;
-        match axum::extract::Query::try_from_uri(&parts.uri) {
+        match axum::extract::Query::try_from_uri(uri) {
             Ok(query) => Ok(Query(query.0)),
             Err(rejection) => Err(Problem::bad_input(match std::error::Error::source(&rejection) {
                 Some(cause) => format!("the query: {cause}"),

@@ -3,6 +3,7 @@
 use super::Api;
 use crate::transport::Traffic;
 use axum::extract::{MatchedPath, Request, State};
+use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
 use prometheus_client::encoding::text;
@@ -11,6 +12,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use std::borrow::Cow;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 use twinlaw_history::Role;
@@ -19,7 +21,7 @@ use twinlaw_runtime::{Status, WriterStatus};
 #[derive(Debug, Clone, PartialEq, Eq, Hash, prometheus_client::encoding::EncodeLabelSet)]
 struct Call {
     /// One of the router's own paths, never text from a client.
-    route: String,
+    route: Cow<'static, str>,
     status: u16,
 }
 
@@ -32,6 +34,13 @@ impl Metrics {
     pub fn new(traffic: Traffic) -> Metrics {
         let requests = Family::<_, _>::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 16)));
         Metrics { traffic, requests }
+    }
+
+    /// A call that began at `started` has been answered.
+    pub fn note(&self, route: Cow<'static, str>, status: StatusCode, started: Instant) {
+        let (call, seconds) = (Call { route, status: status.as_u16() }, started.elapsed().as_secs_f64());
+        tracing::debug!(route = &*call.route, status = call.status, seconds, "answered");
+        self.requests.get_or_create(&call).observe(seconds);
     }
 
     /// In the OpenMetrics text format.
@@ -118,8 +127,6 @@ pub(crate) async fn observe(State(api): State<Api>, request: Request, next: Next
     let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
     let started = Instant::now();
     let response = next.run(request).await;
-    let (call, seconds) = (Call { route, status: response.status().as_u16() }, started.elapsed().as_secs_f64());
-    tracing::debug!(route = call.route, status = call.status, seconds, "answered");
-    api.metrics.requests.get_or_create(&call).observe(seconds);
+    api.metrics.note(route.into(), response.status(), started);
     response
 }

@@ -3,14 +3,14 @@
 use super::crowding::{Crowding, Patience};
 use super::door::Door;
 use super::problem::Problem;
-use super::{Api, ApiSecurity, limits, routes};
+use super::routes::Routes;
+use super::{Api, ApiSecurity, limits};
 use crate::NodeError;
 use crate::node::bind;
 use crate::watched::Watched;
 use axum::Router;
-use hyper::service::{Service, service_fn};
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -37,7 +37,7 @@ pub(crate) struct Server {
 
 /// What the tasks of all connections share.
 struct Connections {
-    router: Router,
+    routes: Routes,
     tls: Option<TlsAcceptor>,
     crowding: Arc<Crowding>,
     stopping: SetOnce<()>,
@@ -78,8 +78,8 @@ impl Server {
 
     /// Serves until `stop`, then gives the requests in progress a short time to finish.
     pub async fn run(self, api: Api, stop: impl Future<Output = ()>) {
-        let (router, crowding) = (routes::router(&api), api.crowding.clone());
-        let shared = Arc::new(Connections { router, tls: self.tls, crowding, stopping: SetOnce::new() });
+        let (routes, crowding) = (Routes::new(&api), api.crowding.clone());
+        let shared = Arc::new(Connections { routes, tls: self.tls, crowding, stopping: SetOnce::new() });
         let slots = &api.crowding.slots;
         let all_slots = slots.available_permits() as u32;
         let accept_from = async |listener: Option<(TcpListener, SocketAddr)>| {
@@ -109,13 +109,13 @@ impl Connections {
         let local = remote.ip().to_canonical().is_loopback();
         let idle = if local { limits::LOCAL_IDLE_TIME } else { limits::REMOTE_IDLE_TIME };
         let socket = Watched { socket, watcher: Patience::new(self.crowding.clone(), idle) };
-        let Some(tls) = &self.tls else { return self.speak_http(socket, self.router.clone(), idle).await };
+        let Some(tls) = &self.tls else { return self.speak_http(socket, self.routes.clone(), idle).await };
         let mut first = [0];
         let Some(1) = self.unless_evicted(idle, socket.socket.peek(&mut first)).await else { return };
         if first != [TLS_HANDSHAKE] {
-            self.speak_http(socket, if local { self.router.clone() } else { refuse_plain() }, idle).await;
+            self.speak_http(socket, if local { self.routes.clone() } else { refuse_plain() }, idle).await;
         } else if let Some(stream) = Box::pin(self.unless_evicted(limits::STALL_TIME, tls.accept(socket))).await {
-            Box::pin(self.speak_http(stream, self.router.clone(), idle)).await;
+            Box::pin(self.speak_http(stream, self.routes.clone(), idle)).await;
         }
     }
 
@@ -125,14 +125,14 @@ impl Connections {
         tokio::select! { done = timeout(limit, step) => done.ok()?.ok(), () = self.crowding.eviction(&requests) => None }
     }
 
-    async fn speak_http(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, idle: Duration) {
+    async fn speak_http(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin, routes: Routes, idle: Duration) {
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(idle).max_buf_size(HEAD_BYTES);
         {
-            let (requests, router) = (AtomicU32::new(0), TowerToHyperService::new(router));
+            let requests = AtomicU32::new(0);
             let counted = service_fn(|request| {
                 requests.fetch_add(1, Relaxed);
-                router.call(request)
+                routes.answer(request)
             });
             let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(&mut stream), counted));
             let ending = async {
@@ -159,8 +159,8 @@ impl Connections {
     }
 }
 
-fn refuse_plain() -> Router {
-    Router::new().fallback(async || Problem::new(Code::Forbidden, "from another machine, use https"))
+fn refuse_plain() -> Routes {
+    Router::new().fallback(async || Problem::new(Code::Forbidden, "from another machine, use https")).into()
 }
 
 #[cfg(test)]
@@ -179,8 +179,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_full_server_drops_connections_that_ask_nothing_or_read_nothing() {
-        let router = Router::new().fallback(async || vec![0; 32 << 20]);
-        let server = Arc::new(Connections { router, tls: None, crowding: Crowding::new(0), stopping: SetOnce::new() });
+        let routes = Router::new().fallback(async || vec![0; 32 << 20]).into();
+        let server = Arc::new(Connections { routes, tls: None, crowding: Crowding::new(0), stopping: SetOnce::new() });
         let (listener, address) = bind_api("127.0.0.1:0").unwrap();
         let (mut clients, mut served) = (Vec::new(), tokio::task::JoinSet::new());
         for sent in ["", "GET / HT", "HEAD / HTTP/1.1\r\n\r\n", "HEAD / HTTP/1.1\r\n\r\nGE", "GET / HTTP/1.1\r\n\r\n"] {
@@ -210,8 +210,8 @@ mod tests {
         let mut trusted = rustls::RootCertStore::empty();
         trusted.add(CertificateDer::from_pem_file(scratch.path().join("api-cert.pem")).unwrap()).unwrap();
         let client = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-        let (router, tls) = (Router::new().fallback(async || "history"), acceptor(Ipv4Addr::UNSPECIFIED));
-        let server = Arc::new(Connections { router, tls, crowding: Crowding::new(1), stopping: SetOnce::new() });
+        let (routes, tls) = (Router::new().fallback(async || "history").into(), acceptor(Ipv4Addr::UNSPECIFIED));
+        let server = Arc::new(Connections { routes, tls, crowding: Crowding::new(1), stopping: SetOnce::new() });
         let (listener, address) = bind("127.0.0.1:0").unwrap();
         let connect_as = async |remote: &str| {
             let (socket, server) = (TcpStream::connect(address).await.unwrap(), server.clone());

@@ -4,6 +4,7 @@
 mod exchange;
 mod export;
 mod observing;
+mod orders;
 mod reads;
 mod recalls;
 mod upkeep;
@@ -14,16 +15,52 @@ mod writes;
 use super::problem::{Answer, Problem};
 use super::{Api, access, limits, metrics};
 use axum::Router;
-use axum::http::{HeaderValue, Method, Uri, header};
-use axum::middleware::{from_fn_with_state, map_response};
+use axum::body::Body;
+use axum::http::{HeaderValue, Method, Request, Uri, header};
+use axum::middleware::from_fn_with_state;
 use axum::response::Response;
+use hyper::body::Incoming;
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use std::convert::Infallible;
 use twinlaw_runtime::{At, Code, FrontierFile};
 
-pub(crate) fn router(api: &Api) -> Router {
+/// Answers requests.
+#[derive(Clone)]
+pub(crate) struct Routes {
+    router: TowerToHyperService<Router>,
+    /// Orders go straight to it. The router and its layers would take longer than judging one does.
+    plant: Option<Api>,
+}
+
+impl From<Router> for Routes {
+    fn from(router: Router) -> Routes {
+        Routes { router: TowerToHyperService::new(router), plant: None }
+    }
+}
+
+impl Routes {
+    pub fn new(api: &Api) -> Routes {
+        Routes { plant: Some(api.clone()), ..router(api).into() }
+    }
+
+    pub async fn answer(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
+        let mut response = match &self.plant {
+            Some(api) if orders::is_one(&request) => orders::answer(api, request.map(Body::new)).await,
+            _ => self.router.call(request).await?,
+        };
+        // Answers carry users' text and bytes, which a browser must not take for a page.
+        response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+        Ok(response)
+    }
+}
+
+fn router(api: &Api) -> Router {
     let guarded = Router::new()
         .merge(exchange::routes())
         .merge(export::routes())
         .merge(observing::routes())
+        .merge(orders::routes())
         .merge(reads::routes())
         .merge(recalls::routes())
         .merge(upkeep::routes())
@@ -38,15 +75,8 @@ pub(crate) fn router(api: &Api) -> Router {
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             Problem::new(Code::WrongMethod, format!("{} does not take {method}", uri.path()))
         })
-        .layer(map_response(never_sniffed))
         .layer(from_fn_with_state(api.clone(), metrics::observe))
         .with_state(api.clone())
-}
-
-/// Answers carry users' text and bytes, which a browser must not take for a page.
-async fn never_sniffed(mut response: Response) -> Response {
-    response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    response
 }
 
 fn at(basis: Option<String>, frontier: Option<FrontierFile>) -> Answer<At> {

@@ -1,0 +1,52 @@
+//! Orders. They do not pass the router's layers, so each is checked and timed here.
+
+use crate::api::input::{NoQuery, Query, Upload};
+use crate::api::problem::Answer;
+use crate::api::{Api, access, limits, work};
+use crate::tokens::Access;
+use axum::extract::{FromRequest, Request, State};
+use axum::http::Method;
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use std::sync::Arc;
+use std::time::Instant;
+use twinlaw_runtime::{ORDER_BYTES_MAX, OrderAnswer, WaitingOrder};
+
+const PATH: &str = "/v1/orders";
+
+/// This lets the router name the right method to a client that uses another.
+pub(super) fn routes() -> Router<Api> {
+    Router::new().route(PATH, post(async |State(api), request| order(&api, request).await))
+}
+
+pub(super) fn is_one<B>(request: &Request<B>) -> bool {
+    request.method() == Method::POST && request.uri().path() == PATH
+}
+
+pub(super) async fn answer(api: &Api, request: Request) -> Response {
+    let started = Instant::now();
+    let response = order(api, request).await.into_response();
+    api.metrics.note(PATH.into(), response.status(), started);
+    response
+}
+
+async fn order(api: &Api, request: Request) -> Answer<Json<OrderAnswer>> {
+    let caller = access::caller(api, request.headers()).await?;
+    access::require(&caller, Access::SomeSteps)?;
+    if request.uri().query().is_some() {
+        let _: NoQuery = Query::of(request.uri())?;
+    }
+    let body = Upload::<ORDER_BYTES_MAX>::from_request(request, api).await?;
+    // An ordinary order is parsed in less time than a change of threads would take.
+    let is_ordinary = body.bytes().len() <= limits::FREE_BODY_BYTES;
+    let parse = move || {
+        let order = WaitingOrder::parse(body.bytes(), &caller.name)?;
+        access::require_steps(&caller, &order).map(|()| order)
+    };
+    let order = if is_ordinary { parse()? } else { Box::pin(api.writes.run(move |_| parse())).await? };
+    // If the client hangs up, this future is dropped and `client` with it.
+    let (client, (reply, answer)) = (Arc::new(()), work::reply());
+    api.runtime.submit(order.for_client(&client), reply);
+    answer.await.map(Json)
+}
