@@ -220,7 +220,7 @@ impl Exchange {
             self.sweep_held();
             self.sweep_streams();
             self.lone.sweep(&mut self.node, &self.holders);
-            self.sweep_watches();
+            self.watches.sweep(&mut self.node);
             self.sweep_follows();
             self.sweep_referrals();
             self.sweep_downloads();

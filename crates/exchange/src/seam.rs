@@ -38,6 +38,10 @@ pub trait Host: Send + Sync {
         lanes: Vec<LaneRequest>,
         kept: Vec<Kept>,
     ) -> Result<Option<Box<dyn Answer>>, String>;
+    /// Does ahead of time some of the work of answering with this lane, if it is busy.
+    fn prepare_lane(&self, _part: &str) -> Result<(), String> {
+        Ok(())
+    }
     /// Gets ready for a peer's answer. It goes on from those that broke off, if they had the same `digest` of lanes.
     fn incoming(&self, peer: WriterId, digest: u64) -> Box<dyn Incoming>;
     fn locator(&self, part: &str) -> Result<Vec<Position>, String>;

@@ -65,6 +65,10 @@ pub(super) struct Lists {
 }
 
 impl Lists {
+    pub fn is_empty(&self) -> bool {
+        self.lanes == 0
+    }
+
     pub fn create(&mut self, owner: Owner, id: u64) -> usize {
         // The list may come over a link for one exchange, while a standing one is listening.
         let listener = self.forget(owner);
@@ -198,7 +202,7 @@ impl Lists {
     /// Marks the lanes that a commit moved, and returns the links to tell. Those in `sources` have all of it.
     pub fn mark(&mut self, commit: &Commit, sources: &[LinkId]) -> Vec<LinkId> {
         let mut listeners = Vec::new();
-        if self.watchers.is_empty() {
+        if self.is_empty() {
             return listeners;
         }
         for part in commit.suffix.parts() {

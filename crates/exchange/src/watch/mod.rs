@@ -7,26 +7,30 @@
 //! | `lists` | the remembered lists, and their marks |
 //! | `fingerprint` | comparing lanes on a first contact |
 //! | `answers`, `making`, `flow` | whose turn it is, one step of an answer, and sending it |
-//! | `wiring` | how the exchange drives all this |
+//! | `preparing` | which busy lanes are encoded before they are asked for |
+//! | `driving` | messages and jobs, in and out |
 
 mod answers;
+mod driving;
 pub(crate) mod fingerprint;
 mod flow;
 mod lists;
 mod making;
 pub(crate) mod message;
+mod preparing;
 #[cfg(test)]
 mod tests;
-mod wiring;
 
 pub(crate) use flow::WINDOW_BYTES;
 
-use crate::{Class, Commit, LinkId, Problem};
-use answers::{Answers, Stepped, Task};
+use crate::{Commit, LinkId, Problem};
+use answers::{Answers, Stepped};
 use lists::{Lists, Owner};
 use making::{Ahead, Request, Survey};
 use message::{Ask, Change, Ending, Page, Question, Response, Stated, Token};
-use std::collections::BTreeMap;
+use preparing::Preparing;
+use std::collections::{BTreeMap, VecDeque};
+use twinlaw_history::Role;
 use twinlaw_store::{LogPosition, Snapshot};
 
 /// Memory for statements that are still arriving or being answered. Past it, the largest that is arriving is dropped.
@@ -56,6 +60,11 @@ struct Asker<'a> {
 
 enum Action {
     Send(LinkId, Response),
+    Tell(Event),
+}
+
+/// What another part must deal with.
+pub(crate) enum Event {
     Close(LinkId, &'static str),
     /// A tablet holds entries that this node lacks.
     Ahead(LinkId, Ahead),
@@ -66,18 +75,15 @@ pub(crate) struct Watches {
     answers: Answers,
     statements: BTreeMap<LinkId, Statement>,
     rng: fastrand::Rng,
-    actions: Vec<Action>,
+    preparing: Preparing,
+    actions: VecDeque<Action>,
 }
 
 impl Watches {
     /// `seed` must be fresh at each start, so that no token from before it is honoured.
     pub fn new(seed: u64) -> Watches {
-        let (lists, answers, statements, actions) = Default::default();
-        Watches { lists, answers, statements, rng: fastrand::Rng::with_seed(seed), actions }
-    }
-
-    fn take_actions(&mut self) -> Vec<Action> {
-        std::mem::take(&mut self.actions)
+        let (lists, answers, statements, preparing, actions) = Default::default();
+        Watches { lists, answers, statements, rng: fastrand::Rng::with_seed(seed), preparing, actions }
     }
 
     fn tell_changed(&mut self, links: impl IntoIterator<Item = LinkId>) {
@@ -91,14 +97,12 @@ impl Watches {
     }
 
     /// Marks the lanes that a commit moved. The links in `sources` have all of it.
-    fn mark(&mut self, commit: &Commit, sources: &[LinkId]) {
+    pub fn mark(&mut self, commit: &Commit, sources: &[LinkId]) {
         let listeners = self.lists.mark(commit, sources);
         self.tell_changed(listeners);
-    }
-
-    fn trim(&mut self) {
-        let listeners = self.lists.trim();
-        self.tell_changed(listeners);
+        if !self.lists.is_empty() && commit.suffix.seals().last().is_some_and(|seal| seal.role == Role::Plant) {
+            self.preparing.on_tick(commit.suffix.parts(), &mut self.rng);
+        }
     }
 
     /// Whether an answer on this link is being made, or waits for its turn.
@@ -142,7 +146,10 @@ impl Watches {
         let arriving_bytes: usize = arriving.clone().map(|(size_bytes, _)| size_bytes).sum();
         if arriving_bytes + self.answers.size_bytes() > PENDING_BYTES_MAX {
             let largest = arriving.max().map_or(link, |(_, largest)| largest);
-            self.actions.push(Action::Close(largest, "too many work lists wait for an answer here; try again later"));
+            self.actions.push_back(Action::Tell(Event::Close(
+                largest,
+                "too many work lists wait for an answer here; try again later",
+            )));
         }
     }
 
@@ -168,11 +175,11 @@ impl Watches {
         size_bytes += kept.iter().map(|kept| kept.0.len()).sum::<usize>();
         if self.answers.count_for(owner.0) >= PER_TABLET_MAX {
             let busy = Problem::deferred("the peer is sending this node too much already");
-            self.actions.push(Action::Send(link, Response::End(Ending::Failed(busy))));
+            self.actions.push_back(Action::Send(link, Response::End(Ending::Failed(busy))));
             return Ok(());
         }
         let Some(slot) = self.slot_for(owner, since) else {
-            self.actions.push(Action::Send(link, Response::End(Ending::Forgotten)));
+            self.actions.push_back(Action::Send(link, Response::End(Ending::Forgotten)));
             return Ok(());
         };
         if statement.iter().any(|stated| !matches!(stated.change, Change::Moved | Change::Once)) {
@@ -187,16 +194,12 @@ impl Watches {
         (watch.listener, watch.used_ms) = (listens.then_some(link).or(watch.listener), now_ms);
         let token = Token { watch: watch.id, position: view.position().0 };
         if lanes.is_empty() && kept.is_empty() && locators.is_empty() {
-            self.actions.push(Action::Send(link, Response::End(Ending::Level(token))));
+            self.actions.push_back(Action::Send(link, Response::End(Ending::Level(token))));
         } else {
             let request = Request { snapshot: view.clone(), lanes, kept, locators, survey };
             self.answers.begin(link, owner, token, request, size_bytes);
         }
         Ok(())
-    }
-
-    fn next_task(&mut self) -> Option<(Class, Task)> {
-        self.answers.next_task()
     }
 
     fn on_step(&mut self, mut stepped: Stepped) {
@@ -207,7 +210,7 @@ impl Watches {
             }
             // Both before the tablet can have the token.
             self.lists.withhold(owner, unproven);
-            self.actions.extend((!ahead.is_empty()).then_some(Action::Ahead(stepped.link, ahead)));
+            self.actions.extend((!ahead.is_empty()).then_some(Action::Tell(Event::Ahead(stepped.link, ahead))));
         }
         self.answering(stepped.link, |answers, out| answers.on_step(stepped, out));
     }

@@ -17,7 +17,7 @@ fn ask(watches: &mut Watches, link: u64, questions: &[Question]) -> Result<Optio
     let asker =
         Asker { link: LinkId(link), owner: Owner::default(), listens: false, view: &empty_snapshot(), now_ms: 0 };
     questions.iter().try_for_each(|question| watches.on_question(&asker, question.clone()))?;
-    Ok(watches.take_actions().into_iter().find_map(|action| match action {
+    Ok(watches.actions.drain(..).find_map(|action| match action {
         Action::Send(_, Response::End(ending)) => Some(ending),
         _ => None,
     }))

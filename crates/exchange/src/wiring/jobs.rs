@@ -26,6 +26,7 @@ parts! {
     dialler: crate::dial::Dialler,
     carrier: crate::tablet::Carrier,
     needs: crate::needs::Needs,
+    watches: crate::watch::Watches,
 }
 
 impl Node {

@@ -16,6 +16,7 @@ mod photos;
 mod status;
 mod tablet;
 mod transfers;
+mod watches;
 
 pub(crate) use jobs::Part;
 pub(crate) use node::Node;

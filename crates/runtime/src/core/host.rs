@@ -114,6 +114,10 @@ impl twinlaw_exchange::Host for Host {
         Ok(plain(LaneAnswer::new(snapshot, lanes, kept))?.map(|answer| Box::new(At(self.0.clone(), answer)) as _))
     }
 
+    fn prepare_lane(&self, part: &str) -> Result<(), String> {
+        plain(self.0.prepare_lane(part))
+    }
+
     fn incoming(&self, peer: WriterId, digest: u64) -> Box<dyn Incoming> {
         Box::new(At(self.0.clone(), IncomingLanes::new(&self.0, peer, digest)))
     }

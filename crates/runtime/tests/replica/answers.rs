@@ -165,6 +165,7 @@ fn fetch_in_many_lives(site: &Site, mut plant: Node, names: &[String]) {
         (0, 0, [0, parts.len() / 2, parts.len() - 1].map(|index| parts[index]));
     let suffix = loop {
         let mut incoming = IncomingLanes::new(&tablet, peer, 7);
+        plant.prepare_lane(moving[1]).unwrap();
         let chunks = answer(&plant, &plant.store().snapshot(), &requests(&tablet, &parts), incoming.kept()).unwrap();
         let come = (1..=chunks.len()).take_while(|count| size_bytes(&chunks[..*count]) < 150_000).count();
         incoming.take(&tablet, &chunks[..come]).unwrap();
@@ -188,6 +189,41 @@ fn fetch_in_many_lives(site: &Site, mut plant: Node, names: &[String]) {
 fn a_tablet_that_is_stopped_again_and_again_gets_each_run_once_and_shows_no_tick_in_part() {
     let site = Site::new();
     let (plant, names) = plant_with_much(&site);
+    fetch_in_many_lives(&site, plant, &names);
+}
+
+#[test]
+fn a_prepared_lane_goes_first_and_is_not_read_again() {
+    let site = Site::new();
+    let ((plant, names), tablet) = (plant_with_much(&site), site.tablet());
+    let (parts, cold) = (Vec::from_iter(names.iter().map(String::as_str)), site.copy(&plant));
+    let first_step = |plant: &Replica| {
+        let answer = LaneAnswer::new(plant.store().snapshot(), requests(&tablet, &parts), Vec::new());
+        let (chunks, reader) = (answer.unwrap().unwrap().step(plant).unwrap().chunks, site.tablet());
+        take_in(&reader, plant, &chunks).map_or(0, |suffix| suffix.entries())
+    };
+    // The first call makes the newest four of five blocks, and the second the one that has been added since.
+    plant.prepare_lane("P1500").unwrap();
+    holds(&site, &plant, "P1500", 500);
+    plant.prepare_lane("P1500").unwrap();
+    let steps_for_busy_lane = |plant: &Replica| {
+        let mut answer = LaneAnswer::new(plant.store().snapshot(), requests(&tablet, &["P1500"]), Vec::new());
+        (1..).find(|_| answer.as_mut().unwrap().as_mut().unwrap().step(plant).unwrap().is_last)
+    };
+    assert!(first_step(&cold) < 1_000);
+    assert_eq!([&cold, &plant].map(|plant| steps_for_busy_lane(plant)), [Some(5), Some(2)]);
+    assert_eq!(first_step(&plant), 7_001, "all of the busy lane, and nothing else yet");
+    assert_eq!((fetch(&tablet, &plant, &parts), read(&tablet, "P1500")), (10_000, read(&plant, "P1500")));
+}
+
+#[test]
+fn a_download_goes_on_inside_a_lane_that_went_first() {
+    let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(4));
+    let (plant, names) = plant_with_much(&site);
+    for _ in 0..100 {
+        let mut noisy_hold = || hold("P1500", &String::from_iter((0..100).map(|_| rng.alphanumeric())));
+        tick(&plant, (0..40).map(|_| site.order(&[noisy_hold()])).collect());
+    }
     fetch_in_many_lives(&site, plant, &names);
 }
 

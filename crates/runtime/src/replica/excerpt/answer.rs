@@ -1,13 +1,16 @@
 //! Making the answer to a work list, in steps of a few milliseconds.
 //!
 //! Lanes go in the order of their names. Short ones are read and sent in batches, and a busy one in
-//! [blocks](super::blocks). Each chunk says how far the answer has come, so that it can go on from there.
+//! [blocks](super::blocks). But lanes whose blocks are ready go before all others: they cost the tablet much and the plant
+//! little, so the two then work side by side. Each chunk says how far the answer has come, so that it can go on from there.
 
-use super::blocks::{BUSY_RUNS, BusyLane, Progress};
+use super::blocks::BUSY_RUNS;
+use super::busy::{BusyLane, Progress};
 use super::chunk::{CHUNK_RUNS, Cutter, Sender};
 use super::loading::Loading;
 use super::mark::{Mark, spot};
 use super::wanted::Wanted;
+use crate::replica::Cached;
 use crate::{LaneRequest, Replica, Result};
 use foldhash::HashMap;
 use std::collections::{BTreeSet, VecDeque};
@@ -31,6 +34,9 @@ const CROWDED_RUNS_MAX: usize = 64 << 10;
 const CROWDED_ENTRIES_MAX: usize = 256 << 10;
 /// A batch that turns out to be larger than this is begun again with half its lanes.
 const BATCH_BYTES_MAX: usize = 48 << 20;
+/// Lanes that are ready are looked for among this many, and so many of them go first.
+const SEARCHED_LANES_MAX: usize = 4_096;
+const READY_LANES_MAX: usize = 16;
 
 /// Some lanes that have been read, from the `first` to the `last`.
 struct Batch {
@@ -46,12 +52,15 @@ struct Batch {
 enum Work {
     Loading(Loading),
     Encoding(Batch),
-    Busy(BusyLane),
+    /// With its index among the requests, if it goes out of turn.
+    Busy(BusyLane, Option<usize>),
 }
 
 pub struct LaneAnswer {
     snapshot: Snapshot,
     requests: VecDeque<LaneRequest>,
+    /// The indexes of those that may go first, the largest last. None before the first step.
+    ready: Option<Vec<usize>>,
     /// Lanes that come before those, and that have been looked up.
     found: VecDeque<Wanted>,
     /// How far earlier answers came.
@@ -73,7 +82,7 @@ impl LaneAnswer {
             return Ok(None);
         };
         for mark in &kept {
-            if let Mark::Lanes { cursor, .. } = mark
+            if let Mark::Lanes { cursor, .. } | Mark::Lane { cursor, .. } = mark
                 && !cursor.parse::<Cursor>().map_or(Ok(false), |cursor| snapshot.continues(&cursor))?
             {
                 return Ok(None);
@@ -87,6 +96,7 @@ impl LaneAnswer {
         Ok(Some(LaneAnswer {
             snapshot,
             requests,
+            ready: None,
             found,
             kept,
             cutter,
@@ -105,7 +115,7 @@ impl LaneAnswer {
                 None => self.begin(replica, &mut units)?,
                 Some(Work::Loading(loading)) => self.load(replica, loading, &mut units, &mut step)?,
                 Some(Work::Encoding(batch)) => self.encode(replica, batch, &mut units, &mut step)?,
-                Some(Work::Busy(lane)) => self.in_blocks(replica, lane, &mut units, &mut step)?,
+                Some(Work::Busy(lane, index)) => self.in_blocks(replica, lane, index, &mut units, &mut step)?,
             };
             step.is_last = self.work.is_none() && self.found.is_empty() && self.requests.is_empty();
         }
@@ -143,14 +153,50 @@ impl LaneAnswer {
     }
 
     fn next_lane(&mut self, replica: &Replica) -> Result<Option<Wanted>> {
-        let Some(mut request) = self.requests.pop_front_if(|_| self.found.is_empty()) else {
-            return Ok(self.found.pop_front());
-        };
+        match self.requests.pop_front_if(|_| self.found.is_empty()) {
+            Some(request) => self.find(replica, request).map(Some),
+            None => Ok(self.found.pop_front()),
+        }
+    }
+
+    /// Leaves out what the tablet has kept.
+    fn find(&self, replica: &Replica, mut request: LaneRequest) -> Result<Wanted> {
         let next = self.kept.iter().filter_map(|mark| mark.next_spot(&request.part)).max().unwrap_or_default();
         request.after = request.after.max(LogPosition(next.0));
         let mut wanted = Wanted::find(replica, &self.snapshot, request)?;
         wanted.places.retain(|place| spot(place) >= next);
-        Ok(Some(wanted))
+        Ok(wanted)
+    }
+
+    fn busy(&self, lane: Wanted, index: Option<usize>) -> Result<Work> {
+        // Runs that came again after each break could keep a download from ever getting further.
+        let may_repeat = self.kept.is_empty() || lane.request.after == LogPosition::default();
+        Ok(Work::Busy(BusyLane::new(&self.snapshot, lane, may_repeat)?, index))
+    }
+
+    fn find_ready(&self, replica: &Replica) -> Vec<usize> {
+        let searched = if self.is_long && self.requests.len() > 1 { SEARCHED_LANES_MAX } else { 0 };
+        let size =
+            |(index, lane): (usize, &LaneRequest)| Some((replica.blocks.peek(&lane.part)?.lock().size_bytes(), index));
+        let mut ready = Vec::from_iter(self.requests.iter().take(searched).enumerate().filter_map(size));
+        ready.sort_unstable();
+        ready.iter().skip(ready.len().saturating_sub(READY_LANES_MAX)).map(|(_, index)| *index).collect()
+    }
+
+    fn next_ready(&mut self, replica: &Replica) -> Result<Option<Work>> {
+        if self.ready.is_none() {
+            self.ready = Some(self.find_ready(replica));
+        }
+        while let Some(index) = self.ready.as_mut().and_then(Vec::pop) {
+            let lane = self.find(replica, self.requests[index].clone())?;
+            let neighbour = &self.requests[index.checked_sub(1).unwrap_or(1)];
+            if lane.places.len() >= BUSY_RUNS
+                && !shares_packs(&lane, &self.snapshot.lane(&neighbour.part, neighbour.after)?)
+            {
+                return self.busy(lane, Some(index)).map(Some);
+            }
+        }
+        Ok(None)
     }
 
     /// Whether a long lane shares most of its packs with the one before or after it, and so is better read with that.
@@ -159,13 +205,13 @@ impl LaneAnswer {
             let next = self.next_lane(replica)?;
             self.found.extend(next);
         }
-        let Some(other) = batch.last().or(self.found.front()) else { return Ok(false) };
-        let is_shared = |place: &&RunPlace| lane.places.binary_search_by_key(&place.position, |it| it.position).is_ok();
-        let fits = lane.places.len() <= CROWDED_RUNS_MAX / 8;
-        Ok(fits && other.places.iter().filter(is_shared).count() > lane.places.len() / 2)
+        Ok(batch.last().or(self.found.front()).is_some_and(|other| shares_packs(lane, &other.places)))
     }
 
     fn begin(&mut self, replica: &Replica, units: &mut usize) -> Result<Option<Work>> {
+        if let Some(work) = self.next_ready(replica)? {
+            return Ok(Some(work));
+        }
         let (mut batch, mut runs, mut entries, mut shared_packs) = (Vec::new(), 0, 0, 0);
         // By pack, the first lane that it touches, or none once it has touched another.
         let mut packs = HashMap::<LogPosition, Option<usize>>::default();
@@ -181,8 +227,7 @@ impl LaneAnswer {
             }
             if lane.places.len() >= BUSY_RUNS && !self.is_crowded(replica, &lane, &batch)? {
                 if batch.is_empty() {
-                    let may_repeat = lane.request.after == LogPosition::default();
-                    return Ok(Some(Work::Busy(BusyLane::new(&self.snapshot, lane, may_repeat)?)));
+                    return self.busy(lane, None).map(Some);
                 }
                 self.found.push_front(lane);
                 break;
@@ -244,18 +289,37 @@ impl LaneAnswer {
         &mut self,
         replica: &Replica,
         mut lane: BusyLane,
+        index: Option<usize>,
         units: &mut usize,
         step: &mut Step,
     ) -> Result<Option<Work>> {
-        let blocks = match lane.advance(replica, &self.snapshot, units)? {
-            Progress::Unfinished => return Ok(Some(Work::Busy(lane))),
-            Progress::Unproven => return Ok(Some(Work::Loading(Loading::new(vec![lane.wanted])))),
-            Progress::Done(blocks) => blocks,
-        };
+        let mut blocks = Vec::new();
+        let progress = lane.advance(replica, &self.snapshot, units, &mut blocks)?;
         let part = &lane.wanted.request.part;
-        for (body, through) in blocks.iter().flat_map(|block| &block.bodies) {
-            self.sender.send(replica, &self.snapshot, body, self.mark(part, part, Some(through)), &mut step.chunks)?;
+        for (body, through) in blocks.iter().flat_map(|block| block.iter()) {
+            let alone = |_| Mark::Lane {
+                cursor: self.snapshot.cursor().to_string(),
+                part: part.clone(),
+                through: spot(through),
+            };
+            let mark = index.map(alone).or_else(|| self.mark(part, part, Some(through)));
+            self.sender.send(replica, &self.snapshot, body, mark, &mut step.chunks)?;
         }
-        Ok(None)
+        Ok(match (progress, index) {
+            (Progress::Unfinished, _) => Some(Work::Busy(lane, index)),
+            (Progress::Unproven, None) => Some(Work::Loading(Loading::new(vec![lane.wanted]))),
+            (Progress::Done, Some(index)) => {
+                // Nothing is left of it when its turn comes.
+                self.requests[index].after = self.snapshot.position();
+                None
+            }
+            (Progress::Done, None) | (Progress::Unproven, Some(_)) => None,
+        })
     }
+}
+
+/// Whether most of a long lane's packs also touch the lane that has the `other` places.
+fn shares_packs(lane: &Wanted, other: &[RunPlace]) -> bool {
+    let is_shared = |place: &&RunPlace| lane.places.binary_search_by_key(&place.position, |it| it.position).is_ok();
+    lane.places.len() <= CROWDED_RUNS_MAX / 8 && other.iter().filter(is_shared).count() > lane.places.len() / 2
 }

@@ -6,8 +6,8 @@ use super::mark::Mark;
 use super::staging::{Staged, Staging};
 use crate::Replica;
 use bytes::Bytes;
-use parking_lot::{Condvar, Mutex};
-use std::collections::VecDeque;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, VecDeque};
 use twinlaw_exchange::Kept;
 use twinlaw_history::{Refusal, WriterId};
 use twinlaw_store::{Gathering, Result, Snapshot, Verified};
@@ -80,22 +80,28 @@ impl IncomingLanes {
     }
 }
 
-/// Checks chunks side by side, and adds each as soon as those before it are in, which keeps few in memory.
+/// Checks chunks side by side, and adds them in order. No thread waits for another until all have been checked.
 fn check_all(held: &Snapshot, chunks: Vec<Opened>, gathering: &mut Gathering) -> Result<()> {
     let threads = match chunks.len() {
         0 | 1 => 1,
         many => std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX).min(many),
     };
     let chunks = Mutex::new(chunks.into_iter().enumerate());
-    // How many have been added or the first error, and where they go.
-    let (added, turn) = (Mutex::new((Ok(0), gathering)), Condvar::new());
+    // The packs that wait for earlier ones. Then how many have been added or the first error, and where they go.
+    let (checked, added) = (Mutex::new(BTreeMap::new()), Mutex::new((Ok(0), gathering)));
+    let add_due = |(count, gathering): &mut (Result<usize>, &mut Gathering)| {
+        while let Some((index, pack)) = count.as_ref().ok().and_then(|next| checked.lock().remove_entry(next)) {
+            *count = Result::and_then(pack, |pack| gathering.add(held, pack)).map(|()| index + 1);
+        }
+        count.is_ok()
+    };
     let work = || {
         while let Some((index, chunk)) = Some(&chunks).and_then(|chunks| chunks.lock().next()) {
-            let (pack, mut added) = (chunk.check(held), added.lock());
-            turn.wait_while(&mut added, |(count, _)| count.as_ref().is_ok_and(|count| *count < index));
-            let (count @ Ok(_), gathering) = &mut *added else { return };
-            *count = pack.and_then(|pack| gathering.add(held, pack)).map(|()| index + 1);
-            turn.notify_all();
+            let pack = chunk.check(held);
+            checked.lock().insert(index, pack);
+            if added.try_lock().is_some_and(|mut added| !add_due(&mut added)) {
+                chunks.lock().by_ref().for_each(drop);
+            }
         }
     };
     std::thread::scope(|scope| {
@@ -103,5 +109,7 @@ fn check_all(held: &Snapshot, chunks: Vec<Opened>, gathering: &mut Gathering) ->
         (1..threads).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, work)));
         work();
     });
-    added.into_inner().0.map(drop)
+    let mut added = added.into_inner();
+    add_due(&mut added);
+    added.0.map(drop)
 }

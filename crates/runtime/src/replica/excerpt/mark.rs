@@ -19,8 +19,10 @@ pub(super) enum Mark {
     Lanes { cursor: String, first: String, last: String, through: Option<Spot> },
     /// It has the start of the very long body that has this hash.
     Bytes { hash: u64, len: u64 },
+    /// Of one lane that was sent out of turn, it has the runs up to and including `through`.
+    Lane { cursor: String, part: String, through: Spot },
 }
-cbor_enum!(Mark, "a mark" { 0 => Lanes { cursor, first, last, through }, 1 => Bytes { hash, len } });
+cbor_enum!(Mark, "a mark" { 0 => Lanes { cursor, first, last, through }, 1 => Bytes { hash, len }, 2 => Lane { cursor, part, through } });
 
 impl Mark {
     pub fn to_kept(&self) -> Kept {
@@ -34,6 +36,10 @@ impl Mark {
                 let is_further = through.is_none() || (from <= first && before.is_some() && before <= through);
                 to < first || (to <= last && is_further)
             }
+            (Mark::Lanes { first, .. }, Mark::Lane { part, .. }) => part < first,
+            (Mark::Lane { part, through, .. }, Mark::Lane { part: same, through: before, .. }) => {
+                part == same && before <= through
+            }
             (Mark::Bytes { .. }, Mark::Bytes { .. }) => true,
             _ => false,
         }
@@ -41,7 +47,11 @@ impl Mark {
 
     /// The first spot in the log from which the tablet may lack runs of this lane, if the mark says anything of it.
     pub fn next_spot(&self, part: &str) -> Option<Spot> {
-        let Mark::Lanes { cursor, first, last, through } = self else { return None };
+        let (cursor, first, last, through) = match self {
+            Mark::Lanes { cursor, first, last, through } => (cursor, first, last, *through),
+            Mark::Lane { cursor, part: own, through } if own == part => (cursor, own, own, Some(*through)),
+            _ => return None,
+        };
         match through.filter(|_| part >= first.as_str()) {
             _ if part > last.as_str() => None,
             Some((position, item)) => Some((position, item.saturating_add(1))),

@@ -1,0 +1,63 @@
+//! Where the work lists meet the node: its links, its outbox and its jobs.
+
+use super::message::{Ending, Question, Response};
+use super::{Action, Asker, Event, Watches};
+use crate::link::encode;
+use crate::message::Message;
+use crate::wiring::Node;
+use crate::{Channel, Class, LinkId};
+
+impl Watches {
+    pub fn hear(&mut self, node: &mut Node, id: LinkId, question: Question) -> Result<(), &'static str> {
+        let Some(link) = node.links.get_mut(&id) else { return Ok(()) };
+        if matches!(question, Question::Ask(_) | Question::Restated) {
+            link.asked_hops = link.hops;
+        }
+        if matches!(question, Question::Ask(_)) {
+            link.unserved.on_asked();
+        }
+        let (owner, listens) = ((link.peer.id(), link.peer_start), !link.once);
+        self.on_question(&Asker { link: id, owner, listens, view: node.view(), now_ms: node.now_ms() }, question)
+    }
+
+    pub fn sweep(&mut self, node: &mut Node) {
+        let listeners = self.lists.trim();
+        self.tell_changed(listeners);
+        if let Some(parts) = self.preparing.begin() {
+            node.job(
+                Class::Heavy,
+                // A failure is met again, and reported, when the lane is asked for.
+                move |host| parts.iter().for_each(|part| _ = host.prepare_lane(part)),
+                |watches: &mut Watches, _, ()| watches.preparing.on_done(),
+            );
+        }
+    }
+
+    pub fn start_steps(&mut self, node: &mut Node) {
+        while let Some((class, task)) = self.answers.next_task() {
+            node.job(class, |host| task.run(host), |watches: &mut Watches, _, stepped| watches.on_step(stepped));
+        }
+    }
+
+    /// Sends what is due, up to the next thing that another part must deal with.
+    pub fn act(&mut self, node: &mut Node) -> Option<Event> {
+        loop {
+            match self.actions.pop_front()? {
+                Action::Tell(event) => return Some(event),
+                Action::Send(id, Response::Changed) => {
+                    let now_ms = node.now_ms();
+                    node.links.entry(id).and_modify(|link| link.unserved.on_changed(now_ms));
+                    node.send(id, &Message::Response(Response::Changed));
+                }
+                Action::Send(id, response) => {
+                    if matches!(response, Response::End(Ending::Level(_))) {
+                        node.links.entry(id).and_modify(|link| link.unserved.on_answered());
+                    }
+                    // An answer counts as following its question, whatever else has come since.
+                    let hops = node.link(id).map_or(0, |link| link.asked_hops + 1);
+                    node.send_bytes(id, Channel::Bulk, encode(hops, &Message::Response(response)));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Joins the serving of work lists to the other parts.
+
+use crate::watch::Event;
+use crate::watch::message::Question;
+use crate::{Commit, Exchange, LinkId};
+
+impl Exchange {
+    pub(crate) fn mark_watches(&mut self, commit: &Commit) {
+        // A tablet is not told of a pack of its own that it has just offered.
+        let mut sources = Vec::new();
+        if let [seal] = commit.suffix.seals() {
+            let holders = self.fetch.wants.holders((seal.writer, seal.tip)).map(|(link, _)| link);
+            sources.extend(holders.filter(|link| self.node.tablet_at(*link) == Some(seal.writer)));
+        }
+        self.watches.mark(commit, &sources);
+    }
+
+    pub(crate) fn on_question(&mut self, id: LinkId, question: Question) -> Result<(), &'static str> {
+        self.take_commits();
+        self.watches.hear(&mut self.node, id, question)?;
+        self.act_on_watches();
+        Ok(())
+    }
+
+    pub(crate) fn advance_watches(&mut self) {
+        self.act_on_watches();
+        self.watches.start_steps(&mut self.node);
+    }
+
+    fn act_on_watches(&mut self) {
+        while let Some(event) = self.watches.act(&mut self.node) {
+            match event {
+                Event::Close(id, reason) => self.close(id, reason),
+                Event::Ahead(id, lanes) => self.on_lanes_ahead(id, lanes),
+            }
+        }
+    }
+}
