@@ -25,8 +25,12 @@ pub enum Domain {
 }
 
 impl Domain {
+    pub(crate) fn prefix(self) -> [u8; 4] {
+        [b't', b'l', b'1', self as u8]
+    }
+
     pub fn hasher(self) -> Sha256 {
-        Sha256::new_with_prefix([b't', b'l', b'1', self as u8])
+        Sha256::new_with_prefix(self.prefix())
     }
 
     pub fn hash(self, bytes: &[u8]) -> [u8; 32] {

@@ -133,11 +133,6 @@ impl Item {
         }
     }
 
-    /// The leaf of an item, without decoding or checking it.
-    pub(crate) fn leaf_of(encoded: &[u8], sealer: WriterId) -> Hash {
-        own_run(encoded).map_or_else(|| merkle::leaf(encoded), |run| run_leaf(crate::run::last_id(sealer, run)))
-    }
-
     /// Checks that a writer of role `sealer` may seal this item, or that an unsealed pack may carry it.
     pub fn check_sealer(&self, sealer: Option<Role>) -> Result<(), Invalid> {
         let (allowed, what) = match (self, sealer) {

@@ -19,6 +19,7 @@ mod refusal;
 mod run;
 mod run_table;
 mod seal;
+mod sha_lanes;
 mod signature;
 
 pub use basis::{Basis, NotABasis};
@@ -35,3 +36,4 @@ pub use proof::*;
 pub use refusal::*;
 pub use run::*;
 pub use seal::*;
+pub use signature::Signers;

@@ -76,6 +76,14 @@ pub(crate) fn last_id(writer: WriterId, bytes: &[u8]) -> EntryId {
     EntryId(hasher(writer).chain_update(bytes).finalize().into())
 }
 
+/// [`last_id`] of each. Many are much quicker together.
+pub(crate) fn last_ids(writer: WriterId, runs: &[&[u8]]) -> impl Iterator<Item = EntryId> + use<> {
+    let mut prefix = [0; 36];
+    prefix[..4].copy_from_slice(&Domain::Entry.prefix());
+    prefix[4..].copy_from_slice(&writer.0);
+    crate::sha_lanes::hash_all(&prefix, runs).into_iter().map(EntryId)
+}
+
 /// The schema of a well-formed header, which is its second byte.
 fn schema_of(bytes: &[u8]) -> u64 {
     bytes[1].into()
@@ -84,6 +92,11 @@ fn schema_of(bytes: &[u8]) -> u64 {
 impl Run {
     /// Checks and hashes `bytes`, which are a header and then entries.
     pub fn parse(writer: WriterId, bytes: Bytes) -> Result<Run, Invalid> {
+        Run::parse_hashed(writer, bytes, None)
+    }
+
+    /// The same, with the [`last_id`] of these very bytes if that is known.
+    pub(crate) fn parse_hashed(writer: WriterId, bytes: Bytes, id: Option<EntryId>) -> Result<Run, Invalid> {
         let limit = if bytes.get(1) == Some(&2) { limits::ORDER_RUN_BYTES } else { limits::RUN_BYTES };
         Invalid::unless_within("a run's size", bytes.len(), limit)?;
         let mut r = Reader::new(&bytes);
@@ -93,7 +106,7 @@ impl Run {
         Invalid::unless_within("the number of entries in a run", summary.count as usize, limits::RUN_ENTRIES)?;
         let height = Height(header.parents.next_height().0 + u64::from(summary.count) - 1);
         Invalid::unless_within("a height, in units of 2^20,", (height.0 >> 20) as usize, (1 << 20) - 1)?;
-        let last = Position { height, id: last_id(writer, &bytes) };
+        let last = Position { height, id: id.unwrap_or_else(|| last_id(writer, &bytes)) };
         Ok(Run { writer, header, bytes, header_len, count: summary.count, summary: summary.into(), last })
     }
 

@@ -42,6 +42,11 @@ impl Seal {
 
     /// Checks that `author`, whose enrolment has been checked, made this seal.
     pub fn check(&self, author: &Enrolment) -> Result<(), Invalid> {
+        self.check_all_but_signature(author)?;
+        author.verify(&self.id().0, &self.signature, "the seal")
+    }
+
+    pub(crate) fn check_all_but_signature(&self, author: &Enrolment) -> Result<(), Invalid> {
         if self.fleet != author.fleet() {
             return Err(Invalid::OtherFleet(self.fleet));
         }
@@ -51,7 +56,7 @@ impl Seal {
         if self.previous.is_none() != (self.number == SealNumber(1)) {
             return Err(Invalid::Broken("seal 1, and no other, has no previous seal"));
         }
-        author.verify(&self.id().0, &self.signature, "the seal")
+        Ok(())
     }
 }
 

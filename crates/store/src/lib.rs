@@ -23,7 +23,7 @@ mod store;
 mod suffix;
 mod upkeep;
 
-pub use admit::{Admitted, Commit, Missing, Outcome, Prepared, Writer};
+pub use admit::{Admitted, Batch, Commit, Missing, Outcome, Prepared, Writer};
 pub use disk::{Disk, File, MemoryDisk, RealDisk, read_file, replace_file};
 pub use error::{Damage, Error, Result};
 pub use log::{Gap, LogPosition, RecordFile};

@@ -43,6 +43,8 @@ pub struct Options {
     /// Memory for packs' decoded heads, and for their frames.
     pub head_cache_bytes: usize,
     pub frame_cache_bytes: usize,
+    /// How many plants get a table of 172 KiB, which makes checking their signatures about twice as quick.
+    pub signers: usize,
     /// A suffix larger than this is spooled in a file, and is written and synced outside the commit lock.
     pub large_suffix_bytes: u64,
     /// How many small packs are logged after a start until a dictionary is made, to abridge later ones.
@@ -60,6 +62,7 @@ impl Options {
             checkpoint_bytes: 8 << 20,
             head_cache_bytes: 96 << 20,
             frame_cache_bytes: 32 << 20,
+            signers: 512,
             large_suffix_bytes: 1 << 20,
             first_dictionary_packs: 256,
             shelf_bytes: limits::SUFFIX_BYTES,
@@ -73,6 +76,7 @@ impl Options {
             checkpoint_bytes: 2 << 20,
             head_cache_bytes: 256 << 10,
             frame_cache_bytes: 768 << 10,
+            signers: 0,
             ..plant
         }
     }

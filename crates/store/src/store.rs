@@ -15,8 +15,6 @@ use std::sync::atomic::Ordering::Relaxed;
 const LOG_NAME: &str = "log";
 /// When maintenance is this many checkpoints behind, writers do it themselves: that bounds the index's memory.
 const MAX_CHECKPOINTS_BEHIND: u64 = 4;
-/// How often a large suffix is prepared again outside the lock, before that is done inside.
-const MAX_PREPARATIONS: usize = 3;
 /// How many times maintenance finds the index waiting for a peer's copy of a pack, before the store stops waiting.
 const MAX_STALLS: u64 = 20;
 
@@ -63,6 +61,7 @@ impl Store {
             fleet: options.fleet,
             keys: Keys { salt },
             packs: Packs::new(log.clone(), &options),
+            signers: twinlaw_history::Signers::new(options.signers),
             holding: Mutex::new(options.holding),
             damage: Mutex::default(),
             rebuilds: Mutex::default(),
@@ -131,7 +130,12 @@ impl Store {
     /// Checks everything about a suffix but its causes, holding no lock. Fails with [`Error::Refused`], or with
     /// [`Error::Missing`] if a writer's enrolment is neither held nor earlier in the suffix.
     pub fn verify(&self, spool: impl Into<Arc<Spool>>, source: Source) -> Result<Verified> {
-        crate::suffix::verify(&self.snapshot(), spool.into(), source)
+        crate::suffix::verify(&self.snapshot(), spool.into(), source, None)
+    }
+
+    /// As [`Store::verify`] for each of these suffixes from peers, and quicker for ticks.
+    pub fn verify_all(&self, spools: Vec<Arc<Spool>>) -> Vec<Result<Verified>> {
+        crate::suffix::verify_all(&self.snapshot(), spools)
     }
 
     /// As [`Store::verify`], for packs that are at hand.
@@ -165,17 +169,8 @@ impl Store {
 
     /// Admits one suffix in a commit of its own. It is durable if the outcome is `Ready` or `Known`.
     pub fn admit(&self, suffix: &Verified) -> Result<(Outcome, Commit)> {
-        for tries_left in (0..MAX_PREPARATIONS).rev() {
-            let prepared = self.prepare(suffix)?;
-            let mut writer = self.writer();
-            if tries_left == 0
-                || suffix.size_bytes() <= self.options.large_suffix_bytes
-                || writer.is_current(&prepared)?
-            {
-                return Ok((writer.add_prepared(prepared)?, writer.commit()?));
-            }
-        }
-        unreachable!("the last try returns")
+        let Batch { mut writer, mut outcomes, .. } = self.batch(&[suffix])?;
+        Ok((outcomes.remove(0), writer.commit()?))
     }
 
     /// The damage that reads have met and that is not mended, in log order.

@@ -43,6 +43,6 @@ pub(crate) struct Early(pub(super) Vec<Arc<Arrival>>);
 
 impl Early {
     pub fn run(self, host: &dyn Host) {
-        self.0.iter().for_each(|arrival| arrival.verify_early(host.store()));
+        Arrival::verify_early(self.0.iter(), host.store());
     }
 }

@@ -64,6 +64,9 @@ pub(crate) fn admit(host: &dyn Host, suffixes: Vec<Arc<Verified>>, shelve: bool)
 pub(super) fn import(host: &dyn Host, arrivals: Vec<Arc<Arrival>>, whole: bool, shelve: bool) -> Vec<Fate> {
     let (mut fates, mut batch) = (Vec::new(), Vec::new());
     let flush = |fates: &mut Vec<Fate>, batch: &mut Vec<_>| fates.extend(admit(host, std::mem::take(batch), shelve));
+    if arrivals.len() > 1 {
+        Arrival::verify_early(arrivals.iter(), host.store());
+    }
     for arrival in arrivals {
         let mut verified = arrival.verify(host.store());
         if matches!(verified, Err(store::Error::Missing(_))) && !batch.is_empty() {

@@ -116,6 +116,12 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
+    /// As [`Reader::skip`], and returns the value's bytes.
+    pub(crate) fn skip_over(&mut self) -> Result<&'a [u8], Malformed> {
+        let start = self.offset;
+        self.skip().map(|()| &self.input[start..self.offset])
+    }
+
     /// Consumes a null if one is next.
     #[inline]
     pub fn null(&mut self) -> bool {

@@ -2,8 +2,10 @@
 
 use super::FrameSpan;
 use crate::cbor::{Codec, Reader};
+use crate::item::{own_run, run_leaf};
 use crate::merkle::{self, Node};
-use crate::{FleetId, Hash, Invalid, Item, Seal, SealId, WriterId};
+use crate::run::last_ids;
+use crate::{EntryId, FleetId, Hash, Invalid, Seal, SealId, WriterId};
 use std::ops::Range;
 
 /// Where a pack with a head has that head's length.
@@ -39,18 +41,20 @@ pub(super) fn split(pack: &[u8], fleet: FleetId) -> Result<(Seal, Reader<'_>), I
     Ok((Seal { fleet, writer, number, previous, more: false, count: 0, root: Hash::default(), signature }, r))
 }
 
-/// As [`split`], with its items as one frame.
-pub(super) fn parse(pack: &[u8], fleet: FleetId) -> Result<(Seal, FrameSpan), Invalid> {
+/// As [`split`], with its items as one frame, and the last id of each of its own runs.
+pub(super) fn parse(pack: &[u8], fleet: FleetId) -> Result<(Seal, FrameSpan, Vec<EntryId>), Invalid> {
     let (seal, mut r) = split(pack, fleet)?;
-    let (raw_len, mut leaves) = (r.rest().len(), Vec::new());
+    let (raw_len, mut items) = (r.rest().len(), Vec::with_capacity(16));
     if r.is_done() {
         return Err(Invalid::Broken("the bare pack has no items"));
     }
     while !r.is_done() {
-        let rest = r.rest();
-        r.skip()?;
-        leaves.push(Item::leaf_of(&rest[..rest.len() - r.rest().len()], seal.writer));
+        items.push(r.skip_over()?);
     }
-    let node = Node { leaves: 0..leaves.len() as u32, hash: merkle::root(&merkle::nodes(leaves)) };
-    Ok((seal, FrameSpan { node, bytes: pack.len() - raw_len..pack.len(), raw_len }))
+    let ids: Vec<_> = last_ids(seal.writer, &Vec::from_iter(items.iter().copied().filter_map(own_run))).collect();
+    let mut next = ids.iter();
+    let leaf =
+        |item: &&[u8]| own_run(item).and_then(|_| next.next()).map_or_else(|| merkle::leaf(item), |id| run_leaf(*id));
+    let node = Node { leaves: 0..items.len() as u32, hash: merkle::root(&merkle::nodes(items.iter().map(leaf))) };
+    Ok((seal, FrameSpan { node, bytes: pack.len() - raw_len..pack.len(), raw_len }, ids))
 }

@@ -2,7 +2,7 @@ use super::{Frame, bare, compression};
 use crate::cbor::{Codec, Reader, Writer};
 use crate::item::{FOREIGN, RUN, WITNESS};
 use crate::merkle::{self, Node, Tree};
-use crate::{FORMAT_VERSION, FleetId, Hash, Invalid, Item, Proof, Refusal, Seal, limits};
+use crate::{EntryId, FORMAT_VERSION, FleetId, Hash, Invalid, Item, Proof, Refusal, Seal, limits};
 use std::ops::Range;
 
 /// How frames are laid out and compressed. No id covers it, so later versions may add others.
@@ -43,17 +43,28 @@ impl PackHead {
 
     /// Reads the head from the first [`PackHead::len_from`] bytes of a pack, or more of it.
     pub fn parse(start: &[u8], fleet: FleetId) -> Result<PackHead, Invalid> {
+        Ok(Self::parse_with_ids(start, fleet)?.0)
+    }
+
+    /// A bare pack's head is made by hashing its items, so this also gives the last id of each of its own runs.
+    pub(super) fn parse_with_ids(start: &[u8], fleet: FleetId) -> Result<(PackHead, Option<Vec<EntryId>>), Invalid> {
         let head_len = Self::len_from(start, start.len())?;
-        let (mut seal, spans) = match start[0] {
-            bare::BARE_MARK => bare::parse(start, fleet).map(|(seal, span)| (Some(seal), vec![span]))?,
-            _ => decode_head(start.get(..head_len).ok_or(Invalid::Broken("the pack ends inside its head"))?, fleet)?,
+        let ((mut seal, spans), ids) = match start[0] {
+            bare::BARE_MARK => {
+                bare::parse(start, fleet).map(|(seal, span, ids)| ((Some(seal), vec![span]), Some(ids)))?
+            }
+            _ => (
+                decode_head(start.get(..head_len).ok_or(Invalid::Broken("the pack ends inside its head"))?, fleet)?,
+                None,
+            ),
         };
         let tree = seal.is_some().then(|| Tree::new(nodes(&spans)));
         if let Some((seal, tree)) = seal.as_mut().zip(tree.as_ref()) {
             seal.count = spans.last().map_or(0, |last| last.node.leaves.end);
             seal.root = tree.root();
         }
-        Ok(PackHead { fleet, seal, tree, pack_len: spans.last().map_or(head_len, |last| last.bytes.end), spans })
+        let pack_len = spans.last().map_or(head_len, |last| last.bytes.end);
+        Ok((PackHead { fleet, seal, tree, pack_len, spans }, ids))
     }
 
     /// The head's bytes, for frames of these spans.
@@ -104,34 +115,6 @@ impl PackHead {
         compression::decompress(stored, *raw_len)
             .and_then(|raw| Frame::new(index, node, sealer, raw.into_owned()))
             .map_err(|reason| self.refuse(Some(node.leaves.start), reason))
-    }
-
-    /// Hands over each item of a frame as it is decoded, before the frame's hash is checked.
-    #[inline]
-    pub(super) fn decode(
-        &self,
-        index: usize,
-        stored: &[u8],
-        mut visit: impl FnMut(&Node, Item),
-    ) -> Result<(), Refusal> {
-        let FrameSpan { node, raw_len, .. } = &self.spans[index];
-        let refuse_frame = |reason| self.refuse(Some(node.leaves.start), reason);
-        let raw = compression::decompress(stored, *raw_len).map_err(refuse_frame)?;
-        let mut r = Reader::new(&raw);
-        let mut leaves = Vec::with_capacity(node.leaves.len());
-        for leaf in node.leaves.clone() {
-            let start = r.offset();
-            let item = Item::decode(&mut r, self.seal.as_ref().map(|seal| seal.writer));
-            let item = item.map_err(|reason| self.refuse(Some(leaf), reason))?;
-            let leaf = Node { leaves: leaf..leaf + 1, hash: item.leaf(&raw[start..r.offset()]) };
-            visit(&leaf, item);
-            leaves.push(leaf);
-        }
-        r.finish().map_err(|malformed| refuse_frame(malformed.into()))?;
-        if merkle::root(&leaves) != node.hash {
-            return Err(refuse_frame(Invalid::Broken("the frame that starts here does not match its hash")));
-        }
-        Ok(())
     }
 
     /// The proof for item `index`, which is in `frame`: made from the seal for the sealer's own run or witness, and

@@ -6,6 +6,7 @@
 mod bare;
 mod builder;
 pub(crate) mod compression;
+mod decode;
 mod frame;
 mod head;
 
@@ -15,8 +16,9 @@ pub use frame::Frame;
 pub use head::{FrameSpan, PackHead};
 
 use crate::cbor::Reader;
-use crate::merkle::Node;
-use crate::{CheckedGrants, Enrolment, FleetId, Invalid, Item, Refusal, Seal, SealNumber, WriterId};
+use crate::{
+    CheckedGrants, Enrolment, EntryId, FleetId, Invalid, Item, Refusal, Seal, SealNumber, Signers, Tip, WriterId,
+};
 use bytes::Bytes;
 
 const NOT_ENROLLED: Invalid = Invalid::Misplaced("a writer's first pack starts with its enrolment");
@@ -26,6 +28,11 @@ const NOT_ENROLLED: Invalid = Invalid::Misplaced("a writer's first pack starts w
 pub struct Pack {
     head: PackHead,
     bytes: Bytes,
+    tip: Option<Tip>,
+    /// Of a bare pack's own runs. Its root was made from these, so nothing in it need be hashed again.
+    bare_ids: Option<Vec<EntryId>>,
+    /// Its writer's signature is known to be valid.
+    is_signed: bool,
 }
 
 /// Takes the first pack's bytes off the front of a suffix. See [`Pack::append_to`].
@@ -37,11 +44,29 @@ pub fn take_pack(suffix: &mut Bytes) -> Result<Bytes, Invalid> {
 
 impl Pack {
     pub fn parse(bytes: Bytes, fleet: FleetId) -> Result<Pack, Refusal> {
-        let head = PackHead::parse(&bytes, fleet)?;
+        let (head, bare_ids) = PackHead::parse_with_ids(&bytes, fleet)?;
         if head.pack_len() != bytes.len() {
             return Err(head.refuse(None, Invalid::Broken("the frames do not fill the pack")));
         }
-        Ok(Pack { head, bytes })
+        Ok(Pack { tip: head.seal().map(Seal::tip), head, bytes, bare_ids, is_signed: false })
+    }
+
+    /// Checks many packs' signatures at once where that is quicker, so that [`Pack::verify`] need not. Each comes with
+    /// its writer's enrolment.
+    pub fn check_signatures<'a>(packs: impl Iterator<Item = (&'a mut Pack, &'a Enrolment)>, signers: &Signers) {
+        let (mut flags, mut signed) = (Vec::new(), Vec::new());
+        for (Pack { head, tip, is_signed, .. }, author) in packs {
+            if let Some((seal, tip)) = head.seal().zip(tip.as_ref()).filter(|(seal, _)| seal.writer == author.id()) {
+                signed.push((author.key(), &tip.id.0, &seal.signature));
+                flags.push(is_signed);
+            }
+        }
+        flags.into_iter().zip(signers.confirm(&signed)).for_each(|(is_signed, is_valid)| *is_signed = is_valid);
+    }
+
+    /// Where its seal stands.
+    pub fn tip(&self) -> Option<Tip> {
+        self.tip
     }
 
     pub fn head(&self) -> &PackHead {
@@ -78,7 +103,7 @@ impl Pack {
 
     /// As [`Pack::items`], one at a time with its index. The items are sound only if this returns `Ok`.
     pub fn visit<E: From<Refusal>>(&self, mut visit: impl FnMut(u32, Item) -> Result<(), E>) -> Result<(), E> {
-        self.visit_leaves(|leaf, item| visit(leaf.leaves.start, item))
+        decode::visit(self, &mut visit)
     }
 
     /// The writer, part and entries' bytes of each run in a pack that was verified earlier. It checks no hash.
@@ -89,21 +114,6 @@ impl Pack {
             while !r.is_done() {
                 Item::skim(&mut r, self.seal().map(|seal| seal.writer), &mut visit)?;
             }
-        }
-        Ok(())
-    }
-
-    /// Each item is dropped before the next is decoded, which keeps its memory in the allocator's fastest cache.
-    fn visit_leaves<E: From<Refusal>>(&self, mut visit: impl FnMut(&Node, Item) -> Result<(), E>) -> Result<(), E> {
-        for (index, span) in self.head.spans().iter().enumerate() {
-            // A broken hash comes before whatever `visit` makes of the broken bytes.
-            let mut failure = None;
-            self.head.decode(index, &self.bytes[span.bytes.clone()], |leaf, item| {
-                if failure.is_none() {
-                    failure = visit(leaf, item).err();
-                }
-            })?;
-            failure.map_or(Ok(()), Err)?;
         }
         Ok(())
     }
@@ -131,7 +141,8 @@ impl Pack {
     ) -> Result<(), E> {
         assert_eq!(self.seal().is_some(), author.is_some(), "a sealed pack, and no other, has an author");
         if let Some((seal, author)) = self.seal().zip(author) {
-            seal.check(author).map_err(|reason| self.refuse_seal(reason))?;
+            let checked = if self.is_signed { seal.check_all_but_signature(author) } else { seal.check(author) };
+            checked.map_err(|reason| self.refuse_seal(reason))?;
         }
         // A node that already knows the writer must refuse the same first packs as one that does not.
         let newcomer = self.seal().filter(|seal| seal.number == SealNumber(1)).map(|seal| seal.writer);
@@ -139,8 +150,7 @@ impl Pack {
             return Err(self.head.refuse(Some(0), NOT_ENROLLED).into());
         }
         let mut checked = CheckedGrants::default();
-        self.visit_leaves(|leaf, item| {
-            let index = leaf.leaves.start;
+        self.visit(|index, item| {
             let refuse = |reason| self.head.refuse(Some(index), reason);
             item.check_sealer(author.map(Enrolment::role)).map_err(refuse)?;
             let enrolment = if let Item::Enrolment(enrolment) = &item { Some(enrolment) } else { None };

@@ -2,14 +2,11 @@
 
 use super::Replica;
 use crate::{Admit, Code, Commit, Error, Result};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_history::{ChainFrontier, Hash, Pack, PhotoId, Role, SealNumber, Tip, WriterId};
-use twinlaw_store::{LogPosition, Outcome, Prepared, Snapshot, Source, Verified, Writer};
-
-/// How often a large suffix is prepared outside the commit lock, before that is done inside.
-const PREPARATIONS_MAX: usize = 3;
+use twinlaw_store::{Batch, LogPosition, Outcome, Snapshot, Source, Verified, Writer};
 
 pub struct Admission {
     /// One for each suffix, in the order that they were given.
@@ -64,27 +61,8 @@ impl Replica {
     /// Admits each suffix whole or not at all, with one fsync for all of them. They may come in any order. After an
     /// error none is admitted.
     pub fn admit(&self, suffixes: &[Arc<Verified>]) -> Result<Admission> {
-        let (prepared, mut writer) = self.prepare(suffixes)?;
-        let (mut outcomes, mut added) = (Vec::new(), Vec::new());
-        for (index, prepared) in prepared.into_iter().enumerate() {
-            outcomes.push(match prepared {
-                Some(prepared) => writer.add_prepared(prepared)?,
-                None => writer.add(&suffixes[index])?,
-            });
-            added.extend(matches!(outcomes[index], Outcome::Ready).then_some(index));
-        }
-        // Each round adds a suffix or is the last.
-        let mut tried = 0;
-        while std::mem::replace(&mut tried, added.len()) < added.len() {
-            for (index, suffix) in suffixes.iter().enumerate() {
-                if let Outcome::Deferred(missing) = &outcomes[index]
-                    && writer.snapshot().holds(missing)?
-                {
-                    outcomes[index] = writer.add(suffix)?;
-                    added.extend(matches!(outcomes[index], Outcome::Ready).then_some(index));
-                }
-            }
-        }
+        let Batch { mut writer, outcomes, added } =
+            self.store.batch(&Vec::from_iter(suffixes.iter().map(|it| &**it)))?;
         let (commits, moved) = self.commit(&mut writer, added.iter().map(|index| suffixes[*index].clone()))?;
         let snapshot = writer.snapshot().clone();
         drop(writer);
@@ -100,45 +78,6 @@ impl Replica {
             outcomes[index] = Admit::Admitted { range, new_entries };
         }
         Ok(Admission { outcomes, moved, snapshot })
-    }
-
-    /// Prepares suffixes and takes the commit lock. If a commit in between has outdated the work on a large one, it is
-    /// done again without the lock, where it holds up no tick.
-    ///
-    /// A small one that shares a writer or a part with an earlier one is left unprepared. It most likely builds on that,
-    /// and looking for a cause that is not there costs more than admitting it does.
-    fn prepare(&self, suffixes: &[Arc<Verified>]) -> Result<(Vec<Option<Prepared>>, Writer<'_>)> {
-        let is_large = |suffix: &Verified| suffix.size_bytes() > self.options.store.large_suffix_bytes;
-        let (mut writers, mut parts, mut prepared) = (HashSet::new(), HashSet::new(), Vec::new());
-        for suffix in suffixes {
-            let mut follows = false;
-            if suffixes.len() > 1 && !is_large(suffix) {
-                follows |= suffix.seals().last().is_some_and(|seal| !writers.insert(seal.writer));
-                suffix.parts().for_each(|part| follows |= !parts.insert(part));
-            }
-            prepared.push(if follows { None } else { Some(self.store.prepare(suffix)?) });
-        }
-        let mut writer = self.store.writer();
-        for _ in 1..PREPARATIONS_MAX {
-            let mut outdated = Vec::new();
-            for (prepared, suffix) in prepared.iter_mut().zip(suffixes) {
-                if let Some(prepared) = prepared
-                    && is_large(suffix)
-                    && !writer.is_current(prepared)?
-                {
-                    outdated.push((prepared, suffix));
-                }
-            }
-            if outdated.is_empty() {
-                break;
-            }
-            drop(writer);
-            for (prepared, suffix) in outdated {
-                *prepared = self.store.prepare(suffix)?;
-            }
-            writer = self.store.writer();
-        }
-        Ok((prepared, writer))
     }
 
     /// Commits the writer's batch, which is `added`. The writer's guard is still held, so the ledger sees commits in

@@ -10,13 +10,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_history::WriterId;
 
-const ONE_LAYER_ROWS: usize = 64;
-
 impl Plan {
     /// Adds the packs, whose records take these bytes of the log, and returns the writers whose tips moved. After an error the
     /// snapshot must be dropped.
     pub fn apply(mut self, held: &mut Snapshot, records: &[Range<u64>]) -> Result<Vec<WriterId>> {
         let (facts, end) = (self.suffix.facts(), records.last().expect("a plan has a pack").end);
+        let new_entries = self.new_entries();
         let mut chains: BTreeMap<WriterId, Chain> = BTreeMap::new();
         let mut seal_rows = Vec::new();
         for (&pack, record) in self.packs.iter().zip(records) {
@@ -37,16 +36,11 @@ impl Plan {
             }
         }
         self.rows.iter_mut().for_each(|row| *row = row.at(records[row.position().0 as usize].start));
-        // A tick's rows make one layer. Sorting a shift's again would hold the commit lock for longer.
-        if self.rows.len() <= ONE_LAYER_ROWS {
-            seal_rows.append(&mut self.rows);
-        }
         seal_rows.sort_unstable();
 
         let state = held.state_mut();
-        state.index.push(self.rows, end);
-        state.index.push(seal_rows, end);
-        (state.position, state.entries) = (end, state.entries + self.new_entries);
+        state.index.push_both(self.rows, seal_rows, end);
+        (state.position, state.entries) = (end, state.entries + new_entries);
         let moved = chains.keys().copied().collect();
         chains.into_iter().for_each(|(writer, chain)| state.chains.insert_mut(writer, chain));
         for pack in self.packs.iter().map(|&pack| &facts.packs[pack]) {

@@ -1,34 +1,15 @@
-//! Whether each cause of a suffix is held, or comes earlier in the suffix.
+//! Whether each cause of a suffix is held, or comes earlier in the suffix. Of suffixes that were joined, each *member*
+//! is judged by itself, and may also build on the members that have been taken.
 
-use super::lanes::Survey;
+use super::lanes::{Citations, Survey};
+use super::seals::Seals;
 use super::{Missing, Outcome};
 use crate::index::Keys;
 use crate::suffix::{Facts, Mention, RunFacts};
 use crate::{Holding, Result, Snapshot, Verified};
 use foldhash::HashSet;
-use twinlaw_history::{Invalid, Position, Run};
-
-/// Later than every item of a suffix.
-const END: (usize, u32) = (usize::MAX, 0);
-
-/// For each pack, whether it still has to be considered: it is unsealed, or its seal is new. Else the first gap.
-pub(super) fn wanted_packs(held: &Snapshot, facts: &Facts) -> Result<Result<Vec<bool>, Missing>> {
-    let (mut wanted, mut earlier) = (Vec::with_capacity(facts.packs.len()), HashSet::default());
-    for pack in &facts.packs {
-        let Some(seal) = pack.seal else {
-            wanted.push(true);
-            continue;
-        };
-        let is_new = earlier.insert((seal.writer, seal.tip)) && !held.holds_seal(seal.writer, seal.tip)?;
-        if let Some(tip) = seal.previous.filter(|&tip| is_new && !earlier.contains(&(seal.writer, tip)))
-            && !held.holds_seal(seal.writer, tip)?
-        {
-            return Ok(Err(Missing::Seal { writer: seal.writer, tip }));
-        }
-        wanted.push(is_new);
-    }
-    Ok(Ok(wanted))
-}
+use std::ops::Range;
+use twinlaw_history::{Invalid, PlanId, Position, Run};
 
 /// A whole-history node's frontier is its seal chains, so it holds no run that they do not name.
 pub(super) fn unsealed_run(facts: &Facts) -> Option<Outcome> {
@@ -41,40 +22,97 @@ pub(super) fn unsealed_run(facts: &Facts) -> Option<Outcome> {
     Some(Outcome::Refused(facts.refusal(pack, Some(item), reason)))
 }
 
-pub(super) struct Causes<'a> {
-    pub held: &'a Snapshot,
-    pub suffix: &'a Verified,
-    pub wanted: &'a [bool],
+/// Why a member cannot be taken, and the other member that may yet bring what it lacks.
+type Obstacle = (Outcome, Option<usize>);
+
+/// An entry that an item needs.
+#[derive(Clone, Copy)]
+struct Need<'a> {
+    part: &'a str,
+    entry: Position,
+    /// The item's pack and index.
+    citer: (usize, u32),
+    /// If not, a receipt names it, and it may stand anywhere in the member.
+    is_parent: bool,
 }
 
-impl Causes<'_> {
-    /// Why the suffix cannot be admitted, if it cannot.
-    pub fn obstacle(&self, survey: &Survey, holding: Holding) -> Result<Option<Outcome>> {
-        let facts = self.suffix.facts();
-        // The parents that are not the end of an earlier run. Unless the suffix is to be deferred, there are few.
-        let mut doubtful = Vec::new();
+pub(super) struct Causes<'a> {
+    held: &'a Snapshot,
+    suffix: &'a Verified,
+    seals: &'a Seals,
+    holding: Holding,
+    cited: Citations,
+    /// The parents that are not the end of a held run, nor of an earlier one in their member. In the order of their items.
+    doubtful: Vec<Need<'a>>,
+    is_taken: Vec<bool>,
+    /// Those in the members that have been taken.
+    plans: HashSet<PlanId>,
+}
+
+impl<'a> Causes<'a> {
+    pub fn new(
+        held: &'a Snapshot,
+        suffix: &'a Verified,
+        seals: &'a Seals,
+        survey: &Survey,
+        holding: Holding,
+    ) -> Result<Self> {
+        let (facts, mut doubtful) = (suffix.facts(), Vec::new());
+        let (cited, is_taken) = (Citations::find(held, facts, &seals.wanted, holding)?, vec![false; seals.gaps.len()]);
+        let causes =
+            Causes { held, suffix, seals, holding, cited, doubtful: Vec::new(), is_taken, plans: <_>::default() };
         for lane in facts.runs.chunk_by(|a, b| a.row.key() == b.row.key()) {
-            for run in lane.iter().filter(|run| self.wanted[run.pack()]) {
-                for (parent, slot) in facts.parents(run).iter().zip(run.parents.start as usize..) {
-                    if !survey.parent_held[slot] && !self.ends_run(lane, *parent, run.place()) {
-                        doubtful.push((run, *parent));
-                    }
-                }
+            for run in lane.iter().filter(|run| seals.wanted[run.pack()]) {
+                let parents = facts.parents(run).iter().zip(&survey.parent_held[run.parents.start as usize..]);
+                let need = |(&entry, _)| Need { part: facts.part(run), entry, citer: run.place(), is_parent: true };
+                let needs = parents.filter(|(_, is_held)| !**is_held).map(need);
+                doubtful.extend(needs.filter(|need| !causes.ending(lane, need).any(|run| causes.may_use(need, run))));
             }
         }
-        doubtful.sort_unstable_by_key(|(run, parent)| (run.place(), *parent));
-        for (run, parent) in doubtful {
-            if let Some(outcome) = self.entry_obstacle(facts.part(run), parent, run.place(), run.place())? {
-                return Ok(Some(outcome));
-            }
-        }
-        self.mention_obstacle(holding)
+        doubtful.sort_unstable_by_key(|need| (need.citer, need.entry));
+        Ok(Causes { doubtful, ..causes })
     }
 
-    fn mention_obstacle(&self, holding: Holding) -> Result<Option<Outcome>> {
-        let facts = self.suffix.facts();
-        let mut plans = HashSet::default();
-        for (index, pack) in facts.packs.iter().enumerate().filter(|(index, _)| self.wanted[*index]) {
+    /// Each member's outcome, and those that are `Ready` in a causal order: their own, as far as that is one.
+    pub fn judge(mut self) -> Result<(Vec<Outcome>, Vec<usize>)> {
+        let members: Vec<_> = self.suffix.facts().members().collect();
+        let (mut outcomes, mut order) = (vec![Outcome::Ready; members.len()], Vec::with_capacity(members.len()));
+        let (mut waiting, mut stack) = (vec![Vec::new(); members.len()], Vec::from_iter((0..members.len()).rev()));
+        while let Some(member) = stack.pop() {
+            let (outcome, awaited) = self.obstacle(member, members[member].clone())?.unwrap_or((Outcome::Ready, None));
+            if outcome == Outcome::Ready {
+                self.is_taken[member] = true;
+                order.push(member);
+                stack.extend(waiting[member].drain(..).rev());
+            }
+            awaited.into_iter().for_each(|other| waiting[other].push(member));
+            outcomes[member] = outcome;
+        }
+        Ok((outcomes, order))
+    }
+
+    fn obstacle(&mut self, member: usize, packs: Range<usize>) -> Result<Option<Obstacle>> {
+        if let Some(gap) = &self.seals.gaps[member] {
+            return Ok(Some((Outcome::Deferred(gap.clone()), None)));
+        }
+        if !self.seals.wanted[packs.clone()].contains(&true) {
+            return Ok(Some((Outcome::Known, None)));
+        }
+        if let Some((other, seal)) = self.seals.after[packs.clone()].iter().flatten().find(|it| !self.is_taken[it.0]) {
+            return Ok(Some((Outcome::Deferred(seal.clone()), Some(*other))));
+        }
+        let from = &self.doubtful[self.doubtful.partition_point(|need| need.citer.0 < packs.start)..];
+        for need in from.iter().take_while(|need| need.citer.0 < packs.end) {
+            if let Some(obstacle) = self.entry_obstacle(need)? {
+                return Ok(Some(obstacle));
+            }
+        }
+        self.mention_obstacle(packs)
+    }
+
+    fn mention_obstacle(&mut self, packs: Range<usize>) -> Result<Option<Obstacle>> {
+        let (facts, mut plans) = (self.suffix.facts(), HashSet::default());
+        for (index, pack) in packs.filter(|index| self.seals.wanted[*index]).map(|index| (index, &facts.packs[index])) {
             // A pack is admitted at once, so a plan may stand anywhere in the pack that cites it.
             plans.extend(pack.mentions.iter().filter_map(|(_, mention)| match mention {
                 Mention::Plan(plan) => Some(*plan),
@@ -82,13 +120,14 @@ impl Causes<'_> {
             }));
             for (item, mention) in &pack.mentions {
                 match mention {
-                    Mention::CitedPlan(plan) if plans.insert(*plan) && !self.held.holds(&Missing::Plan(*plan))? => {
-                        return Ok(Some(Outcome::Deferred(Missing::Plan(*plan))));
+                    Mention::CitedPlan(plan) if plans.insert(*plan) && !self.has_plan(plan)? => {
+                        return Ok(Some((Outcome::Deferred(Missing::Plan(*plan)), None)));
                     }
-                    Mention::NamedBasis(part, basis) if holding == Holding::Whole => {
-                        for position in basis.positions() {
-                            if let Some(outcome) = self.entry_obstacle(part, *position, END, (index, *item))? {
-                                return Ok(Some(outcome));
+                    Mention::NamedBasis(part, basis) if self.holding == Holding::Whole => {
+                        for &entry in basis.positions().iter().filter(|entry| !self.cited.has_entry(part, entry)) {
+                            let need = Need { part, entry, citer: (index, *item), is_parent: false };
+                            if let Some(obstacle) = self.entry_obstacle(&need)? {
+                                return Ok(Some(obstacle));
                             }
                         }
                     }
@@ -96,53 +135,71 @@ impl Causes<'_> {
                 }
             }
         }
+        self.plans.extend(plans);
         Ok(None)
     }
 
-    fn ends_run(&self, lane: &[RunFacts], entry: Position, before: (usize, u32)) -> bool {
-        let print = self.suffix.facts().keys.print(&entry.id.0);
-        let from = &lane[lane.partition_point(|run| run.row.number() < entry.height.0)..];
-        let mut level = from.iter().take_while(|run| run.row.number() == entry.height.0);
-        level.any(|run| Keys::same_id(run.row.print(), print) && run.place() < before)
+    fn has_plan(&self, plan: &PlanId) -> Result<bool> {
+        Ok(self.cited.has_plan(plan) || self.plans.contains(plan) || self.held.holds(&Missing::Plan(*plan))?)
     }
 
-    /// Looks for an entry everywhere, also in the middle of runs, on behalf of the item at `citer`.
-    fn entry_obstacle(
+    fn member_of(&self, pack: usize) -> usize {
+        self.suffix.facts().packs[pack].member
+    }
+
+    fn may_use(&self, need: &Need<'_>, run: &RunFacts) -> bool {
+        let member = self.member_of(run.pack());
+        self.is_taken[member]
+            || (member == self.member_of(need.citer.0) && (!need.is_parent || run.place() < need.citer))
+    }
+
+    /// The runs of `lane` that end with the entry.
+    fn ending<'r>(
         &self,
-        part: &str,
-        entry: Position,
-        before: (usize, u32),
-        citer: (usize, u32),
-    ) -> Result<Option<Outcome>> {
+        lane: &'r [RunFacts],
+        need: &Need<'_>,
+    ) -> impl Iterator<Item = &'r RunFacts> + Clone + use<'r> {
+        let (height, print) = (need.entry.height.0, self.suffix.facts().keys.print(&need.entry.id.0));
+        let from = &lane[lane.partition_point(|run| run.row.number() < height)..];
+        let level = from.iter().take_while(move |run| run.row.number() == height);
+        level.filter(move |run| Keys::same_id(run.row.print(), print))
+    }
+
+    /// Looks for an entry everywhere, also in the middle of runs.
+    fn entry_obstacle(&self, need @ &Need { part, entry, citer, is_parent }: &Need<'_>) -> Result<Option<Obstacle>> {
         let facts = self.suffix.facts();
         let lane = facts.lane(part);
+        let missing = || Outcome::Deferred(Missing::Entry { part: part.to_owned(), position: entry });
+        let refused = |reason| (Outcome::Refused(facts.refusal(citer.0, Some(citer.1), reason)), None);
         // An entry in the middle of an order's run is its submission.
         let inside = |run: &Run| {
-            let is_refused = before != END && run.summary().key.is_some() && run.last() != entry;
-            is_refused.then(|| Outcome::Refused(facts.refusal(citer.0, Some(citer.1), Invalid::SubmissionAsParent)))
+            (is_parent && run.summary().key.is_some() && run.last() != entry)
+                .then(|| refused(Invalid::SubmissionAsParent))
         };
-        if self.ends_run(lane, entry, before) {
+        let ending = self.ending(lane, need);
+        if ending.clone().any(|run| self.may_use(need, run)) {
             return Ok(None);
+        }
+        let mut bringers = ending.filter(|run| self.seals.wanted[run.pack()]).map(|run| self.member_of(run.pack()));
+        let earlier = lane.iter().filter(|run| self.may_use(need, run));
+        let spanning =
+            earlier.clone().filter(|run| (run.row.first_height()..run.row.number()).contains(&entry.height.0));
+        if let Some(other) = bringers.find(|member| *member != self.member_of(citer.0))
+            && spanning.clone().next().is_none()
+        {
+            return Ok(Some((missing(), Some(other))));
         }
         match self.held.find(part, entry)? {
             Some(place) if place.last_height == entry.height => return Ok(None),
             Some(place) => return Ok(self.held.load(part, &[place])?.first().and_then(inside)),
             None => {}
         }
-        let earlier = lane.iter().filter(|run| run.place() < before);
-        let spanning =
-            earlier.clone().filter(|run| (run.row.first_height()..run.row.number()).contains(&entry.height.0));
         if let Some(run) = self.suffix.load(spanning.collect())?.iter().find(|run| run.count_through(entry).is_some()) {
             return Ok(inside(run));
         }
         let print = facts.keys.print(&entry.id.0);
         let false_height = earlier.into_iter().any(|run| Keys::same_id(run.row.print(), print))
             || self.held.ends_run_at_another_height(part, entry)?;
-        Ok(Some(match false_height {
-            true => {
-                Outcome::Refused(facts.refusal(citer.0, Some(citer.1), Invalid::Broken("a cause has a false height")))
-            }
-            false => Outcome::Deferred(Missing::Entry { part: part.to_owned(), position: entry }),
-        }))
+        Ok(Some(if false_height { refused(Invalid::Broken("a cause has a false height")) } else { (missing(), None) }))
     }
 }

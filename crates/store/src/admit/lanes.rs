@@ -1,10 +1,11 @@
 //! One sorted pass over the index, which finds a suffix's parents and the runs that it may repeat.
 
-use crate::index::{Bucket, Keys, Row};
-use crate::suffix::{Facts, RunFacts};
-use crate::{Result, RunPlace, Snapshot, Verified};
+use crate::index::{Bucket, Keys, Row, Topic};
+use crate::suffix::{Facts, Mention, RunFacts};
+use crate::{Holding, Result, RunPlace, Snapshot, Verified};
 use std::collections::BTreeSet;
 use std::ops::Range;
+use twinlaw_history::{PlanId, Position};
 
 pub(super) struct Survey {
     /// For each of the facts' parents: it is the last entry of a held run.
@@ -15,7 +16,8 @@ pub(super) struct Survey {
 
 /// What is new in a suffix's runs.
 pub(super) struct Novelty {
-    pub entries: u64,
+    /// For each pack, how many.
+    pub entries: Vec<u64>,
     /// For each pack: it has a run that is not held in just this form.
     pub packs: Vec<bool>,
 }
@@ -93,7 +95,7 @@ impl Survey {
     /// Entries are a set by id, so a run adds only those after the longest start that it shares with an earlier run.
     pub fn novelty(mut self, held: &Snapshot, suffix: &Verified, wanted: &[bool]) -> Result<Novelty> {
         let facts = suffix.facts();
-        let mut novelty = Novelty { entries: 0, packs: vec![false; facts.packs.len()] };
+        let mut novelty = Novelty { entries: vec![0; facts.packs.len()], packs: vec![false; facts.packs.len()] };
         self.twins.sort_unstable_by_key(|(lane, row)| (*lane, class(row), *row));
         let mut twins = &self.twins[..];
         let mut siblings = Vec::new();
@@ -112,7 +114,7 @@ impl Survey {
                 let logged = &from[..from.partition_point(|(_, row)| class(row) == class_of(&siblings[0]))];
                 if let ([index], []) = (siblings, logged) {
                     novelty.packs[facts.runs[*index].pack()] = true;
-                    novelty.entries += u64::from(facts.runs[*index].row.count());
+                    novelty.entries[facts.runs[*index].pack()] += u64::from(facts.runs[*index].row.count());
                     continue;
                 }
                 let mut seen: BTreeSet<_> = logged.iter().map(|(_, row)| (row.number(), row.print())).collect();
@@ -123,19 +125,76 @@ impl Survey {
                 }
             }
             doubtful.iter().for_each(|run| novelty.packs[run.pack()] = true);
-            novelty.entries += new_entries(held, suffix, earlier, doubtful)?;
+            count_new(held, suffix, earlier, doubtful, &mut novelty.entries)?;
         }
         Ok(novelty)
     }
 }
 
 /// Loads runs only if some may share entries, which takes a restored writer or a chance of 2^-16.
-fn new_entries(held: &Snapshot, suffix: &Verified, mut logged: Vec<RunPlace>, new: Vec<&RunFacts>) -> Result<u64> {
-    let Some(first) = new.first() else { return Ok(0) };
+fn count_new(
+    held: &Snapshot,
+    suffix: &Verified,
+    mut logged: Vec<RunPlace>,
+    mut new: Vec<&RunFacts>,
+    entries: &mut [u64],
+) -> Result<()> {
+    let Some(first) = new.first() else { return Ok(()) };
     logged.sort_unstable();
     let logged = held.load(suffix.facts().part(first), &logged)?;
     let mut ids: BTreeSet<_> = logged.iter().flat_map(|run| run.entries().map(|(position, _)| position.id)).collect();
-    let before = ids.len();
-    ids.extend(suffix.load(new)?.iter().flat_map(|run| run.entries().map(|(position, _)| position.id)));
-    Ok((ids.len() - before) as u64)
+    new.sort_unstable_by_key(|run| run.place());
+    for (run, facts) in suffix.load(new.clone())?.iter().zip(new) {
+        entries[facts.pack()] += run.entries().filter(|(position, _)| ids.insert(position.id)).count() as u64;
+    }
+    Ok(())
+}
+
+/// The plans that a suffix cites and that are held, and the entries that its receipts name and that end a held run.
+pub(super) struct Citations {
+    keys: Keys,
+    /// Each as a key, a number and a print, in order.
+    held: Vec<(u64, u64, u64)>,
+}
+
+impl Citations {
+    pub fn find(held: &Snapshot, facts: &Facts, wanted: &[bool], holding: Holding) -> Result<Citations> {
+        let (mut found, mut sought) = (Citations { keys: facts.keys, held: Vec::new() }, Vec::new());
+        for (_, mention) in facts.packs.iter().zip(wanted).filter(|it| *it.1).flat_map(|(pack, _)| &pack.mentions) {
+            match mention {
+                Mention::CitedPlan(plan) => sought.push(found.plan(plan)),
+                Mention::NamedBasis(part, basis) if holding == Holding::Whole => {
+                    sought.extend(basis.positions().iter().map(|entry| found.entry(part, entry)));
+                }
+                _ => {}
+            }
+        }
+        sought.sort_unstable();
+        sought.dedup();
+        let levels: Vec<_> = sought.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).collect();
+        held.probe(&Vec::from_iter(levels.iter().map(|level| level[0].0)), |index, bucket| {
+            let (key, number, _) = levels[index][0];
+            let rows = bucket.rows(number..=number)?.iter().map(|row| (key, number, Keys::id_print(row.print())));
+            found.held.extend(rows.filter(|row| levels[index].binary_search(row).is_ok()));
+            Ok(())
+        })?;
+        found.held.sort_unstable();
+        Ok(found)
+    }
+
+    fn plan(&self, plan: &PlanId) -> (u64, u64, u64) {
+        (self.keys.key(Topic::Plan, &plan.0), 0, self.keys.print(&plan.0))
+    }
+
+    fn entry(&self, part: &str, entry: &Position) -> (u64, u64, u64) {
+        (self.keys.key(Topic::Run, part.as_bytes()), entry.height.0, self.keys.print(&entry.id.0))
+    }
+
+    pub fn has_plan(&self, plan: &PlanId) -> bool {
+        self.held.binary_search(&self.plan(plan)).is_ok()
+    }
+
+    pub fn has_entry(&self, part: &str, entry: &Position) -> bool {
+        self.held.binary_search(&self.entry(part, entry)).is_ok()
+    }
 }

@@ -1,15 +1,20 @@
 //! Admitting a verified suffix, whole or not at all.
 
 mod apply;
+mod batch;
 mod causes;
 mod lanes;
 mod plan;
+mod prepared;
 mod sampler;
+mod seals;
 mod writer;
 
+pub use batch::Batch;
 pub(crate) use plan::Plan;
+pub use prepared::Prepared;
 pub(crate) use writer::Committer;
-pub use writer::{Admitted, Commit, Prepared, Writer};
+pub use writer::{Admitted, Commit, Writer};
 
 use std::fmt;
 use twinlaw_history::{PlanId, Position, Refusal, Tip, WriterId, cbor_enum};

@@ -3,10 +3,12 @@
 use super::Outcome;
 use super::causes::{self, Causes};
 use super::lanes::Survey;
+use super::seals::Seals;
 use crate::index::{Row, Topic};
 use crate::log::{Header, Kind};
 use crate::suffix::{Mention, PackFacts};
 use crate::{Holding, Missing, Result, Snapshot, Verified};
+use std::ops::Range;
 
 pub(crate) struct Plan {
     pub suffix: Verified,
@@ -16,49 +18,81 @@ pub(crate) struct Plan {
     pub size_bytes: u64,
     /// All rows but those of seals, sorted, with places in `packs` for positions.
     pub(super) rows: Vec<Row>,
+    /// Those that have packs to log, in that order.
+    pub(super) members: Vec<Member>,
+}
+
+pub(super) struct Member {
+    pub index: usize,
+    /// In the plan's `packs`.
+    pub places: Range<usize>,
     pub new_entries: u64,
 }
 
 impl Plan {
-    /// Checks the suffix's causes, and plans its admission unless some outcome other than `Ready` stands in the way.
-    pub fn checked(held: &Snapshot, suffix: &Verified, holding: Holding) -> Result<Result<Plan, Outcome>> {
+    /// Checks the causes of each of the suffix's members, and plans the admission of those that are `Ready`, if any are.
+    pub fn checked(held: &Snapshot, suffix: &Verified, holding: Holding) -> Result<(Vec<Outcome>, Option<Plan>)> {
         let facts = suffix.facts();
         assert_eq!(facts.keys.salt, held.keys().salt, "a suffix is admitted by the store that verified it");
+        // A suffix with an unsealed pack is never joined to others.
         if let Some(refused) = (holding == Holding::Whole).then(|| causes::unsealed_run(facts)).flatten() {
-            return Ok(Err(refused));
+            return Ok((vec![refused], None));
         }
-        let mut wanted = match causes::wanted_packs(held, facts)? {
-            Ok(wanted) if wanted.contains(&true) => wanted,
-            Ok(_) => return Ok(Err(Outcome::Known)),
-            Err(missing) => return Ok(Err(Outcome::Deferred(missing))),
-        };
-        let survey = Survey::take(held, facts, &wanted)?;
-        if let Some(outcome) = (Causes { held, suffix, wanted: &wanted }).obstacle(&survey, holding)? {
-            return Ok(Err(outcome));
+        let seals = Seals::check(held, facts)?;
+        if !seals.wanted.contains(&true) {
+            return Ok((
+                seals.gaps.into_iter().map(|gap| gap.map_or(Outcome::Known, Outcome::Deferred)).collect(),
+                None,
+            ));
         }
+        let survey = Survey::take(held, facts, &seals.wanted)?;
+        let (outcomes, order) = Causes::new(held, suffix, &seals, &survey, holding)?.judge()?;
+        if order.is_empty() {
+            return Ok((outcomes, None));
+        }
+        let mut wanted = seals.wanted;
+        wanted
+            .iter_mut()
+            .zip(&facts.packs)
+            .for_each(|(wanted, pack)| *wanted &= outcomes[pack.member] == Outcome::Ready);
         let novelty = survey.novelty(held, suffix, &wanted)?;
         for (index, pack) in facts.packs.iter().enumerate().filter(|(_, pack)| pack.seal.is_none()) {
             wanted[index] = novelty.packs[index] || carries_news(held, pack)?;
         }
-        Ok(if wanted.contains(&true) { Ok(Plan::new(suffix, &wanted, novelty.entries)) } else { Err(Outcome::Known) })
+        Ok(match wanted.contains(&true) {
+            true => (outcomes, Some(Plan::new(suffix, &wanted, &order, &novelty.entries))),
+            false => (vec![Outcome::Known], None),
+        })
     }
 
     /// For packs that are being read back from the log, whose causes were checked when they went in.
     pub fn replayed(held: &Snapshot, suffix: &Verified) -> Result<Plan> {
         let wanted = vec![true; suffix.facts().packs.len()];
         let novelty = Survey::take(held, suffix.facts(), &wanted)?.novelty(held, suffix, &wanted)?;
-        Ok(Plan::new(suffix, &wanted, novelty.entries))
+        Ok(Plan::new(suffix, &wanted, &[0], &novelty.entries))
     }
 
-    fn new(suffix: &Verified, wanted: &[bool], new_entries: u64) -> Plan {
-        let facts = suffix.facts();
-        let (mut packs, mut places, mut size_bytes) = (Vec::new(), Vec::with_capacity(wanted.len()), 0);
-        for (index, pack) in facts.packs.iter().enumerate() {
-            places.push(packs.len() as u64);
-            if wanted[index] {
-                packs.push(index);
-                size_bytes += Header { kind: Kind::Data, payload_bytes: pack.len }.record_bytes();
+    pub fn new_entries(&self) -> u64 {
+        self.members.iter().map(|member| member.new_entries).sum()
+    }
+
+    /// `order` has the members to log, and `entries` what is new in each pack.
+    fn new(suffix: &Verified, wanted: &[bool], order: &[usize], entries: &[u64]) -> Plan {
+        let (facts, all) = (suffix.facts(), Vec::from_iter(suffix.facts().members()));
+        let (mut packs, mut places, mut size_bytes) = (Vec::with_capacity(wanted.len()), vec![0; wanted.len()], 0);
+        let mut members = Vec::with_capacity(order.len());
+        for &index in order {
+            let start = packs.len();
+            for pack in all[index].clone().filter(|pack| wanted[*pack]) {
+                places[pack] = packs.len() as u64;
+                packs.push(pack);
+                size_bytes += Header { kind: Kind::Data, payload_bytes: facts.packs[pack].len }.record_bytes();
             }
+            members.push(Member {
+                index,
+                places: start..packs.len(),
+                new_entries: entries[all[index].clone()].iter().sum(),
+            });
         }
         let mut rows = Vec::with_capacity(facts.runs.len());
         rows.extend(facts.runs.iter().filter(|run| wanted[run.pack()]).map(|run| run.row.at(places[run.pack()])));
@@ -77,10 +111,10 @@ impl Plan {
                 Some(Row::new(facts.keys.key(topic, id), number, *item, place, 0, print))
             }));
         }
-        if rows.len() > run_rows {
+        if rows.len() > run_rows || !order.is_sorted() {
             rows.sort();
         }
-        Plan { suffix: suffix.clone(), packs, size_bytes, rows, new_entries }
+        Plan { suffix: suffix.clone(), packs, size_bytes, rows, members }
     }
 }
 

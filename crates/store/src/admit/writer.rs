@@ -1,9 +1,11 @@
 //! The commit lock, and the batch that its holder builds.
 
+use super::plan::Member;
+use super::prepared::Written;
 use super::sampler::Sampler;
-use super::{Outcome, Plan};
+use super::{Outcome, Prepared};
 use crate::index::Topic;
-use crate::log::{Appender, Header, Kind, Staged};
+use crate::log::{Appender, Kind};
 use crate::{Error, LogPosition, Options, Result, Snapshot, Store, Verified, limits};
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -24,51 +26,6 @@ pub(crate) struct Committer {
 impl Committer {
     pub fn new(appender: Appender, options: &Options) -> Committer {
         Committer { appender, touched: HashMap::default(), sampler: Sampler::new(options.first_dictionary_packs) }
-    }
-}
-
-/// A suffix whose causes were checked, and whose bytes if many were written, outside the commit lock.
-pub struct Prepared {
-    suffix: Verified,
-    as_of: LogPosition,
-    plan: Result<(Plan, Option<(Staged, Records)>), Outcome>,
-}
-
-/// The bytes that each of a plan's packs takes, counted from the first.
-type Records = Vec<Range<u64>>;
-
-fn write_packs(held: &Snapshot, plan: &Plan, mut write: impl FnMut(Kind, &[u8]) -> Result<()>) -> Result<Records> {
-    let (mut records, mut start) = (Vec::with_capacity(plan.packs.len()), 0);
-    for &pack in &plan.packs {
-        let (kind, payload) = held.shared.packs.record_for(plan.suffix.pack_bytes(pack)?);
-        write(kind, &payload)?;
-        let end = start + Header { kind, payload_bytes: payload.len() }.record_bytes();
-        records.push(std::mem::replace(&mut start, end)..end);
-    }
-    Ok(records)
-}
-
-impl Prepared {
-    pub(crate) fn new(store: &Store, held: &Snapshot, suffix: &Verified) -> Result<Prepared> {
-        held.mend(suffix)?;
-        let plan = match Plan::checked(held, suffix, held.holding())? {
-            Ok(plan) if plan.size_bytes > store.options().large_suffix_bytes => {
-                let mut staged = Staged::new(store.temporary()?);
-                let records = write_packs(held, &plan, |kind, payload| staged.push(kind, payload))?;
-                Ok((plan, Some((staged.finish()?, records))))
-            }
-            plan => plan.map(|plan| (plan, None)),
-        };
-        Ok(Prepared { suffix: suffix.clone(), as_of: held.position(), plan })
-    }
-
-    /// As of the snapshot that it was prepared against.
-    pub fn outcome(&self) -> Outcome {
-        self.plan.as_ref().map_or_else(Outcome::clone, |_| Outcome::Ready)
-    }
-
-    pub fn suffix(&self) -> &Verified {
-        &self.suffix
     }
 }
 
@@ -118,47 +75,56 @@ impl<'a> Writer<'a> {
     /// Checks a suffix against all that is held or in the batch, and adds it if it is `Ready`. For a large one, use
     /// [`Store::prepare`] first, so as not to hold the lock long.
     pub fn add(&mut self, suffix: &Verified) -> Result<Outcome> {
-        self.or_undo(|writer| writer.append(Prepared::new(writer.store, &writer.working, suffix)?))
+        let prepared = self.or_undo(|writer| Prepared::new(writer.store, &writer.working, suffix))?;
+        self.add_prepared(prepared)
     }
 
     /// As [`Writer::add`], but does the work again only if later history could change its result.
     pub fn add_prepared(&mut self, prepared: Prepared) -> Result<Outcome> {
-        match self.or_undo(|writer| writer.is_current(&prepared))? {
-            true => self.or_undo(|writer| writer.append(prepared)),
-            false => self.add(&prepared.suffix),
-        }
+        Ok(self.add_members(prepared)?.0.remove(0))
     }
 
-    /// Whether [`Writer::add_prepared`] would be quick. If not, and the suffix is large, it is better to let go of
-    /// the lock and prepare it again.
-    pub fn is_current(&self, prepared: &Prepared) -> Result<bool> {
-        let moved_since = |author| self.committer.touched.get(author).is_some_and(|&end| end > prepared.as_of.0);
-        Ok(match &prepared.plan {
-            Ok(_) => !prepared.suffix.facts().authors.iter().any(moved_since),
-            Err(Outcome::Deferred(missing)) => !self.working.holds(missing)?,
-            Err(_) => true,
+    /// Each member's outcome, and those that were added in the order of the log.
+    pub(super) fn add_members(&mut self, prepared: Prepared) -> Result<(Vec<Outcome>, Vec<usize>)> {
+        self.or_undo(|writer| match writer.is_current(&prepared)? {
+            true => writer.append(prepared),
+            false => writer.append(Prepared::new(writer.store, &writer.working, &prepared.suffix)?),
         })
     }
 
-    fn append(&mut self, prepared: Prepared) -> Result<Outcome> {
-        let (plan, staged) = match prepared.plan {
-            Ok(ready) => ready,
-            Err(outcome) => return Ok(outcome),
-        };
+    /// Whether [`Writer::add_prepared`] would be quick. If not, and the suffix is large, it is better to let go of
+    /// the lock and prepare it again. Whoever joins suffixes must look again at the members that were deferred.
+    pub(super) fn is_current(&self, prepared: &Prepared) -> Result<bool> {
+        let moved_since = |author| self.committer.touched.get(author).is_some_and(|&end| end > prepared.as_of.0);
+        Ok(match (&prepared.plan, &prepared.outcomes[..]) {
+            _ if prepared.as_of == self.working.position() => true,
+            (Some(_), _) => !prepared.suffix.facts().authors.iter().any(moved_since),
+            (None, [Outcome::Deferred(missing)]) => !self.working.holds(missing)?,
+            (None, _) => true,
+        })
+    }
+
+    fn append(&mut self, Prepared { plan, outcomes, .. }: Prepared) -> Result<(Vec<Outcome>, Vec<usize>)> {
+        let Some((plan, written, mut records)) = plan else { return Ok((outcomes, Vec::new())) };
         self.open = true;
         let Committer { appender, touched, sampler } = &mut *self.committer;
         let start = appender.position()?;
-        let mut records = match staged {
-            Some((staged, records)) => appender.adopt(staged).map(|()| records)?,
-            None => write_packs(&self.working, &plan, |kind, payload| appender.append(kind, payload).map(drop))?,
-        };
+        match written {
+            Written::InMemory(framed) => appender.append_all(framed)?,
+            Written::InFile(staged) => appender.adopt(staged)?,
+        }
         records.iter_mut().for_each(|record| *record = start + record.start..start + record.end);
         let end = appender.position()?;
         sampler.add(&plan)?;
         touched.extend(plan.suffix.facts().authors.iter().map(|&author| (author, end)));
-        self.suffixes.push(Admitted { range: LogPosition(start)..LogPosition(end), new_entries: plan.new_entries });
+        let mut order = Vec::with_capacity(plan.members.len());
+        for Member { index, places, new_entries } in &plan.members {
+            let range = LogPosition(records[places.start].start)..LogPosition(records[places.end - 1].end);
+            self.suffixes.push(Admitted { range, new_entries: *new_entries });
+            order.push(*index);
+        }
         self.moved.extend(plan.apply(&mut self.working, &records)?);
-        Ok(Outcome::Ready)
+        Ok((outcomes, order))
     }
 
     /// Adds a note to self, in place of any with this key. Memos are never exchanged.

@@ -21,8 +21,8 @@ use std::sync::Arc;
 
 /// Layers in memory are merged, under the commit lock, only up to this size: about a quarter of a millisecond's work.
 const MAX_MERGED_ROWS: usize = 1 << 14;
-/// Keys whose cache misses are taken together.
-const PROBE_GROUP: usize = 256;
+/// Buckets whose cache misses are taken together.
+const PROBE_GROUP: usize = 512;
 /// Up to this many rows, counting is faster than searching, since it has no branch to mispredict.
 const SMALL_BUCKET_ROWS: usize = 16;
 
@@ -51,11 +51,27 @@ impl<'a> Bucket<'a> {
         Bucket { key, source: Some((segment, rows.start, scrutiny)), rows: &segment.unchecked_rows()[rows] }
     }
 
+    /// A small one with only the key's own rows, checked. None if it has none.
+    #[inline]
+    fn narrowed(self) -> Result<Option<Self>> {
+        let Bucket { key, rows, source } = self;
+        if rows.len() > SMALL_BUCKET_ROWS {
+            return Ok(Some(self));
+        }
+        if let Some((segment, first, scrutiny)) = source {
+            segment.check_rows(first..first + rows.len(), scrutiny)?;
+        }
+        let count = |wanted: fn(&u64, &u64) -> bool| rows.iter().filter(|row| wanted(&row.key(), &key)).count();
+        let rows = &rows[count(u64::lt)..count(u64::le)];
+        Ok((!rows.is_empty()).then_some(Bucket { key, rows, source: None }))
+    }
+
     /// The key's rows with these numbers, in order.
     #[inline]
     pub fn rows(&self, numbers: RangeInclusive<u64>) -> Result<&'a [Row]> {
-        let start = gallop(self.rows, |row| (row.key(), row.number()) < (self.key, *numbers.start()));
-        let end = start + gallop(&self.rows[start..], |row| (row.key(), row.number()) <= (self.key, *numbers.end()));
+        // From the end, since new runs build on the highest ones, and a busy lane has thousands below them.
+        let end = gallop_back(self.rows, |row| (row.key(), row.number()) <= (self.key, *numbers.end()));
+        let start = gallop_back(&self.rows[..end], |row| (row.key(), row.number()) < (self.key, *numbers.start()));
         if let Some((segment, first, scrutiny)) = self.source {
             // If these rows and the two around them are sound, the search was right, whatever else it read.
             segment.check_rows(first + start.saturating_sub(1)..first + (end + 1).min(self.rows.len()), scrutiny)?;
@@ -69,15 +85,16 @@ fn bucket_of(key: u64, buckets: usize) -> usize {
     (((key >> 32) * buckets as u64) >> 32) as usize
 }
 
-/// `partition_point`, at a cost that grows with the answer and not with the slice.
+/// `partition_point`, at a cost that grows with how far the answer is from the end.
 #[inline]
-fn gallop<T>(sorted: &[T], is_before: impl Fn(&T) -> bool) -> usize {
-    let (mut low, mut step) = (0, 1);
-    while sorted.get(low + step - 1).is_some_and(&is_before) {
-        low += step;
+fn gallop_back<T>(sorted: &[T], is_before: impl Fn(&T) -> bool) -> usize {
+    let (mut high, mut step) = (sorted.len(), 1);
+    while high >= step && !is_before(&sorted[high - step]) {
+        high -= step;
         step *= 2;
     }
-    low + sorted[low..sorted.len().min(low + step - 1)].partition_point(is_before)
+    let low = (high + 1).saturating_sub(step);
+    low + sorted[low..high].partition_point(is_before)
 }
 
 fn merged(mut a: &[Row], mut b: &[Row]) -> Vec<Row> {
@@ -109,6 +126,15 @@ impl Index {
         self.memory.push(Arc::new(MemoryLayer::new(rows, end)));
     }
 
+    /// The same for two lists. They make one layer, unless copying them would hold the commit lock for long.
+    pub fn push_both(&mut self, rows: Vec<Row>, others: Vec<Row>, end: u64) {
+        if rows.len() + others.len() <= MAX_MERGED_ROWS {
+            return self.push(merged(&rows, &others), end);
+        }
+        self.push(rows, end);
+        self.push(others, end);
+    }
+
     /// With what is still in memory counted as it will be written.
     pub fn size_bytes(&self) -> u64 {
         let written = self.segments.iter().map(|segment| segment.info.size_bytes());
@@ -129,65 +155,52 @@ impl Index {
                     .for_each(|row| keep(*row));
             }
         }
-        for layer in self.memory.iter().filter(|layer| layer.end > after.0 && layer.may_have(key)) {
-            Bucket { key, rows: layer.rows_from(key), source: None }
-                .rows(numbers.clone())?
-                .iter()
-                .for_each(|row| keep(*row));
+        for rows in self.memory.iter().filter(|layer| layer.end > after.0).filter_map(|layer| layer.bucket(key)) {
+            Bucket { key, rows, source: None }.rows(numbers.clone())?.iter().for_each(|row| keep(*row));
         }
         Ok(found)
     }
 
     /// A row in memory with this key and number that passes `test`. The newest layers are looked at first.
     pub fn find_recent(&self, key: u64, number: u64, test: impl Fn(&Row) -> bool) -> Option<Row> {
-        let layers = self.memory.iter().rev().filter(|layer| layer.may_have(key));
-        let buckets = layers.map(|layer| Bucket { key, rows: layer.rows_from(key), source: None });
+        let buckets =
+            self.memory.iter().rev().filter_map(|layer| Some(Bucket { key, rows: layer.bucket(key)?, source: None }));
         buckets.flat_map(|bucket| bucket.rows(number..=number).unwrap_or_default()).copied().find(test)
     }
 
     /// For each of the sorted `keys`, by its index, visits each layer that may have rows of it. None may be
     /// [packed](Keys::is_packed).
+    ///
+    /// Nearly all of its time is cache misses. So it first reads a little of each place that it will need, for many keys and
+    /// all layers, in loops without branches, where the misses overlap.
     pub fn probe(&self, keys: &[u64], mut visit: impl FnMut(usize, &Bucket<'_>) -> Result<()>) -> Result<()> {
         let mut hits = Vec::new();
-        for (group, first) in keys.chunks(PROBE_GROUP).zip((0..).step_by(PROBE_GROUP)) {
+        let group_keys = PROBE_GROUP.div_ceil(self.segments.len() + self.memory.len() + 1);
+        for (group, first) in keys.chunks(group_keys).zip((0..).step_by(group_keys)) {
+            let mut touched = 0;
             for segment in &self.segments {
-                std::hint::black_box(group.iter().fold(0, |sum, &key| sum ^ segment.touch_bucket(key)));
-                for (&key, index) in group.iter().zip(first..) {
-                    hits.extend(segment.bucket(key, Scrutiny::FirstTouch)?.map(|rows| (index, rows)));
-                }
-                let all = segment.unchecked_rows();
-                let touch = |rows: &Range<usize>| [0, 1, 2, 3].map(|third| rows.start + (rows.len() - 1) * third / 3);
-                let touched = hits.iter().flat_map(|(_, rows)| touch(rows));
-                std::hint::black_box(touched.fold(0, |sum, row| sum ^ all[row].key()));
-                for (index, rows) in hits.drain(..) {
-                    let key = keys[index];
-                    if rows.len() > SMALL_BUCKET_ROWS {
-                        visit(index, &Bucket::of(segment, key, rows, Scrutiny::FirstTouch))?;
-                        continue;
-                    }
-                    segment.check_rows(rows.clone(), Scrutiny::FirstTouch)?;
-                    let count = |wanted: fn(&u64, &u64) -> bool| {
-                        all[rows.clone()].iter().filter(|row| wanted(&row.key(), &key)).count()
-                    };
-                    let own = rows.start + count(u64::lt)..rows.start + count(u64::le);
-                    if !own.is_empty() {
-                        visit(index, &Bucket { key, rows: &all[own], source: None })?;
-                    }
-                }
+                touched = group.iter().fold(touched, |sum, &key| sum ^ u64::from(segment.touch_bucket(key)));
             }
-        }
-        for layer in &self.memory {
-            let (mut index, mut rows) = (0, &layer.rows[..]);
-            while let (Some(&key), Some(row)) = (keys.get(index), rows.first()) {
-                match key.cmp(&row.key()) {
-                    std::cmp::Ordering::Less => index += gallop(&keys[index..], |&key| key < row.key()),
-                    // With more keys than rows, moving on in the rows skips more.
-                    std::cmp::Ordering::Greater if keys.len() < rows.len() && !layer.may_have(key) => index += 1,
-                    std::cmp::Ordering::Greater => rows = layer.rows_from(key),
-                    std::cmp::Ordering::Equal => {
-                        visit(index, &Bucket { key, rows, source: None })?;
-                        index += 1;
-                    }
+            for layer in &self.memory {
+                touched = group.iter().fold(touched, |sum, &key| sum ^ u64::from(layer.touch_bucket(key)));
+            }
+            let numbered = || group.iter().copied().zip(first..);
+            for (segment, (key, index)) in self.segments.iter().flat_map(|it| numbered().map(move |key| (it, key))) {
+                let rows = segment.bucket(key, Scrutiny::FirstTouch)?;
+                hits.extend(rows.map(|rows| (index, Bucket::of(segment, key, rows, Scrutiny::FirstTouch))));
+            }
+            for layer in &self.memory {
+                let hit = |(key, index)| Some((index, Bucket { key, rows: layer.bucket(key)?, source: None }));
+                hits.extend(numbered().filter_map(hit));
+            }
+            for (_, Bucket { rows, .. }) in &hits {
+                touched =
+                    [1, 3, 5].iter().fold(touched, |sum, back| sum ^ rows[rows.len().saturating_sub(*back)].key());
+            }
+            std::hint::black_box(touched);
+            for (index, bucket) in hits.drain(..) {
+                if let Some(bucket) = bucket.narrowed()? {
+                    visit(index, &bucket)?;
                 }
             }
         }

@@ -12,35 +12,52 @@ pub(super) const ROOM_BYTES_MAX: u64 = 128 << 10;
 /// Room is made only for batches of which this many would fit in it.
 const ROOM_BATCHES_MIN: u64 = 4;
 
-/// Records that were framed, written and synced in a file of their own, before they have a position.
+/// Records that were framed before they have a position.
+#[derive(Default)]
+pub(crate) struct Framed {
+    bytes: Vec<u8>,
+    summaries: Vec<u64>,
+}
+
+impl Framed {
+    pub fn with_capacity(size_bytes: usize) -> Framed {
+        Framed { bytes: Vec::with_capacity(size_bytes), summaries: Vec::new() }
+    }
+
+    pub fn push(&mut self, kind: Kind, payload: &[u8]) {
+        frame::encode(kind, 0, payload, &mut self.bytes);
+        self.summaries.push(frame::summary(kind, payload));
+    }
+}
+
+/// The same, written and synced in a file of their own.
 pub(crate) struct Staged {
     temporary: Temporary,
     written_bytes: u64,
-    buffer: Vec<u8>,
-    summaries: Vec<u64>,
+    /// With only the bytes that are not yet written.
+    framed: Framed,
 }
 
 impl Staged {
     pub fn new(temporary: Temporary) -> Staged {
-        Staged { temporary, written_bytes: 0, buffer: Vec::new(), summaries: Vec::new() }
+        Staged { temporary, written_bytes: 0, framed: Framed::default() }
     }
 
     pub fn push(&mut self, kind: Kind, payload: &[u8]) -> Result<()> {
-        frame::encode(kind, 0, payload, &mut self.buffer);
-        self.summaries.push(frame::summary(kind, payload));
-        if self.buffer.len() >= COPY_BYTES { self.write() } else { Ok(()) }
+        self.framed.push(kind, payload);
+        if self.framed.bytes.len() >= COPY_BYTES { self.write() } else { Ok(()) }
     }
 
     fn write(&mut self) -> Result<()> {
-        self.temporary.file.write_at(self.written_bytes, &self.buffer)?;
-        self.written_bytes += self.buffer.len() as u64;
-        self.buffer.clear();
+        self.temporary.file.write_at(self.written_bytes, &self.framed.bytes)?;
+        self.written_bytes += self.framed.bytes.len() as u64;
+        self.framed.bytes.clear();
         Ok(())
     }
 
     pub fn finish(mut self) -> Result<Staged> {
         self.write()?;
-        self.buffer = Vec::new();
+        self.framed.bytes = Vec::new();
         self.temporary.file.sync()?;
         Ok(self)
     }
@@ -154,6 +171,19 @@ impl Appender {
         Ok(position)
     }
 
+    /// Writes all these records with one call.
+    pub fn append_all(&mut self, Framed { bytes, summaries }: Framed) -> Result<()> {
+        let (position, (start, file)) = (self.position()?, self.last_file()?);
+        file.write_at(position - start, &bytes)?;
+        self.pass(bytes.len() as u64, summaries);
+        Ok(())
+    }
+
+    fn pass(&mut self, written_bytes: u64, summaries: Vec<u64>) {
+        self.end.position += written_bytes;
+        self.end.digest = summaries.into_iter().fold(self.end.digest, frame::extend_digest);
+    }
+
     /// Makes a file the log's last. The one before must be whole on disk first, and no commit in the new one may be
     /// acknowledged before its name is durable.
     fn continue_in(&mut self, name_it: impl FnOnce(&str) -> std::io::Result<Arc<dyn File>>) -> Result<()> {
@@ -170,8 +200,7 @@ impl Appender {
     /// Appends staged records without copying them.
     pub fn adopt(&mut self, staged: Staged) -> Result<()> {
         self.continue_in(|name| staged.temporary.keep_as(name))?;
-        self.end.position += staged.written_bytes;
-        self.end.digest = staged.summaries.into_iter().fold(self.end.digest, frame::extend_digest);
+        self.pass(staged.written_bytes, staged.framed.summaries);
         Ok(())
     }
 

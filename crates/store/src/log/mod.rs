@@ -12,7 +12,7 @@ mod read;
 mod record_file;
 mod scan;
 
-pub(crate) use append::{Appender, Staged};
+pub(crate) use append::{Appender, Framed, Staged};
 pub(crate) use dictionary::{DICTIONARY_BYTES, Dictionary, text_of};
 pub(crate) use frame::{Header, Kind};
 pub use record_file::{Gap, RecordFile};

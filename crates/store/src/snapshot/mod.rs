@@ -24,13 +24,14 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use twinlaw_history::{FleetId, Frame, Position, Seal, Tip, WriterId};
+use twinlaw_history::{FleetId, Frame, Position, Seal, Signers, Tip, WriterId};
 
 /// What all snapshots of one store have in common.
 pub(crate) struct Shared {
     pub fleet: FleetId,
     pub keys: Keys,
     pub packs: Packs,
+    pub signers: Signers,
     pub holding: Mutex<Holding>,
     pub damage: Mutex<BTreeMap<LogPosition, Damage>>,
     /// How many times the index has been rebuilt, and whether the latest has been found damaged.
@@ -129,12 +130,12 @@ impl Snapshot {
 
     /// Whether every entry of a suffix is held, in whatever pack.
     pub fn holds_entries(&self, suffix: &Verified) -> Result<bool> {
-        Ok(Plan::replayed(self, suffix)?.new_entries == 0)
+        Ok(Plan::replayed(self, suffix)?.new_entries() == 0)
     }
 
     /// What admitting a suffix now would give. History only grows, so `Ready` can later become only `Known`.
     pub fn check(&self, suffix: &Verified) -> Result<Outcome> {
-        Ok(Plan::checked(self, suffix, self.holding())?.err().unwrap_or(Outcome::Ready))
+        Ok(Plan::checked(self, suffix, self.holding())?.0.remove(0))
     }
 
     /// The seal of the pack at a position that this store gave out; none if it is unsealed.

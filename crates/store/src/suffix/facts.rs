@@ -20,7 +20,10 @@ pub(crate) struct Link {
     pub more: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct PackFacts {
+    /// Which of the joined suffixes it is from.
+    pub member: usize,
     pub seal: Option<Link>,
     /// Where its bytes are in the spool.
     pub(super) offset: u64,
@@ -32,6 +35,7 @@ pub(crate) struct PackFacts {
 }
 
 /// What an item holds or cites, other than entries and their parents.
+#[derive(Clone)]
 pub(crate) enum Mention {
     Plan(PlanId),
     Photo(PhotoId),
@@ -111,23 +115,49 @@ impl Facts {
         Facts { keys, fleet, packs, runs, parents, parts, authors, other_bytes: 0 }
     }
 
+    /// Puts another suffix after those that it has, as one more member.
+    pub fn join(&mut self, other: &Facts) {
+        let (member, first) = (self.packs.last().map_or(0, |last| last.member + 1), self.packs.len());
+        let moved = |range: &Range<u32>, by: usize| range.start + by as u32..range.end + by as u32;
+        self.packs.extend(other.packs.iter().map(|pack| PackFacts { member, ..pack.clone() }));
+        self.runs.extend(other.runs.iter().map(|run| RunFacts {
+            row: run.row.at((first + run.pack()) as u64),
+            part: moved(&run.part, self.parts.len()),
+            parents: moved(&run.parents, self.parents.len()),
+            law: run.law,
+        }));
+        self.parents.extend_from_slice(&other.parents);
+        self.parts.push_str(&other.parts);
+        self.authors.extend(&other.authors);
+    }
+
+    /// The packs of each member. A suffix that was not joined is its own one member.
+    pub fn members(&self) -> impl Iterator<Item = Range<usize>> {
+        let sizes = self.packs.chunk_by(|a, b| a.member == b.member).map(<[_]>::len);
+        sizes.chain(self.packs.is_empty().then_some(0)).scan(0, |end, size| {
+            *end += size;
+            Some(*end - size..*end)
+        })
+    }
+
     /// Where its last pack ends in the spool.
     pub fn end(&self) -> u64 {
         self.packs.last().map_or(0, |last| last.offset + last.len as u64)
     }
 
     pub fn begin_pack(&mut self, pack: &Pack) -> Result<()> {
-        let seal = pack.seal().map(|seal| Link {
+        let link = |(seal, tip): (&Seal, Tip)| Link {
             writer: seal.writer,
-            tip: seal.tip(),
+            tip,
             previous: seal.previous_tip(),
             more: seal.more,
-        });
+        };
+        let seal = pack.seal().zip(pack.tip()).map(link);
         self.authors.extend(seal.map(|seal| seal.writer));
         self.runs.reserve(pack.head().spans().last().map_or(0, |span| span.node.leaves.end as usize));
         let offset = self.end() + LENGTH_BYTES;
         let (len, checksum) = (pack.bytes().len(), xxh3_64(pack.bytes()));
-        self.packs.push(PackFacts { seal, offset, len, checksum, first_run: None, mentions: Vec::new() });
+        self.packs.push(PackFacts { member: 0, seal, offset, len, checksum, first_run: None, mentions: Vec::new() });
         self.grow(2 * size_of::<PackFacts>())
     }
 

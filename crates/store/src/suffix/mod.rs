@@ -11,4 +11,4 @@ pub use gather::{CheckedPack, Gathering, UNSEALED_FRAME_BYTES};
 pub use spool::Spool;
 pub use verified::{SealFacts, Verified};
 pub use verify::Source;
-pub(crate) use verify::verify;
+pub(crate) use verify::{verify, verify_all};

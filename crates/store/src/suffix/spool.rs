@@ -109,6 +109,20 @@ impl Spool {
         Ok(bytes.into())
     }
 
+    /// As [`Spool::read`] within its length, but bytes that are in memory are not copied.
+    pub(super) fn share(self: &Arc<Self>, offset: u64, len: usize) -> Result<Bytes> {
+        struct Shared(Arc<Spool>);
+        impl AsRef<[u8]> for Shared {
+            fn as_ref(&self) -> &[u8] {
+                &self.0.recent
+            }
+        }
+        match self.spilled_bytes() {
+            0 => Ok(Bytes::from_owner(Shared(self.clone())).slice(offset as usize..offset as usize + len)),
+            _ => self.read(offset, len),
+        }
+    }
+
     /// Each pack's bytes. It ends after the first error, which is a refusal if the stream is not whole packs.
     pub fn packs(&self) -> impl Iterator<Item = Result<Bytes>> + '_ {
         self.spans_from(0).map(|span| span.and_then(|(offset, len)| self.read(offset, len)))
@@ -138,8 +152,11 @@ impl Spool {
 
     fn span_at(&self, offset: u64) -> Result<(u64, usize)> {
         let cut_short = || Refusal::from(Invalid::Broken("the suffix ends inside a pack"));
-        let length = self.read(offset, LENGTH_BYTES as usize)?;
-        let len = u32::from_be_bytes(*length.first_chunk().ok_or_else(cut_short)?) as usize;
+        let length = match self.in_memory_bytes() {
+            Some(bytes) => bytes[offset as usize..].first_chunk().copied(),
+            None => self.read(offset, LENGTH_BYTES as usize)?.first_chunk().copied(),
+        };
+        let len = u32::from_be_bytes(length.ok_or_else(cut_short)?) as usize;
         let limit = twinlaw_history::limits::PACK_BYTES;
         if len > limit {
             return Err(Refusal::from(Invalid::TooLarge { what: "a pack's size", limit }).into());

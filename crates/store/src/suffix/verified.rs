@@ -20,6 +20,8 @@ struct Inner {
     spool: Arc<Spool>,
     id: Hash,
     seals: Vec<SealFacts>,
+    /// If it was joined from others, their spools have its bytes.
+    members: Vec<Arc<Spool>>,
 }
 
 /// A suffix whose bytes, hashes, signatures, roles and proofs are good. Only its causes remain to be checked, by the
@@ -30,8 +32,26 @@ pub struct Verified(Arc<Inner>);
 impl Verified {
     pub(crate) fn new(mut facts: Facts, spool: Arc<Spool>, id: Hash, seals: Vec<SealFacts>) -> Verified {
         facts.sort();
+        Verified(Arc::new(Inner { facts, spool, id, seals, members: Vec::new() }))
+    }
 
-        Verified(Arc::new(Inner { facts, spool, id, seals }))
+    /// Several as one, only to be prepared. Each must have packs.
+    pub(crate) fn joined<'a>(members: impl ExactSizeIterator<Item = &'a Verified> + Clone) -> Verified {
+        let first = members.clone().next().expect("there is a member");
+        if members.len() == 1 {
+            return first.clone();
+        }
+        let mut facts = Facts::new(first.facts().keys, first.facts().fleet);
+        facts.runs.reserve(members.clone().map(|member| member.facts().runs.len()).sum());
+        let members = members.inspect(|it| facts.join(it.facts())).map(|it| it.spool().clone()).collect();
+        facts.sort();
+        let (spool, id) = (Arc::new(Spool::in_memory()), Hash::default());
+        Verified(Arc::new(Inner { facts, spool, id, seals: Vec::new(), members }))
+    }
+
+    /// Whether it has packs, and a seal on each.
+    pub(crate) fn is_all_sealed(&self) -> bool {
+        !self.seals().is_empty() && self.seals().len() == self.facts().packs.len()
     }
 
     pub(crate) fn facts(&self) -> &Facts {
@@ -169,8 +189,10 @@ impl Verified {
     /// The pack with this index in the suffix.
     pub fn pack_bytes(&self, index: usize) -> Result<bytes::Bytes> {
         let pack = &self.facts().packs[index];
-        let bytes = self.0.spool.read(pack.offset, pack.len)?;
-        if xxh3_64(&bytes) == pack.checksum { Ok(bytes) } else { Err(Error::DamagedFile("of a spooled suffix".into())) }
+        let spool = self.0.members.get(pack.member).unwrap_or(&self.0.spool);
+        let bytes = spool.share(pack.offset, pack.len)?;
+        let is_same = spool.in_memory_bytes().is_some() || xxh3_64(&bytes) == pack.checksum;
+        if is_same { Ok(bytes) } else { Err(Error::DamagedFile("of a spooled suffix".into())) }
     }
 }
 

@@ -57,11 +57,29 @@ fn check_raw_bytes(spool: &Spool, fleet: FleetId) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn verify(held: &Snapshot, spool: Arc<Spool>, source: Source) -> Result<Verified> {
+/// As [`verify`] for each, from peers. The signatures of plants' ticks are checked together.
+pub(crate) fn verify_all(held: &Snapshot, spools: Vec<Arc<Spool>>) -> Vec<Result<Verified>> {
+    let first_pack =
+        |spool: &Arc<Spool>| parse(held, spool, spool.in_memory_bytes().and(spool.spans_from(0).next())?).ok();
+    let mut firsts: Vec<_> = spools.iter().map(first_pack).collect();
+    let ticks = firsts.iter_mut().flatten().filter_map(|pack| {
+        let author = held.enrolment(pack.seal()?.writer).filter(|author| author.role() == Role::Plant)?;
+        Some((pack, author))
+    });
+    Pack::check_signatures(ticks, &held.shared.signers);
+    spools.into_iter().zip(firsts).map(|(spool, first)| verify(held, spool, Source::Peer, first)).collect()
+}
+
+fn parse(held: &Snapshot, spool: &Arc<Spool>, span: Result<(u64, usize)>) -> Result<Pack> {
+    Ok(Pack::parse(span.and_then(|(offset, len)| spool.share(offset, len))?, held.fleet())?)
+}
+
+/// `first` is the spool's first pack, if that has been parsed.
+pub(crate) fn verify(held: &Snapshot, spool: Arc<Spool>, source: Source, mut first: Option<Pack>) -> Result<Verified> {
     let mut verifier = Verifier::new(held.clone());
     let mut is_limited = source == Source::Peer;
     for span in spool.spans_from(0) {
-        let pack = Pack::parse(span.and_then(|(offset, len)| spool.read(offset, len))?, held.fleet())?;
+        let pack = first.take().map_or_else(|| parse(held, &spool, span), Ok)?;
         // One pack cannot pass this limit, and a suffix of one pack is the common case.
         if verifier.facts.end() > 0 && std::mem::take(&mut is_limited) {
             check_raw_bytes(&spool, held.fleet())?;

@@ -102,7 +102,7 @@ impl Salvage {
             let (mut writer, mut settled) = (store.writer(), Vec::new());
             for &(id, source) in suffixes {
                 let Some(spool) = store.shelf().load(id)? else { continue };
-                let outcome = match crate::suffix::verify(writer.snapshot(), spool.into(), source) {
+                let outcome = match crate::suffix::verify(writer.snapshot(), spool.into(), source, None) {
                     Ok(suffix) => writer.add(&suffix)?,
                     Err(Error::Missing(missing)) => Outcome::Deferred(missing),
                     Err(Error::Refused(refusal)) => Outcome::Refused(refusal),

@@ -69,10 +69,12 @@ impl Scene {
         for operations in 0.. {
             let (crashed, store, acknowledged, finished) = self.interrupted(operations);
             drop(store);
-            for recovery_operations in 0.. {
+            // A process can also die while its machine goes on.
+            let lives = (0..).flat_map(|count| [(count, false), (count, true)]);
+            let mut is_done = [false; 2];
+            for (recovery_operations, loses_power) in lives {
                 let disk = crashed.snapshot();
-                // A process can also die while its machine goes on.
-                if (operations + recovery_operations) % 2 == 0 {
+                if loses_power {
                     disk.power_loss();
                 }
                 disk.fail_after(recovery_operations);
@@ -82,7 +84,8 @@ impl Scene {
                 assert!(held || !acknowledged, "an acknowledged shift was lost at operation {operations}");
                 assert!(served.is_none_or(|served| served == held), "a recovery was undone at operation {operations}");
                 outcomes[usize::from(held)] += 1;
-                if served.is_some() {
+                is_done[usize::from(loses_power)] |= served.is_some();
+                if is_done == [true; 2] {
                     break;
                 }
             }

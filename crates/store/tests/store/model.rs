@@ -157,24 +157,49 @@ fn verified(store: &Store, suffix: &[Pack]) -> Option<Verified> {
     }
 }
 
-/// Offers a batch, some of it prepared before the lock, and returns the model of what the store would then hold.
-fn batch(store: &Store, model: &Model, suffixes: &[&Vec<Pack>], rng: &mut Rng) -> Result<Model> {
-    let mut offers = Vec::new();
-    for (packs, suffix) in suffixes.iter().filter_map(|packs| Some((packs, verified(store, packs)?))) {
-        offers.push((packs, rng.bool().then(|| store.prepare(&suffix)).transpose()?, suffix));
+fn judge(writer: &Writer<'_>, model: &mut Model, packs: &[Pack], outcome: Outcome) -> Result<()> {
+    match (outcome, model.admit(packs)) {
+        (Outcome::Ready, Some(true)) | (Outcome::Known, Some(false)) => {}
+        (Outcome::Deferred(missing), None) => assert!(!writer.snapshot().holds(&missing)?),
+        mismatch => panic!("the store and the model disagree: {mismatch:?}"),
     }
-    let (mut writer, mut next) = (store.writer(), model.clone());
-    for (packs, prepared, suffix) in offers {
+    Ok(())
+}
+
+/// Some are prepared before the lock.
+fn add_each<'a>(
+    store: &'a Store,
+    offers: &[(&[Pack], Verified)],
+    model: &mut Model,
+    rng: &mut Rng,
+) -> Result<Writer<'a>> {
+    let prepared = offers.iter().map(|(_, suffix)| rng.bool().then(|| store.prepare(suffix)).transpose());
+    let (prepared, mut writer) = (prepared.collect::<Result<Vec<_>>>()?, store.writer());
+    for ((packs, suffix), prepared) in offers.iter().zip(prepared) {
         let outcome = match prepared {
             Some(prepared) => writer.add_prepared(prepared)?,
-            None => writer.add(&suffix)?,
+            None => writer.add(suffix)?,
         };
-        match (outcome, next.admit(packs)) {
-            (Outcome::Ready, Some(true)) | (Outcome::Known, Some(false)) => {}
-            (Outcome::Deferred(missing), None) => assert!(!writer.snapshot().holds(&missing)?),
-            mismatch => panic!("the store and the model disagree: {mismatch:?}"),
-        }
+        judge(&writer, model, packs, outcome)?;
     }
+    Ok(writer)
+}
+
+/// Those that were added must be in a causal order, and none that was left out may have all its causes afterwards.
+fn add_all<'a>(store: &'a Store, offers: &[(&[Pack], Verified)], model: &mut Model) -> Result<Writer<'a>> {
+    let Batch { writer, outcomes, added } = store.batch(&Vec::from_iter(offers.iter().map(|(_, suffix)| suffix)))?;
+    for index in added.iter().copied().chain((0..offers.len()).filter(|index| !added.contains(index))) {
+        judge(&writer, model, offers[index].0, outcomes[index].clone())?;
+    }
+    Ok(writer)
+}
+
+/// Offers a batch, and returns the model of what the store would then hold.
+fn batch(store: &Store, model: &Model, suffixes: &[&Vec<Pack>], rng: &mut Rng) -> Result<Model> {
+    let offers: Vec<_> = suffixes.iter().filter_map(|packs| Some((&packs[..], verified(store, packs)?))).collect();
+    let mut next = model.clone();
+    let mut writer =
+        if rng.bool() { add_each(store, &offers, &mut next, rng)? } else { add_all(store, &offers, &mut next)? };
     next.check(writer.snapshot(), rng)?;
     model.check(&store.snapshot(), rng)?;
     if rng.u8(..8) == 0 {
@@ -199,8 +224,8 @@ fn run(seed: u64) -> Vec<bytes::Bytes> {
     loop {
         let lacks = |suffix: &Vec<Pack>| !model.seals.keys().any(|seal| seal.1 == tip(&suffix[suffix.len() - 1]));
         let Some(first) = suffixes.iter().position(lacks) else { break };
-        let near = first.saturating_sub(2)..suffixes.len().min(first + 5);
-        let chosen: Vec<_> = (0..rng.usize(1..5)).map(|_| &suffixes[rng.usize(near.clone())]).collect();
+        let near = first.saturating_sub(2)..suffixes.len().min(first + 7);
+        let chosen: Vec<_> = (0..rng.usize(1..9)).map(|_| &suffixes[rng.usize(near.clone())]).collect();
         if rng.u8(..10) == 0 {
             disk.fail_next_sync();
         }

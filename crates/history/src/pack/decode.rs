@@ -1,0 +1,92 @@
+//! Decoding all of a pack's items, and checking them against its head's hashes.
+
+use super::{FrameSpan, Pack, compression};
+use crate::cbor::Reader;
+use crate::item::own_run;
+use crate::merkle::{self, Node};
+use crate::run::last_ids;
+use crate::{EntryId, Invalid, Item, Refusal, Run};
+use bytes::Bytes;
+use std::borrow::Cow;
+
+/// Frames of about this many bytes in all are expanded together, so that there are enough runs to hash side by side. They
+/// still fit in the processor's second cache.
+const TOGETHER_BYTES: usize = 160 << 10;
+
+/// Hands over each item with its index, before its frame's hash is checked. Each is dropped before the next is decoded,
+/// which keeps its memory in the allocator's fastest cache.
+pub(super) fn visit<E: From<Refusal>>(
+    pack: &Pack,
+    visit: &mut impl FnMut(u32, Item) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut spans = pack.head.spans();
+    while !spans.is_empty() {
+        let before = spans.iter().scan(0, |sum, span| Some(std::mem::replace(sum, *sum + span.raw_len)));
+        let count = before.take_while(|raw_bytes| *raw_bytes < TOGETHER_BYTES).count();
+        let group = spans.split_off(..count).expect("counted");
+        let frames: Vec<_> = group.iter().map(|span| expand(pack, span)).collect();
+        let hashed = pack.bare_ids.is_none().then(|| own_ids(pack, group, &frames));
+        let mut ids = hashed.as_ref().or(pack.bare_ids.as_ref()).expect("it is one or the other").iter();
+        for (span, raw) in group.iter().zip(frames) {
+            // A broken hash comes before whatever `visit` makes of the broken bytes.
+            let mut failure = None;
+            decode(pack, span, raw, &mut ids, |index, item| {
+                if failure.is_none() {
+                    failure = visit(index, item).err();
+                }
+            })?;
+            failure.map_or(Ok(()), Err)?;
+        }
+    }
+    Ok(())
+}
+
+fn expand(pack: &Pack, span: &FrameSpan) -> Result<Bytes, Invalid> {
+    Ok(match compression::decompress(&pack.bytes[span.bytes.clone()], span.raw_len)? {
+        Cow::Borrowed(stored) => pack.bytes.slice_ref(stored),
+        Cow::Owned(raw) => raw.into(),
+    })
+}
+
+/// The last id of each of the sealer's own runs, as far as the frames are well formed. Decoding stops no later.
+fn own_ids(pack: &Pack, spans: &[FrameSpan], frames: &[Result<Bytes, Invalid>]) -> Vec<EntryId> {
+    let Some(seal) = pack.seal() else { return Vec::new() };
+    let items = spans.iter().zip(frames.iter().map_while(|raw| raw.as_ref().ok())).flat_map(|(span, raw)| {
+        let mut r = Reader::new(raw);
+        span.node.leaves.clone().map(move |_| r.skip_over())
+    });
+    last_ids(seal.writer, &Vec::from_iter(items.map_while(Result::ok).filter_map(own_run))).collect()
+}
+
+fn decode<'a>(
+    pack: &Pack,
+    FrameSpan { node, .. }: &FrameSpan,
+    raw: Result<Bytes, Invalid>,
+    ids: &mut impl Iterator<Item = &'a EntryId>,
+    mut visit: impl FnMut(u32, Item),
+) -> Result<(), Refusal> {
+    let refuse_frame = |reason| pack.head.refuse(Some(node.leaves.start), reason);
+    let (raw, sealer) = (raw.map_err(refuse_frame)?, pack.seal().map(|seal| seal.writer));
+    let (mut r, is_hashed) = (Reader::new(&raw), pack.bare_ids.is_some());
+    let mut leaves = Vec::with_capacity(if is_hashed { 0 } else { node.leaves.len() });
+    for index in node.leaves.clone() {
+        let start = r.offset();
+        let item = match own_run(r.rest()).zip(sealer) {
+            Some((run, writer)) => {
+                r.skip().expect("it is an array of a number and these bytes");
+                Run::parse_hashed(writer, raw.slice_ref(run), ids.next().copied()).map(Item::Run)
+            }
+            None => Item::decode(&mut r, sealer),
+        };
+        let item = item.map_err(|reason| pack.head.refuse(Some(index), reason))?;
+        if !is_hashed {
+            leaves.push(Node { leaves: index..index + 1, hash: item.leaf(&raw[start..r.offset()]) });
+        }
+        visit(index, item);
+    }
+    r.finish().map_err(|malformed| refuse_frame(malformed.into()))?;
+    if !is_hashed && merkle::root(&leaves) != node.hash {
+        return Err(refuse_frame(Invalid::Broken("the frame that starts here does not match its hash")));
+    }
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! All the work of admitting that needs no lock: judging causes, sorting rows and framing records.
+
+use super::{Outcome, Plan};
+use crate::log::{Framed, Header, Kind, Staged};
+use crate::{LogPosition, Result, Snapshot, Store, Verified};
+use std::ops::Range;
+
+/// A suffix whose causes were checked, and whose bytes if many were written, outside the commit lock.
+pub struct Prepared {
+    pub(super) suffix: Verified,
+    pub(super) as_of: LogPosition,
+    /// One for each member.
+    pub(super) outcomes: Vec<Outcome>,
+    /// None if no member is `Ready`.
+    pub(super) plan: Option<(Plan, Written, Records)>,
+}
+
+pub(super) enum Written {
+    InMemory(Framed),
+    InFile(Staged),
+}
+
+/// The bytes that each of a plan's packs takes, counted from the first.
+type Records = Vec<Range<u64>>;
+
+fn write_packs(held: &Snapshot, plan: &Plan, mut write: impl FnMut(Kind, &[u8]) -> Result<()>) -> Result<Records> {
+    let (mut records, mut start) = (Vec::with_capacity(plan.packs.len()), 0);
+    for &pack in &plan.packs {
+        let (kind, payload) = held.shared.packs.record_for(plan.suffix.pack_bytes(pack)?);
+        write(kind, &payload)?;
+        let end = start + Header { kind, payload_bytes: payload.len() }.record_bytes();
+        records.push(std::mem::replace(&mut start, end)..end);
+    }
+    Ok(records)
+}
+
+impl Prepared {
+    pub(crate) fn new(store: &Store, held: &Snapshot, suffix: &Verified) -> Result<Prepared> {
+        held.mend(suffix)?;
+        let (outcomes, plan) = Plan::checked(held, suffix, held.holding())?;
+        let write = |plan: Plan| -> Result<_> {
+            if plan.size_bytes > store.options().large_suffix_bytes && outcomes.len() == 1 {
+                let mut staged = Staged::new(store.temporary()?);
+                let records = write_packs(held, &plan, |kind, payload| staged.push(kind, payload))?;
+                return Ok((plan, Written::InFile(staged.finish()?), records));
+            }
+            let mut framed = Framed::with_capacity(plan.size_bytes as usize);
+            let records = write_packs(held, &plan, |kind, payload| {
+                framed.push(kind, payload);
+                Ok(())
+            })?;
+            Ok((plan, Written::InMemory(framed), records))
+        };
+        Ok(Prepared { suffix: suffix.clone(), as_of: held.position(), plan: plan.map(write).transpose()?, outcomes })
+    }
+
+    pub fn suffix(&self) -> &Verified {
+        &self.suffix
+    }
+}
