@@ -36,7 +36,7 @@ except that it finds most cells full. A failure is not kept, so errors still com
 | 20 million entries, large ticks | 5.4 s | 3.2 s | 6.6 s, 6.0 s |
 | 4 million entries, two orders a tick | 8.7 s | 5.0 s | 9.1 s, 9.1 s |
 
-"Before" is `first-shift-change`, so it lacks other changes too.
+"Before" is `ed41364`, so it lacks other changes too.
 
 ## The generated history flattered us
 

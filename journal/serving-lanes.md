@@ -7,7 +7,7 @@ answering work lists was the largest plant's largest cost. None of it had been p
 
 **The rig.** A run with the reference's ranking but a fraction of its length has no busy lanes: after 30 s, no tablet had
 100,000 entries to fetch. So the ranking was made steeper, until a tablet's shared parts had about 27,000 runs, as a busy
-tablet's would at the end of ten minutes. A program, `lane_cost` at `7383e43`, then served that plant's lanes to new tablets.
+tablet's would at the end of ten minutes. A program, `lane_cost`, which `f879a34` added, then served that plant's lanes to new tablets.
 All times are processor time on a machine with a load of 20 to 90
 on 32 cores, so builds ran in turn.
 

@@ -1,6 +1,6 @@
 # Shift change: the bottleneck as it moved
 
-The baseline is `ed41364b7ecb460498f1d608f0f8a30a29440886`, tagged `first-shift-change`: the first commit at which 8 plants
+The baseline is `ed41364`, the first commit at which 8 plants
 and 100 tablets with 50,000 patches each, under 1,000 orders a second, ended with one history hash.
 
 **The rig for tuning** was 8 plants on 2-core virtual machines of their own, at three sites 25 to 210 ms apart, with

@@ -11,7 +11,7 @@ gap. Ticks for plants that are 30 ms or more away go in a bundle every 60 ms, un
 
 ## On separate machines
 
-19 two-core machines at four sites, with 4,000 orders and 250,000 patches a second for 60 s, at about `5ee793e`. These are one
+19 two-core machines at four sites, with 4,000 orders and 250,000 patches a second for 60 s, shortly before `c99e451`. These are one
 run each, and the processor time that hosts took away differed several times between them.
 
 | gap | bundles | receipts p50 | receipts p99 | holds p99 | a small plant's machine is idle |
