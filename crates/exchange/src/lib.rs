@@ -187,7 +187,7 @@ impl Exchange {
             witnesses: Default::default(),
             node,
         };
-        exchange.load_shelf();
+        exchange.held.load_shelf(&mut exchange.node);
         exchange.load_tokens();
         exchange.downloads.start(&mut exchange.node);
         exchange.roster.start(&exchange.node, exchange.dialler.addresses());
@@ -254,7 +254,11 @@ impl Exchange {
     }
 
     fn sweep_ms(&self) -> u64 {
-        if self.has_just_deferred() { self.node.config.tuning.busy_sweep_ms } else { self.node.config.tuning.sweep_ms }
+        if self.held.has_just_deferred(&self.node) {
+            self.node.config.tuning.busy_sweep_ms
+        } else {
+            self.node.config.tuning.sweep_ms
+        }
     }
 
     pub fn poll(&mut self) -> Option<Output> {
@@ -273,7 +277,7 @@ impl Exchange {
         } else {
             self.restart_links("the tablet's work list changed its kind");
             self.follower.reset();
-            self.reload_held();
+            self.held.reload(&mut self.node);
         }
     }
 
@@ -305,7 +309,7 @@ impl Exchange {
             }
             self.photos.on_commit(&self.node, &commit);
             self.offer_commit(&commit);
-            self.tell_held(&commit);
+            self.held.on_commit(&commit);
             self.node.out.push_back(Output::Notice(Notice::Committed(commit)));
         }
     }

@@ -1,8 +1,10 @@
 //! What a peer is told of a tip that it hands over, and what it is offered from the shelf.
 
+use super::Held;
 use super::room::Waiting;
 use crate::message::{ChainTip, Outcome};
-use crate::{Exchange, LinkId, Node, Problem};
+use crate::safe::Safe;
+use crate::{LinkId, Node, Problem};
 use std::collections::BTreeSet;
 use twinlaw_history::{Role, Tip, WriterId};
 
@@ -12,7 +14,7 @@ const UNFILLED_MAX: usize = 32;
 /// The latest of the suffixes held unadmitted that a locator names.
 const UNADMITTED_MAX: usize = 8;
 
-impl super::Held {
+impl Held {
     /// What this node holds unadmitted of a chain, next after its log. With
     /// `durable`, what it holds only in memory is asked for again.
     pub fn unadmitted(&self, node: &Node, writer: WriterId, durable: bool) -> Vec<Tip> {
@@ -24,32 +26,30 @@ impl super::Held {
             self.shelf().released(writer).chain(shelved).rev().take(UNADMITTED_MAX).collect()
         }
     }
-}
 
-impl Exchange {
     /// The ends of a plant's ticks that are on the shelf here, and go on from the log with no gap.
-    pub(crate) fn kept_for(&self, plant: WriterId) -> Vec<ChainTip> {
-        let mut kept: Vec<_> = self.held.gapless(&self.node, plant, true).tips().collect();
+    pub fn kept_for(&self, node: &Node, plant: WriterId) -> Vec<ChainTip> {
+        let mut kept: Vec<_> = self.gapless(node, plant, true).tips().collect();
         // The runs of one that was adopted come with the rest of the history.
-        kept.retain(|tip| !self.held.room.is_adopted(plant, *tip));
-        let followed: BTreeSet<_> = kept.iter().filter_map(|tip| self.held.shelf.previous(plant, *tip)).collect();
+        kept.retain(|tip| !self.room.is_adopted(plant, *tip));
+        let followed: BTreeSet<_> = kept.iter().filter_map(|tip| self.shelf.previous(plant, *tip)).collect();
         kept.iter().filter(|tip| !followed.contains(tip)).map(|tip| (plant, *tip)).collect()
     }
 
     /// How a tip stands here, unless it has yet to be fetched.
-    pub(crate) fn outcome_of(&self, writer: WriterId, tip: Tip) -> Option<Outcome> {
-        if self.node.holds(writer, tip) {
-            return Some(Outcome::Held { safe: self.safe.through(&self.node, writer, tip) });
+    pub fn outcome_of(&self, node: &Node, safe: &Safe, writer: WriterId, tip: Tip) -> Option<Outcome> {
+        if node.holds(writer, tip) {
+            return Some(Outcome::Held { safe: safe.through(node, writer, tip) });
         }
-        if !self.held.shelf.is_shelved(writer, tip) {
-            let released = !self.node.is_whole() && self.held.shelf.released(writer).any(|released| released == tip);
+        if !self.shelf.is_shelved(writer, tip) {
+            let released = !node.is_whole() && self.shelf.released(writer).any(|released| released == tip);
             return released.then_some(Outcome::Held { safe: None });
         }
-        match self.held.room.missing(writer, tip) {
+        match self.room.missing(writer, tip) {
             // Only a work-list tablet carries. Elsewhere, what does not wait under this tip may never be admitted.
-            None => (!self.node.is_whole()).then_some(Outcome::Shelved(None)),
-            Some(_) if self.held.room.is_adopted(writer, tip) => Some(Outcome::Shelved(None)),
-            Some(missing) if self.held.gapless(&self.node, writer, true).contains(tip) => {
+            None => (!node.is_whole()).then_some(Outcome::Shelved(None)),
+            Some(_) if self.room.is_adopted(writer, tip) => Some(Outcome::Shelved(None)),
+            Some(missing) if self.gapless(node, writer, true).contains(tip) => {
                 Some(Outcome::Shelved(Some(Problem::missing(missing))))
             }
             // There is a gap before it, which the peer may be able to fill.
@@ -57,28 +57,28 @@ impl Exchange {
         }
     }
 
-    /// As [`Exchange::outcome_of`], for one peer.
-    pub(crate) fn outcome_for(&self, id: LinkId, writer: WriterId, tip: Tip) -> Option<Outcome> {
-        let (outcome, room) = (self.outcome_of(writer, tip), &self.held.room);
+    /// As [`Held::outcome_of`], for one peer.
+    pub fn outcome_for(&self, node: &Node, safe: &Safe, id: LinkId, writer: WriterId, tip: Tip) -> Option<Outcome> {
+        let (outcome, room) = (self.outcome_of(node, safe, writer, tip), &self.room);
         let is_held = matches!(outcome, Some(Outcome::Held { .. }));
         let Some(waiting) = room.get(&(writer, tip)).filter(|it| it.is_shelved() && !is_held) else { return outcome };
         let is_after_gap = !matches!(outcome, Some(Outcome::Shelved(Some(_))));
         // A writer that has kept its disk has its whole chain. A tablet that only carries the chain offers its end, and
         // may or may not have the rest. So each start of either is asked once.
-        if is_after_gap && self.filler(id, writer).is_some_and(|start| !waiting.unfilled_by.contains(&start)) {
+        if is_after_gap && self.filler(node, id, writer).is_some_and(|start| !waiting.unfilled_by.contains(&start)) {
             return None;
         }
         let (line, problem) = (|| room.line((writer, tip)), Problem::missing(waiting.missing()));
-        let Some((tablet, link)) = self.node.tablet_at(id).zip(self.node.links.get(&id)) else {
+        let Some((tablet, link)) = node.tablet_at(id).zip(node.link(id)) else {
             return outcome.map(|it| if line().all(Waiting::is_given_up) { Outcome::Shelved(None) } else { it });
         };
         let is_unasked = |it: &Waiting| it.lacks_support() && it.asked_ms(tablet).is_none_or(|ms| ms < link.opened_ms);
         let has_lost_some = is_after_gap || line().any(Waiting::lacks_support);
-        let is_over = line().all(Waiting::is_given_up) || (has_lost_some && self.node.role == Role::Tablet);
+        let is_over = line().all(Waiting::is_given_up) || (has_lost_some && node.role() == Role::Tablet);
         Some(if line().any(is_unasked) {
             // This is put off until the tablet has been asked for the causes, and then worked out again.
             Outcome::Shelved(Some(problem))
-        } else if has_lost_some && self.held.causes.has_failed(id) {
+        } else if has_lost_some && self.causes.has_failed(id) {
             Outcome::Problem(problem)
         } else if tablet != writer || is_over {
             // It can do no more, and its syncs must not fail for as long as another node is awaited.
@@ -91,17 +91,16 @@ impl Exchange {
     }
 
     /// The peer's start, if it is one to ask about a gap in this writer's chain.
-    fn filler(&self, id: LinkId, writer: WriterId) -> Option<u64> {
-        let link = self.node.links.get(&id)?;
+    fn filler(&self, node: &Node, id: LinkId, writer: WriterId) -> Option<u64> {
+        let link = node.link(id)?;
         (link.peer.id() == writer || link.peer.role() == Role::Tablet).then_some(link.peer_start)
     }
 
     /// The peer has sent all that it has of this chain.
-    pub(crate) fn note_unfilled(&mut self, id: LinkId, writer: WriterId, tips: &[Tip]) {
-        let Some(start) = self.filler(id, writer) else { return };
+    pub fn note_unfilled(&mut self, node: &Node, id: LinkId, writer: WriterId, tips: &[Tip]) {
+        let Some(start) = self.filler(node, id, writer) else { return };
         for tip in tips {
-            if let Some(waiting) = self.held.room.get_mut(&(writer, *tip)).filter(|it| !it.unfilled_by.contains(&start))
-            {
+            if let Some(waiting) = self.room.get_mut(&(writer, *tip)).filter(|it| !it.unfilled_by.contains(&start)) {
                 waiting.unfilled_by.insert(0, start);
                 waiting.unfilled_by.truncate(UNFILLED_MAX);
             }

@@ -8,11 +8,11 @@ use super::ahead::Start;
 use super::loose::{is_causes, shelve_loose};
 use super::room::{Stage, Waiting, key_of};
 use super::survey::{Lanes, below, is_loose, resting_on, survey};
+use super::{Event, Held};
+use crate::level::Owed;
 use crate::message::{ChainTip, Want};
-use crate::transfer::Purpose;
-use crate::transfer::Recipe;
-use crate::transfer::source;
-use crate::{Class, Exchange, Host, LaneRequest, LinkId, Problem};
+use crate::transfer::{Recipe, source};
+use crate::{Class, Host, LaneRequest, LinkId, Node, Problem};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{Role, WriterId};
@@ -105,18 +105,18 @@ impl Causes {
     }
 }
 
-impl Exchange {
+impl Held {
     /// A tablet has handed over a tip of this chain that is not in the log.
-    pub(crate) fn expect_causes(&mut self, id: LinkId, writer: WriterId) {
-        if self.node.is_whole() && self.node.tablet_at(id).is_some() {
-            self.held.causes.links.entry(id).or_default().writers.insert(writer);
+    pub fn expect_causes(&mut self, node: &Node, id: LinkId, writer: WriterId) {
+        if node.is_whole() && node.tablet_at(id).is_some() {
+            self.causes.links.entry(id).or_default().writers.insert(writer);
         }
     }
 
     /// Asks the tablet on this link for lanes, if there are any to ask for. True until they are on the shelf.
-    pub(crate) fn awaits_causes(&mut self, id: LinkId) -> bool {
-        let (Some(tablet), held) = (self.node.tablet_at(id), &self.held) else { return false };
-        let (link, now_ms, asking) = (&self.node.links[&id], self.node.now.steady_ms, held.causes.links.get(&id));
+    pub fn awaits_causes(&mut self, node: &mut Node, id: LinkId) -> bool {
+        let (Some(tablet), held) = (node.tablet_at(id), &*self) else { return false };
+        let (link, now_ms, asking) = (&node.links()[&id], node.now_ms(), held.causes.links.get(&id));
         if asking.is_some_and(|asking| asking.round.is_some()) {
             return true;
         }
@@ -124,7 +124,7 @@ impl Exchange {
         if !link.greeted || link.opening.comparing || (link.peer_whole && link.opening.owed > 0) {
             return false;
         }
-        let tuning = self.node.config.tuning;
+        let tuning = node.tuning();
         let is_due = |waiting: &Waiting| {
             waiting.asked_ms(tablet).is_none_or(|ms| ms < link.opened_ms || ms + tuning.causes_again_ms < now_ms)
         };
@@ -140,31 +140,31 @@ impl Exchange {
         // Until its packs are in, the tablet is ahead by its own runs.
         let has_handed = link.opening.owed == 0;
         // A sync has no later, but one that has failed must end.
-        let cannot_wait = link.once && !self.held.causes.has_failed(id);
-        let heads = if has_handed { self.held.ahead.take(tablet, cannot_wait, now_ms) } else { Vec::new() };
+        let cannot_wait = link.once && !self.causes.has_failed(id);
+        let heads = if has_handed { self.ahead.take(tablet, cannot_wait, now_ms) } else { Vec::new() };
         if batch.is_empty() && heads.is_empty() {
             return false;
         }
         if !heads.is_empty() {
-            self.held.causes.giving.entry(tablet.0).or_default().0 += 1;
+            self.causes.giving.entry(tablet.0).or_default().0 += 1;
         }
         let round = Round { tablet, batch, heads, pages: Vec::new(), answers: Vec::new() };
-        let asking = self.held.causes.links.entry(id).or_default();
+        let asking = self.causes.links.entry(id).or_default();
         (asking.round, asking.failed) = (Some(round), false);
-        self.survey_round(id, true);
+        self.survey_round(node, id, true);
         true
     }
 
     fn round(&mut self, id: LinkId) -> &mut Round {
-        self.held.causes.links.get_mut(&id).and_then(|asking| asking.round.as_mut()).expect("a round stays to its end")
+        self.causes.links.get_mut(&id).and_then(|asking| asking.round.as_mut()).expect("a round stays to its end")
     }
 
     /// Shelves the round's answers, and notes which of its suffixes have all their causes. If it `goes_on`, the lanes
     /// that are still lacking are then asked for.
-    fn survey_round(&mut self, id: LinkId, goes_on: bool) {
+    fn survey_round(&mut self, node: &mut Node, id: LinkId, goes_on: bool) {
         let Round { batch, heads, answers, .. } = self.round(id);
         let (batch, heads, answers) = (batch.clone(), heads.clone(), std::mem::take(answers));
-        let room = &self.held.room;
+        let room = &self.room;
         let suffix = |key: ChainTip| Some((key, room.get(&key)?.suffix().clone()));
         let (keys, suffixes): (Vec<_>, Vec<_>) = batch.into_iter().filter_map(suffix).unzip();
         let parts = suffixes.iter().flat_map(|it| it.parts()).chain(heads.iter().map(|(part, _)| part.as_str()));
@@ -186,94 +186,92 @@ impl Exchange {
             let parts = needed.into_iter().flat_map(|index| &findings[index].bare_parts).filter(|_| goes_on);
             Ok::<_, Error>((resting_on(&findings, |it| !it.bare_parts.is_empty()), pages(host, parts.collect())?))
         };
-        self.job(
+        node.job(
             Class::Saving,
             move |host| (work(host, &mut new), new),
-            move |exchange, (found, new)| {
-                new.into_iter().for_each(|lanes| exchange.hold_loose(lanes));
+            move |held: &mut Self, node, (found, new)| {
+                new.into_iter().for_each(|lanes| held.hold_loose(node, lanes));
                 let (is_bare, pages) = match found {
                     Ok(found) => found,
-                    Err(error) => return exchange.end_round(id, Some(Problem::of_store(&error))),
+                    Err(error) => return held.end_round(node, id, Some(Problem::of_store(&error))),
                 };
                 for (key, _) in keys.iter().zip(is_bare).filter(|(_, is_bare)| !is_bare) {
-                    exchange.held.room.set_stage(key, Stage::Supported);
+                    held.room.set_stage(key, Stage::Supported);
                 }
-                exchange.round(id).pages = pages;
-                exchange.ask_next_page(id, None);
+                held.round(id).pages = pages;
+                held.ask_next_page(node, id, None);
             },
         );
     }
 
     /// A transfer of loose lanes, or of what another plant has stuck, has ended.
-    pub(crate) fn on_causes_fetched(&mut self, id: LinkId, problem: Option<Problem>) {
-        let arrived = self.held.causes.arrived.remove(&id).unwrap_or_default();
-        if self.held.copies.is_fetching_on(id) {
-            return self.on_copies_fetched(arrived, problem);
+    pub fn on_causes_fetched(&mut self, node: &mut Node, id: LinkId, problem: Option<Problem>) {
+        let arrived = self.causes.arrived.remove(&id).unwrap_or_default();
+        if self.copies.is_fetching_on(id) {
+            return self.on_copies_fetched(node, arrived, problem);
         }
         self.round(id).answers.extend(arrived);
-        self.ask_next_page(id, problem);
+        self.ask_next_page(node, id, problem);
     }
 
     /// Asks for the next page of lanes, or shelves what has come.
-    fn ask_next_page(&mut self, id: LinkId, mut problem: Option<Problem>) {
+    fn ask_next_page(&mut self, node: &mut Node, id: LinkId, mut problem: Option<Problem>) {
         if let Some(page) = self.round(id).pages.pop().filter(|_| problem.is_none()) {
-            if self.node.links.contains_key(&id) {
-                self.downloads.open(&mut self.node, id, Want::Causes(page), Purpose::Causes);
-                return;
+            if node.links().contains_key(&id) {
+                return self.events.push(Event::Want(id, Want::Causes(page)));
             }
             problem = Some(Problem::Unreachable("the link ended".to_owned()));
         }
         if self.round(id).answers.is_empty() {
-            return self.end_round(id, problem);
+            return self.end_round(node, id, problem);
         }
-        problem.into_iter().for_each(|problem| self.fail_round(id, &problem));
-        self.survey_round(id, false);
+        problem.into_iter().for_each(|problem| self.fail_round(node, id, &problem));
+        self.survey_round(node, id, false);
     }
 
-    fn fail_round(&mut self, id: LinkId, problem: &Problem) {
+    fn fail_round(&mut self, node: &mut Node, id: LinkId, problem: &Problem) {
         tracing::warn!(%problem, "the lanes that a tablet was asked for are not saved");
-        self.node.note_problem(
+        node.note_problem(
             id,
             &Problem::deferred(format!("runs that only this tablet may have are not saved: {problem}")),
         );
-        self.held.causes.links.entry(id).and_modify(|asking| asking.failed = true);
+        self.causes.links.entry(id).and_modify(|asking| asking.failed = true);
     }
 
-    fn end_round(&mut self, id: LinkId, problem: Option<Problem>) {
-        problem.into_iter().for_each(|problem| self.fail_round(id, &problem));
-        let (now_ms, asking) =
-            (self.node.now.steady_ms, self.held.causes.links.get_mut(&id).expect("a round keeps it"));
+    fn end_round(&mut self, node: &mut Node, id: LinkId, problem: Option<Problem>) {
+        problem.into_iter().for_each(|problem| self.fail_round(node, id, &problem));
+        let (now_ms, asking) = (node.now_ms(), self.causes.links.get_mut(&id).expect("a round keeps it"));
         let Round { tablet, batch, heads, .. } = asking.round.take().expect("a round ends once");
-        batch.iter().for_each(|key| self.held.room.note_asked(key, tablet.0, now_ms));
+        batch.iter().for_each(|key| self.room.note_asked(key, tablet.0, now_ms));
         let has_failed = asking.failed;
         if !heads.is_empty() {
-            self.held.causes.end_giving(tablet.0).into_iter().for_each(|other| self.node.stir(other));
+            self.causes.end_giving(tablet.0).into_iter().for_each(|other| node.stir(other));
         }
         if has_failed {
-            self.held.ahead.put_back(tablet, id, heads, now_ms + self.node.config.tuning.causes_again_ms);
+            self.ahead.put_back(tablet, id, heads, now_ms + node.tuning().causes_again_ms);
         }
-        self.node.stir(id);
+        node.stir(id);
     }
 
     /// Lets links go on that were held up by a grace, or whose suffixes have been admitted meanwhile.
-    pub(super) fn sweep_askings(&mut self) {
-        self.held.ahead.due_links(self.node.now.steady_ms).for_each(|id| self.node.stir(id));
-        self.held.causes.links.retain(|id, asking| {
-            let waits = |writer: &WriterId| self.held.room.of(*writer).next().is_some();
+    pub fn sweep_askings(&mut self, node: &mut Node, owed: &Owed) {
+        self.log_at_hello.retain(|id, _| node.links().contains_key(id));
+        self.ahead.due_links(node.now_ms()).for_each(|id| node.stir(id));
+        self.causes.links.retain(|id, asking| {
+            let waits = |writer: &WriterId| self.room.of(*writer).next().is_some();
             if asking.writers.iter().any(waits) {
-                self.node.stir(*id);
+                node.stir(*id);
             }
-            asking.writers.retain(|writer| waits(writer) || self.owed.has(*writer, *id));
-            asking.round.is_some()
-                || ((asking.failed || !asking.writers.is_empty()) && self.node.links.contains_key(id))
+            asking.writers.retain(|writer| waits(writer) || owed.has(*writer, *id));
+            asking.round.is_some() || ((asking.failed || !asking.writers.is_empty()) && node.links().contains_key(id))
         });
     }
 
     /// The answer to a want of causes: the lanes in the log, and any loose ones that a whole-history tablet holds.
-    pub(crate) fn causes_for(&self, lanes: Lanes) -> Recipe {
-        let lanes: BTreeMap<_, _> = lanes.into_iter().filter(|_| self.node.role == Role::Tablet).collect();
-        let held = self.held.loose.all().filter(|loose| lanes.keys().any(|part| loose.touches(part)));
-        let (host, held): (_, Vec<_>) = (self.node.host.clone(), held.map(|loose| loose.id()).collect());
+    pub fn causes_for(&self, node: &Node, lanes: Lanes) -> Recipe {
+        let lanes: BTreeMap<_, _> = lanes.into_iter().filter(|_| node.role() == Role::Tablet).collect();
+        let held = self.loose.all().filter(|loose| lanes.keys().any(|part| loose.touches(part)));
+        let (host, held): (_, Vec<_>) = (node.host().clone(), held.map(|loose| loose.id()).collect());
         let request = |(part, theirs)| LaneRequest { part, theirs, ..LaneRequest::default() };
         let requests: Vec<_> = lanes.into_iter().map(request).collect();
         Box::new(move || match host.excerpt(&host.store().snapshot(), &requests, &mut Default::default()) {

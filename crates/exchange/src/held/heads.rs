@@ -5,85 +5,72 @@
 
 use super::inquiry::Party;
 use super::survey::Lanes;
-use super::talk::Talk;
-use crate::{Class, Exchange, Host, LinkId, Problem};
-use twinlaw_history::Role;
+use super::talk::{Talk, tell};
+use super::{Event, Held};
+use crate::{Class, Host, LinkId, Node, Problem};
+use twinlaw_history::{Role, WriterId};
 
 /// The lanes in one message.
 const PAGE_LANES: usize = 1_000;
 
-impl Exchange {
-    /// The tablet on this link has stated these heads, which the log may lack. Call it before the answer ends.
-    pub(crate) fn on_lanes_ahead(&mut self, id: LinkId, heads: Lanes) {
-        let Some(tablet) = self.node.tablet_at(id).filter(|_| self.node.role == Role::Plant && !heads.is_empty())
-        else {
-            return;
-        };
-        let due_ms = self.node.now.steady_ms + self.node.config.tuning.stuck_ms;
-        self.held.ahead.add((tablet, self.node.links[&id].peer_start), id, heads, due_ms);
-        // A sync states nothing that the tablet has just stated on another link.
-        for id in self.node.link_ids(|link| link.once && link.peer.id() == tablet) {
-            if self.node.links.get_mut(&id).is_some_and(|link| std::mem::take(&mut link.opening.level_sent)) {
-                self.tell(id, Talk::NotLevel);
-            }
-            self.node.stir(id);
-        }
+pub(crate) fn tell_heads(node: &mut Node, id: LinkId, heads: &Lanes) {
+    heads.chunks(PAGE_LANES).chain([&[][..]]).for_each(|page| tell(node, id, Talk::Heads(page.to_vec())));
+}
+
+impl Held {
+    /// Whether this plant must keep the exchange open for lanes that the tablet is giving on another link, or for its
+    /// word on its missing packs.
+    pub fn awaits_word(&mut self, node: &mut Node, id: LinkId, tablet: WriterId) -> bool {
+        self.causes.waits_for_other_link(tablet, id) || self.inquire(node, id, Party::Tablet(tablet))
     }
 
-    /// Whether the exchange on this link must stay open, for lanes that a tablet is to give or for its word on its
-    /// missing packs.
-    pub(crate) fn awaits_tablet(&mut self, id: LinkId) -> bool {
-        if self.awaits_causes(id) {
-            return true;
-        }
-        // Until then a pack may yet come, either way.
-        let is_done = |link: &&crate::link::Link| link.greeted && !link.opening.comparing && link.opening.owed == 0;
-        let Some(link) = self.node.links.get(&id).filter(is_done) else { return false };
-        match (self.node.role, link.peer.role(), link.peer.id()) {
-            (Role::Plant, Role::Tablet, tablet) => {
-                self.held.causes.waits_for_other_link(tablet, id) || self.inquire(id, Party::Tablet(tablet))
+    /// The tablet on this link has stated these heads, which the log may lack. Call it before the answer ends.
+    pub fn on_lanes_ahead(&mut self, node: &mut Node, id: LinkId, heads: Lanes) {
+        let Some(tablet) = node.tablet_at(id).filter(|_| node.role() == Role::Plant && !heads.is_empty()) else {
+            return;
+        };
+        let due_ms = node.now_ms() + node.tuning().stuck_ms;
+        self.ahead.add((tablet, node.links()[&id].peer_start), id, heads, due_ms);
+        // A sync states nothing that the tablet has just stated on another link.
+        for id in node.link_ids(|link| link.once && link.peer.id() == tablet) {
+            if node.opening_mut(id).is_some_and(|opening| std::mem::take(&mut opening.level_sent)) {
+                tell(node, id, Talk::NotLevel);
             }
-            (Role::Tablet, Role::Plant, _) if self.node.is_whole() => self.state_heads(id),
-            (Role::Tablet, Role::Plant, _) => self.awaits_former_lanes(id),
-            _ => false,
+            node.stir(id);
         }
     }
 
     /// Call it before the link's chains are compared. A pack that comes after that is not shown to this plant, so the
     /// heads in it must still be stated.
-    pub(crate) fn note_log_at_hello(&mut self, id: LinkId) {
-        if self.node.role == Role::Tablet && self.node.is_whole() && self.node.links[&id].peer.role() == Role::Plant {
-            self.held.log_at_hello.insert(id, self.node.view.clone());
+    pub fn note_log_at_hello(&mut self, node: &Node, id: LinkId) {
+        if node.role() == Role::Tablet && node.is_whole() && node.links()[&id].peer.role() == Role::Plant {
+            self.log_at_hello.insert(id, node.view().clone());
         }
     }
 
     /// True until the plant has noted them.
-    fn state_heads(&mut self, id: LinkId) -> bool {
-        if let Some(is_noted) = self.held.stated.get(&id) {
+    pub fn state_heads(&mut self, node: &mut Node, id: LinkId) -> bool {
+        if let Some(is_noted) = self.stated.get(&id) {
             return !is_noted;
         }
-        self.held.stated.retain(|id, _| self.node.links.contains_key(id));
-        self.held.stated.insert(id, false);
-        let earlier = self.held.log_at_hello.remove(&id).unwrap_or_else(|| self.node.view.clone());
+        self.stated.retain(|id, _| node.links().contains_key(id));
+        self.stated.insert(id, false);
+        let earlier = self.log_at_hello.remove(&id).unwrap_or_else(|| node.view().clone());
         let find = move |host: &dyn Host| host.loose_heads(&earlier);
-        self.job(Class::Bulk, find, move |exchange, heads| match heads {
-            Ok(heads) if heads.is_empty() => exchange.on_heads_noted(id),
-            Ok(heads) => exchange.tell_heads(id, &heads),
+        node.job(Class::Bulk, find, move |held: &mut Self, node, heads| match heads {
+            Ok(heads) if heads.is_empty() => held.on_heads_noted(node, id),
+            Ok(heads) => tell_heads(node, id, &heads),
             Err(reason) => {
-                exchange.node.note_problem(id, &Problem::deferred(reason));
-                exchange.on_heads_noted(id);
+                node.note_problem(id, &Problem::deferred(reason));
+                held.on_heads_noted(node, id);
             }
         });
         true
     }
 
-    pub(crate) fn tell_heads(&mut self, id: LinkId, heads: &Lanes) {
-        heads.chunks(PAGE_LANES).chain([&[][..]]).for_each(|page| self.tell(id, Talk::Heads(page.to_vec())));
-    }
-
-    pub(super) fn on_heads_noted(&mut self, id: LinkId) {
-        self.on_former_lanes_noted(id);
-        self.held.stated.entry(id).and_modify(|is_noted| *is_noted = true);
-        self.node.stir(id);
+    pub(super) fn on_heads_noted(&mut self, node: &mut Node, id: LinkId) {
+        self.events.push(Event::HeadsNoted(id));
+        self.stated.entry(id).and_modify(|is_noted| *is_noted = true);
+        node.stir(id);
     }
 }

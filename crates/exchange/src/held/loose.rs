@@ -2,7 +2,7 @@
 
 use super::Held;
 use super::survey::is_loose;
-use crate::{Exchange, Host};
+use crate::{Host, Node};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::{Hash, Pack};
@@ -66,22 +66,20 @@ impl Held {
             self.room.by_part.remove(&lanes);
         }
     }
-}
 
-impl Exchange {
     /// Ticks are judged against loose lanes too, so a plant releases no part while they show a failure for it.
-    pub(super) fn hold_loose(&mut self, lanes: Arc<Verified>) {
-        if !self.node.is_whole() {
+    pub(super) fn hold_loose(&mut self, node: &Node, lanes: Arc<Verified>) {
+        if !node.is_whole() {
             // The work list changed meanwhile, and a work-list tablet admits lanes.
             self.reread(lanes);
-        } else if let Some((held, _)) = self.held.loose.lanes.get_mut(&lanes.id()) {
+        } else if let Some((held, _)) = self.loose.lanes.get_mut(&lanes.id()) {
             // The copy that was staged first may have been damaged since. Ticks must never find neither.
-            self.held.room.by_part.add(&lanes);
-            self.held.room.by_part.remove(&std::mem::replace(held, lanes));
+            self.room.by_part.add(&lanes);
+            self.room.by_part.remove(&std::mem::replace(held, lanes));
         } else {
-            self.held.room.by_part.add(&lanes);
-            self.held.loose.size_bytes += weight(&lanes);
-            self.held.loose.lanes.insert(lanes.id(), (lanes, self.node.now.steady_ms));
+            self.room.by_part.add(&lanes);
+            self.loose.size_bytes += weight(&lanes);
+            self.loose.lanes.insert(lanes.id(), (lanes, node.now_ms()));
         }
     }
 }

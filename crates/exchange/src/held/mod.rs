@@ -31,8 +31,11 @@ mod shelf;
 mod stuck;
 mod survey;
 mod talk;
+#[cfg(test)]
+mod tests;
 mod waiting;
 
+pub(crate) use heads::tell_heads;
 pub(crate) use loose::is_causes;
 pub use orphans::{Adopted, Orphans};
 pub use report::DeferredStatus;
@@ -40,14 +43,43 @@ pub(crate) use report::HeldStatus;
 pub(crate) use room::is_compound;
 pub use room::{Deferred, name_of};
 pub(crate) use survey::Lanes;
-pub(crate) use talk::Talk;
+pub(crate) use talk::{Talk, tell};
 
-use crate::{Commit, Exchange, Host, LinkId, Problem};
+use crate::intake::{Fate, Origin};
+use crate::message::{ChainTip, Want};
+use crate::{Commit, Host, LinkId, Node, Problem};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Tip, WriterId};
 use twinlaw_store::{Missing, Snapshot, Spool};
 
+/// What other parts must hear of. The caller takes these after each call that may have made one.
+pub(crate) enum Event {
+    /// A suffix has been read from the shelf, and is to go through the intake.
+    Read(Spool),
+    /// Ticks that the plant on this link has asked to have kept are on the shelf.
+    Kept(WriterId, LinkId),
+    /// A waiting suffix has been tried again. Give it to [`Held::on_retried`].
+    Retried(ChainTip, Fate),
+    /// A suffix that was stuck at another plant has come.
+    Copied(Fate, Origin),
+    /// These waited in memory only, and have been let go.
+    Dropped(Vec<ChainTip>),
+    /// A held suffix has been lost to damage.
+    Ruined,
+    /// The plant on this link has a pack that a waiting suffix lacks.
+    Lacks(LinkId, ChainTip),
+    /// Give its suffixes to [`Held::add_causes`], and its end to [`Held::on_causes_fetched`].
+    Want(LinkId, Want),
+    /// What is stuck has been looked at, and [`Held::act_on_survey`] is due.
+    Surveyed,
+    /// The plant on this link has noted the heads that this tablet stated.
+    HeadsNoted(LinkId),
+    /// The link must end, so that its next opening offers the ticks that were kept for this plant.
+    Reopen(LinkId),
+}
+
 pub(crate) struct Held {
+    events: Vec<Event>,
     room: room::Room,
     retries: waiting::Retries,
     shelf: shelf::Shelf,
@@ -72,6 +104,7 @@ impl Held {
         let (room, retries, shelf, loose, causes, ahead, stuck, copies, inquiry, answering, stated, vigil) =
             Default::default();
         Held {
+            events: Vec::new(),
             room,
             retries,
             shelf,
@@ -137,35 +170,27 @@ impl Held {
     pub fn release(&mut self, writer: WriterId, safe: Tip) {
         self.shelf.release(writer, safe);
     }
-}
 
-impl Exchange {
-    /// Call this for every commit, in log order.
-    pub(crate) fn tell_held(&mut self, commit: &Commit) {
-        self.held.stuck.on_commit(commit.suffix.has_adoptions());
-        self.held.retries.due = true;
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
     }
 
-    /// Panics if the indexes of held or wanted history disagree with it. It reads all of it, so it is for tests.
+    /// Panics if the indexes disagree with what is held. It reads all of that, so it is for tests.
     pub fn check_invariants(&self) {
-        self.fetch.wants.check_invariants(|link| self.node.links.contains_key(link));
-        self.held.room.check_invariants(self.held.loose.all());
+        assert!(self.events.is_empty(), "each event is acted on at once");
+        self.room.check_invariants(self.loose.all());
     }
 
-    pub(crate) fn sweep_held(&mut self) {
-        self.held.log_at_hello.retain(|id, _| self.node.links.contains_key(id));
-        self.sweep_waiting();
-        self.sweep_shelf();
-        self.sweep_kept();
-        self.sweep_askings();
-        self.sweep_stuck();
-        self.fetch_copies();
+    /// Call this for every commit, in log order.
+    pub fn on_commit(&mut self, commit: &Commit) {
+        self.stuck.on_commit(commit.suffix.has_adoptions());
+        self.retries.due = true;
     }
 
     /// A tablet's work list has changed its kind, so what it carried may now be admitted, or the other way round.
-    pub(crate) fn reload_held(&mut self) {
-        self.held.room = Default::default();
-        self.held.loose = Default::default();
-        self.load_shelf();
+    pub fn reload(&mut self, node: &mut Node) {
+        self.room = Default::default();
+        self.loose = Default::default();
+        self.load_shelf(node);
     }
 }

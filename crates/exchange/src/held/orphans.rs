@@ -3,10 +3,12 @@
 //! An adoption shows runs without the rest of their shift or order, or without the packs before theirs. So nothing is
 //! adopted while any pack that it lacks, or that something under it lacks, may still come. See [`super::inquiry`].
 
+use super::Held;
 use super::inquiry::Party;
 use super::room::{Stage, key_of};
 use super::survey::{below, is_loose, resting_on};
-use crate::{Exchange, Node};
+use crate::Node;
+use crate::roster::Roster;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_history::{Enrolment, Hash, Role, WriterId};
@@ -93,22 +95,19 @@ impl Vigil {
     }
 }
 
-impl super::Held {
+impl Held {
     /// The plants that the log names, or what is stuck.
     pub fn enrolled_plants<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = &'a Enrolment> {
         let enrolled = node.view().enrolments().chain(self.stuck.suffixes().flat_map(|it| it.enrolments()));
         enrolled.filter(|it| it.role() == Role::Plant)
     }
-}
 
-impl Exchange {
-    /// The caller adopts what it can of them, and then calls [`Exchange::orphans_done`].
     pub fn take_orphans(&mut self) -> Option<Orphans> {
-        self.held.vigil.orphans.take()
+        self.vigil.orphans.take()
     }
 
     pub fn orphans_done(&mut self, adopted: Adopted) {
-        let vigil = &mut self.held.vigil;
+        let vigil = &mut self.vigil;
         let tried = vigil.trying.take().unwrap_or_default();
         match adopted {
             Adopted::Entries { count, parts } => {
@@ -116,8 +115,8 @@ impl Exchange {
                 vigil.adopted_entries += count;
                 let room = NAMED_PARTS_MAX - vigil.adopted_parts.len();
                 vigil.adopted_parts.extend(parts.into_iter().take(room));
-                self.held.stuck.on_commit(true);
-                self.held.stuck.look_at_once();
+                self.stuck.on_commit(true);
+                self.stuck.look_at_once();
             }
             Adopted::Nothing => {
                 (vigil.tried, vigil.due_ms) = (tried, None);
@@ -131,113 +130,111 @@ impl Exchange {
         }
     }
 
-    /// The writers with this name or id that have a suffix held here, or a missing pack.
-    pub fn held_writers(&self, name: &str) -> BTreeSet<WriterId> {
-        let waiting = self.held.room.all().filter(|(_, waiting)| waiting.stage() != Stage::Adopted);
-        let suffixes = waiting.map(|(_, waiting)| waiting.suffix()).chain(self.held.loose.all());
+    pub fn held_writers(&self, node: &Node, name: &str) -> BTreeSet<WriterId> {
+        let waiting = self.room.all().filter(|(_, waiting)| waiting.stage() != Stage::Adopted);
+        let suffixes = waiting.map(|(_, waiting)| waiting.suffix()).chain(self.loose.all());
         let mut found = BTreeSet::new();
         for suffix in suffixes {
-            let sealers = suffix.seals().iter().filter_map(|seal| self.node.view.enrolment(seal.writer));
+            let sealers = suffix.seals().iter().filter_map(|seal| node.view().enrolment(seal.writer));
             let is_named = |it: &&Enrolment| it.name() == name || it.id().to_string() == name;
             found.extend(sealers.chain(suffix.enrolments()).filter(is_named).map(Enrolment::id));
         }
         found
     }
 
-    /// An operator says that the packs which these writers lost are gone for good, and so are the causes that their
-    /// suffixes lack. [`Exchange::take_given_up`] tells when all that survives has been adopted.
     pub fn give_up(&mut self, writers: BTreeSet<WriterId>) {
-        self.held.vigil.word.extend(writers);
-        self.held.stuck.on_commit(true);
-        self.held.stuck.look_at_once();
+        self.vigil.word.extend(writers);
+        self.stuck.on_commit(true);
+        self.stuck.look_at_once();
     }
 
-    /// Some once after [`Exchange::give_up`]: false if an adoption failed.
     pub fn take_given_up(&mut self) -> Option<bool> {
-        self.held.vigil.word_outcome.take()
+        self.vigil.word_outcome.take()
     }
 
     /// The plants that may have a missing pack, and have no link to this one. By name, since one may have been replaced.
-    pub(super) fn absent_plants(&self) -> BTreeSet<&str> {
-        let enrolled = self.held.enrolled_plants(&self.node).filter(|it| !self.is_gone(it.id())).map(Enrolment::name);
-        let mut absent: BTreeSet<_> = enrolled.chain(self.counted_plants().values().map(String::as_str)).collect();
-        absent.remove(self.node.host.identity().enrolment().name());
-        self.plants().filter(|plant| plant.responsive).for_each(|plant| _ = absent.remove(plant.enrolment.name()));
+    pub(super) fn absent_plants<'a>(&'a self, node: &'a Node, roster: &'a Roster) -> BTreeSet<&'a str> {
+        let enrolled = self.enrolled_plants(node).filter(|it| !roster.is_gone(it.id())).map(Enrolment::name);
+        let mut absent: BTreeSet<_> = enrolled.chain(roster.counted().values().map(String::as_str)).collect();
+        absent.remove(node.host().identity().enrolment().name());
+        node.plants()
+            .filter(|plant| plant.is_responsive(node.now_ms()))
+            .for_each(|plant| _ = absent.remove(plant.peer.name()));
         absent
     }
 
     /// Asks for the missing packs, and concludes what it can.
-    pub(super) fn seek_packs(&mut self) {
-        let plants = BTreeSet::from_iter(self.node.link_ids(|link| link.mesh && link.greeted));
-        self.held.inquiry.set_links(plants.clone(), |id| self.node.links.contains_key(id));
-        self.count_plant_answers();
-        self.held.inquiry.give_up(&self.held.vigil.word);
+    pub(super) fn seek_packs(&mut self, node: &mut Node, roster: &Roster) {
+        let plants = BTreeSet::from_iter(node.link_ids(|link| link.mesh && link.greeted));
+        self.inquiry.set_links(plants.clone(), |id| node.links().contains_key(id));
+        self.count_plant_answers(node);
+        self.inquiry.give_up(&self.vigil.word);
         // A plant that is catching up may not know of all the others yet.
-        if self.held.inquiry.is_empty() || !self.node.host.is_ready() {
+        if self.inquiry.is_empty() || !node.host().is_ready() {
             return;
         }
-        let has_all = self.absent_plants().is_empty() && !self.held.copies.is_behind();
-        let (unlisted, revoked) = (self.unlisted_writers(), BTreeSet::from_iter(self.node.view.revoked()));
-        self.held.inquiry.conclude(has_all, |writer| revoked.contains(&writer), |writer| unlisted.contains(&writer));
-        plants.into_iter().for_each(|id| _ = self.inquire(id, Party::Plant));
-        for id in self.node.link_ids(|link| !link.mesh && link.opening.level_sent) {
-            self.node.tablet_at(id).into_iter().for_each(|tablet| _ = self.inquire(id, Party::Tablet(tablet)));
+        let has_all = self.absent_plants(node, roster).is_empty() && !self.copies.is_behind();
+        let (unlisted, revoked) = (self.unlisted_writers(), BTreeSet::from_iter(node.view().revoked()));
+        self.inquiry.conclude(has_all, |writer| revoked.contains(&writer), |writer| unlisted.contains(&writer));
+        plants.into_iter().for_each(|id| _ = self.inquire(node, id, Party::Plant));
+        for id in node.link_ids(|link| !link.mesh && link.opening.level_sent) {
+            node.tablet_at(id).into_iter().for_each(|tablet| _ = self.inquire(node, id, Party::Tablet(tablet)));
         }
     }
 
     /// For each stuck suffix, whether a pack that it needs may still come, and whether it needs a run that is not here.
     pub(super) fn prospects(&self) -> Vec<(bool, bool)> {
-        let (findings, inquiry) = (self.held.stuck.findings(), &self.held.inquiry);
+        let (findings, inquiry) = (self.stuck.findings(), &self.inquiry);
         let is_open = resting_on(findings, |it| it.lacks.iter().any(|lack| !inquiry.is_gone(lack)));
         is_open.into_iter().zip(resting_on(findings, |it| !it.bare_parts.is_empty())).collect()
     }
 
-    pub(super) fn gather_orphans(&mut self) {
-        let (suffixes, prospects) = (Vec::from_iter(self.held.stuck.suffixes().cloned()), self.prospects());
-        let given_up = (0..suffixes.len()).filter(|index| self.held.vigil.is_given_up(&suffixes[*index]));
-        let given_up = below(self.held.stuck.findings(), given_up);
+    pub(super) fn gather_orphans(&mut self, node: &mut Node) {
+        let (suffixes, prospects) = (Vec::from_iter(self.stuck.suffixes().cloned()), self.prospects());
+        let given_up = (0..suffixes.len()).filter(|index| self.vigil.is_given_up(&suffixes[*index]));
+        let given_up = below(self.stuck.findings(), given_up);
         let (mut orphans, mut trying) = (Orphans::default(), BTreeSet::new());
         for (index, (suffix, (is_open, is_bare))) in suffixes.into_iter().zip(prospects).enumerate() {
-            let waiting = key_of(&suffix).and_then(|key| Some((key, self.held.room.get(&key)?)));
+            let waiting = key_of(&suffix).and_then(|key| Some((key, self.room.get(&key)?)));
             orphans.sealed.extend((!is_loose(&suffix)).then(|| suffix.clone()));
             let is_given_up = given_up.contains(&index);
             let kind = match waiting {
                 Some((key, it)) if is_open && !is_given_up && it.stage() == Stage::Stranded => {
-                    self.held.room.set_stage(&key, Stage::Shelved);
+                    self.room.set_stage(&key, Stage::Shelved);
                     continue;
                 }
                 _ if is_open && !is_given_up => continue,
                 None if is_loose(&suffix) => &mut orphans.loose,
                 None => continue,
                 Some((key, _)) if is_bare => {
-                    self.held.room.set_stage(&key, Stage::Stranded);
+                    self.room.set_stage(&key, Stage::Stranded);
                     if is_given_up { &mut orphans.in_pieces } else { continue }
                 }
-                Some((key, _)) if self.is_after_gap(key) => &mut orphans.after_gap,
+                Some((key, _)) if self.is_after_gap(node, key) => &mut orphans.after_gap,
                 Some(_) => &mut orphans.supported,
             };
             trying.insert(suffix.id());
             kind.push(suffix);
         }
-        let (now_ms, has_word) = (self.node.now.steady_ms, self.held.vigil.has_word());
-        if !self.node.host.is_ready() || (!has_word && trying.is_subset(&self.held.vigil.tried)) {
-            self.held.vigil.due_ms = None;
+        let (now_ms, has_word) = (node.now_ms(), self.vigil.has_word());
+        if !node.host().is_ready() || (!has_word && trying.is_subset(&self.vigil.tried)) {
+            self.vigil.due_ms = None;
             return;
         }
         // Every plant has the same on its shelf, and may conclude at the same moment. Mostly the first adopts for all.
-        let is_first = self.plants().all(|plant| plant.enrolment.id() >= self.node.me);
-        let stagger_ms = self.node.config.tuning.adopt_stagger_ms;
-        let due_ms = self.held.vigil.due_ms.get_or_insert_with(|| match is_first {
+        let is_first = node.plants().all(|plant| plant.peer.id() >= node.me());
+        let stagger_ms = node.tuning().adopt_stagger_ms;
+        let due_ms = self.vigil.due_ms.get_or_insert_with(|| match is_first {
             true => now_ms,
-            false => now_ms + self.node.rng.u64(stagger_ms..=3 * stagger_ms),
+            false => now_ms + node.rng().u64(stagger_ms..=3 * stagger_ms),
         });
         if has_word || now_ms >= *due_ms {
-            (self.held.vigil.trying, self.held.vigil.orphans) = (Some(trying), Some(orphans));
+            (self.vigil.trying, self.vigil.orphans) = (Some(trying), Some(orphans));
         }
     }
 
-    fn is_after_gap(&self, key: crate::message::ChainTip) -> bool {
-        matches!(self.held.room.missing(key.0, key.1), Some(Missing::Seal { .. }))
-            && !self.held.gapless(&self.node, key.0, false).contains(key.1)
+    fn is_after_gap(&self, node: &Node, key: crate::message::ChainTip) -> bool {
+        matches!(self.room.missing(key.0, key.1), Some(Missing::Seal { .. }))
+            && !self.gapless(node, key.0, false).contains(key.1)
     }
 }

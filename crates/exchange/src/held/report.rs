@@ -1,10 +1,12 @@
 //! What the status says of history that is held and not admitted.
 
+use super::Held;
 use super::inquiry::Doubt;
 use super::room::{Stage, Waiting, name_of};
 use super::survey::below;
-use crate::Exchange;
+use crate::Node;
 use crate::message::ChainTip;
+use crate::roster::Roster;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Tip, WriterId};
@@ -43,39 +45,39 @@ pub struct DeferredStatus {
     pub waited_ms: u64,
 }
 
-impl Exchange {
-    fn writer_name(&self, writer: WriterId, suffix: &Verified) -> String {
-        let elsewhere = || self.held.stuck.suffixes().find_map(|other| other.enrolment(writer));
-        let enrolment = suffix.enrolment(writer).or_else(|| self.node.view.enrolment(writer)).or_else(elsewhere);
+impl Held {
+    fn writer_name(&self, node: &Node, writer: WriterId, suffix: &Verified) -> String {
+        let elsewhere = || self.stuck.suffixes().find_map(|other| other.enrolment(writer));
+        let enrolment = suffix.enrolment(writer).or_else(|| node.view().enrolment(writer)).or_else(elsewhere);
         enrolment.map_or_else(|| writer.to_string(), |it| it.name().to_owned())
     }
 
     /// Who has yet to deny a pack that this stuck suffix needs. Tablets come first.
-    fn awaited_for(&self, index: usize, suffix: &Verified, absent: &BTreeSet<&str>) -> Vec<String> {
-        let (findings, mut writers, mut plants) = (self.held.stuck.findings(), BTreeSet::new(), BTreeSet::new());
+    fn awaited_for(&self, node: &Node, index: usize, suffix: &Verified, absent: &BTreeSet<&str>) -> Vec<String> {
+        let (findings, mut writers, mut plants) = (self.stuck.findings(), BTreeSet::new(), BTreeSet::new());
         let mut denials = BTreeSet::new();
         for lack in below(findings, [index]).into_iter().flat_map(|index| &findings[index].lacks) {
-            match self.held.inquiry.doubt(lack) {
+            match self.inquiry.doubt(lack) {
                 Some(Doubt::Writer) => _ = writers.insert(lack.writer),
                 Some(Doubt::Plants(denied)) => _ = denials.insert(denied),
                 Some(Doubt::Gone(_)) | None => {}
             }
         }
-        if self.node.role == twinlaw_history::Role::Plant && !(writers.is_empty() && denials.is_empty()) {
+        if node.role() == twinlaw_history::Role::Plant && !(writers.is_empty() && denials.is_empty()) {
             let linked =
-                self.node.links.iter().filter(|(id, link)| link.mesh && denials.iter().any(|it| !it.contains(id)));
+                node.links().iter().filter(|(id, link)| link.mesh && denials.iter().any(|it| !it.contains(id)));
             plants.extend(absent.iter().copied().chain(linked.map(|(_, link)| link.peer.name())));
         }
-        let writers = writers.into_iter().map(|writer| self.writer_name(writer, suffix));
+        let writers = writers.into_iter().map(|writer| self.writer_name(node, writer, suffix));
         writers.chain(plants.into_iter().map(str::to_owned)).take(NAMES_MAX).collect()
     }
 
-    fn describe(&self, suffix: &Verified, (writer, seal): ChainTip, since_ms: u64) -> DeferredStatus {
+    fn describe(&self, node: &Node, suffix: &Verified, (writer, seal): ChainTip, since_ms: u64) -> DeferredStatus {
         let mut parts: Vec<_> = suffix.parts().take(NAMES_MAX).map(str::to_owned).collect();
         parts.sort();
         DeferredStatus {
             id: name_of(suffix).to_string(),
-            writer: self.writer_name(suffix.seals().last().map_or(writer, |seal| seal.writer), suffix),
+            writer: self.writer_name(node, suffix.seals().last().map_or(writer, |seal| seal.writer), suffix),
             seal,
             loose: suffix.seals().is_empty(),
             entries: suffix.entries(),
@@ -84,16 +86,16 @@ impl Exchange {
             awaits: Vec::new(),
             durable: true,
             causes_held: false,
-            waited_ms: self.node.now.steady_ms - since_ms,
+            waited_ms: node.now_ms() - since_ms,
         }
     }
 
-    pub(crate) fn held_status(&self) -> HeldStatus {
-        let (room, stuck) = (&self.held.room, &self.held.stuck);
+    pub fn held_status(&self, node: &Node, roster: &Roster) -> HeldStatus {
+        let (room, stuck) = (&self.room, &self.stuck);
         let places: BTreeMap<_, _> = stuck.suffixes().enumerate().map(|(index, it)| (it.id(), index)).collect();
-        let absent = if places.is_empty() { BTreeSet::new() } else { self.absent_plants() };
+        let absent = if places.is_empty() { BTreeSet::new() } else { self.absent_plants(node, roster) };
         let awaits = |suffix: &Verified| {
-            places.get(&suffix.id()).map_or(Vec::new(), |index| self.awaited_for(*index, suffix, &absent))
+            places.get(&suffix.id()).map_or(Vec::new(), |index| self.awaited_for(node, *index, suffix, &absent))
         };
         let is_awaited = |waiting: &Waiting| !matches!(waiting.stage(), Stage::Adopted | Stage::Stranded);
         let is_behind = |it: &Waiting| it.awaited().and_then(|key| room.get(&key)).is_some_and(is_awaited);
@@ -103,7 +105,7 @@ impl Exchange {
                 awaits: awaits(waiting.suffix()),
                 durable: waiting.is_shelved(),
                 causes_held: waiting.stage() == Stage::Supported,
-                ..self.describe(waiting.suffix(), *key, waiting.since_ms)
+                ..self.describe(node, waiting.suffix(), *key, waiting.since_ms)
             };
             room.all().filter(|(_, waiting)| wanted(waiting)).take(SUFFIXES_MAX).map(describe).collect()
         };
@@ -111,7 +113,7 @@ impl Exchange {
         let mut stranded = list(&|waiting| waiting.stage() == Stage::Stranded);
         for ((suffix, finding), (is_open, is_bare)) in stuck.suffixes().zip(stuck.findings()).zip(self.prospects()) {
             // Loose lanes that lack no pack only repeat a suffix that is listed.
-            let since_ms = self.held.loose.since_ms(suffix.id());
+            let since_ms = self.loose.since_ms(suffix.id());
             let Some(((seal, lack), since_ms)) = finding.seal.zip(finding.lacks.first()).zip(since_ms) else {
                 continue;
             };
@@ -120,10 +122,10 @@ impl Exchange {
                 missing: lack.what.to_string(),
                 awaits: awaits(suffix),
                 causes_held: !is_bare,
-                ..self.describe(suffix, seal, since_ms)
+                ..self.describe(node, suffix, seal, since_ms)
             }));
         }
-        let (adopted, adopted_parts) = self.held.vigil.adopted();
-        HeldStatus { deferred, stranded, adopted, adopted_parts, shelved: self.held.shelf.len() }
+        let (adopted, adopted_parts) = self.vigil.adopted();
+        HeldStatus { deferred, stranded, adopted, adopted_parts, shelved: self.shelf.len() }
     }
 }

@@ -7,8 +7,11 @@
 use super::copies::Listed;
 use super::room::{Stage, Waiting, key_of};
 use super::survey::{Finding, is_loose, resting_on, survey};
+use super::{Event, Held};
+use crate::fetch::Fetch;
 use crate::message::ChainTip;
-use crate::{Class, Exchange, Host};
+use crate::roster::Roster;
+use crate::{Class, Host, Node};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_history::{Hash, Role, WriterId};
@@ -62,23 +65,27 @@ fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<Vec<Missing>>) -
     Ok(Some(findings))
 }
 
-impl Exchange {
+impl Held {
     /// What is stuck, if all that came by `latest_ms` has waited long enough. Sealed suffixes come first.
-    pub(super) fn held_since(&self, latest_ms: u64) -> impl Iterator<Item = &Arc<Verified>> {
-        let now_ms = self.node.now.steady_ms;
-        let plants = self.plants().filter(|it| !self.held.room.is_empty() && it.responsive);
-        let in_reach = BTreeSet::from_iter(plants.map(|it| it.enrolment.id()));
+    pub(super) fn held_since(
+        &self,
+        node: &Node,
+        fetch: &Fetch,
+        latest_ms: u64,
+    ) -> impl Iterator<Item = &Arc<Verified>> {
+        let now_ms = node.now_ms();
+        let plants = node.plants().filter(|it| !self.room.is_empty() && it.is_responsive(now_ms));
+        let in_reach = BTreeSet::from_iter(plants.map(|it| it.peer.id()));
         let mut found = BTreeSet::new();
         let is_stuck = move |(key @ (writer, _), waiting): &(&ChainTip, &Waiting)| {
             // A plant's own ticks may have come from the sender's shelf.
-            let sender =
-                waiting.origin.link.filter(|_| *writer != self.node.me).and_then(|id| self.node.links.get(&id));
+            let sender = waiting.origin.link.filter(|_| *writer != node.me()).and_then(|id| node.link(id));
             let has_help = in_reach.contains(writer)
                 || sender.is_some_and(|link| link.mesh && link.is_responsive(now_ms))
-                || waiting.awaited().is_some_and(|(writer, _)| self.fetch.wants.is_coming(writer));
+                || waiting.awaited().is_some_and(|(writer, _)| fetch.wants.is_coming(writer));
             let is_late = waiting.since_ms > latest_ms
-                || (has_help && now_ms < waiting.since_ms + self.node.config.tuning.stuck_from_plant_ms);
-            let is_given_up = || self.held.vigil.is_given_up(waiting.suffix());
+                || (has_help && now_ms < waiting.since_ms + node.tuning().stuck_from_plant_ms);
+            let is_given_up = || self.vigil.is_given_up(waiting.suffix());
             // One with nothing left to show still links the suffix before it to those after it.
             let is_stuck = match waiting.is_adopted() {
                 true => waiting.awaited().is_some_and(|before| found.contains(&before)),
@@ -86,26 +93,25 @@ impl Exchange {
             };
             is_stuck && found.insert(**key)
         };
-        let sealed = self.held.room.all().filter(is_stuck).map(|(_, waiting)| waiting.suffix());
-        sealed.chain(self.held.loose.since(latest_ms))
+        let sealed = self.room.all().filter(is_stuck).map(|(_, waiting)| waiting.suffix());
+        sealed.chain(self.loose.since(latest_ms))
     }
 
     /// The writers of the sealed suffixes that wait here, and that the last survey knew nothing of.
     pub(super) fn unlisted_writers(&self) -> BTreeSet<WriterId> {
-        let is_unlisted =
-            |it: &&Waiting| it.stage() != Stage::Adopted && !self.held.stuck.ids.contains(&it.suffix().id());
-        let unlisted = self.held.room.all().map(|(_, waiting)| waiting).filter(is_unlisted);
+        let is_unlisted = |it: &&Waiting| it.stage() != Stage::Adopted && !self.stuck.ids.contains(&it.suffix().id());
+        let unlisted = self.room.all().map(|(_, waiting)| waiting).filter(is_unlisted);
         unlisted.flat_map(|waiting| waiting.suffix().seals()).map(|seal| seal.writer).collect()
     }
 
-    pub(super) fn sweep_stuck(&mut self) {
-        let (now_ms, tuning, last) = (self.node.now.steady_ms, self.node.config.tuning, &self.held.stuck);
+    pub fn sweep_stuck(&mut self, node: &mut Node, fetch: &Fetch, is_flooded: bool) {
+        let (now_ms, tuning, last) = (node.now_ms(), node.tuning(), &self.stuck);
         // What a lagging or flooded plant lacks is among all that it has yet to fetch.
         if now_ms < last.look_ms
             || last.is_busy
-            || self.held.vigil.is_busy()
-            || self.is_lagging()
-            || (self.is_flooded() && !self.held.vigil.has_word())
+            || self.vigil.is_busy()
+            || fetch.is_lagging(node)
+            || (is_flooded && !self.vigil.has_word())
             || !self.has_started()
         {
             return;
@@ -114,41 +120,41 @@ impl Exchange {
             self.check_invariants();
         }
         // An operator's word is acted on with all that is here.
-        let patience_ms = if self.held.vigil.has_word() { 0 } else { tuning.stuck_ms };
-        let stuck: Vec<_> = self.held_since(now_ms.saturating_sub(patience_ms)).cloned().collect();
+        let patience_ms = if self.vigil.has_word() { 0 } else { tuning.stuck_ms };
+        let stuck: Vec<_> = self.held_since(node, fetch, now_ms.saturating_sub(patience_ms)).cloned().collect();
         let ids: BTreeSet<_> = stuck.iter().map(|suffix| suffix.id()).collect();
-        let is_old = !ids.is_empty() && now_ms >= last.surveyed_ms + self.node.config.tuning.survey_again_ms;
+        let is_old = !ids.is_empty() && now_ms >= last.surveyed_ms + node.tuning().survey_again_ms;
         let must_survey = is_old || last.is_stale || ids != last.ids;
-        self.held.stuck.look_ms = now_ms + tuning.stuck_look_ms;
-        self.held.copies.keep_links(|id| self.node.links.contains_key(id));
-        if !(std::mem::take(&mut self.held.stuck.has_grown) && !ids.is_empty() || must_survey) {
-            return self.act_on_survey();
+        self.stuck.look_ms = now_ms + tuning.stuck_look_ms;
+        self.copies.keep_links(|id| node.links().contains_key(id));
+        if !(std::mem::take(&mut self.stuck.has_grown) && !ids.is_empty() || must_survey) {
+            return self.events.push(Event::Surveyed);
         }
-        self.held.room.by_part.set_stuck(ids.clone());
-        let lacks = self.held.stuck.findings.iter().flat_map(|finding| &finding.lacks).map(|lack| lack.what.clone());
+        self.room.by_part.set_stuck(ids.clone());
+        let lacks = self.stuck.findings.iter().flat_map(|finding| &finding.lacks).map(|lack| lack.what.clone());
         let lacks = (!must_survey).then(|| lacks.collect());
-        (self.held.stuck.is_busy, self.held.stuck.is_stale) = (true, false);
-        self.job(
+        (self.stuck.is_busy, self.stuck.is_stale) = (true, false);
+        node.job(
             Class::Bulk,
             move |host| (look(host, &stuck, lacks), stuck),
-            |exchange, (found, stuck)| {
-                exchange.held.stuck.is_busy = false;
+            |held: &mut Self, node, (found, stuck)| {
+                held.stuck.is_busy = false;
                 match found {
-                    Ok(Some(findings)) => exchange.on_survey(stuck, ids, findings),
-                    Ok(None) => exchange.act_on_survey(),
+                    Ok(Some(findings)) => held.on_survey(node, stuck, ids, findings),
+                    Ok(None) => held.events.push(Event::Surveyed),
                     Err(error) => {
                         tracing::warn!(%error, "what is stuck on the shelf cannot be surveyed");
-                        exchange.held.stuck.is_stale = true;
-                        exchange.reread_deferred();
-                        exchange.held.vigil.fail_word();
+                        held.stuck.is_stale = true;
+                        held.reread_deferred();
+                        held.vigil.fail_word();
                     }
                 }
             },
         );
     }
 
-    fn on_survey(&mut self, suffixes: Vec<Arc<Verified>>, ids: BTreeSet<Hash>, findings: Vec<Finding>) {
-        let (now_ms, held) = (self.node.now.steady_ms, &mut self.held);
+    fn on_survey(&mut self, node: &Node, suffixes: Vec<Arc<Verified>>, ids: BTreeSet<Hash>, findings: Vec<Finding>) {
+        let (now_ms, held) = (node.now_ms(), &mut *self);
         let is_bare = resting_on(&findings, |finding| !finding.bare_parts.is_empty());
         let is_known =
             |suffix: &Verified| key_of(suffix).and_then(|key| held.room.get(&key)).is_some_and(Waiting::is_adopted);
@@ -173,16 +179,16 @@ impl Exchange {
         let stuck = &mut held.stuck;
         stuck.look_ms = stuck.look_ms.max(now_ms + size_bytes / SURVEYED_BYTES_PER_MS);
         (stuck.suffixes, stuck.ids, stuck.findings, stuck.surveyed_ms) = (suffixes, ids, findings, now_ms);
-        self.act_on_survey();
+        self.events.push(Event::Surveyed);
     }
 
     /// A tablet adopts nothing. It only has to notice when a plant has.
-    fn act_on_survey(&mut self) {
-        if self.node.role == Role::Plant && (!self.held.stuck.ids.is_empty() || self.held.vigil.has_word()) {
-            self.list_stuck();
-            self.seek_packs();
-            if !self.held.stuck.is_stale {
-                self.gather_orphans();
+    pub fn act_on_survey(&mut self, node: &mut Node, roster: &Roster) {
+        if node.role() == Role::Plant && (!self.stuck.ids.is_empty() || self.vigil.has_word()) {
+            self.list_stuck(node);
+            self.seek_packs(node, roster);
+            if !self.stuck.is_stale {
+                self.gather_orphans(node);
             }
         }
     }

@@ -1,11 +1,12 @@
 //! The messages about held history, and this node's answer when it is asked whether it lacks a pack.
 
+use super::Held;
 use super::copies::Listed;
 use super::inquiry::{ASKED_MAX, Party};
 use super::survey::Lanes;
 use crate::follow::{Fate, Named};
 use crate::message::{ChainTip, Message};
-use crate::{Class, Exchange, Host, LinkId};
+use crate::{Class, Host, LinkId, Node};
 use std::collections::BTreeSet;
 use twinlaw_history::{Role, WriterId, cbor_enum};
 use twinlaw_store::Missing;
@@ -35,76 +36,69 @@ cbor_enum!(Talk, "a kind of message about held history" {
     6 => Seals(named), 7 => Fates(fates),
 });
 
-impl Exchange {
-    pub(crate) fn tell(&mut self, link: LinkId, talk: Talk) {
-        self.node.send(link, &Message::Held(talk));
-    }
+pub(crate) fn tell(node: &mut Node, link: LinkId, talk: Talk) {
+    node.send(link, &Message::Held(talk));
+}
 
-    pub(crate) fn on_talk(&mut self, id: LinkId, talk: Talk) -> Result<(), &'static str> {
-        let Some(link) = self.node.links.get_mut(&id) else { return Ok(()) };
+impl Held {
+    pub fn on_talk(&mut self, node: &mut Node, id: LinkId, talk: Talk) -> Result<(), &'static str> {
+        let Some(link) = node.link(id) else { return Ok(()) };
         match talk {
-            Talk::Stuck(listed) if link.mesh => self.held.copies.on_listed(id, listed),
+            Talk::Stuck(listed) if link.mesh => self.copies.on_listed(id, listed),
             Talk::Ask(packs) if link.peer.role() == Role::Plant && packs.len() <= ASKED_MAX => {
-                return self.on_asked(id, packs);
+                return self.on_asked(node, id, packs);
             }
             Talk::Denied(denied, tips) if link.mesh => {
-                self.held.inquiry.on_plant_answer(id, denied, tips);
-                self.count_plant_answers();
+                self.inquiry.on_plant_answer(id, denied, tips);
+                self.count_plant_answers(node);
             }
             Talk::Denied(mut denied, tips) => {
                 // This plant may have failed to save its chain, or it may have got more of it since it handed it over.
                 let is_saved = |tip: &ChainTip| {
-                    self.node.holds(tip.0, tip.1)
-                        || self.held.room.get(tip).is_some()
-                        || self.held.shelf.is_shelved(tip.0, tip.1)
+                    node.holds(tip.0, tip.1) || self.room.get(tip).is_some() || self.shelf.is_shelved(tip.0, tip.1)
                 };
                 if !tips.iter().all(is_saved) {
                     denied.fill(false);
                 }
-                self.held.inquiry.on_answer(
-                    id,
-                    &denied,
-                    self.node.now.steady_ms + self.node.config.tuning.inquire_again_ms,
-                );
-                self.node.stir(id);
+                self.inquiry.on_answer(id, &denied, node.now_ms() + node.tuning().inquire_again_ms);
+                node.stir(id);
             }
-            Talk::NotLevel if !link.mesh => link.opening.forget_peer_level(),
-            Talk::Heads(heads) if heads.is_empty() => self.tell(id, Talk::HeadsNoted),
-            Talk::Heads(heads) => self.on_lanes_ahead(id, heads),
-            Talk::Seals(named) => return self.on_seals_named(id, named),
-            Talk::Fates(fates) => return self.on_fates(id, fates),
-            Talk::HeadsNoted => self.on_heads_noted(id),
-            Talk::Stuck(_) | Talk::Ask(_) | Talk::NotLevel => return Err("this message is not for this kind of link"),
+            Talk::NotLevel if !link.mesh => node.opening_mut(id).into_iter().for_each(|it| it.forget_peer_level()),
+            Talk::Heads(heads) if heads.is_empty() => tell(node, id, Talk::HeadsNoted),
+            Talk::Heads(heads) => self.on_lanes_ahead(node, id, heads),
+            Talk::HeadsNoted => self.on_heads_noted(node, id),
+            Talk::Stuck(_) | Talk::Ask(_) | Talk::NotLevel | Talk::Seals(_) | Talk::Fates(_) => {
+                return Err("this message is not for this kind of link");
+            }
         }
         Ok(())
     }
 
     /// Asks about the missing packs that this peer has yet to deny. True until it has answered.
-    pub(super) fn inquire(&mut self, link: LinkId, party: Party) -> bool {
-        if let Some(packs) = self.held.inquiry.question(link, party, self.node.now.steady_ms) {
-            self.tell(link, Talk::Ask(packs));
+    pub(super) fn inquire(&mut self, node: &mut Node, link: LinkId, party: Party) -> bool {
+        if let Some(packs) = self.inquiry.question(link, party, node.now_ms()) {
+            tell(node, link, Talk::Ask(packs));
         }
-        self.held.inquiry.is_asking(link)
+        self.inquiry.is_asking(link)
     }
 
-    pub(super) fn count_plant_answers(&mut self) {
-        let is_logged = |(writer, tip): ChainTip| self.node.view.holds_seal(writer, tip).unwrap_or(false);
-        let again_ms = self.node.now.steady_ms + self.node.config.tuning.inquire_again_ms;
-        self.held.inquiry.count_plant_answers(is_logged, again_ms);
+    pub(super) fn count_plant_answers(&mut self, node: &Node) {
+        let is_logged = |(writer, tip): ChainTip| node.view().holds_seal(writer, tip).unwrap_or(false);
+        let again_ms = node.now_ms() + node.tuning().inquire_again_ms;
+        self.inquiry.count_plant_answers(is_logged, again_ms);
     }
 
-    fn on_asked(&mut self, id: LinkId, packs: Vec<(WriterId, Missing)>) -> Result<(), &'static str> {
-        if !self.held.answering.insert(id) {
+    fn on_asked(&mut self, node: &mut Node, id: LinkId, packs: Vec<(WriterId, Missing)>) -> Result<(), &'static str> {
+        if !self.answering.insert(id) {
             return Err("a question came before the last one was answered");
         }
-        if self.node.role == Role::Plant {
-            self.held.inquiry.on_asked(&packs);
+        if node.role() == Role::Plant {
+            self.inquiry.on_asked(&packs);
         }
         // A tablet that was restored may carry packs of its own on its shelf. A plant lists only what is stuck.
-        let carried =
-            if self.node.role == Role::Tablet { self.held.shelf.tips(Some(self.node.me)) } else { Vec::new() };
-        let unsure = (self.node.role == Role::Plant).then(|| self.unlisted_writers());
-        let is_silent = self.node.role == Role::Plant && !(self.has_started() && self.has_listed_all(id));
+        let carried = if node.role() == Role::Tablet { self.shelf.tips(Some(node.me())) } else { Vec::new() };
+        let unsure = (node.role() == Role::Plant).then(|| self.unlisted_writers());
+        let is_silent = node.role() == Role::Plant && !(self.has_started() && self.has_listed_all(id));
         let look = move |host: &dyn Host| {
             let log = host.store().snapshot();
             let is_lacked = |(writer, what): &(WriterId, Missing)| {
@@ -117,9 +111,9 @@ impl Exchange {
                 writers.into_iter().flat_map(|writer| log.tips(writer).into_iter().map(move |tip| (writer, tip)));
             Talk::Denied(packs.iter().map(is_lacked).collect(), tips.chain(carried).collect())
         };
-        self.job(Class::Bulk, look, move |exchange, denied| {
-            exchange.held.answering.remove(&id);
-            exchange.tell(id, denied);
+        node.job(Class::Bulk, look, move |held: &mut Self, node, denied| {
+            held.answering.remove(&id);
+            tell(node, id, denied);
         });
         Ok(())
     }

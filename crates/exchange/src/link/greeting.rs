@@ -17,7 +17,7 @@ impl Exchange {
     }
 
     fn send_hello(&mut self, id: LinkId, theirs: &[Offer]) {
-        self.note_log_at_hello(id);
+        self.held.note_log_at_hello(&self.node, id);
         let (offers, standing) = (self.opening_offers(id, theirs), self.vouching.standing_for(&self.node, id));
         let whole = self.node.is_whole().then(|| self.node.chains(|chains| chains.history_hash()));
         let may_be_referred = self.may_be_referred(id);
@@ -66,7 +66,7 @@ impl Exchange {
             self.arrears
                 .iter_mut()
                 .for_each(|it| it.on_link_up(id, self.node.links[&id].peer.id(), self.node.now.steady_ms));
-            self.list_for_start(id);
+            self.held.list_for_start(&mut self.node, &self.fetch, id);
         }
         hello.offers.into_iter().for_each(|offer| self.on_offer(id, offer));
         if let Some(hash) = both_whole.filter(|_| listener) {

@@ -14,7 +14,7 @@ impl Exchange {
     /// Answers for each owed tip of `writer` that is now in the log or on the shelf.
     pub(crate) fn settle_owed(&mut self, writer: WriterId) {
         for (tip, link) in self.owed.of(writer).collect::<Vec<_>>() {
-            if let Some(outcome) = self.outcome_for(link, writer, tip) {
+            if let Some(outcome) = self.held.outcome_for(&self.node, &self.safe, link, writer, tip) {
                 self.conclude_owed(link, (writer, tip), outcome);
             }
         }
@@ -43,7 +43,7 @@ impl Exchange {
     pub(super) fn answer_postponed(&mut self) {
         for id in self.owed.postponed_links() {
             let opening = &self.node.links[&id].opening;
-            let is_busy = opening.comparing || opening.owed > 0 || self.awaits_causes(id);
+            let is_busy = opening.comparing || opening.owed > 0 || self.held.awaits_causes(&mut self.node, id);
             let is_retrying = |writer| self.held.awaits_retry(&self.node, writer);
             let tips = self.owed.take_postponed(id, is_busy, is_retrying, self.node.now_ms());
             for ((writer, tip), asked) in tips.into_iter().flatten() {
@@ -52,7 +52,8 @@ impl Exchange {
                     (None, Some(reason)) => Problem::Refused(reason.to_owned()),
                     (None, None) => Problem::deferred("the suffix is no longer held here: offer it again"),
                 };
-                let outcome = self.outcome_for(id, writer, tip).unwrap_or(Outcome::Problem(gone));
+                let outcome =
+                    self.held.outcome_for(&self.node, &self.safe, id, writer, tip).unwrap_or(Outcome::Problem(gone));
                 self.answer_now(id, (writer, tip), outcome, asked);
             }
         }

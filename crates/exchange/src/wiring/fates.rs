@@ -1,15 +1,17 @@
 //! What became of a suffix, and who must hear of it.
 
+use crate::held::is_compound;
 use crate::intake::{Fate, Imported, Origin, Source};
 use crate::message::{Message, Outcome};
 use crate::{Exchange, Problem};
+use std::collections::BTreeSet;
 use twinlaw_store::Verified;
 
 impl Exchange {
     /// `source` is none for a suffix that was tried again after waiting.
     pub(crate) fn on_fate(&mut self, fate: Fate, origin: Origin, source: Option<Source>) {
         if source == Some(Source::Shelf) {
-            self.on_shelved_read(if let Fate::Failed(problem) = &fate { Some(problem) } else { None });
+            self.held.on_shelved_read(if let Fate::Failed(problem) = &fate { Some(problem) } else { None });
         }
         let result = match fate {
             Fate::Admitted(suffix, entries) => {
@@ -23,16 +25,21 @@ impl Exchange {
             }
             Fate::Carried(parcels) => {
                 for (parcel, is_read) in &parcels {
-                    self.on_carried(parcel, *is_read, origin);
+                    self.held.on_carried(&self.node, parcel);
+                    let writers: BTreeSet<_> = parcel.seals().iter().map(|seal| seal.writer).collect();
+                    writers.into_iter().for_each(|writer| self.settle_owed(writer));
+                    self.follow_carried(parcel, *is_read, origin.link);
+                    self.carrier.on_carried(origin.link.is_some());
                     self.witnesses.note(&mut self.node, parcel, origin);
                 }
                 Ok(Imported { outcome: "carried", entries: parcels.iter().map(|(parcel, _)| parcel.entries()).sum() })
             }
             Fate::Deferred { suffix, missing, shelved } => {
                 let problem = Problem::missing(&missing);
-                if !self.defer(suffix, missing, origin, shelved)
-                    && let Some(Source::Transfer(transfer)) = source
-                {
+                let writer = suffix.seals().last().map(|seal| seal.writer).filter(|_| shelved && !is_compound(&suffix));
+                let has_room = self.held.defer(&self.node, suffix, missing, origin, shelved);
+                writer.filter(|_| has_room).into_iter().for_each(|writer| self.settle_owed(writer));
+                if !has_room && let Some(Source::Transfer(transfer)) = source {
                     self.downloads.note_problem(transfer, problem.clone());
                     self.cancel(transfer, problem.clone());
                 }
@@ -50,7 +57,7 @@ impl Exchange {
 
     /// The suffix is in the log, now or from before.
     fn on_held(&mut self, suffix: &Verified, origin: Origin, new_entries: u64) {
-        self.unshelve(suffix.id());
+        self.held.unshelve(&self.node, suffix.id());
         let Some(id) = origin.link else { return };
         let Some(link) = self.node.links.get_mut(&id) else { return };
         link.opening.entries += new_entries;

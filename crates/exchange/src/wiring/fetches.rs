@@ -22,7 +22,8 @@ impl Exchange {
         let is_swamped = self.node.role == Role::Plant && self.held.in_memory() as u64 > self.node.tuning().lag_ticks;
         if self.fetch.sweep_lag(&self.node, is_swamped) || is_swamped {
             // Without a tick that it is to keep, this plant could not answer for that writer's later ones either.
-            self.drop_waiting(|waiting| waiting.origin.tablet.is_none() && (is_swamped || !waiting.origin.keep));
+            self.held.drop_waiting(|waiting| waiting.origin.tablet.is_none() && (is_swamped || !waiting.origin.keep));
+            self.act_on_held();
         }
     }
 
@@ -56,7 +57,7 @@ impl Exchange {
     /// A pull has ended, and all that it brought has been dealt with. `tips` are those that the peer had offered.
     pub(crate) fn on_pulled(&mut self, link: LinkId, writer: WriterId, tips: Vec<Tip>, problem: Option<Problem>) {
         if problem.is_none() {
-            self.note_unfilled(link, writer, &tips);
+            self.held.note_unfilled(&self.node, link, writer, &tips);
         }
         self.settle_owed(writer);
         if matches!(problem, Some(Problem::Unreachable(_))) {
@@ -64,7 +65,9 @@ impl Exchange {
         }
         for tip in tips {
             let waits = self.held.missing(writer, tip).map(Problem::missing);
-            if self.outcome_of(writer, tip).is_some() || self.held.gapless(&self.node, writer, false).contains(tip) {
+            if self.held.outcome_of(&self.node, &self.safe, writer, tip).is_some()
+                || self.held.gapless(&self.node, writer, false).contains(tip)
+            {
                 self.fetch.wants.forget(writer, |wanted| wanted == tip);
             }
             self.fetch.wants.forget_holder((writer, tip), link);
@@ -73,7 +76,9 @@ impl Exchange {
         }
         // A tip that waits here is no longer wanted, but others that handed it over have yet to be asked about its gap.
         for (tip, other) in Vec::from_iter(self.owed.handed(writer)) {
-            if self.held.missing(writer, tip).is_some() && self.outcome_of(writer, tip).is_some() {
+            if self.held.missing(writer, tip).is_some()
+                && self.held.outcome_of(&self.node, &self.safe, writer, tip).is_some()
+            {
                 self.want(other, (writer, tip), Haste::Handed);
             }
         }

@@ -37,7 +37,7 @@ impl Exchange {
     }
 
     pub(crate) fn start_imports(&mut self) {
-        self.retry_waiting();
+        self.held.retry_waiting(&mut self.node);
         self.intake.empty_inbox(&self.node, self.is_lagging(), self.gather_ms());
         let Exchange { node, intake, downloads, fetch, held, .. } = self;
         let download = |source| match source {
@@ -103,7 +103,7 @@ impl Exchange {
         self.intake.on_imported(batch);
         match batch.source {
             Source::Transfer(transfer) => self.advance_download(transfer),
-            Source::Shelf => self.load_next_shelved(),
+            Source::Shelf => self.held.load_next_shelved(&mut self.node),
             Source::Pushed | Source::File(_) => {}
         }
     }

@@ -6,14 +6,21 @@ use crate::{Class, Exchange, Host, Job, Output};
 /// A part that runs jobs of its own.
 pub(crate) trait Part: 'static {
     fn within(exchange: &mut Exchange) -> (&mut Self, &mut Node);
+
+    /// Routes what the part has made of a result.
+    fn after_job(_: &mut Exchange) {}
 }
 
 macro_rules! parts {
-    ($($field:ident: $part:ty,)+) => {
+    ($($($field:ident).+: $part:ty $(=> $after:ident)?,)+) => {
         $(impl Part for $part {
             fn within(exchange: &mut Exchange) -> (&mut Self, &mut Node) {
-                (&mut exchange.$field, &mut exchange.node)
+                (&mut exchange.$($field).+, &mut exchange.node)
             }
+
+            $(fn after_job(exchange: &mut Exchange) {
+                exchange.$after();
+            })?
         })+
     };
 }
@@ -21,6 +28,7 @@ macro_rules! parts {
 parts! {
     downloads: crate::transfer::Downloads,
     uploads: crate::transfer::Uploads,
+    held: crate::held::Held => act_on_held,
     vouching: crate::vouch::Vouching,
     roster: crate::roster::Roster,
     dialler: crate::dial::Dialler,
@@ -40,6 +48,7 @@ impl Node {
         self.push_job(class, work, |exchange, result| {
             let (part, node) = P::within(exchange);
             then(part, node, result);
+            P::after_job(exchange);
         });
     }
 

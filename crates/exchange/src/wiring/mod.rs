@@ -7,6 +7,7 @@ pub(crate) mod bench;
 mod fates;
 mod fetches;
 mod fleet;
+mod held;
 mod imports;
 mod jobs;
 mod node;

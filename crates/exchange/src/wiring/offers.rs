@@ -13,7 +13,7 @@ impl Exchange {
         let offers = match (self.node.role, peer.role()) {
             // A plant that lost its disk must learn of the ticks that were kept for it, admitted here or not.
             // Those after a gap were never acknowledged, and waiting for them could keep it from ever starting.
-            (Role::Plant, Role::Plant) => self.kept_for(peer.id()),
+            (Role::Plant, Role::Plant) => self.held.kept_for(&self.node, peer.id()),
             (Role::Plant, _) => Vec::new(),
             (_, peer) => [self.carrier.logged_tips(&self.node, peer), self.held.shelf().tips(None)].concat(),
         };
@@ -74,7 +74,7 @@ impl Exchange {
             self.held.keep_all(writer, id);
         }
         if kind == OfferKind::Hand && !self.node.holds(writer, tip) {
-            self.expect_causes(id, writer);
+            self.held.expect_causes(&self.node, id, writer);
         }
         if kind == OfferKind::Hand && self.held.shelf().is_shelved(writer, tip) {
             // An earlier link may have broken between the packs and their lanes.
@@ -86,7 +86,7 @@ impl Exchange {
         if matches!(kind, OfferKind::Announce | OfferKind::Covered(_)) {
             self.on_report(id, offer);
         }
-        match (self.outcome_for(id, writer, tip), kind) {
+        match (self.held.outcome_for(&self.node, &self.safe, id, writer, tip), kind) {
             (Some(outcome), OfferKind::Hand) => {
                 // One that has yet to be fetched will be pushed or announced, which brings that answer unasked.
                 if matches!(outcome, Outcome::Held { safe } if safe != Some(tip)) {

@@ -75,7 +75,8 @@ impl Exchange {
     }
 
     pub fn status(&self) -> Status {
-        let HeldStatus { deferred, stranded, adopted, adopted_parts, shelved } = self.held_status();
+        let HeldStatus { deferred, stranded, adopted, adopted_parts, shelved } =
+            self.held.held_status(&self.node, &self.roster);
         Status {
             protocol: crate::message::PROTOCOL_VERSION,
             peers: self.peer_statuses(),

@@ -5,7 +5,7 @@ use crate::{Class, Exchange, Problem};
 impl Exchange {
     /// Whether this node's hello would tell the whole truth.
     pub(crate) fn can_speak(&self) -> bool {
-        !self.held.shelf().loading
+        !self.held.shelf().is_loading()
             && !self.sealer.is_owed()
             && !self.follower.is_loading()
             && !self.downloads.is_loading()

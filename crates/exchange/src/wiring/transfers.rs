@@ -29,8 +29,8 @@ impl Exchange {
                 let logged = source::photos(snapshot.clone(), fleet, ids.clone(), true);
                 Box::new(logged.chain(source::shelved_photos(host.clone(), ids.clone())))
             }),
-            Want::Causes(lanes) => self.causes_for(lanes),
-            Want::Stuck(names) => self.stuck_for(names),
+            Want::Causes(lanes) => self.held.causes_for(&self.node, lanes),
+            Want::Stuck(names) => self.held.stuck_for(&self.node, &self.fetch, names),
             Want::Pack { writer, tip } => Box::new(move || source::pack(&snapshot, writer, tip)),
             Want::Chains { mut chains, shelf } => {
                 let carrier = !self.node.links[&id].peer_whole;
@@ -131,7 +131,10 @@ impl Exchange {
                 self.on_streamed(link, tips, everything, problem);
             }
             Purpose::Photos => self.fetch_photos(|it| it.photos.on_fetched(&mut it.node, transfer, problem)),
-            Purpose::Causes => self.on_causes_fetched(link, problem),
+            Purpose::Causes => {
+                self.held.on_causes_fetched(&mut self.node, link, problem);
+                self.act_on_held();
+            }
             Purpose::Mend => self.photos.on_mended(),
         }
         self.node.stir(link);

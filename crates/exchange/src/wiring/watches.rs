@@ -31,7 +31,7 @@ impl Exchange {
         while let Some(event) = self.watches.act(&mut self.node) {
             match event {
                 Event::Close(id, reason) => self.close(id, reason),
-                Event::Ahead(id, lanes) => self.on_lanes_ahead(id, lanes),
+                Event::Ahead(id, lanes) => self.held.on_lanes_ahead(&mut self.node, id, lanes),
             }
         }
     }

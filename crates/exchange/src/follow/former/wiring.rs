@@ -2,7 +2,7 @@
 
 use super::log::{FEW_BYTES, Fetched, lacking_parts};
 use super::{Fate, Lacking, NAMED_MAX, Named, fates};
-use crate::held::{Lanes, Talk};
+use crate::held::{Lanes, Talk, tell, tell_heads};
 use crate::{Class, Exchange, Host, LinkId, WorkList};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -110,12 +110,12 @@ impl Exchange {
         };
         self.job(Class::Saving, work, move |exchange, (check, next)| match next {
             Ok(Next::Ask(named)) => {
-                exchange.tell(id, Talk::Seals(named.clone()));
+                tell(&mut exchange.node, id, Talk::Seals(named.clone()));
                 exchange.follower.former.links.insert(id, Stage::Asked(check, named));
             }
             Ok(Next::State(heads)) if heads.is_empty() => exchange.end_check(id, Some(check)),
             Ok(Next::State(heads)) => {
-                exchange.tell_heads(id, &heads);
+                tell_heads(&mut exchange.node, id, &heads);
                 exchange.follower.former.links.insert(id, Stage::Stated(check));
             }
             // The exchange goes on, since it is what mends a damaged log. The next one checks again.
@@ -153,7 +153,7 @@ impl Exchange {
             move |host| fates(&host.store().snapshot(), &named),
             move |exchange, fates| {
                 exchange.follower.former.answering.remove(&id);
-                exchange.tell(id, Talk::Fates(fates));
+                tell(&mut exchange.node, id, Talk::Fates(fates));
             },
         );
         Ok(())

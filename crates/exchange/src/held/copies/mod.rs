@@ -3,26 +3,18 @@
 //! So it outlives that plant's disk, a failure or a hold in it stops that part's release everywhere, and its writer
 //! can be asked for the missing packs at whichever plant it next meets.
 
-use super::loose::shelve_loose;
+mod fetching;
+
 use super::room::{is_compound, key_of, name_of};
-use super::survey::is_loose;
-use super::talk::Talk;
-use crate::intake::{self, Fate, Origin};
-use crate::message::{ChainTip, Want};
-use crate::transfer::Purpose;
-use crate::transfer::Recipe;
-use crate::transfer::source;
-use crate::{Class, Exchange, Host, LinkId, Problem};
+use crate::LinkId;
+use crate::message::ChainTip;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use twinlaw_history::{Hash, Item, PackBuilder, Role, cbor_struct};
-use twinlaw_store::{Error, Source, Spool, Verified};
+use twinlaw_history::{Hash, cbor_struct};
+use twinlaw_store::Verified;
 
 /// The suffixes in one list or one fetch, and the bytes after which a fetch takes no more.
 const BATCH_SUFFIXES: usize = 256;
 const BATCH_BYTES: u64 = 16 << 20;
-/// Twice what a plant takes from tablets, since the two sides of a split may each have taken that much.
-const HELD_BYTES_MAX: u64 = 2 << 30;
 /// More than a shelf takes.
 const NAMES_MAX: usize = 200_000;
 
@@ -176,131 +168,6 @@ impl Copies {
                 self.wanted.remove(name);
             }
         }
-    }
-}
-
-/// The suffix as it is sent. Its writer's enrolment may be known only here, so that goes with it.
-fn with_enrolment(host: &dyn Host, suffix: &Verified) -> Result<Arc<Spool>, Error> {
-    // The shelf's copy has checksums, and the one that was staged may have lain there for days without.
-    let packs = host.store().shelf().load(suffix.id())?.map_or_else(|| suffix.spool().clone(), Arc::new);
-    let (log, last) = (host.store().snapshot(), suffix.seals().last());
-    // Any other suffix is named by its bytes.
-    let last = last.filter(|seal| name_of(suffix) == Hash(seal.tip.id.0) && suffix.enrolment(seal.writer).is_none());
-    let Some(enrolment) = last.and_then(|seal| log.enrolment(seal.writer)) else { return Ok(packs) };
-    let (mut spool, mut first) = (host.store().spool(), PackBuilder::default());
-    first.push(&Item::Enrolment(enrolment.clone()));
-    spool.append_pack(first.unsealed(host.identity().fleet())?.bytes())?;
-    packs.packs().try_for_each(|pack| spool.append_pack(&pack?))?;
-    Ok(Arc::new(spool))
-}
-
-#[derive(Default)]
-struct Taken {
-    names: Vec<Hash>,
-    loose: Vec<Arc<Verified>>,
-    fates: Vec<Fate>,
-    has_failed: bool,
-}
-
-fn take(host: &dyn Host, spools: Vec<Spool>) -> Taken {
-    let mut taken = Taken::default();
-    for spool in spools {
-        let held = host.store().verify(spool, Source::Peer).map(Arc::new).and_then(|suffix| {
-            match is_loose(&suffix) {
-                true => taken.loose.extend(shelve_loose(host, vec![suffix.clone()])?),
-                false => taken.fates.extend(intake::admit(host, vec![suffix.clone()], true)),
-            }
-            Ok(suffix)
-        });
-        match (held, taken.fates.pop_if(|fate| matches!(fate, Fate::Failed(Problem::Deferred(_))))) {
-            (Ok(suffix), None) => taken.names.push(name_of(&suffix)),
-            (Err(error @ (Error::Refused(_) | Error::Missing(_))), _) => {
-                tracing::warn!(%error, "another plant's stuck suffix cannot be held here");
-            }
-            _ => taken.has_failed = true,
-        }
-    }
-    taken
-}
-
-impl Exchange {
-    /// Tells each plant of what has become stuck, once this one has all the history which that plant had.
-    pub(super) fn list_stuck(&mut self) {
-        for id in self.node.link_ids(|link| link.mesh && link.opening.level_sent) {
-            while let Some(list) = self.held.copies.next_list(id) {
-                self.tell(id, Talk::Stuck(list));
-            }
-        }
-    }
-
-    pub(super) fn has_listed_all(&self, link: LinkId) -> bool {
-        self.held.copies.untold(link).next().is_none()
-    }
-
-    /// A plant that is starting must not release a part before it has what others hold against that. So it is told of
-    /// all that may be stuck, without waiting to see whether it is.
-    pub(crate) fn list_for_start(&mut self, id: LinkId) {
-        if self.node.links.get(&id).is_some_and(|link| !link.peer_ready) {
-            let list = Vec::from_iter(self.held_since(u64::MAX).map(|suffix| Listed::of(suffix)));
-            list.chunks(BATCH_SUFFIXES).for_each(|list| self.tell(id, Talk::Stuck(list.to_vec())));
-        }
-        self.tell(id, Talk::Stuck(Vec::new()));
-    }
-
-    pub(super) fn fetch_copies(&mut self) {
-        self.held.copies.note_copied();
-        let (now_ms, copies) = (self.node.now.steady_ms, &self.held.copies);
-        // What a lagging plant lacks is mostly in the stream that it is fetching.
-        if !copies.is_behind() || copies.fetch.is_some() || now_ms < copies.rest_ms || self.is_lagging() {
-            return;
-        }
-        if self.held.room.size_bytes().max(self.held.loose.size_bytes()) >= HELD_BYTES_MAX {
-            tracing::error!("too much is deferred here for this plant to copy what is stuck at the others");
-            return self.held.copies.wanted.clear();
-        }
-        let is_here = |end: ChainTip| {
-            self.held.room.get(&end).is_some_and(|it| it.is_shelved())
-                || self.node.view.holds_seal(end.0, end.1).unwrap_or(false)
-        };
-        let is_usable = |id: &LinkId| self.node.links.get(id).is_some_and(|link| link.is_responsive(now_ms));
-        let choose =
-            |holders: &BTreeSet<_>| self.node.rng.choice(Vec::from_iter(holders.iter().copied().filter(is_usable)));
-        if let Some((link, names)) = self.held.copies.begin_fetch(is_here, choose) {
-            self.downloads.open(&mut self.node, link, Want::Stuck(names), Purpose::Causes);
-        }
-    }
-
-    pub(super) fn on_copies_fetched(&mut self, spools: Vec<Spool>, problem: Option<Problem>) {
-        self.job(
-            Class::Bulk,
-            |host| take(host, spools),
-            move |exchange, taken| {
-                taken.loose.into_iter().for_each(|lanes| exchange.hold_loose(lanes));
-                for fate in taken.fates {
-                    // It counts against its tablet's share of every shelf, or one tablet could fill them all.
-                    let seal = if let Fate::Deferred { suffix, .. } = &fate { suffix.seals().last() } else { None };
-                    let tablet = seal.filter(|seal| seal.role == Role::Tablet).map(|seal| seal.writer);
-                    exchange.on_fate(fate, Origin { tablet, ..Origin::default() }, None);
-                }
-                let again_ms = exchange.node.now.steady_ms + exchange.node.config.tuning.inquire_again_ms;
-                exchange
-                    .held
-                    .copies
-                    .end_fetch(taken.names, (taken.has_failed || problem.is_some()).then_some(again_ms));
-            },
-        );
-    }
-
-    /// The answer to a want of stuck suffixes: those of them that still are.
-    pub(crate) fn stuck_for(&self, names: Vec<Hash>) -> Recipe {
-        let (host, names) = (self.node.host.clone(), BTreeSet::from_iter(names));
-        let suffixes: Vec<_> = self.held_since(u64::MAX).filter(|it| names.contains(&name_of(it))).cloned().collect();
-        Box::new(move || {
-            let host = host.clone();
-            let send =
-                move |suffix: Arc<Verified>| source::fallible(with_enrolment(&*host, &suffix).map(source::spool));
-            Box::new(suffixes.clone().into_iter().flat_map(send))
-        })
     }
 }
 

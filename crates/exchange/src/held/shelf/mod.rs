@@ -1,0 +1,156 @@
+//! What the shelf holds of each chain, and which of that may go.
+
+mod loading;
+
+use crate::level::{FIRST_TIP, LAST_TIP};
+use crate::message::ChainTip;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use twinlaw_history::{Hash, Tip, WriterId};
+use twinlaw_store::Verified;
+
+const RELEASED_MAX: usize = 10_000;
+
+#[derive(Debug, Clone, Copy)]
+struct Shelved {
+    id: Hash,
+    previous: Option<Tip>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Shelf {
+    /// By the last seal of each branch in each suffix. A pack can be here in several suffixes, since copies of it differ
+    /// in what comes with it. The latest is last, and there is at least one.
+    ends: BTreeMap<ChainTip, Vec<Shelved>>,
+    /// The same by suffix.
+    ends_of: BTreeMap<Hash, Vec<ChainTip>>,
+    /// What this start has let go of. A tablet that has not met a plant goes on offering it.
+    released: BTreeSet<ChainTip>,
+    unloaded: Vec<Hash>,
+    /// The one that is going through the intake.
+    current: Option<Hash>,
+    loading: bool,
+    /// To be read again shortly. True for those that the scheduler knows nothing of until then.
+    unread: BTreeMap<Hash, bool>,
+    /// The copies of those that are held now, and may be damaged.
+    suspects: BTreeMap<Hash, Arc<Verified>>,
+    reread_ms: u64,
+    unwanted: BTreeSet<Hash>,
+    removing: bool,
+}
+
+/// The seal before the first one that this writer has in the suffix.
+pub(crate) fn previous_of(suffix: &Verified, writer: WriterId) -> Option<Tip> {
+    suffix.seals().iter().find(|seal| seal.writer == writer)?.previous
+}
+
+impl Shelf {
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Peers are not greeted until it has been read.
+    pub fn is_loading(&self) -> bool {
+        self.loading
+    }
+
+    pub fn is_shelved(&self, writer: WriterId, tip: Tip) -> bool {
+        self.ends.contains_key(&(writer, tip))
+    }
+
+    /// The seal before the shelved suffix that ends with `tip`.
+    pub fn previous(&self, writer: WriterId, tip: Tip) -> Option<Tip> {
+        self.ends.get(&(writer, tip))?.last()?.previous
+    }
+
+    pub fn released(&self, writer: WriterId) -> impl DoubleEndedIterator<Item = Tip> {
+        self.released.range((writer, FIRST_TIP)..=(writer, LAST_TIP)).map(|(_, tip)| *tip)
+    }
+
+    pub fn shelved(&mut self, suffix: &Verified) {
+        // The end of each branch, with the seal that the branch starts after.
+        let mut ends = BTreeMap::new();
+        for seal in suffix.seals() {
+            let continued = seal.previous.and_then(|previous| ends.remove(&(seal.writer, previous)));
+            ends.insert((seal.writer, seal.tip), continued.unwrap_or(seal.previous));
+        }
+        self.forget(suffix.id());
+        self.ends_of.insert(suffix.id(), ends.keys().copied().collect());
+        for (end, previous) in ends {
+            self.ends.entry(end).or_default().push(Shelved { id: suffix.id(), previous });
+        }
+        self.unwanted.remove(&suffix.id());
+    }
+
+    fn of(&self, writer: WriterId) -> impl DoubleEndedIterator<Item = (Tip, &Shelved)> {
+        let chain = self.ends.range((writer, FIRST_TIP)..=(writer, LAST_TIP));
+        chain.filter_map(|((_, tip), copies)| Some((*tip, copies.last()?)))
+    }
+
+    /// The ends of the chains on the shelf, of one writer or of all.
+    pub fn tips(&self, of: Option<WriterId>) -> Vec<ChainTip> {
+        let shelved = self.ends.iter().filter(|((writer, _), _)| of.is_none_or(|of| of == *writer));
+        let before = shelved.clone().filter_map(|((writer, _), copies)| Some((*writer, copies.last()?.previous?)));
+        let before: BTreeSet<_> = before.collect();
+        shelved.map(|(tip, _)| *tip).filter(|tip| !before.contains(tip)).collect()
+    }
+
+    /// The tips on the shelf that are among `tips` or lead up to one.
+    fn covered(&self, writer: WriterId, tips: &[Tip]) -> BTreeSet<Tip> {
+        let mut covered: BTreeSet<_> = tips.iter().copied().collect();
+        for (tip, shelved) in self.of(writer).rev() {
+            if covered.contains(&tip) {
+                covered.extend(shelved.previous);
+            }
+        }
+        covered
+    }
+
+    /// The suffixes of this writer that a holder of `locator` may lack, oldest first.
+    pub fn shelved_beyond(&self, writer: WriterId, locator: &[Tip]) -> impl Iterator<Item = Hash> + use<'_> {
+        let covered = self.covered(writer, locator);
+        self.of(writer).filter(move |(tip, _)| !covered.contains(tip)).map(|(_, shelved)| shelved.id)
+    }
+
+    /// Lets go of this chain through `safe`, which two plants hold.
+    pub fn release(&mut self, writer: WriterId, safe: Tip) {
+        let done = self.covered(writer, &[safe]);
+        if self.released.len() >= RELEASED_MAX {
+            self.released.clear();
+        }
+        self.released.extend(done.iter().map(|tip| (writer, *tip)).filter(|tip| self.ends.contains_key(tip)));
+        for id in self.copies_of(done.into_iter().map(|tip| (writer, tip))) {
+            // Until all of a suffix can go, all of it is offered. The plants may yet lose what they have.
+            if self.ends_of[&id].iter().all(|end| self.released.contains(end)) {
+                self.remove(id);
+            }
+        }
+    }
+
+    /// The suffixes in which a branch has one of these ends.
+    fn copies_of(&self, ends: impl Iterator<Item = ChainTip>) -> BTreeSet<Hash> {
+        ends.filter_map(|end| self.ends.get(&end)).flatten().map(|copy| copy.id).collect()
+    }
+
+    /// Lets go of a suffix, and of each other copy of its packs that has nothing but what `is_logged`.
+    fn remove_with_copies(&mut self, id: Hash, is_logged: impl Fn(&ChainTip) -> bool) {
+        let mut copies = self.copies_of(self.ends_of.get(&id).into_iter().flatten().copied());
+        copies.retain(|copy| self.ends_of[copy].iter().all(&is_logged));
+        copies.into_iter().chain([id]).for_each(|copy| self.remove(copy));
+    }
+
+    fn forget(&mut self, id: Hash) {
+        for end in self.ends_of.remove(&id).into_iter().flatten() {
+            let copies = self.ends.get_mut(&end).expect("the two maps agree");
+            copies.retain(|copy| copy.id != id);
+            if copies.is_empty() {
+                self.ends.remove(&end);
+            }
+        }
+    }
+
+    fn remove(&mut self, id: Hash) {
+        self.forget(id);
+        self.unwanted.insert(id);
+    }
+}
