@@ -167,4 +167,18 @@ mod tests {
             assert!(now_ms - sent_ms < super::super::PLANT_SILENT_MS);
         }
     }
+
+    #[test]
+    fn a_lucky_ping_moves_the_tree_only_once_no_shift_is_spreading_or_after_a_long_wait() {
+        let mut pulse = Pulse::new(0);
+        let mut placed = |sample_ms, is_spreading, now_ms| {
+            pulse.on_ping(now_ms);
+            pulse.on_pong(sample_ms);
+            pulse.place(is_spreading, now_ms);
+            pulse.placed_round_trip_ms().unwrap()
+        };
+        assert_eq!([50, 40, 30].map(|sample_ms| placed(sample_ms, true, 0)), [50, 40, 30]);
+        assert_eq!([placed(20, true, 100), placed(20, false, 200)], [30, 20]);
+        assert_eq!([placed(5, true, PLACED_MS), placed(5, true, 200 + PLACED_MS)], [20, 5]);
+    }
 }

@@ -133,7 +133,11 @@ impl Checker {
         }
         let shelved: HashSet<_> = theirs.holdings.shelved_with_causes().flat_map(|pack| pack.things()).collect();
         let lacks = |thing| !theirs.holdings.things.contains(thing);
-        let patch = saved.iter().flat_map(|saved| &saved.patches).find(|(_, id)| lacks(&id.0));
+        let is_stranded = |saved: &Rc<Saved>| saved.patches.iter().any(|(_, id)| self.is_stranded_at(plant, *id));
+        let (stranded, saved): (Vec<_>, Vec<_>) = saved.into_iter().partition(is_stranded);
+        let unsaved =
+            stranded.iter().flat_map(|it| &it.patches).find(|(_, id)| lacks(&id.0) && !shelved.contains(&id.0));
+        let patch = unsaved.or(saved.iter().flat_map(|saved| &saved.patches).find(|(_, id)| lacks(&id.0)));
         demand!("P1", patch.is_none(), "{tablet} was told that {plant} has saved its suffix, which lacks {patch:?}");
         let photo = saved.iter().flat_map(|saved| &saved.photos).find(|id| lacks(&id.0));
         demand!("P1", photo.is_none(), "{tablet} was told that {plant} has saved its suffix, without {photo:?}");

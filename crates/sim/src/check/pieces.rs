@@ -1,11 +1,14 @@
 //! P3 and P5: no plant by itself shows a piece of a shift or an order, or steps over a gap in a chain, until the whole is
 //! gone for good. It is gone once its writer and every plant have turned out to lack it.
 
-use super::facts::{PackFacts, RunFacts};
+use super::facts::{PackFacts, RunFacts, Thing};
 use super::{Checker, Machine, demand};
 use crate::{NodeId, World};
+use std::collections::BTreeSet;
 use std::rc::Rc;
-use twinlaw_history::{Role, SealId};
+use twinlaw_history::{
+    EntryId, {Role, SealId},
+};
 
 impl Checker {
     /// From now on an operator may have said that any pack is gone.
@@ -36,6 +39,33 @@ impl Checker {
             let mut lives = self.machines.iter().filter(|(_, it)| it.writer == machine.writer);
             lives.all(|(life, _)| has_had(life)).then_some(*node)
         })
+    }
+
+    /// Whether the entry is only on the plant's shelf, and rests on something of which a fault has destroyed every pack,
+    /// and of which the plant has not even the run. Only an operator can have it shown.
+    pub(super) fn is_stranded_at(&self, plant: NodeId, entry: EntryId) -> bool {
+        let held = &self.machines[&plant].holdings;
+        let has = |pack: &PackFacts, thing: &Thing| pack.things().any(|it| it == *thing);
+        let is_destroyed = |thing: &Thing| {
+            let mut sources = self.catalogue.sealed.iter().filter(|(_, pack)| has(pack, thing));
+            sources.all(|(id, _)| self.ledger.destroyed_packs.contains(id))
+        };
+        let (mut open, mut seen) = (vec![entry.0], BTreeSet::new());
+        while let Some(thing) = open.pop() {
+            if held.things.contains(&thing) || !seen.insert(thing) {
+                continue;
+            }
+            let holders = Vec::from_iter(held.shelved_with_causes().filter(|pack| has(pack, &thing)));
+            if holders.is_empty() && thing != entry.0 && is_destroyed(&thing) {
+                return true;
+            }
+            let packs = holders.into_iter().flat_map(|pack| self.owed_with(pack));
+            let packs = packs.filter(|pack| pack.id().is_none_or(|id| held.has_on_disk(id)));
+            for run in packs.flat_map(|pack| &pack.runs) {
+                open.extend(run.needs().copied().chain([run.ids[0].0]));
+            }
+        }
+        false
     }
 
     /// Why the run may not be shown yet, if it was sealed in `source`.

@@ -173,9 +173,7 @@ impl Run {
         self.finish_calls(POLL_MS);
         while let Some(reason) = self.check.unconverged(&self.world) {
             let waited_ms = self.world.now_ms() - started_ms;
-            if waited_ms > CONVERGE_MS_MAX {
-                self.trace_statuses();
-            }
+
             demand!("convergence", waited_ms <= CONVERGE_MS_MAX, "{reason}");
             if waited_ms >= sync_ms {
                 if waited_ms >= OPERATOR_MS {
@@ -209,12 +207,6 @@ impl Run {
             self.world.config(plant).start_alone = true;
             self.start(plant);
             self.world.config(plant).start_alone = false;
-        }
-    }
-
-    fn trace_statuses(&mut self) {
-        for node in self.nodes() {
-            tracing::info!("{node}: {:?}", self.world.status(node));
         }
     }
 

@@ -19,6 +19,7 @@ use crate::{NodeId, Tally, World};
 use fastrand::Rng;
 use shape::Shape;
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 pub use theme::Theme;
 
 /// What a run that kept every promise did.
@@ -71,23 +72,37 @@ pub fn run(seed: u64, theme: Option<Theme>) -> Report {
         faults: Default::default(),
         work: Default::default(),
     };
-    run.build_fleet();
-    while run.progress < run.shape.actions {
-        let gap_ms = run.shape.draw_gap_ms(&mut run.rng);
-        run.run_for(gap_ms);
-        let (name, action) = run.shape.draw_action(&mut run.rng);
-        tracing::info!(ms = run.world.now_ms(), "{name}");
-        if action(&mut run).is_some() {
-            run.check.tally.add(name, 1);
-        }
-        run.progress += 1;
-        run.look_at_all();
+    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| run.play())) {
+        run.trace_statuses();
+        resume_unwind(panic);
     }
-    run.end();
     Report { digest: run.world.digest(), tally: run.check.tally }
 }
 
 impl Run {
+    fn play(&mut self) {
+        self.build_fleet();
+        while self.progress < self.shape.actions {
+            let gap_ms = self.shape.draw_gap_ms(&mut self.rng);
+            self.run_for(gap_ms);
+            let (name, action) = self.shape.draw_action(&mut self.rng);
+            tracing::info!(ms = self.world.now_ms(), "{name}");
+            if action(self).is_some() {
+                self.check.tally.add(name, 1);
+            }
+            self.progress += 1;
+            self.look_at_all();
+        }
+        self.end();
+    }
+
+    fn trace_statuses(&mut self) {
+        for node in self.nodes().into_iter().filter(|_| tracing::enabled!(tracing::Level::INFO)) {
+            let status = self.world.status(node);
+            tracing::info!("{node}: {status:?}");
+        }
+    }
+
     fn later(&mut self, delay_ms: u64, deed: impl FnOnce(&mut Run) + 'static) {
         self.planned += 1;
         self.agenda.insert((self.world.now_ms() + delay_ms, self.planned), Box::new(deed));

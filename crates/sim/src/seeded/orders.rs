@@ -102,7 +102,8 @@ impl Run {
 
     /// An order clears one of the suffixes that the plant cannot read, for one part, and another tries to release that.
     pub(super) fn clear_one_of(&mut self, plant: NodeId, status: &Status) {
-        let unread = Vec::from_iter(status.exchange.deferred.iter().chain(&status.exchange.stranded));
+        let unread =
+            Vec::from_iter(status.exchange.deferred.iter().chain(&status.exchange.stranded).filter(|it| it.durable));
         let Some(suffix) = self.pick(&unread) else { return };
         let Some(part) = self.pick(&suffix.parts) else { return };
         self.check.add_clear(plant, &suffix.id, &part);

@@ -27,7 +27,10 @@ fn a_plant_that_has_copied_only_the_end_of_a_lane_asks_a_tablet_for_the_rest() {
     let Fleet { mut world, north, south, west, tablet } = split(world);
     world.order(north, &order("first", &[hold_step("A", "H1")])).unwrap();
     world.import(south, &file_of(&world, north, &Contents::Everything)).unwrap();
-    world.order(north, &order("second", &[hold_step("A", "H2")])).unwrap();
+    // So many that the tablet's locator does not name the first.
+    for later in ["H2", "H3", "H4", "H5", "H6"] {
+        world.order(north, &order(later, &[hold_step("A", later)])).unwrap();
+    }
     world.sync(tablet, north).unwrap();
     world.sync(tablet, south).unwrap();
     assert!(world.run_until(10_000, |world| shelved(world, west) == 1));
@@ -39,7 +42,7 @@ fn a_plant_that_has_copied_only_the_end_of_a_lane_asks_a_tablet_for_the_rest() {
     [north, south, tablet].into_iter().for_each(|node| world.wipe(node));
     world.run_for(10_000);
     give_up(&mut world, west, "north");
-    assert_eq!(world.read(west, "A").unwrap()["holds"].as_array().unwrap().len(), 2);
+    assert_eq!(world.read(west, "A").unwrap()["holds"].as_array().unwrap().len(), 6);
 }
 
 #[test]

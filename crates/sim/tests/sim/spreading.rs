@@ -104,23 +104,3 @@ fn a_sync_returns_only_once_a_second_plant_has_the_shift() {
         assert!(plants[4..].iter().any(|plant| world.read(*plant, "A").is_ok()), "{kilobytes} kB");
     }
 }
-
-#[test]
-fn sites_that_jitter_makes_do_not_keep_changing_while_an_order_waits_for_a_shift() {
-    let mut longest_ms = 0;
-    for seed in 0..20 {
-        let mut world = World::new(seed);
-        (world.timing.latency_ms, world.timing.jitter_ms) = (0, 40);
-        let first = world.add_plant("plant-0", &[]);
-        (1..8).for_each(|n| _ = world.add_plant(&format!("plant-{n}"), &[first]));
-        world.run_for(5_000);
-        let tablet = with_shift(&mut world, 30);
-        world.record(tablet, r#"{"kind":"flag","part":"A","code":"crack","text":"crack"}"#).unwrap();
-        world.sync(tablet, first).unwrap();
-        let steps = r#"{"kind":"revise","part":"A","revision":"1","characteristics":[]},{"kind":"release","part":"A"}"#;
-        let sent_ms = world.now_ms();
-        world.order(first, &format!(r#"{{"key":"A","by":"quality","steps":[{steps}]}}"#)).unwrap();
-        longest_ms = longest_ms.max(world.now_ms() - sent_ms);
-    }
-    assert!(longest_ms < 2_000, "{longest_ms} ms");
-}
