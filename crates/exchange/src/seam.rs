@@ -166,6 +166,8 @@ pub enum Class {
     Bulk,
     /// Answering work lists, and anything else that may take long.
     Heavy,
+    /// Long merges of the index, which nobody waits for.
+    Upkeep,
 }
 
 /// What a finished job does to the state machine that started it.

@@ -201,6 +201,12 @@ impl Store {
             || self.maintainer.try_lock().is_some_and(pending)
     }
 
+    /// Whether [`Store::maintain`] would only go on with a long merge, which can wait for idle time.
+    pub fn is_merging_long(&self) -> bool {
+        let held = self.latest.read();
+        !held.shared.index_damaged.load(Relaxed) && upkeep::is_merging_long(held.state(), self.options.checkpoint_bytes)
+    }
+
     /// Damage that no peer's copy can mend is left to a recovery, which finds it only if it reads the whole log.
     fn must_abandon(&self, maintainer: &Maintainer) -> bool {
         !maintainer.abandoned && self.damage().iter().any(|damage| damage.pack.is_none())

@@ -80,8 +80,8 @@ pub struct Core {
     now: Now,
     clock: releases::Clock,
     out: VecDeque<Output>,
-    /// None while the store's upkeep is running.
-    upkeep_due_ms: Option<u64>,
+    /// For the store's short steps of upkeep and for its long merges. None while one is running.
+    upkeep_due_ms: [Option<u64>; 2],
     rested_ms: u64,
 }
 
@@ -122,7 +122,7 @@ impl Core {
             now,
             clock,
             out: VecDeque::new(),
-            upkeep_due_ms: Some(0),
+            upkeep_due_ms: [Some(0); 2],
             rested_ms: 0,
         }
     }
@@ -238,16 +238,18 @@ impl Core {
         }
     }
 
+    /// Commits wait for upkeep once it is far behind. So a long merge has a job of its own, and holds up no other step.
     fn advance_upkeep(&mut self) {
-        let due = |due_ms: &mut u64| *due_ms <= self.now.steady_ms && self.replica.store().needs_maintenance();
-        if self.upkeep_due_ms.take_if(due).is_none() {
+        let store = self.replica.store();
+        let is_long = store.is_merging_long();
+        let due = |due_ms: &mut u64| *due_ms <= self.now.steady_ms && store.needs_maintenance();
+        if self.upkeep_due_ms[usize::from(is_long)].take_if(due).is_none() {
             return;
         }
         self.job(
-            // Commits wait for it once it is far behind.
-            Class::Commit,
+            if is_long { Class::Upkeep } else { Class::Commit },
             |replica| replica.store().maintain(),
-            |core, result| {
+            move |core, result| {
                 let rest_ms = result.map_or_else(
                     |error| {
                         tracing::warn!(%error, "the store's upkeep failed");
@@ -255,7 +257,7 @@ impl Core {
                     },
                     |()| 0,
                 );
-                core.upkeep_due_ms = Some(core.now.steady_ms + rest_ms);
+                core.upkeep_due_ms[usize::from(is_long)] = Some(core.now.steady_ms + rest_ms);
             },
         );
     }

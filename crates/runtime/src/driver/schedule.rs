@@ -13,10 +13,16 @@ use std::time::Duration;
 use twinlaw_exchange::Class;
 
 /// The classes that are scheduled, and their shares of the allowance while all have work.
-const SHARES: [(Class, u32); 5] =
-    [(Class::Blocking, 16), (Class::Saving, 8), (Class::Hurried, 8), (Class::Heavy, 2), (Class::Bulk, 1)];
+const SHARES: [(Class, u32); 6] = [
+    (Class::Blocking, 32),
+    (Class::Saving, 16),
+    (Class::Hurried, 16),
+    (Class::Heavy, 4),
+    (Class::Bulk, 4),
+    (Class::Upkeep, 1),
+];
 /// The least allowance, as a share of all cores.
-const FLOOR: f64 = 0.125;
+const FLOOR: f64 = 0.25;
 /// An urgent job is late if, from being made to its end, it takes this much more than twice its time with no bulk work.
 const LATE: Duration = Duration::from_millis(20);
 /// Bulk work that takes less than this share of the cores counts as none, if none waits or runs either.
@@ -192,7 +198,7 @@ mod tests {
             served([(Class::Bulk, 10)], |now| if (from_ms * MS..to_ms * MS).contains(&now) { 50 * MS } else { MS })[0]
         };
         assert!(late_from(0, 0) >= 1_000);
-        assert!(late_from(10_000, 30_000).abs_diff(125) <= 5);
+        assert!(late_from(10_000, 30_000).abs_diff(250) <= 10);
         assert!(late_from(10_000, 18_000) >= 1_000);
     }
 
@@ -212,7 +218,7 @@ mod tests {
     fn a_backlog_of_ticks_leaves_tablets_their_share() {
         let late = |now| if now >= 10_000 * MS { 50 * MS } else { MS };
         let [_, saving] = served([(Class::Blocking, 10), (Class::Saving, 10)], late);
-        assert!(saving >= 120, "{saving}");
+        assert!(saving >= 240, "{saving}");
     }
 
     #[test]
@@ -227,6 +233,6 @@ mod tests {
     #[test]
     fn classes_share_by_the_time_that_their_jobs_take_and_not_by_their_number() {
         let served = served([(Class::Saving, 20), (Class::Heavy, 1), (Class::Bulk, 7)], |_| MS);
-        assert!(served.iter().zip([727, 182, 91]).all(|(ms, share)| ms.abs_diff(share) <= 20), "{served:?}");
+        assert!(served.iter().zip([667, 167, 167]).all(|(ms, share)| ms.abs_diff(share) <= 20), "{served:?}");
     }
 }

@@ -60,7 +60,7 @@ impl Workers {
         Workers {
             urgent: Pool::new("urgent", URGENT_THREADS, 0, VecDeque::new()),
             commit: Pool::new("commit", COMMIT_THREADS, 0, VecDeque::new()),
-            scheduled: Pool::new("bulk", cores + 1, NICENESS, Schedule::new(cores)),
+            scheduled: Pool::new("bulk", cores + 2, NICENESS, Schedule::new(cores)),
             has_ticks,
         }
     }

@@ -21,11 +21,13 @@ pub(crate) fn unflushed_share(state: &State, checkpoint_bytes: u64) -> u64 {
     bytes.max(entries * MIN_ENTRY_BYTES) / checkpoint_bytes.max(1)
 }
 
+fn size_bytes(segments: &[Arc<Segment>]) -> u64 {
+    segments.iter().map(|segment| segment.info.size_bytes() as u64).sum()
+}
+
 /// The oldest segments of the lowest level that has enough. Levels never rise along the list, and this keeps it so.
 fn merge_inputs(index: &Index) -> Option<&[Arc<Segment>]> {
-    let fits = |group: &&[Arc<Segment>]| {
-        group.iter().map(|segment| segment.info.size_bytes() as u64).sum::<u64>() <= MAX_SEGMENT_BYTES
-    };
+    let fits = |group: &&[Arc<Segment>]| size_bytes(group) <= MAX_SEGMENT_BYTES;
     index
         .segments
         .chunk_by(|a, b| a.info.level == b.info.level)
@@ -35,6 +37,13 @@ fn merge_inputs(index: &Index) -> Option<&[Arc<Segment>]> {
 
 pub(crate) fn is_due(state: &State, checkpoint_bytes: u64) -> bool {
     unflushed_share(state, checkpoint_bytes) > 0 || merge_inputs(&state.index).is_some()
+}
+
+/// Whether the next step is one of a merge that writes more than a checkpoint's worth. Putting that off costs each
+/// look-up only a few more segments.
+pub(crate) fn is_merging_long(state: &State, checkpoint_bytes: u64) -> bool {
+    let is_long = |inputs| size_bytes(inputs) > checkpoint_bytes;
+    unflushed_share(state, checkpoint_bytes) == 0 && merge_inputs(&state.index).is_some_and(is_long)
 }
 
 /// Applies a change to the latest state between commits, and returns the result.
