@@ -45,6 +45,7 @@ mod roster;
 mod safe;
 mod seam;
 mod sites;
+mod spared;
 mod spread;
 mod status;
 mod tablet;
@@ -120,7 +121,7 @@ pub struct Exchange {
     lone: lone::Lone,
     roster: roster::Roster,
     sites: sites::Sites,
-    share: sites::Share,
+    spared: spared::Spared,
     is_place_stale: bool,
     /// When to look for another link to warm.
     warm_ms: u64,
@@ -168,7 +169,7 @@ impl Exchange {
             lone: Default::default(),
             roster: roster::Roster::load(host),
             sites: sites::Sites::new(host.identity().id(), start),
-            share: Default::default(),
+            spared: Default::default(),
             is_place_stale: false,
             warm_ms: 0,
             relay: relay::Relay::new(start),

@@ -24,7 +24,7 @@ pub(crate) struct Place {
     /// None at a hub.
     pub parent: Option<Member>,
     pub ready: bool,
-    /// It has far more orders than most plants, and is spared the work of passing history on.
+    /// It is [short of time](crate::spared), and is spared what other plants can do.
     pub busy: bool,
     /// It is working off a backlog of ticks, and gains on it sooner if the fleet makes fewer.
     pub lagging: bool,
@@ -43,8 +43,9 @@ pub(crate) struct Plant {
 }
 
 impl Plant {
+    /// A hub stays one until it cannot be, since each change of the tree delays what is on its way.
     fn rank(&self) -> impl Ord + use<> {
-        (!self.place.ready, self.place.busy, self.writer, self.member)
+        (!self.place.ready, self.place.busy, self.place.parent.is_some(), self.writer, self.member)
     }
 
     fn claim_to(&self, site: u64, salt: u64) -> (u64, Member) {
@@ -205,39 +206,6 @@ impl Sites {
     }
 }
 
-/// Whether a plant has far more orders than the others, judged from the ticks that it commits.
-#[derive(Debug, Default)]
-pub(crate) struct Share {
-    own_entries: u64,
-    other_entries: u64,
-    since_ms: u64,
-    busy_until_ms: u64,
-}
-
-impl Share {
-    const WINDOW_MS: u64 = 500;
-    /// A change of mind moves the tree, so it is slow.
-    const LINGER_MS: u64 = 30_000;
-    /// Fewer entries than this in a window are no load, and say little.
-    const ENTRIES_MIN: u64 = 200;
-    const TIMES_THE_MEAN: u64 = 3;
-
-    pub fn on_tick(&mut self, is_own: bool, entries: u64) {
-        *if is_own { &mut self.own_entries } else { &mut self.other_entries } += entries;
-    }
-
-    pub fn is_busy(&mut self, other_plants: usize, now_ms: u64) -> bool {
-        if now_ms >= self.since_ms + Self::WINDOW_MS {
-            let is_large = self.own_entries * other_plants as u64 > Self::TIMES_THE_MEAN * self.other_entries;
-            if is_large && self.own_entries >= Self::ENTRIES_MIN {
-                self.busy_until_ms = now_ms + Self::LINGER_MS;
-            }
-            (self.own_entries, self.other_entries, self.since_ms) = (0, 0, now_ms);
-        }
-        now_ms < self.busy_until_ms
-    }
-}
-
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
@@ -290,13 +258,11 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn only_a_plant_with_several_times_the_mean_is_busy() {
-        for (own, others, is_busy) in [(800, 3_200, true), (200, 3_800, false), (20, 0, false)] {
-            let mut share = Share::default();
-            share.on_tick(true, own);
-            share.on_tick(false, others);
-            assert_eq!(share.is_busy(39, Share::WINDOW_MS), is_busy);
-        }
+    fn a_plant_that_is_no_longer_busy_leaves_the_hub_in_its_place() {
+        let (mut plants, _) = fleet(&[3], &[]);
+        let others = Vec::from_iter(plants[0].others.values().copied());
+        plants[0].update(true, false, others.into_iter());
+        assert_eq!(plants[0].place().parent, Some(1));
     }
 
     #[test]

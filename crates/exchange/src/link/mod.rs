@@ -91,6 +91,8 @@ pub struct PlantLink<'a> {
     pub responsive: bool,
     /// It has caught up since it started.
     pub ready: bool,
+    /// It is short of time, and should be spared what others can do.
+    pub busy: bool,
     /// This node has admitted all that the plant held when the link opened, and knows the plants that it knew.
     pub caught_up: bool,
     pub standing: Standing,
@@ -209,6 +211,7 @@ impl Exchange {
             has_ours: !link.opening.caught_up
                 && (self.owed.has(self.node.me, *id) || link.behind.has_unadmitted(self.node.me)),
             greeted_ms: link.greeted_ms,
+            busy: link.place.is_some_and(|place| place.busy),
             enrolment: &link.peer,
             start: link.peer_start,
             round_trip_ms: link.pulse.round_trip_ms(),

@@ -3,6 +3,7 @@
 use super::Link;
 use crate::message::Message;
 use crate::sites::{FAN_OUT, Place, Plant};
+use crate::spared::Company;
 use crate::{Exchange, LinkId};
 
 /// How long a link may be quiet before a ping: to a plant that is near or in use, and to a neighbour in the tree that
@@ -77,6 +78,11 @@ impl Exchange {
         self.is_place_stale |= is_child(place) || was.is_some_and(is_child);
     }
 
+    /// Says whether this node's urgent jobs have lately been late for lack of processor time.
+    pub fn set_strained(&mut self, is_strained: bool) {
+        self.spared.set_strained(is_strained);
+    }
+
     pub(crate) fn update_place(&mut self) {
         let (now_ms, was, old_tree) = (self.node.now.steady_ms, self.sites.place(), self.sites.tree().clone());
         let (doubt_ms, is_spreading) = (self.node.config.tuning.relay_doubt_ms, self.holders.len() > 0);
@@ -89,7 +95,13 @@ impl Exchange {
             let prompt = pulse.unanswered_ms(now_ms) < doubt_ms + pulse.round_trip_ms().unwrap_or(doubt_ms);
             Some((*id, Plant { member: *peer_start, writer: peer.id(), place: (*place)?, least_round_trip_ms, prompt }))
         };
-        let is_busy = self.share.is_busy(self.node.mesh.len(), now_ms);
+        let company = Company {
+            plants: self.node.mesh.len(),
+            mates: self.sites.mates().count(),
+            busy_mates: self.sites.mates().filter(|(_, mate)| mate.place.busy).count(),
+            is_pressed: self.is_flooded() || self.is_lagging(),
+        };
+        let is_busy = self.spared.is_busy(company, now_ms);
         self.sites.update(self.node.host.is_ready(), is_busy, self.node.mesh.iter().filter_map(seen));
         self.sites.set_lagging(self.is_lagging());
         self.is_place_stale = false;

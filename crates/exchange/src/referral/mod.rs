@@ -10,8 +10,10 @@ use crate::LinkId;
 use std::collections::{BTreeMap, VecDeque};
 use twinlaw_history::WriterId;
 
-/// A plant with far more orders than its mates has less time for tablets, so each of its syncs counts this many times.
+/// A [busy](crate::spared) plant has less time for tablets, so each of its syncs counts this many times.
 const BUSY_WEIGHT: u64 = 12;
+/// And it serves one at a time: it refers a sync that makes this many.
+const BUSY_QUEUE: u64 = 2;
 /// For this long, a tablet that was referred may not show in its new plant's report.
 const UNDER_WAY_MS: u64 = 250;
 /// After a referral has failed, the tablet takes no other from that plant for this long.
@@ -69,7 +71,8 @@ impl Loads {
             (weighed(mate.queue.saturating_add(mate.referred_ms.len() as u64), is_busy), link)
         };
         let (theirs, link) = mates.map(weigh).min()?;
-        let is_better = queue >= self.queue_min && theirs.saturating_add(self.queue_min / 2) < weighed(queue, is_busy);
+        let queue_min = if is_busy { self.queue_min.min(BUSY_QUEUE) } else { self.queue_min };
+        let is_better = queue >= queue_min && theirs.saturating_add(self.queue_min / 2) < weighed(queue, is_busy);
         is_better.then(|| self.mates.entry(link).or_default().referred_ms.push_back(now_ms)).map(|()| link)
     }
 }
@@ -152,7 +155,9 @@ mod tests {
     #[test]
     fn a_plant_that_keeps_up_refers_nobody_and_says_nothing() {
         let mut loads = Loads::new(8);
-        assert_eq!(loads.choose(7, true, [(LinkId(1), false)].into_iter(), 0), None);
+        assert_eq!(loads.choose(7, false, [(LinkId(1), false)].into_iter(), 0), None);
+        let busy = [1, 2].map(|queue| loads.choose(queue, true, [(LinkId(1), false)].into_iter(), 0));
+        assert_eq!(busy, [None, Some(LinkId(1))]);
         assert_eq!([1, 3, 20, 20, 2, 0].map(|queue| loads.report(queue)), [None, None, Some(20), None, Some(0), None]);
     }
 }

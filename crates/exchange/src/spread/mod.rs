@@ -57,7 +57,7 @@ impl Exchange {
     pub(crate) fn begin_spread(&mut self, commit: &Commit) {
         let Some(last) = commit.suffix.seals().last().filter(|_| self.node.role == Role::Plant) else { return };
         if last.role == Role::Plant {
-            self.share.on_tick(last.writer == self.node.me, commit.new_entries);
+            self.spared.on_tick(last.writer == self.node.me, commit.new_entries);
         }
         let tablets = commit.suffix.seals().iter().filter(|seal| seal.role == Role::Tablet);
         for tip in tablets.map(|seal| (seal.writer, seal.tip)).collect::<BTreeMap<_, _>>() {

@@ -264,6 +264,7 @@ impl Driver {
                 }
             }
             self.orders.inbox.take().into_iter().for_each(|(order, reply)| self.core.order(order, reply));
+            self.core.exchange().set_strained(workers.is_strained());
             self.core.advance();
             self.orders.is_swamped.store(self.core.is_swamped(), Relaxed);
             while let Some(output) = self.core.poll() {

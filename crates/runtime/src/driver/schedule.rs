@@ -32,6 +32,9 @@ const WINDOW: Duration = Duration::from_millis(100);
 const LATE_SHARE: f64 = 0.1;
 const SHRINK: f64 = 0.8;
 const GROW: f64 = 0.02;
+/// The node is strained while the allowance, averaged over about this long, is under this.
+const STRAIN_MEMORY: Duration = Duration::from_secs(3);
+const STRAINED: f64 = 0.6;
 /// The allowance is saved up for this long, so that only a flood is held back. No job puts the next off for longer.
 const BURST: Duration = Duration::from_millis(200);
 
@@ -57,6 +60,7 @@ pub(super) struct Schedule<T> {
     level: Duration,
     /// As a share of all cores.
     allowance: f64,
+    mean_allowance: f64,
     /// When the work so far will have been paid for.
     paid: Duration,
     /// Until then, commits are taken to be of what ticks wait behind.
@@ -87,6 +91,7 @@ impl<T> Schedule<T> {
             lines,
             level: Duration::ZERO,
             allowance: 1.0,
+            mean_allowance: 1.0,
             paid: Duration::ZERO,
             blocked_until: Duration::ZERO,
             window: Window::default(),
@@ -112,6 +117,11 @@ impl<T> Schedule<T> {
         self.window.urgent_time += took;
     }
 
+    /// Whether urgent jobs have been late for some seconds.
+    pub fn is_strained(&self) -> bool {
+        self.mean_allowance < STRAINED
+    }
+
     fn judge(&mut self, now: Duration) {
         let span = now.saturating_sub(self.window.since);
         if span >= WINDOW {
@@ -127,6 +137,7 @@ impl<T> Schedule<T> {
             self.allowance =
                 if is_crowded { self.allowance.min(used.max(self.allowance / 2.0)) * SHRINK } else { grown }
                     .clamp(FLOOR, 1.0);
+            self.mean_allowance += (self.allowance - self.mean_allowance) * span.div_duration_f64(span + STRAIN_MEMORY);
             self.window.since = now;
         }
     }
@@ -228,6 +239,20 @@ mod tests {
         assert!(matches!(schedule.next(Duration::ZERO), Next::Run(())));
         (0..300).for_each(|n| schedule.on_urgent(50 * MS, n * 10 * MS));
         assert_eq!((schedule.usual, schedule.allowance), (Duration::ZERO, FLOOR));
+    }
+
+    #[test]
+    fn seconds_of_lateness_are_strain_and_a_moment_is_not() {
+        for (late_ms, is_strained) in [(300, false), (4_000, true)] {
+            let mut schedule = Schedule::<()>::new(2);
+            schedule.push(Class::Bulk, ());
+            let mut after = |ms: u32| {
+                schedule.on_urgent(if ms < late_ms { 50 * MS } else { MS }, ms * MS);
+                schedule.is_strained()
+            };
+            let strained = Vec::from_iter((0..20_000).step_by(10).map(&mut after));
+            assert_eq!((strained.contains(&true), strained.last()), (is_strained, Some(&false)));
+        }
     }
 
     #[test]

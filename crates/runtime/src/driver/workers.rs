@@ -65,6 +65,12 @@ impl Workers {
         }
     }
 
+    pub fn is_strained(&self) -> bool {
+        let mut is_strained = false;
+        self.scheduled.handle().with(|schedule, _| is_strained = schedule.is_strained());
+        is_strained
+    }
+
     pub fn run(&mut self, class: Class, work: Work) {
         let schedule = self.scheduled.handle();
         if class == Class::Urgent {

@@ -308,7 +308,9 @@ impl World {
     }
 
     fn advance(&mut self, process: Process) {
+        let is_strained = self.is_slowed(process.node);
         let running = self.nodes[process.node.0].running.as_mut().expect("only a running node has tasks");
+        running.core.exchange().set_strained(is_strained);
         on_core(|| running.core.advance());
         running.core.exchange().check_invariants();
         running.advance_ms = u64::MAX;

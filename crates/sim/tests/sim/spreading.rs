@@ -1,6 +1,6 @@
 //! How ticks and shifts get round a fleet with several sites. All times are virtual.
 
-use twinlaw_sim::{NodeId, World};
+use twinlaw_sim::{NodeId, Site, World};
 
 /// One way, between any two sites.
 const FAR_MS: u64 = 100;
@@ -103,4 +103,28 @@ fn a_sync_returns_only_once_a_second_plant_has_the_shift() {
         world.sync(tablet, plants[0]).unwrap();
         assert!(plants[4..].iter().any(|plant| world.read(*plant, "A").is_ok()), "{kilobytes} kB");
     }
+}
+
+#[test]
+fn a_slow_hub_hands_its_work_to_a_mate_and_is_asked_to_keep_no_ticks() {
+    let mut world = World::new(1);
+    let plants = world.add_sites(&[(Site(0), 5), (Site(FAR_MS), 5)]);
+    world.run_for(30_000);
+    let mut orders = 0;
+    let mut bytes_sent = |world: &mut World| {
+        let sent = |world: &World, from| plants.iter().map(|to| world.bytes_sent_between(from, *to)).sum::<u64>();
+        let before = Vec::from_iter(plants.iter().map(|plant| sent(world, *plant)));
+        for plant in (0..20).flat_map(|_| &plants) {
+            orders += 1;
+            assert!(world.order(*plant, &hold(&format!("P{orders}"))).unwrap().copies >= 3);
+        }
+        Vec::from_iter(plants.iter().zip(before).map(|(plant, before)| sent(world, *plant) - before))
+    };
+    bytes_sent(&mut world);
+    let before = bytes_sent(&mut world);
+    let hub = (0..5).max_by_key(|n| before[*n]).unwrap();
+    world.slow_down(plants[hub], 1);
+    world.run_for(5_000);
+    let after = bytes_sent(&mut world);
+    assert!((0..5).all(|n| after[hub] <= after[n]) && 3 * after[hub] < before[hub], "{before:?} {after:?}");
 }

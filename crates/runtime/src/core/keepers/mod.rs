@@ -64,15 +64,22 @@ pub(super) struct Keepers {
 
 impl Keepers {
     /// The plants that should say when they have a tick.
+    ///
+    /// Each pays a commit and two packets for that. So once a list is in force, only a quorum and one spare are asked at
+    /// once. The others get the tick by relay, and are asked if its orders are still waiting after a moment.
     pub fn answering(&self) -> Vec<WriterId> {
         let Declaration { outgoing, keepers } = &self.lists.now;
-        outgoing
-            .iter()
-            .flat_map(|list| self.lists.members(list))
-            .chain(keepers)
-            .chain(&self.stand_ins)
-            .copied()
-            .collect()
+        let mut keepers = keepers.clone();
+        if outgoing.is_empty() && self.lists.declared_in != self.ticks.back().copied() {
+            let cost = |id: &WriterId| {
+                let plant = self.reach.get(*id).filter(|it| it.responsive && it.can_write);
+                plant.map(|it| (self.late.contains(id), !it.ready, it.busy, it.round_trip_ms.unwrap_or(u64::MAX)))
+            };
+            keepers.sort_by_key(|id| (cost(id).is_none(), cost(id)));
+            keepers.truncate(quorum(keepers.len()) + 1);
+        }
+        let outgoing = outgoing.iter().flat_map(|list| self.lists.members(list));
+        outgoing.chain(&self.stand_ins).copied().chain(keepers).collect()
     }
 
     pub fn uncopied(&self) -> usize {

@@ -18,6 +18,7 @@ pub(super) struct Neighbour {
     /// It is linked, and has spoken lately.
     pub responsive: bool,
     pub ready: bool,
+    pub busy: bool,
     pub vouches: bool,
     /// It has not said that it cannot take a tick, or it has said since that it has one.
     pub can_write: bool,
@@ -50,7 +51,7 @@ impl Reach {
         let (before, mut names) = (std::mem::take(&mut self.starts), BTreeSet::new());
         for link in links {
             let (id, name) = (link.enrolment.id(), link.enrolment.name());
-            let PlantLink { start, round_trip_ms, responsive, ready, greeted_ms, .. } = link;
+            let PlantLink { start, round_trip_ms, responsive, ready, busy, greeted_ms, .. } = link;
             let (vouches, may_keep) = (link.standing.vouches, may_keep(name));
             let (can_write, seen_ms) = (true, now_ms);
             self.starts.insert(
@@ -60,6 +61,7 @@ impl Reach {
                     start,
                     round_trip_ms,
                     responsive,
+                    busy,
                     ready,
                     vouches,
                     can_write,
