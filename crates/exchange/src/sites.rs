@@ -86,6 +86,7 @@ pub(crate) struct Sites {
     me: Plant,
     others: BTreeMap<Member, (LinkId, Plant)>,
     tree: Tree,
+    upstream: Option<LinkId>,
 }
 
 fn mix(values: [u64; 3]) -> u64 {
@@ -100,7 +101,7 @@ impl Sites {
     pub fn new(writer: WriterId, member: Member) -> Sites {
         let place = Place { site: label(writer), ..Place::default() };
         let me = Plant { member, writer, place, least_round_trip_ms: 0, prompt: true };
-        Sites { me, others: BTreeMap::new(), tree: Tree::default() }
+        Sites { me, others: BTreeMap::new(), tree: Tree::default(), upstream: None }
     }
 
     pub fn place(&self) -> Place {
@@ -118,6 +119,12 @@ impl Sites {
 
     pub fn tree(&self) -> &Tree {
         &self.tree
+    }
+
+    /// The mate from which this plant takes a backlog that the peer on `link` has, unless that is a mate too. The hub has
+    /// none. Serving a backlog is much work, so the hub does it for one mate and each other for two.
+    pub fn upstream_for(&self, link: LinkId) -> Option<LinkId> {
+        self.upstream.filter(|_| self.others.values().all(|(id, plant)| *id != link || !self.is_near(plant)))
     }
 
     pub fn link_to(&self, member: Member) -> Option<LinkId> {
@@ -147,6 +154,7 @@ impl Sites {
         let mut better: Vec<_> = self.mates().filter(|(_, mate)| mate.rank() < self.me.rank()).collect();
         better.sort_by_key(|(_, mate)| mate.rank());
         let parent = better.len().checked_sub(1).map(|before| better[before / FAN_OUT]);
+        let upstream = better.get(better.len() / 2).map(|(link, _)| *link);
         let under = |parent: Option<Member>| {
             self.others.values().filter(move |(_, plant)| plant.place.parent == parent).map(|(link, _)| *link)
         };
@@ -156,6 +164,7 @@ impl Sites {
             children: under(Some(self.me.member)).collect(),
         };
         let parent = parent.map(|(_, plant)| plant.member);
+        self.upstream = upstream;
         (self.me.place.site, self.me.place.parent, self.tree) = (label(site), parent, tree);
     }
 

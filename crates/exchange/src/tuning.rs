@@ -77,6 +77,8 @@ tuning! {
     probe_ms: 300, 100..=600;
     /// How long a tick that a comparison found is given to arrive by itself.
     grace_ms: 250, 50..=500;
+    /// How long a plant waits for a site mate to bring it more of a backlog, before it fetches from afar itself.
+    backlog_patience_ms: 4_000, 200..=4_000;
     /// How often spreading suffixes are looked at when nothing has been heard of them.
     spreading_look_ms: 250, 50..=500;
     /// The longest that a sync waits for a plant in reach to take its second copy.

@@ -10,7 +10,7 @@ use crate::message::ChainTip;
 use std::collections::BTreeMap;
 use twinlaw_history::WriterId;
 
-fn seals_behind(node: &Node, (writer, tip): ChainTip) -> u64 {
+pub(super) fn seals_behind(node: &Node, (writer, tip): ChainTip) -> u64 {
     tip.number.0.saturating_sub(node.view().tips(writer).last().map_or(0, |ours| ours.number.0))
 }
 
@@ -36,7 +36,7 @@ impl Fetch {
 
     /// A plant `is_swamped` if too many ticks wait in its memory. True if it has only now begun to lag.
     pub fn sweep_lag(&mut self, node: &Node, is_swamped: bool) -> bool {
-        let is_far = |id: &_| node.link(*id).is_some_and(|link| link.behind.is_streaming_far());
+        let is_far = |id: &_| node.link(*id).is_some_and(|link| link.behind.is_catching_up());
         if !is_swamped && !node.mesh().iter().any(is_far) {
             return false;
         }

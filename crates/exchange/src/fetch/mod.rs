@@ -5,8 +5,9 @@
 //! | `wants`, `pull` | the suffixes that peers have offered, and which to fetch next from whom |
 //! | `compare` | finding the chains that differ |
 //! | `stream`, `probe` | fetching what a comparison found, and starting the next comparison |
-//! | `lag` | a plant that has fallen far behind |
+//! | `lag`, `backlog` | a plant that has fallen far behind, and sharing that work within a site |
 
+mod backlog;
 pub(crate) mod compare;
 mod lag;
 mod probe;

@@ -37,9 +37,19 @@ fn can_probe(node: &Node, link: &Link) -> bool {
     idle && link.peer_whole && !link.once && is_ours_to_ask && link.is_responsive(node.now_ms())
 }
 
+fn probe(node: &mut Node, id: LinkId) {
+    node.send(id, &Message::Probe(node.chains(|chains| chains.history_hash())));
+}
+
 impl Fetch {
     pub fn probe_if_due(&mut self, node: &mut Node, holders: &Holders) {
         let now_ms = node.now_ms();
+        if let Some(mate) = node.mesh().iter().find_map(|id| node.link(*id)?.behind.left_to()) {
+            if node.link(mate).is_some_and(|link| can_probe(node, link)) {
+                probe(node, mate);
+            }
+            return;
+        }
         if !node.is_whole() || now_ms < self.probes.looked_ms + node.tuning().probe_ms {
             return;
         }
@@ -54,7 +64,7 @@ impl Fetch {
         let peers = node.link_ids(|link| can_probe(node, link));
         let fruitful = probes.fruitful.filter(|id| probes.count.is_multiple_of(2) && peers.contains(id));
         if let Some(id) = fruitful.or_else(|| node.rng().choice(peers)) {
-            node.send(id, &Message::Probe(node.chains(|chains| chains.history_hash())));
+            probe(node, id);
         }
     }
 }

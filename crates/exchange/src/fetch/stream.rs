@@ -1,5 +1,6 @@
 //! Fetching what a comparison found, as one stream in the sender's log order, which is a causal order.
 
+use super::backlog::Left;
 use super::lag::are_far;
 use super::{Fetch, Haste, Pressure};
 use crate::holders::Holders;
@@ -23,6 +24,7 @@ pub(crate) struct Behind {
     streaming: bool,
     /// The last stream was a long catch-up, which makes this plant lag while it runs.
     is_far: bool,
+    left: Option<Left>,
     due_ms: u64,
     /// Streams in a row that did not bring all that they were for.
     failures: u32,
@@ -33,8 +35,13 @@ impl Behind {
         self.streaming || !self.tips.is_empty()
     }
 
-    pub fn is_streaming_far(&self) -> bool {
-        self.streaming && self.is_far
+    pub fn is_catching_up(&self) -> bool {
+        (self.streaming && self.is_far) || self.left_to().is_some()
+    }
+
+    /// The mate from which this peer's backlog is expected.
+    pub fn left_to(&self) -> Option<LinkId> {
+        self.left.filter(|_| self.has_tips()).map(|left| left.mate)
     }
 
     pub fn unadmitted(&mut self, writer: WriterId, tip: Tip, mesh: bool) {
@@ -116,6 +123,7 @@ impl Fetch {
         let has_grace = !opening && !self.is_lagging(node) && node.link(id).is_some_and(|link| link.mesh);
         let grace_ms = node.now_ms() + node.tuning().grace_ms;
         let Some(behind) = node.behind_mut(id) else { return };
+        behind.left = behind.left.filter(|_| behind.has_tips());
         if behind.tips.is_empty() && has_grace {
             behind.due_ms = behind.due_ms.max(grace_ms);
         }
@@ -135,6 +143,7 @@ impl Fetch {
         node: &mut Node,
         Pressure { holders, intake, rests }: Pressure<'_>,
         id: LinkId,
+        upstream: Option<LinkId>,
     ) -> Next {
         let (now_ms, grace_ms) = (node.now_ms(), node.tuning().grace_ms);
         let Some(link) = node.link(id) else { return Next::Wait };
@@ -163,6 +172,12 @@ impl Fetch {
         }
         let behind = &node.links()[&id].behind;
         let is_far = mesh && are_far(node, &behind.tips);
+        let left = upstream.filter(|_| is_far).and_then(|mate| Left::wait(node, behind.left, mate, &behind.tips));
+        node.behind_mut(id).expect("it was just found").left = left;
+        if left.is_some() {
+            return Next::Wait;
+        }
+        let behind = &node.links()[&id].behind;
         let lagging = is_far || self.is_lagging(node);
         let thorough = lagging || behind.failures > 0;
         let everything = !mesh || !node.host().is_ready() || (thorough && !self.is_flooded(node, holders));

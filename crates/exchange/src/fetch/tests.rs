@@ -53,10 +53,10 @@ fn a_stream_that_brings_nothing_leads_to_three_more_comparisons_and_then_fails()
     let link = bench.link(Role::Tablet);
     fetch.on_shown(bench.node(), link, tip(1), true);
     for round in 0..4 {
-        let Next::Stream { tips, everything, .. } = idle(|it| fetch.next_stream(bench.node(), it, link)) else {
+        let Next::Stream { tips, everything, .. } = idle(|it| fetch.next_stream(bench.node(), it, link, None)) else {
             panic!()
         };
-        assert!(matches!(idle(|it| fetch.next_stream(bench.node(), it, link)), Next::Wait));
+        assert!(matches!(idle(|it| fetch.next_stream(bench.node(), it, link, None)), Next::Wait));
         match (fetch.on_streamed(bench.node(), link, &tips, everything, false), &bench.sent()[..]) {
             (Streamed::Short, [(_, Message::Compare { .. })]) => assert!(round < 3),
             (Streamed::GivenUp(failed), []) => assert_eq!((round, failed), (3, [tip(1)].into())),

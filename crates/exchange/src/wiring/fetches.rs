@@ -121,7 +121,7 @@ impl Exchange {
 
     pub(crate) fn start_stream(&mut self, id: LinkId) {
         let pressure = Pressure { holders: &self.holders, intake: &self.intake, rests: &self.rests };
-        match self.fetch.next_stream(&mut self.node, pressure, id) {
+        match self.fetch.next_stream(&mut self.node, pressure, id, self.sites.upstream_for(id)) {
             Next::Wait => {}
             Next::Held(tips) => {
                 tips.into_iter().for_each(|(writer, _)| self.settle_owed(writer));

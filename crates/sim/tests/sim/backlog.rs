@@ -2,7 +2,7 @@
 
 use crate::delivery::fleet;
 use serde_json::json;
-use twinlaw_sim::World;
+use twinlaw_sim::{NodeId, Site, World};
 
 fn hold(part: &str, key: usize) -> String {
     let step = json!({"kind": "hold", "part": part, "ref": format!("H{key}"), "text": "check"});
@@ -66,4 +66,44 @@ fn a_plant_that_stalls_in_a_flood_of_shifts_gets_holds_before_the_shifts() {
     assert!(world.run_until(60_000, is_held));
     let entries = world.replica(plants[2]).store().snapshot().entries();
     assert!(entries < 3 * SHIFTS as u64 / 2, "the hold came after {entries} entries");
+}
+
+/// A site of four that has been cut off from a site of three, which has made 1,500 ticks meanwhile.
+fn split_sites() -> (World, Vec<NodeId>) {
+    let mut world = World::new(1);
+    world.tuning.lag_ticks = 100;
+    let plants = world.add_sites(&[(Site(0), 3), (Site(50), 4)]);
+    world.run_for(30_000);
+    world.isolate(&plants[3..]);
+    world.run_for(30_000);
+    for key in 0..1_500 {
+        world.order(plants[key % 3], &hold(&format!("P{}", key % 100), key)).unwrap();
+    }
+    world.run_for(5_000);
+    (world, plants)
+}
+
+fn are_level(world: &World, plants: &[NodeId]) -> bool {
+    plants.iter().all(|plant| world.replica(*plant).store().snapshot().entries() >= 3_000)
+}
+
+#[test]
+fn a_backlog_crosses_to_a_site_once() {
+    let (mut world, plants) = split_sites();
+    let (from, to) = plants.split_at(3);
+    let received = |world: &World, plant| from.iter().map(|it| world.bytes_sent_between(*it, plant)).sum::<u64>();
+    let before = Vec::from_iter(to.iter().map(|plant| received(&world, *plant)));
+    world.heal();
+    assert!(world.run_until(5_000, |world| are_level(world, to)));
+    let crossed = Vec::from_iter(to.iter().zip(before).map(|(plant, before)| received(&world, *plant) - before));
+    assert!(crossed.iter().sum::<u64>() < crossed.iter().max().unwrap() * 3 / 2, "{crossed:?}");
+}
+
+#[test]
+fn any_plant_that_alone_can_reach_a_backlog_fetches_it_for_its_site() {
+    for reaching in 3..7 {
+        let (mut world, plants) = split_sites();
+        world.heal_between(plants[0], plants[reaching]);
+        assert!(world.run_until(15_000, |world| are_level(world, &plants)), "{reaching}");
+    }
 }
