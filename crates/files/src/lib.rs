@@ -1,6 +1,6 @@
 //! Turns inspection files into patches and plans, and a part's results into a table.
 //!
-//! Nothing here does I/O or reads a clock, so a result depends only on the bytes and the [`Options`].
+//! Converting does no I/O and reads no clock, so a result depends only on the bytes and the [`Options`].
 //! A file is converted whole or refused whole. `README.md` says how each format is read.
 
 mod callout;
@@ -29,6 +29,7 @@ pub use plan::{Characteristic, Plan};
 pub use report::Error;
 use report::Warnings;
 use text::Format;
+pub use time::Loading;
 
 /// The largest file that is read, and the most JSON that one file may become.
 pub const MAX_FILE_BYTES: usize = 64 << 20;

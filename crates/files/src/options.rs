@@ -5,6 +5,7 @@ use std::str::FromStr;
 use jiff::fmt::strtime;
 use jiff::tz::Offset;
 
+use crate::Loading;
 use crate::table::Field;
 
 #[derive(Debug, Clone, Default)]
@@ -21,6 +22,8 @@ pub struct Options {
     pub encoding: Option<String>,
     /// `--utc-offset`, for times that the file gives without one.
     pub utc_offset: Option<UtcOffset>,
+    /// Dates the values whose times take a guess. Without it, they are dated when they are recorded.
+    pub loading: Option<Loading>,
     /// `--blank-tolerance`, for CSV that gives a size a tolerance on one side and an empty cell on the other.
     pub blank_tolerance: Option<BlankTolerance>,
     /// `--ignore`: the columns, labels, QIF elements and K-fields that the user knows not to matter.

@@ -258,7 +258,7 @@ impl<'a> Sheet<'a> {
         Ok(())
     }
 
-    /// Writes the patches, and adds to `key` all of each but the file's name.
+    /// Writes the patches, and adds to `key` all of each that the file itself gives.
     pub fn into_json_lines(mut self, file: &str, key: &mut Sha256) -> Result<String, Error> {
         self.settle_blanks();
         let parts: Vec<String> = self.parts.names(self.options, self.warnings)?.iter().map(json).collect();
@@ -266,10 +266,16 @@ impl<'a> Sheet<'a> {
         for Row { line, kind, part, fields, time } in self.rows {
             let start = out.len();
             out.extend(["{\"kind\":\"", kind, "\",\"part\":", &parts[part], ",", &fields, ",\"source\":"]);
-            let place = time.map_or_else(|| line.to_string(), |time| format!("{line} ({time})"));
+            let place = time.as_ref().map_or_else(|| line.to_string(), |time| format!("{line} ({time})"));
             key.update(&out[start..]);
             key.update(json(&place));
-            out.extend([&json(&format!("{file}:{place}")), "}\n"]);
+            out += &json(&format!("{file}:{place}"));
+            // This is no part of the key, since it depends on the day and the machine.
+            let loading = self.options.loading.as_ref();
+            if let Some(at) = loading.zip(time).and_then(|(it, time)| it.latest(&time, self.options.utc_offset)) {
+                out.extend([",\"at\":\"", &at, "\""]);
+            }
+            out += "}\n";
             if out.len() > MAX_FILE_BYTES {
                 return Err(too_large(line, MAX_FILE_BYTES));
             }

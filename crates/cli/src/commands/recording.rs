@@ -34,7 +34,7 @@ struct Source {
     /// The file's text encoding, if it is not UTF-8
     #[arg(long, value_name = "LABEL")]
     encoding: Option<String>,
-    /// The offset of times that have none, such as +01:00
+    /// The offset of times that have none, such as +01:00 [default: this machine's]
     #[arg(long, value_name = "OFFSET", allow_hyphen_values = true)]
     utc_offset: Option<UtcOffset>,
 }
@@ -90,8 +90,8 @@ impl Record {
     pub fn run(self) -> Result<()> {
         // Only a file is the same when it comes twice. Two equal lines from a script are two events.
         let once = !self.again && self.source.file != *"-";
-        let of_part =
-            Options { part: self.part, rename: self.rename, same_piece: self.same_piece, ..Options::default() };
+        let (part, loading) = (self.part, Some(twinlaw_files::Loading::here_and_now()));
+        let of_part = Options { part, loading, rename: self.rename, same_piece: self.same_piece, ..Options::default() };
         let mut patches = self.source.convert(of_part, twinlaw_files::patches)?;
         output::warn(&patches.warnings);
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
@@ -117,7 +117,7 @@ impl Record {
             request = request.header("Idempotency-Key", &patches.key);
         }
         let answer = match progress::of_step("saving", || node.run(request, &patches.json_lines)) {
-            // The key covers all but the file's name, so this is the same file under another one.
+            // The key covers all but the file's name and the times that took a guess, so this is the same file.
             Err(error) if error.downcast_ref().is_some_and(|problem: &Problem| problem.code == "key-reused") => {
                 let nothing_new = json!({ "ids": [], "warnings": [], "repeated": true });
                 return self.format.print(&nothing_new, |_| vec![ALREADY_RECORDED.into()]);

@@ -16,6 +16,18 @@ fn the_key_follows_content_and_meaning_but_not_the_name() {
 }
 
 #[test]
+fn an_old_file_with_local_times_is_dated_in_the_past_and_keeps_the_key_that_it_had_without() {
+    let text = "char,value,date\nA,1,04.03.2021 10:00\nB,1,03/04/2021\n";
+    let options = Options { loading: Some(twinlaw_files::Loading::here_and_now()), ..for_part("P") };
+    let dated = convert("a.csv", text, &options);
+    assert_eq!(
+        Vec::from_iter(crate::fields(&dated, "at").iter().map(|at| at[..9].to_owned())),
+        ["2021-03-0", "2021-04-0"]
+    );
+    assert_eq!(dated.key, convert("a.csv", text, &for_part("P")).key);
+}
+
+#[test]
 fn json_lines_keep_their_text_and_their_line_numbers() {
     let (own, bare) = (r#"{"kind":"count","part":"P","counter":"c","delta":1}"#, r#"{"kind":"tag","tag":"t"}"#);
     let text = format!("\u{feff}{own}\r\n\r\n{bare}");
