@@ -21,12 +21,12 @@ impl Key {
         Ok(Key { id: key_id(key), content: Hash(Domain::Key.hash(body)) })
     }
 
-    /// The nonce of the runs of a call with this key and body. A restore takes the key's memo, but those runs come back
-    /// from a plant, and show that the call was saved.
+    /// The nonce of the runs of a call with this key. A restore takes the key's memo, but those runs come back from a
+    /// plant, and show that the call was saved.
     ///
     /// Such runs hold no other call's patches. A run costs ten times as much as a patch, so a large batch is cheapest in one call.
     pub fn mark(&self) -> Nonce {
-        *Domain::Key.hash(&[self.id.0, self.content.0].concat()).first_chunk().expect("8 of 32 bytes")
+        *self.id.0.first_chunk().expect("8 of 32 bytes")
     }
 }
 

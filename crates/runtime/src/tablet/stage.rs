@@ -9,9 +9,9 @@ use crate::{Code, Error, Replica, Result};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::entry::{Entry, Time};
+use twinlaw_history::entry::{Body, Entry, Time};
 use twinlaw_history::{Basis, EntryId, Header, Nonce, limits};
-use twinlaw_laws::{Draft, Warning, seen_for};
+use twinlaw_laws::{Draft, State, Warning, seen_for};
 use twinlaw_store::Snapshot;
 
 /// The most different warnings that one answer lists.
@@ -144,9 +144,7 @@ impl<'a> Stage<'a> {
         };
         let memo = bytes.map(|bytes| Memo::from_cbor(&bytes)).transpose();
         match memo.map_err(|cause| Error::unreadable("an idempotency key's memo", cause))? {
-            Some(memo) if memo.content != key.content => {
-                Err(Error::new(Code::KeyReused, "this idempotency key was already used for other patches"))
-            }
+            Some(memo) if memo.content != key.content => Err(key_reused()),
             memo => Ok(memo),
         }
     }
@@ -186,9 +184,14 @@ impl<'a> Stage<'a> {
             let found = self.replica.with_passing_lane(part, &self.snapshot, |cached| {
                 let runs = cached.all.lane().runs().iter().map(|held| &held.run);
                 let marked = runs.filter(|run| run.writer() == me && run.header().nonce == mark);
-                Ok(Vec::from_iter(marked.flat_map(|run| run.entries()).map(|(at, _)| at.id).take(drafts.len())))
+                // Two lives that both took the call have each left a copy.
+                let saved = Vec::from_iter(marked.flat_map(|run| run.entries()));
+                let mut pairs = drafts.iter().cycle().zip(&saved);
+                let is_same =
+                    saved.len().is_multiple_of(drafts.len()) && pairs.all(|((_, it), (_, entry))| gave(it, entry));
+                is_same.then(|| Vec::from_iter(saved.iter().map(|(at, _)| at.id))).ok_or_else(key_reused)
             })?;
-            if found.len() < drafts.len() {
+            if found.is_empty() {
                 let detail = format!(
                     "this tablet saved these patches before it was restored, so they are not saved again. To get their \
                      ids, follow part {part:?} and sync"
@@ -199,6 +202,19 @@ impl<'a> Stage<'a> {
         }
         Ok(Recorded { ids, warnings: Vec::new(), repeated: true })
     }
+}
+
+fn key_reused() -> Error {
+    Error::new(Code::KeyReused, "this idempotency key was already used for other patches")
+}
+
+/// Whether a tablet could have saved the draft as this entry.
+fn gave(draft: &Draft, entry: &Entry<'_>) -> bool {
+    let Entry::Patch(mut saved) = entry.clone() else { return false };
+    if let Body::Untag { adds, .. } = &mut saved.body {
+        adds.clear();
+    }
+    draft.patch(&State::default(), saved.at) == saved
 }
 
 /// A tablet cannot join. Past the limit it builds on its own last patch and the highest other heads.

@@ -129,6 +129,8 @@ fn a_call_counts_once_though_a_restore_took_the_memory_of_its_key() {
             fetch(&restored, &plant, &["B"]);
         }
         assert_eq!(call(&restored, "file").unwrap(), Recorded { ids: first.ids, warnings: Vec::new(), repeated: true });
+        let other = restored.record(&lines(&[measure("A", "3")]), Some("file"), NOW_MS);
+        assert_eq!(other.unwrap_err().kind(), Code::KeyReused, "as it would be with no restore");
         assert!(!call(&restored, "another file").unwrap().repeated);
     }
 }
