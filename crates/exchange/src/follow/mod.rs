@@ -129,7 +129,8 @@ impl Follower {
 
     /// Forgets all about peers, for a tablet whose list has changed its kind. Jobs that are under way still end.
     pub fn reset(&mut self) {
-        let Follower { downloads, former, .. } = std::mem::take(self);
+        let Follower { downloads, mut former, .. } = std::mem::take(self);
+        former.note_change();
         *self = Follower { downloads, former, ..Follower::default() };
     }
 

@@ -37,7 +37,8 @@ impl Exchange {
         let is_fetched = commit.suffix.seals().is_empty();
         let followed = || commit.suffix.parts().filter(|part| is_fetched || self.node.list.follows(part));
         self.follower.mark(commit.suffix.seals().is_empty().then(|| commit.suffix.id()), followed);
-        if is_fetched && commit.suffix.parts().any(|part| !self.node.list.follows(part)) {
+        let is_own = !is_fetched && commit.suffix.seals().iter().all(|seal| seal.writer == self.node.me);
+        if !self.node.is_whole() && !is_own && commit.suffix.parts().any(|part| !self.node.list.follows(part)) {
             self.on_former_lanes_changed();
         }
     }

@@ -142,7 +142,7 @@ impl Checker {
         let photo = saved.iter().flat_map(|saved| &saved.photos).find(|id| lacks(&id.0));
         demand!("P1", photo.is_none(), "{tablet} was told that {plant} has saved its suffix, without {photo:?}");
         if world.is_running(tablet) && Arc::ptr_eq(&list, &world.replica(tablet).work_list()) {
-            for run in shown.iter().flat_map(|pack| &pack.runs).filter(|run| list.follows(&run.part)) {
+            for run in shown.iter().flat_map(|pack| &pack.runs) {
                 let is_saved = run.ids.iter().all(|id| !lacks(&id.0) || shelved.contains(&id.0));
                 demand!(
                     "held",

@@ -3,7 +3,7 @@
 use super::log::{FEW_BYTES, Fetched, lacking_parts};
 use super::{Fate, Lacking, NAMED_MAX, Named, fates};
 use crate::held::{Lanes, Talk, tell, tell_heads};
-use crate::{Class, Exchange, Host, LinkId, WorkList};
+use crate::{Class, Exchange, Host, LinkId, Problem, WorkList};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 use twinlaw_history::Role;
@@ -18,13 +18,16 @@ struct Check {
     /// The plant has been asked about all the seals up to this round.
     round: u64,
     lacking: Lacking,
+    /// [`Checks::changes`] when it began.
+    changes: u64,
 }
 
 enum Stage {
     InJob,
     Asked(Check, Named),
     Stated(Check),
-    Done,
+    /// With the changes that it has covered.
+    Done(u64),
 }
 
 enum Next {
@@ -46,12 +49,20 @@ impl Shared {
 pub(in crate::follow) struct Checks {
     fetched: Shared,
     links: BTreeMap<LinkId, Stage>,
-    /// The standing links whose check began before some lane became a former one.
-    outdated: BTreeSet<LinkId>,
+    /// Counts the times that the former lanes may have got more.
+    changes: u64,
+    /// The start with which a check last passed, and the changes that it covered.
+    passed: Option<(u64, u64)>,
     /// The links whose question this plant is answering.
     answering: BTreeSet<LinkId>,
     /// The end of the log at the last reading ahead, and when the next is due.
     read_ahead: (u64, Option<u64>),
+}
+
+impl Checks {
+    pub fn note_change(&mut self) {
+        self.changes += 1;
+    }
 }
 
 impl Check {
@@ -76,26 +87,22 @@ impl Check {
 impl Exchange {
     /// Whether this tablet has yet to tell the plant on this link of all that it lacks in the former lanes.
     pub(crate) fn awaits_former_lanes(&mut self, id: LinkId) -> bool {
-        let checks = &mut self.follower.former;
+        let (checks, link) = (&self.follower.former, &self.node.links[&id]);
+        let (start, changes) = (link.peer_start, checks.changes);
         match checks.links.get(&id) {
-            Some(Stage::Done) if !checks.outdated.contains(&id) => return false,
-            Some(Stage::Done) | None => _ = checks.outdated.remove(&id),
+            Some(Stage::Done(covered)) if *covered == changes || link.once => return false,
+            Some(Stage::Done(_)) | None if checks.passed == Some((start, changes)) => return false,
+            Some(Stage::Done(_)) | None => {}
             Some(_) => return true,
         }
-        self.advance_check(
-            id,
-            Check { start: self.node.links[&id].peer_start, round: 0, lacking: Lacking::new() },
-            None,
-        );
+        self.advance_check(id, Check { start, round: 0, lacking: Lacking::new(), changes }, None);
         true
     }
 
     /// A lane has left the list, or one that is not on it has got entries.
     pub(in crate::follow) fn on_former_lanes_changed(&mut self) {
-        for id in self.node.link_ids(|link| !link.once && link.peer.role() == Role::Plant) {
-            self.follower.former.outdated.insert(id);
-            self.node.stir(id);
-        }
+        self.follower.former.note_change();
+        self.node.link_ids(|link| !link.once).into_iter().for_each(|id| self.node.stir(id));
     }
 
     fn advance_check(&mut self, id: LinkId, mut check: Check, answer: Option<(Named, Vec<Fate>)>) {
@@ -113,23 +120,30 @@ impl Exchange {
                 tell(&mut exchange.node, id, Talk::Seals(named.clone()));
                 exchange.follower.former.links.insert(id, Stage::Asked(check, named));
             }
-            Ok(Next::State(heads)) if heads.is_empty() => exchange.end_check(id, Some(check)),
+            Ok(Next::State(heads)) if heads.is_empty() => exchange.end_check(id, &check),
             Ok(Next::State(heads)) => {
                 tell_heads(&mut exchange.node, id, &heads);
                 exchange.follower.former.links.insert(id, Stage::Stated(check));
             }
-            // The exchange goes on, since it is what mends a damaged log. The next one checks again.
-            Err(error) => {
-                tracing::warn!(%error, "could not check the lanes that this tablet no longer follows");
-                exchange.end_check(id, None);
+            // The next exchange checks again. Damage lasts until a restart, and the status reports it.
+            Err(reason) => {
+                if exchange.node.host.store().damage().is_empty() {
+                    let reason = format!("the lanes that this tablet no longer follows were not compared: {reason}");
+                    exchange.node.note_problem(id, &Problem::deferred(reason));
+                }
+                exchange.follower.former.links.insert(id, Stage::Done(check.changes));
+                exchange.node.stir(id);
             }
         });
     }
 
-    fn end_check(&mut self, id: LinkId, passed: Option<Check>) {
-        self.follower.former.links.insert(id, Stage::Done);
+    fn end_check(&mut self, id: LinkId, &Check { start, round, changes, .. }: &Check) {
+        self.follower.former.links.insert(id, Stage::Done(changes));
+        self.follower.former.passed = Some((start, changes));
         self.node.stir(id);
-        let Some(Check { start, round, .. }) = passed.filter(|check| check.round > 0) else { return };
+        if round == 0 {
+            return;
+        }
         let fetched = self.follower.former.fetched.clone();
         let save = move |host: &dyn Host| {
             fetched.with(host, |fetched| {
@@ -172,14 +186,13 @@ impl Exchange {
         let mut stated = self.follower.former.links.extract_if(id..=id, |_, stage| matches!(stage, Stage::Stated(_)));
         if let Some((_, Stage::Stated(check))) = stated.next() {
             drop(stated);
-            self.end_check(id, Some(check));
+            self.end_check(id, &check);
         }
     }
 
     pub(in crate::follow) fn sweep_former_lanes(&mut self) {
         let (checks, now_ms, end) = (&mut self.follower.former, self.node.now.steady_ms, self.node.view.position().0);
         checks.links.retain(|id, _| self.node.links.contains_key(id));
-        checks.outdated.retain(|id| self.node.links.contains_key(id));
         let (read, due_ms) = &mut checks.read_ahead;
         let has_much = *self.node.list != WorkList::All && end >= *read + FEW_BYTES;
         if !has_much || now_ms < *due_ms.get_or_insert(now_ms + READ_AHEAD_MS) {
