@@ -10,6 +10,7 @@ from .record import Call, Json
 
 FRESH_S = 5
 """P9: a release is judged against every order that a majority of the plants held so long before."""
+RECALLS = "twinlaw/recalls"
 REFUSED_AFTER_S = 29
 STUCK_SPREADS_S = 5
 """By then every plant in reach has a copy of a suffix that one of them has deferred."""
@@ -156,3 +157,30 @@ def stale(evidence: Evidence, verdict: Verdict) -> None:
             troubled = evidence.trouble.around(call.node, call.sent, call.answered)
             if call.node not in troubled and 2 * len(troubled) <= len(record.plants):
                 verdict.broken(f"{call} was refused as out of touch, with trouble only at {sorted(troubled)}")
+
+
+def recalls(evidence: Evidence, verdict: Verdict) -> None:
+    """No plant releases a part on a gauge whose recall it has shown, and in the end none of that gauge's values counts.
+
+    The runner gives such a part one value, which is older than the recall, and a plan that requires it.
+    """
+    record, lane = evidence.record, evidence.lanes.get(RECALLS)
+    begun: dict[str, int] = defaultdict(int)
+    for receipt, step, _ in lane.effects(lane.of_kind("receipt")) if lane else ():
+        begun[step["gauge"]] |= evidence.lanes[RECALLS].bit(receipt["id"]) if step["kind"] == "recall" else 0
+    recall_of = {
+        patch["part"]: begun[patch["gauge"]]
+        for call in record.calls("patches")
+        for patch in call.body
+        if begun.get(patch.get("gauge"))
+    }
+    for part, receipt, calls in judged_releases(evidence):
+        held = (evidence.shown.before(call.node, call.life, RECALLS, call.sent) for call in calls)
+        is_known = part in recall_of and all(mask & recall_of[part] for mask in held)
+        if is_known and not verdict.holds(receipt["verdict"] != "accepted"):
+            verdict.broken(f"{calls[0]} released {part}, though that plant had shown the recall of its gauge")
+    for call in record.answered("reading"):
+        if call.final and recall_of.get(call.part, 0) & evidence.final_trails.get((call.node, RECALLS), 0):
+            counts = any(each["count"] for each in call.json["measurements"].values())
+            if not verdict.holds(not counts and call.json["status"] != "released"):
+                verdict.broken(f"{call} is {call.json['status']}, and may still count a value of a recalled gauge")

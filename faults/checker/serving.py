@@ -7,6 +7,7 @@ from .record import Call, Record
 
 IDLE_SYNC_BYTES = 4096
 IDLE_SYNC_ROUND_TRIPS = 6
+SILENT_LINK_S = 6.5
 
 BACKUP_VERBS = ("backup", "restore")
 BUSY = {"catching-up", "busy"}
@@ -17,6 +18,7 @@ EXPECTED_CODES = {
     "deep": {"no-such-part"} | BUSY,
     "export": {"no-such-part"} | BUSY,
     "frontier": BUSY,
+    "recalls": BUSY,
     "framed": {"no-such-part", "basis-not-held"} | BUSY,
     "photo": {"no-such-photo"},
     "parts": {"stale-cursor"} | BUSY,
@@ -61,6 +63,22 @@ def idle_sync(evidence: Evidence, verdict: Verdict) -> None:
             verdict.broken(f"{call} had nothing to move, and cost {call.lines[0]}")
 
 
+def behind(evidence: Evidence, verdict: Verdict) -> None:
+    """A status calls no plant level that has been dead, paused or cut off for longer than a silent link lasts."""
+    record, windows = evidence.record, evidence.record.windows()
+    for call in record.answered("status") if record.begin["proxied"] else ():
+        since = call.sent - SILENT_LINK_S
+        lasting = [fault for fault, began, ended in windows if began < since and call.answered < ended]
+        away = {node for fault in lasting if fault["kind"] == "pause" for node in fault["nodes"]}
+        away |= set(record.plants) - evidence.trouble.in_reach(call.node, since, call.answered)
+        # A plant that was itself paused has yet to find out.
+        pauses = (ended for fault, _, ended in windows if fault["kind"] == "pause" and call.node in fault["nodes"])
+        if call.node in record.plants and not any(since < ended < call.answered + 1 for ended in pauses):
+            for peer in call.json.get("peers", ()):
+                if peer["name"] in away and not verdict.holds(not peer["level"]):
+                    verdict.broken(f"{call} calls {peer['name']} level, which has been away for {SILENT_LINK_S} s")
+
+
 def verified(evidence: Evidence, verdict: Verdict) -> None:
     """Each node's own `verify` finds no fault and no false receipt at the end."""
     answers = evidence.record.last("verify")
@@ -81,7 +99,10 @@ def backups(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def may_fail(record: Record, call: Call) -> bool:
-    """A read that meets a bad block of the index fails once, by design."""
+    """A read that meets a bad block of the index fails once, by design. So does a call to a node that is being stopped."""
+    if call.code == "stopping":
+        kills = (it for it in record.windows() if it[0]["kind"] == "kill" and call.node in it[0]["nodes"])
+        return any(began < call.answered and call.sent < ended for _, began, ended in kills)
     flips = (began for fault, began, _ in record.windows() if fault["kind"] == "flip" and call.node in fault["nodes"])
     return call.code == "damaged" and not call.final and min(flips, default=math.inf) < call.sent
 

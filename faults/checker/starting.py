@@ -65,7 +65,7 @@ def unaided(evidence: Evidence, verdict: Verdict) -> None:
     for event in evidence.record.events["operator"]:
         note = f"times that an operator had to {event['action']}"
         verdict.notes[note] = verdict.notes.get(note, 0) + 1
-        if event["action"] == "start alone" and not verdict.holds(none_can_found(evidence, event["t"])):
+        if not verdict.holds(none_can_found(evidence, event["t"])):
             verdict.broken(f"no plant got ready until {event['node']} was started alone, though one had a disk")
 
 

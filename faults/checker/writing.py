@@ -24,6 +24,12 @@ def keys(evidence: Evidence, verdict: Verdict) -> None:
         first = ids.setdefault(call.event["key"], call)
         if first is not call and not verdict.holds(call.json["ids"] == first.json["ids"] and call.json["repeated"]):
             verdict.broken(f"{call} did not repeat the answer of {first}")
+    repeats = [call for call in record.calls("repeat") if call.ok]
+    verdict.notes["calls made again after a lost disk"] = len(repeats)
+    for call in repeats:
+        first = ids.get(call.event["key"], call)
+        if not verdict.holds(call.json["repeated"] and call.json["ids"] == first.json["ids"]):
+            verdict.broken(f"{call} was saved again, though the tablet had fetched its patch back")
     by_key: dict[str, list[Call]] = defaultdict(list)
     for call in record.calls("orders"):
         by_key[call.body["key"]].append(call)
@@ -128,10 +134,12 @@ def keepers(evidence: Evidence, verdict: Verdict) -> None:
                 verdict.broken(f"{call} made do with one copy, with trouble only at {sorted(troubled)}")
 
 
-def marks_pieces(entry: Json, lane: dict[str, Json]) -> bool:
-    """Whether this is a plant's own order that does nothing but name runs of its lane as adopted."""
+def is_a_plants_own(entry: Json, lane: dict[str, Json], recalled: set[str]) -> bool:
+    """Whether this order does nothing but name runs of its lane as adopted, or void a gauge that a client recalled."""
     return entry["kind"] == "submission" and all(
-        step["kind"] == "piece" and all(run in lane for run in step["runs"]) for step in entry["steps"]
+        (step["kind"] == "piece" and all(run in lane for run in step["runs"]))
+        or (step["kind"] == "void" and "recall" in step and step["gauge"] in recalled)
+        for step in entry["steps"]
     )
 
 
@@ -139,9 +147,11 @@ def once(evidence: Evidence, verdict: Verdict) -> None:
     """P8: nothing is in the history twice, or without having been sent, and a plant's count is that of its trails."""
     record = evidence.record
     sent = {patch["source"] for call in record.calls("patches") for patch in call.body}
+    steps = (step for call in record.calls("orders") for step in call.body["steps"])
+    recalled = {step["gauge"] for step in steps if step["kind"] == "recall"}
     seen: set[str] = set()
     for part, lane in evidence.lanes.items():
-        marks = {entry["key"] for entry in lane.entries.values() if marks_pieces(entry, lane.entries)}
+        marks = {entry["key"] for entry in lane.entries.values() if is_a_plants_own(entry, lane.entries, recalled)}
         for id, entry in lane.entries.items():
             if entry["kind"] in ("submission", "receipt"):
                 if not verdict.holds(entry["key"] in evidence.first_sent or entry["key"] in marks):

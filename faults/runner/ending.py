@@ -85,21 +85,17 @@ class Ending:
         )
 
     def _plants_have_all(self) -> bool:
-        """A tablet may have the last copy of a lane that it no longer follows. The operator has it follow that again."""
+        """Also in the lanes that the tablets no longer follow."""
         self._sync_all()
-        ahead: dict[Node, list[str]] = {}
-        for tablet in self._host.tablets:
-            for part in self._lanes(tablet):
-                if (reading := tablet.call("reading", {"part": part})).ok:
-                    query = {"part": part, "basis": reading.json["basis"]}
-                    if not self._host.plants[0].call("reading", query).ok:
-                        ahead.setdefault(tablet, []).append(part)
-        for tablet, parts in ahead.items() if self._is_stuck(not ahead) else ():
-            follows = tablet.member.follows
-            if follows is not None and (dropped := [part for part in parts if part not in follows]):
-                self._host.record.write("operator", action="follow again", node=tablet.name, parts=dropped)
-                follow(tablet, dropped)
-        return not ahead
+        readings = (
+            tablet.call("reading", {"part": part}) for tablet in self._host.tablets for part in self._lanes(tablet)
+        )
+        queries = ({"part": reading.json["part"], "basis": reading.json["basis"]} for reading in readings if reading.ok)
+        return all(self._host.plants[0].call("reading", query).ok for query in queries)
+
+    def _recalls_are_applied(self) -> bool:
+        replies = [plant.call("recalls") for plant in self._host.plants]
+        return all(reply.ok and all(recall["applied"] for recall in reply.json["recalls"]) for reply in replies)
 
     def _lanes(self, tablet: Node) -> list[str]:
         return self._host.shape.shared_parts if tablet.member.follows is None else self._parts(tablet)
@@ -184,6 +180,7 @@ class Ending:
             and self._wait("still nothing is deferred", self._sync_with_nothing_deferred)
             and self._wait("the plants have all that the tablets read", self._plants_have_all)
             and self._meet("FETCHED")
+            and self._wait("every recall is applied", self._recalls_are_applied)
             and self._wait("the plants keep one history hash", self._quiet)
             and self._wait("every tablet syncs a last time", self._sync_with_nothing_missing)
         )

@@ -13,6 +13,8 @@ from .node import Node
 
 CUTS = ("reset", "silent", "one-way", "slow")
 KINDS = ("kill", "pause", "wipe", "restore", "unindex", "flip", "blackout", "neighbour", *CUTS)
+STOP_SHARE = 0.2
+"""Of the kills, those that are a SIGTERM."""
 LENGTHS_S = (0.05, 0.3, 1.0, 2.0, 4.0, 8.0)
 DEAD_NEIGHBOUR_S = 14.0
 
@@ -103,6 +105,8 @@ class Injector:
             self._restore(first, fault.seconds)
             return
         for node in nodes:
+            if fault.kind == "kill" and draw.random() < STOP_SHARE:
+                node.stop()
             node.kill()
         if fault.kind == "wipe":
             first.next_life()

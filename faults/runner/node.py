@@ -21,9 +21,12 @@ from .record import Record
 CALL_TIMEOUT_S = 60
 """Longer than any wait that the documents allow."""
 START_TIMEOUT_S = 30
+STOP_TIMEOUT_S = 20
 CONNECTION_IDLE_S = 2
-METHODS = dict.fromkeys(["patches", "orders", "sync", "verify", "receive", "framed"], "POST") | {"worklist": "PUT"}
-PATHS = {"deep": "reading", "framed": "reading", "page": "trail", "search": "parts"}
+METHODS = dict.fromkeys(["patches", "repeat", "orders", "sync", "verify", "receive", "framed"], "POST") | {
+    "worklist": "PUT"
+}
+PATHS = {"deep": "reading", "framed": "reading", "page": "trail", "search": "parts", "repeat": "patches"}
 """The record has a verb of its own for each form of answer."""
 call_numbers = itertools.count()
 
@@ -147,6 +150,20 @@ class Node:
             process.wait()
             self._record.write("killed", node=self.name)
 
+    def stop(self) -> None:
+        """Asks the node to stop, as a service manager does."""
+        process, self.process, self.door = self.process, None, None
+        if process:
+            process.terminate()
+            try:
+                if code := process.wait(STOP_TIMEOUT_S):
+                    self._record.write("exit", node=self.name, code=code)
+            except subprocess.TimeoutExpired:
+                self._record.write("hang", what=f"{self.name} did not stop")
+                process.kill()
+                process.wait()
+            self._record.write("killed", node=self.name)
+
     def signal(self, number: signal.Signals) -> None:
         if process := self.process:
             process.send_signal(number)
@@ -191,6 +208,7 @@ class Node:
         body: Json | list[Json] | bytes | None = None,
         *,
         key: str | None = None,
+        sends_key: bool = True,
         life: int | None = None,
         save_to: Path | None = None,
         **notes: object,
@@ -201,7 +219,10 @@ class Node:
             return Reply()
         number = f"{self._record.session}-{next(call_numbers)}"
         shown = base64.b64encode(body).decode() if isinstance(body, bytes) else body
-        headers = {"Authorization": f"Bearer {door.token}"} | ({"Idempotency-Key": key} if key else {})
+        headers = {"Authorization": f"Bearer {door.token}"}
+        if key:
+            headers |= {"Idempotency-Key": key} if sends_key else {}
+            notes["sends_key"] = sends_key
         if isinstance(body, list):
             body = "\n".join(map(json.dumps, body)).encode()
         elif isinstance(body, dict):

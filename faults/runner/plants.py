@@ -39,14 +39,14 @@ class Clerks:
             time.sleep(0.1)
             plant = self._draw.choice(self._host.plants)
 
-    def _new(self, plant: Node, *steps: Json, **options: bool) -> None:
+    def new(self, plant: Node, *steps: Json, **options: bool) -> None:
         key = f"k{self._host.record.session}-{next(self._numbers)}"
         self.submit(plant, {"key": key, "by": "mrb", "steps": steps, **options})
 
     def release(self, plant: Node, part: str) -> None:
         """Nothing but a finding or a hold can stop this release."""
         options = {"allow_stale": True} if self._draw.random() < ALLOW_STALE_SHARE else {}
-        self._new(plant, revise_step(part, 0), {"kind": "release", "part": part}, **options)
+        self.new(plant, revise_step(part, 0), {"kind": "release", "part": part}, **options)
 
     def on_schedule(self) -> None:
         host = self._host
@@ -69,7 +69,7 @@ class Clerks:
                 steps += [{"kind": "lift", "part": part, "hold": hold["id"]} for hold in reply.json["holds"]]
                 if steps and draw.random() < 0.6:
                     steps[0] |= {"expect": reply.json["basis"]} if draw.random() < 0.3 else {}
-                    self._new(plant, *steps)
+                    self.new(plant, *steps)
                     time.sleep(0.02)
                 self.release(plant, part)
             if self.answered[plant.name] and draw.random() < 0.2:
@@ -84,7 +84,7 @@ class Clerks:
             part = busy_part(host.shape, draw)
             if (reply := draw.choice([plant, *host.plants]).call("reading", {"part": part})).ok:
                 for asked in (plant, draw.choice(host.plants)):
-                    self._new(asked, revise_step(part, 0) | {"expect": reply.json["basis"]})
+                    self.new(asked, revise_step(part, 0) | {"expect": reply.json["basis"]})
             time.sleep(draw.uniform(0.2, 1))
 
     def greet(self, plant: Node) -> None:

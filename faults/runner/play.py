@@ -12,6 +12,7 @@ from .node import Node
 from .plan import Json
 from .plants import Clerks, Feed, watch_shift
 from .readers import read
+from .recalls import recall_gauges
 from .tablets import follow, record, trickle, work_shifts
 
 REPEATED_CALLS = 40
@@ -36,7 +37,7 @@ def repeat_last_calls(host: Host, clerks: Clerks, earlier: list[Json]) -> None:
         node = host.nodes[call["node"]]
         if call["verb"] == "orders":
             clerks.submit(node, call["body"])
-        elif call["life"] == node.life:
+        elif call["life"] == node.life and call["sends_key"]:
             host.spawn(record, node, call["key"], call["body"], False)
 
 
@@ -62,6 +63,7 @@ def play(host: Host, start: float | None, faults: list[Fault], patience_s: float
         repeat_last_calls(host, clerks, earlier)
         Injector(host, faults)
         host.spawn(clerks.on_schedule)
+        host.spawn(recall_gauges, host, clerks)
         feeds = [Feed(plant) for plant in host.plants]
         big = [shift for shift in host.shifts if shift.patches == host.shape.big_shift]
         for plant, feed in zip(host.plants, feeds, strict=True):

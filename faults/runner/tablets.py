@@ -2,6 +2,7 @@
 
 import base64
 import itertools
+import json
 import random
 import time
 
@@ -13,6 +14,7 @@ from .plants import Clerks
 RECORD_AHEAD_S = 1.0
 RETRY_S = 10
 NOTE_BYTES = 2000
+REPEATED_MAX = 8
 PHOTO_EVERY = 12
 PHOTO_HALF_BYTES = (20, 2000, 60_000)
 """A photo is these random bytes in hexadecimal, so that the record can hold it as a line of text."""
@@ -46,14 +48,12 @@ def follow(tablet: Node, extra: list[str]) -> None:
     tablet.call("worklist", body={"all": True} if follows is None else {"parts": sorted({*follows, *extra})})
 
 
-def sync(host: Host, tablet: Node, peer: str, **notes: bool) -> Reply:
-    return tablet.call(
-        "sync", None, {"peer": host.address(peer, tablet)}, key=None, life=None, save_to=None, peer=peer, **notes
-    )
+def sync(host: Host, tablet: Node, peer: str, final: bool = False) -> Reply:
+    return tablet.call("sync", body={"peer": host.address(peer, tablet)}, peer=peer, final=final)
 
 
 def record(tablet: Node, key: str, patches: list[Json], again: bool) -> None:
-    """Retries within one life only: an empty or restored tablet cannot know the key."""
+    """Retries within one life only: an empty or restored tablet may not know the key yet."""
     life, deadline = tablet.life, time.time() + RETRY_S
     while tablet.life == life and time.time() < deadline:
         if not tablet.call("patches", body=patches, key=key, life=life).try_again:
@@ -98,8 +98,16 @@ def work_shifts(host: Host, clerks: Clerks, tablet: Node) -> None:
             work_shift(host, clerks, shift)
 
 
+def repeat_if_back(tablet: Node, key: str, patches: list[Json]) -> bool:
+    """Makes a call of an earlier life again, if the tablet has fetched its patch back. Tells whether it has."""
+    life, trail = tablet.life, tablet.call("trail", {"part": patches[0]["part"]})
+    is_back = trail.ok and json.dumps(patches[0]["source"]) in trail.text
+    return is_back and not tablet.call("repeat", body=patches, key=key, life=life).try_again
+
+
 def trickle(host: Host, tablet: Node) -> None:
-    """Reads a part and writes to it, a few times a second."""
+    """Reads a part and writes to it, a few times a second. Only the calls without a key share runs."""
+    keyed: list[tuple[int, str, list[Json]]] = []
     draw = host.shape.random(f"trickle/{tablet.name}/{host.record.session}")
     time.sleep(draw.uniform(0, host.shape.pace - 1) if host.shape.pace > 1 else 0)
     for number in itertools.count():
@@ -118,5 +126,13 @@ def trickle(host: Host, tablet: Node) -> None:
             attachment = {"name": "burr.txt", "type": "text/plain", "base64": photo}
             patch = {"kind": "note", "part": part, "text": "see the photo", "attachment": attachment}
         key = f"{tablet.name}-{host.record.session}-{number}"
-        record(tablet, key, sourced(key, [patch]), again=False)
+        if draw.random() < 0.5:
+            tablet.call("patches", body=sourced(key, [patch]), key=key, sends_key=False)
+        else:
+            keyed.append((tablet.life, key, sourced(key, [patch])))
+            record(tablet, *keyed[-1][1:], again=False)
+        if forgotten := [call for call in keyed if call[0] < tablet.life][-REPEATED_MAX:]:
+            call = draw.choice(forgotten)
+            if repeat_if_back(tablet, *call[1:]):
+                keyed.remove(call)
         time.sleep(draw.uniform(0.1, 0.6) * host.shape.pace)

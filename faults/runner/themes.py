@@ -119,6 +119,22 @@ def lost_cause(cast: Cast, draw: random.Random) -> Iterator[Fault]:
     yield at_plant(draw.uniform(12, 24), draw.choice(["kill", "wipe", "pause"]), cast.plants[1:], 0.5)
 
 
+def rollback(cast: Cast, draw: random.Random) -> Iterator[Fault]:
+    """Every plant goes back to a backup at once. Tablets have fetched what is lost, and have moved on to other parts."""
+    due_s, age_s = draw.uniform(4, 8), draw.choice([6, 10])
+    yield from (Fault(due_s, "restore", (plant,), age_s) for plant in cast.plants)
+    yield from (Fault(due_s + age_s, "wipe", (tablet,), 0.05) for tablet in draw.sample(cast.tablets, 2))
+
+
+def relays(cast: Cast, draw: random.Random) -> Iterator[Fault]:
+    """As `peak`, and the plants under each hub, which relay to the rest of their site, are harmed too."""
+    yield from peak(cast, draw)
+    for site in cast.sites:
+        for relay in draw.sample(site[1:4], 2):
+            kind = draw.choice(["kill", "pause", "pause", "wipe"])
+            yield Fault(STORM_S + draw.uniform(0, 3), kind, (relay,), draw.choice([1, 4]))
+
+
 THEMES = {
     "backlog": Theme(
         lambda shape, draw: replace(
@@ -202,6 +218,30 @@ THEMES = {
         peak,
         ("kill", "pause", "reset"),
         10,
+    ),
+    "relays": Theme(
+        lambda shape, draw: replace(
+            shape,
+            seconds=22,
+            plants_a_host=20,
+            sites=2,
+            tablets_a_host=10,
+            orders_a_second=40,
+            big_shift=5000,
+            busy_parts=12,
+            storm_s=STORM_S,
+        ),
+        relays,
+        ("kill", "pause"),
+        20,
+    ),
+    "rollback": Theme(
+        lambda shape, draw: replace(
+            shape, seconds=24, plants_a_host=draw.randint(2, 4), tablets_a_host=8, orders_a_second=20, big_shift=1000
+        ),
+        rollback,
+        ("slow",),
+        20,
     ),
     "lost-cause": Theme(
         lambda shape, draw: replace(

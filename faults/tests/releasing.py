@@ -1,6 +1,7 @@
 """Stories in which a part is released that should not be, or a release is held up without cause."""
 
 from checker.record import Record
+from checker.releasing import RECALLS
 
 from .story import PLANTS, Story, breaks
 
@@ -104,3 +105,27 @@ def a_refused_release_is_written(story: Story, wrong: bool) -> None:
     refuse_a_release(story)
     if wrong:
         story.judge("p0", "r", {"kind": "release", "part": "A"})
+
+
+def with_a_recall(story: Story) -> None:
+    """The first plant has recalled the gauge of a patch in A, and every plant has the patch."""
+    patch = {"kind": "note", "part": "A", "gauge": "G", "source": "s#0"}
+    story.call("t0", "patches", {"ids": [story.append("t0", patch)], "repeated": False}, body=[patch], key="s")
+    story.give("t0", *PLANTS)
+    step = {"kind": "recall", "part": RECALLS, "gauge": "G"}
+    story.call("p0", "orders", {"code": "busy"}, 503, body={"key": "r", "by": "me", "steps": [step]})
+    story.judge("p0", "r", step)
+    story.read("p0", RECALLS)
+    story.parts.append(RECALLS)
+
+
+@breaks("recalls")
+def a_part_is_released_by_a_plant_that_has_shown_the_recall(story: Story, wrong: bool) -> None:
+    with_a_recall(story)
+    story.order("p0" if wrong else "p1", "o", kind="release")
+
+
+@breaks("recalls")
+def a_part_ends_released_on_a_recalled_gauge(story: Story, wrong: bool) -> None:
+    with_a_recall(story)
+    story.read("p0", final=True, status="released" if wrong else "in-work")

@@ -53,6 +53,7 @@ class Story:
     def __init__(self) -> None:
         self.events: list[Json] = []
         self.deferred: list[Json] = []
+        self.parts = list(PARTS)
         self.now = 0.0
         self.call_takes_s = 0.0
         self.entries: dict[str, Json] = {}
@@ -188,7 +189,7 @@ class Story:
         )
 
     def changes(self, plant: str, **notes: bool) -> None:
-        lanes = {part: lane for part in PARTS if (lane := self.lane(plant, part))}
+        lanes = {part: lane for part in self.parts if (lane := self.lane(plant, part))}
         changes = [{"part": part, "basis": basis_text(lane)} for part, lane in lanes.items()]
         self.call(plant, "changes", {"changes": changes}, **notes)
 
@@ -204,7 +205,7 @@ class Story:
             self.held[node] = everything
             if node in PLANTS and feed:
                 self.changes(node)
-            for part in PARTS:
+            for part in self.parts:
                 self.read(node, part, final=True)
                 if lane := self.lane(node, part):
                     self.call(node, "trail", lane, query={"part": part}, final=True)

@@ -144,3 +144,19 @@ def a_plant_goes_on_with_one_copy_long_after_a_fault(story: Story, wrong: bool) 
 def a_plant_counts_a_keeper_that_is_dead(story: Story, wrong: bool) -> None:
     story.event("killed", node="p2")
     story.order("p0", "o", copies=3 if wrong else 2)
+
+
+@breaks("keys")
+def a_call_is_saved_again_after_a_wipe_though_its_patch_is_back(story: Story, wrong: bool) -> None:
+    ids = story.record("t0", "s")
+    story.sync("t0", "p0")
+    story.destroy("t0", keeping=frozenset(ids))
+    story.call("t0", "repeat", {"ids": ["f" * 64] if wrong else ids, "repeated": not wrong}, key="s")
+
+
+@breaks("behind")
+def a_frozen_plant_is_called_level(story: Story, wrong: bool) -> None:
+    story.event("fault", id="f", kind="pause", nodes=["p1"], others=[])
+    story.now += 7
+    story.status("p0", peers=[{"name": "p1", "level": wrong}, {"name": "p2", "level": True}])
+    story.event("healed", id="f")
