@@ -81,12 +81,22 @@ A patch has one gauge, and a QIF measurement may name several. Joining their nam
 change the format. So the value is recorded once for each gauge, as a sample of its own, which laws 2 find unmeasured after a recall.
 The price is that a failure is a finding once for each gauge.
 
-Still open: a count beside words with no number, as in `No cracks`, 2, `Pass`, goes by its verdict. So does a remark such as `actual 2.5`.
-
 A later trial of 54 made-up files found four more kinds. `NOK` passed in a DFQ characteristic's own fields and in other free text. A limit
 in the remark K2900 was dropped. Limits in words were not looked at beside wider ones in numbers. And a flatness of -0.3 passed where only its name
 said that it was a zone. Refusing every disagreement between words and numbers, as CSV does, was rejected for DFQ: a description such as
 `Depth of the 6 H7 bore` names limits of another quantity. So the words count only where they overlap the numbers.
+
+## Text that contradicts a pass
+
+Three kinds still loaded as good: a description of `cracked`, a remark of `actual 2.5`, and the row `No cracks`, 2, `Pass`. Searching descriptions for the remarks' words of trouble would
+have flagged `Crack test`, `Burr height` and `Hold-down hole` on every part. So a description is searched only for words that tell of a state, and not in a clause that makes a demand.
+A number in a remark counts if a word such as `actual` comes before it, or if it has decimals and is within a factor of two of a limit. The lists were tried only on sentences made up for the tests.
+
+`No cracks`, 1, `Pass` is flagged too, though 1 may mean yes there. It may as well mean one crack.
+
+Rereading the manual found a fourth kind. A time with no offset, which is how DFQ writes every time, was replaced by the time of recording. So an old file brought a recalled gauge's values back
+unless `--utc-offset` was given. Such a time is now the latest instant that it can mean in the machine's zone, and never later than the present. That is left out of the file's key, so a file that an
+earlier version has loaded is still known. A file's modification time was not used for files with no times, since archives and copies set it at will.
 
 ## Cost
 

@@ -55,3 +55,27 @@ folded again from the lane. No error path has to remember to clean up.
 
 A tablet picks its tip at its first seal and not at its start, so a wiped one that has its chain back by then does not
 fork it.
+
+## A key after a restore
+
+A restore takes the memos. So the runs of a keyed call have a nonce that comes from its key, and when they come back from a plant they show that the call was saved.
+
+Single patches other than counts were at first left unmarked, because a run of its own costs far more than a patch. Such a measurement, sent again after a restore, was then in the history twice.
+Now every keyed call is marked. These are the bytes of log and index at a plant for each of 5,000 measurements on 40 parts:
+
+| how they were sent | before | now |
+| --- | --- | --- |
+| In one keyed call, as a file or the reference shift is | 5.8 | 5.8 |
+| One by one, with no key | 7.4 | 7.5 |
+| One by one, each with a key | 7.4 | 91.5 |
+
+Three cheaper traces were rejected on paper.
+
+| option | why not |
+| --- | --- |
+| Take an equal patch in the lane for the same call | Two equal values are common, and the second would be lost. |
+| Put a hash of the key in `source` | About 7 bytes, but it changes what the client wrote, and every trail would show it. |
+| A new item in the pack, with 8 bytes for each call | It is a change of format, and a tablet with a work list never fetches its own packs. It is the way to go if clients stream keyed patches by the thousand. |
+
+The nonce first came from the key and the body. A file that was loaded again under another name has another body, so it counted twice after a restore. The nonce now comes from the key alone, and the
+saved patches are compared with the call.
