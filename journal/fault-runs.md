@@ -208,25 +208,25 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 | b342f63 | 96,000 from 2000000 | 17: seven of `held`, three of `pieces`, two each of P1, `keepers` and `convergence`, and one of P9 |
 | 977ef5a | 8,000 from 1110000 | 0 |
 | c76838d | 6,000 from 1120000 | 1 |
-| b81dd52 | 8,000 from 1130000 | 4: two pass with c81febf, one was about lost photos, and 1130348 is open |
+| b81dd52 | 8,000 from 1130000 | 4: two pass with c81febf, one was about lost photos, and 1130348 is below |
 | 440e1fa | 3,000 from 1140000 | 0 |
 | 440e1fa | 200,000 from 4000000 | 23, listed next |
 
-These replay at 440e1fa. Unless a row says otherwise, they are open and have not been traced.
+These replay at 440e1fa. [simulator.md](simulator.md#the-last-of-200000-seeds) has the reasoning behind the later fixes.
 
 | seeds | what the checker saw |
 | --- | --- |
 | 4082442 | A release was judged without a tick that P9 requires. Open: one plant had that tick only behind a gap, and echoes name no such ticks. Naming them could leave plants out of touch for good. |
 | 4179010 | A receipt said two copies while one of its causes had one. Fixed in a1ee85f. |
 | 4112008 | A receipt came before any other plant had its tick. Open: a keeper's refusal also rules out its healthy clone. |
-| 4003420, 4069489, 4081926, 4146255, 4187661 | A receipt said one copy, though every plant was in reach. A keeper that had refused was not asked again. Fixed in a1ee85f, though 4081926 and 4146255 were not traced. |
-| 4083183, 4155311 | A plant became ready without a tick that a keeper had. |
+| 4003420, 4069489, 4081926, 4146255, 4187661 | A receipt said one copy, though every plant was in reach. A keeper that had refused was not asked again. Fixed in a1ee85f. The last two to be traced, 4081926 and 4146255, pass with that change alone. |
+| 4083183, 4155311 | A plant became ready without a tick that a keeper had. Both were faults of the simulator. In the first it gave a clone the mark of a first start. The second is the stated limit of snapshots, which the checker did not fully name. |
 | 4059802, 4102218 | A run was adopted as a piece while a node still had its pack. A clone denied what was on its own shelf. Fixed by 4688b7e, with no test. |
-| 4003061, 4176689, 4194446 | At the end, a plant lacked a pack that another node had. In the last two, a pack whose removal from the shelf failed was forgotten, which is fixed by 4688b7e. |
-| 4148584, 4162444 | At the end, a node was not ready or had not sealed its patches. Open: a plant stays linked to a clone that is not ready, and never dials the ready one again. |
+| 4003061, 4176689, 4194446 | At the end, a plant lacked a pack that another node had. In the last two, a pack whose removal from the shelf failed was forgotten, which is fixed by 4688b7e. In the first, a carrier forgot one of two copies of a pack, which is fixed by fce6444. |
+| 4148584, 4162444 | At the end, a node was not ready or had not sealed its patches. A plant stayed linked to an empty clone, and never dialled the ready plant again. Fixed in fce6444. |
 | 4066539, 4174967 | A node never answered a call. Two tablets had handed over one tip. Fixed by 4688b7e. |
-| 4027276, 4052937, 4128605 | A sync ended while the plant lacked an entry that the tablet had. In the first and last, older heads overwrote newer ones, which is fixed by 4688b7e. |
-| 4159661 | The core's own thread read the disk. |
+| 4027276, 4052937, 4128605 | A sync ended while the plant lacked an entry that the tablet had. In the first and last, older heads overwrote newer ones, which is fixed by 4688b7e. In the second, lanes that were copied without their ancestors counted as whole, which is fixed by fce6444. |
+| 4159661 | The core's own thread read the disk, to compare a carried run with its twin in the log. Fixed in fce6444. |
 
 At d40880f, 11 of 12 fault runs held: ten from seed 30000, and two from 30100 with `--theme crowd`. In 30009 one of three plants waited for a
 keeper that was in trouble, which looks like [the limit for three plants](../docs/guarantees.md#a-dead-neighbour). Seed 561255 stopped failing at that commit
@@ -235,7 +235,7 @@ with no fix aimed at it, and was traced later (see the last row below).
 All nine planted bugs were caught at 6a0edef, the rarest in 4 seeds of 2,000. All twenty were caught at about a201f01, the rarest within 715 seeds.
 
 In seed 1130348 an order waited over 3 s for a shift that every plant had. Its eight plants were 0 to 40 ms apart by jitter alone, so their sites kept changing, and each change
-puts off the reports of who has a shift. No answer was wrong. The checker was left as it is.
+puts off the reports of who has a shift. No answer was wrong. The checker was left as it is, and [the tree now holds still](simulator.md#sites-under-jitter) while a shift spreads.
 
 The faults that were found from 1a1bdb5 on, and each change that a checker needed, are in [simulator.md](simulator.md#what-it-found). The fix for seed 2019198, in which
 a plant stayed out of touch for good, has no scripted test. Two attempts at one passed with the bug put back, and were dropped. On builds before 6d4a8bc, two seeds failed because a witness

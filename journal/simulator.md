@@ -207,3 +207,61 @@ Seeds got dearer. 3,000 took 23 s on 16 threads before the new checkers, and 2,0
 | 1073213 | The budget for idle traffic grows with the drawn rate of heartbeats. | That seed compared three times as often as the default. |
 | 561255, 1032411 | An idle sync is measured with the tablet cut off from other tablets, and its jobs ended. | The checker had miscounted the packs that it carried. |
 | 1046058 | A plant counts as having kept its disk only once it has been ready for 8 s. | It lost power before it could note that it had been ready. |
+
+## The last of 200,000 seeds
+
+A run of 200,000 seeds at 440e1fa had left nine untraced or open. Each was replayed at that commit. Each fix below has a scripted test, which was seen to fail without it.
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 4052937 | Loose lanes lack whatever their first holder's log had. Another plant copied them, found a tablet's head in them, and asked the tablet for nothing. | Loose lanes are now surveyed for their own causes, like the suffixes that rest on them. |
+| 4003061 | A carrier had one pack twice, from a link and from a file, with and without its photo. The table of the shelf kept only the later copy. The earlier was never offered or removed, and it became the last copy. | The table keeps every copy. A plant had the same leak. A suffix with several chains is now offered whole until all of it can go. |
+| 4159661 | Whether the log has a carried suffix's entries is mostly a question for the index. For a restored writer's shorter twin of a run, it loads the run. | The job that shelves the suffix answers it. |
+| 4148584, 4162444 | A link to a plant counted for all of its addresses. Two empty clones met each other, and neither dialled the plants that had their disks. | After 5 s beside an empty plant, a waiting plant tries that one's other addresses. Doing so at once would double the dials of every founding. |
+| 4081926, 4146255 | The only keeper had once refused another writer's suffix, and was never asked again. | Fixed earlier, in a1ee85f. |
+| 4083183 | The simulator gave a clone the mark of a first start, so after a wipe it founded a fleet. No real clone has that mark. | The simulator |
+| 4155311 | An image took a keeper back to a moment when it was the whole list. The wiped plant heard it, and had no reason to wait for another. | The checker: see below |
+
+The rests after a full disk were suspected of never ending. Those of chains and streams are looked at in every sweep. That of photos was not, so a
+connected tablet's photo waited for its next offer as well, and could be over 32 s late. It is now looked at too.
+
+The first test for 4052937 passed with the bug in place. It had two runs in the lane, and the tablet's locator named both, so the plant noticed the missing one anyway.
+With six runs the locator leaves out the first.
+
+### Seeds that revoke, retire and clear
+
+A node that leaves is destroyed first, so every checker can stay as it is. It counts as a plant that is down until an operator's word has been taken.
+Revoking a node that goes on running was left out, since the checkers would need a second notion of what must be delivered.
+
+The first 3,000 such seeds found three faults, all in retiring:
+
+- A plant that was linked to a retired one took it to be alive, and undid the retirement everywhere. But a link outlasts its plant by 5.5 s, and a hello can be on its way too.
+  Now only the retired plant itself can undo it, which it does as soon as it is sent the roster.
+- An adoption waits for a plant of which only history has come, but `retire` refused such a plant, since it was not on the roster.
+- A retirement at a plant whose roster is out of date can lose to an earlier return of the same plant. This is left, since the status goes on naming the plant and a second `retire` works.
+
+### Themes
+
+`--theme` gives one family of faults about half of a seed's actions. The first 2,000 seeds of `losses` failed twice, where the plain run had failed once in about 9,000. Both were faults of the checkers.
+
+### Where the checkers gave way
+
+| seed | what changed | why |
+| --- | --- | --- |
+| 4155311 | A start without an order is excused if a keeper in the list that it believes once had a later list, and an image took that away. | The plant then sees just what it would see if it had died when the image was made, and in that case it must start. The old excuse named only holders of the order itself. |
+| 20810 with `losses`, at d9adbc3 | After a sync that succeeds, patches may be on the plant's shelf and not in its log, if they rest on a run that was destroyed everywhere. Their photos are then not demanded. | The patches rested on a tick behind a stranded one. The product is meant to let such a tablet sync, and the checker of convergence demands that it does. |
+
+### Sites under jitter
+
+A site is made of plants whose least round trip is at most 6 ms. With 40 ms of jitter a lucky ping can join two plants at any time, and each change of the tree puts off
+the reports on a shift by 1.5 s. A plant now keeps the distances that it has while a shift spreads there, for up to 30 s. A new link's first three pings still count at once.
+
+In 1,500 scripted fleets of eight plants with that jitter, an order waited for a shift for this long:
+
+| | over 1.4 s | over 2 s | over 3 s |
+| --- | --- | --- | --- |
+| before | 51 | 16 | 6 |
+| after | 34 | 5 | 1 |
+
+So it is rarer and not gone, since a plant that does not have the shift yet, or has settled it, still moves. In a script that moved one of twelve plants to the first site every half second,
+the order even waited longer than before. Two scripted tests could not tell the two builds apart in the right direction, so only a unit test guards this.

@@ -6,9 +6,7 @@ use super::{Checker, Machine, demand};
 use crate::{NodeId, World};
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use twinlaw_history::{
-    EntryId, {Role, SealId},
-};
+use twinlaw_history::{EntryId, Role, SealId};
 
 impl Checker {
     /// From now on an operator may have said that any pack is gone.
