@@ -5,7 +5,7 @@ use crate::log::{Appender, Ending, Log, Scan};
 use crate::packs::Packs;
 use crate::snapshot::Shared;
 use crate::state::State;
-use crate::upkeep::{self, Checkpoint, Maintainer, Salvage};
+use crate::upkeep::{self, Checkpoint, Maintainer, Salvage, Writers};
 use crate::*;
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
@@ -49,12 +49,17 @@ impl Store {
         let log = Log::open(disk.clone(), LOG_NAME)?;
         let temporaries = Arc::new(Temporaries::open(disk.clone())?);
         let shelf = Shelf::open(disk.clone(), temporaries.clone(), &options)?;
-        let (salt, state, lost_up_to) = match Checkpoint::read(&*disk)? {
-            Some(checkpoint) if checkpoint.fleet != options.fleet => return Err(Error::other_fleet(checkpoint.fleet)),
-            Some(checkpoint) if log.reaches(checkpoint.end())? => (checkpoint.salt, checkpoint.into_state(&*disk)?, 0),
+        let (salt, (state, writers), lost_up_to) = match Checkpoint::read(&*disk)? {
+            Some((checkpoint, _)) if checkpoint.fleet != options.fleet => {
+                return Err(Error::other_fleet(checkpoint.fleet));
+            }
+            Some((checkpoint, writers)) if checkpoint.is_of_this_version() && log.reaches(checkpoint.end())? => {
+                let writers = Writers::read(&*disk, writers)?;
+                (checkpoint.salt, (checkpoint.into_state(&*disk, &writers)?, writers), 0)
+            }
             unusable => {
                 Checkpoint::remove(&*disk)?;
-                (options.seed, State::default(), unusable.map_or(0, |checkpoint| checkpoint.end().position))
+                (options.seed, Default::default(), unusable.map_or(0, |(checkpoint, _)| checkpoint.end().position))
             }
         };
         let shared = Arc::new(Shared {
@@ -69,7 +74,7 @@ impl Store {
             absent: Mutex::default(),
         });
         let mut maintainer =
-            Maintainer::new(disk.clone(), temporaries.clone(), options.checkpoint_bytes, state.clone())?;
+            Maintainer::new(disk.clone(), temporaries.clone(), options.checkpoint_bytes, (state.clone(), writers))?;
         let (start, mut scan) = (state.commit.position, Scan::new(&log, state.commit));
         let mut held = Snapshot::new(shared, state);
         let damage = match upkeep::replay(&mut held, &mut scan, &mut maintainer, &options)? {
@@ -252,7 +257,7 @@ impl Store {
             self.disk.clone(),
             self.temporaries.clone(),
             self.options.checkpoint_bytes,
-            State::default(),
+            Default::default(),
         )?;
         fresh.abandoned = maintainer.abandoned;
         let mut scan = Scan::new(&old.shared.packs.log, Default::default()).until(old.position().0);

@@ -74,9 +74,10 @@ fn shifts(
     snapshot.missing(chains).flat_map(move |pack| {
         let mut earlier = Vec::new();
         match &pack {
-            Ok(pack) if pack.more => open.push((pack.writer, pack.tip)),
+            Ok(pack) if pack.more => open.extend(pack.tip().map(|tip| (pack.writer, tip))),
             Ok(last) => earlier.extend(open.extract_if(.., |(writer, tip)| {
-                *writer == last.writer && snapshot.descends(*writer, last.tip, *tip).unwrap_or(false)
+                *writer == last.writer
+                    && last.tip().and_then(|last| snapshot.descends(*writer, last, *tip)).unwrap_or(false)
             })),
             Err(_) => {}
         }
@@ -123,7 +124,8 @@ pub(crate) fn shelved_photos(host: Arc<dyn Host>, mut ids: Vec<PhotoId>) -> Piec
 pub(crate) fn pack(snapshot: &Snapshot, writer: WriterId, tip: Tip) -> Pieces {
     let (first, later) = (snapshot.pack(writer, tip).transpose(), snapshot.missing(&[(writer, vec![tip])]));
     let (snapshot, mut more) = (snapshot.clone(), first.is_some());
-    let follows = move |pack: &LoggedPack| snapshot.descends(writer, pack.tip, tip).unwrap_or(false);
+    let follows =
+        move |pack: &LoggedPack| pack.tip().and_then(|own| snapshot.descends(writer, own, tip)).unwrap_or(false);
     let mut packs = first.into_iter().chain(later.filter(move |pack| pack.as_ref().map_or(true, &follows)));
     let shift = iter::from_fn(move || {
         let pack = more.then(|| packs.next())??;

@@ -11,6 +11,7 @@ mod plan;
 mod receipt;
 mod record;
 mod scan;
+mod shape;
 mod sketch;
 mod skim;
 #[cfg(test)]

@@ -1,4 +1,5 @@
 use super::record::Fields;
+use super::shape::Shapes;
 use super::{Action, Entry, Submission, key_id, skim};
 use crate::cbor::{Malformed, Reader};
 use crate::{Basis, KeyId, PhotoId, PlanId, SCHEMA};
@@ -63,14 +64,17 @@ pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed>
 }
 
 fn scan_patches(entries: &[u8], summary: &mut Summary) -> Result<(), Malformed> {
-    let (mut rest, mut count) = (entries, 0_u32);
+    let (mut rest, mut count, mut shapes) = (entries, 0_u32, Shapes::default());
     while !rest.is_empty() {
         rest = match skim::measurement(rest) {
-            Some(rest) => rest,
+            Some(after) => {
+                shapes.learn(&rest[..rest.len() - after.len()], after.len());
+                after
+            }
             None => scan_patch(rest, summary)
                 .map_err(|error| Malformed { offset: entries.len() - rest.len() + error.offset, ..error })?,
         };
-        count = count.saturating_add(1);
+        count = count.saturating_add(1).saturating_add(shapes.pass(&mut rest));
     }
     (summary.law, summary.count) = (Law::Merge, count);
     Ok(())

@@ -2,11 +2,12 @@ use super::{Frame, bare, compression};
 use crate::cbor::{Codec, Reader, Writer};
 use crate::item::{FOREIGN, RUN, WITNESS};
 use crate::merkle::{self, Node, Tree};
-use crate::{EntryId, FORMAT_VERSION, FleetId, Hash, Invalid, Item, Proof, Refusal, Seal, limits};
+use crate::{EntryId, FORMAT_VERSION, FleetId, Hash, Invalid, Item, Proof, Refusal, Seal, WriterId, limits};
 use std::ops::Range;
 
 /// How frames are laid out and compressed. No id covers it, so later versions may add others.
 const ENCODING: u64 = 1;
+const CUT_SHORT: Invalid = Invalid::Broken("the pack ends inside its head");
 
 /// Where a frame is in its pack, and what it holds.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -53,10 +54,7 @@ impl PackHead {
             bare::BARE_MARK => {
                 bare::parse(start, fleet).map(|(seal, span, ids)| ((Some(seal), vec![span]), Some(ids)))?
             }
-            _ => (
-                decode_head(start.get(..head_len).ok_or(Invalid::Broken("the pack ends inside its head"))?, fleet)?,
-                None,
-            ),
+            _ => (decode_head(start.get(..head_len).ok_or(CUT_SHORT)?, fleet)?, None),
         };
         let tree = seal.is_some().then(|| Tree::new(nodes(&spans)));
         if let Some((seal, tree)) = seal.as_mut().zip(tree.as_ref()) {
@@ -65,6 +63,14 @@ impl PackHead {
         }
         let pack_len = spans.last().map_or(head_len, |last| last.bytes.end);
         Ok((PackHead { fleet, seal, tree, pack_len, spans }, ids))
+    }
+
+    /// Who sealed a whole pack, if anyone did, and whether more follows it. Nothing is hashed.
+    pub fn sealer(pack: &[u8], fleet: FleetId) -> Result<Option<(WriterId, bool)>, Invalid> {
+        let head = pack.get(..Self::len_from(pack, pack.len())?).ok_or(CUT_SHORT)?;
+        let seal =
+            if pack[0] == bare::BARE_MARK { Some(bare::split(pack, fleet)?.0) } else { decode_head(head, fleet)?.0 };
+        Ok(seal.map(|seal| (seal.writer, seal.more)))
     }
 
     /// The head's bytes, for frames of these spans.

@@ -52,7 +52,7 @@ impl Replica {
         };
         for pack in snapshot.missing(&[(writer, Vec::from_iter(last))]) {
             let pack = pack?;
-            if !is_unsure(pack.tip) {
+            if !is_unsure(pack.tip()?) {
                 // A restored writer may have sealed the same entries before, and those stay trusted.
                 let forked = snapshot.tips(writer).len() > 1;
                 for item in Pack::parse(pack.bytes, snapshot.fleet())?.items()? {

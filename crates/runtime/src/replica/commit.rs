@@ -2,6 +2,7 @@
 
 use super::Replica;
 use crate::{Admit, Code, Commit, Error, Result};
+use foldhash::HashSet;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -33,6 +34,8 @@ pub(super) struct Ledger {
     chains: ChainFrontier,
     /// The highest seal number of each root.
     roots: BTreeMap<WriterId, u64>,
+    /// The writers for whom those two are behind. A plant's chain moves many times between two looks at them.
+    moved: HashSet<WriterId>,
     /// Those since the last [`Replica::take_commits`], if anyone wants them.
     commits: Option<Vec<Commit>>,
     snapshot: Snapshot,
@@ -40,20 +43,19 @@ pub(super) struct Ledger {
 
 impl Ledger {
     pub fn new(snapshot: Snapshot) -> Ledger {
-        let writers: Vec<_> = snapshot.all_tips().map(|(writer, _)| writer).collect();
-        let mut ledger = Ledger { chains: ChainFrontier::default(), roots: BTreeMap::new(), commits: None, snapshot };
-        ledger.follow(&writers);
-        ledger
+        let moved = snapshot.all_tips().map(|(writer, _)| writer).collect();
+        Ledger { chains: ChainFrontier::default(), roots: BTreeMap::new(), moved, commits: None, snapshot }
     }
 
-    fn follow(&mut self, moved: &[WriterId]) {
-        for writer in moved {
+    fn caught_up(&mut self) -> &mut Ledger {
+        for writer in &std::mem::take(&mut self.moved) {
             let tips = self.snapshot.tips(*writer);
             if self.snapshot.enrolment(*writer).is_some_and(|enrolment| enrolment.role() == Role::Root) {
                 self.roots.extend(tips.last().map(|tip| (*writer, tip.number.0)));
             }
             self.chains.set(writer.0, tips);
         }
+        self
     }
 }
 
@@ -93,7 +95,7 @@ impl Replica {
             .collect();
         let mut ledger = self.ledger.lock();
         ledger.snapshot = done.snapshot;
-        ledger.follow(&done.moved);
+        ledger.moved.extend(&done.moved);
         if let Some(kept) = &mut ledger.commits {
             kept.extend(commits.iter().cloned());
         }
@@ -138,12 +140,12 @@ impl Replica {
     }
 
     pub(crate) fn root_seal(&self) -> Option<SealNumber> {
-        Some(self.ledger.lock().roots.values().sum()).filter(|sum| *sum > 0).map(SealNumber)
+        Some(self.ledger.lock().caught_up().roots.values().sum()).filter(|sum| *sum > 0).map(SealNumber)
     }
 
     /// Calls `work` on the tips of all chains. They are never behind a commit that has returned. Commits wait for it.
     pub fn with_chains<T>(&self, work: impl FnOnce(&mut ChainFrontier) -> T) -> T {
-        work(&mut self.ledger.lock().chains)
+        work(&mut self.ledger.lock().caught_up().chains)
     }
 
     /// The store as of the last commit that has returned, with the hash of its chains.
@@ -151,7 +153,7 @@ impl Replica {
         let mut ledger = self.ledger.lock();
         // The store's own may have a newer index of the same log.
         let latest = Some(self.store.snapshot()).filter(|latest| latest.position() == ledger.snapshot.position());
-        (latest.unwrap_or_else(|| ledger.snapshot.clone()), ledger.chains.history_hash())
+        (latest.unwrap_or_else(|| ledger.snapshot.clone()), ledger.caught_up().chains.history_hash())
     }
 
     /// From now on, keeps each commit until [`Replica::take_commits`] takes it.

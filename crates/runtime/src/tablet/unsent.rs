@@ -23,7 +23,7 @@ impl Backlog {
         for pack in snapshot.missing(&[(me, [&self.delivered.photos[..], &self.counted].concat())]) {
             let (pack, mut is_saved) = (pack?, false);
             for saved in &self.delivered.packs {
-                is_saved |= snapshot.descends(me, *saved, pack.tip)?;
+                is_saved |= snapshot.descends(me, *saved, pack.tip()?)?;
             }
             for run in Pack::parse(pack.bytes, snapshot.fleet())?.items()?.iter().filter_map(Item::run) {
                 self.entries += if is_saved { 0 } else { u64::from(run.count()) };

@@ -1,8 +1,8 @@
 //! Writing segments, from rows in memory or by merging others a step at a time.
 
 use super::packed::Packer;
-use super::segment::{BLOCK_BYTES, CHECKSUM_BYTES, filter_bits};
-use super::{Keys, Row, Scrutiny, Segment, SegmentInfo};
+use super::segment::{BLOCK_BYTES, CHECKSUM_BYTES, LINE_BUCKETS, LINE_BYTES, filter_bits};
+use super::{Keys, Row, Segment, SegmentInfo};
 use crate::disk::{COPY_BYTES, Temporary};
 use crate::{Disk, Result};
 use std::collections::VecDeque;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 /// Rows in one step of a merge: 8 MiB, some tens of milliseconds.
 const STEP_ROWS: usize = 1 << 18;
 
-/// The rows or the directory, as far as they are not yet written.
+/// The rows, the directory or the checksums, as far as they are not yet written.
 struct Region {
     offset: usize,
     pending: Vec<u8>,
@@ -20,8 +20,8 @@ struct Region {
 pub struct SegmentWriter {
     info: SegmentInfo,
     temporary: Temporary,
-    regions: [Region; 2],
-    checksums: Vec<u8>,
+    regions: [Region; 3],
+    buckets: usize,
     rows: u32,
     /// The bucket being filled: its number, first row and filter.
     bucket: (usize, u32, u32),
@@ -40,15 +40,29 @@ impl SegmentWriter {
     }
 
     fn new(temporary: Temporary, info: SegmentInfo) -> SegmentWriter {
-        let regions = [0, info.directory_offset()].map(|offset| Region { offset, pending: Vec::new() });
-        let checksums = vec![0; info.packed_offset() - info.checksums_offset()];
-        SegmentWriter { info, temporary, regions, checksums, rows: 0, bucket: (0, 0, 0), packer: Packer::new() }
+        let regions =
+            [0, info.directory_offset(), info.checksums_offset()].map(|offset| Region { offset, pending: Vec::new() });
+        SegmentWriter {
+            info,
+            temporary,
+            regions,
+            buckets: info.buckets(),
+            rows: 0,
+            bucket: (0, 0, 0),
+            packer: Packer::new(),
+        }
     }
 
     fn close_buckets_before(&mut self, bucket: usize) {
         while self.bucket.0 < bucket {
             let (number, start, filter) = self.bucket;
-            self.regions[1].pending.extend((u64::from(filter) << 32 | u64::from(start)).to_le_bytes());
+            let Region { offset, pending } = &mut self.regions[1];
+            pending.extend((u64::from(filter) << 32 | u64::from(start)).to_le_bytes());
+            if (number + 1) % LINE_BUCKETS == 0 {
+                pending.extend(self.rows.to_le_bytes());
+                let line = pending.len() + CHECKSUM_BYTES - LINE_BYTES;
+                pending.extend(self.info.checksum(*offset + line, &pending[line..]));
+            }
             self.bucket = (number + 1, self.rows, 0);
         }
     }
@@ -56,11 +70,11 @@ impl SegmentWriter {
     /// Rows must come in order.
     #[inline]
     fn push(&mut self, row: &Row) -> Result<()> {
-        self.close_buckets_before(self.info.bucket_of(row.key()));
+        self.close_buckets_before(super::bucket_of(row.key(), self.buckets));
         self.bucket.2 |= filter_bits(row.key());
         self.regions[0].pending.extend_from_slice(bytemuck::bytes_of(row));
         self.rows += 1;
-        if self.regions[0].pending.len() >= COPY_BYTES / 4 { self.write_whole_blocks() } else { Ok(()) }
+        if self.regions[0].pending.len() >= COPY_BYTES / 2 { self.write_whole_blocks() } else { Ok(()) }
     }
 
     /// So must those that are packed.
@@ -79,12 +93,13 @@ impl SegmentWriter {
     }
 
     fn write_whole_blocks(&mut self) -> Result<()> {
-        for Region { offset, pending } in &mut self.regions {
-            let whole = pending.len() - pending.len() % BLOCK_BYTES;
-            for (bytes, block) in pending.chunks_exact(BLOCK_BYTES).zip(*offset / BLOCK_BYTES..) {
-                self.checksums[block * CHECKSUM_BYTES..][..CHECKSUM_BYTES]
-                    .copy_from_slice(&self.info.checksum(block, bytes));
-            }
+        let [rows, _, checksums] = &mut self.regions;
+        for (bytes, offset) in rows.pending.chunks_exact(BLOCK_BYTES).zip((rows.offset..).step_by(BLOCK_BYTES)) {
+            checksums.pending.extend(self.info.checksum(offset, bytes));
+        }
+        for (Region { offset, pending }, unit) in self.regions.iter_mut().zip([BLOCK_BYTES, LINE_BYTES, CHECKSUM_BYTES])
+        {
+            let whole = pending.len() - pending.len() % unit;
             self.temporary.file.write_at(*offset as u64, &pending[..whole])?;
             pending.drain(..whole);
             *offset += whole;
@@ -95,12 +110,10 @@ impl SegmentWriter {
     /// Makes the file durable. Its name is durable once the folder is synced.
     pub fn finish(mut self, disk: &dyn Disk) -> Result<Segment> {
         assert_eq!(self.rows, self.info.rows, "the layout was made for this many rows");
-        self.close_buckets_before(self.info.buckets() + 1);
-        for Region { pending, .. } in &mut self.regions {
-            pending.resize(pending.len().next_multiple_of(BLOCK_BYTES), 0);
-        }
+        self.close_buckets_before(self.buckets);
+        let rows = &mut self.regions[0].pending;
+        rows.resize(rows.len().next_multiple_of(BLOCK_BYTES), 0);
         self.write_whole_blocks()?;
-        self.temporary.file.write_at(self.info.checksums_offset() as u64, &self.checksums)?;
         self.packer.close(&self.info);
         self.write_packed_blocks()?;
         self.temporary.file.sync()?;
@@ -151,7 +164,7 @@ impl Merge {
         for ((input, taken), rest) in self.inputs.iter().zip(&mut self.taken).zip(rests) {
             // Damage must not pass into the new segment under fresh checksums.
             let now = input.info.rows as usize - rest.len();
-            input.check_rows(*taken..(now + 1).min(input.info.rows as usize), Scrutiny::Always)?;
+            input.check_rows(*taken..(now + 1).min(input.info.rows as usize))?;
             *taken = now;
         }
         let done = self.writer.rows == self.writer.info.rows && self.step_packed()?;

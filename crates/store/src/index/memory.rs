@@ -3,8 +3,8 @@
 use super::{Keys, Row, bucket_of};
 
 const BUCKET_ROWS: usize = 4;
-/// A row's share of a segment's directory.
-const DIRECTORY_ROW_BYTES: usize = 2;
+/// A row's share of a segment's directory and checksums.
+const DIRECTORY_ROW_BYTES: usize = 3;
 
 pub struct MemoryLayer {
     pub rows: Vec<Row>,

@@ -13,7 +13,7 @@ pub use build::{Merge, SegmentWriter};
 pub use keys::{Keys, Topic};
 pub use memory::MemoryLayer;
 pub use row::{MAX_ITEM, MAX_NUMBER, Row};
-pub use segment::{PREFIX as SEGMENT_PREFIX, Scrutiny, Segment, SegmentInfo};
+pub use segment::{PREFIX as SEGMENT_PREFIX, Segment, SegmentInfo};
 
 use crate::{LogPosition, Result};
 use std::ops::{Range, RangeInclusive};
@@ -43,12 +43,12 @@ pub struct Bucket<'a> {
     key: u64,
     rows: &'a [Row],
     /// For rows that are yet to be checked: their segment, and the index of the first.
-    source: Option<(&'a Segment, usize, Scrutiny)>,
+    source: Option<(&'a Segment, usize)>,
 }
 
 impl<'a> Bucket<'a> {
-    fn of(segment: &'a Segment, key: u64, rows: Range<usize>, scrutiny: Scrutiny) -> Self {
-        Bucket { key, source: Some((segment, rows.start, scrutiny)), rows: &segment.unchecked_rows()[rows] }
+    fn of(segment: &'a Segment, key: u64, rows: Range<usize>) -> Self {
+        Bucket { key, source: Some((segment, rows.start)), rows: &segment.unchecked_rows()[rows] }
     }
 
     /// A small one with only the key's own rows, checked. None if it has none.
@@ -58,8 +58,8 @@ impl<'a> Bucket<'a> {
         if rows.len() > SMALL_BUCKET_ROWS {
             return Ok(Some(self));
         }
-        if let Some((segment, first, scrutiny)) = source {
-            segment.check_rows(first..first + rows.len(), scrutiny)?;
+        if let Some((segment, first)) = source {
+            segment.check_rows(first..first + rows.len())?;
         }
         let count = |wanted: fn(&u64, &u64) -> bool| rows.iter().filter(|row| wanted(&row.key(), &key)).count();
         let rows = &rows[count(u64::lt)..count(u64::le)];
@@ -72,9 +72,9 @@ impl<'a> Bucket<'a> {
         // From the end, since new runs build on the highest ones, and a busy lane has thousands below them.
         let end = gallop_back(self.rows, |row| (row.key(), row.number()) <= (self.key, *numbers.end()));
         let start = gallop_back(&self.rows[..end], |row| (row.key(), row.number()) < (self.key, *numbers.start()));
-        if let Some((segment, first, scrutiny)) = self.source {
+        if let Some((segment, first)) = self.source {
             // If these rows and the two around them are sound, the search was right, whatever else it read.
-            segment.check_rows(first + start.saturating_sub(1)..first + (end + 1).min(self.rows.len()), scrutiny)?;
+            segment.check_rows(first + start.saturating_sub(1)..first + (end + 1).min(self.rows.len()))?;
         }
         Ok(&self.rows[start..end])
     }
@@ -145,17 +145,21 @@ impl Index {
     pub fn find(&self, key: u64, numbers: RangeInclusive<u64>, after: LogPosition) -> Result<Vec<Row>> {
         let mut found = Vec::new();
         let mut keep = |row: Row| found.extend((row.position() >= after).then_some(row));
-        for segment in self.segments.iter().filter(|segment| segment.info.end > after.0) {
+        let segments = &self.segments[self.segments.partition_point(|segment| segment.info.end <= after.0)..];
+        let layers = &self.memory[self.memory.partition_point(|layer| layer.end <= after.0)..];
+        // As in `probe`, so that the cache misses overlap.
+        let touched = segments.iter().filter(|_| !Keys::is_packed(key)).map(|segment| segment.touch_bucket(key).into());
+        std::hint::black_box(
+            touched.chain(layers.iter().map(|layer| layer.touch_bucket(key))).fold(0, u32::wrapping_add),
+        );
+        for segment in segments {
             if Keys::is_packed(key) {
                 segment.find_packed(key, numbers.clone(), &mut keep)?;
-            } else if let Some(rows) = segment.bucket(key, Scrutiny::Always)? {
-                Bucket::of(segment, key, rows, Scrutiny::Always)
-                    .rows(numbers.clone())?
-                    .iter()
-                    .for_each(|row| keep(*row));
+            } else if let Some(rows) = segment.bucket(key)? {
+                Bucket::of(segment, key, rows).rows(numbers.clone())?.iter().for_each(|row| keep(*row));
             }
         }
-        for rows in self.memory.iter().filter(|layer| layer.end > after.0).filter_map(|layer| layer.bucket(key)) {
+        for rows in layers.iter().filter_map(|layer| layer.bucket(key)) {
             Bucket { key, rows, source: None }.rows(numbers.clone())?.iter().for_each(|row| keep(*row));
         }
         Ok(found)
@@ -186,14 +190,15 @@ impl Index {
             }
             let numbered = || group.iter().copied().zip(first..);
             for (segment, (key, index)) in self.segments.iter().flat_map(|it| numbered().map(move |key| (it, key))) {
-                let rows = segment.bucket(key, Scrutiny::FirstTouch)?;
-                hits.extend(rows.map(|rows| (index, Bucket::of(segment, key, rows, Scrutiny::FirstTouch))));
+                let rows = segment.bucket(key)?;
+                hits.extend(rows.map(|rows| (index, Bucket::of(segment, key, rows))));
             }
             for layer in &self.memory {
                 let hit = |(key, index)| Some((index, Bucket { key, rows: layer.bucket(key)?, source: None }));
                 hits.extend(numbered().filter_map(hit));
             }
-            for (_, Bucket { rows, .. }) in &hits {
+            for (_, Bucket { rows, source, .. }) in &hits {
+                touched ^= source.map_or(0, |(segment, first)| segment.touch_checksum(first + rows.len() - 1).into());
                 touched =
                     [1, 3, 5].iter().fold(touched, |sum, back| sum ^ rows[rows.len().saturating_sub(*back)].key());
             }

@@ -75,9 +75,8 @@ fn decode(before: &Row, bytes: &mut &[u8]) -> Option<Row> {
     Some(Row::new(key, number & MAX_NUMBER, item as u32 & MAX_ITEM, position, count as u16, print))
 }
 
-/// Packed blocks are numbered on from the segment's others.
 fn checksum(info: &SegmentInfo, block: usize, body: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    info.checksum(info.checksums_offset() / super::segment::BLOCK_BYTES + block, body)
+    info.checksum(info.packed_offset() + block * BLOCK_BYTES, body)
 }
 
 fn origin() -> Row {

@@ -1,5 +1,7 @@
-//! A file of sorted rows that never changes: the rows, a directory of buckets, a checksum for each block, and then
-//! the rows that are packed.
+//! A file of sorted rows that never changes: the rows, a directory of buckets, a checksum for each block of rows, and
+//! then the rows that are packed.
+//!
+//! Every look-up checks what it reads, in every segment. So what one checksum covers is a line or two of the processor's cache.
 
 use super::Row;
 use super::key_filter::KeyFilter;
@@ -9,12 +11,13 @@ use crate::{Disk, Error, Result};
 use bytes::Bytes;
 use std::ops::{Range, RangeInclusive};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
 use twinlaw_history::cbor_struct;
 
 pub const PREFIX: &str = "index.segment.";
-pub(super) const BLOCK_BYTES: usize = 1024;
-pub(super) const BUCKET_BYTES: usize = 8;
+pub(super) const BLOCK_BYTES: usize = 128;
+/// A line of the directory has this many buckets' first rows and filters, where the last one ends, and its own checksum.
+pub(super) const LINE_BUCKETS: usize = 7;
+pub(super) const LINE_BYTES: usize = 64;
 pub(super) const CHECKSUM_BYTES: usize = 4;
 const ROWS_PER_BUCKET: usize = 4;
 
@@ -38,11 +41,7 @@ impl SegmentInfo {
     }
 
     pub(super) fn buckets(&self) -> usize {
-        self.rows as usize / ROWS_PER_BUCKET + 1
-    }
-
-    pub(super) fn bucket_of(&self, key: u64) -> usize {
-        super::bucket_of(key, self.buckets())
+        (self.rows as usize / ROWS_PER_BUCKET + 1).next_multiple_of(LINE_BUCKETS)
     }
 
     pub(super) fn directory_offset(&self) -> usize {
@@ -50,7 +49,7 @@ impl SegmentInfo {
     }
 
     pub(super) fn checksums_offset(&self) -> usize {
-        self.directory_offset() + ((self.buckets() + 1) * BUCKET_BYTES).next_multiple_of(BLOCK_BYTES)
+        self.directory_offset() + self.buckets() / LINE_BUCKETS * LINE_BYTES
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -58,12 +57,13 @@ impl SegmentInfo {
     }
 
     pub(super) fn packed_offset(&self) -> usize {
-        self.checksums_offset() + self.checksums_offset() / BLOCK_BYTES * CHECKSUM_BYTES
+        self.checksums_offset() + self.directory_offset() / BLOCK_BYTES * CHECKSUM_BYTES
     }
 
-    /// It ties a block to its place in its segment.
-    pub(super) fn checksum(&self, block: usize, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
-        (checksum(bytes, [self.number, block as u64]) as u32).to_le_bytes()
+    /// It ties bytes to their offset in their segment.
+    #[inline]
+    pub(super) fn checksum(&self, offset: usize, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        (checksum(bytes, [self.number, offset as u64]) as u32).to_le_bytes()
     }
 }
 
@@ -72,19 +72,13 @@ pub(super) fn filter_bits(key: u64) -> u32 {
     1 << (key & 31) | 1 << (key >> 5 & 31) | 1 << (key >> 10 & 31)
 }
 
-/// How often a block is checked against its checksum.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Scrutiny {
-    /// For admission, which checks again with [`Scrutiny::Always`] before it calls a cause missing.
-    FirstTouch,
-    /// For whatever is served or copied.
-    Always,
-}
-
 pub struct Segment {
     pub info: SegmentInfo,
     bytes: Bytes,
-    checked: Box<[AtomicU64]>,
+    /// From `info`, since every look-up needs them.
+    buckets: usize,
+    directory_offset: usize,
+    checksums_offset: usize,
     key_filter: OnceLock<KeyFilter>,
 }
 
@@ -97,31 +91,9 @@ impl Segment {
         if bytes.len() != info.size_bytes() {
             return Err(Error::IndexDamaged);
         }
-        let checked = (0..(info.checksums_offset() / BLOCK_BYTES).div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
-        Ok(Segment { info, bytes, checked, key_filter: OnceLock::new() })
-    }
-
-    #[inline]
-    fn check(&self, range: Range<usize>, scrutiny: Scrutiny) -> Result<()> {
-        for block in range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES) {
-            if scrutiny == Scrutiny::Always || self.checked[block / 64].load(Ordering::Relaxed) & 1 << (block % 64) == 0
-            {
-                self.check_block(block)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn check_block(&self, block: usize) -> Result<()> {
-        let stored = &self.bytes[self.info.checksums_offset() + block * CHECKSUM_BYTES..][..CHECKSUM_BYTES];
-        if self.info.checksum(block, &self.bytes[block * BLOCK_BYTES..][..BLOCK_BYTES]) != stored {
-            return Err(Error::IndexDamaged);
-        }
-        let (word, bit) = (&self.checked[block / 64], 1 << (block % 64));
-        if word.load(Ordering::Relaxed) & bit == 0 {
-            word.fetch_or(bit, Ordering::Relaxed);
-        }
-        Ok(())
+        let (buckets, directory_offset, checksums_offset) =
+            (info.buckets(), info.directory_offset(), info.checksums_offset());
+        Ok(Segment { info, bytes, buckets, directory_offset, checksums_offset, key_filter: OnceLock::new() })
     }
 
     pub(super) fn packed(&self) -> Packed<'_> {
@@ -147,26 +119,47 @@ impl Segment {
     }
 
     #[inline]
-    pub(super) fn check_rows(&self, rows: Range<usize>, scrutiny: Scrutiny) -> Result<()> {
-        self.check(rows.start * Row::BYTES..rows.end * Row::BYTES, scrutiny)
+    pub(super) fn check_rows(&self, rows: Range<usize>) -> Result<()> {
+        for block in rows.start * Row::BYTES / BLOCK_BYTES..(rows.end * Row::BYTES).div_ceil(BLOCK_BYTES) {
+            let (offset, stored) = (block * BLOCK_BYTES, self.checksums_offset + block * CHECKSUM_BYTES);
+            if self.info.checksum(offset, &self.bytes[offset..][..BLOCK_BYTES])
+                != self.bytes[stored..][..CHECKSUM_BYTES]
+            {
+                return Err(Error::IndexDamaged);
+            }
+        }
+        Ok(())
     }
 
-    fn bucket_offset(&self, key: u64) -> usize {
-        self.info.directory_offset() + self.info.bucket_of(key) * BUCKET_BYTES
+    /// Reads a byte of a row's checksum. A loop of these has no branches, so its cache misses overlap.
+    #[inline]
+    pub(super) fn touch_checksum(&self, row: usize) -> u8 {
+        self.bytes[self.checksums_offset + row * Row::BYTES / BLOCK_BYTES * CHECKSUM_BYTES]
     }
 
-    /// Reads a byte of the key's bucket. A loop of these has no branches, so its cache misses overlap.
+    /// The offset of a key's line, and its bucket there.
+    #[inline]
+    fn line_of(&self, key: u64) -> (usize, usize) {
+        let bucket = super::bucket_of(key, self.buckets);
+        (self.directory_offset + bucket / LINE_BUCKETS * LINE_BYTES, bucket % LINE_BUCKETS)
+    }
+
+    /// Likewise, of the key's bucket.
+    #[inline]
     pub(super) fn touch_bucket(&self, key: u64) -> u8 {
-        self.bytes[self.bucket_offset(key)]
+        self.bytes[self.line_of(key).0]
     }
 
     /// The rows among which those of `key` are, unless the filter rules them out.
     #[inline]
-    pub(super) fn bucket(&self, key: u64, scrutiny: Scrutiny) -> Result<Option<Range<usize>>> {
-        let offset = self.bucket_offset(key);
-        self.check(offset..offset + 2 * BUCKET_BYTES, scrutiny)?;
-        let words: &[[u8; 4]] = self.bytes[offset..][..2 * BUCKET_BYTES].as_chunks().0;
-        let [start, filter, end] = [0, 1, 2].map(|word| u32::from_le_bytes(words[word]));
+    pub(super) fn bucket(&self, key: u64) -> Result<Option<Range<usize>>> {
+        let (offset, bucket) = self.line_of(key);
+        let (line, stored) = self.bytes[offset..][..LINE_BYTES].split_at(LINE_BYTES - CHECKSUM_BYTES);
+        if self.info.checksum(offset, line) != stored {
+            return Err(Error::IndexDamaged);
+        }
+        let word = |index: usize| u32::from_le_bytes(line.as_chunks().0[2 * bucket + index]);
+        let (start, filter, end) = (word(0), word(1), word(2));
         if filter & filter_bits(key) != filter_bits(key) {
             return Ok(None);
         }

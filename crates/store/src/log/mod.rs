@@ -5,6 +5,7 @@
 
 mod abridged;
 mod acknowledged;
+mod ahead;
 mod append;
 mod dictionary;
 mod frame;
@@ -12,6 +13,7 @@ mod read;
 mod record_file;
 mod scan;
 
+pub(crate) use ahead::ReadAhead;
 pub(crate) use append::{Appender, Framed, Staged};
 pub(crate) use dictionary::{DICTIONARY_BYTES, Dictionary, text_of};
 pub(crate) use frame::{Header, Kind};
@@ -21,7 +23,7 @@ pub(crate) use scan::{Batch, Ending, Record, Scan};
 use crate::disk::{self, Disk, File};
 use crate::{Error, Result};
 use parking_lot::{Mutex, RwLock};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -50,6 +52,8 @@ pub(crate) struct Log {
     name: String,
     /// By first position; with a handle, if it is open.
     files: RwLock<BTreeMap<u64, Option<Arc<dyn File>>>>,
+    /// The files that were opened, oldest first. It is taken inside `files`.
+    opened: Mutex<VecDeque<u64>>,
     /// Held during each sync. It is set when a repair's sync fails, since that may have lost the open batch's writes
     /// to the same file, and the appender's own sync would not say so.
     lost_writes: Mutex<bool>,
@@ -79,6 +83,7 @@ impl Log {
             disk,
             name: name.to_owned(),
             files: RwLock::new(files),
+            opened: Mutex::default(),
             lost_writes: Mutex::new(false),
             repaired_bits: AtomicU64::new(0),
             dictionaries: RwLock::default(),
@@ -116,12 +121,16 @@ impl Log {
     }
 
     fn remember(&self, start: u64, file: Arc<dyn File>) {
-        let mut files = self.files.write();
-        if files.values().flatten().count() >= MAX_OPEN_FILES {
-            // The last stays open: only a handle that was open during a failed write-back is sure to report it.
-            files.values_mut().rev().skip(1).for_each(|file| *file = None);
-        }
+        let (mut files, mut opened) = (self.files.write(), self.opened.lock());
         files.insert(start, Some(file));
+        opened.retain(|other| *other != start);
+        opened.push_back(start);
+        if opened.len() > MAX_OPEN_FILES {
+            // The last stays open: only a handle that was open during a failed write-back is sure to report it.
+            let is_last = files.last_key_value().is_some_and(|(last, _)| *last == opened[0]);
+            let oldest = opened.remove(usize::from(is_last)).expect("there are many");
+            files.entry(oldest).and_modify(|file| *file = None);
+        }
     }
 
     /// Copies the log up to `end` into a folder that holds no log of this name.

@@ -1,7 +1,7 @@
 //! Reading a log batch by batch, and telling a torn tail from damage.
 
 use super::frame::{self, HEADER_BYTES};
-use super::{End, Header, Kind, Log};
+use super::{End, Header, Kind, Log, ReadAhead};
 use crate::disk::COPY_BYTES;
 use crate::{Error, Result};
 use std::ops::Range;
@@ -29,7 +29,6 @@ impl Record {
 
 pub(crate) struct Batch {
     pub records: Vec<Record>,
-    pub end: End,
 }
 
 /// Why a scan found no further batch.
@@ -52,11 +51,20 @@ pub(crate) struct Scan<'a> {
     /// The record that could not be read, once there is one.
     pub stopped_at: u64,
     limit: u64,
+    ahead: ReadAhead,
 }
 
 impl<'a> Scan<'a> {
     pub fn new(log: &'a Log, from: End) -> Scan<'a> {
-        Scan { log, end: from, next: from.position, durable: from.position, stopped_at: 0, limit: u64::MAX }
+        Scan {
+            log,
+            end: from,
+            next: from.position,
+            durable: from.position,
+            stopped_at: 0,
+            limit: u64::MAX,
+            ahead: ReadAhead::default(),
+        }
     }
 
     /// Ends the scan with the commit that ends at `limit`.
@@ -74,7 +82,7 @@ impl<'a> Scan<'a> {
             return Ok(Err(Ending::Tail));
         }
         let (mut position, mut records, mut held_bytes) = (self.next, Vec::new(), 0);
-        while let Some((header, payload)) = self.log.record(position)? {
+        while let Some((header, payload)) = self.ahead.record(self.log, position)? {
             let after = position + header.record_bytes();
             match header.kind {
                 Kind::Mark => self.durable = position,
@@ -82,7 +90,7 @@ impl<'a> Scan<'a> {
                     self.end =
                         End { position: after, digest: u64::from_le_bytes(payload.try_into().expect("8 bytes")) };
                     self.next = after;
-                    return Ok(Ok(Batch { records, end: self.end }));
+                    return Ok(Ok(Batch { records }));
                 }
                 kind => {
                     held_bytes += payload.len();

@@ -2,11 +2,12 @@
 
 use crate::chain::Chain;
 use crate::index::{Row, Topic};
+use crate::log::ReadAhead;
 use crate::{Error, LogPosition, Result, Snapshot};
 use bytes::Bytes;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
-use twinlaw_history::{PackHead, SealNumber, Tip, WriterId};
+use twinlaw_history::{FleetId, PackHead, Refusal, SealNumber, Tip, WriterId};
 
 /// How many of a branch's seals are taken from the index at a time.
 const SEALS_PER_LOOKUP: u64 = 128;
@@ -17,9 +18,17 @@ pub struct LoggedPack {
     pub position: LogPosition,
     pub bytes: Bytes,
     pub writer: WriterId,
-    pub tip: Tip,
     /// Its seal says that more follows, so a suffix must not end with it.
     pub more: bool,
+    fleet: FleetId,
+}
+
+impl LoggedPack {
+    /// For a bare pack, this hashes all of it.
+    pub fn tip(&self) -> Result<Tip> {
+        let head = PackHead::parse(&self.bytes, self.fleet).map_err(Refusal::from)?;
+        Ok(head.seal().expect("it was found to have a seal").tip())
+    }
 }
 
 impl Snapshot {
@@ -119,14 +128,15 @@ impl Snapshot {
 
     /// The pack under a seal, if it is held.
     pub fn pack(&self, writer: WriterId, tip: Tip) -> Result<Option<LoggedPack>> {
-        self.seal_row(writer, tip)?.map(|row| self.sealed_pack(row.position())).transpose()
+        self.seal_row(writer, tip)?
+            .map(|row| self.sealed_pack(row.position(), self.pack_at(row.position())?))
+            .transpose()
     }
 
-    fn sealed_pack(&self, position: LogPosition) -> Result<LoggedPack> {
-        let bytes = self.pack_at(position)?;
-        let head = PackHead::parse(&bytes, self.fleet()).map_err(|_| self.damaged(position))?;
-        let seal = self.watch(head.seal().ok_or(Error::IndexDamaged))?;
-        Ok(LoggedPack { position, writer: seal.writer, tip: seal.tip(), more: seal.more, bytes })
+    fn sealed_pack(&self, position: LogPosition, bytes: Bytes) -> Result<LoggedPack> {
+        let sealer = PackHead::sealer(&bytes, self.fleet()).map_err(|_| self.damaged(position))?;
+        let (writer, more) = self.watch(sealer.ok_or(Error::IndexDamaged))?;
+        Ok(LoggedPack { position, writer, more, bytes, fleet: self.fleet() })
     }
 
     /// The packs of these chains that are neither among a peer's given seals nor ancestors of them, in log order.
@@ -160,6 +170,7 @@ struct Walk {
     held: Snapshot,
     stretches: Vec<Stretch>,
     heads: BinaryHeap<Reverse<(LogPosition, usize)>>,
+    ahead: ReadAhead,
 }
 
 impl Walk {
@@ -179,7 +190,7 @@ impl Walk {
                 stretches.push(Stretch { writer, branch, numbers, positions: Vec::new().into_iter() });
             }
         }
-        let mut walk = Walk { held, stretches, heads: BinaryHeap::new() };
+        let mut walk = Walk { held, stretches, heads: BinaryHeap::new(), ahead: ReadAhead::default() };
         (0..walk.stretches.len()).try_for_each(|index| walk.advance(index))?;
         Ok(walk)
     }
@@ -198,6 +209,7 @@ impl Walk {
     fn next(&mut self) -> Result<Option<LoggedPack>> {
         let Some(Reverse((position, index))) = self.heads.pop() else { return Ok(None) };
         self.advance(index)?;
-        self.held.sealed_pack(position).map(Some)
+        let (_, bytes) = self.held.record_ahead(&mut self.ahead, position)?;
+        self.held.sealed_pack(position, bytes.into()).map(Some)
     }
 }

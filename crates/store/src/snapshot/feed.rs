@@ -1,6 +1,6 @@
 //! Reading the log itself, in order and with no cache.
 
-use crate::log::{End, Header};
+use crate::log::{End, Header, ReadAhead};
 use crate::{LogPosition, Result, Snapshot};
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -59,6 +59,11 @@ impl Snapshot {
         self.shared.packs.log.record(position.0)?.ok_or_else(|| self.damaged(position))
     }
 
+    /// The same, for one who reads on through the log.
+    pub(super) fn record_ahead(&self, ahead: &mut ReadAhead, position: LogPosition) -> Result<(Header, Vec<u8>)> {
+        ahead.record(&self.shared.packs.log, position.0)?.ok_or_else(|| self.damaged(position))
+    }
+
     /// The bytes of the pack at a position that this store gave out.
     pub fn pack_at(&self, position: LogPosition) -> Result<Bytes> {
         Ok(self.record(position)?.1.into())
@@ -75,10 +80,11 @@ impl Snapshot {
         range: Range<LogPosition>,
     ) -> impl Iterator<Item = Result<(LogPosition, Bytes)>> + Send + use<> {
         let (held, mut next, end) = (self.clone(), range.start, range.end.min(self.position()));
+        let mut ahead = ReadAhead::default();
         std::iter::from_fn(move || {
             while next < end {
                 let position = std::mem::replace(&mut next, end);
-                let (header, payload) = match held.record(position) {
+                let (header, payload) = match held.record_ahead(&mut ahead, position) {
                     Ok(record) => record,
                     Err(error) => return Some(Err(error)),
                 };

@@ -1,5 +1,6 @@
 //! The file that names the index's segments, the log position that they cover, and all else derived up to there.
 
+use super::Writers;
 use crate::chain::Chain;
 use crate::index::{Index, Keys, Segment, SegmentInfo};
 use crate::log::End;
@@ -11,7 +12,7 @@ use twinlaw_history::{Decree, Enrolment, FleetId, PhotoId, Tip, WriterId, cbor_s
 
 const NAME: &str = "index.checkpoint";
 /// Covers the segments too. An index of any other version is rebuilt from the log.
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 
 pub(crate) struct Checkpoint {
     version: u64,
@@ -44,8 +45,10 @@ cbor_struct!(Checkpoint {
 });
 
 impl Checkpoint {
-    /// `state` must have all of its rows in segments.
-    pub fn write(disk: &dyn Disk, fleet: FleetId, keys: Keys, state: &State) -> Result<()> {
+    /// `state` must have all of its rows in segments. Returns how many chains it had to list beyond `writers`.
+    pub fn write(disk: &dyn Disk, fleet: FleetId, keys: Keys, state: &State, writers: &Writers) -> Result<usize> {
+        let (chains, enrolments) = writers.lacks_of(state);
+        let listed = chains.len();
         let checkpoint = Checkpoint {
             version: VERSION,
             fleet,
@@ -54,8 +57,8 @@ impl Checkpoint {
             digest: state.commit.digest,
             entries: state.entries,
             segments: state.index.segments.iter().map(|segment| segment.info).collect(),
-            chains: state.chains.iter().map(|(writer, chain)| (*writer, chain.clone())).collect(),
-            enrolments: state.enrolments.values().cloned().collect(),
+            chains,
+            enrolments,
             decrees: state.decrees.to_vec(),
             keepers: (state.keepers.iter())
                 .flat_map(|(plant, (tip, lists))| lists.iter().map(|list| (*plant, (*tip, list.clone()))))
@@ -64,18 +67,25 @@ impl Checkpoint {
         };
         // The segments' names must be durable before a file that needs them is.
         disk.sync_folder()?;
-        replace_file(disk, NAME, &checkpoint.to_cbor())
+        let bytes = match writers.number {
+            Some(number) => (checkpoint, number).to_cbor(),
+            None => checkpoint.to_cbor(),
+        };
+        replace_file(disk, NAME, &bytes).map(|()| listed)
     }
 
-    /// None if there is none that can be used.
-    pub fn read(disk: &dyn Disk) -> Result<Option<Checkpoint>> {
+    /// None if there is none that can be read. It comes with the number of its file of writers, if it has one.
+    pub fn read(disk: &dyn Disk) -> Result<Option<(Checkpoint, Option<u64>)>> {
         let bytes = match read_file(disk, NAME) {
             Err(Error::DamagedFile(_)) => None,
             bytes => bytes?,
         };
-        Ok(bytes
-            .and_then(|bytes| Checkpoint::from_cbor(&bytes).ok())
-            .filter(|checkpoint| checkpoint.version == VERSION))
+        let decode = |bytes: Vec<u8>| {
+            let with_file =
+                <(Checkpoint, u64)>::from_cbor(&bytes).map(|(checkpoint, number)| (checkpoint, Some(number)));
+            with_file.or_else(|_| Checkpoint::from_cbor(&bytes).map(|checkpoint| (checkpoint, None))).ok()
+        };
+        Ok(bytes.and_then(decode))
     }
 
     pub fn remove(disk: &dyn Disk) -> Result<()> {
@@ -85,23 +95,30 @@ impl Checkpoint {
         }
     }
 
+    /// If not, it still shows how far the log once went.
+    pub fn is_of_this_version(&self) -> bool {
+        self.version == VERSION
+    }
+
     pub fn end(&self) -> End {
         End { position: self.position, digest: self.digest }
     }
 
-    pub fn into_state(self, disk: &dyn Disk) -> Result<State> {
+    pub fn into_state(self, disk: &dyn Disk, writers: &Writers) -> Result<State> {
+        let commit = self.end();
+        let Writers { chains, enrolments, .. } = writers.clone().with((self.chains, self.enrolments));
         let segments =
             self.segments.iter().map(|info| Segment::open(disk, *info).map(Arc::new)).collect::<Result<_>>()?;
         let mut wanted_photos = WantedPhotos::default();
         self.wanted_photos.iter().for_each(|&(photo, writer)| wanted_photos.insert(photo, writer));
         Ok(State {
-            commit: self.end(),
+            commit,
             position: self.position,
             entries: self.entries,
             index: Index { segments, ..Index::default() },
             flushed: (self.position, self.entries),
-            chains: self.chains.into_iter().collect(),
-            enrolments: self.enrolments.into_iter().map(|enrolment| (enrolment.id(), enrolment)).collect(),
+            chains,
+            enrolments,
             decrees: Arc::new(self.decrees),
             keepers: (self.keepers.chunk_by(|a, b| a.0 == b.0))
                 .map(|rows| (rows[0].0, (rows[0].1.0, rows.iter().map(|(_, (_, list))| list.clone()).collect())))

@@ -1,6 +1,6 @@
 //! Moving the index's rows from memory into segments, and merging segments.
 
-use super::Checkpoint;
+use super::{Checkpoint, Writers, writers};
 use crate::disk::Temporaries;
 use crate::index::{Index, Merge, Row, SEGMENT_PREFIX, Segment, SegmentWriter};
 use crate::state::State;
@@ -14,6 +14,9 @@ const FAN_IN: usize = 4;
 const MAX_SEGMENT_BYTES: u64 = 1 << 30;
 /// Entries can compress to almost nothing and must still be replayed, so each counts as at least this much log.
 const MIN_ENTRY_BYTES: u64 = 4;
+
+/// A checkpoint lists all writers itself while there is this much log between checkpoints for each.
+const LOG_BYTES_A_WRITER: u64 = 32 << 10;
 
 /// How many times over the work that a restart would replay has reached `checkpoint_bytes`.
 pub(crate) fn unflushed_share(state: &State, checkpoint_bytes: u64) -> u64 {
@@ -56,6 +59,9 @@ pub(crate) struct Maintainer {
     next_number: u64,
     /// The state that the segments cover.
     flushed: State,
+    writers: Writers,
+    /// How many chains the checkpoints have listed since those were written.
+    listed: usize,
     /// `flushed` has changed since the checkpoint on disk.
     pub unsaved: bool,
     /// The checkpoint has been removed for good, so that the next start reads the whole log.
@@ -65,14 +71,15 @@ pub(crate) struct Maintainer {
 }
 
 impl Maintainer {
-    /// `flushed` is the state in the checkpoint on disk. If it is empty, there must be none.
+    /// `flushed` is the state in the checkpoint on disk, which builds on `writers`. If it is empty, there must be none.
     pub fn new(
         disk: Arc<dyn Disk>,
         temporaries: Arc<Temporaries>,
         checkpoint_bytes: u64,
-        flushed: State,
+        (flushed, writers): (State, Writers),
     ) -> Result<Self> {
-        let next_number = flushed.index.segments.iter().map(|segment| segment.info.number + 1).max().unwrap_or(0);
+        let numbers = flushed.index.segments.iter().map(|segment| segment.info.number).chain(writers.number);
+        let next_number = numbers.max().map_or(0, |last| last + 1);
         let merges = BTreeMap::new();
         let maintainer = Maintainer {
             disk,
@@ -80,6 +87,8 @@ impl Maintainer {
             checkpoint_bytes,
             next_number,
             flushed,
+            writers,
+            listed: 0,
             unsaved: false,
             abandoned: false,
             merges,
@@ -91,11 +100,14 @@ impl Maintainer {
     }
 
     fn remove_unused(&self) -> Result<()> {
-        let used: Vec<String> = self.flushed.index.segments.iter().map(|segment| segment.info.name()).collect();
+        let used: Vec<String> =
+            self.flushed.index.segments.iter().map(|segment| segment.info.name()).chain(self.writers.name()).collect();
         let names = self.disk.list()?;
         Ok(names
             .iter()
-            .filter(|name| name.starts_with(SEGMENT_PREFIX) && !used.contains(name))
+            .filter(|name| {
+                [SEGMENT_PREFIX, writers::PREFIX].iter().any(|prefix| name.starts_with(prefix)) && !used.contains(name)
+            })
             .try_for_each(|name| self.disk.remove(name))?)
     }
 
@@ -113,11 +125,21 @@ impl Maintainer {
         }
         if self.unsaved {
             if !self.abandoned {
-                Checkpoint::write(&*self.disk, held.fleet(), held.keys(), &self.flushed)?;
+                self.save(held)?;
             }
             self.remove_unused()?;
             self.unsaved = false;
         }
+        Ok(())
+    }
+
+    fn save(&mut self, held: &Snapshot) -> Result<()> {
+        let count = self.flushed.chains.size();
+        if self.listed >= count && count as u64 > self.checkpoint_bytes / LOG_BYTES_A_WRITER {
+            let number = self.number();
+            (self.writers, self.listed) = (Writers::write(&*self.disk, number, &self.flushed)?, 0);
+        }
+        self.listed += Checkpoint::write(&*self.disk, held.fleet(), held.keys(), &self.flushed, &self.writers)?;
         Ok(())
     }
 

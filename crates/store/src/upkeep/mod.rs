@@ -4,12 +4,14 @@ mod checkpoint;
 mod maintainer;
 mod replay;
 mod salvage;
+mod writers;
 
 pub(crate) use checkpoint::Checkpoint;
 pub(crate) use maintainer::{Maintainer, is_due, is_merging_long, unflushed_share};
 pub(crate) use replay::replay;
 pub(crate) use salvage::Salvage;
 pub use salvage::TOKENS_MEMO;
+pub(crate) use writers::Writers;
 
 use crate::LogPosition;
 

@@ -24,12 +24,17 @@ pub(crate) fn replay(
 ) -> Result<Ending> {
     let mut can_save = true;
     loop {
-        let batch = match scan.next_batch()? {
-            Ok(batch) => batch,
-            Err(ending) => return Ok(ending),
-        };
-        // Only now is the batch before this one known to be durable, and the index must never run ahead of the log.
-        while can_save && is_due(held.state(), options.checkpoint_bytes) {
+        // A plant's batches are of a few ticks, and a pass over the index for each would cost far more.
+        let (mut records, start, mut ending) = (Vec::new(), scan.end, None);
+        while ending.is_none() && scan.end.position - start.position < GROUP_BYTES.min(options.checkpoint_bytes).max(1)
+        {
+            match scan.next_batch()? {
+                Ok(batch) => records.extend(batch.records),
+                Err(why) => ending = Some(why),
+            }
+        }
+        // Only now is the batch before these known to be durable, and the index must never run ahead of the log.
+        while can_save && scan.end != start && is_due(held.state(), options.checkpoint_bytes) {
             let result = maintainer.step(&held.clone(), &mut |change| {
                 change(held.state_mut());
                 held.clone()
@@ -40,8 +45,11 @@ pub(crate) fn replay(
                 result => result?,
             }
         }
-        apply(held, batch.records)?;
-        held.state_mut().committed(batch.end);
+        apply(held, records)?;
+        held.state_mut().committed(scan.end);
+        if let Some(ending) = ending {
+            return Ok(ending);
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 mod abridged;
 mod admission;
+mod batches;
+mod checkpoints;
 mod crashes;
 mod damage;
 mod files;

@@ -215,8 +215,11 @@ fn batch(store: &Store, model: &Model, suffixes: &[&Vec<Pack>], rng: &mut Rng) -
 
 fn run(seed: u64) -> Vec<bytes::Bytes> {
     let first_dictionary_packs = if seed % 2 == 1 { 2 } else { options().first_dictionary_packs };
+    // Only suffixes that are not large are joined.
+    let large_suffix_bytes = if seed % 4 < 2 { 1 << 20 } else { options().large_suffix_bytes };
     let open = |disk: &MemoryDisk| {
-        Store::open(Arc::new(disk.clone()), Options { first_dictionary_packs, ..options() }).unwrap()
+        Store::open(Arc::new(disk.clone()), Options { first_dictionary_packs, large_suffix_bytes, ..options() })
+            .unwrap()
     };
     let (rng, disk) = (&mut Rng::with_seed(seed), MemoryDisk::new(seed));
     let suffixes = history(rng);

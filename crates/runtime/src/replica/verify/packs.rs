@@ -86,8 +86,9 @@ impl<'a> Packs<'a> {
         // Only on a fork is the previous seal another than the latest. The index then says where to look for it.
         if let Some(previous) = seal.previous_tip().filter(|previous| Some(*previous) != latest) {
             let earlier = self.snapshot.pack(writer, previous)?;
-            let is_earlier =
-                earlier.is_some_and(|pack| (pack.writer, pack.tip) == (writer, previous) && pack.position < position);
+            let is_earlier = earlier.is_some_and(|pack| {
+                (pack.writer, pack.tip().ok()) == (writer, Some(previous)) && pack.position < position
+            });
             require(is_earlier, || format!("{} does not come before it", Missing::Seal { writer, tip: previous }))?;
         }
         self.tips_seen += usize::from(self.snapshot.tips(writer).contains(&tip));
