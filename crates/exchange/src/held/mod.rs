@@ -62,8 +62,8 @@ pub(crate) enum Event {
     Retried(ChainTip, Fate),
     /// A suffix that was stuck at another plant has come.
     Copied(Fate, Origin),
-    /// These waited in memory only, and have been let go.
-    Dropped(Vec<ChainTip>),
+    /// These waited in memory only, and should now be let go with [`Held::drop_unshelved`].
+    Dropping(Vec<ChainTip>),
     /// A held suffix has been lost to damage.
     Ruined,
     /// The plant on this link has a pack that a waiting suffix lacks.

@@ -207,8 +207,16 @@ impl Held {
     pub fn drop_waiting(&mut self, goes: impl Fn(&Waiting) -> bool) {
         let unshelved = self.room.unshelved().filter(|(key, _)| !self.retries.shelving.contains(key));
         let gone: Vec<_> = unshelved.filter(|(_, waiting)| goes(waiting)).map(|(key, _)| *key).collect();
-        gone.iter().for_each(|key| self.room.remove(key));
-        self.events.push(Event::Dropped(gone));
+        self.events.push(Event::Dropping(gone));
+    }
+
+    /// Follows [`Event::Dropping`].
+    pub fn drop_unshelved(&mut self, keys: &[ChainTip]) {
+        for key in keys {
+            if self.room.get(key).is_some_and(|it| !it.is_shelved()) && !self.retries.shelving.contains(key) {
+                self.room.remove(key);
+            }
+        }
     }
 
     fn ask_for_cause(&mut self, node: &mut Node, key: ChainTip) {

@@ -16,16 +16,18 @@ const NAMED_MAX: usize = 20_000;
 /// What numbers cannot stand for.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 struct Named {
-    /// The branches of chains that have forked, and the ticks that are only shelved.
+    /// The admitted tips of chains that have forked.
+    tips: Vec<ChainTip>,
+    /// The ticks that are only shelved.
     spans: Vec<Span>,
     /// The bundles that have an order which the log lacks.
     bundles: Vec<Hash>,
 }
-cbor_struct!(Named { spans, bundles });
+cbor_struct!(Named { tips, spans, bundles });
 
 impl Named {
     fn len(&self) -> usize {
-        self.spans.len() + self.bundles.len()
+        self.tips.len() + self.spans.len() + self.bundles.len()
     }
 }
 
@@ -44,9 +46,11 @@ cbor_struct!(Summary { writers, numbers, seals, named });
 
 impl Summary {
     pub(super) fn sum_of_named(&self) -> u64 {
-        // The factor is odd, so it loses no bit of the id.
-        let spans = self.named.spans.iter().map(|span| short(&span.last.id.0).wrapping_mul(span.after << 1 | 1));
-        spans.chain(self.named.bundles.iter().map(|name| short(&name.0))).fold(0, u64::wrapping_add)
+        let Named { tips, spans, bundles } = &self.named;
+        // The factor is odd, so it loses no bit of the id, and it is not 1, so a span differs from an admitted tip.
+        let spans = spans.iter().map(|span| short(&span.last.id.0).wrapping_mul(2 * span.after + 3));
+        let names = tips.iter().map(|(_, tip)| &tip.id.0).chain(bundles.iter().map(|name| &name.0));
+        names.map(short).chain(spans).fold(0, u64::wrapping_add)
     }
 
     /// Leaves out what is named if that has this sum, so that the asker has the same.
@@ -85,6 +89,8 @@ pub(super) struct Chains {
     writers: u64,
     /// The highest number of each chain's unadmitted ticks that have been counted as held.
     relied_on: BTreeMap<WriterId, SealNumber>,
+    /// The same for those that other plants have admitted, with the time of the latest echo that said so.
+    admitted_elsewhere: BTreeMap<WriterId, (SealNumber, u64)>,
     /// How many of each bundle's runs are known to be no order that the log lacks.
     logged_runs: BTreeMap<Hash, usize>,
 }
@@ -121,7 +127,7 @@ impl Chains {
                 }
                 ref tips => {
                     summary.numbers.extend((!in_full).then_some(0));
-                    summary.named.spans.extend(tips.iter().map(|tip| Span::through(writer, *tip)));
+                    summary.named.tips.extend(tips.iter().map(|tip| (writer, *tip)));
                 }
             }
         }
@@ -147,13 +153,17 @@ impl Chains {
     }
 
     /// Takes out of `lacking` what is held now.
-    pub fn find(&mut self, lacking: &mut Lacking, holdings: &impl Holdings) -> Found {
+    pub fn find(&mut self, lacking: &mut Lacking, sent_ms: u64, holdings: &impl Holdings) -> Found {
         let (recent, mut is_unclear) = (&self.recent, false);
-        let mut rely_on = |span: Span| {
+        let mut rely_on = |span: Span, is_admitted_there: bool| {
             let is_held = holdings.has_all(span);
             if is_held && !holdings.has_admitted(span.writer, span.last) {
                 let highest = self.relied_on.entry(span.writer).or_insert(span.last.number);
                 *highest = span.last.number.max(*highest);
+                if is_admitted_there {
+                    let (number, said_ms) = self.admitted_elsewhere.entry(span.writer).or_insert((span.last.number, 0));
+                    (*number, *said_ms) = (span.last.number.max(*number), sent_ms.max(*said_ms));
+                }
             }
             is_held
         };
@@ -166,19 +176,26 @@ impl Chains {
                 }),
                 None => {
                     let mut tips = holdings.waiting(writer, number).into_iter();
-                    tips.find(|tip| rely_on(Span::through(writer, *tip))).map(|tip| short(&tip.id.0))
+                    tips.find(|tip| rely_on(Span::through(writer, *tip), true)).map(|tip| short(&tip.id.0))
                 }
             };
             lacking.seals = lacking.seals.wrapping_sub(id.unwrap_or(0));
             id.is_none()
         });
-        lacking.named.spans.retain(|span| !rely_on(*span));
+        lacking.named.tips.retain(|(writer, tip)| !rely_on(Span::through(*writer, *tip), true));
+        lacking.named.spans.retain(|span| !rely_on(*span, false));
         lacking.named.bundles.retain(|bundle| !holdings.has_had(*bundle));
         match (lacking.numbered.is_empty(), lacking.named.len() == 0) {
             (all_numbers, _) if is_unclear || (all_numbers && lacking.seals != 0) => Found::Unclear,
             (true, true) => Found::All,
             _ => Found::NotYet,
         }
+    }
+
+    /// How far other plants have admitted the chains that only wait here, by the echoes since this time.
+    pub fn admitted_elsewhere(&mut self, since_ms: u64) -> BTreeMap<WriterId, SealNumber> {
+        self.admitted_elsewhere.retain(|_, (_, said_ms)| *said_ms >= since_ms);
+        self.admitted_elsewhere.iter().map(|(writer, (number, _))| (*writer, *number)).collect()
     }
 
     /// Whether this unadmitted tick may have been counted as held.

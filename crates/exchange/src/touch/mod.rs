@@ -6,19 +6,24 @@
 
 mod chains;
 mod holdings;
+mod lease;
 #[cfg(test)]
 mod tests;
 mod wiring;
+
+pub use lease::Lease;
 
 use crate::LinkId;
 use crate::message::ChainTip;
 use chains::{Chains, Found, Lacking, Summary};
 use holdings::Holdings;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use twinlaw_history::{Tip, WriterId, cbor_struct};
 
 /// How old the news may be on which a release is judged. Users are promised this.
-const TOUCH_MS: u64 = 5_000;
+pub const TOUCH_MS: u64 = 5_000;
 /// With less than this left, a plant asks every other and not only as many as it needs.
 const WORRY_MS: u64 = 2_500;
 /// How often echoes are looked at again while this plant lacks some of their ticks.
@@ -70,10 +75,12 @@ pub(crate) struct Touch {
     peers: BTreeMap<LinkId, Peer>,
     /// The other plants that count, by name, and as of when each has been heard.
     heard: BTreeMap<String, Option<u64>>,
-    /// Echoes of an earlier time count for nothing.
-    trusted_from_ms: u64,
     /// None while it must be worked out again.
     until_ms: Option<u64>,
+    /// Echoes of an earlier time count for nothing.
+    trusted_from_ms: u64,
+    /// Shared by the leases that have been given out since then.
+    is_withdrawn: Arc<AtomicBool>,
     next_round_ms: u64,
     looked_ms: u64,
     next_look_ms: u64,
@@ -93,6 +100,7 @@ impl Touch {
             heard: BTreeMap::new(),
             trusted_from_ms: 0,
             until_ms: None,
+            is_withdrawn: Arc::default(),
             next_round_ms: 0,
             looked_ms: 0,
             next_look_ms: 0,
@@ -168,6 +176,7 @@ impl Touch {
         self.peers.values_mut().for_each(|peer| (peer.heard_ms, peer.awaited) = (None, VecDeque::new()));
         self.urgent.extend(self.peers.keys());
         self.chains.rely_on_none();
+        std::mem::take(&mut self.is_withdrawn).store(true, SeqCst);
         (self.trusted_from_ms, self.until_ms) = (now_ms, None);
     }
 
@@ -176,8 +185,16 @@ impl Touch {
         (self.heard.len() + 1).div_ceil(2) - 1
     }
 
+    pub fn lease(&mut self, now_ms: u64) -> Lease {
+        if self.needed() == 0 {
+            return Lease { until_ms: u64::MAX, is_withdrawn: Arc::default(), admitted_elsewhere: BTreeMap::new() };
+        }
+        let admitted_elsewhere = self.chains.admitted_elsewhere(now_ms.saturating_sub(TOUCH_MS));
+        Lease { until_ms: self.until_ms(), is_withdrawn: self.is_withdrawn.clone(), admitted_elsewhere }
+    }
+
     /// The plant is in touch before this time.
-    pub fn until_ms(&mut self) -> u64 {
+    fn until_ms(&mut self) -> u64 {
         let needed = self.needed();
         *self.until_ms.get_or_insert_with(|| {
             let mut heard: Vec<_> = self.heard.values().copied().collect();
@@ -186,7 +203,7 @@ impl Touch {
         })
     }
 
-    /// These suffixes waited only in memory, and have been dropped unadmitted.
+    /// These suffixes waited only in memory, and are about to be dropped unadmitted.
     pub fn on_dropped(&mut self, dropped: &[ChainTip], now_ms: u64) {
         if dropped.iter().any(|tick| self.chains.relies_on(*tick)) {
             self.distrust(now_ms);
@@ -229,7 +246,7 @@ impl Touch {
             // What an earlier echo names may never come, if it has left its sender's shelf since.
             let mut is_unclear = false;
             peer.awaited.retain_mut(|(sent_ms, lacking)| {
-                let found = self.chains.find(lacking, holdings);
+                let found = self.chains.find(lacking, *sent_ms, holdings);
                 is_unclear |= found == Found::Unclear;
                 peer.heard_ms = peer.heard_ms.max((found == Found::All).then_some(*sent_ms));
                 found == Found::NotYet

@@ -136,10 +136,13 @@ fn a_plant_is_heard_only_once_its_ticks_are_held_admitted_or_not() {
     assert!(!plant.is_in_touch(10), "the other has shelved a tick that is missing here");
     plant.admit(1, tip(1, 2, 0));
     assert!(plant.is_in_touch(20));
+    let lease = plant.touch.lease(20);
+    assert_eq!(lease.admitted_elsewhere, [(writer(2), SealNumber(3))].into());
+    assert!(lease.covers(20) && plant.touch.lease(6_000).admitted_elsewhere.is_empty());
     plant.touch.on_dropped(&[(writer(2), tip(2, 4, 0))], 25);
     assert!(plant.is_in_touch(25));
     plant.touch.on_dropped(&[(writer(2), tip(2, 3, 0))], 30);
-    assert!(!plant.is_in_touch(30), "a tick that it relied on was dropped");
+    assert!(!plant.is_in_touch(30) && !lease.covers(20), "a tick that it relied on was dropped");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Connects being in touch to links, the roster and the history.
 
 use super::holdings::Stock;
-use super::{Echo, Touch};
+use super::{Echo, Lease, Touch};
 use crate::message::Message;
 use crate::{Commit, Exchange, LinkId, Now};
 use twinlaw_history::Role;
@@ -10,9 +10,9 @@ use twinlaw_history::Role;
 const DRIFT_MS_MAX: i64 = 500;
 
 impl Exchange {
-    /// Before this time by the steady clock, this plant holds every order that a majority held 5 s earlier.
-    pub fn in_touch_until_ms(&mut self) -> u64 {
-        self.with_touch(|touch, _| touch.until_ms()).unwrap_or(u64::MAX)
+    /// None at a tablet.
+    pub fn touch_lease(&mut self) -> Option<Lease> {
+        self.with_touch(|touch, exchange| touch.lease(exchange.node.now_ms()))
     }
 
     /// The plants that count and have not been heard in the last 5 s.

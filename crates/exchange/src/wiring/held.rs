@@ -95,7 +95,11 @@ impl Exchange {
                 }
             }
             Event::Copied(fate, origin) => self.on_fate(fate, origin, None),
-            Event::Dropped(keys) => self.touch.iter_mut().for_each(|touch| touch.on_dropped(&keys, self.node.now_ms())),
+            Event::Dropping(keys) => {
+                // In this order, a tick on another thread that misses one of them finds that it is out of touch.
+                self.touch.iter_mut().for_each(|touch| touch.on_dropped(&keys, self.node.now_ms()));
+                self.held.drop_unshelved(&keys);
+            }
             Event::Ruined => self.touch.iter_mut().for_each(|touch| touch.distrust(self.node.now_ms())),
             Event::Lacks(link, (writer, tip)) => self.on_offer(link, Offer { writer, tip, kind: OfferKind::Hurry }),
             Event::Want(link, want) => _ = self.downloads.open(&mut self.node, link, want, Purpose::Causes),

@@ -224,7 +224,7 @@ impl Core {
             unsettled: given.unsettled.clone(),
             deferred: self.exchange.deferred_by_part(),
             warmed: given.warmed(),
-            out_of_touch: given.orders.iter().any(|it| it.order.releases()).then(|| self.out_of_touch_test()),
+            touch: given.orders.iter().any(|it| it.order.releases()).then(|| self.touch_for_tick()).flatten(),
             joins,
             extras,
             releases_stopped: self.releases_stopped(),

@@ -3,10 +3,12 @@
 use super::Core;
 use super::queue::Submitted;
 use super::start::listed;
+use crate::plant::Touch;
 use crate::{Code, Error};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use twinlaw_store::Verified;
 
 /// How long a release waits before it is refused.
 const WAIT_MS_MAX: u64 = 30_000;
@@ -56,16 +58,23 @@ impl Releases {
 }
 
 impl Core {
-    /// For a tick to ask, once it has the history that it will judge on.
-    pub(super) fn out_of_touch_test(&mut self) -> Box<dyn Fn() -> bool + Send + Sync> {
-        let (until_ms, clock) = (self.exchange.in_touch_until_ms(), self.clock.clone());
-        Box::new(move || clock.steady_ms() >= until_ms)
+    /// The held suffixes that an order on this part would be judged against now.
+    pub fn deferred_on(&self, part: &str) -> Vec<Arc<Verified>> {
+        self.exchange.deferred_by_part().touching(part)
+    }
+
+    pub(super) fn touch_for_tick(&mut self) -> Option<Touch> {
+        let (lease, clock) = (self.exchange.touch_lease()?, self.clock.clone());
+        Some(Touch { lease, steady_ms: Box::new(move || clock.steady_ms()) })
+    }
+
+    fn is_in_touch(&mut self) -> bool {
+        self.exchange.touch_lease().is_none_or(|lease| lease.covers(self.now.steady_ms))
     }
 
     /// The plants that have not been heard, while they are so many that releases wait.
     pub(super) fn out_of_touch_with(&mut self) -> Vec<String> {
-        let is_out = self.now.steady_ms >= self.exchange.in_touch_until_ms();
-        if is_out { self.exchange.unheard_plants() } else { Vec::new() }
+        if self.is_in_touch() { Vec::new() } else { self.exchange.unheard_plants() }
     }
 
     pub(super) fn await_touch(&mut self, mut submitted: Submitted) {
@@ -95,7 +104,7 @@ impl Core {
             return;
         }
         let now_ms = self.now.steady_ms;
-        let (is_in_touch, plant) = (now_ms < self.exchange.in_touch_until_ms(), &mut self.plant);
+        let (is_in_touch, plant) = (self.is_in_touch(), &mut self.plant);
         while let Some((_, submitted)) = plant.releases.waiting.pop_front_if(|it| is_in_touch || it.0 <= now_ms) {
             plant.releases.size_bytes -= submitted.order.size_bytes();
             plant.queue.resubmit(submitted, now_ms);

@@ -8,7 +8,7 @@
 use super::Core;
 use super::keepers::{majority, quorum};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_exchange::{Class, KnownPlant, Provenance, Standing};
+use twinlaw_exchange::{Class, KnownPlant, Provenance, Standing, TOUCH_MS};
 use twinlaw_history::{Enrolment, Role, WriterId};
 
 /// How long a plant that has heard from enough keepers still waits for the other plants that it knows: after the
@@ -103,7 +103,21 @@ impl Core {
         }
         let unheard = self.unheard_plants().map(|reason| format!("{reason}. {REMEDY}"));
         let absent = unheard.or_else(|| self.unknown_fleet());
-        absent.map(|reason| self.exchange.with_dial_trouble(reason)).or_else(|| self.plants_in_reach())
+        let absent = absent.map(|reason| self.exchange.with_dial_trouble(reason));
+        absent.or_else(|| self.plants_in_reach()).or_else(|| self.recent_majority())
+    }
+
+    /// A release must meet every order that a majority held 5 s before. This plant may have been one of them with the
+    /// disk that it lost, so until that long has passed, it must hear another of any such majority.
+    fn recent_majority(&self) -> Option<String> {
+        let is_recent = self.now.steady_ms < self.plant.start.started_ms + TOUCH_MS;
+        if !is_recent || self.exchange.is_established() || self.replica.provenance() == Provenance::New {
+            return None;
+        }
+        let (heard, others) = (&self.plant.start.heard, BTreeSet::from_iter(self.exchange.counted_plants().values()));
+        let unsure = others.iter().filter(|name| !heard.get(**name).is_some_and(|it| it.established)).count();
+        let may_miss = unsure + 1 >= majority(others.len() + 1) && !others.iter().all(|name| heard.contains_key(*name));
+        may_miss.then(|| "waiting a moment for plants that may have orders which its lost disk had".to_owned())
     }
 
     /// Plants that have never been ready with their disks may know nothing of the fleet that they belong to.

@@ -15,6 +15,6 @@ mod tick;
 pub(crate) mod voids;
 
 pub use order::{Answer, Decision, ORDER_BYTES_MAX, WaitingOrder};
-pub use tick::{TickInput, TickOutput, Warmed};
+pub use tick::{TickInput, TickOutput, Touch, Warmed};
 
 pub(crate) use folded::FoldedLane;

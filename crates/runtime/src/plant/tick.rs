@@ -9,7 +9,7 @@ use crate::{Code, Error, Replica, Result, Sealed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use twinlaw_exchange::Deferred;
+use twinlaw_exchange::{Deferred, Lease, name_of};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Item, KeyId, PlanId, Role, Run, seal_suffix};
 use twinlaw_store::{LogPosition, Missing, Snapshot};
@@ -33,11 +33,19 @@ pub struct TickInput {
     pub extras: Vec<Item>,
     /// The fleet has switched on a schema that this build cannot read.
     pub releases_stopped: bool,
-    /// Asked once no import can come between this and the commit. If it is true, releases wait.
-    pub out_of_touch: Option<Box<dyn Fn() -> bool + Send + Sync>>,
+    /// If there is none, releases need not be in touch.
+    pub touch: Option<Touch>,
     pub now_ms: i64,
     /// From [`Replica::warm`]. Any other lane that the tick reads is loaded while imports wait.
     pub warmed: Vec<Arc<Warmed>>,
+}
+
+/// What says whether a tick may judge releases.
+pub struct Touch {
+    pub lease: Lease,
+    /// Reads the steady clock. It is asked once, when no import can come between this and the commit. To ask again would
+    /// refuse for ever a release that takes seconds to judge.
+    pub steady_ms: Box<dyn Fn() -> u64 + Send + Sync>,
 }
 
 /// Lanes that are loaded and folded. They stay in memory for as long as this does.
@@ -70,7 +78,9 @@ struct Batch<'a> {
     snapshot: &'a Snapshot,
     unused_keys: BTreeMap<KeyId, LogPosition>,
     releases_stopped: bool,
-    out_of_touch: bool,
+    deferred: &'a Deferred,
+    /// With the time by the steady clock.
+    lease: Option<(&'a Lease, u64)>,
     /// The parts of orders that must wait for a later tick.
     put_off: BTreeSet<u64>,
     written: BTreeMap<KeyId, (twinlaw_laws::Answer, Vec<Arc<Run>>)>,
@@ -108,8 +118,22 @@ impl Batch<'_> {
             let detail = "the fleet has switched on a schema that this plant cannot read: upgrade it to release parts";
             return Err(Error::new(Code::ReleasesStopped, detail));
         }
-        if self.out_of_touch && waiting.releases() && !order.allow_stale() {
+        let lease = self.lease.filter(|_| waiting.releases() && !order.allow_stale());
+        let is_out_of_touch = || lease.is_some_and(|(lease, steady_ms)| !lease.covers(steady_ms));
+        if is_out_of_touch() {
             return Ok(Pending::Final(Answer::OutOfTouch));
+        }
+        // Its receipt must build on the orders that other plants can read, or it would show as made without them.
+        if let Some((lease, _)) = lease {
+            let held = order.parts().flat_map(|part| self.deferred.touching(part));
+            let deferred =
+                BTreeSet::from_iter(held.filter(|it| lease.is_admitted_elsewhere(it)).map(|it| name_of(&it)));
+            if !deferred.is_empty() {
+                return Ok(Pending::Final(Answer::Waiting {
+                    unsettled: Vec::new(),
+                    deferred: Vec::from_iter(deferred),
+                }));
+            }
         }
         if self.size_bytes >= TICK_TARGET_BYTES {
             return Ok(Pending::Final(Answer::Later));
@@ -120,6 +144,10 @@ impl Batch<'_> {
                 return Ok(Pending::Final(Answer::Waiting { unsettled, deferred }));
             }
         };
+        // A held tick that it should have been judged against may have been dropped just now.
+        if is_out_of_touch() {
+            return Ok(Pending::Final(Answer::OutOfTouch));
+        }
         let mut plans = Vec::new();
         for (id, plan) in order.plans().filter(|(id, _)| !self.plans.contains_key(id)) {
             if !self.snapshot.holds(&Missing::Plan(*id))? {
@@ -160,7 +188,8 @@ impl Replica {
             snapshot: &snapshot,
             unused_keys: input.warmed.iter().flat_map(|warmed| &warmed.unused_keys).copied().collect(),
             releases_stopped: input.releases_stopped,
-            out_of_touch: input.out_of_touch.as_ref().is_some_and(|test| test()),
+            deferred: &input.deferred,
+            lease: input.touch.as_ref().map(|touch| (&touch.lease, (touch.steady_ms)())),
             put_off: BTreeSet::new(),
             written: BTreeMap::new(),
             plans: BTreeMap::new(),

@@ -1,12 +1,14 @@
 //! P9: unless its order says otherwise, a release is judged against every order that a majority of the plants held 5 s
-//! before.
+//! before. If they had admitted the order, its receipt also builds on it.
 //!
 //! The 5 s are counted back from when the core handed out the job that committed the release. That is the last moment at
 //! which it could have refused, so a pause before then is no excuse.
 
-use super::{Checker, demand};
-use crate::NodeId;
+use super::facts::PackFacts;
+use super::{Checker, Machine, demand};
+use crate::{NodeId, World};
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use twinlaw_history::{KeyId, SealId, WriterId};
 
 const BEFORE_MS: u64 = 5_000;
@@ -17,10 +19,10 @@ impl Checker {
         self.plants().map(|(_, plant)| plant.writer).collect()
     }
 
-    /// Whether a majority of the plants have held the tick from that time on. A plant counts only with all its clones.
-    fn has_majority_since(&self, tick: SealId, since_ms: u64) -> bool {
+    /// Whether a majority of the plants have held a tick from that time on. A plant counts only with all its clones.
+    fn has_majority_since(&self, from_ms: impl Fn(&Machine) -> Option<u64>, since_ms: u64) -> bool {
         let all = self.plant_writers();
-        let lacking = self.plants().filter(|(_, it)| it.held_from_ms.get(&tick).is_none_or(|ms| *ms > since_ms));
+        let lacking = self.plants().filter(|(_, it)| from_ms(it).is_none_or(|ms| ms > since_ms));
         let lacking: BTreeSet<WriterId> = lacking.map(|(_, plant)| plant.writer).collect();
         2 * (all.len() - lacking.len()) > all.len()
     }
@@ -36,15 +38,24 @@ impl Checker {
     }
 
     /// The plant has accepted a release of the part, in a job that it handed out at `decided_ms`.
-    pub(super) fn check_not_blind(&mut self, plant: NodeId, part: &str, decided_ms: u64) {
+    pub(super) fn check_not_blind(&mut self, world: &World, plant: NodeId, part: &str, decided_ms: u64) {
         let Some(before_ms) = decided_ms.checked_sub(BEFORE_MS) else { return };
         let held = &self.machines[&plant].holdings;
         let at_hand = held.shelved_with_causes().flat_map(|pack| pack.things()).collect::<BTreeSet<_>>();
-        let unseen = self.catalogue.sealed.iter().filter(|(_, tick)| {
+        let is_missed = |(id, tick): &(&SealId, &Rc<PackFacts>)| {
             let orders = tick.runs.iter().filter(|run| run.part == part && run.order.is_some());
-            orders.flat_map(|run| &run.ids).any(|id| !held.things.contains(&id.0) && !at_hand.contains(&id.0))
-        });
-        let missed = unseen.map(|(id, _)| *id).find(|id| self.has_majority_since(*id, before_ms));
+            let unread = Vec::from_iter(orders.flat_map(|run| &run.ids).filter(|id| !held.things.contains(&id.0)));
+            // A tick may wait only in memory. That excuses no release past a hold in it that nobody has asked to lift.
+            let is_in_memory = || {
+                world.is_deferred_on(plant, part, **id)
+                    && !self.releases.open().any(|(hold, _)| unread.contains(&&hold))
+            };
+            let is_unseen = || !unread.iter().all(|id| at_hand.contains(&id.0)) && !is_in_memory();
+            !unread.is_empty()
+                && (self.has_majority_since(|it| it.logged_from_ms.get(id).copied(), before_ms)
+                    || (is_unseen() && self.has_majority_since(|it| it.held_from_ms.get(id).copied(), before_ms)))
+        };
+        let missed = self.catalogue.sealed.iter().find(is_missed).map(|(id, _)| *id);
         if self.reach.is_formed {
             demand!("P9", missed.is_none(), "{plant} released {part} at {decided_ms} ms without the tick {missed:?}");
         } else if missed.is_some() {

@@ -8,7 +8,7 @@ use crate::{NodeId, World};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use twinlaw_history::SealId;
+use twinlaw_history::{SealId, WriterId};
 use twinlaw_runtime::OrderAnswer;
 
 /// A tick that its own plant said was on other plants.
@@ -31,6 +31,8 @@ pub(super) struct Keepers {
     rolled_back: BTreeMap<NodeId, bool>,
     /// The plants that have no peer, and whose disks were replaced by copies from before they had heard of another plant.
     from_when_alone: BTreeSet<NodeId>,
+    /// The plants that `--keeper` limits to fewer than three keepers.
+    with_named_keepers: BTreeSet<WriterId>,
 }
 
 impl Checker {
@@ -111,7 +113,11 @@ impl Checker {
         }
     }
 
-    /// Slow keepers cost time and not copies, and with no quorum in reach a tick still goes to any plant that is.
+    pub fn on_keepers_named(&mut self, plant: WriterId) {
+        self.keepers.with_named_keepers.insert(plant);
+    }
+
+    /// Slow keepers cost time and not copies, nor does one lost plant of four or more, and with no quorum in reach a tick still goes to any plant that is.
     pub(super) fn check_not_hurried(&mut self, plant: NodeId, sent_ms: u64, answer: &OrderAnswer) {
         let (tick, writer) = (answer.decision.tip.id, self.machines[&plant].writer);
         let others: Vec<_> =
@@ -121,6 +127,13 @@ impl Checker {
         }
         let is_calm = self.reach.are_all_linked_since(sent_ms) && self.ledger.destroyed_packs.is_empty();
         demand!("copies", !is_calm, "{plant} answered with one copy of {tick:?}, though every plant was in reach");
+        let writers = BTreeSet::from_iter(self.remaining_plants().map(|(_, it)| it.writer));
+        let has_spare = writers.len() >= 4
+            && !self.keepers.with_named_keepers.contains(&writer)
+            && self.reach.is_formed
+            && self.ledger.destroyed_packs.is_empty();
+        let has_quorum = has_spare && self.reach.are_all_but_one_linked_since(plant, sent_ms);
+        demand!("copies", !has_quorum, "{plant} answered with one copy of {tick:?}, though only one plant was away");
         let near = others.iter().find(|other| self.reach.are_linked_since(plant, **other, sent_ms));
         let is_copied = self.copied_to[&tick].len() >= 2;
         demand!("copies", is_copied || near.is_none(), "{plant} answered before {near:?} or any other had {tick:?}");

@@ -66,6 +66,8 @@ struct Machine {
     ever_logged: foldhash::HashSet<facts::Thing>,
     /// Since when its disk has had each pack without a break, in the log or on the shelf.
     held_from_ms: BTreeMap<SealId, u64>,
+    /// The same for its log alone.
+    logged_from_ms: BTreeMap<SealId, u64>,
     /// The calls that this disk acknowledged.
     saved: Vec<Rc<Saved>>,
     /// How often its disk has been replaced.
@@ -83,6 +85,7 @@ struct Machine {
 impl Machine {
     fn forget_what_is_gone(&mut self) {
         self.held_from_ms.retain(|id, _| self.holdings.has_on_disk(*id));
+        self.logged_from_ms.retain(|id, _| self.holdings.seals.contains(id));
     }
 }
 
@@ -119,6 +122,7 @@ impl Checker {
             holdings: Holdings::default(),
             ever_logged: Default::default(),
             held_from_ms: BTreeMap::new(),
+            logged_from_ms: BTreeMap::new(),
             saved: Vec::new(),
             losses: 0,
             seen: (0, 0),
@@ -196,6 +200,7 @@ impl Checker {
             whole::check_causes(node, &self.machines[&node], &pack);
             self.note_copy(node, &pack, world.now_ms());
             self.machine(node).ever_logged.extend(pack.things());
+            pack.id().map(|id| self.machine(node).logged_from_ms.entry(id).or_insert(world.now_ms()));
             self.machine(node).holdings.add(pack);
         }
         for pack in self.machines[&node].holdings.shelved_with_causes().cloned().collect::<Vec<_>>() {
@@ -224,7 +229,7 @@ impl Checker {
         let machine = &self.machines[&node];
         if machine.role == Role::Plant && pack.writer() == Some(machine.writer) {
             answers::check_decided_once(node, machine, pack);
-            self.check_releases(node, pack, world.job_handed_out_ms(node));
+            self.check_releases(world, node, pack, world.job_handed_out_ms(node));
         }
     }
 

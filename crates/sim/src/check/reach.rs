@@ -61,6 +61,14 @@ impl Reach {
         self.linked_from_ms.get(&(a.min(b), a.max(b))).is_some_and(|from_ms| *from_ms <= since_ms)
     }
 
+    /// Whether at most one plant, which is not `plant`, has been in trouble since then.
+    pub fn are_all_but_one_linked_since(&self, plant: NodeId, since_ms: u64) -> bool {
+        let is_calm_without = |lost: &NodeId| {
+            self.pairs().into_iter().all(|(a, b)| [a, b].contains(lost) || self.are_linked_since(a, b, since_ms))
+        };
+        self.plants.iter().filter(|lost| **lost != plant).any(is_calm_without)
+    }
+
     pub fn are_all_linked_since(&self, since_ms: u64) -> bool {
         self.pairs().into_iter().all(|(a, b)| self.are_linked_since(a, b, since_ms))
     }

@@ -40,7 +40,7 @@ impl Releases {
     }
 
     /// Those that are certainly open.
-    fn open(&self) -> impl Iterator<Item = (EntryId, &str)> {
+    pub fn open(&self) -> impl Iterator<Item = (EntryId, &str)> {
         let open = self.stops.iter().filter(|(_, (_, names))| !names.iter().any(|name| self.ended.contains(name)));
         open.map(|(id, (part, _))| (*id, part.as_str()))
     }
@@ -91,7 +91,7 @@ impl Checker {
     }
 
     /// `tick` is the plant's own, and is not among its holdings yet. The job that made it was handed out at `decided_ms`.
-    pub(super) fn check_releases(&mut self, node: NodeId, tick: &PackFacts, decided_ms: u64) {
+    pub(super) fn check_releases(&mut self, world: &World, node: NodeId, tick: &PackFacts, decided_ms: u64) {
         for run in &tick.runs {
             let (machine, releases, part) = (&self.machines[&node], &self.releases, &run.part);
             let Some(order) = releases.accepted(run).filter(|order| order.releases.contains(part)) else { continue };
@@ -103,7 +103,7 @@ impl Checker {
                 demand!("releases", !is_held, "{node} released {part} while it held the failure or hold {id:?}");
             }
             if !order.may_be_stale {
-                self.check_not_blind(node, part, decided_ms);
+                self.check_not_blind(world, node, part, decided_ms);
             }
             self.tally.add("releases accepted", 1);
         }

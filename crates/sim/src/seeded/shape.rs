@@ -109,6 +109,7 @@ impl Run {
             self.world.set_peers(plant, &peers);
             if self.one_in(8) {
                 self.world.config(plant).keepers = vec![format!("plant-{}", (index + 1) % plants)];
+                self.check.on_keepers_named(self.world.identity(plant).id());
             }
         }
         self.tablets.clone().into_iter().for_each(|tablet| self.draw_peers(tablet));

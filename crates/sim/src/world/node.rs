@@ -202,6 +202,12 @@ impl World {
         self.nodes[node.0].running.as_ref().expect("the node is running").core.replica()
     }
 
+    /// Whether this tick waits at a running plant, if only in memory, so that orders on the part are judged against it.
+    pub fn is_deferred_on(&self, plant: NodeId, part: &str, tick: twinlaw_history::SealId) -> bool {
+        let deferred = self.nodes[plant.0].running.as_ref().expect("the node is running").core.deferred_on(part);
+        deferred.iter().flat_map(|suffix| suffix.seals()).any(|seal| seal.tip.id == tick)
+    }
+
     /// Whether a running plant was given the other as a peer, or has heard that it exists.
     pub fn knows_of(&self, node: NodeId, other: NodeId) -> bool {
         let (machine, address) = (&self.nodes[node.0], self.address(other));

@@ -1,6 +1,6 @@
 //! No plant releases a part blind.
 
-use crate::keepers::{fleet, hold};
+use crate::keepers::{fleet, hold, is_ready};
 use serde_json::json;
 use twinlaw_runtime::{Code, Contents};
 use twinlaw_sim::{NodeId, World};
@@ -188,4 +188,89 @@ fn a_plant_stays_in_touch_with_those_that_have_shelved_a_tick_which_was_adopted(
     let shelves = [plant, writer, holder].map(|it| world.replica(it).store().shelf().list().len());
     assert_eq!(shelves, [0, 1, 1]);
     assert_eq!(world.status(plant).unwrap().out_of_touch_with, [""; 0]);
+}
+
+fn keepers_of(world: &World, plant: NodeId) -> Vec<NodeId> {
+    let log = world.replica(plant).store().snapshot();
+    let keepers = log.keepers(world.identity(plant).id()).unwrap();
+    world.nodes().filter(|node| keepers.contains(&world.identity(*node).id())).collect()
+}
+
+/// The plant itself was one of the majority that had the hold.
+#[test]
+fn a_plant_that_has_just_been_wiped_releases_nothing_on_the_word_of_those_that_were_cut_off() {
+    let (mut world, plant, mut others) = fleet::<6>();
+    let release = releasable(&mut world, plant, "A");
+    world.run_until_quiet();
+    let keepers = keepers_of(&world, plant);
+    others.sort_by_key(|other| !keepers.contains(other));
+    let (behind, holders) = others.split_at(3);
+    world.isolate(behind);
+    world.run_for(10_000);
+    world.order(holders[0], &hold("A")).unwrap();
+    world.run_for(10_000);
+    holders.iter().for_each(|holder| world.kill(*holder));
+    world.wipe(plant);
+    world.heal();
+    let wiped_ms = world.now_ms();
+    world.start(plant).unwrap();
+    let elsewhere = world.begin_order(behind[0], &release.to_string());
+    assert!(world.run_until(10_000, |world| is_ready(world, plant) || elsewhere.poll().is_some()));
+    assert!((5_000..5_500).contains(&(world.now_ms() - wiped_ms)), "after 5 s the hold is with a minority");
+}
+
+/// The next orders on A at this plant build on a shift that takes the others half a minute to fetch.
+fn give_slow_shift(world: &mut World, writer: NodeId) {
+    let tablet = world.add_tablet("tablet", &[]);
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..500 {
+        let text: String = std::iter::repeat_with(|| rng.alphanumeric()).take(1_000).collect();
+        world.record(tablet, &json!({"kind": "note", "part": "A", "text": text}).to_string()).unwrap();
+    }
+    world.run_until_quiet();
+    world.isolate(&[writer, tablet]);
+    world.run_for(2_000);
+    world.sync(tablet, writer).unwrap();
+    world.run_for(1_000);
+    world.timing.bytes_per_ms = 10;
+    world.heal();
+    world.run_for(2_500);
+}
+
+#[test]
+fn a_release_is_not_judged_without_a_hold_that_is_dropped_from_memory_after_its_tick_was_started() {
+    let (mut world, writer, [_, _, plant]) = fleet();
+    // A keeper would shelve the tick.
+    world.config(writer).keepers = vec!["other-0".to_owned(), "other-1".to_owned()];
+    world.config(plant).tuning.waiting_expiry_ms = 8_000;
+    [writer, plant].into_iter().for_each(|it| world.restart(it));
+    world.run_until_quiet();
+    let mut release = releasable(&mut world, writer, "A");
+    give_slow_shift(&mut world, writer);
+    world.begin_order(writer, &hold("A"));
+    world.run_for(6_000);
+    let deferred = world.status(plant).unwrap().exchange.deferred;
+    assert!(!deferred[0].durable, "{deferred:?}");
+    world.slow_down(plant, 1_000);
+    for index in 0..50 {
+        release["key"] = index.to_string().into();
+        world.begin_order(plant, &release.to_string());
+        world.run_for(100);
+        assert_ne!(world.read(plant, "A").unwrap()["status"], "released");
+    }
+}
+
+#[test]
+fn a_release_builds_on_an_order_that_another_plant_has_admitted_though_it_would_not_change_the_verdict() {
+    let (mut world, writer, [plant, _]) = fleet();
+    let [release, other] = ["A", "B"].map(|part| releasable(&mut world, writer, part));
+    give_slow_shift(&mut world, writer);
+    let remove = json!({"kind": "remove", "part": "A", "assembly": "A-1"});
+    world.begin_order(writer, &json!({"key": "rejected", "by": "quality", "steps": [remove]}).to_string());
+    world.run_for(15_000);
+    assert!(world.order(plant, &other.to_string()).unwrap().decision.answer.is_accepted());
+    let entries = |world: &World| world.read(plant, "A").unwrap()["entries"].as_u64().unwrap();
+    assert_eq!(entries(&world), 2, "the plant has admitted only the revision");
+    assert!(world.order(plant, &release.to_string()).unwrap().decision.answer.is_accepted());
+    assert_eq!(entries(&world), 2 + 500 + 2 + 2);
 }
