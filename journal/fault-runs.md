@@ -216,12 +216,12 @@ These replay at 440e1fa. [simulator.md](simulator.md#the-last-of-200000-seeds) h
 
 | seeds | what the checker saw |
 | --- | --- |
-| 4082442 | A release was judged without a tick that P9 requires. Open: one plant had that tick only behind a gap, and echoes name no such ticks. Naming them could leave plants out of touch for good. |
+| 4082442 | A release was judged without a tick that P9 requires. One plant had that tick only behind a gap. [Fixed as a kind](in-touch.md#every-way-to-hold-an-order). |
 | 4179010 | A receipt said two copies while one of its causes had one. Fixed in a1ee85f. |
-| 4112008 | A receipt came before any other plant had its tick. Open: a keeper's refusal also rules out its healthy clone. |
+| 4112008 | A receipt came before any other plant had its tick. A keeper's refusal also ruled out its healthy clone. [Fixed](keepers.md#a-clone-that-cannot-write). |
 | 4003420, 4069489, 4081926, 4146255, 4187661 | A receipt said one copy, though every plant was in reach. A keeper that had refused was not asked again. Fixed in a1ee85f. The last two to be traced, 4081926 and 4146255, pass with that change alone. |
 | 4083183, 4155311 | A plant became ready without a tick that a keeper had. Both were faults of the simulator. In the first it gave a clone the mark of a first start. The second is the stated limit of snapshots, which the checker did not fully name. |
-| 4059802, 4102218 | A run was adopted as a piece while a node still had its pack. A clone denied what was on its own shelf. Fixed by 4688b7e, with no test. |
+| 4059802, 4102218 | A run was adopted as a piece while a node still had its pack. A clone denied what was on its own shelf. Fixed by 4688b7e, and scripted later. |
 | 4003061, 4176689, 4194446 | At the end, a plant lacked a pack that another node had. In the last two, a pack whose removal from the shelf failed was forgotten, which is fixed by 4688b7e. In the first, a carrier forgot one of two copies of a pack, which is fixed by fce6444. |
 | 4148584, 4162444 | At the end, a node was not ready or had not sealed its patches. A plant stayed linked to an empty clone, and never dialled the ready plant again. Fixed in fce6444. |
 | 4066539, 4174967 | A node never answered a call. Two tablets had handed over one tip. Fixed by 4688b7e. |
@@ -238,7 +238,7 @@ In seed 1130348 an order waited over 3 s for a shift that every plant had. Its e
 puts off the reports of who has a shift. No answer was wrong. The checker was left as it is, and [the tree now holds still](simulator.md#sites-under-jitter) while a shift spreads.
 
 The faults that were found from 1a1bdb5 on, and each change that a checker needed, are in [simulator.md](simulator.md#what-it-found). The fix for seed 2019198, in which
-a plant stayed out of touch for good, has no scripted test. Two attempts at one passed with the bug put back, and were dropped. On builds before 6d4a8bc, two seeds failed because a witness
+a plant stayed out of touch for good, got its scripted test only after echoes were redesigned. Two earlier attempts passed with the bug put back. On builds before 6d4a8bc, two seeds failed because a witness
 tick came after the fleet had gone quiet. That was not traced, and it did not come again when about 2,500 more seeds were made to look for it.
 
 | seeds | fault | state |
@@ -299,8 +299,8 @@ The machine's 32 cores were shared, at load averages from 10 to 120. Only the fi
 | 19 | `pieces` | A lost run had no proof but its writer's next run, which built on another tablet's shift. The plant then adopted every deferred shift that had its causes, and marked them all as pieces: 139 marks in one run, of which 94 were on shifts of tablets that had lost nothing. | Fixed in 2b25b40. Such shifts are still adopted with the lost run, but they are whole and get no mark. Adopting only those that are needed was not tried. |
 | 20 | `progress` | A tablet had sealed a pack with no entries between two deferred shifts. The log had all of its entries, so it counted as adopted and was left out of the survey. The next shift then seemed to lack that pack, and the tablet, which had it, never denied that. Everything that all ten tablets sealed afterwards stayed deferred for good. | Fixed in 9c7134a |
 | 21 | `stale` | After two plants were wiped together, one or two others stayed out of touch until the run ended, and refused every release. They had fewer ticks on their shelves than the rest. | It looks like the fault that fa72f72 fixed, which that build lacked. It was not traced, since a restart cured it. It has not come again. |
-| 22 | `keepers` | In a fleet of four, a plant's first list of keepers had one name. That keeper was cut off a few seconds after the founding and then wiped, so the list could not be replaced. The plant said `copies: 1` for 20 s, with two other plants in reach. | Open. Nothing was lost, and no answer was false. |
-| 23 | `keepers` | Of nine plants, one was restored from before it had any keepers, and then killed four times. Once it was ready, it said `copies: 1` for some seconds, while at most one other plant was in trouble. | Open, and not traced. Nothing was lost. |
+| 22 | `keepers` | In a fleet of four, a plant's first list of keepers had one name. That keeper was cut off a few seconds after the founding and then wiped, so the list could not be replaced. The plant said `copies: 1` for 20 s, with two other plants in reach. | [Fixed](keepers.md#a-first-list-of-one-name). Seed 24121 then held three times of three. |
+| 23 | `keepers` | Of nine plants, one was restored from before it had any keepers, and then killed four times. Once it was ready, it said `copies: 1` for some seconds, while at most one other plant was in trouble. | Not traced, since its record is gone. It may have been 22, as this theme harms plants during the founding. `keepers` held in three reruns after that fix, and the simulator now checks the same. One rerun [broke `blind`](in-touch.md#judged-against-or-built-on). |
 
 The simulator had shown neither 19 nor 20. Its checker of pieces does not object to a run whose pack is on the adopter's own shelf.
 Both now have scripted tests in `whole_or_nothing.rs`, which fail without the fixes. The first fix for 19 trusted the exchange's list of suffixes that follow no gap,

@@ -66,3 +66,28 @@ lane is named by its id, for as long as the log lacks one of its orders. The ind
 
 A loose lane can leave the shelf before it is copied, so an echo that names it is never satisfied. Echoes of one link are therefore no longer looked at strictly in turn.
 The price is that a plant with a tick behind a gap cannot be heard until that tick has been copied or has come by itself. Any other half of the fleet will do meanwhile.
+
+## Judged against, or built on
+
+A rerun of fault run 25001 broke `blind` five times at one plant, on a starved machine. That plant had been behind for 25 s. Four of the five releases were rejected and one was
+accepted, and none of their receipts built on orders that most plants had shown. The plant had held many ticks unadmitted, and an order used to go ahead whenever such ticks would not change its verdict.
+Simulator seeds 5068950 and 5145533, at 070532d, did the same with ticks that waited in memory. Both pass there once the checker is shown those ticks.
+
+So no verdict was shown to be wrong. But nobody can see that from the history, where such a release looks like one that was made without the order.
+
+| option | why, or why not |
+| --- | --- |
+| Leave it, and loosen the checker | An auditor could never check P9. |
+| A release waits for every unadmitted order on its parts | A harmless order whose cause is lost would stop that part for good. |
+| It waits for those that are not stuck | A plant that is 20 s behind takes ticks for stuck which everyone else has admitted. |
+| **It waits for those that an echo says another plant has admitted** | Chosen. Their causes exist, so the wait ends. The mark lapses after 5 s, in case that plant dies with the only copy. |
+
+The simulator now demands the same as the fault runs.
+
+## Two more that reading found
+
+A tick was given the time until which the plant was in touch. If the plant dropped a waiting tick while that job was queued, the job judged without it and still thought itself in touch.
+The job now has a lease that the core can withdraw, and looks at it again after judging.
+
+A wiped plant counted itself, and was counted by others, as soon as it was established. With seven plants it could get there by hearing three, none of which was in the majority that it had been part of
+a second before. It now waits until 5 s after its start in just that case. Holding back only its echoes would have let it take other orders sooner, but a restart within those 5 s would have forgotten the doubt.
