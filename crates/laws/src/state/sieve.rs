@@ -172,6 +172,14 @@ impl Sifted {
 }
 
 impl State {
+    /// Works out what a disposition, or else a release, will ask of its patches. It only saves time later.
+    pub fn prepare(&self, is_for_release: bool) {
+        let sifted = self.sifted();
+        if is_for_release {
+            sifted.assessment();
+        }
+    }
+
     /// A state with the same status, tags and findings, and as fit for release. It is good for nothing else.
     pub(crate) fn sifted(&self) -> Cow<'_, State> {
         match (!self.evidence.is_folded()).then(|| self.derived.sifted.get_or_init(|| self.sift()).clone()).flatten() {

@@ -3,7 +3,9 @@
 use super::Core;
 use super::blocked::Blocked;
 use super::keepers::{Declaration, Keepers};
-use super::queue::{Joins, LARGE_ORDER_BYTES, ORDERS_MAX, Pressure, QUEUED_BYTES_MAX, Queue, Submitted, was_slow_disk};
+use super::queue::{
+    Gathering, Joins, LARGE_ORDER_BYTES, Next, ORDERS_MAX, Pressure, QUEUED_BYTES_MAX, Queue, Submitted, preload,
+};
 use super::releases::Releases;
 use super::retiring::Retirements;
 use super::start::Start;
@@ -19,7 +21,7 @@ use twinlaw_store::LogPosition;
 const TICK_ORDERS_MAX: usize = 128;
 const TICK_JOINS_MAX: usize = 1_000;
 /// This many orders are worth a signature, and do not wait for more.
-const TICK_WORTHY_ORDERS: usize = 32;
+const TICK_WORTHY_ORDERS: usize = TICK_ORDERS_MAX / 2;
 /// Blocked orders that one tick judges again, so that they cannot make it long for the others.
 const TICK_REJUDGED_MAX: usize = 32;
 /// A blocked order is given up after so long.
@@ -57,8 +59,7 @@ pub(super) struct Plant {
     pub adoptions: super::adopt::Adoptions,
     ticking: bool,
     wake_ms: Option<u64>,
-    /// When the next tick is to start, once it has something to do.
-    due_ms: Option<u64>,
+    pub gathering: Gathering,
     pub rest_until_ms: u64,
     witnessed_ms: u64,
     /// Entries have come since the last witness of the whole history.
@@ -127,7 +128,8 @@ impl Core {
     /// How many orders can come before the core would do anything sooner than [`Core::wake_ms`] or a job's end.
     pub fn orders_that_can_wait(&self) -> usize {
         let plant = &self.plant;
-        match (plant.ticking, plant.due_ms.is_some() && plant.wake_ms == plant.due_ms) {
+        let is_gathering = plant.wake_ms.is_some() && plant.wake_ms == plant.gathering.wake_ms();
+        match (plant.ticking || plant.gathering.is_loading(), is_gathering) {
             _ if plant.queue.warms_all(self.now.steady_ms) => 0,
             (true, _) => TICK_ORDERS_MAX,
             (false, true) => TICK_WORTHY_ORDERS.saturating_sub(plant.queue.len() + 1),
@@ -180,22 +182,25 @@ impl Core {
         plant.pressure.observe_keepers(plant.keepers.uncopied(), plant.keepers.lag_ms(now_ms));
         plant.pressure.observe_imports(self.exchange.import_lag_ms());
         plant.pressure.observe(plant.queue.asked(), 0, now_ms);
-        if plant.ticking {
+        let witness_due = plant.moved && now_ms >= plant.witnessed_ms + WITNESS_MS;
+        let own_work = witness_due || plant.joins.has_due() || self.exchange.has_witnesses();
+        let has_orders = plant.queue.has_due() || plant.blocked.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
+        let wanted = has_orders || (own_work && now_ms >= plant.rest_until_ms);
+        if wanted {
+            plant.gathering.begin(now_ms, self.exchange.tick_wait_ms());
+        }
+        if plant.ticking || plant.gathering.is_loading() {
             return;
         }
         if let Some(adoption) = plant.adoptions.pop_front() {
             plant.ticking = true;
             return self.commit_adoption(adoption);
         }
-        let witness_due = plant.moved && now_ms >= plant.witnessed_ms + WITNESS_MS;
-        let own_work = witness_due || plant.joins.has_due() || self.exchange.has_witnesses();
-        let has_orders = plant.queue.has_due() || plant.blocked.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
-        let wanted = has_orders || (own_work && now_ms >= plant.rest_until_ms);
-        if wanted {
-            let due_ms = *plant.due_ms.get_or_insert(now_ms + self.exchange.tick_wait_ms());
-            if now_ms < due_ms && !(has_orders && plant.queue.len() >= TICK_WORTHY_ORDERS) {
-                plant.wake_ms = Some(due_ms);
-                return;
+        if wanted && !(has_orders && plant.queue.len() >= TICK_WORTHY_ORDERS) {
+            match plant.gathering.next(now_ms, plant.queue.has_due()) {
+                Next::WaitUntil(wake_ms) => return plant.wake_ms = Some(wake_ms),
+                Next::Load => return self.load_ahead(),
+                Next::Tick => {}
             }
         }
         match self.keepers_to_declare(has_orders) {
@@ -212,7 +217,8 @@ impl Core {
             extras.push(Item::Witness(self.history_witness()));
         }
         let plant = &mut self.plant;
-        (plant.ticking, plant.due_ms) = (true, None);
+        plant.ticking = true;
+        plant.gathering.end();
         let due: Vec<_> =
             std::iter::from_fn(|| plant.blocked.take_due(self.now.steady_ms)).take(TICK_REJUDGED_MAX).collect();
         due.into_iter().for_each(|blocked| plant.queue.resubmit(blocked, self.now.steady_ms));
@@ -232,14 +238,12 @@ impl Core {
         };
         let clock = self.clock.clone();
         let tick = move |replica: &Replica| {
-            let began_ms = clock.steady_ms();
-            input.warmed.push(Arc::new(replica.preload(&input)));
-            (was_slow_disk(input.orders.len(), clock.steady_ms() - began_ms), replica.tick(input))
+            let (warmed, was_slow_disk) = preload(replica, &input, &clock);
+            input.warmed.push(Arc::new(warmed));
+            (was_slow_disk, replica.tick(input))
         };
-        self.job(Class::Urgent, tick, |core, (is_slow, output)| {
-            if is_slow {
-                core.warm_all_for_a_while();
-            }
+        self.job(Class::Urgent, tick, |core, (was_slow_disk, output)| {
+            core.note_loading(was_slow_disk);
             core.on_tick(given, output);
         });
     }
@@ -305,7 +309,7 @@ impl Core {
                 Answer::Later => self.plant.queue.put_back(submitted, false),
                 Answer::Cold => {
                     // It has waited for company once already.
-                    self.plant.due_ms = Some(now_ms);
+                    self.plant.gathering.cut_short();
                     self.plant.queue.put_back(submitted, true);
                 }
                 Answer::Waiting { deferred, .. }

@@ -15,7 +15,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_exchange::name_of;
-use twinlaw_history::entry::{Entry, Time};
+use twinlaw_history::entry::{Action, Entry, Time};
 use twinlaw_history::{Basis, Hash, Header, Run, RunBuilder, limits};
 use twinlaw_laws::{JudgeError, Judgement, Lanes, Order, Since, Stamp, State, judge, since};
 use twinlaw_store::{LogPosition, Snapshot};
@@ -100,13 +100,25 @@ impl<'a> Bench<'a> {
         // Whoever has the lane's lock may be loading it.
         let is_busy = moment.budget.is_limited() && handle.try_lock_for(LOCK_WAIT).is_none();
         if is_busy { moment.budget.spend_any() } else { moment.budget.spend(1) }?;
-        cache.with(part, handle, |lane| lane.refresh(part, moment, None).and_then(|ranges| work(lane, moment, ranges)))
+        cache.with(part, handle, |lane| lane.refresh(part, moment).and_then(|ranges| work(lane, moment, ranges)))
     }
 
-    /// Brings lanes up to date. If they are for an order that is not warmed, that goes only as far as its budget.
-    pub fn preload<'p>(&mut self, mut parts: impl Iterator<Item = &'p str>, is_unwarmed: bool) -> Result<()> {
-        self.moment.budget.begin_order(is_unwarmed);
+    /// Brings lanes up to date, with no limit.
+    pub fn preload<'p>(&mut self, mut parts: impl Iterator<Item = &'p str>) -> Result<()> {
+        self.moment.budget.begin_order(false);
         parts.try_for_each(|part| self.with_lane(part, |_, _, _| Ok(())))
+    }
+
+    /// Makes the lanes of an order that is not warmed ready for judging it, as far as its budget goes.
+    pub fn prepare(&mut self, waiting: &WaitingOrder) -> Result<()> {
+        self.moment.budget.begin_order(true);
+        for (part, step) in waiting.order.steps() {
+            let is_release = matches!(step.action, Action::Release { .. });
+            let reads_patches = is_release || matches!(step.action, Action::Dispose { .. });
+            self.with_lane(part, |lane, _, _| Ok(reads_patches.then(|| lane.prepare(is_release))))?;
+            step.action.assembly().into_iter().try_for_each(|assembly| self.with_lane(assembly, |_, _, _| Ok(())))?;
+        }
+        Ok(())
     }
 
     fn open(&mut self, part: &str) -> Result<&OpenLane> {

@@ -31,6 +31,9 @@ const SEARCHED_ENTRIES_MAX: usize = 20_000;
 /// A state holds on to tablets' runs until it folds them, which it does by this size.
 const UNFOLDED_BYTES_MAX: usize = 512 << 10;
 
+/// The most that a lane keeps of a tick's runs until it is next used. The cache does not count them.
+const OWN_BYTES_MAX: usize = 4 << 10;
+
 /// Ranges of the log whose tablets' runs are still spreading.
 pub(super) struct Unsettled(Vec<(Range<LogPosition>, usize)>);
 
@@ -87,6 +90,8 @@ pub(crate) struct FoldedLane {
     /// With the deferred runs too, until either they or the lane change.
     widest: Option<Standing>,
     tablets_bytes: usize,
+    /// The runs that this plant's last tick wrote here, with that tick's place in the log. They are not yet folded.
+    own: Option<(Range<LogPosition>, Vec<Arc<Run>>)>,
 }
 
 impl Cached for FoldedLane {
@@ -111,35 +116,39 @@ pub(super) struct Moment<'a> {
 
 impl FoldedLane {
     /// Brings the lane up to the moment, unless it is already further, and returns the ranges that its unsettled runs
-    /// wait for. `at_hand` are runs that need not be loaded if they are all that came after that position.
+    /// wait for.
     ///
     /// A run is settled if it is a plant's, if a plant's run descends from it, or if neither it nor an ancestor is in
     /// an unsettled range.
-    pub(super) fn refresh(
-        &mut self,
-        part: &str,
-        moment: &Moment<'_>,
-        at_hand: Option<(LogPosition, &[Arc<Run>])>,
-    ) -> Result<BTreeSet<usize>> {
+    pub(super) fn refresh(&mut self, part: &str, moment: &Moment<'_>) -> Result<BTreeSet<usize>> {
         self.schedule(&moment.unsettled);
-        let refreshed = self.load(part, moment, at_hand).and_then(|()| self.settle(moment));
+        let refreshed = self.load(part, moment).and_then(|()| self.settle(moment));
         if refreshed.as_ref().is_err_and(|error| !is_cold(error)) {
             *self = FoldedLane::default();
         }
         refreshed
     }
 
-    fn load(&mut self, part: &str, moment: &Moment<'_>, at_hand: Option<(LogPosition, &[Arc<Run>])>) -> Result<()> {
+    /// Keeps a tick's runs, so that they need not be read back. Many lanes are not used again, and never fold them.
+    pub(super) fn keep_own(&mut self, tick: &Range<LogPosition>, runs: Vec<Arc<Run>>) {
+        let size_bytes: usize = runs.iter().map(|run| run.bytes().len()).sum();
+        self.own = (size_bytes <= OWN_BYTES_MAX).then(|| (tick.clone(), runs));
+    }
+
+    fn load(&mut self, part: &str, moment: &Moment<'_>) -> Result<()> {
         let snapshot = &moment.snapshot;
         if self.through >= snapshot.position() {
             return Ok(());
         }
         let places = snapshot.lane(part, self.through)?;
         moment.budget.spend_on(&places)?;
-        match at_hand.filter(|(after, runs)| *after == self.through && runs.len() == places.len()) {
-            Some((_, runs)) => places.iter().zip(runs).try_for_each(|(at, run)| self.add(moment, *at, run.clone()))?,
-            None => load_in_batches(snapshot, part, &places, |place, run| self.add(moment, place, run))?,
-        }
+        let (tick, own) = self.own.take().unwrap_or_default();
+        let [start, end] = [tick.start, tick.end].map(|at| places.partition_point(|place| place.position < at));
+        // Another part's name may have the same hash, and a reader may have folded the runs already.
+        let (start, end, own) = if end - start == own.len() { (start, end, own) } else { (0, 0, Vec::new()) };
+        load_in_batches(snapshot, part, &places[..start], |place, run| self.add(moment, place, run))?;
+        places[start..end].iter().zip(own).try_for_each(|(place, run)| self.add(moment, *place, run))?;
+        load_in_batches(snapshot, part, &places[end..], |place, run| self.add(moment, place, run))?;
         self.through = snapshot.position();
         Ok(())
     }
@@ -225,6 +234,11 @@ impl FoldedLane {
         let runs = self.pending.iter().filter_map(|(place, it)| Some((unsettled.of(place.position)?, &it.run.run)));
         let ids = runs.flat_map(|(range, run)| run.entries().map(move |(position, _)| (range, position.id)));
         ids.take(SEARCHED_ENTRIES_MAX).find(|(_, id)| entries.contains(id)).map(|(range, _)| range)
+    }
+
+    /// Works out now what judging an order on its patches would.
+    pub(super) fn prepare(&self, is_for_release: bool) {
+        [&self.settled].into_iter().chain(&self.whole).for_each(|standing| standing.state.prepare(is_for_release));
     }
 
     pub(super) fn settled(&self) -> &Standing {

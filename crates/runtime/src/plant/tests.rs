@@ -155,7 +155,7 @@ impl Shift {
             budget: Default::default(),
         };
         let (waits_for, settled, widest) = plant.folded.with(PART, &plant.folded.handle(PART), |lane| {
-            let waits_for = lane.refresh(PART, &moment, None).unwrap();
+            let waits_for = lane.refresh(PART, &moment).unwrap();
             (waits_for, lane.settled().clone(), lane.widest(PART, &moment, &self.deferred).unwrap().unwrap().clone())
         });
         let assert_same = |standing: &Standing, lane: &Lane| {

@@ -2,7 +2,6 @@
 
 use super::bench::{Bench, Handles, Judged};
 use super::budget::is_cold;
-use super::folded::{Moment, Unsettled};
 use super::order::key_reused;
 use super::{Answer, Decision, WaitingOrder};
 use crate::{Code, Error, Replica, Result, Sealed};
@@ -215,15 +214,8 @@ impl Replica {
             tick = Some(self.commit_own(&mut writer, self.stage_own(&packs)?, tip)?);
             *chain = Some(tip);
         }
-        let after = writer.snapshot().clone();
         drop(writer);
-        let after = Moment {
-            replica: self,
-            snapshot: after,
-            unsettled: Unsettled::new(&input.unsettled),
-            budget: Default::default(),
-        };
-        hand_over(runs, &handles, snapshot.position(), &after);
+        tick.iter().for_each(|tick| hand_over(&runs, &handles, &tick.range));
 
         let answers = pending.into_iter().map(|pending| match pending {
             Pending::Written(answer, runs) => {
@@ -254,11 +246,11 @@ impl Replica {
         let (snapshot, orders) = (self.store().snapshot(), input.orders.iter().filter(|order| order.is_unwarmed));
         let warmed = input.warmed.iter().map(|warmed| &warmed.handles).filter(|it| it.len() <= HANDED_LANES_MAX);
         let mut bench = Bench::new(self, input, snapshot.clone(), warmed.clone().flat_map(Handles::clone).collect());
-        orders.clone().for_each(|order| drop(bench.preload(order.order.parts(), true)));
+        orders.clone().for_each(|order| drop(bench.prepare(order)));
         let warmed_parts =
             input.orders.iter().filter(|it| !it.is_unwarmed && it.part_hashes().len() <= HANDED_LANES_MAX);
         let parts = warmed_parts.flat_map(|it| it.order.parts()).chain(input.joins.iter().map(String::as_str));
-        drop(bench.preload(BTreeSet::from_iter(parts).into_iter(), false));
+        drop(bench.preload(BTreeSet::from_iter(parts).into_iter()));
         Warmed { handles: bench.finish().1, unused_keys: unused_keys(&snapshot, orders), joins: Vec::new() }
     }
 }
@@ -269,13 +261,13 @@ fn unused_keys<'a>(snapshot: &Snapshot, orders: impl Iterator<Item = &'a Waiting
 }
 
 /// Gives the cached lanes a tick's runs, which saves each of them decoding the tick again.
-fn hand_over(runs: Vec<Arc<Run>>, handles: &Handles, before: LogPosition, after: &Moment<'_>) {
+fn hand_over(runs: &[Arc<Run>], handles: &Handles, tick: &Range<LogPosition>) {
     let mut by_part = BTreeMap::<_, Vec<_>>::new();
     runs.iter().for_each(|run| by_part.entry(run.part()).or_default().push(run.clone()));
     for (part, runs) in by_part.into_iter().take(HANDED_LANES_MAX) {
-        // A lane that is busy, or that this fails for, loads them when it is next used.
+        // A lane that is busy loads them when it is next used.
         if let Some(mut lane) = handles[part].try_lock() {
-            drop(lane.refresh(part, after, Some((before, &runs))));
+            lane.keep_own(tick, runs);
         }
     }
 }

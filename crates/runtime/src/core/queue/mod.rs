@@ -4,15 +4,17 @@
 //! straight to a tick, which loads their lanes. One that needs much loading is *cold*: a job of its own warms it first,
 //! by a trial run, so that it holds up no other.
 
+mod gathering;
 mod joins;
 mod pressure;
 #[cfg(test)]
 mod tests;
 mod warming;
 
+pub(super) use gathering::{Gathering, Next};
 pub(super) use joins::Joins;
 pub(super) use pressure::Pressure;
-pub(super) use warming::was_slow_disk;
+pub(super) use warming::preload;
 
 use super::{OrderAnswer, Reply};
 use crate::{Result, WaitingOrder, Warmed};

@@ -1,7 +1,8 @@
 //! The jobs that load cold orders' lanes while ticks go on.
 
 use crate::core::Core;
-use crate::{TickInput, WaitingOrder};
+use crate::core::releases::Clock;
+use crate::{Replica, TickInput, WaitingOrder, Warmed};
 use std::cell::Cell;
 use std::sync::Arc;
 use twinlaw_exchange::Class;
@@ -13,9 +14,15 @@ const SLOW_LOADING_MS: u64 = 10;
 /// How long all orders are then warmed side by side.
 const ALL_COLD_MS: u64 = 2_000;
 
-/// Whether a tick's loading, which has just ended on this thread, waited long for the disk. Waiting for a core takes as
+/// Loads a tick's lanes, and says whether that waited long for the disk.
+pub(in crate::core) fn preload(replica: &Replica, input: &TickInput, clock: &Clock) -> (Warmed, bool) {
+    let (began_ms, warmed) = (clock.steady_ms(), replica.preload(input));
+    (warmed, was_slow_disk(input.orders.len(), clock.steady_ms() - began_ms))
+}
+
+/// Whether loading, which has just ended on this thread, waited long for the disk. Waiting for a core takes as
 /// long, but more jobs would only make that worse.
-pub(in crate::core) fn was_slow_disk(orders: usize, loading_ms: u64) -> bool {
+fn was_slow_disk(orders: usize, loading_ms: u64) -> bool {
     thread_local!(static READ_BYTES: Cell<u64> = const { Cell::new(0) });
     let read_bytes = || {
         let counts = std::fs::read_to_string("/proc/thread-self/io").ok()?;
@@ -49,7 +56,9 @@ impl Core {
         }
     }
 
-    pub(in crate::core) fn warm_all_for_a_while(&mut self) {
-        self.plant.queue.all_cold_until_ms = self.now.steady_ms + ALL_COLD_MS;
+    pub(in crate::core) fn note_loading(&mut self, was_slow_disk: bool) {
+        if was_slow_disk {
+            self.plant.queue.all_cold_until_ms = self.now.steady_ms + ALL_COLD_MS;
+        }
     }
 }

@@ -38,7 +38,7 @@ impl FoldedLane {
                 unsettled: Unsettled::new(unsettled.as_slice()),
                 budget: Default::default(),
             };
-            self.load(part, &moment, None).inspect_err(|_| *self = FoldedLane::default())?;
+            self.load(part, &moment).inspect_err(|_| *self = FoldedLane::default())?;
         }
         self.recent.want();
         let whole = self.whole.as_ref().unwrap_or(&self.settled);
