@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 pub(crate) enum Work {
     Import(Import),
-    /// An import that follows it has only to commit.
-    Verify(Early, Option<Import>),
+    /// Its batch, if it has one, then has only to be committed.
+    Verify(Early, Option<Batch>),
 }
 
 /// What one job takes from a queue.
@@ -23,12 +23,20 @@ pub(crate) struct Batch {
 /// Batches that share one fsync. They agree on whether to shelve.
 pub(crate) struct Import {
     pub batches: Vec<Batch>,
-    pub is_group: bool,
+    pub sharing: Sharing,
+}
+
+/// Which line an import is from. Each line but the first has one job at a time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sharing {
+    Alone,
+    Small,
+    Large,
 }
 
 impl Import {
     pub(super) fn single(batch: Batch) -> Import {
-        Import { batches: vec![batch], is_group: false }
+        Import { batches: vec![batch], sharing: Sharing::Alone }
     }
 
     /// The fate of each suffix, in order. Only a `whole`-history node admits them.

@@ -5,12 +5,13 @@
 
 mod arrival;
 mod batch;
+mod commits;
 mod import;
 mod inbox;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use batch::{Batch, Import, Work};
+pub(crate) use batch::{Batch, Import, Sharing, Work};
 pub(crate) use import::{Fate, admit};
 pub(crate) use inbox::Pushed;
 
@@ -90,6 +91,7 @@ pub(crate) struct Intake {
     files: BTreeMap<u64, Reply<Imported>>,
     files_started: u64,
     inbox: inbox::Inbox,
+    commits: commits::Commits,
     /// A job is importing a group.
     is_grouping: bool,
     /// The earliest time for the next, and whether any suffix waits for that.
@@ -185,7 +187,7 @@ impl Intake {
             } else if work_bytes > GIANT_BYTES {
                 work.push((terms.class, Work::Import(Import::single(batch))));
             } else {
-                work.push((terms.class, Work::Verify(Early(batch.arrivals.clone()), Some(Import::single(batch)))));
+                work.push((terms.class, Work::Verify(Early(batch.arrivals.clone()), Some(batch))));
             }
             // From the back, so that if their own job starts meanwhile, the two share the work.
             let next: Vec<_> = queue.spools.iter().take(ahead).rev().map(|(arrival, _)| arrival.clone()).collect();
@@ -193,8 +195,9 @@ impl Intake {
         }
         if !group.is_empty() {
             (self.is_grouping, self.grouped_ms) = (true, node.now_ms() + GROUP_GAP_MS);
-            work.push((Class::Urgent, Work::Import(Import { batches: group, is_group: true })));
+            work.push((Class::Urgent, Work::Import(Import { batches: group, sharing: Sharing::Small })));
         }
+        work.extend(self.commits.take().map(|import| (Class::Commit, Work::Import(import))));
         work
     }
 
@@ -207,8 +210,16 @@ impl Intake {
         }
     }
 
-    pub fn on_group_imported(&mut self) {
-        self.is_grouping = false;
+    pub fn on_verified(&mut self, batch: Batch) {
+        self.commits.push(batch);
+    }
+
+    pub fn on_job_ended(&mut self, sharing: Sharing) {
+        match sharing {
+            Sharing::Alone => {}
+            Sharing::Small => self.is_grouping = false,
+            Sharing::Large => self.commits.on_committed(),
+        }
     }
 }
 

@@ -16,11 +16,11 @@ fn small_suffixes_from_tablets_share_one_job_at_a_time() {
     let (mut bench, mut intake, tablet) = (Bench::new(Role::Plant), Intake::default(), Some(WriterId::default()));
     (0..3).for_each(|transfer| push(&mut intake, transfer, 500));
     let [(Class::Urgent, Work::Import(group))] = &take_work(&mut intake, &mut bench, tablet)[..] else { panic!() };
-    assert_eq!((group.batches.len(), group.is_group), (3, true));
+    assert_eq!((group.batches.len(), group.sharing), (3, Sharing::Small));
     push(&mut intake, 3, 500);
     assert!(take_work(&mut intake, &mut bench, tablet).is_empty() && intake.wake_ms().is_none());
     group.batches.iter().for_each(|batch| intake.on_imported(batch));
-    intake.on_group_imported();
+    intake.on_job_ended(group.sharing);
     assert_eq!((intake.backlog_bytes(Source::Transfer(0)), intake.wake_ms()), (None, Some(GROUP_GAP_MS)));
     assert!(take_work(&mut intake, &mut bench, tablet).is_empty());
     bench.pass(GROUP_GAP_MS);
@@ -37,4 +37,19 @@ fn a_plants_stream_is_verified_before_its_commit_and_one_batch_ahead() {
     };
     assert_eq!((first.0.len(), next.0.len()), (2, 2));
     assert!(take_work(&mut intake, &mut bench, None).is_empty());
+}
+
+#[test]
+fn verified_shifts_share_one_commit_at_a_time() {
+    let (mut bench, mut intake) = (Bench::new(Role::Plant), Intake::default());
+    (0..6).for_each(|transfer| push(&mut intake, transfer, BATCH_BYTES / 4));
+    for (_, work) in take_work(&mut intake, &mut bench, None) {
+        let Work::Verify(_, Some(batch)) = work else { panic!() };
+        intake.on_verified(batch);
+    }
+    for count in [4, 2] {
+        let [(Class::Commit, Work::Import(import))] = &take_work(&mut intake, &mut bench, None)[..] else { panic!() };
+        assert!(import.batches.len() == count && take_work(&mut intake, &mut bench, None).is_empty());
+        intake.on_job_ended(import.sharing);
+    }
 }

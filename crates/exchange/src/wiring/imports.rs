@@ -72,13 +72,11 @@ impl Exchange {
         for (class, work) in intake.take_work(node, is_from_tablet, terms) {
             match work {
                 Work::Import(import) => self.run_import(class, import),
-                Work::Verify(early, import) => self.job(
-                    class,
-                    |host| early.run(host),
-                    |exchange, ()| {
-                        import.into_iter().for_each(|import| exchange.run_import(Class::Commit, import));
-                    },
-                ),
+                Work::Verify(early, batch) => {
+                    let then =
+                        |exchange: &mut Self, ()| batch.into_iter().for_each(|it| exchange.intake.on_verified(it));
+                    self.job(class, |host| early.run(host), then);
+                }
             }
         }
     }
@@ -86,16 +84,14 @@ impl Exchange {
     fn run_import(&mut self, class: Class, mut import: Import) {
         let whole = self.node.is_whole();
         let run = move |host: &dyn Host| (import.run(host, whole).into_iter(), import);
-        self.job(class, run, |exchange, (mut fates, Import { batches, is_group })| {
+        self.job(class, run, |exchange, (mut fates, Import { batches, sharing })| {
             for batch in &batches {
                 for (origin, fate) in batch.origins.iter().zip(&mut fates) {
                     exchange.on_fate(fate, *origin, Some(batch.source));
                 }
                 exchange.on_imported(batch);
             }
-            if is_group {
-                exchange.intake.on_group_imported();
-            }
+            exchange.intake.on_job_ended(sharing);
         });
     }
 

@@ -6,7 +6,8 @@
 //!
 //! What other plants' ticks wait behind is outside the allowance. It neither waits for that, nor uses it up.
 //!
-//! A low priority alone is not enough: each import also brings packets, a write and a turn at the commit lock.
+//! A low priority alone is not enough: each import also brings packets, a write and a turn at the commit lock. Those
+//! are not charged, since they come in proportion to what is.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,7 +23,7 @@ const SHARES: [(Class, u32); 6] = [
     (Class::Upkeep, 1),
 ];
 /// The least allowance, as a share of all cores.
-const FLOOR: f64 = 0.25;
+const FLOOR: f64 = 0.125;
 /// An urgent job is late if, from being made to its end, it takes this much more than twice its time with no bulk work.
 const LATE: Duration = Duration::from_millis(20);
 /// Bulk work that takes less than this share of the cores counts as none, if none waits or runs either.
@@ -63,8 +64,6 @@ pub(super) struct Schedule<T> {
     mean_allowance: f64,
     /// When the work so far will have been paid for.
     paid: Duration,
-    /// Until then, commits are taken to be of what ticks wait behind.
-    blocked_until: Duration,
     window: Window,
     /// What an urgent job takes with no bulk work.
     usual: Duration,
@@ -79,8 +78,8 @@ struct Window {
     bulk_cpu: Duration,
 }
 
-fn index(class: Class) -> Option<usize> {
-    SHARES.iter().position(|(scheduled, _)| *scheduled == class)
+fn index(class: Class) -> usize {
+    SHARES.iter().position(|(scheduled, _)| *scheduled == class).expect("the class is scheduled")
 }
 
 impl<T> Schedule<T> {
@@ -93,7 +92,6 @@ impl<T> Schedule<T> {
             allowance: 1.0,
             mean_allowance: 1.0,
             paid: Duration::ZERO,
-            blocked_until: Duration::ZERO,
             window: Window::default(),
             usual: Duration::ZERO,
         }
@@ -104,7 +102,7 @@ impl<T> Schedule<T> {
     }
 
     pub fn push(&mut self, class: Class, job: T) {
-        let line = &mut self.lines[index(class).expect("the class is scheduled")];
+        let line = &mut self.lines[index(class)];
         line.spent = line.spent.max(self.level);
         line.jobs.push_back(job);
     }
@@ -157,19 +155,16 @@ impl<T> Schedule<T> {
         Next::Run(line.jobs.pop_front().expect("the line was not empty"))
     }
 
-    /// A job has ended. Commits are charged too, though they never wait.
+    /// A scheduled job has ended.
     pub fn charge(&mut self, class: Class, cpu: Duration, now: Duration) {
         self.window.bulk_cpu += cpu;
-        if class == Class::Blocking {
-            self.blocked_until = now + BURST;
-        } else if class != Class::Commit || now >= self.blocked_until {
+        if class != Class::Blocking {
             let cost = cpu.div_f64(self.allowance * self.cores as f64);
             self.paid = (self.paid.max(now.saturating_sub(BURST)) + cost).min(now + BURST);
         }
-        if let Some(index) = index(class) {
-            self.lines[index].running -= 1;
-            self.lines[index].spent += cpu.min(BURST) / SHARES[index].1;
-        }
+        let index = index(class);
+        self.lines[index].running -= 1;
+        self.lines[index].spent += cpu.min(BURST) / SHARES[index].1;
     }
 }
 
@@ -209,7 +204,7 @@ mod tests {
             served([(Class::Bulk, 10)], |now| if (from_ms * MS..to_ms * MS).contains(&now) { 50 * MS } else { MS })[0]
         };
         assert!(late_from(0, 0) >= 1_000);
-        assert!(late_from(10_000, 30_000).abs_diff(250) <= 10);
+        assert!(late_from(10_000, 30_000).abs_diff(125) <= 5);
         assert!(late_from(10_000, 18_000) >= 1_000);
     }
 
@@ -229,7 +224,7 @@ mod tests {
     fn a_backlog_of_ticks_leaves_tablets_their_share() {
         let late = |now| if now >= 10_000 * MS { 50 * MS } else { MS };
         let [_, saving] = served([(Class::Blocking, 10), (Class::Saving, 10)], late);
-        assert!(saving >= 240, "{saving}");
+        assert!(saving >= 120, "{saving}");
     }
 
     #[test]

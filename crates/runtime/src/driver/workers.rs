@@ -81,12 +81,15 @@ impl Workers {
             };
             return self.urgent.run(class, Box::new(timed));
         }
+        if class == Class::Commit {
+            return self.commit.run(class, work);
+        }
         let charged = Box::new(move || {
             let started = thread_time();
             work();
             let cpu = thread_time() - started;
             schedule.with(|it, now| it.charge(class, cpu, now));
         });
-        if class == Class::Commit { self.commit.run(class, charged) } else { self.scheduled.run(class, charged) }
+        self.scheduled.run(class, charged);
     }
 }
