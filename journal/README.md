@@ -98,3 +98,4 @@ For a first look, read these in order:
 - [Making 100 million earlier entries on each host](earlier-history.md)
 - [Sites on one machine](sites-on-one-machine.md)
 - [A fair race against Loro, Yrs and SQLite](other-systems.md)
+- [Earlier figures](earlier-figures.md)

@@ -7,7 +7,7 @@ of it, and so did a subscriber to the feed of changes, and the catalogue. At 100
 it heard of escapes after a median of 4.4 s and at most 12.8 s, against a target of 1 s. In its profile, loading was 37%,
 folding 36% and judging the status 19%. The fold gives each of 220 measurements an id, a row and three interned names.
 
-All figures are from a 32-core AMD EPYC with a load average of 20 to 100 from other work. [The commands](../docs/performance-node.md#recalls)
+All figures are from a 32-core AMD EPYC with a load average of 20 to 100 from other work. [The commands](earlier-figures.md#recalls)
 are those of `experiments/recalls/measure.py`.
 
 ## Options

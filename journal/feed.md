@@ -6,7 +6,7 @@ A subscriber slowed a flat-out import by about 11%, where a tenth is allowed, an
 Trying long lanes showed worse. Readers kept lanes with their runs, in 128 MB. Once the busy ones no longer fitted, the feed
 loaded them again for each change, and an escape was heard up to 39 s late.
 
-All figures are from a shared 32-core AMD EPYC, with [these commands](../docs/performance-node.md#recalls).
+All figures are from a shared 32-core AMD EPYC, with [these commands](earlier-figures.md#recalls).
 
 ## Long lanes
 

@@ -9,7 +9,7 @@
 A run of the whole fleet takes 77 machines. `plant_growth` records once what the rest of the fleet sends to the largest plant, and then
 plays that into a new copy of it, on one thread, in about four minutes. The others' ticks name this plant's receipts as parents, so a
 change that alters one byte of a receipt which they built on stops the run. It has no sockets, HTTP or deferred ticks, and its other 39
-plants are one writer, 20 ms away. The [figures](../docs/performance-growth.md#through-one-shift-change) are from it.
+plants are one writer, 20 ms away. The [figures](earlier-figures.md#through-one-shift-change) are from it.
 
 **Wrong guess: there is a cliff in the lanes.** The rig has none. Orders went from 14% of a core in the first minute to 24% in the tenth,
 and most of that rise came in the first four. Serving tablets their work lists grew faster, from 3% to 13%. Everything together was half

@@ -43,7 +43,7 @@ struct Comparison {
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     millions: u32,
     /// How often each system imports them
-    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     rounds: u32,
     /// The core that every import runs on
     #[arg(long, default_value_t = 0)]

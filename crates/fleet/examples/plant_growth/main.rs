@@ -1,5 +1,5 @@
 //! What the largest plant's work costs as a shift change goes on, with no network and no waiting. See
-//! `docs/performance-growth.md`.
+//! `journal/earlier-figures.md`.
 //!
 //! The first run in a folder records on a tape what the rest of the fleet sends. Later runs play that tape into a new
 //! copy of the plant. The fleet's ticks build on the plant's own, so a receipt that differs by a byte fails the run.

@@ -1,0 +1,328 @@
+# Earlier figures
+
+The manual once had five pages of figures, from eight commits and from machines under very different loads. A reader could not tell which were still true. It now gives only
+what was [measured again at one commit](../docs/benchmarks.md). The rest is here, as it was written then, so "now" and "today" below mean `070532d` or earlier. The commands still run.
+
+## One node
+
+
+### Import
+
+```sh
+cargo build --release -p twinlaw -p twinlaw-fleet --bins --example plant_import
+target/release/examples/plant_import tablets 10 FOLDER --cores 2 --other-cores 8-31
+```
+
+The arguments are a load and its size in millions of entries. Every node is a `twinlaw serve` process, linked by TLS on
+loopback. The receiving plant is held to `--cores`, and checks and syncs all that it ever does. The clock stops when it
+reads back a part. Then each shift's first and last parts are compared with what was measured, value by value, or 500
+parts of a history with the sender's readings.
+
+These figures are from a quiet 32-core machine (AMD EPYC, virtual). Each is a median with its range, of three runs unless it says otherwise.
+
+#### On one core
+
+Version 0.1.0 (`aabd7c5`) and `a6dd59e` ran in turn. The rates are in millions of patches a second.
+
+| load | what comes | `aabd7c5` | `a6dd59e` | ratio | target, goal |
+| --- | --- | --- | --- | --- | --- |
+| `tablets 10`, six runs | 200 tablets connect, and each hands over 125 patches on each of 400 new parts | 6.66 (5.99 to 6.77) | **6.05** (4.67 to 6.53) | 0.91 | 2.42, 4.84 |
+| `scattered 3` | Each patch is on another part, with an earlier entry as parent | 0.615 (0.569 to 0.626) | **0.596** (0.589 to 0.609) | 0.97 | |
+
+The ranges overlap, but `tablets 10` was slower at `a6dd59e` in each of the three rounds of two runs, so a loss of some percent is likely.
+Its slowest run missed the goal, in a round in which the machine's host was busy. The target and the goal are once and twice the
+fastest of the other systems below.
+
+Two larger loads were last measured before version 0.1.0:
+
+| load | what comes | million patches a second | target, goal |
+| --- | --- | --- | --- |
+| `shifts 20` | The same shifts as `tablets`, but from another plant, on parts with an earlier entry | 6.63 (6.16 to 7.23) | 2.42, 4.84 |
+| `scattered 30` | Ten times as much as `scattered 3` | 0.664 (0.602 to 0.675) | 0.25, 0.6 |
+
+**Scattered patches have nothing to spare against their goal.** Under a load average of 65, `scattered 10` once gave 0.48 to 0.55.
+The largest costs are SHA-256 and cache misses in the index: such a patch needs an id, a leaf, a node of the seal's tree and a
+row to itself.
+
+The other systems ran on the same core, in turn with a build from before version 0.1.0. In those runs, `tablets 10` gave 5.87 (5.44 to 6.32).
+
+| system | million patches a second | `tablets` is faster by |
+| --- | --- | --- |
+| Loro 1.17.1: a snapshot for each part | 2.42 (1.88 to 2.67) | 2.4 times |
+| The same, once its values are decoded | 1.25 | 4.7 times |
+| Yrs 0.28.2: one document, version 2 updates | 2.13 (1.53 to 2.21) | 2.8 times |
+| SQLite 3.55.0: a clustered table | 1.33 (1.12 to 1.65) | 4.4 times |
+
+Each imported 20 shifts of the same shape nine times, with an fsync after each shift, and every value was checked
+afterwards. Loro and Yrs have no storage, so their updates were appended to a log with an index. None had a socket or a
+signature to deal with. [The benchmark](other-systems.md) has since replaced that harness.
+
+#### An empty plant on two cores
+
+These were last measured before version 0.1.0. The baseline is `ed41364`. Its log has another layout, so to time it, copy `crates/fleet`
+from `aabd7c5` into its tree and build the example there.
+
+| load | orders in a tick | seconds | `ed41364` | target, goal |
+| --- | --- | --- | --- | --- |
+| `history 20` | hundreds | 3.2 (3.1 to 3.8) | 5.4 (5.3 to 6.4) | |
+| `history 100` | hundreds | **16.8** (14.7 to 17.8) | not run | 300, 60 |
+| `live-history 4` | two | 5.0 (4.9 to 5.5) | 8.7 (8.7 to 9.8) | |
+| `live-history 100` | two | **53.0** (48.7 to 57.2) | not run | 300, 60 |
+
+A part has 90 patches and 5 orders. The plant ends with 60 to 90 MiB of memory, and 15 bytes of disk an entry, or 22 with
+small ticks. At 1 Gbit/s, the link alone would take up to 20 s for the larger of these.
+
+**Small ticks, which live plants make, are the slow case.** They have 2.5 million seals, and checking signatures is the largest
+cost. A processor without AVX-512 IFMA takes about half as long again for each.
+
+`live-history 100` and `scattered 30` are from `96c9595`, under a load average of 13 to 32. The other rows are from a commit before that, which
+was not noted. `history 100` ran beside another load, on cores of its own, and `history 20` beside `live-history 4`.
+
+### Recalls
+
+These are on one plant with 100 million entries over a million parts, on a 32-core AMD EPYC whose load average from other work
+was 20 to 85. The commands are those of [experiments/recalls/measure.py](../experiments/recalls/measure.py).
+
+| figure | limit | measured | command |
+| --- | --- | --- | --- |
+| A listing's first page, for nine filters | | 4 to 25 ms | `listings`, one run |
+| Making the catalogue from nothing, once for a folder | | 72 s of CPU | `listings`, one run |
+| From a late failure's being saved until a subscriber hears of the escape: the longest of 20 | 1 s | 0.10 to 0.31 s | `feed`, three times in one run |
+| That subscriber's share of the plant's CPU | | 6% | `share DIR 40`, one run |
+| How much longer a flat-out import on two cores takes with a subscriber | 10% | 3.5% in the median pair, and 3% between the fastest runs. Single pairs: −20% to 33%. | `pairs`, ten pairs |
+
+`feed` and `share` ran beside `twinlaw fleet --plants 1 --tablets 400 --idle-tablets 1 --parts 1000000 --order-rate 4000 --duration-s 80`,
+which changes 6,500 lanes a second. `pairs` ran `plant_import --cores A,B --held-millions 100 tablets 20`. The folders of
+these three were in memory, so no disk hid the cost.
+
+**During a flat-out import, an escape takes longer than a second.** That import changes 110,000 lanes a second, and the feed can
+judge about 40,000. It [stands back](../docs/recalls.md#hearing-of-an-escape), and catches up afterwards.
+
+With busy lanes, in `twinlaw fleet --plants 1 --tablets 100 --idle-tablets 1 --parts 20000 --zipf 1.1 --order-rate 4000 --duration-s 60`,
+the longest of 90 escapes took 0.11 to 0.79 s (`feed DIR 90`, four runs, at load averages up to 500). Meanwhile 200 readings a second,
+of parts picked as the orders pick them, had a median of 2 to 6 ms (`read DIR 20000 1.1 200 50`).
+
+### How costs grow
+
+These ran on a 32-core machine that was overloaded by other work, once each. So they are seconds of processor time, and
+show only how a cost grows. The clock's tick is 0.01 s.
+
+`experiments/growth/growth.py target/release/twinlaw` uses one tablet and one plant, through commands unless it says HTTP.
+
+| small, then ten times that | 100,000 patches on one part | a patch on each of 10,000 parts | 500 flags, disposed of in one order | one order over 500 parts | 500 orders on one part |
+| --- | --- | --- | --- | --- | --- |
+| record | 0.29, 2.75 | 0.12, 1.09 | 0.00, 0.02 | | |
+| restart the tablet | 0.06, 0.16 | 0.09, 0.50 | 0.04, 0.04 | | |
+| sync | 0.05, 0.06 | 0.05, 0.08 | 0.01, 0.00 | | |
+| order, HTTP | | | 0.01, 0.15 | 0.02, 0.18 | 0.53, 5.43 |
+| restart the plant | 0.04, 0.08 | 0.05, 0.18 | 0.04, 0.05 | 0.04, 0.06 | 0.05, 0.11 |
+| first reading of a part, HTTP | 0.04, 0.45 | 0.01, 0.00 | 0.01, 0.02 | 0.00, 0.00 | 0.00, 0.05 |
+| its trail, HTTP | 0.11, 1.31 | 0.00, 0.00 | 0.01, 0.01 | 0.00, 0.00 | 0.00, 0.03 |
+| its trail | 0.34, 3.81 | 0.00, 0.01 | 0.01, 0.07 | 0.00, 0.01 | 0.02, 0.06 |
+| export | 0.02, 0.15 | 0.00, 0.01 | 0.01, 0.02 | 0.01, 0.01 | 0.00, 0.02 |
+| replay | 0.07, 0.58 | 0.03, 0.02 | 0.03, 0.12 | 0.01, 0.02 | 0.06, 0.12 |
+| verify | 0.02, 0.08 | 0.02, 0.34 | 0.01, 0.06 | 0.04, 0.32 | 0.04, 0.33 |
+
+Whole runs of `twinlaw fleet --plants 2 --duration-s 10 --hold-probe-rate 0 --tablets 0`, with their set-up and checks, at
+`--parts 20000 --order-rate 1000` and at a tenth of both:
+
+| orders | smaller | larger | ratio |
+| --- | --- | --- | --- |
+| On cold parts, `--zipf 0` | 5.5 | 22.4 | 4.1 |
+| On very busy parts, `--zipf 2` | 4.1 | 12.2 | 3.0 |
+
+## As the fleet and its history grow
+
+
+Each section names its build. Figures are from 32-core AMD EPYC virtual machines, with no delay between nodes. Every run with figures
+passed its checks. A cell with a range is the median of three runs. `fleet_cost.py` is in
+[experiments/growth](../experiments/growth/fleet_cost.py), and adds the plants' processor time to the report of `twinlaw fleet`.
+
+### Against version 0.1.0
+
+```sh
+cargo build --release -p twinlaw
+target/release/twinlaw fleet --plants 8 --tablets 100 --patches 50000 --order-rate 1000 --duration-s 20 --thorough-plants 0
+```
+
+Version 0.1.0 is `aabd7c5`. The two builds ran in turn on a machine that ran nothing else, each with its own `twinlaw fleet`.
+A ratio below 1 is a gain. **Bold ratios are worse by more than the ranges.**
+
+| figure | `aabd7c5` | `a6dd59e` | ratio |
+| --- | --- | --- | --- |
+| Catch-up, median, ms | 109 (109 to 111) | 79.9 (77.8 to 84.0) | 0.73 |
+| Catch-up, p99, ms | 156 (156 to 160) | 135 (129 to 152) | 0.87 |
+| Reconnect until saved, p99, ms | 60.4 (60.4 to 64.5) | 54.3 (53.2 to 57.3) | 0.90 |
+| Order to receipt, median, ms | 5.63 (5.50 to 5.63) | 9.22 (9.22 to 9.73) | **1.64** |
+| Order to receipt, p99, ms | 15.1 (15.1 to 15.4) | 18.4 (17.9 to 18.9) | **1.22** |
+| Order to receipt, longest, ms | 28.7 (27.1 to 30.7) | 31.7 (31.2 to 43.0) | **1.10** |
+| Hold readable at every plant, p99, ms | 26.1 (23.0 to 28.2) | 24.1 (23.6 to 26.1) | 0.92 |
+| Reading of an ordinary part, p99, ms | 4.48 (3.97 to 4.61) | 5.12 (4.86 to 5.38) | **1.14** |
+| Recovery after SIGKILL, slowest plant, ms | 116 (115 to 166) | 192 (167 to 197) | **1.66** |
+| A plant's peak memory, MiB | 136 (132 to 138) | 137 (135 to 139) | 1.01 |
+| The largest idle tablet, MiB | 13.5 (13.1 to 13.5) | 12.3 (11.5 to 12.3) | 0.91 |
+
+Tablets catch up sooner, but receipts, readings and recovery take longer. Holds and a plant's memory differ by less than the ranges.
+The likely cause of the slower receipts is that an order now [waits for others to share its tick](tempo.md), though these runs
+do not isolate that.
+
+The two builds count catch-up differently. `aabd7c5` leaves out the tablets that have over 100,000 entries to fetch. `a6dd59e` includes
+them, and they are 11% of its tablets here.
+
+Eight plants on one machine have no distance between them and no limit on their links, so this comparison says little about a large
+fleet. See [the reference fleet](../docs/performance.md) for that, and [one node](#on-one-core) for the two builds' import rates.
+
+### Through one shift change
+
+```sh
+cargo run --release -p twinlaw-fleet --example plant_growth -- /dev/shm/growth --reference --hold-parts 20000
+```
+
+The first call records what the reference fleet sends its largest plant, and needs about 12 GB. Each later call plays that into the
+plant on one thread, with no sockets, HTTP or waiting for the disk. These are from `414845e`, at a load average of 40 to 100.
+
+| share of a core | first minute | tenth minute |
+| --- | --- | --- |
+| 800 orders a second, with ticks and joins | 13.2% (12.9 to 13.5) | 18.8% (18.1 to 20.3) |
+| Importing 250,000 patches and 3,200 orders a second | 10.7% (10.2 to 10.8) | 11.2% (10.9 to 12.0) |
+| Serving one work list a second | 3.0% (2.8 to 3.1) | 9.2% (8.8 to 10.1) |
+| All, with readings | 27% (26 to 28) | 40% (39 to 43) |
+| Memory at its end, with the example's own, MiB | 348 (343 to 351) | 866 (866 to 868) |
+
+**A hold on 20,000 parts** that are not in memory then takes 2.1 s (1.9 to 2.5) to load them, and 0.45 s (0.40 to 0.45) in its tick.
+Other orders wait for the tick, and for 0.1 s more while its lanes are freed.
+
+**A part with nearly 3,000 writers** gets three fifths of all orders with
+`--plants 5 --tablets 3000 --patches 12500 --zipf 2 --order-rate 1000 --duration-s 120 --parts 100000`. In the second minute, at
+`ea2cb8d`, an order takes 0.31 ms (0.28 to 0.32) on average, and the longest tick 77 ms (62 to 78).
+
+### Three shift changes in a row
+
+```sh
+fleet_cost.py twinlaw --plants 1 --tablets 400 --order-rate 800 --duration-s 80 --shifts 3 --gap-s 20 --thorough-plants 0
+```
+
+One plant, not held to two cores, takes 250,000 patches and 800 orders a second, on 133,000 parts with earlier history. The
+third shift change should be at most 20% slower than the first, and memory flat. **Processor time and memory miss that.**
+
+| at `414845e` | first | second | third | third over first |
+| --- | --- | --- | --- | --- |
+| The plant's processor time, s | 78 (71 to 80) | 95 (94 to 99) | 105 (103 to 108) | **1.35** |
+| Its peak memory, MiB | 302 (298 to 303) | 361 (350 to 373) | 432 (424 to 464) | **1.43** |
+| Receipts, median, in the quietest run, ms | 2.0 | 2.0 | 2.1 | 1.05 |
+| Receipts, p99, in that run, ms | 7.0 | 6.2 | 5.8 | 0.83 |
+| Catch-up, p99, in that run, ms | 184 | 147 | none | |
+
+The machine was shared, and the disks were in memory. The quietest run had a load average of 30 to 43. The other two overlapped, under
+38 to 70, and in their worst shift changes receipts had a p99 of 46 and 114 ms, and catch-up 2.6 and 4.0 s.
+
+Each shift change adds a tablet's run to every part, so the next work lists have that much more to fetch. Serving them is a third of the
+plant's time in the third. The third has no catch-up figure, since by then every tablet has over 100,000 entries to fetch, and
+that build's report left such tablets out.
+
+Memory grows while the caches fill. They are bounded, at 1.1 GB for the scheduler's lanes and about 0.4 GB for the others.
+
+### As plants are added
+
+Every plant checks and stores all of the fleet's history, so its work grows with the whole fleet's rate of patches and ticks.
+[The wait for a tick](tempo.md) grows with that rate of ticks, so that each tick carries more orders. The wait stops at 40 ms,
+and past about 5,000 ticks a second a plant's cost grows with the fleet again.
+
+A fleet of 200 plants needs more than one machine to give fair times. [The journal](cost-of-more-plants.md) has runs of
+10 to 200 plants on one machine, from before [relays](../docs/protocol.md#sites-and-the-tree) and the present [heartbeats](../docs/protocol.md#heartbeats).
+
+## Other shapes of shift change
+
+
+These figures are from one 32-core AMD EPYC virtual machine, whose load average from other work was 13 to 100. Every answer
+was checked.
+
+### Each shape at two sizes
+
+```sh
+experiments/growth/shapes.py target/release/twinlaw 3
+```
+
+Each row is `twinlaw fleet --plants 2 --duration-s 10 --order-rate 100` with these flags, with no limit on the links. A cell
+is the median of three runs, and the worst. Times are p99, in ms.
+
+| shape | flags | catch-up | saved | receipt | plant, MiB | idle tablet, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| must reach | | 3,000 | 1,000 | 100 | 2,048 | 30 |
+| one patch a part | `--one-patch-a-part --tablets 2 --patches 5000 --parts 20000` | 72 (74) | 36 (39) | 7 (9) | 30 (32) | 14 (14) |
+| | `--one-patch-a-part --tablets 2 --patches 50000 --parts 200000` | 573 (590) | 242 (254) | 68 (74) | 123 (125) | 20 (20) |
+| long notes and photos | `--tablets 4 --patches 500 --note-bytes 4000 --notes 40 --photos 5` | 31 (31) | 18 (20) | 8 (10) | 36 (38) | 7 (7) |
+| | `--tablets 4 --patches 500 --note-bytes 4000 --notes 400 --photos 50` | 68 (98) | 25 (40) | 11 (11) | 71 (71) | 8 (8) |
+| one shared assembly | `--patches 250 --tablets 30 --assembly-tablets 30` | 25 (29) | 19 (20) | 6 (11) | 34 (36) | 4 (4) |
+| | `--patches 250 --tablets 300 --assembly-tablets 300` | 46 (57) | 25 (25) | 10 (10) | 87 (93) | 6 (6) |
+| long work lists | `--tablets 2 --patches 500 --worklist-parts 2000 --parts 8000` | 160 (184) | 11 (14) | 6 (10) | 80 (80) | 7 (7) |
+| | `--tablets 2 --patches 500 --worklist-parts 20000 --parts 80000` | 1,212 (1,245) | 18 (18) | 9 (13) | 160 (179) | 8 (9) |
+
+A list of 20,000 parts has 2.1 million entries, so it comes at 1.7 million a second. Where a row has few tablets, its p99 is the
+slowest of them.
+
+### Connected tablets
+
+```sh
+experiments/growth/connected.sh target/release/twinlaw 2000 /var/tmp /dev/shm
+```
+
+Each tablet is a process that sends a patch a second for 10 s, to one of two plants that take 100 orders a second. The plants
+are on a real disk. The tablets' folders are in memory, since one disk cannot stand in for thousands. Times are p99, in ms, and a cell is
+the median and the worst.
+
+| tablets | runs | a patch at every plant | receipt | plant, MiB | idle tablet, MiB |
+| --- | --- | --- | --- | --- | --- |
+| must reach | | 3,000 | 100 | 2,048 | 30 |
+| 200 | 3 | 13 (24) | 19 (22) | 30 (31) | 2 |
+| 2,000 | 5 | 279 (1,210) | **328 (467)** | 89 (90) | 2 |
+
+**Receipts miss with 2,000 tablets.** Two of those runs were looked at second by second. Both were slow in the first second, when
+every tablet's first pack brings an enrolment to check. After the next, one had no receipt over 19 ms, and the other rose again to 196 ms.
+Memory is from the first three runs. A plant with 1,000 such tablets, and the patches of 1,000 more from the other plant, takes about one core.
+It fetches from 48 tablets at a time, which by reckoning allows about 1,300 patches a second over links of 30 ms.
+
+### Tablets with much to fetch
+
+[What one sync costs](../docs/performance-sync.md#a-whole-work-list) has the bytes and the processor time of a whole work list. To see how much of a slow
+link a tablet uses, make a history with busy shared parts, and then time the syncs of 20 new tablets at 200 Mbit/s:
+
+```sh
+twinlaw fleet --plants 8 --tablets 200 --parts 80000 --zipf 0.95 --idle-tablets 60 --order-rate 3000 --duration-s 60 \
+    --thorough-plants 0 --data DIR
+experiments/growth/slow_link.py target/release/twinlaw DIR 200 20 50000
+```
+
+## Disk and memory
+
+| figure | must reach | goal | measured |
+| --- | --- | --- | --- |
+| A reference patch, with indexes | 16 B | 10 B | 7.5 B |
+| A hold with its receipt, two to a tick | 350 B | 200 B | 159 B |
+| The same, alone in its tick | 350 B | 200 B | 225 B |
+| A fleet's mix of orders, 1.1 to a tick | 350 B | 200 B | 322 to 329 B |
+| The same at 300 orders a second, one to a tick | 350 B | 200 B | 340 B |
+| The store's memory at 250 million entries | 2 GiB | 1 GiB | 66 MiB. The rest of a plant's is caches. |
+| Opening that store | 10 s | 1 s | 35 ms |
+
+These are from `cargo run --release -p twinlaw-store --example import -- SHAPE N`, with `shifts 250000000`,
+`ticks-2 1000000` and `ticks-1 1000000`. The mix is from
+`twinlaw fleet --plants 8 --tablets 0 --order-rate 800 --duration-s 90 --parts 20000 --hold-probe-rate 0`.
+
+The reference fleet's earlier history takes about 1.5 GB, and after one shift change a plant has 3.5 GB. Orders fill the disk
+first: at 4,000 a second, up to 5 GB an hour.
+
+## Replaying an export
+
+`cargo run --release -p twinlaw-runtime --example export_speed -- DIR` writes these, and the time is that of the whole command
+`twinlaw replay DIR/SHAPE.export`.
+
+| part | must reach | seconds |
+| --- | --- | --- |
+| Ordinary, 385 entries | 0.05 | 0.014 |
+| A million patches from 100 tablets | 2 | 0.75 to 0.96 |
+| The same from 3,000 tablets | 2 | 1.15 to **2.05** |
+| A million patches, each in a run of its own | 2 | 1.5 to 1.7 |
+| 500,000 orders | 2 | 1.6 to 1.7 |
+
+The ranges are over runs on a 32-core machine that other work overloaded, by a factor of two or three.
