@@ -51,7 +51,6 @@ For a first look, read these in order:
 - [Being in touch: how a plant knows that it lacks no old hold](in-touch.md)
 - [A saved suffix whose cause is lost](lost-causes.md)
 - [Showing a piece only when its whole is gone for good](gone-for-good.md)
-- [Finding a last copy in a lane that a tablet no longer follows](former-lanes.md)
 - [Links in the field](links-in-the-field.md)
 - [What one peer may take, and what fuzzing did not find](one-peers-share.md)
 - [What the code assumes of others](reliances.md)
@@ -71,7 +70,6 @@ For a first look, read these in order:
 ## Tablets and work lists
 
 - [The tablet's journal](tablet-journal.md)
-- [The sample unit under a real systemd](service-unit.md)
 - [What a tablet keeps in memory, and when it seals](tablet-memory.md)
 - [The allocator: an idle tablet under 15 MiB](allocator.md)
 - [A tablet delivers what it acknowledged, and says truly how far it has got](delivering.md)
