@@ -16,7 +16,7 @@ use twinlaw_store::Verified;
 
 /// What is sent unasked waits in the network if it is too much, and ticks wait behind it. So nothing is once this many
 /// suffixes wait to be fetched here, which is the first sign of a storm.
-const FLOOD_WANTS: usize = 8;
+const FLOOD_WANTS: usize = 3;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Route {
