@@ -60,7 +60,7 @@ mod witnesses;
 
 pub use tablet::Delivered;
 
-pub use dial::KnownPlant;
+pub use dial::{KnownPlant, reachable};
 pub use fetch::compare::converse;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
 pub use intake::Imported;

@@ -24,6 +24,6 @@ pub use replica::{
 pub use tablet::{RECORD_BYTES_MAX, Recorded, WORK_LIST_PARTS_MAX};
 pub use twinlaw_exchange::{
     Admit, Channel, Commit, Deferred, Imported, Kept, LaneRequest, LinkId, MESSAGE_BYTES_MAX, Provenance, Synced,
-    WorkList,
+    WorkList, reachable,
 };
 pub use twinlaw_laws::Laws;

@@ -14,6 +14,7 @@ mod gauges;
 #[cfg(target_os = "linux")]
 mod guards;
 mod harness;
+mod hubs;
 mod large_orders;
 mod leaving;
 mod lifecycle;

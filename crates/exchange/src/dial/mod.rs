@@ -230,7 +230,7 @@ impl Dialler {
 }
 
 /// A plant that listens on every interface is reached at the address that its link came from.
-fn reachable(listen: String, remote_ip: Option<&str>) -> Option<String> {
+pub fn reachable(listen: String, remote_ip: Option<&str>) -> Option<String> {
     let (host, port) = listen.rsplit_once(':')?;
     match (host, remote_ip) {
         ("0.0.0.0" | "[::]", Some(ip)) if ip.contains(':') => Some(format!("[{ip}]:{port}")),

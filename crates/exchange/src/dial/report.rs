@@ -47,7 +47,7 @@ impl Dialler {
         };
         format!(
             "{reason}. This plant cannot reach {named}{more}. Of any two plants that are running, one must be able to dial the \
-             other: check firewalls, NAT and --advertise"
+             other, or both must name a plant that they can dial with --peer: check firewalls, NAT and --advertise"
         )
     }
 

@@ -2,6 +2,7 @@
 //!
 //! After TLS the dialler writes 17 bytes on each socket: what it carries, and a nonce that pairs two sockets.
 
+use super::hub::{Errand, Switchboard};
 use super::outbox::Carries;
 use super::tls::Stream;
 use super::{Context, Socket, aside, race};
@@ -10,6 +11,7 @@ use futures_util::future::{FutureExt, OptionFuture};
 use parking_lot::Mutex;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -21,6 +23,8 @@ pub(super) type Halves = Mutex<HashMap<(WriterId, u128), oneshot::Sender<Socket>
 pub(super) struct Connected {
     pub peer: Enrolment,
     pub sockets: Vec<Socket>,
+    /// Otherwise they lead to a hub, whose address says nothing about the peer.
+    pub is_direct: bool,
 }
 
 /// A plant opens both sockets at once, since it nearly always dials a plant, and drops one if it finds a tablet.
@@ -29,15 +33,21 @@ pub(super) async fn dial(context: &Context, address: &str) -> io::Result<Connect
         let spare = OptionFuture::from((context.role == Role::Plant).then(|| TcpStream::connect(address)));
         tokio::try_join!(TcpStream::connect(address), spare.map(Option::transpose))
     };
-    let secure = |socket: TcpStream| async move {
+    let addresses = tokio::net::lookup_host(address).await?.collect();
+    open(race::first(addresses, connect, |sockets| secure(context, sockets)).await?).await
+}
+
+type Secured = ((Stream, Enrolment), Option<(Stream, Enrolment)>);
+
+pub(super) async fn secure(context: &Context, (first, spare): (TcpStream, Option<TcpStream>)) -> io::Result<Secured> {
+    let one = |socket: TcpStream| async move {
         socket.set_nodelay(true)?;
         context.tls.connect(socket).await
     };
-    let greet = |(first, spare): (TcpStream, Option<TcpStream>)| async move {
-        tokio::try_join!(secure(first), OptionFuture::from(spare.map(secure)).map(Option::transpose))
-    };
-    let addresses = tokio::net::lookup_host(address).await?.collect();
-    let ((first, peer), second) = race::first(addresses, connect, greet).await?;
+    tokio::try_join!(one(first), OptionFuture::from(spare.map(one)).map(Option::transpose))
+}
+
+pub(super) async fn open(((first, peer), second): Secured) -> io::Result<Connected> {
     let mut sockets = match second.filter(|_| peer.role() == Role::Plant) {
         Some((second, same)) if same == peer => vec![tuned(first, Carries::Urgent), tuned(second, Carries::Bulk)],
         Some(_) => return Err(io::Error::other("more than one node answers at this address")),
@@ -48,14 +58,18 @@ pub(super) async fn dial(context: &Context, address: &str) -> io::Result<Connect
         stream.write_all(&[&[*carries as u8], &nonce[..]].concat()).await?;
         stream.flush().await?;
     }
-    Ok(Connected { peer, sockets })
+    Ok(Connected { peer, sockets, is_direct: true })
 }
 
-/// None if the socket was handed to the task that holds the other one of its link.
-pub(super) async fn accept(context: &Context, socket: TcpStream) -> io::Result<Option<Connected>> {
+/// None if the socket was handed to the task that holds the other one of its link, or is on an errand to a hub.
+pub(super) async fn accept(context: &Arc<Context>, socket: TcpStream) -> io::Result<Option<Connected>> {
     let securing = context.tls.accept(socket);
     let (mut stream, peer) = if context.role == Role::Plant { aside::run(securing).await } else { securing.await }?;
     let (carries, nonce) = (stream.read_u8().await?, stream.read_u128().await?);
+    if let (Some(errand), Role::Plant, Role::Plant) = (Errand::of(carries), context.role, peer.role()) {
+        tokio::spawn(Switchboard::serve(context.clone(), stream, peer.id(), errand));
+        return Ok(None);
+    }
     let allowed: &[Carries] = match (context.role, peer.role()) {
         (Role::Plant, Role::Plant) => &[Carries::Urgent, Carries::Bulk],
         _ => &[Carries::Both],
@@ -64,7 +78,7 @@ pub(super) async fn accept(context: &Context, socket: TcpStream) -> io::Result<O
     let carries = *allowed.iter().find(|allowed| **allowed as u8 == carries).ok_or_else(misuse)?;
     let socket = tuned(stream, carries);
     if carries == Carries::Both {
-        return Ok(Some(Connected { peer, sockets: vec![socket] }));
+        return Ok(Some(Connected { peer, sockets: vec![socket], is_direct: true }));
     }
     let (handover, other) = oneshot::channel();
     {
@@ -76,7 +90,7 @@ pub(super) async fn accept(context: &Context, socket: TcpStream) -> io::Result<O
         halves.insert((peer.id(), nonce), handover);
     }
     let other = other.await.ok().filter(|other| other.carries != carries).ok_or_else(misuse)?;
-    Ok(Some(Connected { peer, sockets: vec![socket, other] }))
+    Ok(Some(Connected { peer, sockets: vec![socket, other], is_direct: true }))
 }
 
 fn tuned(stream: Stream, carries: Carries) -> Socket {

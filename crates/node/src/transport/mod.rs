@@ -5,6 +5,7 @@
 
 mod aside;
 mod handshake;
+mod hub;
 pub mod limits;
 mod outbox;
 mod progress;
@@ -91,6 +92,7 @@ pub struct Driver {
     tls: tls::Tls,
     role: Role,
     traffic: Traffic,
+    outpost: hub::Outpost,
 }
 
 struct Socket {
@@ -111,6 +113,8 @@ struct Context {
     shares: Shares,
     silent: Arc<Semaphore>,
     handshakes: Semaphore,
+    outpost: hub::Outpost,
+    switchboard: hub::Switchboard,
 }
 
 impl Transport {
@@ -118,7 +122,10 @@ impl Transport {
         let (sender, dials) = mpsc::unbounded_channel();
         let transport = Arc::new(Transport { outboxes: Mutex::default(), queued_bytes: Arc::default(), dials: sender });
         let (tls, role) = (tls::Tls::new(identity), identity.role());
-        (transport.clone(), Driver { transport, dials, tls, role, traffic: Traffic::default() })
+        (
+            transport.clone(),
+            Driver { transport, dials, tls, role, traffic: Traffic::default(), outpost: Default::default() },
+        )
     }
 
     fn open(&self, link: LinkId, peer_bytes: Arc<AtomicUsize>) -> Arc<Outbox> {
@@ -161,9 +168,15 @@ impl Driver {
         self.traffic.clone()
     }
 
+    /// Lets a plant that cannot be dialled at its `own_address` be reached through these peers.
+    pub fn with_hubs(self, own_address: Option<String>, peers: &[String]) -> Driver {
+        let outpost = own_address.filter(|_| self.role == Role::Plant).map(|own| hub::Outpost::new(own, peers));
+        Driver { outpost: outpost.unwrap_or_default(), ..self }
+    }
+
     /// Dials and accepts until it is dropped. Links that are up live on as tasks of the tokio runtime.
     pub async fn run(self, events: impl Events, listener: Option<TcpListener>) {
-        let Driver { transport, mut dials, tls, role, traffic } = self;
+        let Driver { transport, mut dials, tls, role, traffic, outpost } = self;
         let context = Arc::new(Context {
             transport,
             events: Box::new(events),
@@ -176,6 +189,8 @@ impl Driver {
             shares: Shares::default(),
             silent: Arc::new(Semaphore::new(limits::SILENT_CONNECTIONS)),
             handshakes: Semaphore::new(limits::HANDSHAKES),
+            outpost,
+            switchboard: Default::default(),
         });
         let dialling = async {
             while let Some((link, address, outbox)) = dials.recv().await {
@@ -188,7 +203,7 @@ impl Driver {
                 tokio::spawn(context.clone().accept(socket, remote, slot));
             }
         };
-        tokio::join!(dialling, accepting);
+        tokio::join!(dialling, accepting, context.outpost.run(&context));
     }
 }
 
@@ -219,7 +234,7 @@ async fn unless_crowded<T>(places: &Semaphore, step: impl Future<Output = io::Re
 impl Context {
     async fn dial(self: Arc<Self>, link: LinkId, address: String, outbox: Arc<Outbox>) {
         let connected = tokio::select! {
-            connected = in_time(handshake::dial(&self, &address)) => connected,
+            connected = in_time(self.outpost.dial(&self, &address)) => connected,
             _ = outbox.ending() => Err("this node gave up dialling".into()),
         };
         match connected {
@@ -237,7 +252,15 @@ impl Context {
             drop(slot);
             unless_crowded(&self.handshakes, handshake::accept(&self, socket)).await
         };
-        let connected = in_time(handshake).await;
+        self.take_in(in_time(handshake).await, Some(remote)).await;
+    }
+
+    async fn accept_through_hub(self: Arc<Self>, socket: TcpStream) {
+        let connected = in_time(handshake::accept(&self, socket)).await;
+        self.take_in(connected.map(|it| it.map(|connected| Connected { is_direct: false, ..connected })), None).await;
+    }
+
+    async fn take_in(self: &Arc<Self>, connected: Result<Option<Connected>, String>, remote: Option<SocketAddr>) {
         let reason = match (connected, self.accepted.try_acquire()) {
             (Ok(None), _) => return,
             (Ok(Some(connected)), Ok(_counted)) => match self.shares.join(connected.peer.id()) {
@@ -254,7 +277,12 @@ impl Context {
         // Anyone can connect, so ever fewer failures are logged. All are counted.
         let failures = self.traffic.failed_handshakes.inc() + 1;
         if failures < 100 || failures.is_power_of_two() {
-            tracing::warn!(%remote, reason, failures, "a connection did not become a link");
+            tracing::warn!(
+                remote = remote.map(tracing::field::display),
+                reason,
+                failures,
+                "a connection did not become a link"
+            );
         }
     }
 
@@ -263,9 +291,9 @@ impl Context {
         link: LinkId,
         outbox: &Arc<Outbox>,
         share: &Share,
-        Connected { peer, sockets }: Connected,
+        Connected { peer, sockets, is_direct }: Connected,
     ) {
-        let remote = sockets[0].stream.get_ref().0.socket.peer_addr().ok();
+        let remote = sockets[0].stream.get_ref().0.socket.peer_addr().ok().filter(|_| is_direct);
         self.events.link_up(link, peer, remote.map(|remote| remote.ip().to_canonical().to_string()));
         self.traffic.links.inc();
         let reason = pump::run(self, link, outbox, share, sockets).await;
