@@ -2,7 +2,7 @@
 
 use crate::cbor::{Codec, Malformed, Reader, Writer};
 use crate::signature::Checker;
-use crate::{Domain, FleetId, Invalid, WriterId, cbor_enum, cbor_struct, limits};
+use crate::{Domain, FleetId, Invalid, Signers, WriterId, cbor_enum, cbor_struct, limits};
 use ed25519_dalek::{Signer, SigningKey};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -52,6 +52,19 @@ impl Grant {
 /// so without this a small pack could buy minutes of checking.
 #[derive(Default)]
 pub struct CheckedGrants(BTreeSet<(PublicKey, WriterId, [u8; 64])>);
+
+impl CheckedGrants {
+    /// The newest grants of these enrolments, as far as `signers` can confirm them. One root has signed nearly all.
+    pub fn confirmed<'a>(enrolments: impl Iterator<Item = &'a Enrolment>, signers: &Signers) -> CheckedGrants {
+        let newest = |it: &Enrolment| Some((it.grants.iter().nth_back(1)?.key, it.id, it.own().signature));
+        let grants = Vec::from_iter(enrolments.filter_map(newest));
+        let confirmed =
+            signers.confirm(&Vec::from_iter(grants.iter().map(|(key, id, signature)| (key, &id.0, signature))));
+        CheckedGrants(
+            grants.into_iter().zip(confirmed).filter_map(|(grant, is_valid)| is_valid.then_some(grant)).collect(),
+        )
+    }
+}
 
 /// A writer's grant, after those of each root from the fleet's founding key down. It needs nothing else to be checked.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -2,6 +2,7 @@
 
 use crate::cbor::{Codec, Reader, Writer};
 use crate::entry::{Law, Plan};
+use crate::sha_lanes::{hash_all_short, hash_short};
 use crate::{Enrolment, EntryId, Hash, Header, Invalid, Proof, Role, Run, Tip, WriterId, cbor_enum, limits, merkle};
 use bytes::Bytes;
 
@@ -157,10 +158,20 @@ pub(crate) fn own_run(encoded: &[u8]) -> Option<&[u8]> {
 
 /// A run's leaf is the item `[0, last id]`, so the run's bytes are hashed only once.
 pub(crate) fn run_leaf(last: EntryId) -> Hash {
-    let mut data = [0; 36];
-    data[..4].copy_from_slice(&[0x82, 0x00, 0x58, 0x20]);
-    data[4..].copy_from_slice(&last.0);
-    merkle::leaf(&data)
+    Hash(hash_short(run_leaf_message(last)))
+}
+
+/// [`run_leaf`] of each.
+pub(crate) fn run_leaves(lasts: &[EntryId]) -> impl Iterator<Item = Hash> + use<> {
+    hash_all_short(lasts.len(), |index| run_leaf_message(lasts[index])).into_iter().map(Hash)
+}
+
+/// With the byte that marks a leaf before it.
+fn run_leaf_message(last: EntryId) -> [u8; 37] {
+    let mut message = [0; 37];
+    message[1..5].copy_from_slice(&[0x82, RUN, 0x58, 0x20]);
+    message[5..].copy_from_slice(&last.0);
+    message
 }
 
 /// Only plants write orders, and only tablets write patches.

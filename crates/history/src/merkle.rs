@@ -1,8 +1,11 @@
 //! The Merkle tree of RFC 6962, section 2.1, computed from leaves or from subtrees that are already hashed.
 
 use crate::Hash;
+use crate::sha_lanes::{hash_all_short, hash_short};
 use sha2::{Digest, Sha256};
 use std::ops::Range;
+
+const PAIRED_NODES_MIN: usize = 16;
 
 /// A node of the tree, with the leaves that it covers.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -15,8 +18,32 @@ pub fn leaf(data: &[u8]) -> Hash {
     Hash(Sha256::new_with_prefix([0]).chain_update(data).finalize().into())
 }
 
+fn children(left: Hash, right: Hash) -> [u8; 65] {
+    let mut message = [1; 65];
+    message[1..33].copy_from_slice(&left.0);
+    message[33..].copy_from_slice(&right.0);
+    message
+}
+
 fn parent(left: Hash, right: Hash) -> Hash {
-    Hash(Sha256::new_with_prefix([1]).chain_update(left.0).chain_update(right.0).finalize().into())
+    Hash(hash_short(children(left, right)))
+}
+
+/// The parents of the pairs that `nodes` start with, as far as those are whole subtrees of one size. Hashing them together
+/// is quicker. None if they are too few for that.
+fn paired(nodes: &[Node]) -> Option<Vec<Node>> {
+    let size = nodes.get(PAIRED_NODES_MIN - 1).and(nodes.first())?.leaves.len();
+    let even = nodes.iter().take_while(|node| node.leaves.len() == size).count();
+    let (pairs, _) = nodes[..even].as_chunks();
+    let rest = &nodes[2 * pairs.len()..];
+    (even >= PAIRED_NODES_MIN && rest.len() <= 2).then(|| {
+        let hashes = hash_all_short(pairs.len(), |index| children(pairs[index][0].hash, pairs[index][1].hash));
+        let parent = |([left, right], hash): (&[Node; 2], _)| Node {
+            leaves: left.leaves.start..right.leaves.end,
+            hash: Hash(hash),
+        };
+        pairs.iter().zip(hashes).map(parent).chain(rest.iter().cloned()).collect()
+    })
 }
 
 /// One node for each leaf hash.
@@ -40,7 +67,12 @@ pub(crate) fn left_count(count: u32) -> u32 {
 fn split(nodes: &[Node]) -> (&[Node], &[Node]) {
     let (start, end) = (nodes[0].leaves.start, nodes[nodes.len() - 1].leaves.end);
     let middle = start + left_count(end - start);
-    nodes.split_at(nodes.partition_point(|node| node.leaves.start < middle))
+    // Most often all are of one size.
+    let guess = ((middle - start) >> nodes[0].leaves.len().ilog2()) as usize;
+    match nodes.get(guess).is_some_and(|node| node.leaves.start == middle) {
+        true => nodes.split_at(guess),
+        false => nodes.split_at(nodes.partition_point(|node| node.leaves.start < middle)),
+    }
 }
 
 /// The hash over `nodes`, which are adjacent and each pass [`is_node`].
@@ -48,6 +80,7 @@ pub fn root(nodes: &[Node]) -> Hash {
     match nodes {
         [] => Hash(Sha256::digest([]).into()),
         [node] => node.hash,
+        _ if let Some(parents) = paired(nodes) => root(&parents),
         _ => {
             let (left, right) = split(nodes);
             parent(root(left), root(right))
@@ -73,6 +106,13 @@ impl Tree {
             if nodes.len() < 2 {
                 return root(nodes);
             }
+            if let Some(parents) = paired(nodes) {
+                let (pairs, mut above) = (nodes.len() - parents.len(), vec![Hash::default(); parents.len() - 1]);
+                let root = fill(&parents, &mut above);
+                (0..pairs).for_each(|pair| joins[2 * pair] = parents[pair].hash);
+                (0..).zip(above).for_each(|(gap, hash)| joins[gap + pairs.min(gap + 1)] = hash);
+                return root;
+            }
             let (left, right) = split(nodes);
             let gap = left.len() - 1;
             joins[gap] = parent(fill(left, &mut joins[..gap]), fill(right, &mut joins[gap + 1..]));
@@ -90,6 +130,7 @@ impl Tree {
     /// Appends the audit path from the node at `index` to the root, nearest sibling first.
     pub fn path(&self, index: usize, out: &mut Vec<Hash>) {
         let (first, mut own) = (out.len(), 0..self.nodes.len());
+        out.reserve(own.len().next_power_of_two().ilog2() as usize);
         while own.len() > 1 {
             let middle = self.middle(&own);
             let (left, right) = (own.start..middle, middle..own.end);

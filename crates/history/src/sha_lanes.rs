@@ -191,11 +191,49 @@ pub(crate) fn hash_all(prefix: &[u8], messages: &[&[u8]]) -> Vec<[u8; 32]> {
     }
 }
 
+/// A message of up to 119 bytes as one or two blocks, of which only the padding is filled in.
+const fn padding(len: usize) -> ([Block; 2], usize) {
+    let (mut blocks, count) = ([[0; BLOCK_BYTES]; 2], (len + 9).div_ceil(BLOCK_BYTES));
+    blocks[len / BLOCK_BYTES][len % BLOCK_BYTES] = 0x80;
+    [blocks[count - 1][BLOCK_BYTES - 2], blocks[count - 1][BLOCK_BYTES - 1]] = (8 * len as u16).to_be_bytes();
+    (blocks, count)
+}
+
+fn digest(words: [u32; 8]) -> [u8; 32] {
+    words.map(u32::to_be_bytes).as_flattened().try_into().expect("eight words are 32 bytes")
+}
+
+/// The hash of a short message. The library spends as long on buffering such a one as on hashing it.
+#[inline]
+pub(crate) fn hash_short<const N: usize>(message: [u8; N]) -> [u8; 32] {
+    let ((mut blocks, count), mut words) = (const { padding(N) }, INITIAL);
+    blocks.as_flattened_mut()[..N].copy_from_slice(&message);
+    compress256(&mut words, &blocks[..count]);
+    digest(words)
+}
+
+/// [`hash_short`] of each of `count` messages.
+pub(crate) fn hash_all_short<const N: usize>(count: usize, message: impl Fn(usize) -> [u8; N]) -> Vec<[u8; 32]> {
+    let mut hashes = Vec::with_capacity(count);
+    if let Some(Engine(compress, lanes_min)) = engines().next().filter(|engine| count >= engine.1) {
+        let (blocks, block_count) = const { padding(N) };
+        let mut lanes = [blocks; LANES];
+        while let Some(used) = Some(LANES.min(count - hashes.len())).filter(|used| *used >= lanes_min) {
+            for (blocks, index) in lanes[..used].iter_mut().zip(hashes.len()..) {
+                blocks.as_flattened_mut()[..N].copy_from_slice(&message(index));
+            }
+            let mut state = INITIAL.map(|word| [word; LANES]);
+            compress(&mut state, &lanes.each_ref().map(|blocks| &blocks[..]), block_count);
+            hashes.extend((0..used).map(|lane| digest(from_fn(|word| state[word][lane]))));
+        }
+    }
+    hashes.extend((hashes.len()..count).map(|index| hash_short(message(index))));
+    hashes
+}
+
 fn hash_with(Engine(compress, lanes_min): Engine, prefix: &[u8], messages: &[&[u8]]) -> Vec<[u8; 32]> {
     let (mut hashes, mut waiting) = (vec![[0; 32]; messages.len()], messages.iter().enumerate());
-    let mut finish = |index: usize, words: [u32; 8]| {
-        hashes[index].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
-    };
+    let mut finish = |index: usize, words: [u32; 8]| hashes[index] = digest(words);
     // Each lane's message with its index, and how many of its blocks are done.
     let (mut state, mut lanes) = ([[0; LANES]; 8], [const { None::<(usize, Padded<'_>, usize)> }; LANES]);
     loop {
@@ -232,6 +270,18 @@ fn hash_with(Engine(compress, lanes_min): Engine, prefix: &[u8], messages: &[&[u
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn short_messages_get_the_librarys_hashes_however_many_they_are() {
+        fn check<const N: usize>() {
+            let message = |index: usize| from_fn::<u8, N, _>(|byte| (index * 31 + byte) as u8);
+            for count in 0..50 {
+                let expected = (0..count).map(|index| <[u8; 32]>::from(Sha256::digest(message(index))));
+                assert!(hash_all_short(count, message).into_iter().eq(expected));
+            }
+        }
+        [check::<37>, check::<55>, check::<56>, check::<64>, check::<65>, check::<119>].iter().for_each(|it| it());
+    }
 
     #[test]
     fn every_engine_gives_the_librarys_hashes_at_every_length() {

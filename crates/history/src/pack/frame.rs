@@ -1,7 +1,7 @@
 use crate::cbor::Reader;
-use crate::item::{own_run, run_leaf};
+use crate::item::{own_run, run_leaves};
 use crate::merkle::{self, Node, TREE_NODE_BYTES, Tree};
-use crate::run::last_id;
+use crate::run::last_ids;
 use crate::{EntryId, FleetId, Invalid, Item, Proof, Run, WriterId};
 use bytes::Bytes;
 use std::sync::OnceLock;
@@ -82,13 +82,18 @@ impl Frame {
     /// Hashed when the first proof is asked for.
     pub(super) fn tree(&self) -> Option<&Tree> {
         let hash = |sealer| {
-            let (mut leaves, mut ends) = (Vec::with_capacity(self.starts.len()), Vec::with_capacity(self.starts.len()));
-            for index in (self.first_item..).take(self.starts.len() - 1) {
-                let last = own_run(self.encoded(index)).map(|run| last_id(sealer, run));
-                let hash = last.map_or_else(|| merkle::leaf(self.encoded(index)), run_leaf);
-                leaves.push(Node { leaves: index..index + 1, hash });
-                ends.push(last);
-            }
+            let indexes = self.first_item..self.first_item + self.starts.len() as u32 - 1;
+            let runs = Vec::from_iter(indexes.clone().map(|index| own_run(self.encoded(index))));
+            let ids = Vec::from_iter(last_ids(sealer, &Vec::from_iter(runs.iter().flatten().copied())));
+            let mut hashed = run_leaves(&ids).zip(ids);
+            let leaf = |(index, run): (u32, Option<_>)| {
+                let (hash, last) = run.and_then(|_| hashed.next()).unzip();
+                (
+                    Node { leaves: index..index + 1, hash: hash.unwrap_or_else(|| merkle::leaf(self.encoded(index))) },
+                    last,
+                )
+            };
+            let (leaves, ends) = indexes.zip(runs).map(leaf).unzip();
             (Tree::new(leaves), ends)
         };
         self.tree.get_or_init(|| self.sealer.map(hash)).as_ref().map(|(tree, _)| tree)

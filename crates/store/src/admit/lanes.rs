@@ -46,12 +46,21 @@ impl Survey {
         held.probe(&keys, |lane, bucket| {
             let runs = facts.runs[lanes[lane].clone()].iter().filter(|run| wanted[run.pack()]);
             let parents = runs.clone().flat_map(|run| run.parents.start as usize..run.parents.end as usize);
+            // A long lane that is nearly all new is not sorted for the few rows that are held of it.
+            let top = bucket.top(lanes[lane].len() / 8)?;
             slots.clear();
-            slots.extend(parents.filter(|&slot| !survey.parent_held[slot]).map(|slot| (sought[slot], slot)));
+            slots.extend(
+                parents
+                    .filter(|&slot| !survey.parent_held[slot] && sought[slot].0 <= top)
+                    .map(|slot| (sought[slot], slot)),
+            );
             slots.sort_unstable();
             survey.find_parents(bucket, &slots)?;
             classes.clear();
-            classes.extend(runs.map(|run| (class(&run.row), *run.twin_heights().end())));
+            classes.extend(
+                runs.filter(|run| run.row.first_height() <= top)
+                    .map(|run| (class(&run.row), *run.twin_heights().end())),
+            );
             classes.sort_unstable();
             survey.find_twins(bucket, lanes[lane].start, &classes)
         })?;

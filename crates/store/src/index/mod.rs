@@ -66,6 +66,11 @@ impl<'a> Bucket<'a> {
         Ok((!rows.is_empty()).then_some(Bucket { key, rows, source: None }))
     }
 
+    /// No row of the key has a higher number. It is exact if that takes no more than `rows_max` rows to find.
+    pub fn top(&self, rows_max: usize) -> Result<u64> {
+        Ok(if self.rows.len() > rows_max { u64::MAX } else { self.rows(ALL_NUMBERS)?.last().map_or(0, Row::number) })
+    }
+
     /// The key's rows with these numbers, in order.
     #[inline]
     pub fn rows(&self, numbers: RangeInclusive<u64>) -> Result<&'a [Row]> {

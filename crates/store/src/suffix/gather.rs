@@ -23,12 +23,14 @@ pub struct CheckedPack {
 
 impl CheckedPack {
     /// `authors` are the enrolments of its runs' writers. They need not be checked yet, since a writer's id covers its
-    /// key and role, and [`Gathering::add`] wants a checked enrolment with that id.
-    pub fn new(held: &Snapshot, mut items: Vec<Item>, authors: &[Enrolment]) -> Result<CheckedPack> {
+    /// key and role, and [`Gathering::add`] wants a checked enrolment with that id. `roots` makes checking
+    /// many enrolments quicker.
+    pub fn new(held: &Snapshot, mut items: Vec<Item>, authors: &[Enrolment], roots: &Signers) -> Result<CheckedPack> {
         items.retain(|item| !matches!(item, Item::Enrolment(it) if held.enrolment(it.id()) == Some(it)));
         let authors: foldhash::HashMap<_, _> = authors.iter().map(|author| (author.id(), author)).collect();
+        let enrolments = items.iter().filter_map(|item| if let Item::Enrolment(it) = item { Some(it) } else { None });
         let (mut grants, mut proofs, mut builder) =
-            (CheckedGrants::default(), ProofChecker::default(), PackBuilder::default());
+            (CheckedGrants::confirmed(enrolments, roots), ProofChecker::default(), PackBuilder::default());
         let size_bytes = |item: &Item| match item {
             Item::Foreign { run, proof } => {
                 run.bytes().len() + proof.as_ref().map_or(48, |it| 320 + 34 * it.path.len())

@@ -74,7 +74,10 @@ fn gathering_loose_items_has_the_outcome_of_verifying_their_packs() {
         let (store, items) = (follower(), [&enrolments[index % 3], &firsts[index / 3 % 4], &seconds[index / 12]]);
         let (held, mut gathering) = (store.snapshot(), Gathering::new(&store));
         let add = |item: &Item| {
-            gathering.add(&held, CheckedPack::new(&held, vec![item.clone()], std::slice::from_ref(author))?)
+            gathering.add(
+                &held,
+                CheckedPack::new(&held, vec![item.clone()], std::slice::from_ref(author), &Signers::new(1))?,
+            )
         };
         let got = items.into_iter().try_for_each(add).and_then(|()| gathering.finish()).map(Option::unwrap);
         let expected = store.verify_packs(&items.map(|item| unsealed([item.clone()])), Source::Peer);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use twinlaw_history::cbor::{Codec, Reader, Writer};
 use twinlaw_history::compact::{self, Body, Proven};
-use twinlaw_history::{Enrolment, Invalid, Item, PlanId, WriterId, cbor_enum, limits};
+use twinlaw_history::{Enrolment, Invalid, Item, PlanId, Signers, WriterId, cbor_enum, limits};
 use twinlaw_store::{CheckedPack, Snapshot};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -202,10 +202,10 @@ impl Receiver {
 
 impl Opened {
     /// Nearly all the work of taking an answer in is here.
-    pub fn check(mut self, held: &Snapshot) -> twinlaw_store::Result<CheckedPack> {
+    pub fn check(mut self, held: &Snapshot, roots: &Signers) -> twinlaw_store::Result<CheckedPack> {
         let writers: Vec<_> = self.authors.iter().map(Enrolment::id).collect();
         let runs = compact::decode(&self.body, &writers, held.fleet()).map_err(twinlaw_history::Refusal::from)?;
         self.items.extend(runs.into_iter().map(|(run, proof)| Item::Foreign { run, proof }));
-        CheckedPack::new(held, self.items, &self.authors)
+        CheckedPack::new(held, self.items, &self.authors, roots)
     }
 }

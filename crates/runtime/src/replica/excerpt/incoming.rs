@@ -9,13 +9,15 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use twinlaw_exchange::Kept;
-use twinlaw_history::{Refusal, WriterId};
+use twinlaw_history::{Refusal, Signers, WriterId};
 use twinlaw_store::{Gathering, Result, Snapshot, Verified};
 
 /// Chunks that are checked side by side, and the threads that do it. That happens only while the link is faster than
 /// one core.
 const BATCH_CHUNKS: usize = 32;
 const THREADS_MAX: usize = 4;
+/// The roots whose keys get a table while an answer comes.
+const ROOTS_MAX: usize = 4;
 
 pub struct IncomingLanes {
     staging: Staging,
@@ -23,6 +25,7 @@ pub struct IncomingLanes {
     /// What is staged and has yet to be verified.
     unverified: VecDeque<Staged>,
     receiver: Receiver,
+    roots: Signers,
     gathering: Gathering,
 }
 
@@ -37,6 +40,7 @@ impl IncomingLanes {
             kept,
             unverified,
             receiver: Receiver::default(),
+            roots: Signers::new(ROOTS_MAX),
             gathering: Gathering::new(&replica.store),
         }
     }
@@ -63,7 +67,7 @@ impl IncomingLanes {
                 }
             }
         }
-        check_all(held, batch, &mut self.gathering)
+        check_all(held, &self.roots, batch, &mut self.gathering)
     }
 
     /// The whole answer, or none if it brings nothing. Call [`IncomingLanes::forget`] once that is admitted.
@@ -81,7 +85,7 @@ impl IncomingLanes {
 }
 
 /// Checks chunks side by side, and adds them in order. No thread waits for another until all have been checked.
-fn check_all(held: &Snapshot, chunks: Vec<Opened>, gathering: &mut Gathering) -> Result<()> {
+fn check_all(held: &Snapshot, roots: &Signers, chunks: Vec<Opened>, gathering: &mut Gathering) -> Result<()> {
     let threads = match chunks.len() {
         0 | 1 => 1,
         many => std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX).min(many),
@@ -97,7 +101,7 @@ fn check_all(held: &Snapshot, chunks: Vec<Opened>, gathering: &mut Gathering) ->
     };
     let work = || {
         while let Some((index, chunk)) = Some(&chunks).and_then(|chunks| chunks.lock().next()) {
-            let pack = chunk.check(held);
+            let pack = chunk.check(held, roots);
             checked.lock().insert(index, pack);
             if added.try_lock().is_some_and(|mut added| !add_due(&mut added)) {
                 chunks.lock().by_ref().for_each(drop);
