@@ -7,6 +7,15 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 pub(crate) trait Watcher: Unpin {
+    fn read(
+        &mut self,
+        socket: &mut TcpStream,
+        task: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(socket).poll_read(task, buffer)
+    }
+
     /// Some bytes have come.
     fn on_read(&mut self) {}
 
@@ -24,7 +33,8 @@ pub(crate) struct Watched<W> {
 impl<W: Watcher> AsyncRead for Watched<W> {
     fn poll_read(mut self: Pin<&mut Self>, task: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        let read = Pin::new(&mut self.socket).poll_read(task, buffer);
+        let Watched { socket, watcher } = &mut *self;
+        let read = watcher.read(socket, task, buffer);
         if buffer.filled().len() > before {
             self.watcher.on_read();
         }

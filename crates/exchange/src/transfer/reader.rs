@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::Xxh3Default;
 /// Bytes that one job reads, and that one message carries.
 pub(super) const BATCH_BYTES: u64 = 512 << 10;
 const MESSAGE_BYTES: usize = 32 << 10;
+/// Between plants, no urgent message waits behind these, and each one costs the receiver a wake-up.
+const MESH_MESSAGE_BYTES: usize = 256 << 10;
 
 /// Makes a transfer's bytes from the start. It is called again if the receiver's staged bytes turn out to differ.
 pub(crate) type Recipe = Box<dyn Fn() -> Pieces + Send>;
@@ -22,6 +24,7 @@ pub(super) struct Reader {
     pieces: Option<Pieces>,
     /// What is left of the last piece.
     rest: Option<Piece>,
+    message_bytes: usize,
 }
 
 /// What one job has read.
@@ -34,10 +37,11 @@ pub(super) struct Batch {
 
 impl Reader {
     pub fn new(recipe: Recipe, staged: Option<Staged>) -> Reader {
-        Reader { recipe, staged, pieces: None, rest: None }
+        Reader { recipe, staged, pieces: None, rest: None, message_bytes: MESSAGE_BYTES }
     }
 
-    pub fn read(mut self, transfer: TransferId, hops: u64) -> Batch {
+    pub fn read(mut self, transfer: TransferId, hops: u64, is_mesh: bool) -> Batch {
+        self.message_bytes = if is_mesh { MESH_MESSAGE_BYTES } else { MESSAGE_BYTES };
         let (mut messages, mut cost_bytes) = (Vec::new(), 0);
         let next = match self.fill(transfer, &mut messages, &mut cost_bytes) {
             Ok(true) => Ok(self),
@@ -83,13 +87,15 @@ impl Reader {
         }
         let mut room = 0;
         while *cost_bytes < BATCH_BYTES {
-            let Some(piece) = self.next(if room == 0 { MESSAGE_BYTES } else { room } as u64)? else { return Ok(false) };
+            let Some(piece) = self.next(if room == 0 { self.message_bytes } else { room } as u64)? else {
+                return Ok(false);
+            };
             if piece.0.is_empty() && !piece.1 {
                 break;
             }
             if room == 0 {
                 out.push(Message::Data { transfer, pieces: Vec::new() });
-                room = MESSAGE_BYTES;
+                room = self.message_bytes;
             }
             room = room.saturating_sub(cost(&piece.0) as usize);
             *cost_bytes += cost(&piece.0);

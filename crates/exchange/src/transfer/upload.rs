@@ -94,9 +94,9 @@ impl Uploads {
             let Some(upload) = self.open.get_mut(&(link, transfer)) else { continue };
             let window = if self.unacknowledged_bytes < TOTAL_BYTES { WINDOW_BYTES } else { BATCH_BYTES };
             let Some(reader) = upload.reader.take_if(|_| upload.unacknowledged_bytes < window) else { continue };
-            let hops = upload.hops;
+            let (hops, is_mesh) = (upload.hops, node.link(link).is_some_and(|link| link.mesh));
             let then = move |uploads: &mut Self, node: &mut Node, batch| uploads.on_read(node, link, transfer, batch);
-            node.job(Class::Urgent, move |_| reader.read(transfer, hops), then);
+            node.job(Class::Urgent, move |_| reader.read(transfer, hops, is_mesh), then);
         }
     }
 

@@ -4,6 +4,7 @@
 //! other link is one socket, on which urgent messages go first.
 
 mod aside;
+mod gulp;
 mod handshake;
 mod hub;
 pub mod limits;

@@ -1,16 +1,21 @@
 //! Signs of life inside a message. On a slow link one message can take longer than any peer may be silent.
 
+use super::gulp::Gulp;
 use crate::watched::Watcher;
 use parking_lot::Mutex;
+use std::io;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
+use tokio::io::ReadBuf;
+use tokio::net::TcpStream;
 
 /// A message that has been arriving for this long is reported, and again after each such time.
 const REPORT_TIME: Duration = Duration::from_millis(250);
 
 /// It reports nothing until its socket is part of a link.
 #[derive(Default)]
-pub(super) struct Progress(Option<Reporter>);
+pub(super) struct Progress(Option<Reporter>, Gulp);
 
 struct Reporter {
     arrival: Arrival,
@@ -35,6 +40,15 @@ impl Progress {
 }
 
 impl Watcher for Progress {
+    fn read(
+        &mut self,
+        socket: &mut TcpStream,
+        task: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.1.poll_read(socket, task, buffer)
+    }
+
     fn on_read(&mut self) {
         let Some(Reporter { arrival, report }) = &self.0 else { return };
         let (now, mut since) = (Instant::now(), arrival.0.lock());

@@ -75,6 +75,8 @@ pub(crate) struct Appender {
     littered: bool,
     /// The last file may reach this far, with zeros after the records.
     room_end: u64,
+    /// The bytes of small batches since the last large one, and between the two before.
+    small_bytes: [u64; 2],
     buffer: Vec<u8>,
 }
 
@@ -91,7 +93,16 @@ impl Appender {
         }
         let (end, buffer) = (scan.end, Vec::new());
         let acknowledged = Acknowledged::open(&*log.disk, &log.name, log.acknowledged, end.position)?;
-        let mut appender = Appender { log, committed: end, acknowledged, end, littered: true, room_end: 0, buffer };
+        let mut appender = Appender {
+            log,
+            committed: end,
+            acknowledged,
+            end,
+            littered: true,
+            room_end: 0,
+            small_bytes: [0, u64::MAX],
+            buffer,
+        };
         match appender.clear_litter() {
             // The first batch will try again.
             Ok(()) | Err(Error::Full(_)) => Ok(appender),
@@ -223,10 +234,14 @@ impl Appender {
 
     /// A sync that lengthens a file must also wait for the file system's journal, which costs about three times as much.
     /// So small batches overwrite zeros. Like a mark, those are not required.
+    ///
+    /// A large batch gains nothing from them, so there are no more than small batches have lately used between two large ones.
     fn make_room(&mut self) -> Result<()> {
-        let end = self.end.position;
-        let room_bytes = ROOM_BYTES_MAX.min((end - self.log.start()) / 4);
-        if end >= self.room_end && (end - self.committed.position) * ROOM_BATCHES_MIN <= room_bytes {
+        let (end, [since, before]) = (self.end.position, self.small_bytes);
+        let batch_bytes = end - self.committed.position;
+        self.small_bytes = if batch_bytes > ROOM_BYTES_MAX { [0, since] } else { [since + batch_bytes, before] };
+        let room_bytes = ROOM_BYTES_MAX.min((end - self.log.start()) / 4).min(since.max(before));
+        if end >= self.room_end && batch_bytes * ROOM_BATCHES_MIN <= room_bytes {
             let (start, file) = self.last_file()?;
             self.room_end = end + room_bytes;
             let _ = file.write_at(end - start, &vec![0; room_bytes as usize]);

@@ -76,6 +76,13 @@ impl Spool {
                 written => return written,
             }
         }
+        // Growing by steps would copy a shift twice more. Room that is never written takes no memory.
+        if let Some((_, limit)) = self.spill.as_ref().filter(|_| self.is_empty())
+            && let Some(length) = pieces.first().and_then(|piece| piece.first_chunk())
+        {
+            let first_bytes = LENGTH_BYTES + u64::from(u32::from_be_bytes(*length));
+            self.recent.reserve_exact((first_bytes + first_bytes / 64).min(*limit) as usize);
+        }
         pieces.iter().for_each(|piece| self.recent.extend_from_slice(piece));
         Ok(())
     }
