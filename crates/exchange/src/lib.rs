@@ -190,7 +190,7 @@ impl Exchange {
             node,
         };
         exchange.held.load_shelf(&mut exchange.node);
-        exchange.load_tokens();
+        exchange.follower.load_tokens(&mut exchange.node);
         exchange.downloads.start(&mut exchange.node);
         exchange.roster.start(&exchange.node, exchange.dialler.addresses());
         exchange.start_touch();
@@ -223,7 +223,8 @@ impl Exchange {
             self.sweep_streams();
             self.lone.sweep(&mut self.node, &self.holders);
             self.watches.sweep(&mut self.node);
-            self.sweep_follows();
+            self.follower.sweep_links(&mut self.node);
+            self.act_on_follower();
             self.sweep_referrals();
             self.sweep_downloads();
             self.carrier.sweep(&mut self.node, || self.held.shelf().tips(None));
@@ -231,7 +232,8 @@ impl Exchange {
             self.sweep_arrears();
         }
         self.seal_if_due();
-        self.advance_follows();
+        self.follower.advance(&mut self.node);
+        self.act_on_follower();
         self.advance_openings();
         self.roster.advance(&mut self.node);
         self.advance_vouching();
@@ -275,7 +277,7 @@ impl Exchange {
         let was_whole = self.node.is_whole();
         self.node.list = list;
         if was_whole == self.node.is_whole() {
-            self.on_list_changed();
+            self.follower.on_list_changed(&mut self.node);
         } else {
             self.restart_links("the tablet's work list changed its kind");
             self.follower.reset();
@@ -295,7 +297,7 @@ impl Exchange {
             self.tell_touch(&commit);
             self.tell_arrears(&commit);
             self.mark_watches(&commit);
-            self.mark_followed(&commit);
+            self.follower.on_commit(&mut self.node, &commit);
             self.begin_spread(&commit);
             let me = self.node.me;
             let is_fetched = |tip| self.held.missing(me, tip).is_some() || self.fetch.wants.is_coming(me);

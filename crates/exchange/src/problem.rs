@@ -14,12 +14,39 @@ pub enum Problem {
 }
 cbor_enum!(Problem, "a kind of problem" { 0 => Deferred(deferral), 1 => Refused(reason), 2 => Unreachable(reason) });
 
+/// Why a node cannot do something just now.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Deferral {
     pub delay: Delay,
     pub reason: String,
 }
 cbor_struct!(Deferral { delay, reason });
+
+impl Deferral {
+    fn of_store(error: &store::Error) -> Deferral {
+        let delay = match error {
+            store::Error::Missing(_) => Delay::MissingCause,
+            store::Error::Full(_) => Delay::DiskFull,
+            store::Error::Io(_) => Delay::DiskFailed,
+            _ => Delay::Other,
+        };
+        Deferral { delay, reason: error.to_string() }
+    }
+}
+
+impl From<store::Error> for Deferral {
+    fn from(error: store::Error) -> Deferral {
+        Deferral::of_store(&error)
+    }
+}
+
+impl std::fmt::Display for Deferral {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.reason)
+    }
+}
+
+impl std::error::Error for Deferral {}
 
 /// What is in the way, at the node that deferred.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,8 +60,8 @@ pub enum Delay {
 cbor_enum!(Delay, "a kind of delay" { 0 => MissingCause, 1 => DiskFull, 2 => DiskFailed, 3 => Other });
 
 impl Problem {
-    pub(crate) fn deferred(reason: impl Into<String>) -> Problem {
-        Problem::Deferred(Deferral { delay: Delay::Other, reason: reason.into() })
+    pub(crate) fn deferred(reason: impl ToString) -> Problem {
+        Problem::Deferred(Deferral { delay: Delay::Other, reason: reason.to_string() })
     }
 
     pub fn missing(cause: &Missing) -> Problem {
@@ -42,14 +69,10 @@ impl Problem {
     }
 
     pub fn of_store(error: &store::Error) -> Problem {
-        let delay = match error {
-            store::Error::Refused(_) | store::Error::Limit { .. } => return Problem::Refused(error.to_string()),
-            store::Error::Missing(_) => Delay::MissingCause,
-            store::Error::Full(_) => Delay::DiskFull,
-            store::Error::Io(_) => Delay::DiskFailed,
-            _ => Delay::Other,
-        };
-        Problem::Deferred(Deferral { delay, reason: error.to_string() })
+        match error {
+            store::Error::Refused(_) | store::Error::Limit { .. } => Problem::Refused(error.to_string()),
+            _ => Problem::Deferred(Deferral::of_store(error)),
+        }
     }
 
     /// Whether it stays until somebody mends a disk or upgrades a node.

@@ -30,33 +30,33 @@ pub trait Host: Send + Sync {
         snapshot: &Snapshot,
         lanes: &[LaneRequest],
         introduced: &mut Introduced,
-    ) -> Result<(Spool, Vec<String>), String>;
+    ) -> Result<(Spool, Vec<String>), Deferral>;
     /// Begins the answer to a work list. None if what the tablet has `kept` came from another log than this one.
     fn answer(
         &self,
         snapshot: Snapshot,
         lanes: Vec<LaneRequest>,
         kept: Vec<Kept>,
-    ) -> Result<Option<Box<dyn Answer>>, String>;
+    ) -> Result<Option<Box<dyn Answer>>, Deferral>;
     /// Does ahead of time some of the work of answering with this lane, if it is busy.
-    fn prepare_lane(&self, _part: &str) -> Result<(), String> {
+    fn prepare_lane(&self, _part: &str) -> Result<(), Deferral> {
         Ok(())
     }
     /// Gets ready for a peer's answer. It goes on from those that broke off, if they had the same `digest` of lanes.
     fn incoming(&self, peer: WriterId, digest: u64) -> Box<dyn Incoming>;
-    fn locator(&self, part: &str) -> Result<Vec<Position>, String>;
+    fn locator(&self, part: &str) -> Result<Vec<Position>, Deferral>;
     /// By part, the heads that a whole-history tablet got without their packs, while it had a work list. Those whose
     /// packs have come since the `earlier` snapshot are among them.
-    fn loose_heads(&self, earlier: &Snapshot) -> Result<Vec<(String, Vec<Position>)>, String>;
+    fn loose_heads(&self, earlier: &Snapshot) -> Result<Vec<(String, Vec<Position>)>, Deferral>;
     /// Whether a tablet has patches that no finished suffix holds yet.
     fn needs_seal(&self) -> bool;
-    fn seal(&self, witnesses: Vec<Witness>) -> Result<(), String>;
+    fn seal(&self, witnesses: Vec<Witness>) -> Result<(), Deferral>;
     /// While a tablet is connected, it must not leave its chain on a seal that says more follows.
     fn set_connected(&self, connected: bool);
     /// Writes a memo into the log, where it can never outlast the history before it.
-    fn set_memo(&self, key: &[u8], value: &[u8]) -> Result<(), String>;
+    fn set_memo(&self, key: &[u8], value: &[u8]) -> Result<(), Deferral>;
     fn note(&self, key: &str) -> Option<Bytes>;
-    fn set_note(&self, key: &str, value: &[u8]) -> Result<(), String>;
+    fn set_note(&self, key: &str, value: &[u8]) -> Result<(), Deferral>;
 }
 
 /// The parts whose lanes a node keeps up to date.
@@ -89,7 +89,7 @@ pub struct Kept(pub Bytes);
 
 /// An answer to a work list, which jobs make a few milliseconds at a time.
 pub trait Answer: Send {
-    fn step(&mut self) -> Result<Step, String>;
+    fn step(&mut self) -> Result<Step, Deferral>;
 }
 
 #[derive(Debug, Default)]

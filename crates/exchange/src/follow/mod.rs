@@ -7,13 +7,13 @@
 //! | `receiving` | taking answers in |
 //! | `token` | keeping tokens across a restart |
 //! | `former` | the lanes that have left the list |
-//! | `wiring` | how the exchange drives all this |
+//! | `driving` | the questions and jobs of a fetch on one link |
 
+mod driving;
 mod former;
 mod receiving;
 mod statement;
 mod token;
-mod wiring;
 
 pub(crate) use former::{Fate, Named};
 
@@ -91,8 +91,16 @@ enum Sequel {
     Failed(Problem),
 }
 
+/// What other parts must hear of. The caller takes these after a sweep, an advance or a job.
+pub(crate) enum Event {
+    /// A fetch of the list has ended.
+    Fetched(LinkId, Option<Problem>),
+    Close(LinkId, &'static str),
+}
+
 #[derive(Default)]
 pub(crate) struct Follower {
+    events: Vec<Event>,
     peers: BTreeMap<WriterId, Memory>,
     /// The saved tokens are being read.
     is_loading: bool,
@@ -122,6 +130,10 @@ fn digest(start: u64, parts: &BTreeSet<String>) -> u64 {
 }
 
 impl Follower {
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
     /// Peers are not greeted until it has its saved tokens.
     pub fn is_loading(&self) -> bool {
         self.is_loading

@@ -1,9 +1,9 @@
 //! Saying what a tablet holds in the lanes that it asks for. All of this runs in jobs.
 
 use super::Locators;
-use crate::Host;
 use crate::watch::fingerprint::{self, Fingerprint, GROUP_LANES, NO_FINGERPRINT, SUMMED_LANES_MAX};
 use crate::watch::message::{Change, PAGE_LANES_MAX, Page, Stated};
+use crate::{Deferral, Host};
 use bytes::Bytes;
 
 /// Up to this many lanes in which the tablet holds something get locators at once. Sums are far shorter, but cost a round
@@ -46,7 +46,7 @@ impl Summed {
 }
 
 /// Turns lanes that are new to the peer into [`Change::Summed`], if the tablet holds something in many of them.
-pub(super) fn sum(host: &dyn Host, lanes: &mut [(String, Change)], salt: u64) -> Result<Summed, String> {
+pub(super) fn sum(host: &dyn Host, lanes: &mut [(String, Change)], salt: u64) -> Result<Summed, Deferral> {
     let (snapshot, mut summed, mut indexes) =
         (host.store().snapshot(), Summed { salt, ..Summed::default() }, Vec::new());
     let is_held = |part: &str| snapshot.lane(part, Default::default()).is_ok_and(|places| !places.is_empty());
@@ -55,7 +55,7 @@ pub(super) fn sum(host: &dyn Host, lanes: &mut [(String, Change)], salt: u64) ->
         return Ok(Summed::default());
     }
     for (index, (part, _)) in added().take(SUMMED_LANES_MAX) {
-        let fingerprint = fingerprint::fingerprint(&snapshot, part, salt).map_err(|error| error.to_string())?;
+        let fingerprint = fingerprint::fingerprint(&snapshot, part, salt)?;
         if fingerprint != NO_FINGERPRINT {
             summed.parts.push(part.clone());
             summed.fingerprints.push(fingerprint);
@@ -67,7 +67,11 @@ pub(super) fn sum(host: &dyn Host, lanes: &mut [(String, Change)], salt: u64) ->
 }
 
 /// A lane that has moved and is among those `stated` before keeps that locator.
-pub(super) fn pages(host: &dyn Host, lanes: Vec<(String, Change)>, mut stated: Locators) -> Result<Vec<Page>, String> {
+pub(super) fn pages(
+    host: &dyn Host,
+    lanes: Vec<(String, Change)>,
+    mut stated: Locators,
+) -> Result<Vec<Page>, Deferral> {
     let (mut pages, mut room) = (Vec::<Page>::new(), 0_usize);
     for (part, change) in lanes {
         let held = match (change, stated.remove(&part)) {

@@ -5,7 +5,7 @@
 
 use super::{PEERS_MAX, parts};
 use crate::watch::message::Token;
-use crate::{Host, WorkList};
+use crate::{Deferral, Host, WorkList};
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Domain, Hash, WriterId, cbor_struct};
 use twinlaw_store::{LogPosition, Snapshot, TOKENS_MEMO};
@@ -30,7 +30,7 @@ fn read(snapshot: &Snapshot, list: &WorkList) -> (Hash, Vec<Saved>) {
 }
 
 /// Of two calls at once, one's token may be lost.
-pub(super) fn save(host: &dyn Host, list: &WorkList, saved: Saved) -> Result<(), String> {
+pub(super) fn save(host: &dyn Host, list: &WorkList, saved: Saved) -> Result<(), Deferral> {
     let (digest, earlier) = read(&host.store().snapshot(), list);
     let tokens = [saved].into_iter().chain(earlier.into_iter().filter(|earlier| earlier.peer != saved.peer));
     host.set_memo(TOKENS_MEMO, &(digest, Vec::from_iter(tokens.take(PEERS_MAX))).to_cbor())

@@ -33,7 +33,7 @@ fn hold(host: &dyn Host, suffix: &Verified, shelve: bool) -> Result<(), store::E
                 .for_each(|it| enrolments.push(&Item::Enrolment(it)));
         }
         let enrolments = store.verify_packs([&enrolments.unsealed(fleet)?], store::Source::Peer)?;
-        host.admit(&[Arc::new(enrolments)]).map_err(|deferral| std::io::Error::other(deferral.reason))?;
+        host.admit(&[Arc::new(enrolments)]).map_err(std::io::Error::other)?;
     }
     crate::photo::admit_attached(host, suffix)?;
     if shelve { store.shelf().put(&[suffix]) } else { Ok(()) }

@@ -196,7 +196,7 @@ impl Exchange {
             Message::Need(missing) => self.needs.on_need(&mut self.node, id, missing),
             Message::Outcome { writer, tip, outcome } => self.on_outcome(id, writer, tip, outcome),
             Message::Question(question) => self.on_question(id, question)?,
-            Message::Response(response) => self.on_response(id, response)?,
+            Message::Response(response) => self.follower.on_response(&mut self.node, id, response)?,
             Message::Want { transfer, want, staged } => self.on_want(id, transfer, want, staged)?,
             Message::Resumed(transfer) => self.downloads.on_resumed(id, transfer),
             Message::Data { transfer, pieces } => self.on_data(id, transfer, pieces)?,

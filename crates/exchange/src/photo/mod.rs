@@ -214,7 +214,7 @@ pub(crate) fn admit_attached(host: &dyn Host, suffix: &Verified) -> Result<(), s
     suffix.photo_packs().try_for_each(|pack| photos.append_pack(&pack?))?;
     if !photos.is_empty() {
         let photos = Arc::new(host.store().verify(photos, store::Source::Peer)?);
-        host.admit(&[photos]).map_err(|deferral| std::io::Error::other(deferral.reason))?;
+        host.admit(&[photos]).map_err(std::io::Error::other)?;
     }
     Ok(())
 }

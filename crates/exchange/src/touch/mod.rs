@@ -9,9 +9,10 @@ mod holdings;
 mod lease;
 #[cfg(test)]
 mod tests;
-mod wiring;
 
 pub use lease::Lease;
+
+pub(crate) use holdings::Stock;
 
 use crate::LinkId;
 use crate::message::ChainTip;

@@ -2,7 +2,7 @@
 
 use super::fingerprint::{self, Fingerprint, GROUP_LANES};
 use super::message::{Ending, Stated};
-use crate::{Answer, Host, Kept, LaneRequest, Problem, Step};
+use crate::{Answer, Deferral, Host, Kept, LaneRequest, Problem, Step};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::Position;
@@ -114,13 +114,13 @@ impl Stage {
         }
     }
 
-    fn try_step(self, host: &dyn Host, step: &mut Step, ahead: &mut Ahead) -> Result<Next, String> {
+    fn try_step(self, host: &dyn Host, step: &mut Step, ahead: &mut Ahead) -> Result<Next, Deferral> {
         let mut answer = match self {
             Stage::Answering(answer) => answer,
             Stage::Asked(mut request) => {
-                *ahead = request.find_ahead().map_err(|error| error.to_string())?;
-                let is_surveyed = request.survey.sums.is_empty()
-                    || request.survey.step(&request.snapshot.for_one_pass()).map_err(|error| error.to_string())?;
+                *ahead = request.find_ahead()?;
+                let is_surveyed =
+                    request.survey.sums.is_empty() || request.survey.step(&request.snapshot.for_one_pass())?;
                 if !is_surveyed || !request.locators.is_empty() {
                     return Ok(Next::Step(Stage::Asked(request)));
                 }

@@ -102,8 +102,8 @@ pub(crate) struct EmptyHost {
     pub has_patches: AtomicBool,
 }
 
-fn unavailable<T>() -> Result<T, String> {
-    Err("the bench cannot do this".to_owned())
+fn unavailable<T>() -> Result<T, Deferral> {
+    Err(Deferral { delay: Delay::Other, reason: "the bench cannot do this".to_owned() })
 }
 
 impl Host for EmptyHost {
@@ -136,14 +136,14 @@ impl Host for EmptyHost {
     }
 
     fn admit(&self, _: &[Arc<Verified>]) -> Result<Vec<Admit>, Deferral> {
-        unavailable().map_err(|reason| Deferral { delay: Delay::Other, reason })
-    }
-
-    fn excerpt(&self, _: &Snapshot, _: &[LaneRequest], _: &mut Introduced) -> Result<(Spool, Vec<String>), String> {
         unavailable()
     }
 
-    fn answer(&self, _: Snapshot, _: Vec<LaneRequest>, _: Vec<Kept>) -> Result<Option<Box<dyn Answer>>, String> {
+    fn excerpt(&self, _: &Snapshot, _: &[LaneRequest], _: &mut Introduced) -> Result<(Spool, Vec<String>), Deferral> {
+        unavailable()
+    }
+
+    fn answer(&self, _: Snapshot, _: Vec<LaneRequest>, _: Vec<Kept>) -> Result<Option<Box<dyn Answer>>, Deferral> {
         unavailable()
     }
 
@@ -151,11 +151,11 @@ impl Host for EmptyHost {
         unreachable!("the bench has no work list")
     }
 
-    fn locator(&self, _: &str) -> Result<Vec<Position>, String> {
+    fn locator(&self, _: &str) -> Result<Vec<Position>, Deferral> {
         Ok(Vec::new())
     }
 
-    fn loose_heads(&self, _: &Snapshot) -> Result<Vec<(String, Vec<Position>)>, String> {
+    fn loose_heads(&self, _: &Snapshot) -> Result<Vec<(String, Vec<Position>)>, Deferral> {
         Ok(Vec::new())
     }
 
@@ -163,13 +163,13 @@ impl Host for EmptyHost {
         self.has_patches.load(Ordering::Relaxed)
     }
 
-    fn seal(&self, _: Vec<Witness>) -> Result<(), String> {
+    fn seal(&self, _: Vec<Witness>) -> Result<(), Deferral> {
         unavailable()
     }
 
     fn set_connected(&self, _: bool) {}
 
-    fn set_memo(&self, _: &[u8], _: &[u8]) -> Result<(), String> {
+    fn set_memo(&self, _: &[u8], _: &[u8]) -> Result<(), Deferral> {
         unavailable()
     }
 
@@ -177,7 +177,7 @@ impl Host for EmptyHost {
         self.notes.lock().unwrap().get(key).cloned()
     }
 
-    fn set_note(&self, key: &str, value: &[u8]) -> Result<(), String> {
+    fn set_note(&self, key: &str, value: &[u8]) -> Result<(), Deferral> {
         if self.is_failing.load(Ordering::Relaxed) {
             return unavailable();
         }

@@ -28,7 +28,7 @@ impl Exchange {
                     self.held.on_carried(&self.node, parcel);
                     let writers: BTreeSet<_> = parcel.seals().iter().map(|seal| seal.writer).collect();
                     writers.into_iter().for_each(|writer| self.settle_owed(writer));
-                    self.follow_carried(parcel, *is_read, origin.link);
+                    self.follower.follow_carried(&mut self.node, parcel, *is_read, origin.link);
                     self.carrier.on_carried(origin.link.is_some());
                     self.witnesses.note(&mut self.node, parcel, origin);
                 }

@@ -104,7 +104,7 @@ impl Exchange {
             Event::Lacks(link, (writer, tip)) => self.on_offer(link, Offer { writer, tip, kind: OfferKind::Hurry }),
             Event::Want(link, want) => _ = self.downloads.open(&mut self.node, link, want, Purpose::Causes),
             Event::Surveyed => self.held.act_on_survey(&mut self.node, &self.roster),
-            Event::HeadsNoted(link) => self.on_former_lanes_noted(link),
+            Event::HeadsNoted(link) => self.follower.on_former_lanes_noted(&mut self.node, link),
             Event::Reopen(link) => self.close(link, "the ticks that were kept for this plant must be fetched again"),
         }
     }
@@ -124,8 +124,8 @@ impl Exchange {
 
     pub(crate) fn on_talk(&mut self, id: LinkId, talk: Talk) -> Result<(), &'static str> {
         match talk {
-            Talk::Seals(named) => self.on_seals_named(id, named),
-            Talk::Fates(fates) => self.on_fates(id, fates),
+            Talk::Seals(named) => self.follower.on_seals_named(&mut self.node, id, named),
+            Talk::Fates(fates) => self.follower.on_fates(&mut self.node, id, fates),
             talk => self.held.on_talk(&mut self.node, id, talk).map(|()| self.act_on_held()),
         }
     }
@@ -142,7 +142,7 @@ impl Exchange {
         match (self.node.role, link.peer.role(), link.peer.id()) {
             (Role::Plant, Role::Tablet, tablet) => self.held.awaits_word(&mut self.node, id, tablet),
             (Role::Tablet, Role::Plant, _) if self.node.is_whole() => self.held.state_heads(&mut self.node, id),
-            (Role::Tablet, Role::Plant, _) => self.awaits_former_lanes(id),
+            (Role::Tablet, Role::Plant, _) => self.follower.awaits_former_lanes(&mut self.node, id),
             _ => false,
         }
     }

@@ -28,6 +28,7 @@ macro_rules! parts {
 parts! {
     downloads: crate::transfer::Downloads,
     uploads: crate::transfer::Uploads,
+    follower: crate::follow::Follower => act_on_follower,
     held: crate::held::Held => act_on_held,
     vouching: crate::vouch::Vouching,
     roster: crate::roster::Roster,

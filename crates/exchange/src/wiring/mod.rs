@@ -16,6 +16,7 @@ mod openings;
 mod photos;
 mod status;
 mod tablet;
+mod touch;
 mod transfers;
 mod watches;
 

@@ -120,6 +120,10 @@ impl Node {
         self.roots.contains(&writer)
     }
 
+    pub fn list(&self) -> &Arc<WorkList> {
+        &self.list
+    }
+
     pub fn is_whole(&self) -> bool {
         *self.list == WorkList::All
     }

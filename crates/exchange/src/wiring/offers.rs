@@ -78,7 +78,7 @@ impl Exchange {
         }
         if kind == OfferKind::Hand && self.held.shelf().is_shelved(writer, tip) {
             // An earlier link may have broken between the packs and their lanes.
-            self.follow_once(id, writer);
+            self.follower.follow_once(&mut self.node, id, writer);
         }
         if held_there {
             self.on_held_by_plant(id, writer, tip);
@@ -138,7 +138,7 @@ impl Exchange {
             && writer == self.node.me
             && !self.node.holds(writer, tip)
         {
-            self.on_changed(id);
+            self.follower.on_changed(&mut self.node, id);
         }
         if !durable {
             self.carrier.on_news();

@@ -41,7 +41,7 @@ impl Exchange {
             if self.node.links.get(&id).is_some_and(|link| !link.spoke) && self.can_speak() {
                 self.speak(id);
             }
-            self.follow_if_due(id);
+            self.follower.follow_if_due(&mut self.node, &self.rests, id, self.carrier.saved());
             self.fetch_photos_if_due(id);
             self.finish_opening(id);
         }

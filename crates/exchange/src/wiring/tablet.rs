@@ -1,5 +1,7 @@
-//! Seals a tablet's patches, and holds its hellos back until they would be true.
+//! Seals a tablet's patches, holds its hellos back until they would be true, and acts on how its fetches end.
 
+use crate::follow::Event;
+use crate::transfer::Cargo;
 use crate::{Class, Exchange, Problem};
 
 impl Exchange {
@@ -15,6 +17,20 @@ impl Exchange {
         self.node.host.set_connected(true);
         self.carrier.on_news();
         self.sealer.hurry(&self.node);
+    }
+
+    pub(crate) fn act_on_follower(&mut self) {
+        for event in self.follower.take_events() {
+            match event {
+                Event::Fetched(id, problem) => {
+                    self.rests.on_download_ended(Cargo::Lanes, problem.as_ref(), self.node.now_ms());
+                    if let Some(Problem::Refused(reason)) = problem {
+                        self.refusals.note(&self.node, Some(id), false, &reason);
+                    }
+                }
+                Event::Close(id, reason) => self.close(id, reason),
+            }
+        }
     }
 
     pub(crate) fn seal_if_due(&mut self) {

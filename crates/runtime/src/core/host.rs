@@ -12,25 +12,23 @@ use twinlaw_store::{Disk, Snapshot, Spool, Store, Verified};
 
 pub(super) struct Host(pub Arc<Replica>);
 
-fn plain<T>(result: crate::Result<T>) -> Result<T, String> {
-    result.map_err(|error| error.to_string())
-}
-
-fn deferral(error: Error) -> Deferral {
-    let delay = match error.kind() {
-        Code::DiskFull => Delay::DiskFull,
-        Code::Storage => Delay::DiskFailed,
-        _ => Delay::Other,
-    };
-    Deferral { delay, reason: error.to_string() }
+impl From<Error> for Deferral {
+    fn from(error: Error) -> Deferral {
+        let delay = match error.kind() {
+            Code::DiskFull => Delay::DiskFull,
+            Code::Storage => Delay::DiskFailed,
+            _ => Delay::Other,
+        };
+        Deferral { delay, reason: error.to_string() }
+    }
 }
 
 /// Some work in steps, with the replica that it is done at.
 struct At<T>(Arc<Replica>, T);
 
 impl Answer for At<LaneAnswer> {
-    fn step(&mut self) -> Result<Step, String> {
-        plain(self.1.step(&self.0))
+    fn step(&mut self) -> Result<Step, Deferral> {
+        self.1.step(&self.0).map_err(Deferral::from)
     }
 }
 
@@ -46,7 +44,7 @@ impl Incoming for At<IncomingLanes> {
     fn admit(&mut self) -> Result<Option<(Hash, u64)>, Problem> {
         let Some(suffix) = self.1.finish(&self.0).map_err(|error| Problem::of_store(&error))? else { return Ok(None) };
         let id = suffix.id();
-        let admission = self.0.admit(&[Arc::new(suffix)]).map_err(|error| Problem::Deferred(deferral(error)))?;
+        let admission = self.0.admit(&[Arc::new(suffix)]).map_err(|error| Problem::Deferred(error.into()))?;
         match &admission.outcomes[0] {
             Admit::Admitted { new_entries, .. } => Ok(Some((id, *new_entries))),
             Admit::Known => Ok(Some((id, 0))),
@@ -90,7 +88,7 @@ impl twinlaw_exchange::Host for Host {
     }
 
     fn admit(&self, suffixes: &[Arc<Verified>]) -> Result<Vec<Admit>, Deferral> {
-        Ok(self.0.admit(suffixes).map_err(deferral)?.outcomes)
+        Ok(self.0.admit(suffixes)?.outcomes)
     }
 
     fn excerpt(
@@ -98,9 +96,9 @@ impl twinlaw_exchange::Host for Host {
         snapshot: &Snapshot,
         lanes: &[LaneRequest],
         introduced: &mut Introduced,
-    ) -> Result<(Spool, Vec<String>), String> {
-        plain(self.0.end_open_shift(snapshot))?;
-        let excerpt = plain(self.0.excerpt_after(snapshot, lanes, &BTreeSet::new(), introduced))?;
+    ) -> Result<(Spool, Vec<String>), Deferral> {
+        self.0.end_open_shift(snapshot)?;
+        let excerpt = self.0.excerpt_after(snapshot, lanes, &BTreeSet::new(), introduced)?;
         Ok((excerpt.spool, excerpt.unproven))
     }
 
@@ -109,25 +107,25 @@ impl twinlaw_exchange::Host for Host {
         snapshot: Snapshot,
         lanes: Vec<LaneRequest>,
         kept: Vec<Kept>,
-    ) -> Result<Option<Box<dyn Answer>>, String> {
-        plain(self.0.end_open_shift(&snapshot))?;
-        Ok(plain(LaneAnswer::new(snapshot, lanes, kept))?.map(|answer| Box::new(At(self.0.clone(), answer)) as _))
+    ) -> Result<Option<Box<dyn Answer>>, Deferral> {
+        self.0.end_open_shift(&snapshot)?;
+        Ok(LaneAnswer::new(snapshot, lanes, kept)?.map(|answer| Box::new(At(self.0.clone(), answer)) as _))
     }
 
-    fn prepare_lane(&self, part: &str) -> Result<(), String> {
-        plain(self.0.prepare_lane(part))
+    fn prepare_lane(&self, part: &str) -> Result<(), Deferral> {
+        self.0.prepare_lane(part).map_err(Deferral::from)
     }
 
     fn incoming(&self, peer: WriterId, digest: u64) -> Box<dyn Incoming> {
         Box::new(At(self.0.clone(), IncomingLanes::new(&self.0, peer, digest)))
     }
 
-    fn locator(&self, part: &str) -> Result<Vec<Position>, String> {
-        plain(self.0.locator(part))
+    fn locator(&self, part: &str) -> Result<Vec<Position>, Deferral> {
+        self.0.locator(part).map_err(Deferral::from)
     }
 
-    fn loose_heads(&self, earlier: &Snapshot) -> Result<Vec<(String, Vec<Position>)>, String> {
-        let lanes = plain(self.0.loose_heads_since(earlier))?;
+    fn loose_heads(&self, earlier: &Snapshot) -> Result<Vec<(String, Vec<Position>)>, Deferral> {
+        let lanes = self.0.loose_heads_since(earlier)?;
         Ok(lanes.into_iter().map(|(part, heads)| (part, heads.positions().to_vec())).collect())
     }
 
@@ -135,23 +133,23 @@ impl twinlaw_exchange::Host for Host {
         self.0.needs_seal()
     }
 
-    fn seal(&self, witnesses: Vec<Witness>) -> Result<(), String> {
-        plain(self.0.seal(witnesses)).map(drop)
+    fn seal(&self, witnesses: Vec<Witness>) -> Result<(), Deferral> {
+        self.0.seal(witnesses).map_err(Deferral::from).map(drop)
     }
 
     fn set_connected(&self, connected: bool) {
         self.0.set_connected(connected);
     }
 
-    fn set_memo(&self, key: &[u8], value: &[u8]) -> Result<(), String> {
-        plain(self.0.set_memo(key, value))
+    fn set_memo(&self, key: &[u8], value: &[u8]) -> Result<(), Deferral> {
+        self.0.set_memo(key, value).map_err(Deferral::from)
     }
 
     fn note(&self, key: &str) -> Option<Bytes> {
         self.0.note(key)
     }
 
-    fn set_note(&self, key: &str, value: &[u8]) -> Result<(), String> {
-        plain(self.0.set_note(key, Some(value)))
+    fn set_note(&self, key: &str, value: &[u8]) -> Result<(), Deferral> {
+        self.0.set_note(key, Some(value)).map_err(Deferral::from)
     }
 }

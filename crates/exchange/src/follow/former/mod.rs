@@ -9,12 +9,12 @@
 //! | --- | --- |
 //! | this one | which seals to name to which plant, and what its answer means |
 //! | `log` | reading those seals from the tablet's log, and keeping them in a file |
-//! | `wiring` | the check on each link |
+//! | `check` | the check on each link |
 
+mod check;
 mod log;
-mod wiring;
 
-pub(super) use wiring::Checks;
+pub(super) use check::Checks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Tip, WriterId, cbor_enum, cbor_struct};

@@ -1,8 +1,7 @@
 //! Connects being in touch to links, the roster and the history.
 
-use super::holdings::Stock;
-use super::{Echo, Lease, Touch};
 use crate::message::Message;
+use crate::touch::{Echo, Lease, Stock, Touch};
 use crate::{Commit, Exchange, LinkId, Now};
 use twinlaw_history::Role;
 
@@ -12,7 +11,8 @@ const DRIFT_MS_MAX: i64 = 500;
 impl Exchange {
     /// None at a tablet.
     pub fn touch_lease(&mut self) -> Option<Lease> {
-        self.with_touch(|touch, exchange| touch.lease(exchange.node.now_ms()))
+        let now_ms = self.node.now_ms();
+        Some(self.touch()?.lease(now_ms))
     }
 
     /// The plants that count and have not been heard in the last 5 s.
@@ -20,15 +20,13 @@ impl Exchange {
         self.touch.as_ref().map_or_else(Vec::new, |touch| touch.unheard(self.node.now.steady_ms))
     }
 
-    /// None at a tablet.
-    fn with_touch<T>(&mut self, work: impl FnOnce(&mut Touch, &Exchange) -> T) -> Option<T> {
-        let mut touch = self.touch.take()?;
+    /// It is told here of any change in the plants that count. None at a tablet.
+    fn touch(&mut self) -> Option<&mut Touch> {
+        let touch = self.touch.as_deref_mut()?;
         if self.roster.take_changed() {
             touch.set_plants(self.roster.counted().values());
         }
-        let result = work(&mut touch, self);
-        self.touch = Some(touch);
-        Some(result)
+        Some(touch)
     }
 
     pub(crate) fn start_touch(&mut self) {
@@ -64,18 +62,19 @@ impl Exchange {
     }
 
     pub(crate) fn on_echo(&mut self, id: LinkId, echo: Echo) {
-        self.with_touch(|touch, exchange| touch.on_echo(id, echo, exchange.node.now.steady_ms));
+        let now_ms = self.node.now_ms();
+        if let Some(touch) = self.touch() {
+            touch.on_echo(id, echo, now_ms);
+        }
     }
 
     pub(crate) fn advance_touch(&mut self) {
-        let advance = |touch: &mut Touch, exchange: &Exchange| {
-            let stock = Stock { log: &exchange.node.view, held: &exchange.held };
-            // A disk that has not caught up may have lost what it held, and a shelf that is unread may have anything.
-            let is_sure = exchange.is_established() && exchange.has_started();
-            let echoes = if is_sure { touch.take_echoes(&stock) } else { Vec::new() };
-            (echoes, touch.advance(&stock, exchange.node.now.steady_ms))
-        };
-        let Some((echoes, asks)) = self.with_touch(advance) else { return };
+        // A disk that has not caught up may have lost what it held, and a shelf that is unread may have anything.
+        let is_sure = self.touch().is_some() && self.is_established() && self.has_started();
+        let Some(touch) = &mut self.touch else { return };
+        let stock = Stock { log: &self.node.view, held: &self.held };
+        let echoes = if is_sure { touch.take_echoes(&stock) } else { Vec::new() };
+        let asks = touch.advance(&stock, self.node.now_ms());
         echoes.into_iter().for_each(|(link, echo)| self.node.send(link, &Message::Echo(echo)));
         asks.into_iter().for_each(|(link, ask)| self.node.send(link, &Message::Ask(ask)));
     }

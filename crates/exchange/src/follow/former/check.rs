@@ -2,8 +2,9 @@
 
 use super::log::{FEW_BYTES, Fetched, lacking_parts};
 use super::{Fate, Lacking, NAMED_MAX, Named, fates};
+use crate::follow::Follower;
 use crate::held::{Lanes, Talk, tell, tell_heads};
-use crate::{Class, Exchange, Host, LinkId, Problem, WorkList};
+use crate::{Class, Deferral, Host, LinkId, Node, Problem, WorkList};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 use twinlaw_history::Role;
@@ -66,10 +67,10 @@ impl Checks {
 }
 
 impl Check {
-    fn go_on(&mut self, host: &dyn Host, fetched: &mut Fetched, list: &Arc<WorkList>) -> Result<Next, String> {
+    fn go_on(&mut self, host: &dyn Host, fetched: &mut Fetched, list: &Arc<WorkList>) -> Result<Next, Deferral> {
         self.round = self.round.max(fetched.summary.told(self.start));
         loop {
-            let has_more = fetched.step(host, list).map_err(|error| error.to_string())?;
+            let has_more = fetched.step(host, list)?;
             let named = fetched.summary.name(self.round, &mut self.lacking);
             self.round = fetched.summary.round;
             if !named.is_empty() {
@@ -78,16 +79,16 @@ impl Check {
                 break;
             }
         }
-        let parts = lacking_parts(&host.store().snapshot(), list, &self.lacking).map_err(|error| error.to_string())?;
+        let parts = lacking_parts(&host.store().snapshot(), list, &self.lacking)?;
         let located = parts.into_iter().map(|part| host.locator(&part).map(|held| (part, held)));
         located.collect::<Result<_, _>>().map(Next::State)
     }
 }
 
-impl Exchange {
+impl Follower {
     /// Whether this tablet has yet to tell the plant on this link of all that it lacks in the former lanes.
-    pub(crate) fn awaits_former_lanes(&mut self, id: LinkId) -> bool {
-        let (checks, link) = (&self.follower.former, &self.node.links[&id]);
+    pub fn awaits_former_lanes(&mut self, node: &mut Node, id: LinkId) -> bool {
+        let (checks, link) = (&self.former, &node.links()[&id]);
         let (start, changes) = (link.peer_start, checks.changes);
         match checks.links.get(&id) {
             Some(Stage::Done(covered)) if *covered == changes || link.once => return false,
@@ -95,19 +96,19 @@ impl Exchange {
             Some(Stage::Done(_)) | None => {}
             Some(_) => return true,
         }
-        self.advance_check(id, Check { start, round: 0, lacking: Lacking::new(), changes }, None);
+        self.advance_check(node, id, Check { start, round: 0, lacking: Lacking::new(), changes }, None);
         true
     }
 
     /// A lane has left the list, or one that is not on it has got entries.
-    pub(in crate::follow) fn on_former_lanes_changed(&mut self) {
-        self.follower.former.note_change();
-        self.node.link_ids(|link| !link.once).into_iter().for_each(|id| self.node.stir(id));
+    pub(in crate::follow) fn on_former_lanes_changed(&mut self, node: &mut Node) {
+        self.former.note_change();
+        node.link_ids(|link| !link.once).into_iter().for_each(|id| node.stir(id));
     }
 
-    fn advance_check(&mut self, id: LinkId, mut check: Check, answer: Option<(Named, Vec<Fate>)>) {
-        self.follower.former.links.insert(id, Stage::InJob);
-        let (fetched, list) = (self.follower.former.fetched.clone(), self.node.list.clone());
+    fn advance_check(&mut self, node: &mut Node, id: LinkId, mut check: Check, answer: Option<(Named, Vec<Fate>)>) {
+        self.former.links.insert(id, Stage::InJob);
+        let (fetched, list) = (self.former.fetched.clone(), node.list().clone());
         let work = move |host: &dyn Host| {
             let next = fetched.with(host, |fetched| {
                 answer.inspect(|(named, fates)| fetched.summary.on_answer(named, fates, &mut check.lacking));
@@ -115,36 +116,36 @@ impl Exchange {
             });
             (check, next)
         };
-        self.job(Class::Saving, work, move |exchange, (check, next)| match next {
+        node.job(Class::Saving, work, move |follower: &mut Self, node, (check, next)| match next {
             Ok(Next::Ask(named)) => {
-                tell(&mut exchange.node, id, Talk::Seals(named.clone()));
-                exchange.follower.former.links.insert(id, Stage::Asked(check, named));
+                tell(node, id, Talk::Seals(named.clone()));
+                follower.former.links.insert(id, Stage::Asked(check, named));
             }
-            Ok(Next::State(heads)) if heads.is_empty() => exchange.end_check(id, &check),
+            Ok(Next::State(heads)) if heads.is_empty() => follower.end_check(node, id, &check),
             Ok(Next::State(heads)) => {
-                tell_heads(&mut exchange.node, id, &heads);
-                exchange.follower.former.links.insert(id, Stage::Stated(check));
+                tell_heads(node, id, &heads);
+                follower.former.links.insert(id, Stage::Stated(check));
             }
             // The next exchange checks again. Damage lasts until a restart, and the status reports it.
             Err(reason) => {
-                if exchange.node.host.store().damage().is_empty() {
+                if node.host().store().damage().is_empty() {
                     let reason = format!("the lanes that this tablet no longer follows were not compared: {reason}");
-                    exchange.node.note_problem(id, &Problem::deferred(reason));
+                    node.note_problem(id, &Problem::deferred(reason));
                 }
-                exchange.follower.former.links.insert(id, Stage::Done(check.changes));
-                exchange.node.stir(id);
+                follower.former.links.insert(id, Stage::Done(check.changes));
+                node.stir(id);
             }
         });
     }
 
-    fn end_check(&mut self, id: LinkId, &Check { start, round, changes, .. }: &Check) {
-        self.follower.former.links.insert(id, Stage::Done(changes));
-        self.follower.former.passed = Some((start, changes));
-        self.node.stir(id);
+    fn end_check(&mut self, node: &mut Node, id: LinkId, &Check { start, round, changes, .. }: &Check) {
+        self.former.links.insert(id, Stage::Done(changes));
+        self.former.passed = Some((start, changes));
+        node.stir(id);
         if round == 0 {
             return;
         }
-        let fetched = self.follower.former.fetched.clone();
+        let fetched = self.former.fetched.clone();
         let save = move |host: &dyn Host| {
             fetched.with(host, |fetched| {
                 fetched.has_changed |= fetched.summary.told(start) < round;
@@ -152,54 +153,54 @@ impl Exchange {
                 fetched.save_if_due(host);
             });
         };
-        self.job(Class::Bulk, save, |_, ()| {});
+        node.job(Class::Bulk, save, |_: &mut Self, _, ()| {});
     }
 
-    pub(crate) fn on_seals_named(&mut self, id: LinkId, named: Named) -> Result<(), &'static str> {
-        if self.node.role != Role::Plant || named.iter().map(|(_, tips)| tips.len()).sum::<usize>() > NAMED_MAX {
+    pub fn on_seals_named(&mut self, node: &mut Node, id: LinkId, named: Named) -> Result<(), &'static str> {
+        if node.role() != Role::Plant || named.iter().map(|(_, tips)| tips.len()).sum::<usize>() > NAMED_MAX {
             return Err("seals were named to a tablet, or too many were");
         }
-        if !self.follower.former.answering.insert(id) {
+        if !self.former.answering.insert(id) {
             return Err("seals were named before the last ones were answered");
         }
-        self.job(
+        node.job(
             Class::Saving,
             move |host| fates(&host.store().snapshot(), &named),
-            move |exchange, fates| {
-                exchange.follower.former.answering.remove(&id);
-                tell(&mut exchange.node, id, Talk::Fates(fates));
+            move |follower: &mut Self, node, fates| {
+                follower.former.answering.remove(&id);
+                tell(node, id, Talk::Fates(fates));
             },
         );
         Ok(())
     }
 
-    pub(crate) fn on_fates(&mut self, id: LinkId, fates: Vec<Fate>) -> Result<(), &'static str> {
-        let Some(Stage::Asked(check, named)) = self.follower.former.links.remove(&id) else {
+    pub fn on_fates(&mut self, node: &mut Node, id: LinkId, fates: Vec<Fate>) -> Result<(), &'static str> {
+        let Some(Stage::Asked(check, named)) = self.former.links.remove(&id) else {
             return Err("the fates of seals came unasked");
         };
-        self.advance_check(id, check, Some((named, fates)));
+        self.advance_check(node, id, check, Some((named, fates)));
         Ok(())
     }
 
     /// From now on this start of the plant asks for those lanes until it has them.
-    pub(crate) fn on_former_lanes_noted(&mut self, id: LinkId) {
-        let mut stated = self.follower.former.links.extract_if(id..=id, |_, stage| matches!(stage, Stage::Stated(_)));
+    pub fn on_former_lanes_noted(&mut self, node: &mut Node, id: LinkId) {
+        let mut stated = self.former.links.extract_if(id..=id, |_, stage| matches!(stage, Stage::Stated(_)));
         if let Some((_, Stage::Stated(check))) = stated.next() {
             drop(stated);
-            self.end_check(id, &check);
+            self.end_check(node, id, &check);
         }
     }
 
-    pub(in crate::follow) fn sweep_former_lanes(&mut self) {
-        let (checks, now_ms, end) = (&mut self.follower.former, self.node.now.steady_ms, self.node.view.position().0);
-        checks.links.retain(|id, _| self.node.links.contains_key(id));
+    pub(in crate::follow) fn sweep_former_lanes(&mut self, node: &mut Node) {
+        let (checks, now_ms, end) = (&mut self.former, node.now_ms(), node.view().position().0);
+        checks.links.retain(|id, _| node.links().contains_key(id));
         let (read, due_ms) = &mut checks.read_ahead;
-        let has_much = *self.node.list != WorkList::All && end >= *read + FEW_BYTES;
+        let has_much = **node.list() != WorkList::All && end >= *read + FEW_BYTES;
         if !has_much || now_ms < *due_ms.get_or_insert(now_ms + READ_AHEAD_MS) {
             return;
         }
         checks.read_ahead = (end, None);
-        let (fetched, list) = (checks.fetched.clone(), self.node.list.clone());
+        let (fetched, list) = (checks.fetched.clone(), node.list().clone());
         let read = move |host: &dyn Host| {
             fetched.with(host, |fetched| {
                 // The next check meets any error again, and reports it.
@@ -207,6 +208,6 @@ impl Exchange {
                 fetched.save_if_due(host);
             });
         };
-        self.job(Class::Heavy, read, |_, ()| {});
+        node.job(Class::Heavy, read, |_: &mut Self, _, ()| {});
     }
 }

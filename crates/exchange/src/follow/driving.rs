@@ -1,0 +1,233 @@
+//! The questions and jobs of a fetch on one link.
+
+use super::receiving::{Fetched, Next};
+use super::{Event, Follower, Locators, Request, Sequel, parts, statement, token};
+use crate::link::{Link, encode};
+use crate::message::Message;
+use crate::transfer::{Cargo, Rests};
+use crate::watch::KEPT_MAX;
+use crate::watch::message::{Ask, Ending, Page, Question, Response};
+use crate::{Channel, Class, Commit, Deferral, Host, LinkId, Node, Problem};
+use bytes::Bytes;
+use twinlaw_history::{Role, Tip, WriterId};
+use twinlaw_store::Verified;
+
+/// A peer that keeps asking for another try must not keep an exchange going for ever.
+const REFETCHES_MAX: u32 = 3;
+
+impl Follower {
+    pub fn load_tokens(&mut self, node: &mut Node) {
+        let list = node.list().clone();
+        if parts(&list).is_empty() {
+            return;
+        }
+        self.is_loading = true;
+        node.job(
+            Class::Bulk,
+            move |host| (token::load(host, &list), list),
+            |follower: &mut Self, node, (loaded, list)| {
+                follower.restore(&list, loaded);
+                node.stir_silent_links();
+            },
+        );
+    }
+
+    pub fn on_commit(&mut self, node: &mut Node, commit: &Commit) {
+        // A fetched lane may be off the list just now, and back on it before a peer hears of either.
+        let is_fetched = commit.suffix.seals().is_empty();
+        let followed = || commit.suffix.parts().filter(|part| is_fetched || node.list().follows(part));
+        self.mark(commit.suffix.seals().is_empty().then(|| commit.suffix.id()), followed);
+        let is_own = !is_fetched && commit.suffix.seals().iter().all(|seal| seal.writer == node.me());
+        if !node.is_whole() && !is_own && commit.suffix.parts().any(|part| !node.list().follows(part)) {
+            self.on_former_lanes_changed(node);
+        }
+    }
+
+    /// Fetches the lanes of a carried suffix too, so that the tablet can read them and holds their causes.
+    pub fn follow_carried(&mut self, node: &mut Node, suffix: &Verified, is_read: bool, link: Option<LinkId>) {
+        let Some(writer) = suffix.seals().last().map(|seal| seal.writer) else { return };
+        if link.is_some() || !is_read {
+            self.want_carried(writer, suffix.parts().map(str::to_owned));
+        }
+        link.into_iter().for_each(|id| self.follow_once(node, id, writer));
+    }
+
+    /// The peer has handed over this writer's chain, so it should have the lanes too.
+    pub fn follow_once(&mut self, node: &mut Node, id: LinkId, writer: WriterId) {
+        if self.want_once(id, writer) {
+            self.on_changed(node, id);
+        }
+    }
+
+    pub fn on_list_changed(&mut self, node: &mut Node) {
+        self.on_former_lanes_changed(node);
+        node.link_ids(|_| true).into_iter().for_each(|id| self.on_changed(node, id));
+    }
+
+    pub fn on_changed(&mut self, node: &mut Node, id: LinkId) {
+        self.ask_again(id, node.tuning().list_refresh_ms);
+        node.stir(id);
+    }
+
+    pub fn sweep_links(&mut self, node: &mut Node) {
+        self.sweep_former_lanes(node);
+        // A plant may have no other way to learn of those runs.
+        let is_due = |link: &Link| !link.once && link.peer.role() == Role::Plant && self.has_news_for(link.peer.id());
+        node.link_ids(is_due).into_iter().for_each(|id| self.on_changed(node, id));
+        self.sweep(|id| node.links().contains_key(&id)).into_iter().for_each(|id| node.stir(id));
+        for id in self.downloads.stalled(node.now_ms()) {
+            self.events.push(Event::Close(id, "the peer stopped answering the work list"));
+        }
+    }
+
+    /// A plant is known to have `saved` this tablet's chain through that seal.
+    pub fn follow_if_due(&mut self, node: &mut Node, rests: &Rests, id: LinkId, saved: Option<Tip>) {
+        let now_ms = node.now_ms();
+        let Some(link) = node.link(id).filter(|link| link.spoke && !node.is_whole()) else { return };
+        let (opening, peer, is_plant) = (&link.opening, link.peer.id(), link.peer.role() == Role::Plant);
+        let is_due = !opening.followed || (!link.once && self.is_due(id, now_ms));
+        // Packs go first. The peer then knows this tablet's heads, and this tablet has the pack of each run it gets.
+        let nothing_to_hand = is_plant && node.view().tips(node.me()).last() == saved.as_ref();
+        let packs_done = link.greeted && opening.owed == 0 && (opening.followed || opening.unanswered.is_empty());
+        let is_early = !(nothing_to_hand || packs_done);
+        // But a new list is much to fetch, and comes down from a plant while they go up.
+        let may_be_early = is_plant && !opening.followed && self.is_new_to(peer, node.list());
+        if is_due && rests.is_resting(node, Cargo::Lanes, id) {
+            // Nothing else may stir a link that has just opened.
+            self.ask_at(id, rests.until_ms(Cargo::Lanes));
+        } else if is_due
+            && (!is_early || may_be_early)
+            && let Some(request) = self.begin(id, peer, node.list(), is_early, now_ms)
+        {
+            self.ask_for_lanes(node, id, peer, request);
+        }
+    }
+
+    fn ask_for_lanes(
+        &mut self,
+        node: &mut Node,
+        id: LinkId,
+        peer: WriterId,
+        Request { since, saved, mut lanes, stated, digest }: Request,
+    ) {
+        let (salt, hops) = (node.rng().u64(..), self.next_hops(node, id));
+        let state = move |host: &dyn Host| {
+            let summed = statement::sum(host, &mut lanes, salt)?;
+            Ok((statement::pages(host, lanes, stated)?, summed, host.incoming(peer, digest)))
+        };
+        node.job(Class::Bulk, state, move |follower: &mut Self, node, stated: Result<_, Deferral>| match stated {
+            Ok((pages, summed, incoming)) if node.links().contains_key(&id) => {
+                let kept = incoming.kept().rchunks(KEPT_MAX).next().unwrap_or_default().to_vec();
+                let ask = Ask { since, saved, kept, salt: summed.salt, sums: summed.sums() };
+                follower.downloads.begin(id, peer, incoming, summed, node.now_ms());
+                follower.state_lanes(node, id, hops, pages, Question::Ask(ask));
+            }
+            failed => {
+                let problem = failed.err().map_or_else(link_ended, Problem::deferred);
+                follower.on_lanes_fetched(node, id, Fetched { peer, ending: Ending::Failed(problem), admitted: None });
+            }
+        });
+    }
+
+    fn next_hops(&self, node: &Node, id: LinkId) -> u64 {
+        node.link(id).map_or(0, |link| link.hops + 1)
+    }
+
+    /// The statement counts as following what had come when its job began.
+    fn state_lanes(&mut self, node: &mut Node, id: LinkId, hops: u64, pages: Vec<Page>, last: Question) {
+        node.link(id).inspect(|link| self.on_stated(link.peer.id(), &pages));
+        let questions = pages.into_iter().map(Question::State).chain([last]);
+        questions.for_each(|question| node.send_bytes(id, Channel::Urgent, encode(hops, &Message::Question(question))));
+    }
+
+    pub fn on_response(&mut self, node: &mut Node, id: LinkId, response: Response) -> Result<(), &'static str> {
+        let (downloads, now_ms) = (&mut self.downloads, node.now_ms());
+        match response {
+            Response::Differ(groups) => self.on_differ(node, id, &groups),
+            Response::Piece(bytes, is_last) => downloads.on_piece(id, &bytes, is_last, now_ms),
+            Response::Pause => downloads.on_pause(id, now_ms),
+            Response::End(ending) => downloads.on_end(id, ending, now_ms),
+            Response::Changed => {
+                self.on_changed(node, id);
+                Ok(())
+            }
+        }
+    }
+
+    fn on_differ(&mut self, node: &mut Node, id: LinkId, groups: &[(u32, Bytes)]) -> Result<(), &'static str> {
+        let lanes = self.downloads.take_summed(id, node.now_ms())?.differing(groups);
+        let hops = self.next_hops(node, id);
+        node.job(
+            Class::Bulk,
+            |host| statement::pages(host, lanes, Locators::new()),
+            move |follower: &mut Self, node, pages| match pages {
+                Ok(pages) => follower.state_lanes(node, id, hops, pages, Question::Restated),
+                Err(reason) => {
+                    node.note_problem(id, &Problem::deferred(reason));
+                    follower.events.push(Event::Close(id, "the tablet cannot read its lanes"));
+                }
+            },
+        );
+        Ok(())
+    }
+
+    /// What has come over a link that has ended is still kept.
+    pub fn on_link_down(&mut self, node: &Node, id: LinkId) {
+        // It fails if no answer was arriving.
+        let _ = self.downloads.on_end(id, Ending::Failed(link_ended()), node.now_ms());
+    }
+
+    pub fn advance(&mut self, node: &mut Node) {
+        for id in self.downloads.links() {
+            let next = self.downloads.next(id);
+            for _ in 0..self.downloads.take_credits(id) {
+                node.send(id, &Message::Question(Question::More));
+            }
+            match next {
+                Some(Next::Over(fetched)) => self.on_lanes_fetched(node, id, fetched),
+                Some(Next::Task(task)) => node.job(
+                    Class::Bulk,
+                    |_| task.run(),
+                    move |follower: &mut Self, node, taken| match follower.downloads.on_taken(id, taken) {
+                        Ok(fetched) => follower.on_lanes_fetched(node, id, fetched),
+                        Err(true) => node.send(id, &Message::Question(Question::Cancel)),
+                        Err(false) => {}
+                    },
+                ),
+                None => {}
+            }
+        }
+    }
+
+    fn on_lanes_fetched(&mut self, node: &mut Node, id: LinkId, Fetched { peer, ending, admitted }: Fetched) {
+        let Some(sequel) = self.end(id, peer, ending, admitted.map(|(suffix, _)| suffix)) else { return };
+        let problem = if let Sequel::Failed(problem) = &sequel { Some(problem) } else { None };
+        self.events.push(Event::Fetched(id, problem.cloned()));
+        if let Some(problem) = problem {
+            node.note_problem(id, problem);
+            self.ask_at(id, node.now_ms() + node.tuning().list_retry_ms);
+        } else if let Some((saved, list)) = self.token_to_save(peer, node.view().position().0) {
+            let warn = |_: &mut Self, _: &mut Node, saved: Result<(), Deferral>| {
+                saved.unwrap_or_else(|error| tracing::warn!(%error, "could not save a work list's token"));
+            };
+            node.job(Class::Bulk, move |host| token::save(host, &list, saved), warn);
+        }
+        node.link_ids(|_| true).into_iter().for_each(|id| node.stir(id));
+        let Some(opening) = node.opening_mut(id) else { return };
+        opening.entries += admitted.map_or(0, |(_, new_entries)| new_entries);
+        opening.refetches += u32::from(sequel == Sequel::AskAgain && !opening.followed);
+        let is_hopeless = opening.refetches > REFETCHES_MAX;
+        match sequel {
+            Sequel::AskAgain if !is_hopeless => self.ask_at(id, 0),
+            Sequel::Restate => {}
+            _ => opening.followed = true,
+        }
+        if is_hopeless {
+            node.note_problem(id, &Problem::deferred("the peer keeps forgetting the work list"));
+        }
+    }
+}
+
+fn link_ended() -> Problem {
+    Problem::Unreachable("the link ended".to_owned())
+}
