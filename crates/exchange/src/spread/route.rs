@@ -4,11 +4,13 @@
 //! is passed on before it is checked, so it reaches the farthest plant in one crossing. In a flood only the word goes:
 //! each plant fetches at its own pace, and offers the suffix onward once it has it.
 
+use super::Spread;
 use super::unasked_bytes;
+use crate::fetch::Fetch;
 use crate::fetch::Haste;
 use crate::message::{ChainTip, Message};
 use crate::sites::Member;
-use crate::{Exchange, LinkId};
+use crate::{LinkId, Node};
 use bytes::Bytes;
 use std::cmp::Reverse;
 use twinlaw_history::cbor_struct;
@@ -29,48 +31,49 @@ pub(crate) struct Route {
 }
 cbor_struct!(Route { tip, from, targets, suffix });
 
-impl Exchange {
-    pub(super) fn start_route(&mut self, tip: ChainTip, suffix: &Verified) {
+pub(crate) enum Routed {
+    /// The suffix has come with its route. The plant on `holder` has it in its log.
+    Brought {
+        holder: LinkId,
+        suffix: Bytes,
+    },
+    Fetch(LinkId, Haste),
+}
+
+impl Spread {
+    pub(super) fn start_route(&mut self, node: &mut Node, fetch: &Fetch, tip: ChainTip, suffix: &Verified) {
         let targets = self.sites.in_reach().map(|(_, plant)| plant.member).collect();
-        let has_room = self.holders.bytes() <= self.node.config.tuning.flood_bytes
-            && self
-                .fetch
-                .wants
-                .line(Haste::Handed)
-                .chain(self.fetch.wants.line(Haste::Routed))
-                .nth(FLOOD_WANTS)
-                .is_none();
+        let has_room = self.holders.bytes() <= node.tuning().flood_bytes
+            && fetch.wants.line(Haste::Handed).chain(fetch.wants.line(Haste::Routed)).nth(FLOOD_WANTS).is_none();
         let suffix = has_room.then(|| unasked_bytes(suffix)).flatten();
-        self.pass_along(Route { tip, from: self.node.start, targets, suffix }, true);
+        self.pass_along(node, Route { tip, from: node.start(), targets, suffix }, true);
     }
 
-    pub(super) fn pass_along(&mut self, route: Route, enters: bool) {
+    pub(super) fn pass_along(&mut self, node: &mut Node, route: Route, enters: bool) {
         // A long link is quick only if it has lately carried much, so single shifts keep to a few. A flood needs all.
         let salt = if route.suffix.is_some() { 0 } else { u64::from(route.tip.1.id.0[0]) };
         let mut shares = Vec::from_iter(self.sites.delegate(&route.targets, enters, salt));
         shares.sort_by_key(|(_, targets)| Reverse(targets.len()));
         for (link, targets) in shares {
-            self.node.send(link, &Message::Route(Route { targets, suffix: route.suffix.clone(), ..route }));
+            node.send(link, &Message::Route(Route { targets, suffix: route.suffix.clone(), ..route }));
         }
     }
 
-    pub(crate) fn on_route(&mut self, link: LinkId, route: Route) {
-        let (tip, is_here) = (route.tip, self.node.view.holds_seal(route.tip.0, route.tip.1).unwrap_or(false));
+    /// Passes a route on if it can, and says how this plant is to get the suffix.
+    pub fn on_route(&mut self, node: &mut Node, link: LinkId, route: Route) -> Option<Routed> {
+        let (tip, is_here) = (route.tip, node.view().holds_seal(route.tip.0, route.tip.1).unwrap_or(false));
         let holder = self.sites.link_to(route.from).filter(|_| !is_here);
         if let Some(suffix) = route.suffix.clone() {
-            self.pass_along(route, false);
-            if let Some(holder) = holder
-                && !self.take_unasked(holder, tip, &suffix)
-            {
-                self.want(holder, tip, Haste::Spare);
-            }
+            self.pass_along(node, route, false);
+            Some(Routed::Brought { holder: holder?, suffix })
         } else if is_here {
-            self.pass_along(Route { from: self.node.start, ..route }, false);
+            self.pass_along(node, Route { from: node.start(), ..route }, false);
+            None
         } else if route.targets.is_empty() {
-            self.want(link, tip, Haste::Routed);
+            Some(Routed::Fetch(link, Haste::Routed))
         } else {
-            self.want(link, tip, Haste::Duty);
-            self.spread.duties.insert(tip, route.targets);
+            self.duties.insert(tip, route.targets);
+            Some(Routed::Fetch(link, Haste::Duty))
         }
     }
 }

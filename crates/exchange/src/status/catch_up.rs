@@ -11,11 +11,13 @@ pub(crate) struct Unserved {
     unasked_ms: Option<u64>,
     /// The same for what its latest request covers.
     asked_ms: Option<u64>,
+    /// What the link's `hops` was when the peer last asked for lanes.
+    pub asked_hops: u64,
 }
 
 impl Unserved {
     pub fn new(now_ms: u64) -> Unserved {
-        Unserved { unasked_ms: Some(now_ms), asked_ms: None }
+        Unserved { unasked_ms: Some(now_ms), asked_ms: None, asked_hops: 0 }
     }
 
     pub fn on_changed(&mut self, now_ms: u64) {

@@ -9,14 +9,15 @@ use crate::{Channel, Class, LinkId};
 
 impl Watches {
     pub fn hear(&mut self, node: &mut Node, id: LinkId, question: Question) -> Result<(), &'static str> {
-        let Some(link) = node.links.get_mut(&id) else { return Ok(()) };
+        let Some(link) = node.link(id) else { return Ok(()) };
+        let (hops, owner, listens) = (link.hops, (link.peer.id(), link.peer_start), !link.once);
+        let unserved = node.unserved_mut(id).expect("the link was just found");
         if matches!(question, Question::Ask(_) | Question::Restated) {
-            link.asked_hops = link.hops;
+            unserved.asked_hops = hops;
         }
         if matches!(question, Question::Ask(_)) {
-            link.unserved.on_asked();
+            unserved.on_asked();
         }
-        let (owner, listens) = ((link.peer.id(), link.peer_start), !link.once);
         self.on_question(&Asker { link: id, owner, listens, view: node.view(), now_ms: node.now_ms() }, question)
     }
 
@@ -46,15 +47,15 @@ impl Watches {
                 Action::Tell(event) => return Some(event),
                 Action::Send(id, Response::Changed) => {
                     let now_ms = node.now_ms();
-                    node.links.entry(id).and_modify(|link| link.unserved.on_changed(now_ms));
+                    node.unserved_mut(id).into_iter().for_each(|unserved| unserved.on_changed(now_ms));
                     node.send(id, &Message::Response(Response::Changed));
                 }
                 Action::Send(id, response) => {
                     if matches!(response, Response::End(Ending::Level(_))) {
-                        node.links.entry(id).and_modify(|link| link.unserved.on_answered());
+                        node.unserved_mut(id).into_iter().for_each(|unserved| unserved.on_answered());
                     }
                     // An answer counts as following its question, whatever else has come since.
-                    let hops = node.link(id).map_or(0, |link| link.asked_hops + 1);
+                    let hops = node.link(id).map_or(0, |link| link.unserved.asked_hops + 1);
                     node.send_bytes(id, Channel::Bulk, encode(hops, &Message::Response(response)));
                 }
             }

@@ -6,13 +6,13 @@ use twinlaw_history::WriterId;
 
 impl Exchange {
     /// Notes a tip that this node lacks. False if the link has ended, as it does when the peer is past its limit.
-    pub(crate) fn owe(&mut self, id: LinkId, tip: ChainTip, asked: bool) -> bool {
+    pub(super) fn owe(&mut self, id: LinkId, tip: ChainTip, asked: bool) -> bool {
         self.node.links.contains_key(&id)
             && self.owed.add(&mut self.node, id, tip, asked).map_err(|reason| self.close(id, reason)).is_ok()
     }
 
     /// Answers for each owed tip of `writer` that is now in the log or on the shelf.
-    pub(crate) fn settle_owed(&mut self, writer: WriterId) {
+    pub(super) fn settle_owed(&mut self, writer: WriterId) {
         for (tip, link) in self.owed.of(writer).collect::<Vec<_>>() {
             if let Some(outcome) = self.held.outcome_for(&self.node, &self.safe, link, writer, tip) {
                 self.conclude_owed(link, (writer, tip), outcome);
@@ -21,7 +21,7 @@ impl Exchange {
     }
 
     /// Gives up, for now, on a tip that was to come over this link.
-    pub(crate) fn fail_owed(&mut self, link: LinkId, tip: ChainTip, problem: &Problem) {
+    pub(super) fn fail_owed(&mut self, link: LinkId, tip: ChainTip, problem: &Problem) {
         self.conclude_owed(link, tip, Outcome::Problem(problem.clone()));
     }
 
@@ -32,7 +32,7 @@ impl Exchange {
     }
 
     /// Records how a peer's tip fared here, and tells the peer if it asked.
-    pub(crate) fn answer(&mut self, id: LinkId, tip: ChainTip, outcome: Outcome, asked: bool) {
+    pub(super) fn answer(&mut self, id: LinkId, tip: ChainTip, outcome: Outcome, asked: bool) {
         if matches!(outcome, Outcome::Shelved(Some(_))) && self.node.links.get(&id).is_some_and(|link| !link.mesh) {
             return self.owed.postpone(id, tip, asked, self.node.now_ms());
         }

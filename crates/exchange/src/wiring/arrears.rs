@@ -9,20 +9,20 @@ use twinlaw_history::{Role, WriterId};
 const GAP_MS_PER_PLANT: u64 = 50;
 
 impl Exchange {
-    pub(crate) fn start_arrears(&mut self) {
+    pub(super) fn start_arrears(&mut self) {
         let tips_of = |writer| self.node.view.tips(writer).into_iter().map(move |tip| (writer, tip));
         let tips = self.node.view.enrolments().flat_map(|enrolment| tips_of(enrolment.id()));
         self.arrears = (self.node.role == Role::Plant).then(|| Box::new(Arrears::new(tips, self.node.now.steady_ms)));
     }
 
-    pub(crate) fn tell_arrears(&mut self, commit: &Commit) {
+    pub(super) fn tell_arrears(&mut self, commit: &Commit) {
         if let Some(arrears) = &mut self.arrears {
             let seals = commit.suffix.seals().iter().map(|seal| (seal.writer, seal.tip));
             arrears.on_commit(seals, commit.new_entries, self.node.now.steady_ms);
         }
     }
 
-    pub(crate) fn sweep_arrears(&mut self) {
+    pub(super) fn sweep_arrears(&mut self) {
         let Some(arrears) = &mut self.arrears else { return };
         let gap_ms = GAP_MS_PER_PLANT * self.node.mesh.len().max(4) as u64;
         let mut words =
@@ -37,7 +37,7 @@ impl Exchange {
     }
 
     /// What this plant holds and another is not known to.
-    pub(crate) fn lack_of(&self, plant: WriterId) -> Option<Lack> {
+    pub(super) fn lack_of(&self, plant: WriterId) -> Option<Lack> {
         self.arrears.as_ref()?.lack(plant, self.node.now.steady_ms)
     }
 }

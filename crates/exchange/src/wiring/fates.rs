@@ -9,7 +9,7 @@ use twinlaw_store::Verified;
 
 impl Exchange {
     /// `source` is none for a suffix that was tried again after waiting.
-    pub(crate) fn on_fate(&mut self, fate: Fate, origin: Origin, source: Option<Source>) {
+    pub(super) fn on_fate(&mut self, fate: Fate, origin: Origin, source: Option<Source>) {
         if source == Some(Source::Shelf) {
             self.held.on_shelved_read(if let Fate::Failed(problem) = &fate { Some(problem) } else { None });
         }

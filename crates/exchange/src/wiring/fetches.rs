@@ -10,15 +10,15 @@ use twinlaw_history::{Hash, Role, Tip, WriterId};
 use twinlaw_store::Spool;
 
 impl Exchange {
-    pub(crate) fn is_lagging(&self) -> bool {
+    pub(super) fn is_lagging(&self) -> bool {
         self.fetch.is_lagging(&self.node)
     }
 
-    pub(crate) fn is_flooded(&self) -> bool {
-        self.fetch.is_flooded(&self.node, &self.holders)
+    pub(super) fn is_flooded(&self) -> bool {
+        self.fetch.is_flooded(&self.node, self.spread.holders())
     }
 
-    pub(crate) fn sweep_lag(&mut self) {
+    pub(super) fn sweep_lag(&mut self) {
         let is_swamped = self.node.role == Role::Plant && self.held.in_memory() as u64 > self.node.tuning().lag_ticks;
         if self.fetch.sweep_lag(&self.node, is_swamped) || is_swamped {
             // Without a tick that it is to keep, this plant could not answer for that writer's later ones either.
@@ -27,12 +27,12 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn want(&mut self, link: LinkId, tip: ChainTip, haste: Haste) {
-        self.fetch.want(&mut self.node, &self.holders, link, tip, haste);
+    pub(super) fn want(&mut self, link: LinkId, tip: ChainTip, haste: Haste) {
+        self.fetch.want(&mut self.node, self.spread.holders(), link, tip, haste);
     }
 
-    pub(crate) fn start_pulls(&mut self) {
-        let pressure = Pressure { holders: &self.holders, intake: &self.intake, rests: &self.rests };
+    pub(super) fn start_pulls(&mut self) {
+        let pressure = Pressure { holders: self.spread.holders(), intake: &self.intake, rests: &self.rests };
         self.fetch.start_pulls(&mut self.node, pressure, |node, id, writer, tips, haste| {
             let (link, is_own) = (&node.links[&id], writer == node.me);
             let shelve = link.peer.role() == Role::Tablet || !node.is_whole() || is_own;
@@ -44,7 +44,7 @@ impl Exchange {
     }
 
     /// Takes a suffix that came unasked as if it had been pulled over `link`. False if there is no room for it.
-    pub(crate) fn take_unasked(&mut self, link: LinkId, (writer, tip): ChainTip, suffix: &Bytes) -> bool {
+    pub(super) fn take_unasked(&mut self, link: LinkId, (writer, tip): ChainTip, suffix: &Bytes) -> bool {
         if !self.fetch.can_take(&self.node, &self.intake, writer) {
             return false;
         }
@@ -55,7 +55,7 @@ impl Exchange {
     }
 
     /// A pull has ended, and all that it brought has been dealt with. `tips` are those that the peer had offered.
-    pub(crate) fn on_pulled(&mut self, link: LinkId, writer: WriterId, tips: Vec<Tip>, problem: Option<Problem>) {
+    pub(super) fn on_pulled(&mut self, link: LinkId, writer: WriterId, tips: Vec<Tip>, problem: Option<Problem>) {
         if problem.is_none() {
             self.held.note_unfilled(&self.node, link, writer, &tips);
         }
@@ -84,13 +84,13 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn on_history_hash(&mut self, link: LinkId, theirs: Hash, opening: bool) {
+    pub(super) fn on_history_hash(&mut self, link: LinkId, theirs: Hash, opening: bool) {
         if self.fetch.on_history_hash(&mut self.node, link, theirs, opening) {
             self.on_compared(link, opening);
         }
     }
 
-    pub(crate) fn on_compare(&mut self, link: LinkId, opening: bool, spans: Vec<Span>) -> Result<(), &'static str> {
+    pub(super) fn on_compare(&mut self, link: LinkId, opening: bool, spans: Vec<Span>) -> Result<(), &'static str> {
         let (shown, is_over) = self.fetch.on_compare(&mut self.node, link, opening, spans)?;
         self.on_shown(link, shown, opening);
         if is_over {
@@ -99,10 +99,10 @@ impl Exchange {
         Ok(())
     }
 
-    pub(crate) fn on_shown(&mut self, id: LinkId, tips: Vec<ChainTip>, opening: bool) {
+    pub(super) fn on_shown(&mut self, id: LinkId, tips: Vec<ChainTip>, opening: bool) {
         let snapshot = self.node.snapshot();
         for tip in tips.into_iter().filter(|(writer, tip)| !snapshot.holds_seal(*writer, *tip).unwrap_or(false)) {
-            if !self.fetch.is_for_stream(&mut self.node, &self.holders, id, tip, opening) {
+            if !self.fetch.is_for_stream(&mut self.node, self.spread.holders(), id, tip, opening) {
                 continue;
             }
             if opening && !self.owe(id, tip, false) {
@@ -119,9 +119,9 @@ impl Exchange {
         self.node.stir(id);
     }
 
-    pub(crate) fn start_stream(&mut self, id: LinkId) {
-        let pressure = Pressure { holders: &self.holders, intake: &self.intake, rests: &self.rests };
-        match self.fetch.next_stream(&mut self.node, pressure, id, self.sites.upstream_for(id)) {
+    pub(super) fn start_stream(&mut self, id: LinkId) {
+        let pressure = Pressure { holders: self.spread.holders(), intake: &self.intake, rests: &self.rests };
+        match self.fetch.next_stream(&mut self.node, pressure, id, self.spread.sites().upstream_for(id)) {
             Next::Wait => {}
             Next::Held(tips) => {
                 tips.into_iter().for_each(|(writer, _)| self.settle_owed(writer));
@@ -138,7 +138,7 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn on_streamed(&mut self, id: LinkId, tips: Vec<ChainTip>, everything: bool, problem: Option<Problem>) {
+    pub(super) fn on_streamed(&mut self, id: LinkId, tips: Vec<ChainTip>, everything: bool, problem: Option<Problem>) {
         match self.fetch.on_streamed(&mut self.node, id, &tips, everything, problem.is_some()) {
             Streamed::Whole => self.start_stream(id),
             Streamed::Short => {}
@@ -152,7 +152,7 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn sweep_streams(&mut self) {
+    pub(super) fn sweep_streams(&mut self) {
         self.fetch.wants.stir();
         for id in self.node.link_ids(|link| link.behind.has_tips()) {
             self.start_stream(id);
@@ -167,6 +167,6 @@ impl Exchange {
             self.node.links.get_mut(&id).expect("the link was just listed").behind.forget_admitted(is_here);
             self.node.stir(id);
         }
-        self.fetch.probe_if_due(&mut self.node, &self.holders);
+        self.fetch.probe_if_due(&mut self.node, self.spread.holders());
     }
 }

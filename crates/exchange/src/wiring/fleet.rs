@@ -57,7 +57,7 @@ impl Exchange {
         self.lone.has_shared_causes(tip)
     }
 
-    pub(crate) fn advance_vouching(&mut self) {
+    pub(super) fn advance_vouching(&mut self) {
         let links = self.vouching.open_links();
         // An empty plant cannot name a peer that has not answered, and those that hear it must not take it to know none.
         // It learns who is at an address as the link opens, but passes that on only after the hello.

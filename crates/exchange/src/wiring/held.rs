@@ -71,7 +71,7 @@ impl Exchange {
         self.held.check_invariants();
     }
 
-    pub(crate) fn act_on_held(&mut self) {
+    pub(super) fn act_on_held(&mut self) {
         for event in self.held.take_events() {
             self.act_on(event);
         }
@@ -109,7 +109,7 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn sweep_held(&mut self) {
+    pub(super) fn sweep_held(&mut self) {
         self.held.sweep_waiting(&mut self.node, self.intake.inbox().is_behind());
         self.held.sweep_shelf(&mut self.node);
         self.held.sweep_kept(&mut self.node);
@@ -122,7 +122,7 @@ impl Exchange {
         self.act_on_held();
     }
 
-    pub(crate) fn on_talk(&mut self, id: LinkId, talk: Talk) -> Result<(), &'static str> {
+    pub(super) fn on_talk(&mut self, id: LinkId, talk: Talk) -> Result<(), &'static str> {
         match talk {
             Talk::Seals(named) => self.follower.on_seals_named(&mut self.node, id, named),
             Talk::Fates(fates) => self.follower.on_fates(&mut self.node, id, fates),
@@ -132,7 +132,7 @@ impl Exchange {
 
     /// Whether the exchange on this link must stay open, for lanes that a tablet is to give or for its word on its
     /// missing packs.
-    pub(crate) fn awaits_tablet(&mut self, id: LinkId) -> bool {
+    pub(super) fn awaits_tablet(&mut self, id: LinkId) -> bool {
         if self.held.awaits_causes(&mut self.node, id) {
             return true;
         }

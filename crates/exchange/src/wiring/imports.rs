@@ -32,13 +32,13 @@ impl Exchange {
         self.witnesses.on_sealed(&mut self.node);
     }
 
-    pub(crate) fn on_push(&mut self, pushed: Pushed, rush: bool) {
+    pub(super) fn on_push(&mut self, pushed: Pushed, rush: bool) {
         self.intake.push_unasked(pushed, rush, self.is_lagging(), self.node.now_ms());
     }
 
-    pub(crate) fn start_imports(&mut self) {
+    pub(super) fn start_imports(&mut self) {
         self.held.retry_waiting(&mut self.node);
-        self.intake.empty_inbox(&self.node, self.is_lagging(), self.gather_ms());
+        self.intake.empty_inbox(&self.node, self.is_lagging(), self.spread.gather_ms(&self.node));
         let Exchange { node, intake, downloads, fetch, held, .. } = self;
         let download = |source| match source {
             Source::Transfer(id) => Some((id, downloads.get(id).expect("a transfer outlives its queue"))),

@@ -70,7 +70,7 @@ impl Node {
 
 impl Exchange {
     /// As [`Node::job`], for a result that more than one part must hear of.
-    pub(crate) fn job<R: Send + 'static>(
+    pub(super) fn job<R: Send + 'static>(
         &mut self,
         class: Class,
         work: impl FnOnce(&dyn Host) -> R + Send + 'static,

@@ -1,4 +1,7 @@
 //! The top of the exchange, which owns the parts and routes between them.
+//!
+//! The fields of [`Exchange`] and [`Node`] are private to this module, and those of each part to its own. So a part cannot
+//! reach another, and the code here can use a part only through its methods.
 
 mod answers;
 mod arrears;
@@ -7,13 +10,18 @@ pub(crate) mod bench;
 mod fates;
 mod fetches;
 mod fleet;
+mod greetings;
 mod held;
 mod imports;
 mod jobs;
+mod links;
+mod messages;
 mod node;
 mod offers;
 mod openings;
 mod photos;
+mod referrals;
+mod spreading;
 mod status;
 mod tablet;
 mod touch;
@@ -22,3 +30,213 @@ mod watches;
 
 pub(crate) use jobs::Part;
 pub(crate) use node::Node;
+
+use crate::{
+    Config, Host, Notice, Now, Output, dial, fetch, follow, intake, level, lone, needs, photo, referral, roster, safe,
+    spread, transfer, vouch, watch, witnesses,
+};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// A longer gap between calls means that this process was paused, and its peers were not silent.
+const PAUSE_MS: u64 = 1_000;
+
+pub struct Exchange {
+    node: Node,
+    started_ms: u64,
+    swept_ms: u64,
+    dialler: dial::Dialler,
+    owed: level::Owed,
+    syncs: level::Syncs,
+    fetch: fetch::Fetch,
+    downloads: transfer::Downloads,
+    rests: transfer::Rests,
+    uploads: transfer::Uploads,
+    intake: intake::Intake,
+    held: crate::held::Held,
+    sealer: crate::tablet::Sealer,
+    carrier: crate::tablet::Carrier,
+    spread: spread::Spread,
+    safe: safe::Safe,
+    lone: lone::Lone,
+    roster: roster::Roster,
+    /// None at a tablet.
+    touch: Option<Box<crate::touch::Touch>>,
+    /// None at a tablet.
+    arrears: Option<Box<crate::arrears::Arrears>>,
+    catch_ups: crate::status::CatchUps,
+    vouching: vouch::Vouching,
+    watches: watch::Watches,
+    follower: follow::Follower,
+    loads: referral::Loads,
+    detours: referral::Detours,
+    photos: photo::Photos,
+    refusals: crate::status::Refusals,
+    needs: needs::Needs,
+    witnesses: witnesses::Witnesses,
+}
+
+impl Exchange {
+    /// `seed` must be fresh at each start.
+    pub fn new(host: Arc<dyn Host>, config: Config, seed: u64, now: Now) -> Self {
+        let mut node = Node::new(host, config, seed, now);
+        let host = &*node.host;
+        let mut exchange = Exchange {
+            watches: watch::Watches::new(node.rng.u64(..)),
+            started_ms: now.steady_ms,
+            swept_ms: now.steady_ms,
+            dialler: dial::Dialler::new(host, &node.config),
+            owed: Default::default(),
+            syncs: Default::default(),
+            fetch: Default::default(),
+            downloads: Default::default(),
+            rests: Default::default(),
+            uploads: Default::default(),
+            intake: Default::default(),
+            held: crate::held::Held::new(host),
+            sealer: Default::default(),
+            carrier: crate::tablet::Carrier::new(host),
+            spread: spread::Spread::new(&node),
+            safe: Default::default(),
+            lone: Default::default(),
+            roster: roster::Roster::load(host),
+            touch: None,
+            arrears: None,
+            catch_ups: Default::default(),
+            vouching: vouch::Vouching::new(host),
+            follower: Default::default(),
+            loads: referral::Loads::new(node.config.tuning.referral_queue),
+            detours: Default::default(),
+            photos: Default::default(),
+            refusals: Default::default(),
+            needs: Default::default(),
+            witnesses: Default::default(),
+            node,
+        };
+        exchange.held.load_shelf(&mut exchange.node);
+        exchange.follower.load_tokens(&mut exchange.node);
+        exchange.downloads.start(&mut exchange.node);
+        exchange.roster.start(&exchange.node, exchange.dialler.addresses());
+        exchange.start_touch();
+        exchange.start_arrears();
+        exchange
+    }
+
+    /// Call this before each batch of other calls.
+    pub fn set_time(&mut self, now: Now) {
+        let gap_ms = now.steady_ms.saturating_sub(self.node.now.steady_ms);
+        if gap_ms > PAUSE_MS {
+            self.node.links.values_mut().for_each(|link| link.pulse.on_pause(gap_ms, now.steady_ms));
+        }
+        self.doubt_touch(now);
+        self.node.now = now;
+    }
+
+    /// Acts on all that happened since the last call. Call it after each batch of other calls, after any commit or
+    /// change of work list, and at [`Exchange::wake_ms`].
+    pub fn advance(&mut self) {
+        self.fetch.on_batch_ended();
+        self.take_work_list();
+        self.take_commits();
+        if self.node.now.steady_ms >= self.swept_ms + self.sweep_ms() {
+            self.swept_ms = self.node.now.steady_ms;
+            self.sweep_links();
+            self.dialler.sweep(&mut self.node);
+            self.sweep_lag();
+            self.sweep_held();
+            self.sweep_streams();
+            self.lone.sweep(&mut self.node, self.spread.holders());
+            self.watches.sweep(&mut self.node);
+            self.follower.sweep_links(&mut self.node);
+            self.act_on_follower();
+            self.sweep_referrals();
+            self.sweep_downloads();
+            self.carrier.sweep(&mut self.node, || self.held.shelf().tips(None));
+            self.sweep_photos();
+            self.sweep_arrears();
+        }
+        self.seal_if_due();
+        self.follower.advance(&mut self.node);
+        self.act_on_follower();
+        self.advance_openings();
+        self.roster.advance(&mut self.node);
+        self.advance_vouching();
+
+        self.advance_spread();
+        self.advance_touch();
+        self.start_pulls();
+        self.start_imports();
+        self.uploads.advance(&mut self.node);
+        self.advance_watches();
+    }
+
+    /// When to call [`Exchange::advance`] if nothing else happens.
+    pub fn wake_ms(&self) -> u64 {
+        let idle =
+            self.node.links.is_empty() && self.dialler.is_idle() && self.detours.is_idle() && self.held.is_idle();
+        let sweep_ms = self.swept_ms + if idle { PAUSE_MS } else { self.sweep_ms() };
+        let touch_ms = self.touch.as_ref().and_then(|touch| touch.wake_ms());
+        [self.intake.wake_ms(), self.spread.wake_ms(), touch_ms].into_iter().flatten().fold(sweep_ms, u64::min)
+    }
+
+    fn sweep_ms(&self) -> u64 {
+        if self.held.has_just_deferred(&self.node) {
+            self.node.config.tuning.busy_sweep_ms
+        } else {
+            self.node.config.tuning.sweep_ms
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Output> {
+        self.node.out.pop_front()
+    }
+
+    fn take_work_list(&mut self) {
+        let list = self.node.host.work_list();
+        if Arc::ptr_eq(&list, &self.node.list) {
+            return;
+        }
+        let was_whole = self.node.is_whole();
+        self.node.list = list;
+        if was_whole == self.node.is_whole() {
+            self.follower.on_list_changed(&mut self.node);
+        } else {
+            self.restart_links("the tablet's work list changed its kind");
+            self.follower.reset();
+            self.held.reload(&mut self.node);
+        }
+    }
+
+    fn take_commits(&mut self) {
+        let (commits, view) = self.node.host.take_commits();
+        self.node.view = view;
+        let mut last_commits = BTreeMap::new();
+        for (index, commit) in commits.iter().enumerate() {
+            last_commits.extend(commit.suffix.seals().iter().map(|seal| (seal.writer, index)));
+        }
+        for (index, commit) in commits.into_iter().enumerate() {
+            self.roster.on_commit(&self.node, &commit);
+            self.tell_touch(&commit);
+            self.tell_arrears(&commit);
+            self.mark_watches(&commit);
+            self.follower.on_commit(&mut self.node, &commit);
+            self.spread.on_commit(&mut self.node, &commit);
+            let me = self.node.me;
+            let is_fetched = |tip| self.held.missing(me, tip).is_some() || self.fetch.wants.is_coming(me);
+            self.lone.on_commit(&self.node, &commit, self.spread.holders(), is_fetched);
+            for writer in commit.suffix.seals().iter().map(|seal| seal.writer) {
+                if last_commits.get(&writer) != Some(&index) {
+                    continue;
+                }
+                last_commits.remove(&writer);
+                self.fetch.wants.forget(writer, |tip| self.node.view.holds_seal(writer, tip).unwrap_or(false));
+                self.rests.on_committed(writer);
+                self.settle_owed(writer);
+            }
+            self.photos.on_commit(&self.node, &commit);
+            self.offer_commit(&commit);
+            self.held.on_commit(&commit);
+            self.node.notify(Notice::Committed(commit));
+        }
+    }
+}

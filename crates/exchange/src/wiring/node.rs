@@ -4,7 +4,8 @@ use crate::fetch::Behind;
 use crate::level::Opening;
 use crate::link::{Link, channel, encode};
 use crate::message::Message;
-use crate::{Channel, Command, Config, Host, LinkId, Now, Output, Problem, Tuning, WorkList};
+use crate::status::Unserved;
+use crate::{Channel, Command, Config, Host, LinkId, Notice, Now, Output, Problem, Tuning, WorkList};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,30 +14,30 @@ use twinlaw_store::Snapshot;
 
 /// It holds no part, so one part cannot reach another through it.
 pub(crate) struct Node {
-    pub host: Arc<dyn Host>,
-    pub config: Config,
-    pub me: WriterId,
-    pub role: Role,
+    pub(super) host: Arc<dyn Host>,
+    pub(super) config: Config,
+    pub(super) me: WriterId,
+    pub(super) role: Role,
     /// New at each start of the process.
-    pub start: u64,
-    pub rng: fastrand::Rng,
-    pub now: Now,
+    pub(super) start: u64,
+    pub(super) rng: fastrand::Rng,
+    pub(super) now: Now,
     /// The history as of the last commit that has been dealt with here.
-    pub view: Snapshot,
-    pub list: Arc<WorkList>,
-    pub roots: BTreeSet<WriterId>,
-    pub links: BTreeMap<LinkId, Link>,
+    pub(super) view: Snapshot,
+    pub(super) list: Arc<WorkList>,
+    pub(super) roots: BTreeSet<WriterId>,
+    pub(super) links: BTreeMap<LinkId, Link>,
     /// The standing links to other plants.
-    pub mesh: Vec<LinkId>,
+    pub(super) mesh: Vec<LinkId>,
     /// The links whose opening may be able to go on.
-    pub stirred: BTreeSet<LinkId>,
-    pub out: VecDeque<Output>,
+    pub(super) stirred: BTreeSet<LinkId>,
+    pub(super) out: VecDeque<Output>,
     dials: u64,
 }
 
 /// What a part may read.
 impl Node {
-    pub fn new(host: Arc<dyn Host>, config: Config, seed: u64, now: Now) -> Node {
+    pub(super) fn new(host: Arc<dyn Host>, config: Config, seed: u64, now: Now) -> Node {
         let (mut rng, view) = (fastrand::Rng::with_seed(seed), host.take_commits().1);
         Node {
             me: host.identity().id(),
@@ -124,6 +125,11 @@ impl Node {
         &self.list
     }
 
+    /// Tells this start of the process from others, and from its clones.
+    pub fn start(&self) -> u64 {
+        self.start
+    }
+
     pub fn is_whole(&self) -> bool {
         *self.list == WorkList::All
     }
@@ -201,6 +207,14 @@ impl Node {
     /// What the peer on a link has shown, and this node lacks.
     pub fn behind_mut(&mut self, id: LinkId) -> Option<&mut Behind> {
         self.links.get_mut(&id).map(|link| &mut link.behind)
+    }
+
+    pub fn notify(&mut self, notice: Notice) {
+        self.out.push_back(Output::Notice(notice));
+    }
+
+    pub fn unserved_mut(&mut self, id: LinkId) -> Option<&mut Unserved> {
+        self.links.get_mut(&id).map(|link| &mut link.unserved)
     }
 
     pub fn rng(&mut self) -> &mut fastrand::Rng {

@@ -2,13 +2,13 @@
 
 use crate::fetch::Haste;
 use crate::message::{Message, Offer, OfferKind, Outcome, hand};
-use crate::{Commit, Exchange, LinkId, Notice, Output, Problem};
+use crate::{Commit, Exchange, LinkId, Notice, Problem};
 use twinlaw_history::{Decree, Role, Tip, WriterId};
 
 impl Exchange {
     /// What this node hands to the peer as soon as a link opens. No earlier outcome is trusted, because the peer's
     /// disk may have been restored since.
-    pub(crate) fn opening_offers(&mut self, id: LinkId, theirs: &[Offer]) -> Vec<Offer> {
+    pub(super) fn opening_offers(&mut self, id: LinkId, theirs: &[Offer]) -> Vec<Offer> {
         let peer = &self.node.links[&id].peer;
         let offers = match (self.node.role, peer.role()) {
             // A plant that lost its disk must learn of the ticks that were kept for it, admitted here or not.
@@ -35,7 +35,7 @@ impl Exchange {
 
     /// Offers a commit on the links that would not hear of it otherwise: a root's packs to every peer, and a tablet's
     /// own packs to those that it is linked to.
-    pub(crate) fn offer_commit(&mut self, commit: &Commit) {
+    pub(super) fn offer_commit(&mut self, commit: &Commit) {
         let Some(seal) = commit.suffix.seals().last().filter(|seal| !seal.more) else { return };
         let own = self.node.role == Role::Tablet && seal.writer == self.node.me;
         let mut roots = commit.suffix.seals().iter().filter(|seal| seal.role == Role::Root).peekable();
@@ -57,7 +57,7 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn on_offer(&mut self, id: LinkId, offer: Offer) {
+    pub(super) fn on_offer(&mut self, id: LinkId, offer: Offer) {
         let Offer { writer, tip, kind, .. } = offer;
         if kind == OfferKind::Root {
             if !self.node.holds(writer, tip) {
@@ -84,7 +84,7 @@ impl Exchange {
             self.on_held_by_plant(id, writer, tip);
         }
         if matches!(kind, OfferKind::Announce | OfferKind::Covered(_)) {
-            self.on_report(id, offer);
+            self.spread.on_report(&self.node, id, offer);
         }
         match (self.held.outcome_for(&self.node, &self.safe, id, writer, tip), kind) {
             (Some(outcome), OfferKind::Hand) => {
@@ -107,7 +107,7 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn on_outcome(&mut self, id: LinkId, writer: WriterId, tip: Tip, outcome: Outcome) {
+    pub(super) fn on_outcome(&mut self, id: LinkId, writer: WriterId, tip: Tip, outcome: Outcome) {
         self.node.stir(id);
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
         link.opening.unanswered.remove(&(writer, tip));
@@ -119,10 +119,10 @@ impl Exchange {
         // A plant that starts is offered what is shelved of its own chain, and of no other.
         let admitted = matches!(outcome, Outcome::Held { .. });
         if mesh && (admitted || (durable && writer == self.node.me)) && peer != self.node.me {
-            self.node.out.push_back(Output::Notice(Notice::Kept { plant: (peer, start), writer, tip, admitted }));
+            self.node.notify(Notice::Kept { plant: (peer, start), writer, tip, admitted });
         }
         if mesh && matches!(&outcome, Outcome::Problem(problem) if problem.is_lasting()) {
-            self.node.out.push_back(Output::Notice(Notice::CannotKeep((peer, start))));
+            self.node.notify(Notice::CannotKeep((peer, start)));
         }
         if let Outcome::Problem(Problem::Refused(reason)) = &outcome {
             self.refusals.note(&self.node, Some(id), true, reason);

@@ -22,7 +22,7 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn on_level(&mut self, id: LinkId, entries: u64, problem: Option<Problem>, tips: Vec<ChainTip>) {
+    pub(super) fn on_level(&mut self, id: LinkId, entries: u64, problem: Option<Problem>, tips: Vec<ChainTip>) {
         if let Some(Problem::Refused(reason)) = &problem {
             self.refusals.note(&self.node, Some(id), true, reason);
         }
@@ -35,7 +35,7 @@ impl Exchange {
         self.node.stir(id);
     }
 
-    pub(crate) fn advance_openings(&mut self) {
+    pub(super) fn advance_openings(&mut self) {
         self.answer_postponed();
         while let Some(id) = self.node.stirred.pop_first() {
             if self.node.links.get(&id).is_some_and(|link| !link.spoke) && self.can_speak() {

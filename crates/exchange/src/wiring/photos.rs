@@ -12,24 +12,24 @@ impl Exchange {
         self.fetch_photos(|it| Photos::one(&it.node, id, reply));
     }
 
-    pub(crate) fn fetch_photos(&mut self, choose: impl FnOnce(&mut Exchange) -> Option<Fetch>) {
+    pub(super) fn fetch_photos(&mut self, choose: impl FnOnce(&mut Exchange) -> Option<Fetch>) {
         if let Some(fetch) = choose(self) {
             let (link, want) = fetch.want();
             self.photos.on_began(self.downloads.open(&mut self.node, link, want, Purpose::Photos), fetch);
         }
     }
 
-    pub(crate) fn fetch_photos_if_due(&mut self, link: LinkId) {
+    pub(super) fn fetch_photos_if_due(&mut self, link: LinkId) {
         self.fetch_photos(|it| it.photos.next_due(&mut it.node, link, &it.rests, &it.safe));
     }
 
-    pub(crate) fn on_photos_copied(&mut self, link: LinkId, (writer, tip): ChainTip, lacked: Vec<PhotoId>) {
+    pub(super) fn on_photos_copied(&mut self, link: LinkId, (writer, tip): ChainTip, lacked: Vec<PhotoId>) {
         if self.photos.on_copied(&self.node, (writer, tip), lacked) {
             self.safe.note(&mut self.node, link, writer, tip);
         }
     }
 
-    pub(crate) fn sweep_photos(&mut self) {
+    pub(super) fn sweep_photos(&mut self) {
         let Some(link) = self.photos.sweep(&mut self.node) else { return };
         self.fetch_photos(|it| it.photos.any_if_rested(&mut it.node, link, &it.rests));
         if let Some(want) = self.photos.next_mend(&mut self.node) {

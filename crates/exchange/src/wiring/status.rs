@@ -71,7 +71,7 @@ impl Exchange {
     fn spreading(&self) -> usize {
         let is_in_reach = |plant: &WriterId| self.plants().any(|it| it.enrolment.id() == *plant && it.responsive);
         let lacks = self.counted_plants().keys().filter(|it| !is_in_reach(it)).filter_map(|it| self.lack_of(*it));
-        lacks.map(|lack| lack.suffixes as usize).fold(self.holders.len(), usize::max)
+        lacks.map(|lack| lack.suffixes as usize).fold(self.spread.holders().len(), usize::max)
     }
 
     pub fn status(&self) -> Status {

@@ -6,20 +6,20 @@ use crate::{Class, Exchange, Problem};
 
 impl Exchange {
     /// Whether this node's hello would tell the whole truth.
-    pub(crate) fn can_speak(&self) -> bool {
+    pub(super) fn can_speak(&self) -> bool {
         !self.held.shelf().is_loading()
             && !self.sealer.is_owed()
             && !self.follower.is_loading()
             && !self.downloads.is_loading()
     }
 
-    pub(crate) fn on_link_opened(&mut self) {
+    pub(super) fn on_link_opened(&mut self) {
         self.node.host.set_connected(true);
         self.carrier.on_news();
         self.sealer.hurry(&self.node);
     }
 
-    pub(crate) fn act_on_follower(&mut self) {
+    pub(super) fn act_on_follower(&mut self) {
         for event in self.follower.take_events() {
             match event {
                 Event::Fetched(id, problem) => {
@@ -33,7 +33,7 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn seal_if_due(&mut self) {
+    pub(super) fn seal_if_due(&mut self) {
         if !self.sealer.begin_if_due(&self.node) {
             return;
         }

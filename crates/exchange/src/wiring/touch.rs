@@ -29,7 +29,7 @@ impl Exchange {
         Some(touch)
     }
 
-    pub(crate) fn start_touch(&mut self) {
+    pub(super) fn start_touch(&mut self) {
         if self.node.role == Role::Plant {
             let mut touch = Touch::new(self.node.config.tuning.touch_round_ms);
             for plant in self.node.view.enrolments().filter(|it| it.role() == Role::Plant) {
@@ -39,7 +39,7 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn tell_touch(&mut self, commit: &Commit) {
+    pub(super) fn tell_touch(&mut self, commit: &Commit) {
         let Some(touch) = &mut self.touch else { return };
         for seal in commit.suffix.seals().iter().filter(|seal| seal.role == Role::Plant) {
             touch.on_admitted(seal.writer, seal.tip, seal.previous);
@@ -48,7 +48,7 @@ impl Exchange {
 
     /// A steady clock stands still while its machine is suspended, which only the wall clock shows. That clock is used
     /// only to doubt.
-    pub(crate) fn doubt_touch(&mut self, now: Now) {
+    pub(super) fn doubt_touch(&mut self, now: Now) {
         let gained_ms =
             (now.wall_ms - self.node.now.wall_ms) - now.steady_ms.saturating_sub(self.node.now.steady_ms) as i64;
         if let Some(touch) = self.touch.as_mut().filter(|_| gained_ms > DRIFT_MS_MAX) {
@@ -57,18 +57,18 @@ impl Exchange {
     }
 
     /// Two plants have greeted each other.
-    pub(crate) fn begin_touch(&mut self, id: LinkId) {
+    pub(super) fn begin_touch(&mut self, id: LinkId) {
         self.touch.iter_mut().for_each(|touch| touch.on_link_up(id, self.node.links[&id].peer.name()));
     }
 
-    pub(crate) fn on_echo(&mut self, id: LinkId, echo: Echo) {
+    pub(super) fn on_echo(&mut self, id: LinkId, echo: Echo) {
         let now_ms = self.node.now_ms();
         if let Some(touch) = self.touch() {
             touch.on_echo(id, echo, now_ms);
         }
     }
 
-    pub(crate) fn advance_touch(&mut self) {
+    pub(super) fn advance_touch(&mut self) {
         // A disk that has not caught up may have lost what it held, and a shelf that is unread may have anything.
         let is_sure = self.touch().is_some() && self.is_established() && self.has_started();
         let Some(touch) = &mut self.touch else { return };

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use twinlaw_store::Spool;
 
 impl Exchange {
-    pub(crate) fn on_want(
+    pub(super) fn on_want(
         &mut self,
         id: LinkId,
         transfer: TransferId,
@@ -49,13 +49,13 @@ impl Exchange {
     }
 
     /// Goes on as if a transfer had brought this one suffix.
-    pub(crate) fn downloaded(&mut self, link: LinkId, purpose: Purpose, suffix: Spool) -> TransferId {
+    pub(super) fn downloaded(&mut self, link: LinkId, purpose: Purpose, suffix: Spool) -> TransferId {
         let transfer = self.downloads.open_ended(link, purpose, self.node.now_ms());
         self.intake.push(Source::Transfer(transfer), suffix, None);
         transfer
     }
 
-    pub(crate) fn on_data(
+    pub(super) fn on_data(
         &mut self,
         link: LinkId,
         transfer: TransferId,
@@ -101,20 +101,20 @@ impl Exchange {
         }
     }
 
-    pub(crate) fn on_end(&mut self, link: LinkId, transfer: TransferId, end: End) {
+    pub(super) fn on_end(&mut self, link: LinkId, transfer: TransferId, end: End) {
         if self.downloads.on_end(link, transfer, end) {
             self.advance_download(transfer);
         }
     }
 
-    pub(crate) fn cancel(&mut self, transfer: TransferId, problem: Problem) {
+    pub(super) fn cancel(&mut self, transfer: TransferId, problem: Problem) {
         if self.downloads.cancel(&mut self.node, transfer, problem) {
             self.advance_download(transfer);
         }
     }
 
     /// Lets the sender go on, or concludes the transfer, as far as its suffixes have been dealt with.
-    pub(crate) fn advance_download(&mut self, transfer: TransferId) {
+    pub(super) fn advance_download(&mut self, transfer: TransferId) {
         let backlog = self.intake.backlog_bytes(Source::Transfer(transfer));
         let Some(ended) = self.downloads.advance(&mut self.node, transfer, backlog) else { return };
         let Ended { link, purpose, problem, trial } = ended;
@@ -140,13 +140,13 @@ impl Exchange {
         self.node.stir(link);
     }
 
-    pub(crate) fn abandon_downloads(&mut self, link: LinkId) {
+    pub(super) fn abandon_downloads(&mut self, link: LinkId) {
         for transfer in self.downloads.on_link(link) {
             self.cancel(transfer, Problem::Unreachable("the link ended".to_owned()));
         }
     }
 
-    pub(crate) fn sweep_downloads(&mut self) {
+    pub(super) fn sweep_downloads(&mut self) {
         for transfer in self.downloads.stalled(&self.node) {
             self.cancel(transfer, Problem::Unreachable("the peer stopped sending".to_owned()));
         }

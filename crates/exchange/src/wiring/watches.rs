@@ -5,7 +5,7 @@ use crate::watch::message::Question;
 use crate::{Commit, Exchange, LinkId};
 
 impl Exchange {
-    pub(crate) fn mark_watches(&mut self, commit: &Commit) {
+    pub(super) fn mark_watches(&mut self, commit: &Commit) {
         // A tablet is not told of a pack of its own that it has just offered.
         let mut sources = Vec::new();
         if let [seal] = commit.suffix.seals() {
@@ -15,14 +15,14 @@ impl Exchange {
         self.watches.mark(commit, &sources);
     }
 
-    pub(crate) fn on_question(&mut self, id: LinkId, question: Question) -> Result<(), &'static str> {
+    pub(super) fn on_question(&mut self, id: LinkId, question: Question) -> Result<(), &'static str> {
         self.take_commits();
         self.watches.hear(&mut self.node, id, question)?;
         self.act_on_watches();
         Ok(())
     }
 
-    pub(crate) fn advance_watches(&mut self) {
+    pub(super) fn advance_watches(&mut self) {
         self.act_on_watches();
         self.watches.start_steps(&mut self.node);
     }

@@ -1,18 +1,18 @@
 //! The two hellos that open a link, and settle what kind it is.
 
-use super::Link;
+use crate::link::Link;
 use crate::message::{Hello, Message, Offer, PROTOCOL_VERSION};
 use crate::{Exchange, LinkId};
 use twinlaw_history::{Role, WriterId};
 
 impl Exchange {
     /// Speaks first on a link that this node dialled, and otherwise answers what came before it could.
-    pub(crate) fn speak(&mut self, id: LinkId) {
+    pub(super) fn speak(&mut self, id: LinkId) {
         let Some(link) = self.node.links.get_mut(&id) else { return };
         if id.0 % 2 == 1 {
             self.send_hello(id, &[]);
         } else {
-            std::mem::take(&mut link.early).into_iter().for_each(|message| self.handle(id, message));
+            link.take_early().into_iter().for_each(|message| self.handle(id, message));
         }
     }
 
@@ -34,12 +34,7 @@ impl Exchange {
         }
         let both_whole = hello.whole.filter(|_| self.node.is_whole());
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
-        (link.greeted, link.peer_start, link.peer_ready) = (true, hello.start, hello.standing.ready);
-        link.peer_whole = hello.whole.is_some();
-        link.vouch.theirs = hello.standing;
-        link.once |= hello.once;
-        link.greeted_ms = self.node.now.steady_ms;
-        link.mesh = self.node.role == Role::Plant && link.peer.role() == Role::Plant && !link.once;
+        link.on_hello(&hello, self.node.role, self.node.now.steady_ms);
         link.opening.comparing = both_whole.is_some();
         let (listener, mesh) = (!link.spoke, link.mesh);
         if link.peer.id() == self.node.me && hello.start == self.node.start {
@@ -60,7 +55,8 @@ impl Exchange {
             self.ping(id);
             self.roster.on_greeted(&self.node, id);
             self.dialler.introduce(&mut self.node, id, hello.listen);
-            self.join_mesh(id);
+            self.node.mesh.push(id);
+            self.spread.on_greeted(&mut self.node, id);
             self.vouching.on_greeted(&self.node, id);
             self.begin_touch(id);
             self.arrears
@@ -72,7 +68,7 @@ impl Exchange {
         if let Some(hash) = both_whole.filter(|_| listener) {
             self.on_history_hash(id, hash, true);
         }
-        let overtook = self.node.links.get_mut(&id).map(|link| std::mem::take(&mut link.early));
+        let overtook = self.node.links.get_mut(&id).map(|link| link.take_early());
         overtook.into_iter().flatten().for_each(|message| self.handle(id, message));
         self.node.stir(id);
     }

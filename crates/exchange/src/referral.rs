@@ -4,8 +4,6 @@
 //! tablet makes its whole sync there, and comes back if that fails. A referral costs the tablet a second handshake, so a
 //! plant that keeps up makes none.
 
-mod wiring;
-
 use crate::LinkId;
 use std::collections::{BTreeMap, VecDeque};
 use twinlaw_history::WriterId;
@@ -52,13 +50,13 @@ impl Loads {
     }
 
     /// What to tell the mates, if it has changed. A short queue counts as none, so a quiet site says nothing.
-    fn report(&mut self, queue: u64) -> Option<u64> {
+    pub fn report(&mut self, queue: u64) -> Option<u64> {
         let queue = if queue < self.queue_min / 2 { 0 } else { queue };
         (std::mem::replace(&mut self.reported, queue) != queue).then_some(queue)
     }
 
     /// The mate to send the next tablet to, if any would serve it sooner. Each comes with whether it is busy with orders.
-    fn choose(
+    pub fn choose(
         &mut self,
         queue: u64,
         is_busy: bool,
@@ -78,12 +76,12 @@ impl Loads {
 }
 
 /// A sync that has been referred.
-struct Detour {
+pub(crate) struct Detour {
     /// The plant that referred it, and where it was reached.
-    home: (WriterId, String),
-    mate: WriterId,
+    pub home: (WriterId, String),
+    pub mate: WriterId,
     /// When to give up on the mate, unless it has answered.
-    deadline_ms: u64,
+    pub deadline_ms: u64,
 }
 
 /// A tablet's side.
@@ -97,20 +95,20 @@ pub(crate) struct Detours {
 
 impl Detours {
     /// A sync is referred once at most.
-    fn may_be_referred(&self, link: LinkId, plant: WriterId, now_ms: u64) -> bool {
+    pub fn may_be_referred(&self, link: LinkId, plant: WriterId, now_ms: u64) -> bool {
         !self.open.contains_key(&link) && self.failed_ms.get(&plant).is_none_or(|at_ms| now_ms >= at_ms + DISTRUST_MS)
     }
 
-    fn begin(&mut self, link: LinkId, detour: Detour) {
+    pub fn begin(&mut self, link: LinkId, detour: Detour) {
         self.open.insert(link, detour);
     }
 
     /// Whether this is the link of a referral, and someone other than the mate has answered.
-    fn is_wrong_peer(&self, link: LinkId, peer: WriterId) -> bool {
+    pub fn is_wrong_peer(&self, link: LinkId, peer: WriterId) -> bool {
         self.open.get(&link).is_some_and(|detour| detour.mate != peer)
     }
 
-    fn overdue(&self, now_ms: u64) -> Vec<LinkId> {
+    pub fn overdue(&self, now_ms: u64) -> Vec<LinkId> {
         self.open.iter().filter(|(_, detour)| now_ms >= detour.deadline_ms).map(|(link, _)| *link).collect()
     }
 
@@ -119,7 +117,7 @@ impl Detours {
     }
 
     /// The address to go back to, if this is the link of a referral that `has_failed`.
-    fn end(&mut self, link: LinkId, has_failed: bool, now_ms: u64) -> Option<String> {
+    pub fn end(&mut self, link: LinkId, has_failed: bool, now_ms: u64) -> Option<String> {
         let (plant, address) = self.open.remove(&link).filter(|_| has_failed)?.home;
         self.failed_ms.retain(|_, at_ms| now_ms < *at_ms + DISTRUST_MS);
         self.failed_ms.insert(plant, now_ms);

@@ -1,49 +1,12 @@
-//! A link's messages: sending them, and handing each that comes to the module that deals with it.
+//! Hands each message that comes to the part that deals with it.
 
-use super::IS_REVOKED;
-use crate::held::Talk;
+use super::links::IS_REVOKED;
 use crate::intake::Pushed;
-use crate::message::{FIRST_OPTIONAL_KIND, Message, PROTOCOL_VERSION};
+use crate::link::{NOT_OF_VERSION, encode, hello_version, is_optional, version_in};
+use crate::message::{Message, PROTOCOL_VERSION};
 use crate::{Channel, Exchange, LinkId};
-use bytes::Bytes;
 use twinlaw_history::Role;
-use twinlaw_history::cbor::{Codec, Reader, Writer};
-
-const NOT_OF_VERSION: &str = "a message is not of protocol version ";
-
-pub(crate) fn channel(message: &Message) -> Channel {
-    match message {
-        Message::Resumed(_) | Message::Data { .. } | Message::End { .. } | Message::Response(_) => Channel::Bulk,
-        Message::Filler(_) => Channel::Bulk,
-        Message::Route(route) if route.suffix.is_some() => Channel::Bulk,
-        Message::Held(Talk::NotLevel | Talk::HeadsNoted) => Channel::Bulk,
-        _ => Channel::Urgent,
-    }
-}
-
-pub(crate) fn encode(hops: u64, message: &Message) -> Bytes {
-    let mut bytes = Vec::new();
-    Writer::new(&mut bytes).uint(hops).put(message);
-    bytes.into()
-}
-
-/// A message's kind, and a reader at its fields.
-fn kind_of(bytes: &[u8]) -> Option<(u64, Reader<'_>)> {
-    let mut r = Reader::new(bytes);
-    let (_hops, _fields, kind) = (r.uint().ok()?, r.array().ok()?, r.uint().ok()?);
-    Some((kind, r))
-}
-
-/// The hellos of all versions start alike, whatever follows.
-fn hello_version(bytes: &[u8]) -> Option<u64> {
-    let (kind, mut r) = kind_of(bytes)?;
-    r.uint().ok().filter(|_| kind == 0)
-}
-
-/// A peer that cannot read this node's hello names only its own version.
-fn version_in(last_words: &str) -> Option<u64> {
-    last_words.strip_prefix(NOT_OF_VERSION)?.split_once(':')?.0.parse().ok()
-}
+use twinlaw_history::cbor::{Codec, Reader};
 
 impl Exchange {
     /// More of a message has come, which is taking long. Its sender is told, since its own pings wait behind it.
@@ -69,7 +32,7 @@ impl Exchange {
                 tracing::trace!(link = id.0, from = link.peer.name(), "{:.900}", format!("{message:?}"));
                 self.handle(id, message);
             }
-            Err(_) if link.greeted && kind_of(bytes).is_some_and(|(kind, _)| kind >= FIRST_OPTIONAL_KIND) => {}
+            Err(_) if link.greeted && is_optional(bytes) => {}
             Err(malformed) => self.close(id, &format!("{NOT_OF_VERSION}{PROTOCOL_VERSION}: {malformed}")),
         }
     }
@@ -90,9 +53,6 @@ impl Exchange {
     }
 
     fn route(&mut self, id: LinkId, message: Message) -> Result<(), &'static str> {
-        const EARLY_BYTES_MAX: u64 = 2 * crate::MESSAGE_BYTES_MAX as u64;
-        const EARLY_MESSAGES_MAX: usize = 64;
-        const EARLY_BULK_MAX: usize = 256;
         let can_speak = self.can_speak();
         let Some(link) = self.node.links.get_mut(&id) else { return Ok(()) };
         if let Message::Bye(reason) = &message {
@@ -114,18 +74,7 @@ impl Exchange {
         if link.is_referred {
             return Ok(());
         }
-        if !link.greeted && link.bytes_received > EARLY_BYTES_MAX {
-            return Err("too many messages came early");
-        }
-        if !link.spoke && (!can_speak || !link.early.is_empty()) {
-            link.early.push(message);
-            return if link.early.len() <= EARLY_MESSAGES_MAX { Ok(()) } else { Err("too many messages came early") };
-        }
-        if !link.greeted && channel(&message) == Channel::Bulk {
-            // The answer to a want that went with this node's hello can overtake the peer's.
-            link.early.push(message);
-            return if link.early.len() <= EARLY_BULK_MAX { Ok(()) } else { Err("too many messages came early") };
-        }
+        let Some(message) = link.hold_if_early(message, can_speak)? else { return Ok(()) };
         let both_whole = link.peer_whole && *self.node.list == crate::WorkList::All;
         match message {
             Message::Hello { hello, .. } if !link.greeted => self.on_hello(id, hello),
@@ -145,7 +94,7 @@ impl Exchange {
             Message::Compare { opening, spans } if both_whole => self.on_compare(id, opening, spans)?,
             Message::Keep(suffix) if link.mesh => {
                 // A writer needs only some of its keepers, so a busy one leaves it to the others.
-                self.on_push(Pushed { bytes: suffix, link: Some(id), keep: true }, !self.sites.place().busy);
+                self.on_push(Pushed { bytes: suffix, link: Some(id), keep: true }, !self.spread.sites().place().busy);
             }
             Message::Relayed { up, parcels, offers } if link.mesh => {
                 self.on_relayed(id, up, parcels);

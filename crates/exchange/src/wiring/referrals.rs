@@ -1,8 +1,8 @@
 //! How the exchange makes referrals and follows them.
 
-use super::Detour;
 use crate::level::Sync;
 use crate::message::Message;
+use crate::referral::Detour;
 use crate::{Exchange, LinkId, Problem, Synced};
 use twinlaw_history::{Role, WriterId};
 
@@ -15,11 +15,11 @@ impl Exchange {
     }
 
     /// Answers a tablet's hello with a referral, if a mate would serve it sooner. The tablet then ends the link.
-    pub(crate) fn refer(&mut self, id: LinkId) -> bool {
+    pub(super) fn refer(&mut self, id: LinkId) -> bool {
         let address = |writer: WriterId| self.dialler.address_of(writer).filter(|_| !self.is_gone(writer));
-        let mates = self.sites.mates().filter(|(_, mate)| address(mate.writer).is_some());
+        let mates = self.spread.sites().mates().filter(|(_, mate)| address(mate.writer).is_some());
         let mates: Vec<_> = mates.map(|(link, mate)| (link, mate.place.busy)).collect();
-        let (queue, is_busy) = (self.waiting_syncs(), self.sites.place().busy);
+        let (queue, is_busy) = (self.waiting_syncs(), self.spread.sites().place().busy);
         let Some(mate) = self.loads.choose(queue, is_busy, mates.into_iter(), self.node.now.steady_ms) else {
             return false;
         };
@@ -31,7 +31,7 @@ impl Exchange {
     }
 
     /// Only a tablet that has a whole list to fetch may be referred. Any other sync is small, or has its token here.
-    pub(crate) fn may_be_referred(&self, id: LinkId) -> bool {
+    pub(super) fn may_be_referred(&self, id: LinkId) -> bool {
         self.node
             .links
             .get(&id)
@@ -42,7 +42,7 @@ impl Exchange {
             })
     }
 
-    pub(crate) fn on_referral(&mut self, id: LinkId, mate: WriterId, address: String) -> Result<(), &'static str> {
+    pub(super) fn on_referral(&mut self, id: LinkId, mate: WriterId, address: String) -> Result<(), &'static str> {
         const UNASKED: &str = "a referral was not expected";
         let link = self.node.links.get_mut(&id).filter(|link| link.may_be_referred).ok_or(UNASKED)?;
         let mut sync = link.opening.sync.take().ok_or(UNASKED)?;
@@ -57,7 +57,7 @@ impl Exchange {
 
     /// An address can mean another machine to the tablet than it does to the plant. And a mate may answer just after
     /// the tablet has given it up.
-    pub(crate) fn close_if_not_mate(&mut self, id: LinkId) {
+    pub(super) fn close_if_not_mate(&mut self, id: LinkId) {
         let Some(link) = self.node.links.get(&id).filter(|_| self.node.role == Role::Tablet) else { return };
         let was_given_up = id.0 % 2 == 1 && link.address.is_none();
         if was_given_up || self.detours.is_wrong_peer(id, link.peer.id()) {
@@ -66,7 +66,7 @@ impl Exchange {
     }
 
     /// Answers the call, unless a referral has failed. Then the sync starts again at the plant that was asked for.
-    pub(crate) fn end_sync(&mut self, id: LinkId, mut sync: Sync, outcome: Result<Synced, Problem>) {
+    pub(super) fn end_sync(&mut self, id: LinkId, mut sync: Sync, outcome: Result<Synced, Problem>) {
         let Some(home) = self.detours.end(id, outcome.is_err(), self.node.now.steady_ms) else {
             return self.syncs.answer(&mut self.node, sync, outcome);
         };
@@ -75,16 +75,16 @@ impl Exchange {
         self.syncs.dial(&mut self.node, sync);
     }
 
-    pub(crate) fn sweep_referrals(&mut self) {
+    pub(super) fn sweep_referrals(&mut self) {
         for id in self.detours.overdue(self.node.now.steady_ms) {
             if self.node.links.get(&id).is_none_or(|link| !link.greeted) {
                 self.hang_up(id, "the plant that this tablet was referred to did not answer");
             }
         }
-        if self.sites.mates().next().is_some()
+        if self.spread.sites().mates().next().is_some()
             && let Some(queue) = self.loads.report(self.waiting_syncs())
         {
-            let mates: Vec<_> = self.sites.mates().map(|(link, _)| link).collect();
+            let mates: Vec<_> = self.spread.sites().mates().map(|(link, _)| link).collect();
             mates.into_iter().for_each(|mate| self.node.send(mate, &Message::Queue(queue)));
         }
     }

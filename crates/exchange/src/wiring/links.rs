@@ -1,0 +1,115 @@
+//! Tells the parts when a link opens or ends.
+
+use crate::link::Link;
+use crate::message::Message;
+use crate::{Command, Exchange, LinkId, Output, PlantLink, Problem};
+use twinlaw_history::Enrolment;
+
+/// Ends the last words to a revoked peer. A tablet shows them in its status, since no retry will help.
+pub(super) const IS_REVOKED: &str = " is revoked";
+
+impl Exchange {
+    /// A link has opened, and TLS has shown that the other end holds the key of `peer`.
+    pub fn link_up(&mut self, id: LinkId, peer: Enrolment, remote_ip: Option<String>) {
+        let sync = self.syncs.take(id);
+        let address = sync.as_ref().map(|sync| sync.address.clone());
+        let address = address.or_else(|| self.dialler.on_answered(id, peer.id()));
+        let link = Link::new(peer, remote_ip, address, sync, self.node.now_ms());
+        self.node.links.insert(id, link);
+        self.node.stir(id);
+        self.on_link_opened();
+        self.close_if_revoked(id);
+        self.close_if_not_mate(id);
+    }
+
+    /// A link has ended, or a dial has failed.
+    pub fn link_down(&mut self, id: LinkId, reason: &str) {
+        let link = self.node.links.remove(&id);
+        self.dialler.on_ended(&mut self.node, id, reason, link.as_ref());
+        let sync = self.syncs.take(id);
+        let Some(mut link) = link else {
+            if let Some(sync) = sync {
+                let problem = Problem::Unreachable(format!("{}: {reason}", sync.address));
+                self.end_sync(id, sync, Err(problem));
+            }
+            return;
+        };
+        if !link.once && !link.is_referred {
+            tracing::info!(peer = link.peer.name(), reason, "link ended");
+        }
+        if let Some(sync) = link.opening.sync.take() {
+            let problem = Problem::Unreachable(format!("the link to {} ended early: {reason}", sync.address));
+            self.end_sync(id, sync, Err(link.opening.problem.take().unwrap_or(problem)));
+        }
+        self.node.mesh.retain(|other| *other != id);
+        self.spread.on_link_down(id, link.mesh);
+        self.owed.forget_link(id);
+        self.touch.iter_mut().for_each(|touch| touch.on_link_down(id));
+        self.arrears.iter_mut().for_each(|arrears| arrears.on_link_down(id));
+        self.fetch.wants.forget_link(id);
+        self.abandon_downloads(id);
+        self.uploads.forget_link(id);
+        self.follower.on_link_down(&self.node, id);
+        self.watches.forget_link(id);
+        self.loads.forget_link(id);
+        self.node.host.set_connected(!self.node.links.is_empty());
+    }
+
+    pub(super) fn close(&mut self, id: LinkId, reason: &str) {
+        self.node.send(id, &Message::Bye(reason.to_owned()));
+        self.hang_up(id, reason);
+    }
+
+    pub(super) fn hang_up(&mut self, id: LinkId, reason: &str) {
+        self.node.out.push_back(Output::Network(Command::Close(id)));
+        self.link_down(id, reason);
+    }
+
+    /// Ends the links on which this node has said what it is.
+    pub(super) fn restart_links(&mut self, reason: &str) {
+        for id in self.node.link_ids(|link| link.spoke) {
+            self.close(id, reason);
+        }
+    }
+
+    pub(super) fn close_if_revoked(&mut self, id: LinkId) {
+        let peer = &self.node.links[&id].peer;
+        if self.node.host.store().snapshot().is_revoked(peer.id()) {
+            self.close(id, &format!("{}{IS_REVOKED}", peer.name()));
+        }
+    }
+
+    /// The standing links to other plants.
+    pub fn plants(&self) -> impl Iterator<Item = PlantLink<'_>> {
+        let mesh = self.node.mesh.iter().filter_map(|id| self.node.links.get_key_value(id));
+        mesh.filter(|(_, link)| link.peer.id() != self.node.me).map(|(id, link)| PlantLink {
+            has_ours: !link.opening.caught_up
+                && (self.owed.has(self.node.me, *id) || link.behind.has_unadmitted(self.node.me)),
+            greeted_ms: link.greeted_ms,
+            busy: link.place.is_some_and(|place| place.busy),
+            enrolment: &link.peer,
+            start: link.peer_start,
+            round_trip_ms: link.pulse.round_trip_ms(),
+            heard_ms: link.pulse.heard_ms(),
+            responsive: link.is_responsive(self.node.now.steady_ms),
+            ready: link.peer_ready,
+            caught_up: link.opening.caught_up && link.vouch.introduced && self.held.has_copied(*id),
+            standing: link.vouch.theirs,
+        })
+    }
+
+    pub(super) fn ping(&mut self, id: LinkId) {
+        self.node.links.entry(id).and_modify(|link| link.pulse.on_ping(self.node.now.steady_ms));
+        self.node.send(id, &Message::Ping { sent_ms: self.node.now.steady_ms, ready: self.node.host.is_ready() });
+    }
+
+    pub(super) fn sweep_links(&mut self) {
+        let now_ms = self.node.now.steady_ms;
+        for id in self.node.link_ids(|link| link.is_dead(now_ms)) {
+            self.hang_up(id, "the peer fell silent");
+        }
+        self.spread.quiet_links(&self.node).into_iter().for_each(|id| self.ping(id));
+        self.spread.warm_a_link(&mut self.node, &self.fetch);
+        self.spread.on_sweep(&self.node);
+    }
+}
