@@ -3,9 +3,9 @@
 //! A keeper may shelve a tick that it cannot admit. That copy is of use only if the tick's causes outlive this plant's
 //! disk too. Nearly always they came from another plant, or got to one before the tick did, so nothing waits for this.
 
-use crate::holders::Holders;
 use crate::level::FIRST_TIP;
 use crate::message::{ChainTip, Message, hand};
+use crate::spread::holders::Holders;
 use crate::{Commit, LinkId, Node, Tuning};
 use std::collections::BTreeMap;
 use std::sync::Arc;

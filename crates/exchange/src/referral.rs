@@ -8,7 +8,7 @@ use crate::LinkId;
 use std::collections::{BTreeMap, VecDeque};
 use twinlaw_history::WriterId;
 
-/// A [busy](crate::spared) plant has less time for tablets, so each of its syncs counts this many times.
+/// A busy plant has less time for tablets, so each of its syncs counts this many times.
 const BUSY_WEIGHT: u64 = 12;
 /// And it serves one at a time: it refers a sync that makes this many.
 const BUSY_QUEUE: u64 = 2;

@@ -21,7 +21,7 @@ pub(crate) use lag::is_too_far_to_pull;
 pub(crate) use stream::{Behind, Next, Streamed};
 pub(crate) use wants::Haste;
 
-use crate::holders::Holders;
+use crate::spread::holders::Holders;
 
 #[derive(Debug, Default)]
 pub(crate) struct Fetch {

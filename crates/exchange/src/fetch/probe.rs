@@ -4,9 +4,9 @@
 //! found in this way, and fetched from any node that has it.
 
 use super::Fetch;
-use crate::holders::Holders;
 use crate::link::Link;
 use crate::message::Message;
+use crate::spread::holders::Holders;
 use crate::{LinkId, Node};
 use twinlaw_history::Role;
 

@@ -2,10 +2,10 @@
 
 use super::wants::{Haste, Holder, Pull};
 use super::{Fetch, Pressure};
-use crate::holders::Holders;
 use crate::intake::{Intake, Source};
 use crate::link::Link;
 use crate::message::{ChainTip, TransferId};
+use crate::spread::holders::Holders;
 use crate::transfer::Cargo;
 use crate::{LinkId, Node};
 use std::collections::BTreeMap;

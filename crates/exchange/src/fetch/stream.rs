@@ -3,8 +3,8 @@
 use super::backlog::Left;
 use super::lag::are_far;
 use super::{Fetch, Haste, Pressure};
-use crate::holders::Holders;
 use crate::message::ChainTip;
+use crate::spread::holders::Holders;
 use crate::transfer::Cargo;
 use crate::{LinkId, Node};
 use std::collections::BTreeSet;

@@ -46,7 +46,8 @@ pub(crate) use survey::Lanes;
 pub(crate) use talk::{Talk, tell};
 
 use crate::intake::{Fate, Origin};
-use crate::message::{ChainTip, Want};
+use crate::message::ChainTip;
+use crate::transfer::message::Want;
 use crate::{Commit, Host, LinkId, Node, Problem};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Tip, WriterId};

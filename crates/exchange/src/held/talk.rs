@@ -83,7 +83,7 @@ impl Held {
     }
 
     pub(super) fn count_plant_answers(&mut self, node: &Node) {
-        let is_logged = |(writer, tip): ChainTip| node.view().holds_seal(writer, tip).unwrap_or(false);
+        let is_logged = |tip: ChainTip| node.has_seen(tip);
         let again_ms = node.now_ms() + node.tuning().inquire_again_ms;
         self.inquiry.count_plant_answers(is_logged, again_ms);
     }

@@ -11,7 +11,7 @@ use crate::Channel;
 use crate::fetch::Behind;
 use crate::level::{Opening, Sync};
 use crate::message::{Hello, Message};
-use crate::sites::Place;
+use crate::spread::sites::Place;
 use crate::status::Unserved;
 use crate::vouch::{Standing, Vouch};
 use pulse::Pulse;

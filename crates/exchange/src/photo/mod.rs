@@ -6,8 +6,9 @@ mod copies;
 mod tests;
 
 use crate::intake::Origin;
-use crate::message::{ChainTip, TransferId, Want};
+use crate::message::{ChainTip, TransferId};
 use crate::safe::Safe;
+use crate::transfer::message::Want;
 use crate::transfer::{Cargo, Rests};
 use crate::{Host, LinkId, Node, Problem, Reply};
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,12 +1,11 @@
 //! Sending ticks, small suffixes and calls to hurry to every plant.
 
-use super::Spread;
-use super::unasked_bytes;
+use super::{Spread, unasked_bytes};
 
+use super::relay::{Cargo, Parcel};
 use crate::intake::Pushed;
 use crate::link::encode;
 use crate::message::{ChainTip, Message, Offer, OfferKind, hand};
-use crate::relay::{Cargo, Parcel};
 use crate::{Channel, LinkId, Node};
 use twinlaw_history::WriterId;
 use twinlaw_store::{LogPosition, Verified};

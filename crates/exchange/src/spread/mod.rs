@@ -2,10 +2,24 @@
 //!
 //! A tick or a tablet's small suffix is flooded along the tree of plants. A large suffix is routed, so that it crosses
 //! to each site once and the work is shared, and the tree only carries word of it.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `sites`, `places` | the tree of plants, and keeping this plant's place in it up to date |
+//! | `spared` | whether this plant is too busy to relay |
+//! | `flood`, `relay` | sending ticks and small suffixes along the tree |
+//! | `route` | sending a large suffix to each site once |
+//! | `holders` | when every plant has a large suffix, so that ticks do not build on it too early |
+//! | `tempo` | how long an order waits for others to share its tick |
 
 mod flood;
+pub(crate) mod holders;
 mod places;
+pub(crate) mod relay;
 mod route;
+pub(crate) mod sites;
+mod spared;
+mod tempo;
 #[cfg(test)]
 mod tests;
 
@@ -13,15 +27,15 @@ pub(crate) use flood::Relayed;
 pub(crate) use route::{Route, Routed};
 
 use crate::fetch::Fetch;
-use crate::holders::{Cover, Holders, Step};
 use crate::intake::Origin;
 use crate::message::{ChainTip, Offer, OfferKind};
-use crate::relay::Relay;
-use crate::sites::{Member, Sites};
-use crate::tempo::Tempo;
 use crate::{Commit, LinkId, Node, Notice};
+use holders::{Cover, Holders, Step};
+use relay::Relay;
+use sites::{Member, Sites};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use tempo::Tempo;
 use twinlaw_history::Role;
 use twinlaw_store::{LogPosition, Verified};
 
@@ -32,7 +46,7 @@ const UNASKED_BYTES_MAX: u64 = 1 << 20;
 
 pub(crate) struct Spread {
     sites: Sites,
-    spared: crate::spared::Spared,
+    spared: spared::Spared,
     is_place_stale: bool,
     /// When to look for another link to warm.
     warm_ms: u64,
@@ -128,7 +142,7 @@ impl Spread {
     /// A plant says that it has a suffix that is, or was, spreading.
     pub fn on_report(&mut self, node: &Node, link: LinkId, Offer { writer, tip, kind }: Offer) {
         let (tip, now_ms) = ((writer, tip), node.now_ms());
-        let is_here = node.view().holds_seal(writer, tip.1).unwrap_or(false);
+        let is_here = node.has_seen(tip);
         match kind {
             OfferKind::Covered(cover) => self.holders.on_covered(link, tip, cover, is_here, now_ms),
             _ if !is_here || self.holders.is_spreading(tip) => self.holders.on_announced(link, tip, now_ms),

@@ -1,11 +1,11 @@
 //! Keeping this plant's place in the tree up to date, and watching the links that it depends on.
 
 use super::Spread;
+use super::sites::{FAN_OUT, Place, Plant};
+use super::spared::Company;
 use crate::fetch::Fetch;
 use crate::link::Link;
 use crate::message::Message;
-use crate::sites::{FAN_OUT, Place, Plant};
-use crate::spared::Company;
 use crate::{LinkId, Node};
 use twinlaw_history::Role;
 

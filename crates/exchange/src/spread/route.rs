@@ -4,12 +4,10 @@
 //! is passed on before it is checked, so it reaches the farthest plant in one crossing. In a flood only the word goes:
 //! each plant fetches at its own pace, and offers the suffix onward once it has it.
 
-use super::Spread;
-use super::unasked_bytes;
-use crate::fetch::Fetch;
-use crate::fetch::Haste;
+use super::sites::Member;
+use super::{Spread, unasked_bytes};
+use crate::fetch::{Fetch, Haste};
 use crate::message::{ChainTip, Message};
-use crate::sites::Member;
 use crate::{LinkId, Node};
 use bytes::Bytes;
 use std::cmp::Reverse;
@@ -61,7 +59,7 @@ impl Spread {
 
     /// Passes a route on if it can, and says how this plant is to get the suffix.
     pub fn on_route(&mut self, node: &mut Node, link: LinkId, route: Route) -> Option<Routed> {
-        let (tip, is_here) = (route.tip, node.view().holds_seal(route.tip.0, route.tip.1).unwrap_or(false));
+        let (tip, is_here) = (route.tip, node.has_seen(route.tip));
         let holder = self.sites.link_to(route.from).filter(|_| !is_here);
         if let Some(suffix) = route.suffix.clone() {
             self.pass_along(node, route, false);

@@ -1,9 +1,9 @@
+use super::relay::Cargo;
+use super::sites::Tree;
 use super::*;
 use crate::fetch::Haste;
 use crate::level::FIRST_TIP;
 use crate::message::Message;
-use crate::relay::Cargo;
-use crate::sites::Tree;
 use crate::wiring::bench::Bench;
 use bytes::Bytes;
 use twinlaw_history::WriterId;

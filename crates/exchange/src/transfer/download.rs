@@ -1,10 +1,11 @@
 //! Receiving transfers: staging each suffix, pacing the sender, and keeping a broken-off suffix for the next try.
 
+use super::message::{End, Want};
 use super::purpose::ResumeKey;
 use super::spill::Spill;
 use super::staging::{Added, Addition, Partial, Staging};
 use super::{Cargo, Purpose, WINDOW_BYTES, cost};
-use crate::message::{End, Message, TransferId, Want};
+use crate::message::{Message, TransferId};
 use crate::{Class, LinkId, Node, Problem};
 use bytes::Bytes;
 use std::collections::BTreeMap;

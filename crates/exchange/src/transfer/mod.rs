@@ -2,6 +2,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
+//! | `message` | wants and endings |
 //! | `download`, `purpose` | the part that receives transfers, and what each is for |
 //! | `staging`, `spill` | gathering pieces into suffixes, and keeping the start of one on a tablet's disk |
 //! | `rests` | the part that waits before what a full disk could not take is fetched again |
@@ -10,6 +11,7 @@
 
 mod causal;
 mod download;
+pub(crate) mod message;
 mod purpose;
 mod reader;
 mod rests;

@@ -1,10 +1,11 @@
 //! Cutting the bytes of one transfer into messages, a batch at a time.
 
 use super::cost;
+use super::message::{End, Staged};
 use super::source::{Piece, Pieces};
 use crate::Problem;
 use crate::link::encode;
-use crate::message::{End, Message, Staged, TransferId};
+use crate::message::{Message, TransferId};
 use bytes::Bytes;
 use twinlaw_store::Error;
 use xxhash_rust::xxh3::Xxh3Default;

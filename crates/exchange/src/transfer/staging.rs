@@ -3,8 +3,8 @@
 //! A piece is added at once while its suffix fits in memory. Otherwise the suffix goes to a job that writes it, and the
 //! pieces that come meanwhile wait here.
 
+use super::message::Staged;
 use super::spill::{Claim, KEPT_BYTES_MIN, Key, Spill};
-use crate::message::Staged;
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::Arc;

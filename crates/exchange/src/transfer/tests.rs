@@ -1,6 +1,7 @@
+use super::message::{End, Staged, Want};
 use super::upload::PER_TABLET_MAX;
 use super::*;
-use crate::message::{End, Message, Staged, TransferId, Want};
+use crate::message::{Message, TransferId};
 use crate::wiring::bench::Bench;
 use crate::{LinkId, Node, Problem};
 use std::sync::Arc;

@@ -1,9 +1,10 @@
 //! Sending transfers, no faster than the receiver takes them in.
 
 use super::WINDOW_BYTES;
+use super::message::{End, Staged, Want};
 use super::reader::{BATCH_BYTES, Batch, Reader, Recipe};
 use crate::link::encode;
-use crate::message::{End, Message, Staged, TransferId, Want};
+use crate::message::{Message, TransferId};
 use crate::{Channel, Class, LinkId, Node, Problem};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Role, WriterId};

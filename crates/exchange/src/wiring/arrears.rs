@@ -25,8 +25,7 @@ impl Exchange {
     pub(super) fn sweep_arrears(&mut self) {
         let Some(arrears) = &mut self.arrears else { return };
         let gap_ms = GAP_MS_PER_PLANT * self.node.mesh.len().max(4) as u64;
-        let mut words =
-            arrears.take_confirmations(|(writer, tip)| self.node.view.holds_seal(writer, tip).unwrap_or(false));
+        let mut words = arrears.take_confirmations(|tip| self.node.has_seen(tip));
         words.extend(arrears.take_tallies(|writer| self.node.view.tips(writer), gap_ms, self.node.now.steady_ms));
         for (link, word) in words {
             match word {

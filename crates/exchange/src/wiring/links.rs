@@ -74,7 +74,7 @@ impl Exchange {
 
     pub(super) fn close_if_revoked(&mut self, id: LinkId) {
         let peer = &self.node.links[&id].peer;
-        if self.node.host.store().snapshot().is_revoked(peer.id()) {
+        if self.node.snapshot().is_revoked(peer.id()) {
             self.close(id, &format!("{}{IS_REVOKED}", peer.name()));
         }
     }

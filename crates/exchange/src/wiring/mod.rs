@@ -229,7 +229,7 @@ impl Exchange {
                     continue;
                 }
                 last_commits.remove(&writer);
-                self.fetch.wants.forget(writer, |tip| self.node.view.holds_seal(writer, tip).unwrap_or(false));
+                self.fetch.wants.forget(writer, |tip| self.node.has_seen((writer, tip)));
                 self.rests.on_committed(writer);
                 self.settle_owed(writer);
             }

@@ -3,7 +3,7 @@
 use crate::fetch::Behind;
 use crate::level::Opening;
 use crate::link::{Link, channel, encode};
-use crate::message::Message;
+use crate::message::{ChainTip, Message};
 use crate::status::Unserved;
 use crate::{Channel, Command, Config, Host, LinkId, Notice, Now, Output, Problem, Tuning, WorkList};
 use bytes::Bytes;
@@ -35,7 +35,7 @@ pub(crate) struct Node {
     dials: u64,
 }
 
-/// What a part may read.
+/// This node and its history.
 impl Node {
     pub(super) fn new(host: Arc<dyn Host>, config: Config, seed: u64, now: Now) -> Node {
         let (mut rng, view) = (fastrand::Rng::with_seed(seed), host.take_commits().1);
@@ -62,8 +62,25 @@ impl Node {
         &self.host
     }
 
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.config.tuning
+    }
+
+    pub fn me(&self) -> WriterId {
+        self.me
+    }
+
     pub fn role(&self) -> Role {
         self.role
+    }
+
+    /// Tells this start of the process from others, and from its clones.
+    pub fn start(&self) -> u64 {
+        self.start
     }
 
     /// By the steady clock.
@@ -71,25 +88,13 @@ impl Node {
         self.now.steady_ms
     }
 
-    /// The history as it is now, with commits that the parts have yet to hear of.
-    pub fn snapshot(&self) -> Snapshot {
-        self.host.store().snapshot()
+    /// Since 1970, for claimed times.
+    pub fn wall_ms(&self) -> i64 {
+        self.now.wall_ms
     }
 
-    pub fn links(&self) -> &BTreeMap<LinkId, Link> {
-        &self.links
-    }
-
-    pub fn link(&self, id: LinkId) -> Option<&Link> {
-        self.links.get(&id)
-    }
-
-    pub fn me(&self) -> WriterId {
-        self.me
-    }
-
-    pub fn tuning(&self) -> &Tuning {
-        &self.config.tuning
+    pub fn list(&self) -> &Arc<WorkList> {
+        &self.list
     }
 
     /// The history as of the last commit that the parts have heard of.
@@ -97,37 +102,19 @@ impl Node {
         &self.view
     }
 
-    /// Since 1970, for claimed times.
-    pub fn wall_ms(&self) -> i64 {
-        self.now.wall_ms
+    /// The history as it is now, with commits that the parts have yet to hear of.
+    pub fn snapshot(&self) -> Snapshot {
+        self.host.store().snapshot()
     }
 
-    /// The standing links to other plants, but for this plant's clones.
-    pub fn plants(&self) -> impl Iterator<Item = &Link> + Clone {
-        self.mesh.iter().filter_map(|id| self.links.get(id)).filter(|link| link.peer.id() != self.me)
-    }
-
-    /// The standing links to other plants.
-    pub fn mesh(&self) -> &[LinkId] {
-        &self.mesh
-    }
-
-    pub fn config(&self) -> &Config {
-        &self.config
+    /// As [`Node::holds`], but as of the [view](Node::view).
+    pub fn has_seen(&self, (writer, tip): ChainTip) -> bool {
+        self.view.holds_seal(writer, tip).unwrap_or(false)
     }
 
     /// Whether this writer is the fleet's root.
     pub fn is_root(&self, writer: WriterId) -> bool {
         self.roots.contains(&writer)
-    }
-
-    pub fn list(&self) -> &Arc<WorkList> {
-        &self.list
-    }
-
-    /// Tells this start of the process from others, and from its clones.
-    pub fn start(&self) -> u64 {
-        self.start
     }
 
     pub fn is_whole(&self) -> bool {
@@ -148,14 +135,30 @@ impl Node {
         self.host.with_chains(&mut |chains| result = visit.take().map(|visit| visit(chains)));
         result.expect("the host calls the visitor once")
     }
+}
+
+/// The links.
+impl Node {
+    pub fn links(&self) -> &BTreeMap<LinkId, Link> {
+        &self.links
+    }
+
+    pub fn link(&self, id: LinkId) -> Option<&Link> {
+        self.links.get(&id)
+    }
 
     pub fn link_ids(&self, wanted: impl Fn(&Link) -> bool) -> Vec<LinkId> {
         self.links.iter().filter(|(_, link)| wanted(link)).map(|(id, _)| *id).collect()
     }
 
-    /// The peer on a link, if it is a tablet.
-    pub fn tablet_at(&self, link: LinkId) -> Option<WriterId> {
-        self.links.get(&link).map(|link| &link.peer).filter(|peer| peer.role() == Role::Tablet).map(|peer| peer.id())
+    /// The standing links to other plants.
+    pub fn mesh(&self) -> &[LinkId] {
+        &self.mesh
+    }
+
+    /// The standing links to other plants, but for this plant's clones.
+    pub fn plants(&self) -> impl Iterator<Item = &Link> + Clone {
+        self.mesh.iter().filter_map(|id| self.links.get(id)).filter(|link| link.peer.id() != self.me)
     }
 
     /// The plants in reach, nearest first.
@@ -166,9 +169,14 @@ impl Node {
         let near: BTreeSet<_> = near.map(|(id, link)| (link.pulse.round_trip_ms().unwrap_or(u64::MAX), id)).collect();
         near.into_iter().map(|(_, id)| id).collect()
     }
+
+    /// The peer on a link, if it is a tablet.
+    pub fn tablet_at(&self, link: LinkId) -> Option<WriterId> {
+        self.links.get(&link).map(|link| &link.peer).filter(|peer| peer.role() == Role::Tablet).map(|peer| peer.id())
+    }
 }
 
-/// What a part may do. Each of these ignores a link that has ended.
+/// The outbox. A message for a link that has ended is dropped.
 impl Node {
     pub fn send(&mut self, id: LinkId, message: &Message) {
         let Some(link) = self.links.get(&id) else { return };
@@ -199,22 +207,8 @@ impl Node {
         link
     }
 
-    /// The record of a link's exchange, to which several parts add.
-    pub fn opening_mut(&mut self, id: LinkId) -> Option<&mut Opening> {
-        self.links.get_mut(&id).map(|link| &mut link.opening)
-    }
-
-    /// What the peer on a link has shown, and this node lacks.
-    pub fn behind_mut(&mut self, id: LinkId) -> Option<&mut Behind> {
-        self.links.get_mut(&id).map(|link| &mut link.behind)
-    }
-
     pub fn notify(&mut self, notice: Notice) {
         self.out.push_back(Output::Notice(notice));
-    }
-
-    pub fn unserved_mut(&mut self, id: LinkId) -> Option<&mut Unserved> {
-        self.links.get_mut(&id).map(|link| &mut link.unserved)
     }
 
     pub fn rng(&mut self) -> &mut fastrand::Rng {
@@ -229,6 +223,24 @@ impl Node {
     /// Something that this node's hello waited for is done.
     pub fn stir_silent_links(&mut self) {
         self.stirred.extend(self.links.iter().filter(|(_, link)| !link.spoke).map(|(id, _)| *id));
+    }
+}
+
+/// The three records on each link that parts may change. All else about a link is the wiring's to change.
+impl Node {
+    /// The record of a link's exchange, to which several parts add.
+    pub fn opening_mut(&mut self, id: LinkId) -> Option<&mut Opening> {
+        self.links.get_mut(&id).map(|link| &mut link.opening)
+    }
+
+    /// What the peer on a link has shown, and this node lacks.
+    pub fn behind_mut(&mut self, id: LinkId) -> Option<&mut Behind> {
+        self.links.get_mut(&id).map(|link| &mut link.behind)
+    }
+
+    /// Since when the tablet on a link has had lanes to fetch.
+    pub fn unserved_mut(&mut self, id: LinkId) -> Option<&mut Unserved> {
+        self.links.get_mut(&id).map(|link| &mut link.unserved)
     }
 
     /// Something has kept the peer's history out of this node, so the exchange on this link cannot end well.

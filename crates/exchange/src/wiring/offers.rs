@@ -28,7 +28,7 @@ impl Exchange {
     }
 
     fn root_tips(&self) -> Vec<(WriterId, Tip)> {
-        let snapshot = self.node.host.store().snapshot();
+        let snapshot = self.node.snapshot();
         let tips = |root: WriterId| snapshot.tips(root).into_iter().map(move |tip| (root, tip));
         self.node.roots.iter().copied().flat_map(tips).collect()
     }

@@ -3,8 +3,8 @@
 use crate::fetch::Haste;
 use crate::intake::Origin;
 use crate::message::{ChainTip, Message, hand};
-use crate::relay::Parcel;
-use crate::sites::Place;
+use crate::spread::relay::Parcel;
+use crate::spread::sites::Place;
 use crate::spread::{Relayed, Route, Routed};
 use crate::{Exchange, LinkId};
 use std::ops::Range;

@@ -1,7 +1,8 @@
 //! Takes what downloads bring to the parts that asked for it, and finds the bytes that answer a want.
 
 use crate::intake::Source;
-use crate::message::{End, Staged, TransferId, Want};
+use crate::message::TransferId;
+use crate::transfer::message::{End, Staged, Want};
 use crate::transfer::{Added, Ended, Purpose, Recipe, source};
 use crate::{Class, Exchange, LinkId, Problem};
 use bytes::Bytes;

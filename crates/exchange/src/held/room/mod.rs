@@ -4,10 +4,13 @@ mod deferred;
 mod invariants;
 mod stage;
 mod stretches;
+mod waiting;
 
 pub use deferred::Deferred;
 pub(crate) use stage::Stage;
 pub(crate) use stretches::Gapless;
+pub use waiting::name_of;
+pub(crate) use waiting::{Waiting, is_compound, key_of};
 
 use crate::LinkId;
 use crate::intake::Origin;
@@ -15,7 +18,7 @@ use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Hash, Role, Tip, WriterId};
+use twinlaw_history::{Tip, WriterId};
 use twinlaw_store::{Missing, Verified};
 
 /// Limits on suffixes that wait in memory only. Their sender still has them.
@@ -24,99 +27,6 @@ const ROOM_SUFFIXES_MAX: usize = 20_000;
 /// Limits on all that waits, from one tablet and in all. Past either, a tablet's suffix waits in memory only.
 const TABLET_BYTES_MAX: u64 = 64 << 20;
 const ALL_BYTES_MAX: u64 = 1 << 30;
-
-pub(crate) struct Waiting {
-    suffix: Arc<Verified>,
-    missing: Missing,
-    stage: Stage,
-    /// The tablets that were asked for its causes, and when.
-    asked_ms: BTreeMap<WriterId, u64>,
-    /// The latest starts of tablets that were asked for the packs of a gap before it, and did not have them.
-    pub unfilled_by: Vec<u64>,
-    pub origin: Origin,
-    pub since_ms: u64,
-    /// When to ask for its cause.
-    pub ask_ms: u64,
-}
-
-impl Waiting {
-    /// A few compressed bytes can stand for many runs, and what is known of each stays in memory.
-    fn size_bytes(&self) -> u64 {
-        self.suffix.size_bytes() + self.suffix.fact_bytes()
-    }
-
-    pub fn suffix(&self) -> &Arc<Verified> {
-        &self.suffix
-    }
-
-    pub fn missing(&self) -> &Missing {
-        &self.missing
-    }
-
-    pub fn stage(&self) -> Stage {
-        self.stage
-    }
-
-    pub fn asked_ms(&self, tablet: WriterId) -> Option<u64> {
-        self.asked_ms.get(&tablet).copied()
-    }
-
-    /// It is durable, and a tablet may have a cause of it that this node does not.
-    pub fn lacks_support(&self) -> bool {
-        matches!(self.stage, Stage::Shelved | Stage::Stranded)
-    }
-
-    /// No wait will make more of it readable.
-    pub fn is_given_up(&self) -> bool {
-        matches!(self.stage, Stage::Stranded | Stage::Adopted)
-    }
-
-    pub fn is_shelved(&self) -> bool {
-        self.stage != Stage::InMemory
-    }
-
-    pub fn is_adopted(&self) -> bool {
-        self.stage == Stage::Adopted
-    }
-
-    /// It is durable, and has yet to be read.
-    pub fn is_open(&self) -> bool {
-        self.is_shelved() && !self.is_adopted()
-    }
-
-    /// Another waiting tick may have what such a one lacks.
-    pub fn is_tick_lacking_entry(&self) -> bool {
-        !self.is_adopted()
-            && self.awaited().is_none()
-            && self.suffix.seals().iter().all(|seal| seal.role == Role::Plant)
-    }
-
-    /// The seal that it waits for, if that is what it lacks.
-    pub fn awaited(&self) -> Option<ChainTip> {
-        match self.missing {
-            Missing::Seal { writer, tip } => Some((writer, tip)),
-            _ => None,
-        }
-    }
-}
-
-/// Whether a suffix, such as a file, has several shifts or ticks. Each may be admissible though the whole is not, so
-/// holding it never counts as holding them.
-pub(crate) fn is_compound(suffix: &Verified) -> bool {
-    suffix.seals().iter().filter(|seal| !seal.more).nth(1).is_some()
-}
-
-/// A suffix's last seal, so that a chain's suffixes lie together and in order. A compound one is in no chain.
-pub(crate) fn key_of(suffix: &Verified) -> Option<ChainTip> {
-    let seal = suffix.seals().last()?;
-    Some((if is_compound(suffix) { WriterId(suffix.id().0) } else { seal.writer }, seal.tip))
-}
-
-/// What every plant calls a held suffix: the id of its last seal if it is one shift or tick, since copies of that differ
-/// in what comes with the packs, and otherwise its own id.
-pub fn name_of(suffix: &Verified) -> Hash {
-    suffix.seals().last().filter(|_| !is_compound(suffix)).map_or(suffix.id(), |seal| Hash(seal.tip.id.0))
-}
 
 /// By [`key_of`].
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! Flooding ticks and other small things along [the tree](crate::sites::Tree).
+//! Flooding ticks and other small things along [the tree](crate::spread::sites::Tree).
 //!
 //! A packet costs its two ends more than the tick in it does. So all that a plant has for one neighbour within a few
 //! milliseconds goes in one message, and nothing is checked on the way: each plant verifies what it admits.
@@ -6,9 +6,9 @@
 //! When the tree changes, what was on its way through an old neighbour may be lost, and every later tick would wait
 //! for it. So a plant sends a new neighbour its last few seconds again, and drops what it has seen before.
 
+use super::sites::{Member, Tree};
 use crate::LinkId;
 use crate::message::{ChainTip, Message, Offer};
-use crate::sites::{Member, Tree};
 use bytes::Bytes;
 use foldhash::HashMap;
 use std::collections::{BTreeMap, VecDeque};
@@ -190,7 +190,7 @@ impl Relay {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::sites::tests::fleet;
+    use crate::spread::sites::tests::fleet;
 
     fn cargo() -> Cargo {
         Cargo::Suffix { keepers: Vec::new(), bytes: Bytes::from_static(b"tick") }

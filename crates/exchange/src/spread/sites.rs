@@ -24,7 +24,7 @@ pub(crate) struct Place {
     /// None at a hub.
     pub parent: Option<Member>,
     pub ready: bool,
-    /// It is [short of time](crate::spared), and is spared what other plants can do.
+    /// It is [short of time](crate::spread::spared), and is spared what other plants can do.
     pub busy: bool,
     /// It is working off a backlog of ticks, and gains on it sooner if the fleet makes fewer.
     pub lagging: bool,
