@@ -5,23 +5,22 @@
 //! through a pause bears an old time, so it counts for nothing. Any half of the plants includes one of each majority.
 
 mod chains;
+mod events;
 mod holdings;
 mod lease;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use holdings::{Holdings, Span};
 pub use lease::Lease;
-
-pub(crate) use holdings::Stock;
 
 use crate::LinkId;
 use crate::message::ChainTip;
 use chains::{Chains, Found, Lacking, Summary};
-use holdings::Holdings;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use twinlaw_history::{Tip, WriterId, cbor_struct};
+use twinlaw_history::cbor_struct;
 
 /// How old the news may be on which a release is judged. Users are promised this.
 pub const TOUCH_MS: u64 = 5_000;
@@ -93,7 +92,7 @@ pub(crate) struct Touch {
 }
 
 impl Touch {
-    pub fn new(round_ms: u64) -> Self {
+    fn new(round_ms: u64) -> Self {
         Touch {
             round_ms,
             chains: Chains::default(),
@@ -114,10 +113,6 @@ impl Touch {
     pub fn set_plants<'a>(&mut self, names: impl Iterator<Item = &'a String>) {
         self.heard = names.map(|name| (name.clone(), self.heard.get(name).copied().flatten())).collect();
         self.until_ms = None;
-    }
-
-    pub fn on_admitted(&mut self, writer: WriterId, tip: Tip, previous: Option<Tip>) {
-        self.chains.on_admitted(writer, tip, previous);
     }
 
     pub fn on_link_up(&mut self, link: LinkId, name: &str) {
@@ -147,7 +142,7 @@ impl Touch {
     }
 
     /// Answers the questions that have come.
-    pub fn take_echoes(&mut self, holdings: &impl Holdings) -> Vec<(LinkId, Echo)> {
+    fn take_echoes(&mut self, holdings: &impl Holdings) -> Vec<(LinkId, Echo)> {
         let mut summaries = [None, None];
         let answer = |(link, Ask { sent_ms, in_full, named })| {
             let held: &Summary =
@@ -223,7 +218,7 @@ impl Touch {
     }
 
     /// Returns the questions to send.
-    pub fn advance(&mut self, holdings: &impl Holdings, now_ms: u64) -> Vec<(LinkId, Ask)> {
+    fn advance(&mut self, holdings: &impl Holdings, now_ms: u64) -> Vec<(LinkId, Ask)> {
         if !self.awaiting.is_empty() && now_ms >= self.next_look_ms {
             self.look_at_echoes(holdings, now_ms);
         }

@@ -1,7 +1,6 @@
-use super::holdings::Span;
 use super::*;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Domain, Hash, SealId, SealNumber};
+use twinlaw_history::{Domain, Hash, SealId, SealNumber, Tip, WriterId};
 
 const ROUND_MS: u64 = 1_500;
 
@@ -78,7 +77,7 @@ impl Plant {
 
     fn admit(&mut self, index: u64, tip: Tip) {
         let tips = self.ticks.admitted.entry(writer(index)).or_default();
-        self.touch.on_admitted(writer(index), tip, tips.last().copied());
+        self.touch.chains.on_admitted(writer(index), tip, tips.last().copied());
         tips.push(tip);
     }
 
@@ -194,4 +193,15 @@ fn two_hundred_plants_ask_little_more_than_half_with_small_echoes_and_all_once_t
         asked
     });
     assert_eq!(asked, [199, 112, 112, 112, 199]);
+}
+
+#[test]
+fn a_wall_clock_that_jumps_ahead_voids_what_was_heard() {
+    let mut plant = Plant::new(3);
+    plant.round(&mut Plant::new(3), 1, 0);
+    let at = |steady_ms, wall_ms| crate::Now { steady_ms, wall_ms };
+    plant.touch.on_time(at(0, 0), at(1_000, 1_400));
+    assert!(plant.is_in_touch(1_000));
+    plant.touch.on_time(at(1_000, 1_400), at(1_010, 60_000));
+    assert!(!plant.is_in_touch(1_010));
 }

@@ -116,7 +116,9 @@ impl Exchange {
             }
             Message::AwaitsPhotos { writer, tip } => self.carrier.on_awaits_photos(id, (writer, tip)),
             Message::Ask(ask) if link.mesh => self.touch.iter_mut().for_each(|touch| touch.on_ask(id, ask)),
-            Message::Echo(echo) if link.mesh => self.on_echo(id, echo),
+            Message::Echo(echo) if link.mesh => {
+                _ = self.touch.as_mut().map(|it| it.on_echo(id, echo, self.node.now_ms()))
+            }
             Message::Tally(tally) if link.mesh => self.arrears.as_mut().map_or(Ok(()), |it| it.on_tally(id, tally))?,
             Message::Confirm(count) if link.mesh => self.arrears.iter_mut().for_each(|it| it.on_confirmed(id, count)),
             Message::Probe(_)

@@ -117,7 +117,7 @@ impl Exchange {
         exchange.follower.load_tokens(&mut exchange.node);
         exchange.downloads.start(&mut exchange.node);
         exchange.roster.start(&exchange.node, exchange.dialler.addresses());
-        exchange.start_touch();
+        exchange.touch = crate::touch::Touch::start(&exchange.node);
         exchange.start_arrears();
         exchange
     }
@@ -128,7 +128,7 @@ impl Exchange {
         if gap_ms > PAUSE_MS {
             self.node.links.values_mut().for_each(|link| link.pulse.on_pause(gap_ms, now.steady_ms));
         }
-        self.doubt_touch(now);
+        self.touch.iter_mut().for_each(|touch| touch.on_time(self.node.now, now));
         self.node.now = now;
     }
 
@@ -216,7 +216,7 @@ impl Exchange {
         }
         for (index, commit) in commits.into_iter().enumerate() {
             self.roster.on_commit(&self.node, &commit);
-            self.tell_touch(&commit);
+            self.touch.iter_mut().for_each(|touch| touch.on_commit(&commit));
             self.tell_arrears(&commit);
             self.mark_watches(&commit);
             self.follower.on_commit(&mut self.node, &commit);

@@ -1,81 +1,86 @@
-//! Connects being in touch to links, the roster and the history.
+//! Connects being in touch to the roster, the log and the shelf.
 
-use crate::message::Message;
-use crate::touch::{Echo, Lease, Stock, Touch};
-use crate::{Commit, Exchange, LinkId, Now};
-use twinlaw_history::Role;
-
-/// The wall clock may gain this much on the steady one between two readings.
-const DRIFT_MS_MAX: i64 = 500;
+use crate::held::Held;
+use crate::touch::{Holdings, Span};
+use crate::{Exchange, Lease};
+use twinlaw_history::{Hash, SealNumber, Tip, WriterId};
+use twinlaw_store::Snapshot;
 
 impl Exchange {
     /// None at a tablet.
     pub fn touch_lease(&mut self) -> Option<Lease> {
-        let now_ms = self.node.now_ms();
-        Some(self.touch()?.lease(now_ms))
+        self.count_for_touch();
+        Some(self.touch.as_mut()?.lease(self.node.now_ms()))
     }
 
     /// The plants that count and have not been heard in the last 5 s.
     pub fn unheard_plants(&self) -> Vec<String> {
-        self.touch.as_ref().map_or_else(Vec::new, |touch| touch.unheard(self.node.now.steady_ms))
+        self.touch.as_ref().map_or_else(Vec::new, |touch| touch.unheard(self.node.now_ms()))
     }
 
-    /// It is told here of any change in the plants that count. None at a tablet.
-    fn touch(&mut self) -> Option<&mut Touch> {
-        let touch = self.touch.as_deref_mut()?;
-        if self.roster.take_changed() {
+    fn count_for_touch(&mut self) {
+        if let Some(touch) = self.touch.as_mut().filter(|_| self.roster.take_changed()) {
             touch.set_plants(self.roster.counted().values());
         }
-        Some(touch)
     }
 
-    pub(super) fn start_touch(&mut self) {
-        if self.node.role == Role::Plant {
-            let mut touch = Touch::new(self.node.config.tuning.touch_round_ms);
-            for plant in self.node.view.enrolments().filter(|it| it.role() == Role::Plant) {
-                self.node.view.tips(plant.id()).into_iter().for_each(|tip| touch.on_admitted(plant.id(), tip, None));
-            }
-            self.touch = Some(Box::new(touch));
-        }
-    }
-
-    pub(super) fn tell_touch(&mut self, commit: &Commit) {
-        let Some(touch) = &mut self.touch else { return };
-        for seal in commit.suffix.seals().iter().filter(|seal| seal.role == Role::Plant) {
-            touch.on_admitted(seal.writer, seal.tip, seal.previous);
-        }
-    }
-
-    /// A steady clock stands still while its machine is suspended, which only the wall clock shows. That clock is used
-    /// only to doubt.
-    pub(super) fn doubt_touch(&mut self, now: Now) {
-        let gained_ms =
-            (now.wall_ms - self.node.now.wall_ms) - now.steady_ms.saturating_sub(self.node.now.steady_ms) as i64;
-        if let Some(touch) = self.touch.as_mut().filter(|_| gained_ms > DRIFT_MS_MAX) {
-            touch.distrust(now.steady_ms);
-        }
-    }
-
-    /// Two plants have greeted each other.
-    pub(super) fn begin_touch(&mut self, id: LinkId) {
-        self.touch.iter_mut().for_each(|touch| touch.on_link_up(id, self.node.links[&id].peer.name()));
-    }
-
-    pub(super) fn on_echo(&mut self, id: LinkId, echo: Echo) {
-        let now_ms = self.node.now_ms();
-        if let Some(touch) = self.touch() {
-            touch.on_echo(id, echo, now_ms);
-        }
-    }
-
-    pub(super) fn advance_touch(&mut self) {
+    pub(crate) fn advance_touch(&mut self) {
+        self.count_for_touch();
         // A disk that has not caught up may have lost what it held, and a shelf that is unread may have anything.
-        let is_sure = self.touch().is_some() && self.is_established() && self.has_started();
-        let Some(touch) = &mut self.touch else { return };
-        let stock = Stock { log: &self.node.view, held: &self.held };
-        let echoes = if is_sure { touch.take_echoes(&stock) } else { Vec::new() };
-        let asks = touch.advance(&stock, self.node.now_ms());
-        echoes.into_iter().for_each(|(link, echo)| self.node.send(link, &Message::Echo(echo)));
-        asks.into_iter().for_each(|(link, ask)| self.node.send(link, &Message::Ask(ask)));
+        let is_sure = self.is_established() && self.has_started();
+        if let Some(touch) = &mut self.touch {
+            let messages = touch.speak(&Stock { log: self.node.view(), held: &self.held }, is_sure, self.node.now_ms());
+            messages.into_iter().for_each(|(link, message)| self.node.send(link, &message));
+        }
+    }
+}
+
+/// The log and the shelf of this plant.
+struct Stock<'a> {
+    log: &'a Snapshot,
+    held: &'a Held,
+}
+
+impl Holdings for Stock<'_> {
+    fn admitted_tips(&self, writer: WriterId) -> Vec<Tip> {
+        self.log.tips(writer)
+    }
+
+    fn has_admitted(&self, writer: WriterId, tip: Tip) -> bool {
+        self.log.holds_seal(writer, tip).unwrap_or(false)
+    }
+
+    fn shelved(&self) -> Vec<Span> {
+        let span = |(before, (writer, last)): (Option<Tip>, _)| Span {
+            writer,
+            after: before.map_or(0, |tip| tip.number.0),
+            last,
+        };
+        self.held.shelved_ticks().map(span).collect()
+    }
+
+    fn waiting(&self, writer: WriterId, number: SealNumber) -> Vec<Tip> {
+        self.held.waiting_at(writer, number).collect()
+    }
+
+    fn has_all(&self, Span { writer, after, last }: Span) -> bool {
+        let mut wanted = Some(last);
+        while let Some(tip) = wanted.filter(|tip| tip.number.0 > after && !self.has_admitted(writer, *tip)) {
+            let Some(before) = self.held.before_stretch((writer, tip)) else { return false };
+            wanted = before;
+        }
+        true
+    }
+
+    fn bundles(&self) -> Vec<Hash> {
+        self.held.bundles().collect()
+    }
+
+    fn unlogged_order(&self, bundle: Hash, from: usize) -> Option<usize> {
+        self.log.first_lacked_order(self.held.bundle(bundle)?, from)
+    }
+
+    fn has_had(&self, bundle: Hash) -> bool {
+        self.held.has_had(bundle)
     }
 }

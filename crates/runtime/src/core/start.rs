@@ -111,7 +111,7 @@ impl Core {
     /// disk that it lost, so until that long has passed, it must hear another of any such majority.
     fn recent_majority(&self) -> Option<String> {
         let is_recent = self.now.steady_ms < self.plant.start.started_ms + TOUCH_MS;
-        if !is_recent || self.exchange.is_established() || self.replica.provenance() == Provenance::New {
+        if !is_recent || self.exchange.is_established() {
             return None;
         }
         let (heard, others) = (&self.plant.start.heard, BTreeSet::from_iter(self.exchange.counted_plants().values()));
