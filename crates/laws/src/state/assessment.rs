@@ -7,7 +7,7 @@ use super::evidence::{Evidence, NONE, Subject};
 use super::examiner::{Examiner, Fate};
 use super::samples::{self, Counts, Samples};
 use super::values::{Values, moved_limits};
-use super::{Key, Map, SortedMap, SortedSet, adjust};
+use super::{Key, SortedMap, SortedSet, adjust};
 use std::sync::Arc;
 use twinlaw_history::entry::{Characteristic, Decimal};
 use twinlaw_history::{EffectId, EntryId};
@@ -25,10 +25,10 @@ pub(crate) struct Assessment {
     values: SortedMap<u32, Values>,
     values_bytes: usize,
     /// How many measurements answer each rework of each finding.
-    answers: Map<(EffectId, EntryId), u32>,
+    answers: SortedMap<(EffectId, EntryId), u32>,
     pub open: SortedMap<EntryId, Subject>,
     /// How many open findings have each view.
-    pub open_by_view: Map<u32, u32>,
+    pub open_by_view: SortedMap<u32, u32>,
     /// The open findings whose reworks a measurement could answer, by its characteristic and sample. Any sample
     /// answers a flag's, which has `None`.
     awaiting: SortedSet<(u32, Option<u32>, EntryId)>,

@@ -1,10 +1,10 @@
 //! Maps and sets whose clones share their contents.
 //!
 //! A state has about thirty of them, and in most lanes each is empty or has a few items. So an empty one takes no
-//! memory, a small one is one sorted list, and only a large one is a tree in which a change copies one path.
+//! memory, a small one is one sorted list, and only a large one is kept so that a change copies little of it.
 
+use super::layers::Layers;
 use either::Either::{Left, Right};
-use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 use std::borrow::Borrow;
 use std::hash::Hash;
@@ -14,13 +14,12 @@ use std::sync::Arc;
 /// Up to this many items, copying them all costs about as much as copying a path of a tree.
 const FEW_MAX: usize = 12;
 
-type Hashed<K, V> = rpds::HashTrieMapSync<K, V, FixedState>;
 type Sorted<K, V> = rpds::RedBlackTreeMapSync<K, V>;
 
-/// It lists its items in no fixed order.
-pub(crate) type Map<K, V> = SharedMap<K, V, Hashed<K, V>>;
+/// It only grows, and listing its items costs as much as sorting them.
+pub(crate) type Map<K, V> = SharedMap<K, V, Layers<K, V>>;
 pub(crate) type SortedMap<K, V> = SharedMap<K, V, Sorted<K, V>>;
-pub(crate) type Set<K> = SharedSet<K, Hashed<K, ()>>;
+pub(crate) type Set<K> = SharedSet<K, Layers<K, ()>>;
 pub(crate) type SortedSet<K> = SharedSet<K, Sorted<K, ()>>;
 
 pub(crate) trait Key: Ord + Hash {}
@@ -28,50 +27,40 @@ pub(crate) trait Key: Ord + Hash {}
 impl<K: Ord + Hash + ?Sized> Key for K {}
 
 /// How a large map is kept.
-pub(crate) trait Tree<K: 'static, V: 'static>: Clone + Default {
+pub(crate) trait Large<K: 'static, V: 'static>: Clone + Default {
     fn get<Q: Key + ?Sized>(&self, key: &Q) -> Option<&V>
     where
         K: Borrow<Q>;
     fn get_mut(&mut self, key: &K) -> Option<&mut V>;
     fn insert(&mut self, key: K, value: V);
-    fn remove(&mut self, key: &K) -> bool;
     fn size(&self) -> usize;
     fn iter(&self) -> impl ExactSizeIterator<Item = (&K, &V)>;
 }
 
-macro_rules! trees {
-    ($($tree:ident),*) => {$(
-        impl<K: Key + Clone + 'static, V: Clone + 'static> Tree<K, V> for $tree<K, V> {
-            fn get<Q: Key + ?Sized>(&self, key: &Q) -> Option<&V>
-            where
-                K: Borrow<Q>,
-            {
-                self.get(key)
-            }
+impl<K: Key + Clone + 'static, V: Clone + 'static> Large<K, V> for Sorted<K, V> {
+    fn get<Q: Key + ?Sized>(&self, key: &Q) -> Option<&V>
+    where
+        K: Borrow<Q>,
+    {
+        self.get(key)
+    }
 
-            fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-                self.get_mut(key)
-            }
+    fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.get_mut(key)
+    }
 
-            fn insert(&mut self, key: K, value: V) {
-                self.insert_mut(key, value);
-            }
+    fn insert(&mut self, key: K, value: V) {
+        self.insert_mut(key, value);
+    }
 
-            fn remove(&mut self, key: &K) -> bool {
-                self.remove_mut(key)
-            }
+    fn size(&self) -> usize {
+        self.size()
+    }
 
-            fn size(&self) -> usize {
-                self.size()
-            }
-
-            fn iter(&self) -> impl ExactSizeIterator<Item = (&K, &V)> {
-                self.iter()
-            }
-        }
-    )*};
+    fn iter(&self) -> impl ExactSizeIterator<Item = (&K, &V)> {
+        self.iter()
+    }
 }
-trees!(Hashed, Sorted);
 
 #[derive(Debug, Clone, Default)]
 pub(crate) enum SharedMap<K, V, T> {
@@ -86,7 +75,7 @@ fn search<K: Borrow<Q>, V, Q: Key + ?Sized>(few: &[(K, V)], key: &Q) -> Result<u
     few.binary_search_by(|(known, _)| known.borrow().cmp(key))
 }
 
-impl<K: Key + Clone + 'static, V: Clone + 'static, T: Tree<K, V>> SharedMap<K, V, T> {
+impl<K: Key + Clone + 'static, V: Clone + 'static, T: Large<K, V>> SharedMap<K, V, T> {
     pub fn size(&self) -> usize {
         match self {
             Self::Empty => 0,
@@ -141,19 +130,6 @@ impl<K: Key + Clone + 'static, V: Clone + 'static, T: Tree<K, V>> SharedMap<K, V
         }
     }
 
-    /// Says whether the key was there.
-    pub fn remove(&mut self, key: &K) -> bool {
-        let was_there = match self {
-            Self::Empty => false,
-            Self::Few(few) => search(few, key).map(|place| Arc::make_mut(few).remove(place)).is_ok(),
-            Self::Many(many) => Arc::make_mut(many).remove(key),
-        };
-        if self.is_empty() {
-            *self = Self::Empty;
-        }
-        was_there
-    }
-
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&K, &V)> {
         let few: &[(K, V)] = match self {
             Self::Empty => &[],
@@ -172,7 +148,22 @@ impl<K: Key + Clone + 'static, V: Clone + 'static, T: Tree<K, V>> SharedMap<K, V
     }
 }
 
-impl<K: Key + Clone + 'static, V: Clone + 'static, T: Tree<K, V>> std::ops::Index<&K> for SharedMap<K, V, T> {
+impl<K: Key + Clone + 'static, V: Clone + 'static> SortedMap<K, V> {
+    /// Says whether the key was there.
+    pub fn remove(&mut self, key: &K) -> bool {
+        let was_there = match self {
+            Self::Empty => false,
+            Self::Few(few) => search(few, key).map(|place| Arc::make_mut(few).remove(place)).is_ok(),
+            Self::Many(many) => Arc::make_mut(many).remove_mut(key),
+        };
+        if self.is_empty() {
+            *self = Self::Empty;
+        }
+        was_there
+    }
+}
+
+impl<K: Key + Clone + 'static, V: Clone + 'static, T: Large<K, V>> std::ops::Index<&K> for SharedMap<K, V, T> {
     type Output = V;
 
     fn index(&self, key: &K) -> &V {
@@ -189,7 +180,7 @@ impl<K, T> Default for SharedSet<K, T> {
     }
 }
 
-impl<K: Key + Clone + 'static, T: Tree<K, ()>> SharedSet<K, T> {
+impl<K: Key + Clone + 'static, T: Large<K, ()>> SharedSet<K, T> {
     pub fn size(&self) -> usize {
         self.0.size()
     }
@@ -209,17 +200,17 @@ impl<K: Key + Clone + 'static, T: Tree<K, ()>> SharedSet<K, T> {
         self.0.insert(item, ());
     }
 
-    /// Says whether the item was there.
-    pub fn remove(&mut self, item: &K) -> bool {
-        self.0.remove(item)
-    }
-
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &K> {
         self.0.keys()
     }
 }
 
 impl<K: Key + Clone + 'static> SortedSet<K> {
+    /// Says whether the item was there.
+    pub fn remove(&mut self, item: &K) -> bool {
+        self.0.remove(item)
+    }
+
     pub fn first(&self) -> Option<&K> {
         self.iter().next()
     }
@@ -238,32 +229,34 @@ impl<K: Key + Clone + 'static> SortedSet<K> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
 
     #[test]
     fn they_agree_with_plain_maps_at_every_size_and_a_clone_never_changes() {
         for (seed, keys) in (0..30).zip([3, 20, 100].into_iter().cycle()) {
             let mut rng = fastrand::Rng::with_seed(seed);
-            let (mut hashed, mut sorted, mut plain) = (Map::Empty, SortedSet::default(), BTreeMap::new());
-            let mut clones = Vec::new();
+            let (mut grown, mut sorted) = (Map::Empty, SortedSet::default());
+            let (mut plain_grown, mut plain_sorted, mut clones) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
             for step in 0..400_u32 {
                 let key = rng.u8(..keys);
                 if rng.u32(..400) < step {
-                    assert_eq!([hashed.remove(&key), sorted.remove(&key)], [plain.remove(&key).is_some(); 2]);
+                    assert_eq!(sorted.remove(&key), plain_sorted.remove(&key));
                 } else {
-                    match hashed.get_mut(&key).filter(|_| rng.bool()) {
-                        Some(value) => *value = step,
-                        None => hashed.insert(key, step),
-                    }
                     sorted.insert(key);
-                    plain.insert(key, step);
+                    plain_sorted.insert(key);
                 }
-                clones.extend(rng.bool().then(|| (hashed.clone(), sorted.clone(), plain.clone())));
-            }
-            for (hashed, sorted, plain) in clones {
-                assert_eq!(BTreeMap::from_iter(hashed.iter()), BTreeMap::from_iter(&plain));
-                assert!((0..keys).all(|key| hashed.get(&key) == plain.get(&key)) && hashed.size() == plain.len());
-                assert!(sorted.iter().eq(plain.keys()) && sorted.range(2..=9).eq(plain.range(2..=9).map(|it| it.0)));
+                match rng.bool().then(|| grown.get_mut(&key)).flatten() {
+                    Some(value) => assert_eq!(Some(std::mem::replace(value, step)), plain_grown.get(&key).copied()),
+                    None => grown.insert(key, step),
+                }
+                plain_grown.insert(key, step);
+                clones.retain(|_| rng.u8(..4 + seed as u8) > 0);
+                clones.push((grown.clone(), sorted.clone(), plain_grown.clone(), plain_sorted.clone()));
+                let (grown, sorted, plain_grown, plain_sorted) = &clones[rng.usize(..clones.len())];
+                assert!(grown.iter().eq(plain_grown) && grown.size() == plain_grown.len());
+                assert!((0..keys).all(|key| grown.get(&key) == plain_grown.get(&key)));
+                assert!(sorted.iter().eq(plain_sorted) && sorted.range(2..=9).eq(plain_sorted.range(2..=9)));
+                clones.truncate(clones.len() - usize::from(rng.bool()));
             }
         }
     }

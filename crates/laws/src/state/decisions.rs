@@ -2,6 +2,7 @@
 //!
 //! Every collection is persistent, so a clone costs nothing and an order's later steps can be judged on one.
 
+use super::collections::{Large, SharedMap};
 use super::notices::Notices;
 use super::recalls::Recalls;
 use super::register::{Merge, Register, differ, unite};
@@ -68,9 +69,9 @@ pub(crate) struct Decisions {
     covered: Set<EffectId>,
 
     pub open_holds: SortedMap<EffectId, Hold>,
-    pub holds_by_reference: Map<String, SortedSet<EffectId>>,
+    pub holds_by_reference: SortedMap<String, SortedSet<EffectId>>,
     /// How many open holds have each `saw_ended`.
-    pub holds_by_sight: Map<Vec<EffectId>, u32>,
+    pub holds_by_sight: SortedMap<Vec<EffectId>, u32>,
     lifted: Set<EffectId>,
 
     pub dispositions: Map<EntryId, Register<Disposition>>,
@@ -80,7 +81,7 @@ pub(crate) struct Decisions {
     pub scrapped: SortedSet<EntryId>,
 
     pub voided: Set<EntryId>,
-    pub voided_gauges: Map<String, GaugeVoids>,
+    pub voided_gauges: SortedMap<String, GaugeVoids>,
 
     /// The moves of this part: into an assembly, or out of one.
     pub placement: Register<Option<String>>,
@@ -253,7 +254,7 @@ fn one_for_each_plan<'a>(revisions: impl IntoIterator<Item = &'a Revision>) -> i
 
 /// Changes the value at `key`, which starts as the default.
 fn update<K: Key + Clone + 'static, V: Clone + Default + 'static, T>(
-    map: &mut Map<K, V>,
+    map: &mut SharedMap<K, V, impl Large<K, V>>,
     key: &K,
     change: impl FnOnce(&mut V) -> T,
 ) -> T {

@@ -10,6 +10,7 @@ mod decisions;
 mod evidence;
 mod examiner;
 mod fold;
+mod layers;
 mod notices;
 mod patches;
 mod recalls;
@@ -139,7 +140,7 @@ pub(crate) fn ascending<T: Ord>(values: impl IntoIterator<Item = T>) -> std::vec
 }
 
 /// Adds `step` to the count at `key`, and returns it. A count of 0 is not kept.
-fn adjust<K: Key + Clone + 'static>(counts: &mut Map<K, u32>, key: K, step: i32) -> u32 {
+fn adjust<K: Key + Clone + 'static>(counts: &mut SortedMap<K, u32>, key: K, step: i32) -> u32 {
     let count = counts.get(&key).copied().unwrap_or(0).checked_add_signed(step);
     let count = count.expect("only what was counted is taken off");
     if count == 0 {
