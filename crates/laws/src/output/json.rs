@@ -6,6 +6,9 @@ use std::io::Write;
 use twinlaw_history::entry::{Decimal, Disposition, Reason, Time, Verdict};
 use twinlaw_history::{Basis, EffectId, EntryId, Hash, Height, OrderId, PhotoId, PlanId, WriterId};
 
+/// About what a line of a plan or a measurement takes.
+const ITEM_BYTES: usize = 256;
+
 #[derive(Debug, Clone)]
 pub(super) enum Json<'a> {
     Null,
@@ -17,17 +20,26 @@ pub(super) enum Json<'a> {
     List(Vec<Json<'a>>),
     /// In any order, with no key twice.
     Object(Fields<'a>),
+    /// Canonical JSON already.
+    Written(Vec<u8>),
 }
 
 pub(super) type Fields<'a> = Vec<(&'a str, Json<'a>)>;
 
 /// Makes [`Fields`] from `"key": value` pairs.
 macro_rules! fields {
-    ($($key:literal: $value:expr),* $(,)?) => {
-        vec![$(($key, $crate::output::json::Json::from($value))),*]
+    ($($pairs:tt)*) => {
+        Vec::from($crate::output::json::pairs! { $($pairs)* })
     };
 }
-pub(super) use fields;
+
+/// The same in an array.
+macro_rules! pairs {
+    ($($key:literal: $value:expr),* $(,)?) => {
+        [$(($key, $crate::output::json::Json::from($value))),*]
+    };
+}
+pub(super) use {fields, pairs};
 
 pub(super) fn list<'a>(values: impl IntoIterator<Item = impl Into<Json<'a>>>) -> Json<'a> {
     Json::List(values.into_iter().map(Into::into).collect())
@@ -39,6 +51,27 @@ pub(super) fn sparse(mut fields: Fields<'_>) -> Json<'_> {
     Json::Object(fields)
 }
 
+/// A list or an object whose items `write` writes one by one. A reading has hundreds, which then need no [`Json`] each.
+pub(super) fn written<T>(brackets: [u8; 2], items: Vec<T>, mut write: impl FnMut(T, &mut Vec<u8>)) -> Json<'static> {
+    let mut out = Vec::with_capacity(items.len() * ITEM_BYTES + brackets.len());
+    let write = |item, out: &mut Vec<u8>| {
+        write(item, out);
+        Ok(())
+    };
+    separated(&mut out, brackets, items, write).expect("writing to memory cannot fail");
+    Json::Written(out)
+}
+
+/// Writes an object whose keys are in order and have nothing to escape.
+#[inline]
+pub(super) fn write_in_order<'a>(out: &mut Vec<u8>, fields: impl Iterator<Item = (&'static str, Json<'a>)>) {
+    let write = |(key, value): (&str, Json<'_>), out: &mut Vec<u8>| {
+        [b"\"", key.as_bytes(), b"\":"].into_iter().for_each(|bytes| out.extend_from_slice(bytes));
+        value.try_write(out)
+    };
+    separated(out, *b"{}", fields, write).expect("writing to memory cannot fail");
+}
+
 impl Json<'_> {
     pub fn write(self, out: &mut Vec<u8>) {
         self.try_write(out).expect("writing to memory cannot fail");
@@ -47,7 +80,8 @@ impl Json<'_> {
     fn try_write(self, out: &mut Vec<u8>) -> std::io::Result<()> {
         match self {
             Json::Null => out.write_all(b"null"),
-            Json::Bool(value) => write!(out, "{value}"),
+            Json::Bool(value) => out.write_all(if value { b"true" } else { b"false" }),
+            Json::Written(bytes) => out.write_all(&bytes),
             Json::Number(number) => Ok(serde_json::to_writer(out, &number)?),
             Json::Text(text) => write_text(out, &text),
             Json::Id(id) => {
@@ -71,7 +105,7 @@ impl Json<'_> {
 
 /// UTF-16 orders text as UTF-8 does, unless the first difference is between characters from U+E000 on.
 #[inline]
-fn by_utf16(a: &str, b: &str) -> Ordering {
+pub(super) fn by_utf16(a: &str, b: &str) -> Ordering {
     let (ours, theirs) = (a.as_bytes(), b.as_bytes());
     match (0..ours.len().min(theirs.len())).find(|at| ours[*at] != theirs[*at]).map(|at| (ours[at], theirs[at])) {
         None => a.len().cmp(&b.len()),
@@ -95,8 +129,8 @@ fn write_text(out: &mut Vec<u8>, text: &str) -> std::io::Result<()> {
 fn separated<T>(
     out: &mut Vec<u8>,
     [open, close]: [u8; 2],
-    items: Vec<T>,
-    write: impl Fn(T, &mut Vec<u8>) -> std::io::Result<()>,
+    items: impl IntoIterator<Item = T>,
+    mut write: impl FnMut(T, &mut Vec<u8>) -> std::io::Result<()>,
 ) -> std::io::Result<()> {
     out.push(open);
     for (place, item) in items.into_iter().enumerate() {

@@ -1,5 +1,5 @@
 use super::grounds;
-use super::json::{Fields, Json, fields, list, sparse};
+use super::json::{Fields, Json, by_utf16, fields, list, pairs, sparse, write_in_order, written};
 use crate::state::{Evidence, Subject, ascending};
 use crate::{Laws, State};
 use twinlaw_history::Basis;
@@ -9,7 +9,7 @@ use twinlaw_history::entry::Characteristic;
 pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
     let decisions = &state.decisions;
     let revisions = decisions.revisions.standing().into_iter().map(|(id, revision)| {
-        let characteristics = list(revision.plan.characteristics().iter().map(characteristic));
+        let characteristics = written(*b"[]", revision.plan.characteristics().iter().collect(), write_line);
         fields! { "id": id, "revision": &revision.name, "plan": revision.plan_id, "characteristics": characteristics }
     });
     let releases = decisions.releases.standing().into_iter().map(|(id, release)| {
@@ -64,8 +64,8 @@ fn added_by_laws_2<'a>(state: &State, fields: impl FnOnce() -> Fields<'a>) -> Fi
     if state.laws() > Laws::One { fields() } else { Vec::new() }
 }
 
-fn characteristic(line: &Characteristic) -> Json<'_> {
-    sparse(fields! {
+fn write_line(line: &Characteristic, out: &mut Vec<u8>) {
+    let fields = pairs! {
         "characteristic": &line.name,
         "lower": line.lower,
         "nominal": line.nominal,
@@ -73,18 +73,22 @@ fn characteristic(line: &Characteristic) -> Json<'_> {
         "requirement": line.requirement.as_ref(),
         "unit": line.unit.as_ref(),
         "upper": line.upper,
-    })
+    };
+    write_in_order(out, fields.into_iter().filter(|(_, value)| !matches!(value, Json::Null)));
 }
 
-fn measurements(state: &State) -> Fields<'_> {
+fn measurements(state: &State) -> Json<'static> {
     let (evidence, assessment, mut examiner) = (&*state.evidence, state.assessment(), state.examiner());
     let measured = state.characteristics().filter_map(|(name, index)| {
         let shown = assessment.shown(&examiner, index);
-        let last = evidence.row(shown.last?);
-        let ((value, verdict), (min, max)) = (evidence.corrected(last), shown.range.unzip());
+        Some((name, index, evidence.row(shown.last?), shown.range))
+    });
+    let mut measured: Vec<_> = measured.collect();
+    measured.sort_unstable_by(|(a, ..), (b, ..)| by_utf16(a, b));
+    written(*b"{}", measured, |(name, index, last, range), out| {
+        let ((value, verdict), (min, max)) = (evidence.corrected(last), range.unzip());
         let (tally, (lower, upper)) = (assessment.tally(index), evidence.limits_of(last));
-        // In the order that they are written in, which saves sorting them.
-        let mut summary = fields! {
+        let summary = pairs! {
             "count": tally.counts.counting,
             "failing": tally.failing,
             "id": last.position.id,
@@ -98,12 +102,11 @@ fn measurements(state: &State) -> Fields<'_> {
             "value": value,
             "verdict": verdict,
         };
-        if state.laws() == Laws::One {
-            summary.retain(|(key, _)| !["failing", "lower", "result", "sample", "upper"].contains(key));
-        }
-        Some((name, summary.into()))
-    });
-    measured.collect()
+        let is_in_laws_1 = |key| !["failing", "lower", "result", "sample", "upper"].contains(&key);
+        Json::from(name).write(out);
+        out.push(b':');
+        write_in_order(out, summary.into_iter().filter(|(key, _)| state.laws() > Laws::One || is_in_laws_1(*key)));
+    })
 }
 
 fn findings(state: &State, subjects: impl Iterator<Item = Subject>) -> Json<'_> {
