@@ -171,3 +171,35 @@ impl Waiting {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use twinlaw_history::{Identity, Role, SecretKey};
+    use twinlaw_runtime::{Options, TickInput, WaitingOrder};
+    use twinlaw_store::MemoryDisk;
+
+    #[test]
+    fn a_commit_is_worth_a_look_only_while_someone_waits_for_one_of_its_parts_or_for_any() {
+        let root = Identity::found(SecretKey::from_seed([0; 32]));
+        let identity = root.enrol_with_secret(SecretKey::from_seed([1; 32]), "lyon", Role::Plant).unwrap();
+        let options = Options::new(&identity, 1);
+        let plant = Replica::open(Arc::new(MemoryDisk::new(1)), identity, 1, options).unwrap();
+        plant.set_ready(true);
+        let hold = br#"{"key":"k","by":"q","steps":[{"kind":"hold","part":"P","ref":"H","text":""}]}"#;
+        let input = TickInput { orders: vec![WaitingOrder::parse(hold, "owner").unwrap()], ..TickInput::default() };
+        let tick = Readable::Suffixes(vec![plant.tick(input).unwrap().tick.unwrap().suffix]);
+
+        let news = Mutex::new(News::default());
+        let concerned = || [&tick, &Readable::Anything].map(|readable| news.lock().is_concerned_by(readable));
+        assert_eq!(concerned(), [false, false]);
+        let _other = Interest::new(&news, Some("Q"));
+        for part in [Some("P"), None] {
+            assert_eq!(concerned(), [false, true]);
+            let (first, _second) = (Interest::new(&news, part), Interest::new(&news, part));
+            drop(first);
+            assert_eq!(concerned(), [true, true]);
+        }
+        assert_eq!((concerned(), news.lock().by_part.len()), ([false, true], 1));
+    }
+}

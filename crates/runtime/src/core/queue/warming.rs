@@ -62,3 +62,15 @@ impl Core {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_loading_that_read_nothing_is_not_blamed_on_the_disk() {
+        // The first calls may follow this thread's reading of its own program.
+        let is_cleared = (0..10).any(|_| !was_slow_disk(1, 1_000));
+        assert_eq!(is_cleared, std::fs::exists("/proc/thread-self/io").unwrap());
+    }
+}
