@@ -15,6 +15,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use rustix::thread::{CpuSet, sched_getaffinity};
 
 use system::SYSTEMS;
 
@@ -45,12 +46,15 @@ struct Comparison {
     /// How often each system imports them
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     rounds: u32,
-    /// The core that every import runs on
-    #[arg(long, default_value_t = 0)]
-    core: usize,
-    /// The cores of the tablets that send to twinlaw, as `taskset` takes them [default: all after `--core`]
-    #[arg(long)]
-    other_cores: Option<String>,
+}
+
+/// Of the cores that this process may use, the first is for every import, and the rest are for twinlaw's tablets.
+fn cores() -> Result<(String, String)> {
+    let allowed = sched_getaffinity(None)?;
+    let cores: Vec<_> =
+        (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).map(|core| core.to_string()).collect();
+    ensure!(cores.len() >= 2, "no core is left for the tablets");
+    Ok((cores[0].clone(), cores[1..].join(",")))
 }
 
 /// Runs a program to its end, and returns what it printed.
@@ -62,12 +66,10 @@ fn output(command: &mut Command) -> Result<String> {
 
 impl Comparison {
     fn plant_import(&self, scratch: &Path) -> Result<Command> {
-        let last_core = std::thread::available_parallelism()?.get() - 1;
-        ensure!(self.other_cores.is_some() || self.core < last_core, "no core is left for the tablets");
-        let others = self.other_cores.clone().unwrap_or(format!("{}-{last_core}", self.core + 1));
+        let (core, others) = cores()?;
         let mut command = Command::new(self.build.join("examples/plant_import"));
         command.args(["tablets", &self.millions.to_string()]).arg(scratch);
-        command.args(["--cores", &self.core.to_string(), "--other-cores", &others]);
+        command.args(["--cores", &core, "--other-cores", &others]);
         command.arg("--binary").arg(self.build.join("twinlaw"));
         Ok(command)
     }
@@ -85,7 +87,7 @@ impl Comparison {
         let (stores, mut seconds) = ([tempfile::tempdir_in(scratch)?, tempfile::tempdir_in(scratch)?], f64::MAX);
         for store in &stores {
             let mut import = Command::new("taskset");
-            import.args(["-c", &self.core.to_string()]).arg(std::env::current_exe()?);
+            import.args(["-c", &cores()?.0]).arg(std::env::current_exe()?);
             import.args(["import", &system.to_string()]).arg(input_path(scratch, system)).arg(store.path());
             seconds = seconds.min(output(&mut import)?.trim().parse()?);
         }
