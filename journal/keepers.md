@@ -200,3 +200,8 @@ plant is represented by its best start.
 
 One wrong guess on the way: I thought that a busy link, which is seldom pinged, could leave a keeper marked as catching up for 10 s. A test of that passed with no fix,
 because the message that gives a plant's place in the tree also says that it is ready.
+
+## A keeper with no name
+
+A wiped plant got its own ticks back from a tablet, and with them a list of one keeper that had left the fleet. It had no roster and none of that keeper's history, so it could name the keeper
+only by its id. `retire` knew neither the name nor the id, and refused the very remedy that the status gave (seed 6104212). It now also looks in the lists of keepers.

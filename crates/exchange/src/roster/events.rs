@@ -20,9 +20,13 @@ impl Roster {
     ) -> Result<(), String> {
         // A plant of which only history has come does not count, but it is asked for missing packs.
         let enrolled = enrolled.map(|it| Member { id: it.id(), name: it.name().to_owned(), turns: 0 });
-        let (members, mut retired) = (Vec::from_iter(enrolled.chain(self.members())), Vec::new());
+        // After a lost disk, a start may wait for a keeper of which it knows only the id.
+        let declared = node.view().enrolments().filter_map(|it| node.view().declaration(it.id()));
+        let keepers = declared.flat_map(|(_, lists)| lists.iter().flatten());
+        let keepers = keepers.map(|id| Member { id: *id, name: String::new(), turns: 0 });
+        let (members, mut retired) = (Vec::from_iter(enrolled.chain(keepers).chain(self.members())), Vec::new());
         for name in names {
-            let is_named = |it: &&Member| it.name == *name || format!("{:.12}", it.id) == *name;
+            let is_named = |it: &&Member| (it.name == *name && !name.is_empty()) || format!("{:.12}", it.id) == *name;
             let (linked, absent): (Vec<_>, Vec<_>) = members
                 .iter()
                 .filter(is_named)

@@ -115,6 +115,8 @@ impl Run {
             Err(error) => run.check.check_error(plant, &error, &[Code::Stopping]),
         };
         if is_retired {
+            // A plant that has lost its disk may know it only by the start of its id.
+            let name = if self.rng.bool() { name } else { format!("{writer:.12}") };
             let pending = self.world.begin(plant, move |core, reply| core.retire(&[name], reply));
             self.when(plant, pending, move |run, answer| answered(run, answer.map(drop)));
         } else {

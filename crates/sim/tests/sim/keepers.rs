@@ -1,7 +1,7 @@
 //! How a plant's keepers change, and what a start without its disk then waits for.
 
 use twinlaw_history::Role;
-use twinlaw_runtime::Code;
+use twinlaw_runtime::{Code, Contents};
 use twinlaw_sim::{NodeId, World};
 
 pub fn hold(key: &str) -> String {
@@ -248,4 +248,30 @@ fn one_of_four_plants_that_dies_just_after_the_founding_costs_no_copies_and_stop
         world.restart(plant);
         assert!(world.run_until(10_000, |world| is_ready(world, plant)), "{lived_ms}");
     }
+}
+
+#[test]
+fn a_keeper_of_which_a_restored_plant_knows_only_the_id_can_be_retired() {
+    let mut world = World::new(1);
+    let plant = world.add_plant("plant", &[]);
+    world.run_until_quiet();
+    world.order(plant, &hold("first")).unwrap();
+    let (backup, keeper) = (world.run_backup(plant), world.enrol("keeper", Role::Plant));
+    // It declares no keepers of its own, so no history has its name.
+    world.config(keeper).keepers = vec!["nobody".to_owned()];
+    world.set_peers(keeper, &[plant]);
+    start_and_settle(&mut world, &[keeper]);
+    let mut file = Vec::new();
+    world.replica(plant).write_suffix(&Contents::Everything, &mut file).unwrap();
+    world.kill(keeper);
+    world.restore(plant, &backup);
+    world.start(plant).unwrap();
+    world.import(plant, &file).unwrap();
+    world.run_for(20_000);
+    let names = [format!("{:.12}", world.identity(keeper).id())];
+    assert!(world.status(plant).unwrap().waiting_for.unwrap().contains(&names[0]));
+    let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
+    world.wait(pending).unwrap();
+    world.run_for(1_000);
+    assert_eq!(world.status(plant).unwrap().waiting_for, None);
 }
