@@ -120,18 +120,20 @@ impl Dialler {
         // Clones have one id, and a link to one of them does not reach the others. That matters for this node's own, and
         // for a plant that cannot help this one to start, since its clone may have kept its disk.
         let is_waiting = !node.host().is_ready();
-        let is_no_help = |link: &Link| {
-            let is_empty = link.mesh && !link.peer_ready && !link.vouch.theirs.established;
-            is_waiting && is_empty && now_ms >= link.opened_ms + CLONE_DOUBT_MS
+        let is_empty = |link: &Link| {
+            link.mesh && !link.peer_ready && !link.vouch.theirs.established && now_ms >= link.opened_ms + CLONE_DOUBT_MS
         };
+        let is_no_help = |link: &Link| is_waiting && is_empty(link);
         let mesh = || node.mesh().iter().filter_map(|id| node.link(*id));
+        // This plant's own clone may be waiting beside the empty clone of any other.
+        let has_empty_clone = mesh().any(|link| link.peer.id() == node.me() && is_empty(link));
         let is_linked = |plant| mesh().any(|link| link.peer.id() == plant && !is_no_help(link));
         let may_be_clone = |plant| is_waiting && mesh().any(|link| link.peer.id() == plant && is_no_help(link));
         self.follow_hearsay(is_linked, may_be_clone, now_ms);
         let reaches = |link: &Link, target: &Target| {
             let is_same_start = target.start == Some(link.peer_start);
             target.writer == Some(link.peer.id())
-                && (is_same_start || !(link.peer.id() == node.me() || is_no_help(link)))
+                && (is_same_start || !(link.peer.id() == node.me() || is_no_help(link) || has_empty_clone))
         };
         let stands = |link: &Link| !link.once && !link.is_half_open(now_ms);
         let linked = |target: &Target| node.links().values().any(|link| stands(link) && reaches(link, target));

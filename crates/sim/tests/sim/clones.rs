@@ -30,3 +30,37 @@ fn empty_clones_that_have_met_each_other_still_find_the_plants_that_have_their_d
         });
     }
 }
+
+#[test]
+fn plants_that_lose_their_disks_are_found_by_clones_that_are_linked_to_each_other() {
+    under_many_timers(|mut world| {
+        let north = world.add_plant("north", &[]);
+        let south = world.add_plant("south", &[north]);
+        world.set_peers(north, &[south]);
+        world.run_until_quiet();
+        let clones = [north, south].map(|plant| world.clone_node(plant));
+        for clone in clones {
+            world.set_peers(clone, &[north, south]);
+            world.start(clone).unwrap();
+        }
+        world.run_until_quiet();
+        // The clones find each other while the plants are away.
+        world.set_peers(clones[0], &[north, south, clones[1]]);
+        [north, south].into_iter().for_each(|plant| world.kill(plant));
+        world.restart(clones[0]);
+        world.run_until_quiet();
+        // Each clone last hears of the other plant at that one's own address.
+        for plant in [north, south] {
+            world.set_peers(plant, &clones);
+            world.start(plant).unwrap();
+        }
+        world.run_until_quiet();
+        for plant in [north, south] {
+            world.wipe(plant);
+            world.set_peers(plant, &[north, south]);
+        }
+        [north, south].into_iter().for_each(|plant| world.start(plant).unwrap());
+        world.run_for(30_000);
+        assert!(world.replica(north).is_ready() && world.replica(south).is_ready());
+    });
+}

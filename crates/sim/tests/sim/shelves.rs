@@ -122,3 +122,20 @@ fn a_connected_tablets_photo_is_fetched_as_soon_as_the_rest_after_a_full_disk_ha
         assert_eq!(world.status(plant).unwrap().photos_missing, 0, "after {full_ms} ms");
     }
 }
+
+#[test]
+fn a_lane_that_leaves_the_list_before_it_is_stated_again_is_still_given_to_the_plant() {
+    let Fleet { mut world, north, south, tablet, .. } = split_fleet();
+    world.set_peers(tablet, &[south]);
+    world.config(tablet).tuning.list_refresh_ms = LONG_MS;
+    world.restart(tablet);
+    world.run_for(1_000);
+    world.order(north, &hold("A")).unwrap();
+    world.sync(tablet, north).unwrap();
+    for list in [&["A", "B", "C"][..], &["A"], &["C"]] {
+        world.follow(tablet, list).unwrap();
+        world.run_for(1_000);
+    }
+    world.sync(tablet, south).unwrap();
+    assert_eq!(shelved(&world, south), 1);
+}

@@ -79,7 +79,7 @@ impl Check {
                 break;
             }
         }
-        let parts = lacking_parts(&host.store().snapshot(), list, &self.lacking)?;
+        let parts = lacking_parts(&host.store().snapshot(), &self.lacking)?;
         let located = parts.into_iter().map(|part| host.locator(&part).map(|held| (part, held)));
         located.collect::<Result<_, _>>().map(Next::State)
     }

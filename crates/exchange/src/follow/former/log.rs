@@ -145,8 +145,9 @@ impl Fetched {
     }
 }
 
-/// The parts off the list that may have runs under a lacking seal.
-pub(super) fn lacking_parts(log: &Snapshot, list: &WorkList, lacking: &Lacking) -> Result<BTreeSet<String>, Error> {
+/// The parts that may have runs under a lacking seal. Those on the list count too, since the seal is not named again, and
+/// a lane can leave the list before it is next stated.
+pub(super) fn lacking_parts(log: &Snapshot, lacking: &Lacking) -> Result<BTreeSet<String>, Error> {
     let (mut found, first) = (BTreeSet::new(), lacking.values().min().map_or(log.position(), |it| LogPosition(*it)));
     for pack in log.packs_between(first..log.position()) {
         let (position, bytes) = pack?;
@@ -154,7 +155,7 @@ pub(super) fn lacking_parts(log: &Snapshot, list: &WorkList, lacking: &Lacking) 
         let sealer = pack.seal().map(|seal| seal.writer);
         let is_lacking = |writer| lacking.get(&writer).is_some_and(|from| *from <= position.0);
         pack.skim(|writer, part, _| {
-            if is_lacking(sealer.unwrap_or(writer)) && !list.follows(part) && !found.contains(part) {
+            if is_lacking(sealer.unwrap_or(writer)) && !found.contains(part) {
                 found.insert(part.to_owned());
             }
         })?;
