@@ -1,8 +1,8 @@
 //! SHA-256 of many messages at once, one in each lane of the processor's vectors.
 //!
 //! One hash is a chain of steps that each wait for the last, so sixteen side by side are quicker even than the processor's
-//! own SHA instructions. No library does this, so it is here, and is only used to check ids against a signed root: a fault in
-//! it would refuse a good pack, and could not pass a bad one.
+//! own SHA instructions. No library does this, so it is here. It hashes runs and Merkle trees, and the tests hold each
+//! engine to the library's results.
 
 use sha2::block_api::compress256;
 use sha2::{Digest, Sha256};

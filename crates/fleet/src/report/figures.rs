@@ -100,6 +100,12 @@ fn tablets(figures: &mut Figures, shape: &Shape, service: &Service, timings: &Ti
     let label = format!("  tablets with over {HEAVY_ENTRIES} entries to fetch");
     figures.share("heavy_share", &label, heavy.count(), delays.count(), NONE);
     figures.time("heavy_catch_up_p99", "  among those alone, p99", heavy.percentile_s(99), NONE);
+    let mut rates = Vec::from_iter(
+        all.iter().filter(|c| c.is_heavy()).map(|c| c.sync.received * 1_000_000 / c.sync.readable_us.max(1) as u64),
+    );
+    rates.sort_unstable();
+    let rate = rates.get(rates.len() / 2).map(|rate| *rate as f64);
+    figures.add("heavy_entry_rate", "  their entries over the whole sync, median", rate, Unit::PerSecond, NONE);
     for shift in (0..shape.shifts).filter(|_| shape.shifts > 1) {
         let delays: Histogram = all.iter().filter(|c| c.sync.shift == shift).map(CatchUp::delay_us).collect();
         let label = format!("  in shift change {}, p99", shift + 1);

@@ -1,6 +1,7 @@
 //! Reading many runs and their proofs, one after another.
 
 use crate::index::{Keys, Topic};
+use crate::packs::Opened;
 use crate::{LogPosition, Result, RunPlace, Snapshot};
 use std::sync::Arc;
 use twinlaw_history::{Frame, Position, Proof, Run};
@@ -9,6 +10,8 @@ use twinlaw_history::{Frame, Position, Proof, Run};
 pub struct RunReader<'a> {
     snapshot: &'a Snapshot,
     last: Option<(LogPosition, Arc<Frame>)>,
+    /// The last whose head a proof needed.
+    pack: Option<Arc<Opened>>,
 }
 
 impl RunReader<'_> {
@@ -40,17 +43,22 @@ impl RunReader<'_> {
 
     /// As [`Snapshot::proof`].
     pub fn proof(&mut self, place: &RunPlace) -> Result<Option<Proof>> {
-        let fleet = self.snapshot.fleet();
-        match self.frame(place)?.proof_in_bare(place.item, fleet) {
-            None => self.snapshot.proof(place),
-            proof => Ok(proof),
+        let snapshot = self.snapshot;
+        if let Some(proof) = self.frame(place)?.proof_in_bare(place.item, snapshot.fleet()) {
+            return Ok(Some(proof));
         }
+        let pack = self.pack.take().filter(|pack| pack.position == place.position);
+        let pack = pack.map_or_else(|| snapshot.open(place.position), Ok)?;
+        let frame = self.frame(place)?;
+        let proof = if frame.has(place.item) { pack.head.proof(frame, place.item) } else { snapshot.proof(place)? };
+        self.pack = Some(pack);
+        Ok(proof)
     }
 }
 
 impl Snapshot {
     pub fn run_reader(&self) -> RunReader<'_> {
-        RunReader { snapshot: self, last: None }
+        RunReader { snapshot: self, last: None, pack: None }
     }
 
     /// The run that ends with an entry, from the index alone.

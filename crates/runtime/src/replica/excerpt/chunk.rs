@@ -201,6 +201,10 @@ impl Receiver {
 }
 
 impl Opened {
+    pub fn size_bytes(&self) -> usize {
+        self.body.len()
+    }
+
     /// Nearly all the work of taking an answer in is here.
     pub fn check(mut self, held: &Snapshot, roots: &Signers) -> twinlaw_store::Result<CheckedPack> {
         let writers: Vec<_> = self.authors.iter().map(Enrolment::id).collect();
