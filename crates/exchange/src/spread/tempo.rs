@@ -5,9 +5,9 @@
 //! fleet's orders do not wait, and a busy one's ticks get fuller instead of more.
 
 /// This many ticks a second cost a plant too little to be worth any wait.
-const FREE_TICKS: f64 = 500.0;
+const FREE_TICKS: f64 = 1_000.0;
 /// The wait for each further tick that the fleet makes in a second.
-const WAIT_US_PER_TICK: f64 = 40.0;
+const WAIT_US_PER_TICK: f64 = 30.0;
 /// A tick counts this many times in a flood of shifts, which needs the processor time.
 const IN_A_FLOOD: f64 = 6.0;
 /// And up to this many times again while plants are out of reach or catching up, since they must check all those
