@@ -7,7 +7,7 @@ use crate::snapshot::Shared;
 use crate::state::State;
 use crate::upkeep::{self, Checkpoint, Maintainer, Salvage, Writers};
 use crate::*;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,6 +26,7 @@ pub struct Store {
     shelf: Shelf,
     recovery: Recovery,
     /// Locks are taken in this order.
+    long_step: Mutex<()>,
     maintainer: Mutex<Maintainer>,
     committer: Mutex<Committer>,
     latest: RwLock<Snapshot>,
@@ -89,8 +90,18 @@ impl Store {
         let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at };
         let committer = Mutex::new(Committer::new(Appender::recover(log.clone(), &scan)?, &options));
         let (maintainer, latest) = (Mutex::new(maintainer), RwLock::new(held));
-        let store =
-            Store { disk, options, temporaries, shelf, recovery, maintainer, committer, latest, stalls: 0.into() };
+        let store = Store {
+            disk,
+            options,
+            temporaries,
+            shelf,
+            recovery,
+            maintainer,
+            committer,
+            latest,
+            stalls: 0.into(),
+            long_step: Mutex::default(),
+        };
         if let Some(position) = cut_at {
             tracing::error!(position = position.0, "the log was damaged, and what is lost must come from peers");
         }
@@ -197,8 +208,7 @@ impl Store {
 
     pub fn needs_maintenance(&self) -> bool {
         let held = self.snapshot();
-        let pending =
-            |maintainer: parking_lot::MutexGuard<'_, Maintainer>| maintainer.unsaved || self.must_abandon(&maintainer);
+        let pending = |maintainer: MutexGuard<'_, Maintainer>| maintainer.unsaved || self.must_abandon(&maintainer);
         held.shared.index_damaged.load(Relaxed)
             || upkeep::is_due(held.state(), self.options.checkpoint_bytes)
             || self.shelf.needs_compaction()
@@ -206,10 +216,27 @@ impl Store {
             || self.maintainer.try_lock().is_some_and(pending)
     }
 
-    /// Whether [`Store::maintain`] would only go on with a long merge, which can wait for idle time.
+    /// Whether [`Store::maintain`] would only go on with a long merge, which can be left to [`Store::merge_at_leisure`].
     pub fn is_merging_long(&self) -> bool {
-        let held = self.latest.read();
-        !held.shared.index_damaged.load(Relaxed) && upkeep::is_merging_long(held.state(), self.options.checkpoint_bytes)
+        let is_long = |maintainer: &Maintainer| {
+            let held = self.snapshot();
+            let has_chores =
+                self.must_abandon(maintainer) || self.shelf.needs_compaction() || self.temporaries.has_litter();
+            !has_chores && !held.shared.index_damaged.load(Relaxed) && maintainer.long_merge(held.state()).is_some()
+        };
+        self.maintainer.try_lock().is_some_and(|maintainer| is_long(&maintainer))
+    }
+
+    /// Does one step of such a merge, if there is one. It never takes the commit lock, and holds none that other upkeep
+    /// needs while it works, so its thread may be starved. [`Store::maintain`] puts the result in place.
+    pub fn merge_at_leisure(&self) -> Result<()> {
+        let _one_at_a_time = self.long_step.lock();
+        let mut maintainer = self.maintainer.lock();
+        let held = self.snapshot();
+        let Some(mut merge) = maintainer.lend(held.state())? else { return Ok(()) };
+        let result = MutexGuard::unlocked(&mut maintainer, || held.watch(merge.step()));
+        maintainer.take_back(result.is_ok().then_some(merge));
+        result
     }
 
     /// Damage that no peer's copy can mend is left to a recovery, which finds it only if it reads the whole log.

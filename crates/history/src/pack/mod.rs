@@ -157,7 +157,7 @@ impl Pack {
             if index == 0 && newcomer.is_some() && enrolment.map(Enrolment::id) != newcomer {
                 return Err(refuse(NOT_ENROLLED).into());
             }
-            if let Some(enrolment) = enrolment {
+            if let Some(enrolment) = enrolment.filter(|enrolment| Some(*enrolment) != author) {
                 enrolment.check_among(self.head.fleet(), &mut checked).map_err(refuse)?;
             }
             visit(index, item)

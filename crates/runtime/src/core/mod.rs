@@ -248,7 +248,7 @@ impl Core {
         }
         self.job(
             if is_long { Class::Upkeep } else { Class::Commit },
-            |replica| replica.store().maintain(),
+            move |replica| if is_long { replica.store().merge_at_leisure() } else { replica.store().maintain() },
             move |core, result| {
                 let rest_ms = result.map_or_else(
                     |error| {

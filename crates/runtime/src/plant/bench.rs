@@ -203,17 +203,6 @@ impl<'a> Bench<'a> {
         Ok(runs)
     }
 
-    /// Whether the index alone leaves it possible that a lane has too many heads. Runs that start at different heights
-    /// have different parents, and each parent is nearly always a run's end, which is then no head.
-    pub fn may_need_join(&self, part: &str) -> Result<bool> {
-        if self.moment.replica.folded.peek(part).is_some() {
-            return Ok(true);
-        }
-        let places = self.moment.snapshot.lane(part, LogPosition::default())?;
-        let starts: BTreeSet<_> = places.iter().map(|it| it.last_height.0 + 1 - u64::from(it.entries)).collect();
-        Ok(places.len() + 1 > starts.len() + HEADS_MAX)
-    }
-
     /// Writes a join if the lane has too many settled heads.
     pub fn consider_join(&mut self, part: &str) -> Result<()> {
         self.moment.budget.begin_order(false);
@@ -249,6 +238,19 @@ struct Source<'b, 'a> {
     bench: &'b mut Bench<'a>,
     widest: bool,
     read: BTreeSet<String>,
+}
+
+impl Replica {
+    /// Whether the index alone leaves it possible that a lane has too many heads. Runs that start at different heights
+    /// have different parents, and each parent is nearly always a run's end, which is then no head.
+    pub(crate) fn may_need_join(&self, snapshot: &Snapshot, part: &str) -> Result<bool> {
+        if self.folded.peek(part).is_some() {
+            return Ok(true);
+        }
+        let places = snapshot.lane(part, LogPosition::default())?;
+        let starts: BTreeSet<_> = places.iter().map(|it| it.last_height.0 + 1 - u64::from(it.entries)).collect();
+        Ok(places.len() + 1 > starts.len() + HEADS_MAX)
+    }
 }
 
 impl Source<'_, '_> {

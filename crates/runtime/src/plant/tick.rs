@@ -235,7 +235,9 @@ impl Replica {
         input.orders.iter().for_each(|order| drop(bench.judge_after_recalls(order)));
         let wants_join = |part: &&String| {
             let before = bench.runs.len();
-            bench.may_need_join(part).unwrap_or(false) && bench.consider_join(part).is_ok() && bench.runs.len() > before
+            self.may_need_join(&snapshot, part).unwrap_or(false)
+                && bench.consider_join(part).is_ok()
+                && bench.runs.len() > before
         };
         let joins = input.joins.iter().filter(wants_join).cloned().collect();
         Warmed { handles: bench.finish().1, unused_keys: unused_keys(&snapshot, input.orders.iter()), joins }

@@ -129,6 +129,8 @@ pub struct Merge {
     /// For each input, its next packed block and what is left of the one before.
     unpacked: Vec<(usize, VecDeque<Row>)>,
     pub writer: SegmentWriter,
+    /// All that is left is to finish its writer.
+    pub is_done: bool,
 }
 
 impl Merge {
@@ -139,11 +141,17 @@ impl Merge {
             temporary,
             SegmentInfo { number, level: last.level + 1, rows, packed_blocks: 0, end: last.end },
         );
-        Merge { taken: vec![0; inputs.len()], unpacked: vec![Default::default(); inputs.len()], inputs, writer }
+        Merge {
+            is_done: false,
+            taken: vec![0; inputs.len()],
+            unpacked: vec![Default::default(); inputs.len()],
+            inputs,
+            writer,
+        }
     }
 
-    /// Does a bounded piece of work, and says whether that was the last.
-    pub fn step(&mut self) -> Result<bool> {
+    /// Does a bounded piece of work.
+    pub fn step(&mut self) -> Result<()> {
         let mut rests: Vec<&[Row]> =
             self.inputs.iter().zip(&self.taken).map(|(input, &taken)| &input.unchecked_rows()[taken..]).collect();
         let mut keys: Vec<u64> = rests.iter().map(|rest| first_key(rest)).collect();
@@ -167,12 +175,12 @@ impl Merge {
             input.check_rows(*taken..(now + 1).min(input.info.rows as usize))?;
             *taken = now;
         }
-        let done = self.writer.rows == self.writer.info.rows && self.step_packed()?;
-        if !done {
+        self.is_done = self.writer.rows == self.writer.info.rows && self.step_packed()?;
+        if !self.is_done {
             // A gigabyte synced at once would stall the log's own syncs behind it.
             self.writer.temporary.file.sync()?;
         }
-        Ok(done)
+        Ok(())
     }
 
     fn step_packed(&mut self) -> Result<bool> {

@@ -42,13 +42,6 @@ pub(crate) fn is_due(state: &State, checkpoint_bytes: u64) -> bool {
     unflushed_share(state, checkpoint_bytes) > 0 || merge_inputs(&state.index).is_some()
 }
 
-/// Whether the next step is one of a merge that writes more than a checkpoint's worth. Putting that off costs each
-/// look-up only a few more segments.
-pub(crate) fn is_merging_long(state: &State, checkpoint_bytes: u64) -> bool {
-    let is_long = |inputs| size_bytes(inputs) > checkpoint_bytes;
-    unflushed_share(state, checkpoint_bytes) == 0 && merge_inputs(&state.index).is_some_and(is_long)
-}
-
 /// Applies a change to the latest state between commits, and returns the result.
 pub(crate) type Edit<'a> = &'a mut dyn FnMut(&dyn Fn(&mut State)) -> Snapshot;
 
@@ -68,6 +61,8 @@ pub(crate) struct Maintainer {
     pub abandoned: bool,
     /// By the number of the first input. A long merge gives way to those of lower levels.
     merges: BTreeMap<u64, Merge>,
+    /// That number, of a merge whose next step someone is doing without this.
+    lent: Option<u64>,
 }
 
 impl Maintainer {
@@ -92,6 +87,7 @@ impl Maintainer {
             unsaved: false,
             abandoned: false,
             merges,
+            lent: None,
         };
         // The checkpoint that was read may be newer than the durable one, whose segments must outlast it.
         maintainer.disk.sync_folder()?;
@@ -162,13 +158,44 @@ impl Maintainer {
         Ok(())
     }
 
-    fn merge(&mut self, inputs: &[Arc<Segment>], edit: Edit<'_>) -> Result<()> {
-        let first = inputs[0].info.number;
-        let mut merge = match self.merges.remove(&first) {
+    /// The inputs of a merge that writes more than a checkpoint's worth, if a step of that is all that is due. Putting it
+    /// off costs each look-up only a few more segments.
+    pub fn long_merge<'a>(&self, state: &'a State) -> Option<&'a [Arc<Segment>]> {
+        let is_done = |inputs: &[Arc<Segment>]| self.merges.get(&inputs[0].info.number).is_some_and(|it| it.is_done);
+        let inputs = merge_inputs(&state.index).filter(|_| unflushed_share(state, self.checkpoint_bytes) == 0);
+        inputs.filter(|inputs| !self.unsaved && size_bytes(inputs) > self.checkpoint_bytes && !is_done(inputs))
+    }
+
+    /// Gives out such a merge for one step.
+    pub fn lend(&mut self, state: &State) -> Result<Option<Merge>> {
+        let Some(inputs) = self.long_merge(state).filter(|_| self.lent.is_none()) else { return Ok(None) };
+        let merge = self.take_merge(inputs)?;
+        self.lent = Some(inputs[0].info.number);
+        Ok(Some(merge))
+    }
+
+    /// None if its step failed. One that was lent before the index was rebuilt is dropped.
+    pub fn take_back(&mut self, merge: Option<Merge>) {
+        self.merges.extend(self.lent.take().zip(merge));
+    }
+
+    fn take_merge(&mut self, inputs: &[Arc<Segment>]) -> Result<Merge> {
+        Ok(match self.merges.remove(&inputs[0].info.number) {
             Some(merge) => merge,
             None => Merge::new(self.temporaries.create()?, self.number(), inputs.to_vec()),
-        };
-        if !merge.step()? {
+        })
+    }
+
+    fn merge(&mut self, inputs: &[Arc<Segment>], edit: Edit<'_>) -> Result<()> {
+        let first = inputs[0].info.number;
+        if self.lent == Some(first) {
+            return Ok(());
+        }
+        let mut merge = self.take_merge(inputs)?;
+        if !merge.is_done {
+            merge.step()?;
+        }
+        if !merge.is_done {
             self.merges.insert(first, merge);
             return Ok(());
         }

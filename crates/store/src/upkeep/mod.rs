@@ -7,7 +7,7 @@ mod salvage;
 mod writers;
 
 pub(crate) use checkpoint::Checkpoint;
-pub(crate) use maintainer::{Maintainer, is_due, is_merging_long, unflushed_share};
+pub(crate) use maintainer::{Maintainer, is_due, unflushed_share};
 pub(crate) use replay::replay;
 pub(crate) use salvage::Salvage;
 pub use salvage::TOKENS_MEMO;

@@ -45,3 +45,23 @@ fn an_index_of_another_version_or_without_its_writers_is_made_again() {
         assert_same(&store, &held);
     }
 }
+
+#[test]
+fn a_long_merge_is_done_while_another_holds_the_commit_lock() {
+    let ((disk, store), mut tablet, mut merges) = (fresh(), tablet(1), 0);
+    for shift in 0..9 {
+        let runs: Vec<_> = (0..100).map(|part| tablet.patches(&format!("{shift}-{part}"), &[], 5)).collect();
+        admit(&store, &tablet.seal(runs));
+        while store.needs_maintenance() {
+            if store.is_merging_long() {
+                let _writer = store.writer();
+                store.merge_at_leisure().unwrap();
+                merges += 1;
+            } else {
+                store.maintain().unwrap();
+            }
+        }
+    }
+    assert_eq!((merges, names(&disk, "index.segment").len()), (2, 3));
+    assert!((0..9).all(|shift| lane(&open(&disk).snapshot(), &format!("{shift}-7")).unwrap().len() == 1));
+}

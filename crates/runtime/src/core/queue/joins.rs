@@ -1,20 +1,25 @@
 //! Lanes that may have too many heads, on their way to a tick that joins them.
 
+use crate::Replica;
 use crate::core::Core;
 use std::collections::BTreeSet;
 use twinlaw_exchange::Class;
 
 /// Lanes that one job considers for a join, and that may wait for that.
 const SIFTED_MAX: usize = 50;
+/// Lanes that one job looks up in the index. Few of a shift's lanes get past that.
+const SCREENED_MAX: usize = 500;
 const JOINS_MAX: usize = 500_000;
 /// Each plant may leave a busy lane with a few heads that the others have yet to see, so it is looked at again.
 const REJOIN_MS: u64 = 100;
 
 #[derive(Default)]
 pub(in crate::core) struct Joins {
-    /// Lanes that may have too many heads, and those that do.
+    /// Lanes that have new runs, those that may have too many heads, and those that do.
+    touched: Vec<String>,
     suspects: BTreeSet<String>,
     due: BTreeSet<String>,
+    screening: bool,
     sifting: bool,
     /// Lanes that were joined lately, and when to look at them again.
     joined: BTreeSet<String>,
@@ -31,7 +36,8 @@ impl Joins {
     }
 
     pub fn consider(&mut self, parts: Vec<String>) {
-        self.suspects.extend(parts.into_iter().take(JOINS_MAX.saturating_sub(self.suspects.len() + self.due.len())));
+        let room = JOINS_MAX.saturating_sub(self.touched.len() + self.suspects.len() + self.due.len());
+        self.touched.extend(parts.into_iter().take(room));
     }
 
     pub fn take(&mut self, joins_max: usize, now_ms: u64) -> Vec<String> {
@@ -62,6 +68,23 @@ impl Core {
                     core.plant.joins.due.extend(joins);
                 },
             );
+        }
+        self.screen_joins();
+    }
+
+    fn screen_joins(&mut self) {
+        let joins = &mut self.plant.joins;
+        if !joins.touched.is_empty() && !std::mem::replace(&mut joins.screening, true) {
+            let mut parts = joins.touched.split_off(joins.touched.len().saturating_sub(SCREENED_MAX));
+            let screen = move |replica: &Replica| {
+                let snapshot = replica.store().snapshot();
+                parts.retain(|part| replica.may_need_join(&snapshot, part).unwrap_or(false));
+                parts
+            };
+            self.job(Class::Urgent, screen, |core, parts| {
+                core.plant.joins.screening = false;
+                core.plant.joins.suspects.extend(parts);
+            });
         }
     }
 }
