@@ -84,7 +84,7 @@ impl Exchange {
     fn run_import(&mut self, class: Class, mut import: Import) {
         let whole = self.node.is_whole();
         let run = move |host: &dyn Host| (import.run(host, whole).into_iter(), import);
-        self.job(class, run, |exchange, (mut fates, Import { batches, sharing })| {
+        self.job(class, run, move |exchange, (mut fates, Import { batches, sharing })| {
             for batch in &batches {
                 for (origin, fate) in batch.origins.iter().zip(&mut fates) {
                     exchange.on_fate(fate, *origin, Some(batch.source));
@@ -92,6 +92,10 @@ impl Exchange {
                 exchange.on_imported(batch);
             }
             exchange.intake.on_job_ended(sharing);
+            // The work list has changed its kind meanwhile, and the shelf was read again without these.
+            if whole != exchange.node.is_whole() {
+                exchange.held.reload(&mut exchange.node);
+            }
         });
     }
 

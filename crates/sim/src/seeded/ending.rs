@@ -31,8 +31,9 @@ impl Run {
     pub(super) fn end(&mut self) {
         self.faults.over = true;
         self.finish_agenda();
-        self.settle_departures();
         self.faults.marked.clear();
+        self.settle_departures();
+        self.finish_agenda();
         tracing::info!(ms = self.world.now_ms(), "the faults are over");
         self.converge();
         self.world.nodes().for_each(|node| self.check.on_disk_failing(node, false));
@@ -157,7 +158,12 @@ impl Run {
         let deadline_ms = self.world.now_ms() + CONVERGE_MS_MAX;
         while let Some((node, _)) = self.calls.first() {
             demand!("P8", self.world.now_ms() < deadline_ms, "{node} never answers a call");
+            let node = *node;
             self.run_for(poll_ms);
+            // It takes no more steps, and a call fails only once the last job that had it is dropped.
+            if self.has_left(node) {
+                self.look_at(node);
+            }
         }
     }
 

@@ -6,6 +6,7 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use serde_json::json;
 use twinlaw_runtime::{Contents, WorkList};
 use twinlaw_sim::{NodeId, World};
+use twinlaw_store::Disk;
 
 fn shelved(world: &World, node: NodeId) -> usize {
     world.replica(node).store().shelf().list().len()
@@ -138,4 +139,66 @@ fn a_lane_that_leaves_the_list_before_it_is_stated_again_is_still_given_to_the_p
     }
     world.sync(tablet, south).unwrap();
     assert_eq!(shelved(&world, south), 1);
+}
+
+/// A carrier whose file has the only copy of a photo, and a plant that gets that photo's pack in any case.
+fn with_a_last_photo(test: impl Fn(&mut World, NodeId, &[u8], &[u8])) {
+    under_many_timers(|mut world| {
+        let (tablet, carrier) = (world.add_tablet("tablet", &[]), world.add_tablet("carrier", &[]));
+        let (plant, whole) = (world.add_plant("plant", &[]), world.add_tablet("whole", &[]));
+        world.set_work_list(whole, WorkList::All).unwrap();
+        record_photo(&mut world, tablet, "A", 10);
+        let with_photo = file_of(&world, tablet, &Contents::Everything);
+        world.sync(tablet, plant).unwrap();
+        world.sync(whole, plant).unwrap();
+        let without = file_of(&world, whole, &Contents::Everything);
+        test(&mut world, carrier, &with_photo, &without);
+        world.run_until_quiet();
+
+        let other = world.add_plant("other", &[]);
+        world.import(other, &without).unwrap();
+        assert_eq!(world.status(other).unwrap().photos_missing, 1);
+        world.sync(carrier, other).unwrap();
+        assert_eq!((world.status(other).unwrap().photos_missing, shelved(&world, carrier)), (0, 0));
+    });
+}
+
+#[test]
+fn a_carrier_that_turns_to_following_everything_keeps_the_photo_of_either_copy_of_a_pack() {
+    for is_first in [true, false] {
+        with_a_last_photo(|world, carrier, with_photo, without| {
+            let files = if is_first { [with_photo, without] } else { [without, with_photo] };
+            files.into_iter().for_each(|file| _ = world.import(carrier, file).unwrap());
+            world.set_work_list(carrier, WorkList::All).unwrap();
+            // The reading of the shelf is slow, so that a copy can be removed before its turn.
+            world.slow_down(carrier, 500);
+        });
+    }
+}
+
+#[test]
+fn a_file_that_is_being_shelved_as_its_carrier_turns_to_following_everything_is_admitted() {
+    with_a_last_photo(|world, carrier, with_photo, _| {
+        world.run_for(1_000);
+        let pending = world.begin_import(carrier, with_photo);
+        assert!(world.run_until(1_000, |world| !world.has_no_jobs(carrier)));
+        world.set_work_list(carrier, WorkList::All).unwrap();
+        world.wait(pending).unwrap();
+    });
+}
+
+#[test]
+fn a_repair_whose_sync_failed_does_not_fail_a_later_order() {
+    let mut world = World::new(1);
+    let plant = world.add_plant("plant", &[]);
+    world.order(plant, &hold("A")).unwrap();
+    world.run_until_quiet();
+    let disk = world.disk(plant).clone();
+    let log = disk.list().unwrap().into_iter().find(|name| name.starts_with("log.")).unwrap();
+    disk.flip_bit(&log, 8 * 200);
+    disk.fail_next_sync();
+    world.replica(plant).verify(&mut |_| {}).unwrap();
+    assert!(world.replica(plant).store().repaired_bits() > 0);
+    world.heal_disk(plant);
+    world.order(plant, &hold("B")).unwrap();
 }

@@ -73,6 +73,8 @@ pub(crate) struct Appender {
     /// Bytes that are not this batch's may lie past the last commit. They must be gone for good before it starts:
     /// else a power loss could mix two batches' records into one that looks whole.
     littered: bool,
+    /// Something may have been done for the open batch.
+    has_begun: bool,
     /// The last file may reach this far, with zeros after the records.
     room_end: u64,
     /// The bytes of small batches since the last large one, and between the two before.
@@ -99,6 +101,7 @@ impl Appender {
             acknowledged,
             end,
             littered: true,
+            has_begun: false,
             room_end: 0,
             small_bytes: [0, u64::MAX],
             buffer,
@@ -112,6 +115,10 @@ impl Appender {
 
     /// Where the next record will start.
     pub fn position(&mut self) -> Result<u64> {
+        // A repair whose sync failed before this batch began need not fail it. It can have lost only a mark.
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.littered |= *self.log.lost_writes.lock();
+        }
         if self.littered {
             self.clear_litter()?;
         }
@@ -255,6 +262,7 @@ impl Appender {
         self.write(Kind::Commit, &self.end.digest.to_le_bytes())?;
         self.make_room()?;
         self.sync()?;
+        self.has_begun = false;
         self.committed = self.end;
         self.acknowledged.note(self.end.position);
         self.mark();
@@ -263,7 +271,7 @@ impl Appender {
 
     /// Drops the open batch. If the disk will not let go of it now, the next batch tries again before it writes.
     pub fn abort(&mut self) {
-        self.littered = true;
+        (self.littered, self.has_begun) = (true, false);
         let _ = self.clear_litter();
     }
 

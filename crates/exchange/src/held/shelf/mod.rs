@@ -132,11 +132,13 @@ impl Shelf {
         ends.filter_map(|end| self.ends.get(&end)).flatten().map(|copy| copy.id).collect()
     }
 
-    /// Lets go of a suffix, and of each other copy of its packs that has nothing but what `is_logged`.
+    /// Lets go of a suffix. Each other copy of it whose packs are all logged is read again, which admits any photo that came
+    /// with that copy alone, and then lets go of it too.
     fn remove_with_copies(&mut self, id: Hash, is_logged: impl Fn(&ChainTip) -> bool) {
         let mut copies = self.copies_of(self.ends_of.get(&id).into_iter().flatten().copied());
         copies.retain(|copy| self.ends_of[copy].iter().all(&is_logged));
-        copies.into_iter().chain([id]).for_each(|copy| self.remove(copy));
+        copies.into_iter().filter(|copy| *copy != id).for_each(|copy| _ = self.unread.entry(copy).or_insert(false));
+        self.remove(id);
     }
 
     fn forget(&mut self, id: Hash) {
