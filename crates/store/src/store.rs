@@ -22,7 +22,7 @@ const MAX_STALLS: u64 = 20;
 pub struct Store {
     disk: Arc<dyn Disk>,
     options: Options,
-    temporaries: Arc<Temporaries>,
+    pub(crate) temporaries: Arc<Temporaries>,
     shelf: Shelf,
     recovery: Recovery,
     /// Locks are taken in this order.

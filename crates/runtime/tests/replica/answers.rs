@@ -217,6 +217,33 @@ fn a_prepared_lane_goes_first_and_is_not_read_again() {
 }
 
 #[test]
+fn a_long_answer_is_on_the_disk_before_its_end_and_survives_whatever_becomes_of_that() {
+    let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(5));
+    let (plant, writer, names) = (site.plant(), site.tablet(), Vec::from_iter((0..120).map(|n| format!("P{n:03}"))));
+    let noted = names.iter().flat_map(|part| std::iter::repeat_n(part, 150));
+    record(&writer, &Vec::from_iter(noted.map(|part| noisy_note(part, &mut rng))));
+    send(&writer, &plant);
+    let parts = Vec::from_iter(names.iter().map(String::as_str));
+    for trouble in ["none", "a failed sync", "a held pack"] {
+        let tablet = site.tablet();
+        let chunks = answer(&plant, &plant.store().snapshot(), &requests(&tablet, &parts), &[]).unwrap();
+        let suffix = take_in(&tablet, &plant, &chunks).unwrap();
+        match trouble {
+            "a failed sync" => tablet.disk.fail_next_sync(),
+            "a held pack" => _ = fetch(&tablet, &plant, &parts[..20]),
+            _ => {}
+        }
+        let before_bytes = tablet.disk.used_bytes();
+        admit(&tablet, suffix.clone());
+        let is_written_again = tablet.disk.used_bytes() > before_bytes + suffix.size_bytes() / 2;
+        assert!(trouble != "none" || !is_written_again);
+        tablet.disk.power_loss();
+        let tablet = site.restart(tablet);
+        assert_eq!((assert_sound(&tablet).entries, read(&tablet, "P119")), (18_000, read(&plant, "P119")), "{trouble}");
+    }
+}
+
+#[test]
 fn a_download_goes_on_inside_a_lane_that_went_first() {
     let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(4));
     let (plant, names) = plant_with_much(&site);

@@ -39,6 +39,13 @@ impl Prepared {
         held.mend(suffix)?;
         let (outcomes, plan) = Plan::checked(held, suffix, held.holding())?;
         let write = |plan: Plan| -> Result<_> {
+            let (packs, ahead) = (&suffix.facts().packs, suffix.ahead().lock().take());
+            if let Some(Ok(staged)) = ahead.filter(|_| plan.packs.len() == packs.len()).map(|ahead| ahead.finish()) {
+                let sizes =
+                    packs.iter().map(|pack| Header { kind: Kind::Data, payload_bytes: pack.len }.record_bytes());
+                let records = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size)..*end)).collect();
+                return Ok((plan, Written::InFile(staged), records));
+            }
             if plan.size_bytes > store.options().large_suffix_bytes && outcomes.len() == 1 {
                 let mut staged = Staged::new(store.temporary()?);
                 let records = write_packs(held, &plan, |kind, payload| staged.push(kind, payload))?;

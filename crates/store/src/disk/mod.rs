@@ -64,7 +64,14 @@ pub trait File: Send + Sync {
     /// On failure, the unsynced writes may still be readable and yet never reach the disk, even if a later call
     /// succeeds. They must be written again.
     fn sync(&self) -> io::Result<()>;
+
+    /// Begins a [`File::sync`] on another thread, where that makes a later one quicker. Its failure must be heeded.
+    fn sync_behind(self: Arc<Self>) -> Option<Syncing> {
+        None
+    }
 }
+
+pub type Syncing = std::thread::JoinHandle<io::Result<()>>;
 
 /// The most that is held in memory while bytes are copied from file to file.
 pub(crate) const COPY_BYTES: usize = 1 << 20;

@@ -154,4 +154,8 @@ impl File for fs::File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
+
+    fn sync_behind(self: Arc<Self>) -> Option<super::Syncing> {
+        std::thread::Builder::new().name("sync".into()).spawn(move || self.sync_data()).ok()
+    }
 }

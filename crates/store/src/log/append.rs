@@ -48,7 +48,12 @@ impl Staged {
         if self.framed.bytes.len() >= COPY_BYTES { self.write() } else { Ok(()) }
     }
 
-    fn write(&mut self) -> Result<()> {
+    /// Its file, and the bytes that are in that so far.
+    pub fn written(&self) -> (&Arc<dyn File>, u64) {
+        (&self.temporary.file, self.written_bytes)
+    }
+
+    pub fn write(&mut self) -> Result<()> {
         self.temporary.file.write_at(self.written_bytes, &self.framed.bytes)?;
         self.written_bytes += self.framed.bytes.len() as u64;
         self.framed.bytes.clear();

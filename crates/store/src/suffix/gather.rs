@@ -3,8 +3,10 @@
 //! It makes every check that [`Store::verify`] makes. The packs are made here from the checked items, so they need not be
 //! decompressed and hashed a second time.
 
+use super::ahead::WrittenAhead;
 use super::verify::{Verifier, raw_bytes_limit};
 use super::{Spool, Verified};
+use crate::disk::Temporaries;
 use crate::{Error, Missing, Result, Snapshot, Store};
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
@@ -60,11 +62,22 @@ impl CheckedPack {
 pub struct Gathering {
     verifier: Verifier,
     spool: Spool,
+    temporaries: Arc<Temporaries>,
+    /// Once the spool has more bytes than this, its records are written ahead.
+    large_bytes: u64,
+    ahead: Option<WrittenAhead>,
 }
 
 impl Gathering {
     pub fn new(store: &Store) -> Gathering {
-        Gathering { verifier: Verifier::new(store.snapshot()), spool: store.spool() }
+        let (temporaries, large_bytes) = (store.temporaries.clone(), store.options().large_suffix_bytes);
+        Gathering {
+            verifier: Verifier::new(store.snapshot()),
+            spool: store.spool(),
+            temporaries,
+            large_bytes,
+            ahead: None,
+        }
     }
 
     /// `held` is the snapshot that the pack was checked against, or a later one. After an error, drop the gathering.
@@ -72,7 +85,12 @@ impl Gathering {
         if items.is_empty() {
             return Ok(());
         }
+        let was_small = self.spool.len() <= self.large_bytes;
         self.spool.append_pack(pack.bytes())?;
+        self.ahead.take_if(|ahead| ahead.push(pack.bytes()).is_err());
+        if was_small && self.spool.len() > self.large_bytes {
+            self.ahead = self.write_ahead().ok();
+        }
         self.verifier.held = held.clone();
         self.verifier.begin(&pack)?;
         let what = "bytes before compression in a suffix of this size";
@@ -80,8 +98,15 @@ impl Gathering {
         (0..).zip(items).try_for_each(|(index, item)| self.verifier.note(index, item))
     }
 
+    fn write_ahead(&self) -> Result<WrittenAhead> {
+        let mut ahead = WrittenAhead::new(self.temporaries.create()?);
+        self.spool.packs().try_for_each(|pack| ahead.push(&pack?)).map(|()| ahead)
+    }
+
     /// Checks that each run with no proof is vouched for. None if it has no packs.
-    pub fn finish(self) -> Result<Option<Verified>> {
-        (!self.spool.is_empty()).then(|| self.verifier.finish(Arc::new(self.spool))).transpose()
+    pub fn finish(mut self) -> Result<Option<Verified>> {
+        self.ahead.take_if(|ahead| ahead.close().is_err());
+        let suffix = (!self.spool.is_empty()).then(|| self.verifier.finish(Arc::new(self.spool))).transpose()?;
+        Ok(suffix.inspect(|suffix| *suffix.ahead().lock() = self.ahead))
     }
 }

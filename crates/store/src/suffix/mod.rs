@@ -1,5 +1,6 @@
 //! A suffix on its way in: its bytes, and what verifying them shows without a look at its causes.
 
+mod ahead;
 mod facts;
 mod gather;
 mod spool;

@@ -1,5 +1,7 @@
+use super::ahead::WrittenAhead;
 use super::{Facts, Mention, RunFacts, Spool};
 use crate::{Error, Result};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::{Enrolment, Hash, Pack, Refusal, Role, Run, Tip, WriterId};
@@ -22,6 +24,7 @@ struct Inner {
     seals: Vec<SealFacts>,
     /// If it was joined from others, their spools have its bytes.
     members: Vec<Arc<Spool>>,
+    ahead: Mutex<Option<WrittenAhead>>,
 }
 
 /// A suffix whose bytes, hashes, signatures, roles and proofs are good. Only its causes remain to be checked, by the
@@ -32,7 +35,7 @@ pub struct Verified(Arc<Inner>);
 impl Verified {
     pub(crate) fn new(mut facts: Facts, spool: Arc<Spool>, id: Hash, seals: Vec<SealFacts>) -> Verified {
         facts.sort();
-        Verified(Arc::new(Inner { facts, spool, id, seals, members: Vec::new() }))
+        Verified(Arc::new(Inner { facts, spool, id, seals, members: Vec::new(), ahead: Mutex::default() }))
     }
 
     /// Several as one, only to be prepared. Each must have packs.
@@ -46,7 +49,12 @@ impl Verified {
         let members = members.inspect(|it| facts.join(it.facts())).map(|it| it.spool().clone()).collect();
         facts.sort();
         let (spool, id) = (Arc::new(Spool::in_memory()), Hash::default());
-        Verified(Arc::new(Inner { facts, spool, id, seals: Vec::new(), members }))
+        Verified(Arc::new(Inner { facts, spool, id, seals: Vec::new(), members, ahead: Mutex::default() }))
+    }
+
+    /// Records for all its packs, if they were written while it arrived and no admission has taken them.
+    pub(crate) fn ahead(&self) -> &Mutex<Option<WrittenAhead>> {
+        &self.0.ahead
     }
 
     /// Whether it has packs, and a seal on each.
