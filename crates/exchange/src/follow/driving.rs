@@ -212,6 +212,12 @@ impl Follower {
             };
             node.job(Class::Bulk, move |host| token::save(host, &list, saved), warn);
         }
+        if admitted.is_some_and(|(_, new_entries)| new_entries > 0) {
+            // What is remembered of a peer goes by its id, so its clone would be taken to know of these runs.
+            let start = node.link(id).map(|link| link.peer_start);
+            let is_clone = |link: &Link| !link.once && link.peer.id() == peer && Some(link.peer_start) != start;
+            node.link_ids(is_clone).into_iter().for_each(|clone| self.on_changed(node, clone));
+        }
         node.link_ids(|_| true).into_iter().for_each(|id| node.stir(id));
         let Some(opening) = node.opening_mut(id) else { return };
         opening.entries += admitted.map_or(0, |(_, new_entries)| new_entries);

@@ -1,6 +1,7 @@
 //! Plants that run twice.
 
 use crate::regressions::under_many_timers;
+use crate::split_fleet::{ADOPTED_MS, hold};
 
 #[test]
 fn empty_clones_that_have_met_each_other_still_find_the_plants_that_have_their_disks() {
@@ -62,5 +63,23 @@ fn plants_that_lose_their_disks_are_found_by_clones_that_are_linked_to_each_othe
         [north, south].into_iter().for_each(|plant| world.start(plant).unwrap());
         world.run_for(30_000);
         assert!(world.replica(north).is_ready() && world.replica(south).is_ready());
+    });
+}
+
+#[test]
+fn a_connected_tablet_tells_its_plant_of_what_it_has_fetched_from_that_plants_clone() {
+    under_many_timers(|mut world| {
+        let plant = world.add_plant("plant", &[]);
+        let tablet = world.add_tablet("tablet", &[plant]);
+        world.follow(tablet, &["A"]).unwrap();
+        world.run_until_quiet();
+        let clone = world.clone_node(plant);
+        world.start(clone).unwrap();
+        world.run_until_quiet();
+        world.order(clone, &hold("A")).unwrap();
+        world.sync(tablet, clone).unwrap();
+        world.wipe(clone);
+        world.run_for(ADOPTED_MS);
+        assert_eq!(world.read(plant, "A").unwrap()["status"], "held");
     });
 }
