@@ -205,3 +205,9 @@ because the message that gives a plant's place in the tree also says that it is 
 
 A wiped plant got its own ticks back from a tablet, and with them a list of one keeper that had left the fleet. It had no roster and none of that keeper's history, so it could name the keeper
 only by its id. `retire` knew neither the name nor the id, and refused the very remedy that the status gave (seed 6104212). It now also looks in the lists of keepers.
+
+## A keeper that rests
+
+A node whose disk fails rests for as long as the trouble has lasted, up to 30 s, before it fetches a chain again. So a keeper could go on counting as unable to write for 30 s after its disk had healed.
+In seed 8019274 an order said `copies: 1` after 16 s of that. A chain that its writer asks a plant to keep, or that a later tick of that writer waits for, now rests for at most 4 s. Shortening every rest would have made a full disk
+download each shift far more often, and no answer waits for those.

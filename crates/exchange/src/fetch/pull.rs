@@ -160,9 +160,12 @@ impl Fetch {
         let holders = self.wants.holders(tip).filter(|(_, holder)| *holder != Holder::Doubted || !has_choice());
         let usable = holders.filter_map(|(id, holder)| {
             let link = node.link(id)?;
+            // A tick that is to be kept may also be the cause of a later one.
+            let is_to_keep = link.mesh && link.peer.id() == tip.0 && matches!(haste, Haste::Handed | Haste::Cause);
+            let is_due_to_keep = || is_to_keep && pressure.rests.is_due_to_keep(tip.0, node.now_ms());
             // What a whole-history tablet hands over may rest on other history that only it has. That comes first.
             let usable = link.is_responsive(node.now_ms())
-                && !pressure.rests.is_resting(node, Cargo::Chain(tip.0), id)
+                && (!pressure.rests.is_resting(node, Cargo::Chain(tip.0), id) || is_due_to_keep())
                 && (link.mesh || !(link.opening.comparing || link.behind.is_pending()))
                 // A tablet that is slow with another's chain must not keep a plant or the writer from sending it.
                 && (claim.is_none() || link.mesh || link.peer.id() == tip.0)

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use twinlaw_history::WriterId;
 
 const REST_MS_MAX: u64 = 30_000;
+/// The same for ticks that their writer asks this plant to keep. Its orders may lack a copy until they are saved.
+const KEEPER_REST_MS_MAX: u64 = 4_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cargo {
@@ -20,6 +22,7 @@ pub(crate) enum Cargo {
 #[derive(Debug)]
 struct Rest {
     since_ms: u64,
+    tried_ms: u64,
     until_ms: u64,
 }
 
@@ -33,7 +36,8 @@ impl Rests {
             Some(Some(Delay::DiskFull | Delay::DiskFailed)) => {
                 // Trouble that was not met again for so long is taken to be over.
                 self.0.retain(|_, rest| now_ms < rest.until_ms + 2 * REST_MS_MAX);
-                let rest = self.0.entry(cargo).or_insert(Rest { since_ms: now_ms, until_ms: now_ms });
+                let rest = self.0.entry(cargo).or_insert(Rest { since_ms: now_ms, tried_ms: now_ms, until_ms: now_ms });
+                rest.tried_ms = now_ms;
                 rest.until_ms = now_ms + (now_ms - rest.since_ms).min(REST_MS_MAX);
             }
             Some(_) => {}
@@ -52,6 +56,11 @@ impl Rests {
     /// A sync that somebody has asked for is always tried, so that its answer is true of the disk as it is now.
     pub fn is_resting(&self, node: &Node, cargo: Cargo, link: LinkId) -> bool {
         node.now_ms() < self.until_ms(cargo) && node.link(link).is_some_and(|link| !link.once)
+    }
+
+    /// Whether a chain whose writer wants it kept here should be tried now, though it may be resting.
+    pub fn is_due_to_keep(&self, writer: WriterId, now_ms: u64) -> bool {
+        self.0.get(&Cargo::Chain(writer)).is_none_or(|rest| now_ms >= rest.tried_ms + KEEPER_REST_MS_MAX)
     }
 }
 

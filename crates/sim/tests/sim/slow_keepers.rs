@@ -72,3 +72,19 @@ fn a_keeper_that_cannot_write_does_not_rule_out_its_clone() {
         }
     }
 }
+
+/// The longer a disk has failed, the longer its plant rests before it fetches again.
+#[test]
+fn a_keeper_whose_disk_has_long_failed_is_back_within_seconds_of_its_healing() {
+    for failed_ms in [40_000, 55_000] {
+        let (mut world, plant, [keeper]) = fleet();
+        world.disk(keeper).fail_after(0);
+        for key in ["second", "third"] {
+            assert_eq!(world.order(plant, &hold(key)).unwrap().copies, 1);
+        }
+        world.run_for(failed_ms);
+        world.heal_disk(keeper);
+        world.run_for(6_000);
+        assert_eq!(world.order(plant, &hold("fourth")).unwrap().copies, 2);
+    }
+}
