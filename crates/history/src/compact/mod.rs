@@ -128,7 +128,8 @@ pub fn encode(runs: &[Proven]) -> Body {
 pub fn decode(bytes: &[u8], writers: &[WriterId], fleet: FleetId) -> Result<Vec<Proven>, Invalid> {
     let columns = Columns::parse(bytes)?;
     let mut decoder = Decoder::new(&columns, writers);
-    let (mut runs, mut total_bytes) = (Vec::<Proven>::new(), 0);
+    let runs_max = decoder.from.rest(Column::Lives).len().min(CHUNK_RUNS_MAX);
+    let (mut runs, mut total_bytes) = (Vec::<Proven>::with_capacity(runs_max), 0);
     while !decoder.from.is_done(Column::Lives) {
         Invalid::unless_within("the number of runs in a chunk", runs.len() + 1, CHUNK_RUNS_MAX)?;
         let (writer, bytes) = decoder.run(&runs).ok_or(MALFORMED)?;

@@ -95,7 +95,7 @@ impl PackBuilder {
 
     fn frames(&self, items_max: usize, frame_bytes: usize, level: i32) -> Result<(Vec<FrameSpan>, Vec<u8>), Invalid> {
         Invalid::unless_within("a pack's size before compression", self.raw.len(), limits::PACK_RAW_BYTES)?;
-        let (mut spans, mut frames) = (Vec::new(), Vec::new());
+        let (mut spans, mut frames) = (Vec::new(), Vec::with_capacity(self.raw.len() / 2));
         let (mut start, mut offset, total) = (0, 0, self.leaves.len());
         while start < total {
             let end_of = |count: usize| (start + count).min(total);

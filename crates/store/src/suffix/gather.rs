@@ -16,6 +16,8 @@ use twinlaw_history::*;
 /// The most that a tablet decompresses to read one run. Neighbouring lanes share seals and paths, which cost their
 /// bytes once a frame.
 pub const UNSEALED_FRAME_BYTES: usize = 64 << 10;
+/// A suffix that has become large gets room for this many more runs at once.
+const LONG_RUNS: usize = 128 << 10;
 
 /// An unsealed pack whose enrolments, plans and proofs are good. Any thread can make one.
 pub struct CheckedPack {
@@ -90,6 +92,7 @@ impl Gathering {
         self.ahead.take_if(|ahead| ahead.push(pack.bytes()).is_err());
         if was_small && self.spool.len() > self.large_bytes {
             self.ahead = self.write_ahead().ok();
+            self.verifier.reserve(LONG_RUNS);
         }
         self.verifier.held = held.clone();
         self.verifier.begin(&pack)?;

@@ -107,6 +107,13 @@ impl Verifier {
         Verifier { held, raw_bytes: 0, id, facts, enrolments, proofs, foreign, seals }
     }
 
+    /// Makes room for this many foreign runs. Room that is not used costs nothing, and growing would copy to new pages.
+    pub fn reserve(&mut self, runs: usize) {
+        self.foreign.reserve(runs);
+        self.facts.runs.reserve(runs);
+        self.facts.parents.reserve(4 * runs);
+    }
+
     pub fn begin(&mut self, pack: &Pack) -> Result<()> {
         self.id.add(pack.head());
         self.raw_bytes += super::spool::raw_bytes_of(pack.head());
