@@ -91,7 +91,7 @@ impl Assessment {
         assessment
     }
 
-    /// Adds or removes the shares of `rows`, and lists the subjects that must then be reviewed.
+    /// Adds or removes the shares of `rows`, and lists the subjects that must then be reviewed, apart from their fixes.
     pub fn weigh(
         &mut self,
         examiner: &mut Examiner<'_>,
@@ -115,8 +115,7 @@ impl Assessment {
                 touched.push(Subject::Measurement(index));
             }
             let (value, verdict) = evidence.corrected(row);
-            if let Some(amendment) = evidence.amendments.get(&row.position.id) {
-                touched.extend(amendment.fixes.iter().copied().map(Subject::Fix));
+            if evidence.amendments.contains_key(&row.position.id) {
                 examined = examiner.examine(row, value, verdict, row.view);
             }
             let (fate, tally) = (examiner.fate(row), &mut tallies[row.characteristic as usize]);

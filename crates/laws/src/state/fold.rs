@@ -8,7 +8,7 @@ use super::decisions::{Decisions, Effect};
 use super::examiner::Examiner;
 use super::patches::{Patches, life_of, patches_of};
 use super::sieve::{Derived, Sifted};
-use super::{Life, State, ascending};
+use super::{Life, State, Subject, ascending};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{
@@ -201,6 +201,10 @@ impl State {
             Outcome::Disposed { finding, .. } => self.evidence.subject(finding).into_iter().collect(),
             _ => Vec::new(),
         };
+        // Only an order can change what an earlier fix means. Another correction cannot.
+        let amendments =
+            rows.iter().filter_map(|row| self.evidence.amendments.get(&self.evidence.row(*row).position.id));
+        touched.extend(amendments.flat_map(|amendment| &amendment.fixes).map(|fix| Subject::Fix(*fix)));
         assessment.weigh(&mut Examiner::new(&self.evidence, before), rows.iter().copied(), Share::Remove, &mut touched);
         let examiner = &mut self.examiner();
         assessment.weigh(examiner, rows.into_iter(), Share::Add, &mut touched);
