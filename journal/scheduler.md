@@ -57,7 +57,30 @@ The final figures are in [performance.md](../docs/performance.md).
 - We thought that a lower floor would protect the largest plant's ticks. Bulk was only a quarter of its load, and starving it made shifts
   that ticks depend on late.
 
+## The commit lock in a storm
+
+With a floor of a quarter, a storm took 108 s, and a tick waited 30 to 50 ms for the commit lock at each plant on its way. Each shift held that lock
+through an fsync of its own, and on a full machine an fsync takes 5 ms and the wake-up after it as long again. 45 shifts a second and 40 batches of
+ticks left the lock no free time.
+
+Verified shifts now share one commit at a time, of up to 2 MiB. Commits are no longer charged to the allowance, which also removed a guess at
+whose commit it was. One run each, on one set of machines, stopped unchecked after the storm:
+
+| build | storm | mean wait for the lock | receipts, median | holds, median |
+| --- | --- | --- | --- | --- |
+| A commit for each shift, and a floor of a quarter | 108 s | 8 to 53 ms | 143 ms | 819 ms |
+| Shared commits, a floor of an eighth, and cheaper ticks and orders | 89 s | 3 to 34 ms | 82 ms | 369 ms |
+
+Taking the fsync out of the lock would do more. It was not tried, since recovery rests on only the last commit being torn.
+
+In the first two seconds of that second storm, the largest plant was sent 68 MB of shifts unasked, and had room for a sixth of them. Pushing now stops
+when three shifts wait to be fetched, not eight.
+
 ## What would help next
 
-Cheaper units, not another rule. In the largest plant's profile during a storm, in cores: other plants' ticks 0.21, verifying shifts
-0.15, HTTP 0.15, the state machine 0.15, loading lanes for orders 0.14, and work lists 0.13.
+In a storm every machine is full. A small plant's 2 cores go, in hundredths: verifying shifts and serving lists 32, its network thread 28, the tunnel 23,
+the kernel's own threads and the generator 31, ticks 21, commits 17, the state machine 13, and the host 18. Moving bytes costs more than checking them, so
+cheaper checks alone cannot bring these machines to 45 s.
+
+An order whose verdict rests on a spreading shift waits until every plant has that shift. In a storm 3% of orders do, and between them they name about half of
+all shifts, so hurrying cannot keep the wait under 10 s. Only a receipt that rejects a release without naming its cause would end it, and an auditor could not replay that.

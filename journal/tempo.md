@@ -51,3 +51,17 @@ A split first multiplied the rate by up to 25. With the steeper rule, that doubl
 
 The wait is most of a median receipt, and its ceiling of 40 ms is a guess at what a person does not notice. Past about 1,500 ticks
 a second the ceiling holds, and the cost grows with the fleet again.
+
+## After ticks became cheaper
+
+A trial build changed the rule every 20 s through one reference run, so that all three met the same machines. The figures are medians over the
+second halves of eight spans each, as median and p99.
+
+| free ticks, and µs for each further one | the wait | ticks a second | receipts | holds | catch-up |
+| --- | --- | --- | --- | --- | --- |
+| 500, 40 | 26 ms | 1,150 | 34, 65 ms | 164, 236 ms | 270, 778 ms |
+| **1,000, 30** | 16 ms | 1,600 | 28, 60 ms | 152, 207 ms | 291, 737 ms |
+| 1,500, 15 | 10 ms | 2,200 | 25, 63 ms | 152, 215 ms | 311, 975 ms |
+
+The spans of each row come 20 s later than those of the row above, when lists are a little longer. The third rule buys nothing at the p99, since plants are
+fuller. We took the second.
