@@ -19,13 +19,16 @@ pub(super) struct Left {
 }
 
 impl Left {
-    /// Begins to wait for `mate`, or goes on with what `was`. None once the wait has been in vain.
-    pub fn wait(node: &Node, was: Option<Left>, mate: LinkId, tips: &BTreeSet<ChainTip>) -> Option<Left> {
-        let goal = was.map(|was| was.goal).filter(|goal| seals_behind(node, *goal) > 0);
-        let goal = goal.or_else(|| tips.iter().copied().max_by_key(|tip| seals_behind(node, *tip)))?;
-        let seals = seals_behind(node, goal);
-        let stalled = was.filter(|was| (was.goal, was.seals) == (goal, seals));
-        let gained_ms = stalled.map_or(node.now_ms(), |was| was.gained_ms);
-        (node.now_ms() < gained_ms + node.tuning().backlog_patience_ms).then_some(Left { mate, goal, seals, gained_ms })
+    pub fn begin(node: &Node, mate: LinkId, tips: &BTreeSet<ChainTip>) -> Option<Left> {
+        let (seals, goal) = tips.iter().map(|tip| (seals_behind(node, *tip), *tip)).max()?;
+        Some(Left { mate, goal, seals, gained_ms: node.now_ms() })
+    }
+
+    /// None once the goal is reached, or the wait has been in vain.
+    pub fn go_on(self, node: &Node, mate: LinkId) -> Option<Left> {
+        let seals = seals_behind(node, self.goal);
+        let gained_ms = if seals < self.seals { node.now_ms() } else { self.gained_ms };
+        let is_patient = node.now_ms() < gained_ms + node.tuning().backlog_patience_ms;
+        (seals > 0 && is_patient).then_some(Left { mate, seals, gained_ms, ..self })
     }
 }

@@ -157,6 +157,11 @@ impl Fetch {
         if link.opening.comparing || behind.streaming || is_early || rests.is_resting(node, Cargo::Stream, id) {
             return Next::Wait;
         }
+        let (has_waited, left) = (behind.left.is_some(), behind.left.zip(upstream));
+        if let Some(left) = left.and_then(|(left, mate)| left.go_on(node, mate)) {
+            node.behind_mut(id).expect("it was just found").left = Some(left);
+            return Next::Wait;
+        }
         // A plant's stream does not wait for a tablet's, which may be slow.
         let comes_first = |(by, on)| self.wants.pull(by).is_none() && (!mesh || node.tablet_at(on).is_none());
         if behind.tips.iter().any(|(writer, _)| self.wants.claim_of(*writer).is_some_and(comes_first)) {
@@ -172,12 +177,11 @@ impl Fetch {
         }
         let behind = &node.links()[&id].behind;
         let is_far = mesh && are_far(node, &behind.tips);
-        let left = upstream.filter(|_| is_far).and_then(|mate| Left::wait(node, behind.left, mate, &behind.tips));
-        node.behind_mut(id).expect("it was just found").left = left;
-        if left.is_some() {
+        if let Some(mate) = upstream.filter(|_| is_far && !has_waited) {
+            let left = Left::begin(node, mate, &behind.tips);
+            node.behind_mut(id).expect("it was just found").left = left;
             return Next::Wait;
         }
-        let behind = &node.links()[&id].behind;
         let lagging = is_far || self.is_lagging(node);
         let thorough = lagging || behind.failures > 0;
         let everything = !mesh || !node.host().is_ready() || (thorough && !self.is_flooded(node, holders));
@@ -185,6 +189,7 @@ impl Fetch {
         tips.retain(|(writer, _)| everything || !self.is_left_to_queue(node, holders, *writer, thorough));
         let behind = node.behind_mut(id).expect("it was just found");
         self.wants.stir();
+        behind.left = None;
         if tips.is_empty() {
             behind.due_ms = now_ms + grace_ms;
             return Next::Wait;

@@ -19,7 +19,9 @@ impl Exchange {
         let address = |writer: WriterId| self.dialler.address_of(writer).filter(|_| !self.is_gone(writer));
         let mates = self.spread.sites().mates().filter(|(_, mate)| address(mate.writer).is_some());
         let mates: Vec<_> = mates.map(|(link, mate)| (link, mate.place.busy)).collect();
-        let (queue, is_busy) = (self.waiting_syncs(), self.spread.sites().place().busy);
+        // A plant that is still catching up could serve no list until it has.
+        let queue = if self.node.host.is_ready() { self.waiting_syncs() } else { u64::MAX };
+        let is_busy = self.spread.sites().place().busy;
         let Some(mate) = self.loads.choose(queue, is_busy, mates.into_iter(), self.node.now.steady_ms) else {
             return false;
         };

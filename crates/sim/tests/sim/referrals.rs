@@ -66,3 +66,17 @@ fn a_tablet_that_cannot_reach_the_mate_comes_back_and_does_not_try_again() {
     };
     assert!((0..12).any(|part| again(part) < 500));
 }
+
+#[test]
+fn a_plant_that_is_still_catching_up_refers_even_one_tablet() {
+    let (mut world, plants, tablets) = fleet();
+    world.run_for(10_000);
+    // Of its keepers, it then hears too few to start.
+    world.isolate(&[plants[3]]);
+    world.cut(plants[0], plants[2]);
+    world.restart(plants[0]);
+    world.run_for(3_000);
+    assert!(!world.replica(plants[0]).is_ready());
+    assert_eq!(world.sync(tablets[0], plants[0]).unwrap().peer, world.identity(plants[1]).enrolment().name());
+    assert_eq!(world.read(tablets[0], "A").unwrap()["status"], "held");
+}
