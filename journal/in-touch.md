@@ -82,7 +82,7 @@ So no verdict was shown to be wrong. But nobody can see that from the history, w
 | It waits for those that are not stuck | A plant that is 20 s behind takes ticks for stuck which everyone else has admitted. |
 | **It waits for those that an echo says another plant has admitted** | Chosen. Their causes exist, so the wait ends. The mark lapses after 5 s, in case that plant dies with the only copy. |
 
-The simulator now demands the same as the fault runs.
+The simulator now demands the same as the fault runs. With that change, seed 25001 held three times of three.
 
 ## Two more that reading found
 
