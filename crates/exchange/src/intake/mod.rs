@@ -27,6 +27,8 @@ use twinlaw_store::Spool;
 const BATCH_BYTES: u64 = 2 << 20;
 /// The commit lock is held while a batch of small suffixes is added, so a tick waits for this many at most.
 const BATCH_SUFFIXES: usize = 256;
+/// A plant's ticks are joined and judged before that lock is taken. A backlog's speed is then set by how many share a commit.
+const BATCH_TICKS: usize = 1_024;
 const URGENT_BYTES: u64 = 64 << 10;
 /// Tablets' suffixes up to this size are imported in groups, one group at a time. With a job and an fsync for each, a
 /// thousand connected tablets would take all the threads of ticks.
@@ -227,7 +229,8 @@ impl Queue {
     /// With the bytes that it counts as for the work of importing it.
     fn take_batch(&mut self, node: &Node, source: Source, Terms { origin, shelve, .. }: Terms) -> (Batch, u64) {
         let (mut arrivals, mut origins, mut bytes, mut work_bytes) = (Vec::new(), Vec::new(), 0, 0);
-        while work_bytes < BATCH_BYTES && (arrivals.len() < BATCH_SUFFIXES || source == Source::Pushed) {
+        let count_max = if origin.tablet.is_some() { BATCH_SUFFIXES } else { BATCH_TICKS };
+        while work_bytes < BATCH_BYTES && (arrivals.len() < count_max || source == Source::Pushed) {
             let Some((arrival, own)) = self.spools.pop_front() else { break };
             let spool = arrival.spool();
             bytes += cost(spool);
