@@ -31,6 +31,7 @@ For a first look, read these in order:
 - [Small ticks: what an order costs on disk](small-ticks.md)
 - [Writing zeros ahead of a log](zeros-ahead.md)
 - [Import through the socket](import-speed.md)
+- [Making each imported tick and shift cheaper](cheaper-imports.md)
 
 ## Orders
 

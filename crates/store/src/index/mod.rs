@@ -203,9 +203,10 @@ impl Index {
                 hits.extend(numbered().filter_map(hit));
             }
             for (_, Bucket { rows, source, .. }) in &hits {
-                touched ^= source.map_or(0, |(segment, first)| segment.touch_checksum(first + rows.len() - 1).into());
-                touched =
-                    [1, 3, 5].iter().fold(touched, |sum, back| sum ^ rows[rows.len().saturating_sub(*back)].key());
+                touched ^= match *source {
+                    Some((segment, first)) => segment.touch_rows(first..first + rows.len()).into(),
+                    None => [1, 3, 5].iter().fold(0, |sum, back| sum ^ rows[rows.len().saturating_sub(*back)].key()),
+                };
             }
             std::hint::black_box(touched);
             for (index, bucket) in hits.drain(..) {

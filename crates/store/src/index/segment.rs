@@ -131,10 +131,14 @@ impl Segment {
         Ok(())
     }
 
-    /// Reads a byte of a row's checksum. A loop of these has no branches, so its cache misses overlap.
+    /// Reads a little of what checking the last of these rows will need. A loop of these has no branches, so its cache
+    /// misses overlap.
     #[inline]
-    pub(super) fn touch_checksum(&self, row: usize) -> u8 {
-        self.bytes[self.checksums_offset + row * Row::BYTES / BLOCK_BYTES * CHECKSUM_BYTES]
+    pub(super) fn touch_rows(&self, rows: Range<usize>) -> u8 {
+        let (first, last) = (rows.start * Row::BYTES / BLOCK_BYTES, (rows.end - 1) * Row::BYTES / BLOCK_BYTES);
+        let blocks = [0, 1, 2].map(|back| last.saturating_sub(back).max(first) * BLOCK_BYTES);
+        let checksum = self.bytes[self.checksums_offset + last * CHECKSUM_BYTES];
+        blocks.iter().fold(checksum, |sum, block| sum ^ self.bytes[*block] ^ self.bytes[block + LINE_BYTES])
     }
 
     /// The offset of a key's line, and its bucket there.
