@@ -36,6 +36,7 @@ For a first look, read these in order:
 ## Orders
 
 - [One state machine, and jobs](one-state-machine.md)
+- [Cutting the exchange into parts that own their state](exchange-parts.md)
 - [The settled view](settled-view.md)
 - [The lane cache](lane-cache.md)
 - [The scheduler keeps states, not lanes](folded-lanes.md)
