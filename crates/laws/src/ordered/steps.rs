@@ -3,7 +3,7 @@
 use super::cycle::would_make_cycle;
 use crate::deep::walk;
 use crate::state::ascending;
-use crate::{State, Status};
+use crate::{Order, State, Status};
 use twinlaw_history::entry::limits::{MAX_BLOCKERS, MAX_IDS};
 use twinlaw_history::entry::{Action, Blocker, Disposition, Outcome, Reason, Rejection, Step, Voided};
 use twinlaw_history::{Basis, EffectId, EntryId};
@@ -79,14 +79,25 @@ fn names<'a>(names: impl IntoIterator<Item = &'a str>) -> impl ExactSizeIterator
     ascending(names).map(|name| Blocker::Name(name.to_owned()))
 }
 
-pub(super) fn decide<W: World>(world: &mut W, part: &str, step: &Step) -> Result<Result<Passed, Blocked>, W::Error> {
-    let need = match step.action {
+/// The most that a step looks at, in any lane.
+fn need(step: &Step) -> Need {
+    match step.action {
         Action::Dispose { .. } | Action::Void { what: Voided::Measurements(_), .. } | Action::Release { .. } => {
             Need::Everything
         }
         _ => Need::Orders,
-    };
-    let state = world.state(part, need)?;
+    }
+}
+
+impl Order {
+    /// Whether judging it looks at any patch. If not, states that lack some give the same judgement.
+    pub fn reads_patches(&self) -> bool {
+        self.steps().any(|(_, step)| need(step) == Need::Everything)
+    }
+}
+
+pub(super) fn decide<W: World>(world: &mut W, part: &str, step: &Step) -> Result<Result<Passed, Blocked>, W::Error> {
+    let state = world.state(part, need(step))?;
     if let Some(expect) = &step.expect
         && let Some(heads) = world.changed_since(part, expect)?
     {

@@ -9,16 +9,16 @@ use super::culprit::Grounds;
 use super::folded::{FoldedLane, Moment, Unsettled, in_causal_order};
 use super::standing::Standing;
 use super::{TickInput, WaitingOrder};
-use crate::replica::Handle;
+use crate::replica::{Handle, load_in_batches};
 use crate::{Code, Error, Replica, Result};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_exchange::name_of;
 use twinlaw_history::entry::{Action, Entry, Time};
-use twinlaw_history::{Basis, Hash, Header, Run, RunBuilder, limits};
+use twinlaw_history::{Basis, Hash, Header, LaneRun, Run, RunBuilder, limits};
 use twinlaw_laws::{JudgeError, Judgement, Lanes, Order, Since, Stamp, State, judge, since};
-use twinlaw_store::{LogPosition, Snapshot};
+use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
 pub(super) type Handles = BTreeMap<String, Handle<FoldedLane>>;
 
@@ -58,6 +58,8 @@ struct OpenLane {
     deferred: Vec<Hash>,
     /// The deferred runs were not folded.
     is_unknown: bool,
+    /// Runs that the standings lack, since no order that opened the lane has looked at patches.
+    unread: Vec<RunPlace>,
     /// The settled heads before this tick.
     heads: Basis,
     /// This tick has accepted an order here.
@@ -69,6 +71,18 @@ struct OpenLane {
 }
 
 impl OpenLane {
+    /// After an error it is as it was.
+    fn read_unread(&mut self, part: &str, moment: &Moment<'_>) -> Result<()> {
+        moment.budget.spend_on(&self.unread)?;
+        let (mut settled, mut widest) = (self.settled.clone(), self.widest.clone());
+        load_in_batches(&moment.snapshot, part, &self.unread, |_, run| {
+            let run = LaneRun { run, held: 0, parents: Box::default() };
+            [&mut settled].into_iter().chain(&mut widest).try_for_each(|it| moment.replica.fold(&mut it.state, &run))
+        })?;
+        (self.settled, self.widest, self.unread) = (settled, widest, Vec::new());
+        Ok(())
+    }
+
     fn catch_up(&mut self) -> &OpenLane {
         for (run, order) in self.unfolded.drain(..) {
             [&mut self.settled].into_iter().chain(&mut self.widest).for_each(|it| it.add_own(&run, order.as_deref()));
@@ -79,8 +93,13 @@ impl OpenLane {
 
 impl<'a> Bench<'a> {
     pub fn new(replica: &'a Replica, input: &'a TickInput, snapshot: Snapshot, handles: Handles) -> Self {
-        let moment =
-            Moment { replica, snapshot, unsettled: Unsettled::new(&input.unsettled), budget: Default::default() };
+        let moment = Moment {
+            replica,
+            snapshot,
+            unsettled: Unsettled::new(&input.unsettled),
+            budget: Default::default(),
+            skips_patches: false,
+        };
         Bench { moment, input, handles, lanes: BTreeMap::new(), runs: Vec::new() }
     }
 
@@ -106,12 +125,14 @@ impl<'a> Bench<'a> {
     /// Brings lanes up to date, with no limit.
     pub fn preload<'p>(&mut self, mut parts: impl Iterator<Item = &'p str>) -> Result<()> {
         self.moment.budget.begin_order(false);
+        self.moment.skips_patches = true;
         parts.try_for_each(|part| self.with_lane(part, |_, _, _| Ok(())))
     }
 
     /// Makes the lanes of an order that is not warmed ready for judging it, as far as its budget goes.
     pub fn prepare(&mut self, waiting: &WaitingOrder) -> Result<()> {
         self.moment.budget.begin_order(true);
+        self.moment.skips_patches = !waiting.order.reads_patches();
         for (part, step) in waiting.order.steps() {
             let is_release = matches!(step.action, Action::Release { .. });
             let reads_patches = is_release || matches!(step.action, Action::Dispose { .. });
@@ -128,12 +149,14 @@ impl<'a> Bench<'a> {
                 let mut suffixes = deferred.touching(part);
                 suffixes.retain(|suffix| !lane.settled().state.has_cleared(&name_of(suffix)));
                 let is_stuck = suffixes.iter().all(|suffix| deferred.is_stuck(suffix));
-                let (settled, differs) = (lane.settled().clone(), !unsettled.is_empty() || !suffixes.is_empty());
+                let differs = !unsettled.is_empty() || !suffixes.is_empty();
                 let is_spreading = !unsettled.is_empty();
-                let widest = lane.widest(part, moment, &suffixes)?;
+                let widest = lane.widest(part, moment, &suffixes)?.map(|widest| differs.then(|| widest.clone()));
+                let settled = lane.settled().clone();
                 Ok(OpenLane {
                     is_unknown: widest.is_none(),
-                    widest: differs.then(|| widest.unwrap_or(&settled).clone()),
+                    widest: widest.unwrap_or_else(|| differs.then(|| settled.clone())),
+                    unread: lane.unread().to_vec(),
                     heads: settled.heads(),
                     settled,
                     unsettled,
@@ -149,12 +172,17 @@ impl<'a> Bench<'a> {
                 self.write_join(part, heads.positions()[..limits::RUN_PARENTS].iter().copied().collect())?;
             }
         }
-        Ok(self.lanes.get_mut(part).expect("it is open").catch_up())
+        let lane = self.lanes.get_mut(part).expect("it is open");
+        if !self.moment.skips_patches && !lane.unread.is_empty() {
+            lane.read_unread(part, &self.moment)?;
+        }
+        Ok(lane.catch_up())
     }
 
     /// Judges an order on the settled lanes, unless all that the plant holds would judge it otherwise.
     pub fn judge(&mut self, waiting: &WaitingOrder) -> Result<Judged> {
         self.moment.budget.begin_order(waiting.is_unwarmed);
+        self.moment.skips_patches = !waiting.order.reads_patches();
         let at = Time::saturating_from_unix_ms(self.input.now_ms);
         let stamp = Stamp { at, token: &waiting.token_name, root: self.moment.replica.root_seal() };
         let mut source = Source { bench: self, widest: false, read: BTreeSet::new() };
@@ -206,6 +234,7 @@ impl<'a> Bench<'a> {
     /// Writes a join if the lane has too many settled heads.
     pub fn consider_join(&mut self, part: &str) -> Result<()> {
         self.moment.budget.begin_order(false);
+        self.moment.skips_patches = true;
         let heads = self.with_lane(part, |lane, _, _| {
             Ok((lane.settled().heads_but_joins() > HEADS_MAX).then(|| lane.settled().heads()))
         })?;

@@ -6,12 +6,13 @@
 
 mod reading;
 mod recent;
+mod unread;
 
 use super::budget::{Budget, is_cold};
 use super::repeats::Repeats;
 use super::standing::{Standing, is_tablets};
 use crate::replica::{Cached, load_in_batches};
-use crate::{Replica, Result};
+use crate::{Error, Replica, Result};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -90,6 +91,8 @@ pub(crate) struct FoldedLane {
     /// With the deferred runs too, until either they or the lane change.
     widest: Option<Standing>,
     tablets_bytes: usize,
+    /// Settled runs of tablets that are in neither standing yet. Only a caller that looks at no patch finds any.
+    unread: Vec<RunPlace>,
     /// The runs that this plant's last tick wrote here, with that tick's place in the log. They are not yet folded.
     own: Option<(Range<LogPosition>, Vec<Arc<Run>>)>,
 }
@@ -112,6 +115,8 @@ pub(super) struct Moment<'a> {
     pub snapshot: Snapshot,
     pub unsettled: Unsettled,
     pub budget: Budget,
+    /// Nothing will look at the lanes' patches, so some may be left out.
+    pub skips_patches: bool,
 }
 
 impl FoldedLane {
@@ -123,10 +128,14 @@ impl FoldedLane {
     pub(super) fn refresh(&mut self, part: &str, moment: &Moment<'_>) -> Result<BTreeSet<usize>> {
         self.schedule(&moment.unsettled);
         let refreshed = self.load(part, moment).and_then(|()| self.settle(moment));
-        if refreshed.as_ref().is_err_and(|error| !is_cold(error)) {
+        refreshed.inspect_err(|error| self.drop_after(error))
+    }
+
+    /// An error may have left it half folded.
+    fn drop_after(&mut self, error: &Error) {
+        if !is_cold(error) {
             *self = FoldedLane::default();
         }
-        refreshed
     }
 
     /// Keeps a tick's runs, so that they need not be read back. Many lanes are not used again, and never fold them.
@@ -137,11 +146,19 @@ impl FoldedLane {
 
     fn load(&mut self, part: &str, moment: &Moment<'_>) -> Result<()> {
         let snapshot = &moment.snapshot;
+        if !moment.skips_patches {
+            self.read_unread(part, moment)?;
+        }
         if self.through >= snapshot.position() {
             return Ok(());
         }
         let places = snapshot.lane(part, self.through)?;
+        if self.may_repeat_unread(&places) {
+            self.read_unread(part, moment)?;
+        }
         moment.budget.spend_on(&places)?;
+        let is_new = self.through == LogPosition::default();
+        let places = if is_new && moment.skips_patches { self.load_line(part, moment, &places)? } else { &places };
         let (tick, own) = self.own.take().unwrap_or_default();
         let [start, end] = [tick.start, tick.end].map(|at| places.partition_point(|place| place.position < at));
         // Another part's name may have the same hash, and a reader may have folded the runs already.
@@ -255,6 +272,10 @@ impl FoldedLane {
     ) -> Result<Option<&Standing>> {
         if deferred.len() > DEFERRED_SUFFIXES_MAX {
             return Ok(None);
+        }
+        // A deferred run may be the twin of one of them.
+        if !deferred.is_empty() {
+            self.read_unread(part, moment).inspect_err(|error| self.drop_after(error))?;
         }
         let ids: BTreeSet<_> = deferred.iter().map(|suffix| suffix.id()).collect();
         if !self.deferred.keys().eq(&ids) {

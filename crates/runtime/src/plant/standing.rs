@@ -23,6 +23,10 @@ impl Standing {
         self.heads.keys().copied().collect()
     }
 
+    pub fn forget_heads(&mut self) {
+        self.heads.clear();
+    }
+
     pub fn head_count(&self) -> usize {
         self.heads.len()
     }

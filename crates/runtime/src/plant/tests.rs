@@ -145,15 +145,25 @@ impl Shift {
         WaitingOrder::parse(order.to_string().as_bytes(), "api").unwrap()
     }
 
+    fn moment(&self, skips_patches: bool) -> Moment<'_> {
+        let (snapshot, unsettled) = (self.plant.store().snapshot(), Unsettled::new(&self.unsettled));
+        Moment { replica: &self.plant, snapshot, unsettled, budget: Default::default(), skips_patches }
+    }
+
+    /// Brings the lane up to date for an order that looks at no patch, and says whether any run is then unread.
+    fn skim(&self) -> bool {
+        let (moment, folded) = (self.moment(true), &self.plant.folded);
+        folded.with(PART, &folded.handle(PART), |lane| {
+            lane.refresh(PART, &moment).unwrap();
+            assert_eq!(lane.widest(PART, &moment, &self.deferred).unwrap().unwrap().heads(), self.widest().heads());
+            !lane.unread().is_empty()
+        })
+    }
+
     /// Checks both standings, and returns the settled part of the lane.
     fn check(&self) -> Lane {
         let (plant, logged) = (&self.plant, self.logged());
-        let moment = Moment {
-            replica: plant,
-            snapshot: plant.store().snapshot(),
-            unsettled: Unsettled::new(&self.unsettled),
-            budget: Default::default(),
-        };
+        let moment = self.moment(false);
         let (waits_for, settled, widest) = plant.folded.with(PART, &plant.folded.handle(PART), |lane| {
             let waits_for = lane.refresh(PART, &moment).unwrap();
             (waits_for, lane.settled().clone(), lane.widest(PART, &moment, &self.deferred).unwrap().unwrap().clone())
@@ -264,6 +274,35 @@ fn a_folded_lane_agrees_with_a_replay() {
         }
     }
     assert_eq!(Vec::from_iter(gists), ["accepted", "changed", "not held", "waiting"]);
+}
+
+#[test]
+fn a_lane_that_left_runs_unread_agrees_with_a_replay_whatever_comes_next() {
+    let mut skimmed = 0;
+    for seed in 0..300 {
+        println!("seed {seed}");
+        let mut shift = Shift::new(seed, 1 << 20);
+        while shift.written.len() < 4 {
+            let run = shift.write();
+            if run.parents() == Vec::from_iter(shift.logged().last().map(|(_, run)| run.last())) {
+                let suffix = shift.suffix(&run);
+                shift.offer(suffix);
+            }
+            shift.written = shift.logged().into_iter().map(|(_, run)| run).collect();
+        }
+        shift.unsettled.retain(|_| seed % 4 == 0);
+        for _ in 0..shift.rng.usize(1..6) {
+            skimmed += usize::from(shift.rng.usize(..4) > 0 && shift.skim());
+            let run = shift.write();
+            let suffix = shift.suffix(&run);
+            if shift.rng.usize(..4) == 0 { shift.deferred.push(suffix) } else { shift.offer(suffix) }
+        }
+        if seed % 3 == 0 {
+            shift.read();
+        }
+        shift.check();
+    }
+    assert!(skimmed > 100, "{skimmed}");
 }
 
 #[test]

@@ -164,3 +164,22 @@ fn one_commit_admits_suffixes_in_any_order() {
         plant.with_chains(|chains| chains.under(Prefix::default()).map(|(_, tips)| tips.clone()).collect::<Vec<_>>());
     assert_eq!(tips, [[gap.previous.unwrap()]]);
 }
+
+#[test]
+fn a_release_sees_a_failure_that_an_order_before_it_left_unread() {
+    for in_one_tick in [true, false] {
+        let site = Site::new();
+        let (plant, tablet) = (site.plant(), site.tablet());
+        site.accept(&plant, &[revise("P")]);
+        fetch(&tablet, &plant, &["P"]);
+        record(&tablet, &[measure("P", "10.0"), measure("P", "99"), count("P")]);
+        send(&tablet, &plant);
+        site.accept(&plant, &[hold("P", "H-1")]);
+        let plant = site.restart(plant);
+        let (lift, release) = (site.order(&[lift("P", "H-1")]), site.order(&[release("P")]));
+        let ticks = if in_one_tick { vec![vec![lift, release]] } else { vec![vec![lift], vec![release]] };
+        let answers: Vec<_> = ticks.into_iter().flat_map(|orders| tick(&plant, orders)).collect();
+        assert_eq!(gists(&answers), ["accepted", "open-finding"]);
+        assert_sound(&plant);
+    }
+}

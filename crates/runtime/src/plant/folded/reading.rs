@@ -30,13 +30,14 @@ impl FoldedLane {
     }
 
     fn latest(&mut self, part: &str, replica: &Replica, snapshot: &Snapshot) -> Result<Option<Latest<'_>>> {
-        if self.through < snapshot.position() {
+        if self.through < snapshot.position() || !self.unread.is_empty() {
             let unsettled = self.is_scheduled.then_some(LogPosition(0)..LogPosition(u64::MAX));
             let moment = Moment {
                 replica,
                 snapshot: snapshot.clone(),
                 unsettled: Unsettled::new(unsettled.as_slice()),
                 budget: Default::default(),
+                skips_patches: false,
             };
             self.load(part, &moment).inspect_err(|_| *self = FoldedLane::default())?;
         }
