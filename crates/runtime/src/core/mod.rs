@@ -248,7 +248,12 @@ impl Core {
         }
         self.job(
             if is_long { Class::Upkeep } else { Class::Commit },
-            move |replica| if is_long { replica.store().merge_at_leisure() } else { replica.store().maintain() },
+            move |replica| {
+                let store = replica.store();
+                if is_long { store.merge_at_leisure() } else { store.maintain() }?;
+                // The thread that makes these at a start may get no time on a busy plant.
+                if replica.role() == Role::Plant { store.snapshot().filter_order_keys() } else { Ok(()) }
+            },
             move |core, result| {
                 let rest_ms = result.map_or_else(
                     |error| {
