@@ -44,6 +44,7 @@ For a first look, read these in order:
 - [Orders on a busy part](orders-on-a-busy-part.md)
 - [What grows in the largest plant](orders-as-history-grows.md)
 - [The order queue: past capacity, and what an order costs](order-queue.md)
+- [What an order costs at the largest plant](order-cost.md)
 - [Ticks are spaced, and bundled for far plants](tick-spacing.md)
 - [The wait for a tick follows the fleet's rate of ticks](tempo.md)
 
