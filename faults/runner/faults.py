@@ -8,8 +8,8 @@ import time
 from dataclasses import asdict, dataclass
 
 from .host import Host
-from .network import Cut
 from .node import Node
+from .proxies import Cut
 
 CUTS = ("reset", "silent", "one-way", "slow")
 KINDS = ("kill", "pause", "wipe", "restore", "unindex", "flip", "blackout", "neighbour", *CUTS)
@@ -77,7 +77,7 @@ class Injector:
         host.wait_until(fault.due_s)
         if fault.kind in CUTS:
             assert host.network, "cuts need proxies"
-            cut = Cut(fault.kind, frozenset(fault.nodes), frozenset(fault.others))
+            cut = Cut(number, fault.kind, list(fault.nodes), list(fault.others))
             began = time.time()
             host.network.cut(cut)
             host.record.write("fault", id=number, began=began, **asdict(fault))

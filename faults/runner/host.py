@@ -108,10 +108,12 @@ class Host:
         self._threads.append(thread)
 
     def watch_for_stalls(self) -> None:
-        """Puts on record when this whole process stood still, so that its timeouts are not taken for a node's."""
+        """Puts on record when this whole process or its proxies stood still, so that its timeouts are not taken for a node's."""
         while True:
             before = time.time()
             time.sleep(0.5)
+            if self.network:
+                self.network.wait_for_proxies()
             if (seconds := time.time() - before) > STALL_S:
                 self.record.write("stall", seconds=seconds)
 

@@ -86,6 +86,8 @@ class Node:
         self.life = 0
         self.flags: list[str] = []
         self.on_start: Callable[[Node], None] = lambda node: None
+        self.on_process: Callable[[str, int, str | None], None] = lambda name, pid, listen: None
+        """Is told of each process, and of when it begins and ends to listen."""
         self.door: Door | None = None
         self.process: subprocess.Popen[bytes] | None = None
         self._binary = binary
@@ -125,6 +127,7 @@ class Node:
             log.flush()
             command = [str(self._binary), "serve", "--data", str(self.folder), *self.flags, *options]
             process = self.process = subprocess.Popen(command, stdout=log, stderr=log)
+        self.on_process(self.name, process.pid, None)
         threading.Thread(target=self._watch, args=(process,), daemon=True).start()
         deadline = time.time() + START_TIMEOUT_S
         while not announced.exists():
@@ -135,6 +138,7 @@ class Node:
         addresses = json.loads(announced.read_text())
         token = (self.folder / "api-token").read_text().strip()
         self.door = Door(self.life, addresses["api"], addresses["listen"], token)
+        self.on_process(self.name, process.pid, addresses["listen"])
         self.on_start(self)
 
     def _watch(self, process: subprocess.Popen[bytes]) -> None:
@@ -148,7 +152,11 @@ class Node:
         if process:
             process.kill()
             process.wait()
-            self._record.write("killed", node=self.name)
+            self._note_end(process)
+
+    def _note_end(self, process: subprocess.Popen[bytes]) -> None:
+        self._record.write("killed", node=self.name)
+        self.on_process(self.name, process.pid, None)
 
     def stop(self) -> None:
         """Asks the node to stop, as a service manager does."""
@@ -162,7 +170,7 @@ class Node:
                 self._record.write("hang", what=f"{self.name} did not stop")
                 process.kill()
                 process.wait()
-            self._record.write("killed", node=self.name)
+            self._note_end(process)
 
     def signal(self, number: signal.Signals) -> None:
         if process := self.process:

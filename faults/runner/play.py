@@ -87,5 +87,5 @@ def play(host: Host, start: float | None, faults: list[Fault], patience_s: float
         Ending(host, feeds, patience_s).run()
     finally:
         for node in host.nodes.values():
-            node.on_start = lambda node: None
+            node.on_start, node.on_process = lambda node: None, lambda name, pid, listen: None
             node.kill()
