@@ -100,7 +100,7 @@ pub(crate) struct Checker {
     ever_at_plants: foldhash::HashMap<facts::Thing, BTreeSet<NodeId>>,
     /// When each run, named by its first entry, was first on some plant's shelf.
     first_shelved_ms: foldhash::HashMap<EntryId, u64>,
-    operator_has_adopted: bool,
+    told_to_adopt: BTreeSet<NodeId>,
     pub reach: reach::Reach,
     ledger: saved::Ledger,
     hashes: agreement::Hashes,

@@ -9,9 +9,9 @@ use std::rc::Rc;
 use twinlaw_history::{EntryId, Role, SealId};
 
 impl Checker {
-    /// From now on an operator may have said that any pack is gone.
-    pub fn on_operator_adopts(&mut self) {
-        self.operator_has_adopted = true;
+    /// From now on an operator may have told this plant that any pack is gone.
+    pub fn on_operator_adopts(&mut self, plant: NodeId) {
+        self.told_to_adopt.insert(plant);
     }
 
     fn previous(&self, pack: &PackFacts) -> Option<&Rc<PackFacts>> {
@@ -87,7 +87,7 @@ impl Checker {
             // A tablet that was restored can have sealed one run twice.
             let sources = self.catalogue.sealed.values().filter(has_run);
             let objections: Option<Vec<_>> = sources.map(|it| self.objection(world, plant, run, it)).collect();
-            let objection = objections.and_then(|mut all| all.pop()).filter(|_| !self.operator_has_adopted);
+            let objection = objections.and_then(|mut all| all.pop()).filter(|_| !self.told_to_adopt.contains(&plant));
             demand!("pieces", objection.is_none(), "{plant} adopted {:?} of {}: {objection:?}", run.ids[0], run.part);
             self.tally.add("runs adopted", 1);
         }

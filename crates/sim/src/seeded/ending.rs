@@ -240,7 +240,7 @@ impl Run {
         let stranded = if self.check.is_stranded(tablet) { self.status(plant).exchange.stranded } else { Vec::new() };
         let own = self.world.identity(tablet).enrolment().name().to_owned();
         for name in BTreeSet::from_iter(stranded.into_iter().map(|it| it.writer).filter(|name| *name != own)) {
-            self.check.on_operator_adopts();
+            self.check.on_operator_adopts(plant);
             self.check.tally.add("excused: writers that an operator must give up, since they are stranded", 1);
             let adoption = Adoption { lanes: None, name: Some(name) };
             let pending = self.world.begin(plant, |core, reply| core.adopt(adoption, reply));
@@ -257,7 +257,7 @@ impl Run {
         tracing::info!(ms = self.world.now_ms(), "{plant} adopts from {tablet}");
         let written = self.world.replica(tablet).write_suffix(&Contents::Causes { after: None }, &mut causes);
         written.expect("a healthy tablet writes its causes");
-        self.check.on_operator_adopts();
+        self.check.on_operator_adopts(plant);
         let name = self.world.identity(tablet).enrolment().name().to_owned();
         for name in [Some(name), None] {
             let may_refuse = name.is_some() && self.check.has_other_lives(tablet);
