@@ -73,7 +73,7 @@ fn a_hold_and_a_shift_go_round_any_plant_that_is_paused() {
         world.begin_sync(tablet, plants[0]);
         world.begin_order(plants[0], &hold("B"));
         let has_both = |world: &World| all_read(world, &others, "A") && all_read(world, &others, "B");
-        assert!(world.run_until(2_500, has_both), "with plant {paused} paused");
+        assert!(world.run_until(1_500, has_both), "with plant {paused} paused");
     }
 }
 
@@ -89,7 +89,7 @@ fn a_hold_and_a_shift_reach_the_last_plant_of_a_site_from_the_last_of_another() 
         world.begin_sync(tablet, source);
         world.begin_order(source, &hold("B"));
         let has_both = |world: &World| all_read(world, &awake, "A") && all_read(world, &awake, "B");
-        assert!(world.run_until(2_500, has_both), "with plant {last} of each site left");
+        assert!(world.run_until(2_200, has_both), "with plant {last} of each site left");
     }
 }
 
