@@ -1,7 +1,7 @@
 //! What the checkers need to know of a pack. Each pack is decoded once, however many nodes hold it.
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use twinlaw_history::entry::Entry;
@@ -114,17 +114,23 @@ impl PackFacts {
 pub(super) struct Catalogue {
     by_bytes: HashMap<u128, Rc<PackFacts>>,
     pub sealed: BTreeMap<SealId, Rc<PackFacts>>,
+    logged: HashSet<SealId>,
 }
 
 impl Catalogue {
-    /// Also says whether this is the first sight of it.
-    pub fn facts(&mut self, bytes: Bytes, fleet: FleetId) -> (Rc<PackFacts>, bool) {
-        let mut is_new = false;
+    pub fn facts(&mut self, bytes: Bytes, fleet: FleetId) -> Rc<PackFacts> {
         let facts = self.by_bytes.entry(xxh3_128(&bytes)).or_insert_with(|| {
             let facts = Rc::new(PackFacts::of(&Pack::parse(bytes, fleet).expect("P5: a node holds a broken pack")));
-            is_new = facts.id().is_none_or(|id| self.sealed.insert(id, facts.clone()).is_none());
+            facts.id().map(|id| self.sealed.insert(id, facts.clone()));
             facts
         });
-        (facts.clone(), is_new)
+        facts.clone()
+    }
+
+    /// Also says whether no log has had it before. A shelf may have, if its writer lost power just after passing it on.
+    pub fn logged(&mut self, bytes: Bytes, fleet: FleetId) -> (Rc<PackFacts>, bool) {
+        let facts = self.facts(bytes, fleet);
+        let is_new = facts.id().is_none_or(|id| self.logged.insert(id));
+        (facts, is_new)
     }
 }

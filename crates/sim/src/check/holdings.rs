@@ -22,13 +22,13 @@ pub(super) struct Holdings {
 }
 
 impl Holdings {
-    /// The packs that have been committed since the last call, each with whether any node had it before.
+    /// The packs that have been committed since the last call, each with whether it is new to every log.
     pub fn read_log(&mut self, replica: &Replica, catalogue: &mut Catalogue) -> Vec<(Rc<PackFacts>, bool)> {
         let snapshot = replica.store().snapshot();
         let from = std::mem::replace(&mut self.read_to, snapshot.position());
         let packs = snapshot.packs_between(from..self.read_to);
         let bytes = packs.map(|pack| pack.expect("P1: a node shows history that is not on its disk").1);
-        bytes.map(|bytes| catalogue.facts(bytes, replica.identity().fleet())).collect()
+        bytes.map(|bytes| catalogue.logged(bytes, replica.identity().fleet())).collect()
     }
 
     pub fn add(&mut self, pack: Rc<PackFacts>) {
@@ -59,7 +59,7 @@ impl Holdings {
                     .expect("P1: a shelved suffix cannot be read")
                     .expect("it was listed");
                 let packs = spool.packs().map(|pack| pack.expect("P1: a shelved pack cannot be read"));
-                packs.map(|bytes| catalogue.facts(bytes, replica.identity().fleet()).0).collect()
+                packs.map(|bytes| catalogue.facts(bytes, replica.identity().fleet())).collect()
             });
             self.shelf.insert(id, packs);
         }
