@@ -244,6 +244,21 @@ The first 3,000 such seeds found three faults, all in retiring:
 
 `--theme` gives one family of faults about half of a seed's actions. The first 2,000 seeds of `losses` failed twice, where the plain run had failed once in about 9,000. Both were faults of the checkers.
 
+### What the next runs found
+
+These came from [runs of over 100,000 seeds](fault-runs.md#the-simulator-on-new-seeds), and from a few thousand of each theme. Each fault of the product has a scripted test that failed without its fix.
+
+| seed | at | what happened |
+| --- | --- | --- |
+| 62079 with `clones` | 7f90e49 | The reverse of 4148584: both plants were wiped, and their clones were linked to each other and so dialled neither. A plant whose own clone is empty and waiting now tries every address. |
+| 72532 with `losses` | 1ac7688 | A tablet named a seal that the plant lacked, and left a lane under it to the work list. The lane left the list before it was stated. All lanes under such a seal are now stated. |
+| 7000310 | 12dbb6a | A file was being shelved as its carrier turned to following everything. It was never admitted, and had the last copy of a photo. |
+| 6009582 | b00a4c5 | My fix for 4003061 removed the second copy of a pack once the first was admitted, and with it a photo that only the second had. That copy is now read again first. |
+| 6134612 | b00a4c5 | The sync of a repaired bit failed on an idle plant, and its next order got that error 12 s later. |
+| 8072203 | a46f61c | A tablet fetched runs from a plant's clone, and took the plant to know of them. |
+| 11 seeds | | The simulator did not look at the calls of a node that had left, or struck a node after it had declared the faults over. |
+| 5072052, 5134264 | 070532d | The first is 4148584 again. The second took a round trip too many in a mechanism that has since been replaced. |
+
 ### Where the checkers gave way
 
 | seed | what changed | why |
