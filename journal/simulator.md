@@ -255,7 +255,7 @@ These came from [runs of over 100,000 seeds](fault-runs.md#the-simulator-on-new-
 | 7000310 | 12dbb6a | A file was being shelved as its carrier turned to following everything. It was never admitted, and had the last copy of a photo. |
 | 6009582 | b00a4c5 | My fix for 4003061 removed the second copy of a pack once the first was admitted, and with it a photo that only the second had. That copy is now read again first. |
 | 6134612 | b00a4c5 | The sync of a repaired bit failed on an idle plant, and its next order got that error 12 s later. |
-| 8072203 | a46f61c | A tablet fetched runs from a plant's clone, and took the plant to know of them. |
+| 8072203, and 9010350 with `clones` | a46f61c, 66536a4 | A tablet fetched runs from a plant's clone, and took the plant to know of them. |
 | 11 seeds | | The simulator did not look at the calls of a node that had left, or struck a node after it had declared the faults over. |
 | 5072052, 5134264 | 070532d | The first is 4148584 again. The second took a round trip too many in a mechanism that has since been replaced. |
 
