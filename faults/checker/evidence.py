@@ -124,7 +124,7 @@ class Evidence:
         if call.verb == "sync" and call.ok and (life := self.record.peer_life(call)) is not None:
             for part in self._written_parts[call.node]:
                 mask = self.written.before(call.node, call.life, part, call.sent)
-                self.handed.add(call.event["peer"], life, part, mask, call)
+                self.handed.add(self.record.peer(call), life, part, mask, call)
 
     def lacks(self, read: Call, shown: int, owed: int) -> int:
         """Those of `owed` that a read surely lacks.

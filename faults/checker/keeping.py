@@ -130,7 +130,7 @@ def catch_up(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def synced(evidence: Evidence, verdict: Verdict) -> None:
-    """After a sync, a tablet reads all that the plant had of its work list."""
+    """After a sync, a tablet reads all that the plant which served it had of its work list."""
     record = evidence.record
     listed: dict[tuple[str, int], float] = {}
     for call in record.answered("worklist"):
@@ -145,7 +145,7 @@ def synced(evidence: Evidence, verdict: Verdict) -> None:
         if earlier and (follows is None or call.part in follows):
             sync = earlier[-1]
             if (life := record.peer_life(sync)) is not None:
-                owed = evidence.shown.before(sync.event["peer"], life, call.part, sync.sent - record.skew_s)
+                owed = evidence.shown.before(record.peer(sync), life, call.part, sync.sent - record.skew_s)
                 gone = evidence.lacks(call, mask, owed)
                 if not verdict.holds(not gone):
                     verdict.broken(

@@ -121,9 +121,14 @@ class Record:
     def life_at(self, node: str, time: float) -> int:
         return sum(event["t"] <= time for event in self.rebirths[node].values())
 
+    def peer(self, sync: Call) -> str:
+        """The node that served a sync. A plant may refer a tablet to another, which the answer then names."""
+        named = sync.json.get("peer") if sync.ok else None
+        return str(named if named in self.plants else sync.event["peer"])
+
     def peer_life(self, sync: Call) -> int | None:
         """None if the peer's disk changed during the sync."""
-        peer = sync.event["peer"]
+        peer = self.peer(sync)
         life = self.life_at(peer, sync.sent - self.skew_s)
         return life if life == self.life_at(peer, sync.answered + self.skew_s) else None
 
