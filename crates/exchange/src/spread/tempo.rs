@@ -68,6 +68,6 @@ mod tests {
     fn a_quiet_fleet_does_not_wait_and_a_hundred_times_the_orders_do_not_double_a_busy_ones_ticks() {
         assert_eq!(settled(200.0, 400.0), (0, 400));
         let (busy, busier) = (settled(30.0, 3_000.0), settled(30.0, 300_000.0));
-        assert!(busier.1 < 2 * busy.1 && busier.0 < 30, "{busy:?} {busier:?}");
+        assert!(busier.1 < 2 * busy.1 && busier.0 < 20, "{busy:?} {busier:?}");
     }
 }
