@@ -211,3 +211,13 @@ only by its id. `retire` knew neither the name nor the id, and refused the very 
 A node whose disk fails rests for as long as the trouble has lasted, up to 30 s, before it fetches a chain again. So a keeper could go on counting as unable to write for 30 s after its disk had healed.
 In seed 8019274 an order said `copies: 1` after 16 s of that. A chain that its writer asks a plant to keep, or that a later tick of that writer waits for, now rests for at most 4 s. Shortening every rest would have made a full disk
 download each shift far more often, and no answer waits for those.
+
+## An established plant that knows too little
+
+In seed 9100025 the second plant of a fleet died 2 ms after it became ready, before it had heard of the third and fourth. Those two were a majority for the founder's first list. The founder was then wiped, and the second plant
+came back and reached it first. Together they looked like a whole fleet of two, so the founder started 135 ms later, while the others were dialling it. With `--keeper`, the same needs no luck in timing.
+
+Behind a split no start can tell this from a real fleet of two. Making every earlier plant confirm a first list would close it, but one dead plant would then cost a new fleet its copies. So a wiped plant that finds
+none of its own lists now waits 3.5 s to be dialled, as a restored one does.
+
+Seed 9032518 was the stated limit of snapshots: a wiped plant heard only one whose image was from before the first list. The checker excused that only if the start had found some list.

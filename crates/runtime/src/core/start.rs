@@ -15,7 +15,7 @@ use twinlaw_history::{Enrolment, Role, WriterId};
 /// latest one that it met, and after its start.
 const GRACE_MS: u64 = 1_500;
 const GRACE_MS_MAX: u64 = 6_000;
-/// How long a plant that may be an old copy, and has met no established plant, waits for one to dial it. It is longer
+/// How long a plant that may know too little of its fleet waits for others to dial it. It is longer
 /// than any plant waits to dial again.
 const CALLERS_MS: u64 = 3_500;
 /// The most plants that a status names.
@@ -123,13 +123,19 @@ impl Core {
     /// Plants that have never been ready with their disks may know nothing of the fleet that they belong to.
     fn unknown_fleet(&self) -> Option<String> {
         let heard = self.plant.start.heard.values();
-        if self.exchange.is_established() || heard.clone().any(|plant| plant.established) {
+        let is_young = self.now.steady_ms < self.plant.start.started_ms + CALLERS_MS;
+        let await_callers = || is_young.then(|| "waiting a moment for any plant that knows of this one".to_owned());
+        if self.exchange.is_established() {
             return None;
+        }
+        if heard.clone().any(|plant| plant.established) {
+            // One that has none of this plant's lists may have been away since before the fleet grew.
+            let is_unlisted = self.replica.provenance() == Provenance::Lost && self.own_lists().is_empty();
+            return await_callers().filter(|_| is_unlisted);
         }
         let stores: Vec<_> = heard.map(|plant| plant.provenance).chain([self.replica.provenance()]).collect();
         if stores.contains(&Provenance::Copied) {
-            let is_young = self.now.steady_ms < self.plant.start.started_ms + CALLERS_MS;
-            return is_young.then(|| "waiting a moment for any plant that knows of this one".to_owned());
+            return await_callers();
         }
         let is_lost = |(_, plant): &(&String, &Standing)| plant.provenance == Provenance::Lost;
         let lost = match self.replica.provenance() {
@@ -143,8 +149,8 @@ impl Core {
         ))
     }
 
-    /// The plants without which a tick that was answered with copies could be missed.
-    fn unheard_plants(&self) -> Option<String> {
+    /// The lists of keepers that may be in force, for this plant and for those that it replaces.
+    fn own_lists(&self) -> Vec<Vec<WriterId>> {
         let (snapshot, me) = (self.replica.store().snapshot(), self.replica.identity().enrolment());
         let lives = snapshot.enrolments().filter(|it| it.role() == Role::Plant && it.name() == me.name());
         let lists_of = |life: WriterId| match snapshot.declaration(life) {
@@ -153,7 +159,12 @@ impl Core {
             Some((_, [.., latest])) => std::slice::from_ref(latest),
             _ => &[],
         };
-        let lists: Vec<_> = lives.map(Enrolment::id).flat_map(lists_of).collect();
+        lives.map(Enrolment::id).flat_map(lists_of).cloned().collect()
+    }
+
+    /// The plants without which a tick that was answered with copies could be missed.
+    fn unheard_plants(&self) -> Option<String> {
+        let (lists, me) = (self.own_lists(), self.replica.identity().enrolment());
         let (mut plants, mut addresses) = (BTreeSet::new(), Vec::new());
         for known in self.known_plants() {
             match known {

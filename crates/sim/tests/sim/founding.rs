@@ -83,3 +83,24 @@ fn a_fleet_of_one_starts_from_its_backup_and_from_nothing_only_when_told_to() {
     world.start(plant).unwrap();
     assert!(world.run_until(5_000, |world| is_ready(world, plant)));
 }
+
+#[test]
+fn a_wiped_plant_that_first_meets_one_which_died_before_the_fleet_grew_waits_to_be_dialled() {
+    let mut world = World::new(1);
+    let first = world.enrol("p0", Role::Plant);
+    world.config(first).keepers = vec!["p2".to_owned(), "p3".to_owned()];
+    world.start(first).unwrap();
+    let early = world.add_plant("p1", &[first]);
+    world.run_until_quiet();
+    world.kill(early);
+    ["p2", "p3"].into_iter().for_each(|name| _ = world.add_plant(name, &[first]));
+    world.run_until_quiet();
+    assert!(world.order(first, &hold("A")).unwrap().copies >= 2);
+    world.wipe(first);
+    world.isolate(&[first, early]);
+    [first, early].into_iter().for_each(|plant| world.start(plant).unwrap());
+    world.run_for(1_000);
+    world.heal();
+    assert!(world.run_until(20_000, |world| is_ready(world, first)));
+    assert_eq!(world.read(first, "A").unwrap()["status"], "held");
+}
