@@ -253,6 +253,9 @@ impl Run {
         tracing::info!("{clone} is a clone of {original}");
         self.check.add(&self.world, clone);
         self.check.on_restored(clone, self.check.kept(original));
+        // A failed call may be on the disk until the next write. Made again, it would be recorded once on each clone.
+        let unanswered = self.work.calls.iter_mut().filter(|batch| batch.tablet == original && batch.ids.is_none());
+        unanswered.for_each(|batch| batch.is_forgotten = true);
         if self.faults.flipped.contains(&original) {
             self.faults.flipped.insert(clone);
             self.check.on_damaged(clone, "");

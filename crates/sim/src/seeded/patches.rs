@@ -16,7 +16,7 @@ pub(super) struct Batch {
     patches: Vec<Value>,
     photos: Vec<PhotoId>,
     /// The ids that it was given, if it has been acknowledged.
-    ids: Option<Vec<EntryId>>,
+    pub ids: Option<Vec<EntryId>>,
     /// Only calls that are sent without their key share runs.
     pub has_key: bool,
     /// The tablet has lost a disk since, or never had the key.
