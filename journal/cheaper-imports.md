@@ -83,8 +83,8 @@ A look-up checked a kilobyte of each segment's directory, which is sixteen cache
 own checksum, and rows have one for 128 bytes. Finding a lane went from 2.0 µs to 1.3, in a store that fits the processor's cache better than a real plant's.
 
 Admission had checked a block only the first time, and now checks every time, which removed a special case. We thought that this would be free. It was
-not: `scattered 3` took 4 to 14% more processor time than at `aabd7c5`, in three pairs of runs, and the checks were 8% of its profile. Those lines are now fetched ahead.
-The index is 3% larger, and an older one is made again at the first start: 3.3 s for 21 million entries.
+not: `scattered 3` took 4 to 14% more processor time than at `aabd7c5`, in three pairs of runs, and the checks were 8% of its profile. Those lines are now fetched ahead,
+and two more pairs gave 2% less and 13% more. The index is 3% larger, and an older one is made again at the first start: 3.3 s for 21 million entries.
 
 ## Bytes that need not have been written
 
@@ -107,6 +107,21 @@ These two savings are arithmetic.
 | The history hash follows chains only when it is asked for | Not measured |
 | A start replays many small commits as one, and reads ahead | None that we could see: about 20 ms for each MB, before and after |
 | A log that has 64 files open closes one, and not all | Not measured |
+
+## Through the socket
+
+These are `plant_import` at `5a2d076`, built without optimising across crates, under a load of 50 to 110. A quiet machine gives more for both.
+
+| load | before | after |
+| --- | --- | --- |
+| `tablets 4` on one core, million patches a second, six runs in turn with `aabd7c5` | 5.6 (4.9 to 6.7) | 6.8 (6.3 to 7.0) |
+| `tablets 10`, five runs in turn | 5.9 (5.1 to 6.1) | 6.1 (5.4 to 6.5) |
+| `live-history 4` on two cores, which has about 100,000 ticks, three runs beside `070532d` | 5.0 s (4.9 to 5.4) | 3.4 s (3.2 to 4.0) |
+
+That build of `070532d` inlined even less, so the last row flatters us. The first two rows are the same work, and show how much the load blurs.
+
+Recovery after a crash had seemed to go from 116 ms at `aabd7c5` to 192. Two runs each now gave 219 and 433 ms for that release, and 180 and 485 for ours.
+A start replays up to 8 MiB at about 20 ms each, so the figure depends mostly on where the last checkpoint fell. We neither confirmed a loss nor ruled one out.
 
 ## What is left
 
