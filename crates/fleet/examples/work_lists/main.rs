@@ -30,6 +30,9 @@ struct Args {
     /// Tablets that sync. The first half only warm the plant's caches
     #[arg(long, default_value_t = 64)]
     tablets: u32,
+    /// The first tablet fetches every list's parts. So the busy lanes are ready, as at a plant that saw them grow
+    #[arg(long)]
+    prepared: bool,
     #[command(subcommand)]
     lists: Lists,
 }
@@ -158,6 +161,9 @@ async fn main() -> Result<()> {
     for number in &tablets {
         let (tablet, parts) =
             (start(&args, Node::Tablet(*number), scratch.path()).await?, list(&workload, args.lists, *number));
+        let all_lists =
+            || Vec::from_iter(tablets.iter().flat_map(|it| list(&workload, args.lists, *it)).collect::<BTreeSet<_>>());
+        let parts = if args.prepared && rows.is_empty() { all_lists() } else { parts };
         let before_ms = cpu_ms(&plant)?;
         tablet.api.sync(&address).await?;
         let handing_ms = cpu_ms(&plant)? - before_ms;
