@@ -141,7 +141,7 @@ async fn run_once(
     config.warming_bytes = WARMING_BYTES;
     config.advertise = config.advertise.or(listen.map(|listen| listen.to_string()));
     let (transport, driver) = Transport::new(&identity);
-    let driver = driver.with_hubs(config.advertise.clone(), &config.peers);
+    let driver = driver.with_brokers(config.advertise.clone(), &config.peers);
     let runtime = Runtime::start(replica.clone(), config, transport.clone());
     let traffic = driver.traffic();
     let links = tokio::spawn(driver.run(runtime.clone(), peers));

@@ -5,6 +5,7 @@
 mod access;
 mod auditing;
 mod bad_input;
+mod brokers;
 mod decrees;
 #[path = "../../examples/embedded_tablet.rs"]
 #[expect(dead_code, reason = "the example has a `main` of its own")]
@@ -14,7 +15,6 @@ mod gauges;
 #[cfg(target_os = "linux")]
 mod guards;
 mod harness;
-mod hubs;
 mod large_orders;
 mod leaving;
 mod lifecycle;

@@ -2,7 +2,7 @@
 //!
 //! After TLS the dialler writes 17 bytes on each socket: what it carries, and a nonce that pairs two sockets.
 
-use super::hub::{Errand, Switchboard};
+use super::broker::{Errand, Switchboard};
 use super::outbox::Carries;
 use super::tls::Stream;
 use super::{Context, Socket, aside, race};
@@ -23,7 +23,7 @@ pub(super) type Halves = Mutex<HashMap<(WriterId, u128), oneshot::Sender<Socket>
 pub(super) struct Connected {
     pub peer: Enrolment,
     pub sockets: Vec<Socket>,
-    /// Otherwise they lead to a hub, whose address says nothing about the peer.
+    /// Otherwise they lead to a broker, whose address says nothing about the peer.
     pub is_direct: bool,
 }
 
@@ -61,7 +61,7 @@ pub(super) async fn open(((first, peer), second): Secured) -> io::Result<Connect
     Ok(Connected { peer, sockets, is_direct: true })
 }
 
-/// None if the socket was handed to the task that holds the other one of its link, or is on an errand to a hub.
+/// None if the socket was handed to the task that holds the other one of its link, or is on an errand to a broker.
 pub(super) async fn accept(context: &Arc<Context>, socket: TcpStream) -> io::Result<Option<Connected>> {
     let securing = context.tls.accept(socket);
     let (mut stream, peer) = if context.role == Role::Plant { aside::run(securing).await } else { securing.await }?;

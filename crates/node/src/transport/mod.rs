@@ -4,9 +4,9 @@
 //! other link is one socket, on which urgent messages go first.
 
 mod aside;
+mod broker;
 mod gulp;
 mod handshake;
-mod hub;
 pub mod limits;
 mod outbox;
 mod progress;
@@ -93,7 +93,7 @@ pub struct Driver {
     tls: tls::Tls,
     role: Role,
     traffic: Traffic,
-    outpost: hub::Outpost,
+    outpost: broker::Outpost,
 }
 
 struct Socket {
@@ -114,8 +114,8 @@ struct Context {
     shares: Shares,
     silent: Arc<Semaphore>,
     handshakes: Semaphore,
-    outpost: hub::Outpost,
-    switchboard: hub::Switchboard,
+    outpost: broker::Outpost,
+    switchboard: broker::Switchboard,
 }
 
 impl Transport {
@@ -170,8 +170,8 @@ impl Driver {
     }
 
     /// Lets a plant that cannot be dialled at its `own_address` be reached through these peers.
-    pub fn with_hubs(self, own_address: Option<String>, peers: &[String]) -> Driver {
-        let outpost = own_address.filter(|_| self.role == Role::Plant).map(|own| hub::Outpost::new(own, peers));
+    pub fn with_brokers(self, own_address: Option<String>, peers: &[String]) -> Driver {
+        let outpost = own_address.filter(|_| self.role == Role::Plant).map(|own| broker::Outpost::new(own, peers));
         Driver { outpost: outpost.unwrap_or_default(), ..self }
     }
 
@@ -256,7 +256,7 @@ impl Context {
         self.take_in(in_time(handshake).await, Some(remote)).await;
     }
 
-    async fn accept_through_hub(self: Arc<Self>, socket: TcpStream) {
+    async fn accept_through_broker(self: Arc<Self>, socket: TcpStream) {
         let connected = in_time(handshake::accept(&self, socket)).await;
         self.take_in(connected.map(|it| it.map(|connected| Connected { is_direct: false, ..connected })), None).await;
     }

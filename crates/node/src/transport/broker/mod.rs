@@ -1,7 +1,7 @@
-//! Links between two plants that can only dial out, through a plant that both can reach: their *hub*.
+//! Links between two plants that can only dial out, through a plant that both can reach: their *broker*.
 //!
-//! Such a plant leaves a few spare sockets at its hub. Another asks the hub for it by its address, and the hub joins their
-//! two sockets. The plants then shake hands as on any socket, so the hub can neither read nor forge what they say, and
+//! Such a plant leaves a few spare sockets at its broker. Another asks the broker for it by its address, and the broker joins their
+//! two sockets. The plants then shake hands as on any socket, so the broker can neither read nor forge what they say, and
 //! no rule of the exchange depends on it. See `journal/links-in-the-field.md`.
 //!
 //! Each errand begins like a link, with TLS and 17 bytes, and then names an address. After that the socket is bare.
@@ -23,11 +23,11 @@ use twinlaw_history::{Enrolment, Role};
 /// What stands in place of what a link's socket carries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Errand {
-    /// Leaves this socket at the hub, under the dialler's own address.
+    /// Leaves this socket at the broker, under the dialler's own address.
     Offer = 16,
     /// Asks to be joined to the plant that has this address.
     Call,
-    /// A hub finds out whether a plant can be dialled after all.
+    /// A broker finds out whether a plant can be dialled after all.
     Probe,
 }
 
@@ -37,13 +37,13 @@ impl Errand {
     }
 }
 
-/// What a hub says on a bare socket: it keeps it, it has joined it to another, or it has no use for it.
+/// What a broker says on a bare socket: it keeps it, it has joined it to another, or it has no use for it.
 const KEPT: u8 = 1;
 const JOINED: u8 = 2;
 const DECLINED: u8 = 3;
-/// A hub says [`KEPT`] this often, so that no NAT forgets the socket.
+/// A broker says [`KEPT`] this often, so that no NAT forgets the socket.
 const KEPT_AGAIN_TIME: Duration = Duration::from_secs(5);
-/// The sockets that one plant keeps at a hub. A link takes two.
+/// The sockets that one plant keeps at a broker. A link takes two.
 const SPARE_SOCKETS: usize = 4;
 
 fn bare(stream: Stream) -> TcpStream {
@@ -58,7 +58,7 @@ async fn send(context: &Context, to: &str, errand: Errand, address: &str) -> io:
     let addresses = tokio::net::lookup_host(to).await?.collect();
     let (mut stream, peer) = race::first(addresses, TcpStream::connect, |socket| context.tls.connect(socket)).await?;
     if peer.role() != Role::Plant {
-        return Err(io::Error::other("only a plant can be a hub"));
+        return Err(io::Error::other("only a plant can be a broker"));
     }
     let len = u16::try_from(address.len()).map_err(io::Error::other)?;
     stream.get_ref().0.socket.set_nodelay(true)?;

@@ -1,7 +1,7 @@
-//! The side of a plant that may be unable to take connections: leaving sockets at hubs, and calling others through them.
+//! The side of a plant that may be unable to take connections: leaving sockets at brokers, and calling others through them.
 //!
-//! It does nothing until one of its dials has failed. A hub then keeps its sockets only if it cannot dial it either. So
-//! plants that can be reached never use a hub, not even in a split.
+//! It does nothing until one of its dials has failed. A broker then keeps its sockets only if it cannot dial it either. So
+//! plants that can be reached never use a broker, not even in a split.
 
 use super::{DECLINED, Errand, JOINED, KEPT, KEPT_AGAIN_TIME, SPARE_SOCKETS, send};
 use crate::transport::handshake::{self, Connected};
@@ -16,14 +16,14 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-const HUBS_MAX: usize = 3;
-/// How long a dial has before hubs are tried too, and between such tries.
+const BROKERS_MAX: usize = 3;
+/// How long a dial has before brokers are tried too, and between such tries.
 const DIRECT_TIME: Duration = Duration::from_secs(1);
-/// The waits before a hub is asked again that could not be reached, or that could dial this plant.
+/// The waits before a broker is asked again that could not be reached, or that could dial this plant.
 const UNREACHED_TIME: Duration = Duration::from_secs(1);
 const DECLINED_TIME: Duration = Duration::from_secs(600);
 
-struct Hub {
+struct Broker {
     address: String,
     /// The sockets that it keeps for this plant.
     spares: AtomicUsize,
@@ -32,26 +32,30 @@ struct Hub {
 #[derive(Default)]
 pub(in crate::transport) struct Outpost {
     own_address: String,
-    hubs: Vec<Hub>,
+    brokers: Vec<Broker>,
     dial_failed: Notify,
 }
 
 impl Outpost {
     pub fn new(own_address: String, peers: &[String]) -> Outpost {
-        let hub = |address: &String| Hub { address: address.clone(), spares: AtomicUsize::new(0) };
-        Outpost { own_address, hubs: peers.iter().take(HUBS_MAX).map(hub).collect(), dial_failed: Notify::new() }
+        let broker = |address: &String| Broker { address: address.clone(), spares: AtomicUsize::new(0) };
+        Outpost {
+            own_address,
+            brokers: peers.iter().take(BROKERS_MAX).map(broker).collect(),
+            dial_failed: Notify::new(),
+        }
     }
 
-    /// Keeps spare sockets at each hub that will have them, until it is dropped.
+    /// Keeps spare sockets at each broker that will have them, until it is dropped.
     pub async fn run(&self, context: &Arc<Context>) {
-        join_all(self.hubs.iter().map(async |hub| {
+        join_all(self.brokers.iter().map(async |broker| {
             loop {
                 self.dial_failed.notified().await;
-                // One socket asks, so that a plant that can be dialled costs the hub one probe.
-                let wait_time = match self.offer(context, hub).await {
+                // One socket asks, so that a plant that can be dialled costs the broker one probe.
+                let wait_time = match self.offer(context, broker).await {
                     Ok(Some(first)) => {
                         let spares = [Some(first)].into_iter().chain((1..SPARE_SOCKETS).map(|_| None));
-                        join_all(spares.map(|first| self.keep_one(context, hub, first))).await;
+                        join_all(spares.map(|first| self.keep_one(context, broker, first))).await;
                         continue;
                     }
                     Ok(None) => DECLINED_TIME,
@@ -63,19 +67,19 @@ impl Outpost {
         .await;
     }
 
-    /// None if the hub can dial this plant.
-    async fn offer(&self, context: &Context, hub: &Hub) -> Result<Option<TcpStream>, String> {
+    /// None if the broker can dial this plant.
+    async fn offer(&self, context: &Context, broker: &Broker) -> Result<Option<TcpStream>, String> {
         in_time(async {
-            let (mut socket, _) = send(context, &hub.address, Errand::Offer, &self.own_address).await?;
+            let (mut socket, _) = send(context, &broker.address, Errand::Offer, &self.own_address).await?;
             Ok((socket.read_u8().await? != DECLINED).then_some(socket))
         })
         .await
     }
 
-    /// Replaces a spare socket each time that a caller takes it, for as long as the hub keeps them.
-    async fn keep_one(&self, context: &Arc<Context>, hub: &Hub, mut first: Option<TcpStream>) {
+    /// Replaces a spare socket each time that a caller takes it, for as long as the broker keeps them.
+    async fn keep_one(&self, context: &Arc<Context>, broker: &Broker, mut first: Option<TcpStream>) {
         loop {
-            let offered = if first.is_some() { Ok(first.take()) } else { self.offer(context, hub).await };
+            let offered = if first.is_some() { Ok(first.take()) } else { self.offer(context, broker).await };
             let mut socket = match offered {
                 Ok(Some(socket)) => socket,
                 Ok(None) => return,
@@ -84,28 +88,28 @@ impl Outpost {
                     continue;
                 }
             };
-            hub.spares.fetch_add(1, Relaxed);
+            broker.spares.fetch_add(1, Relaxed);
             let said = loop {
                 match timeout(3 * KEPT_AGAIN_TIME, socket.read_u8()).await {
                     Ok(Ok(KEPT)) => {}
                     said => break said,
                 }
             };
-            hub.spares.fetch_sub(1, Relaxed);
+            broker.spares.fetch_sub(1, Relaxed);
             match said {
-                Ok(Ok(JOINED)) => drop(tokio::spawn(context.clone().accept_through_hub(socket))),
+                Ok(Ok(JOINED)) => drop(tokio::spawn(context.clone().accept_through_broker(socket))),
                 _ => sleep(UNREACHED_TIME).await,
             }
         }
     }
 
-    /// Dials directly and, if that fails or is slow, through the hubs that keep this plant's sockets. Any error is the direct
+    /// Dials directly and, if that fails or is slow, through the brokers that keep this plant's sockets. Any error is the direct
     /// one's.
     pub async fn dial(&self, context: &Context, address: &str) -> io::Result<Connected> {
         let while_silent = async {
             loop {
                 sleep(DIRECT_TIME).await;
-                if let Some(connected) = self.through_hubs(context, address).await {
+                if let Some(connected) = self.through_brokers(context, address).await {
                     break connected;
                 }
             }
@@ -117,13 +121,13 @@ impl Outpost {
             },
             connected = while_silent => return Ok(connected),
         };
-        self.through_hubs(context, address).await.ok_or(error)
+        self.through_brokers(context, address).await.ok_or(error)
     }
 
-    async fn through_hubs(&self, context: &Context, address: &str) -> Option<Connected> {
+    async fn through_brokers(&self, context: &Context, address: &str) -> Option<Connected> {
         self.dial_failed.notify_waiters();
-        for hub in self.hubs.iter().filter(|hub| hub.spares.load(Relaxed) > 0) {
-            if let Ok(connected) = call(context, hub, address).await {
+        for broker in self.brokers.iter().filter(|broker| broker.spares.load(Relaxed) > 0) {
+            if let Ok(connected) = call(context, broker, address).await {
                 return Some(connected);
             }
         }
@@ -131,12 +135,12 @@ impl Outpost {
     }
 }
 
-async fn call(context: &Context, hub: &Hub, address: &str) -> io::Result<Connected> {
+async fn call(context: &Context, broker: &Broker, address: &str) -> io::Result<Connected> {
     let joined = async || {
-        let (mut socket, _) = send(context, &hub.address, Errand::Call, address).await?;
+        let (mut socket, _) = send(context, &broker.address, Errand::Call, address).await?;
         if socket.read_u8().await? == JOINED { Ok(socket) } else { Err(io::Error::from(io::ErrorKind::NotFound)) }
     };
-    // One after the other, so that asking for a plant that is away costs the hub one handshake.
+    // One after the other, so that asking for a plant that is away costs the broker one handshake.
     let (first, second) = (joined().await?, joined().await?);
     let secured = handshake::secure(context, (first, Some(second))).await?;
     Ok(Connected { is_direct: false, ..handshake::open(secured).await? })

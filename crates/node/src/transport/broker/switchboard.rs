@@ -1,4 +1,4 @@
-//! A hub's side: keeping the spare sockets of plants that cannot be dialled, and joining callers to them.
+//! A broker's side: keeping the spare sockets of plants that cannot be dialled, and joining callers to them.
 
 use super::{DECLINED, Errand, JOINED, KEPT, KEPT_AGAIN_TIME, SPARE_SOCKETS, bare, send};
 use crate::transport::tls::Stream;

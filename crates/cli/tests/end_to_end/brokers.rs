@@ -5,8 +5,8 @@ use serde_json::json;
 use std::net::TcpListener;
 
 /// Each advertises a port of this test's, which takes connections and never answers, as a firewall does not.
-fn serve_behind_nat(site: &Site, name: &str, wall: &TcpListener, hubs: &[&Node]) -> Node {
-    let peers = String::from_iter(hubs.iter().map(|hub| format!(" --peer {}", hub.address)));
+fn serve_behind_nat(site: &Site, name: &str, wall: &TcpListener, brokers: &[&Node]) -> Node {
+    let peers = String::from_iter(brokers.iter().map(|broker| format!(" --peer {}", broker.address)));
     site.serve(name, &format!("--advertise {}{peers}", wall.local_addr().unwrap()))
 }
 
@@ -15,7 +15,7 @@ fn linked_plants(node: &Node) -> usize {
 }
 
 #[test]
-fn plants_that_can_only_dial_out_start_release_and_restart_through_either_hub() {
+fn plants_that_can_only_dial_out_start_release_and_restart_through_either_broker() {
     let (site, names) = (Site::new(), ["graz", "turin", "ghent", "porto"]);
     let lyon = site.plant("lyon", &[]);
     let derby = site.plant("derby", &[&lyon]);
@@ -28,7 +28,7 @@ fn plants_that_can_only_dial_out_start_release_and_restart_through_either_hub() 
     eventually("all were linked", || plants.iter().all(|plant| linked_plants(plant) == 5).then_some(()));
     assert_eq!(plants[0].accept("hold", hold("Q", "H-1"))["copies"], 3);
 
-    // The hub that is left is only one of the five others, so both a start and a release must hear from those behind NAT.
+    // The broker that is left is only one of the five others, so both a start and a release must hear from those behind NAT.
     drop((lyon, plants.remove(0)));
     let graz =
         site.serve(names[0], &format!("--advertise {} --peer {}", walls[0].local_addr().unwrap(), derby.address));
