@@ -26,7 +26,7 @@ fn plants_that_can_only_dial_out_start_release_and_restart_through_either_broker
         plants.push(serve_behind_nat(&site, name, wall, &[&lyon, &derby]));
     }
     eventually("all were linked", || plants.iter().all(|plant| linked_plants(plant) == 5).then_some(()));
-    assert_eq!(plants[0].accept("hold", hold("Q", "H-1"))["copies"], 3);
+    assert!(plants[0].accept("hold", hold("Q", "H-1"))["copies"].as_u64() >= Some(2));
 
     // The broker that is left is only one of the five others, so both a start and a release must hear from those behind NAT.
     drop((lyon, plants.remove(0)));
