@@ -80,6 +80,7 @@ For a first look, read these in order:
 - [Work lists: a token and marks, not a second trie](work-list-tokens.md)
 - [Serving and fetching lanes](serving-lanes.md)
 - [Compact answers to work lists](compact-answers.md)
+- [Work lists: the plant, the link and the tablet side by side](work-lists-side-by-side.md)
 - [Sending a busy plant's tablets to its neighbours](referrals.md)
 
 ## What users see

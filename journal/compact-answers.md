@@ -4,6 +4,8 @@
 wait. With short lanes from many writers a plant served 10,000 to 90,000 entries a second, at 400 to 600 bytes each. A tablet that was stopped in
 a download kept none of it, and 64 slow downloads stopped every other long one.
 
+[A later entry](work-lists-side-by-side.md) goes on from here.
+
 **The rig.** `plant_growth` has one plant stand for 39, so it shows too few proofs, and it has no tablet. `work_lists` makes a history in which all
 40 plants sign, and measures real processes. Its late answers averaged 3.93 MB before any change, close to the 4.2 MB of the fleet run. The
 machine's load average was 40 to 110 on 32 cores throughout, and an unchanged early answer took from 35 to 57 ms, against 25 on a quieter day. So the bytes below are

@@ -65,8 +65,23 @@ Instructions for one operation on a part with 125 measurements, counted by cache
 The middle column already has a faster JSON writer. The last adds writing a measurement's fields in order, and one multiplication to compare
 decimals of different scales.
 
-## What is left
+## One part in many assemblies
 
-`cargo run --release -p twinlaw-laws --example laws_growth` times eleven shapes at 1,000 and 10,000 rounds. The cost of a round at most about doubles.
-One more shape is still quadratic to check: one part that is measured, installed, released with its assembly and removed, in 10,000 assemblies one after
-another. Each release needs the part's patches at another basis, in no order. It did not finish in 280 s. No real part was expected to move that often.
+A part that is installed, released with its assembly and removed, in 10,000 assemblies one after another, did not finish being checked in 280 s. Each
+assembly's release needs the part's patches at another basis, and lanes come up in no order. A state with patches can only go forwards.
+
+| option | why not, or why |
+| --- | --- |
+| Keep such states along the lane | Each owns a copy of the measurements, so time and memory stay quadratic. Not built |
+| Remember the part's status after each of its runs | A basis with several heads is the end of no run. Not built |
+| **Check those releases last, in the order of their times** | Chosen. One plant's bases only grow, so the part is folded once for each plant. A clock that was set back costs one more fold, and no verdict depends on the order |
+
+A round now takes 163 µs to check at 1,000 rounds, and 185 µs at 10,000. With a real plant's folder, `twinlaw verify` took 0.28 s and 2.7 s. `verify` also dropped all its
+lanes once it had loaded 128 MiB, so a lane larger than that would have been loaded again for each assembly. What one receipt needs no longer counts towards that bound.
+I found that by reading, and did not time it.
+
+## Shapes that had not been tried
+
+`cargo run --release -p twinlaw-laws --example laws_growth` now times eighteen shapes at 1,000 and 10,000 rounds. Of the seven new ones, one grew faster than the work: correcting
+the same measurement again and again, with a release after each. A round took 104 µs and then 961 µs. Each correction had every earlier one judged again, though only an order can
+change what those mean. It now takes 15 and 21 µs. In all the others, the cost of a round at most about doubles.

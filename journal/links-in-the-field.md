@@ -68,8 +68,21 @@ not for each link, or a plant would fetch one copy from each of the others.
 ## Plants that can only dial out
 
 History already flowed through a plant that all could reach. But a start must hear from its keepers or from half of the plants, and a release needs half of them too. To take a hub's word for that
-would let one plant with an old disk speak for all, so I did not. A hub could splice two plants' sockets, with TLS from end to end, and that would weaken no rule. It needs
-signalling, a way back to a direct link, and a model in the simulator, and is not built. Such a plant now says whom it cannot reach, at which address and why.
+would let one plant with an old disk speak for all, so I did not. At first such a plant only said whom it could not reach, and why.
+
+The site relays do not help, since they carry history and not what a plant says of itself. So a third plant, the *broker*, now joins two plants' sockets, and TLS runs from end to end.
+I had expected that to need signalling in the exchange and a model in the simulator. It needs neither: a plant leaves four spare sockets at its brokers, and to the exchange a
+dial just succeeds.
+
+| when to use a broker | why not, or why |
+| --- | --- |
+| Whenever a dial fails | Each partial split would send whole links through a third plant, with no way back to the direct one |
+| If no plant has ever dialled in | Plants behind one NAT dial each other, and would then not reach those behind another |
+| **If a dial fails, and the broker cannot dial this plant either** | Chosen. Both ends must be such plants. In a fleet that can be dialled, it costs a plant up to three probes in ten minutes, and only while one of its dials fails |
+
+The first version tried the brokers once in each dial. Behind a firewall that stays silent, a new plant's first try came before its sockets were in place, so it waited out the dial's
+10 s and was ready after 11.3 s. It now tries each second. A broker knows plants by their addresses, as a dial does, so two plants cannot share one. Links through a broker are tested
+with real processes on loopback, and not in the simulator or behind a real NAT.
 
 ## Clients that do nothing
 
