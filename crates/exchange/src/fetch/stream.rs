@@ -112,7 +112,7 @@ impl Fetch {
             return false;
         }
         // In a flood, a shift that is not yet in the queue is on its route.
-        let is_routed = self.is_flooded(node, holders) && !node.is_plant(tip.0);
+        let is_routed = self.leaves_shifts_to_routes(node, holders) && !node.is_plant(tip.0);
         if is_routed {
             self.want(node, holders, id, tip, Haste::Spare);
         }
@@ -132,10 +132,20 @@ impl Fetch {
         }
     }
 
+    /// In a flood, ticks must not wait in a stream behind shifts that they do not need. But the shifts of a backlog also
+    /// spread for a while once they are here, and its ticks do need the rest. So a plant that lags counts only its wants.
+    fn leaves_shifts_to_routes(&self, node: &Node, holders: &Holders) -> bool {
+        match self.is_lagging(node) {
+            true => self.wants.len() as u64 > node.tuning().flood_suffixes,
+            false => self.is_flooded(node, holders),
+        }
+    }
+
     /// Suffixes that are in the queue are left to it, so that missing ticks do not wait behind them. If a stream is to
     /// be `thorough`, that goes only for a flood of shifts.
     fn is_left_to_queue(&self, node: &Node, holders: &Holders, writer: WriterId, thorough: bool) -> bool {
-        (!thorough || (self.is_flooded(node, holders) && !node.is_plant(writer))) && self.wants.is_coming(writer)
+        (!thorough || (self.leaves_shifts_to_routes(node, holders) && !node.is_plant(writer)))
+            && self.wants.is_coming(writer)
     }
 
     pub fn next_stream(
@@ -184,7 +194,7 @@ impl Fetch {
         }
         let lagging = is_far || self.is_lagging(node);
         let thorough = lagging || behind.failures > 0;
-        let everything = !mesh || !node.host().is_ready() || (thorough && !self.is_flooded(node, holders));
+        let everything = !mesh || !node.host().is_ready() || (thorough && !self.leaves_shifts_to_routes(node, holders));
         let mut tips = Vec::from_iter(behind.tips.iter().copied());
         tips.retain(|(writer, _)| everything || !self.is_left_to_queue(node, holders, *writer, thorough));
         let behind = node.behind_mut(id).expect("it was just found");
