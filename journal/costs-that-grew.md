@@ -51,6 +51,8 @@ The cause showed when the orders were timed too: each hold on that part took 380
 as short, and it was larger than the whole share of the short lanes. It was dropped after every use, and took all the other short lanes with
 it. A lane is now short only if it is also small.
 
+A later check on a real plant, with 500,000 measurements and two orders before each read, gave 289, 21, 1.8 and 1.2 ms. So the first such read can still pay a fold.
+
 ## What laws 2 cost an ordinary part
 
 Instructions for one operation on a part with 125 measurements, counted by cachegrind:

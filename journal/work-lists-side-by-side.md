@@ -67,6 +67,10 @@ disk writes depend on the threads, and a seed of the simulator would no longer r
 
 Level -1 saved 2% of the tablet's work. It has no entropy coding, which I expect to cost lists with long notes far more than that, so it is not used.
 
+*Wrong guess: the load explains much of the miss.* At the end, with a load of 12 to 29, an early answer still took the plant 30 ms and a late one 93, and the sparse list
+gave 94,000 entries a second. Only the waits fell, to 45 ms for a whole early sync and 163 ms for a late one. The same early answer takes about 21 ms in one process, and I did not find out why a real
+plant needs more.
+
 ## Round trips
 
 A new list is asked for with the hello, and comes down while the shift goes up. Two waits are left. The hello waits for the seal, since it must name the tablet's true tip. And a last
