@@ -106,10 +106,18 @@ fn round(t: usize, v: &mut [u32; 8], w: &mut [u32; 16]) {
 #[derive(Clone, Copy)]
 struct Engine(fn(&mut [Words; 8], &[&[Block]; LANES], usize), usize);
 
-/// Those that this processor can run, the quickest first.
+/// The quickest that this processor can run. None if the library is always quicker.
+fn engine() -> Option<Engine> {
+    #[cfg(target_arch = "x86_64")]
+    return engines(is_x86_feature_detected!("sha")).next();
+    #[cfg(not(target_arch = "x86_64"))]
+    engines(false).next()
+}
+
+/// Those that this processor can run, the quickest first. `has_sha` says whether they compete with SHA instructions.
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
-fn engines() -> impl Iterator<Item = Engine> {
+fn engines(has_sha: bool) -> impl Iterator<Item = Engine> {
     #[target_feature(enable = "avx512f,avx512bw")]
     fn wide(state: &mut [Words; 8], lanes: &[&[Block]; LANES], count: usize) {
         use std::arch::x86_64::*;
@@ -137,17 +145,16 @@ fn engines() -> impl Iterator<Item = Engine> {
     fn narrow(state: &mut [Words; 8], lanes: &[&[Block]; LANES], count: usize) {
         compress_lanes(state, lanes, count, columns);
     }
-    let has_sha = is_x86_feature_detected!("sha");
     let has_wide = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw");
     // SAFETY: each is given out only if the processor has the instructions that it was built with.
     let wide = Engine(|state, lanes, count| unsafe { wide(state, lanes, count) }, if has_sha { 8 } else { 2 });
-    let narrow =
-        Engine(|state, lanes, count| unsafe { narrow(state, lanes, count) }, if has_sha { LANES + 1 } else { 5 });
-    has_wide.then_some(wide).into_iter().chain(is_x86_feature_detected!("avx2").then_some(narrow))
+    let narrow = Engine(|state, lanes, count| unsafe { narrow(state, lanes, count) }, 5);
+    // The SHA instructions are quicker than AVX2 even when all its lanes are in use.
+    has_wide.then_some(wide).into_iter().chain((is_x86_feature_detected!("avx2") && !has_sha).then_some(narrow))
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn engines() -> impl Iterator<Item = Engine> {
+fn engines(_has_sha: bool) -> impl Iterator<Item = Engine> {
     std::iter::empty()
 }
 
@@ -185,7 +192,11 @@ impl<'a> Padded<'a> {
 
 /// The hash of `prefix`, which is shorter than a block, followed by each message.
 pub(crate) fn hash_all(prefix: &[u8], messages: &[&[u8]]) -> Vec<[u8; 32]> {
-    match engines().next().filter(|engine| messages.len() >= engine.1) {
+    hash_all_by(engine(), prefix, messages)
+}
+
+fn hash_all_by(engine: Option<Engine>, prefix: &[u8], messages: &[&[u8]]) -> Vec<[u8; 32]> {
+    match engine.filter(|engine| messages.len() >= engine.1) {
         Some(engine) => hash_with(engine, prefix, messages),
         None => messages.iter().map(|it| Sha256::new_with_prefix(prefix).chain_update(it).finalize().into()).collect(),
     }
@@ -214,8 +225,16 @@ pub(crate) fn hash_short<const N: usize>(message: [u8; N]) -> [u8; 32] {
 
 /// [`hash_short`] of each of `count` messages.
 pub(crate) fn hash_all_short<const N: usize>(count: usize, message: impl Fn(usize) -> [u8; N]) -> Vec<[u8; 32]> {
+    hash_all_short_by(engine(), count, message)
+}
+
+fn hash_all_short_by<const N: usize>(
+    engine: Option<Engine>,
+    count: usize,
+    message: impl Fn(usize) -> [u8; N],
+) -> Vec<[u8; 32]> {
     let mut hashes = Vec::with_capacity(count);
-    if let Some(Engine(compress, lanes_min)) = engines().next().filter(|engine| count >= engine.1) {
+    if let Some(Engine(compress, lanes_min)) = engine.filter(|engine| count >= engine.1) {
         let (blocks, block_count) = const { padding(N) };
         let mut lanes = [blocks; LANES];
         while let Some(used) = Some(LANES.min(count - hashes.len())).filter(|used| *used >= lanes_min) {
@@ -256,6 +275,7 @@ fn hash_with(Engine(compress, lanes_min): Engine, prefix: &[u8], messages: &[&[u
         compress(&mut state, &next.map(|blocks| blocks.unwrap_or(shortest)), count);
         lanes.iter_mut().flatten().for_each(|(.., done)| *done += count);
     }
+    assert_eq!(waiting.len(), 0, "an engine goes on while all its lanes are in use");
     for (lane, (index, padded, mut done)) in (0..).zip(lanes).filter_map(|(lane, work)| Some((lane, work?))) {
         let mut words = from_fn(|word| state[word][lane]);
         while let blocks @ [_, ..] = padded.from(done) {
@@ -268,36 +288,4 @@ fn hash_with(Engine(compress, lanes_min): Engine, prefix: &[u8], messages: &[&[u
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn short_messages_get_the_librarys_hashes_however_many_they_are() {
-        fn check<const N: usize>() {
-            let message = |index: usize| from_fn::<u8, N, _>(|byte| (index * 31 + byte) as u8);
-            for count in 0..50 {
-                let expected = (0..count).map(|index| <[u8; 32]>::from(Sha256::digest(message(index))));
-                assert!(hash_all_short(count, message).into_iter().eq(expected));
-            }
-        }
-        [check::<37>, check::<55>, check::<56>, check::<64>, check::<65>, check::<119>].iter().for_each(|it| it());
-    }
-
-    #[test]
-    fn every_engine_gives_the_librarys_hashes_at_every_length() {
-        let mut rng = fastrand::Rng::with_seed(1);
-        let bytes: Vec<u8> = (0..9_000).map(|_| rng.u8(..)).collect();
-        for Engine(compress, _) in
-            engines().chain([Engine(|state, lanes, count| compress_lanes(state, lanes, count, columns), 0)])
-        {
-            for (prefix_len, lanes_min) in [(0, 1), (1, 16), (36, 8), (36, 1), (55, 2), (63, 5)] {
-                let mut lens: Vec<_> = (0..260).chain((0..40).map(|_| rng.usize(..8_000))).collect();
-                rng.shuffle(&mut lens);
-                let messages: Vec<_> = lens.iter().map(|len| &bytes[rng.usize(..1_000)..][..*len]).collect();
-                let prefix = &bytes[..prefix_len];
-                let expected = messages.iter().map(|it| <[u8; 32]>::from(Sha256::digest([prefix, it].concat())));
-                assert!(hash_with(Engine(compress, lanes_min), prefix, &messages).into_iter().eq(expected));
-            }
-        }
-    }
-}
+mod tests;
