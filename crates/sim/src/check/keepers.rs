@@ -59,8 +59,8 @@ impl Checker {
         later.filter(|list| !machine.holdings.seals.contains(list)).any(|list| {
             self.copied_to[&list].iter().filter(|it| self.keepers.rolled_back.get(it) == Some(&true)).any(|keeper| {
                 let Machine { writer, held_from_ms, .. } = &self.machines[keeper];
-                // With no list, the whole fleet stands for one.
-                (believed.is_empty() || believed.contains(writer))
+                // With no list, all other plants stand for one.
+                (believed.contains(writer) || (believed.is_empty() && *writer != machine.writer))
                     && held_from_ms.get(&list).is_none_or(|ms| *ms >= machine.started_ms)
             })
         })
