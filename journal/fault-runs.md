@@ -214,7 +214,7 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 | 070532d | about 150,000 from 5000000 | 4: two of P9, one of P7 and one of `convergence` |
 | b00a4c5, with departures. From here on, some of the seeds have a theme. | 133,000 from 6000000 | 10, of which 4 were faults of the simulator |
 | a46f61c | 148,000 from 8000000 | 9, of which 7 were faults of the simulator |
-| 66536a4 | about 190,000 from 9000000 | 4: two of `keepers`, one of P8 and one of `convergence` |
+| 66536a4 | about 190,000 from 9000000 | 5: two of `keepers`, and one each of P3, P8 and `convergence` |
 
 The faults of the runs after 440e1fa are in [simulator.md](simulator.md#what-the-next-runs-found). The 23 below replay at 440e1fa. [simulator.md](simulator.md#the-last-of-200000-seeds) has the reasoning behind the later fixes.
 
