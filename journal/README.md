@@ -66,6 +66,7 @@ For a first look, read these in order:
 - [What each added plant cost in version 0.1.0](cost-of-more-plants.md)
 - [Ticks and shifts are relayed by site](relays-by-site.md)
 - [Why the first 20 s of a shift change set its p99](the-first-seconds.md)
+- [The slowest plant sets every p99](the-slowest-plant.md)
 - [One scheduler, fed by what jobs really cost](scheduler.md)
 - [A plant that falls behind must be able to catch up](overload.md)
 - [Showing who is behind](who-is-behind.md)

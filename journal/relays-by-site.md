@@ -46,6 +46,21 @@ The rest of the way is in [the-first-seconds.md](the-first-seconds.md).
 - We expected relaying to make a foreign tick nearly free. It removes the packets. The signature, the index and the log remain, about
   130 µs on these machines, so fewer and fuller ticks mattered more than the tree did.
 
-## Not built
+## A backlog crosses to a site once
 
-A backlog after a split is still fetched by each plant for itself, and not once for its site.
+After a split, every plant used to stream the whole backlog from some plant on the other side. Now only the hub does. Each other plant keeps comparing with one
+mate and streams what that has so far. If that brings nothing for a few seconds, it goes direct. In the simulator, less than one and a half copies then cross to a site of four.
+
+Ten plants were split off for 120 s at the reference rates. Each row is one run, stopped unchecked once the fleet had converged.
+
+| build | machines | converged after |
+| --- | --- | --- |
+| Each plant for itself, at `70a9266` | first set | 48 s |
+| Following a mate, with cheaper ticks | first set | 37 s |
+| And a far link's tips are not scanned again while it waits. That had taken a fifth of a core. | first set | about 35 s |
+| And a backlog's own shifts no longer look like a flood, which had kept later shifts out of the stream | first set | 35 s |
+| The same build, with each plant for itself | second set | 41 s |
+
+So it saves four fifths of the bytes on long links, and is not slower. **It is not much faster either, which we had expected.** Every plant must still check
+about 100,000 ticks and 600 shifts while it serves its own orders, and a hub did that at about 3,000 ticks and 25 shifts a second with both cores full.
+Following moves the work of serving from one plant to another, and does not remove it. For the same reason we left the window of a stream at 4 MiB.
