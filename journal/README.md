@@ -36,7 +36,6 @@ For a first look, read these in order:
 ## Orders
 
 - [One state machine, and jobs](one-state-machine.md)
-- [Cutting the exchange into parts that own their state](exchange-parts.md)
 - [The settled view](settled-view.md)
 - [The lane cache](lane-cache.md)
 - [The scheduler keeps states, not lanes](folded-lanes.md)
@@ -44,9 +43,9 @@ For a first look, read these in order:
 - [Orders on a busy part](orders-on-a-busy-part.md)
 - [What grows in the largest plant](orders-as-history-grows.md)
 - [The order queue: past capacity, and what an order costs](order-queue.md)
-- [What an order costs at the largest plant](order-cost.md)
 - [Ticks are spaced, and bundled for far plants](tick-spacing.md)
 - [The wait for a tick follows the fleet's rate of ticks](tempo.md)
+- [What an order costs at the largest plant](order-cost.md)
 
 ## Staying right under faults
 
@@ -57,19 +56,21 @@ For a first look, read these in order:
 - [Links in the field](links-in-the-field.md)
 - [What one peer may take, and what fuzzing did not find](one-peers-share.md)
 - [What the code assumes of others](reliances.md)
+- [Finding a last copy in a lane that a tablet no longer follows](former-lanes.md)
 
 ## Spreading history among plants
 
+- [Cutting the exchange into parts that own their state](exchange-parts.md)
 - [Shift change: the bottleneck as it moved](shift-change-speed.md)
 - [Finding the chains that differ: a trie, not a rateless IBLT](trie-or-iblt.md)
 - [Shifts are pulled, not pushed down a tree](pull-or-push.md)
 - [What each added plant cost in version 0.1.0](cost-of-more-plants.md)
 - [Ticks and shifts are relayed by site](relays-by-site.md)
 - [Why the first 20 s of a shift change set its p99](the-first-seconds.md)
-- [The slowest plant sets every p99](the-slowest-plant.md)
 - [One scheduler, fed by what jobs really cost](scheduler.md)
 - [A plant that falls behind must be able to catch up](overload.md)
 - [Showing who is behind](who-is-behind.md)
+- [The slowest plant sets every p99](the-slowest-plant.md)
 
 ## Tablets and work lists
 
@@ -81,8 +82,8 @@ For a first look, read these in order:
 - [Work lists: a token and marks, not a second trie](work-list-tokens.md)
 - [Serving and fetching lanes](serving-lanes.md)
 - [Compact answers to work lists](compact-answers.md)
-- [Work lists: the plant, the link and the tablet side by side](work-lists-side-by-side.md)
 - [Sending a busy plant's tablets to its neighbours](referrals.md)
+- [Work lists: the plant, the link and the tablet side by side](work-lists-side-by-side.md)
 
 ## What users see
 
@@ -92,6 +93,7 @@ For a first look, read these in order:
 - [The feed: read what the scheduler has folded, and stand back in a flood](feed.md)
 - [Reads that wait](waiting-reads.md)
 - [Showing a million entries in a browser](web-pages.md)
+- [The sample unit under a real systemd](service-unit.md)
 
 ## Testing and measuring
 

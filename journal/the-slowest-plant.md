@@ -29,7 +29,7 @@ We also found a fault in our own method. To build faster, the programs for all e
 - **A hub stays a hub** until it cannot be. Otherwise a plant that had been relieved would take the work back, and be strained again.
 - **A tick goes straight to three keepers**, a quorum and one spare. We did not try two, since each answer would then wait for the slower of them.
 
-These went in together with [cheaper ticks](cheaper-imports.md) and [orders](cost-of-an-order.md), so the run cannot say what each gained by itself. What it does show is that
+These went in together with [cheaper ticks](cheaper-imports.md) and [orders](order-cost.md), so the run cannot say what each gained by itself. What it does show is that
 the bursts are gone. Both runs are on one set of machines, and were stopped unchecked.
 
 | | `70a9266`, worst 10 s of 340 | `1450dab`, p99 over 548 s | the same, worst 10 s |

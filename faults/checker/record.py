@@ -1,4 +1,4 @@
-"""Reads and merges the hosts' records. docs/faults.md lists the events."""
+"""Reads and merges the hosts' records. faults/README.md lists the events."""
 
 import gzip
 import json

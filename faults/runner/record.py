@@ -1,4 +1,4 @@
-"""Writes one host's record: JSON Lines, in a new file for each start. docs/faults.md lists the events."""
+"""Writes one host's record: JSON Lines, in a new file for each start. faults/README.md lists the events."""
 
 import hashlib
 import json

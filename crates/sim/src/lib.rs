@@ -1,7 +1,7 @@
 //! A whole fleet in virtual time on one thread: the real store, exchange and runtimes, over simulated disks and links.
 //!
 //! A [`World`] is for scripted tests. [`run`] draws a fleet, its work and its faults from a seed, and checks every
-//! promise as it goes. `docs/simulator.md` describes both.
+//! promise as it goes. `README.md` describes both.
 
 mod check;
 mod seeded;
