@@ -221,3 +221,9 @@ Behind a split no start can tell this from a real fleet of two. Making every ear
 none of its own lists now waits 3.5 s to be dialled, as a restored one does.
 
 Seed 9032518 was the stated limit of snapshots: a wiped plant heard only one whose image was from before the first list. The checker excused that only if the start had found some list.
+
+## Keepers that are all gone
+
+A revoked or retired keeper counted as having every new list, and a start did not wait for it. When such keepers were a whole quorum, nobody was left to lead an old disk to the next list. In seed 10076929 a restored plant
+whose only keeper had left was ready at once, without an order that had two copies. A quorum now needs one keeper that is not gone. If all are gone, the list is treated as the empty one: a majority of the fleet must have the next, and a start
+must hear half.

@@ -203,9 +203,9 @@ impl Core {
                 return Some(format!("waiting for {needed} of its keepers {}{why}", listed(absent)));
             }
         }
-        // A first list counts only once a majority has it. A disk that was empty also needs the other plants' first
-        // lists, since it may have been one of such a majority.
-        if self.exchange.is_established() && !lists.is_empty() && !lists.iter().any(|list| list.is_empty()) {
+        // A first list counts only once a majority has it, and so does one that follows keepers who are all gone. A disk
+        // that was empty also needs the other plants' first lists, since it may have been one of such a majority.
+        if self.exchange.is_established() && !lists.is_empty() && !lists.iter().any(|list| unrevoked(list).is_empty()) {
             return None;
         }
         let established = heard.values().filter(|it| it.established).count();

@@ -275,3 +275,39 @@ fn a_keeper_of_which_a_restored_plant_knows_only_the_id_can_be_retired() {
     world.run_for(1_000);
     assert_eq!(world.status(plant).unwrap().waiting_for, None);
 }
+
+fn kill_and_retire(world: &mut World, plant: NodeId, gone: NodeId) {
+    world.kill(gone);
+    world.run_for(1_000);
+    let names = [world.identity(gone).enrolment().name().to_owned()];
+    let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
+    world.wait(pending).unwrap();
+}
+
+#[test]
+fn an_old_disk_whose_keepers_are_all_retired_must_hear_the_fleet() {
+    let (mut world, plant, [retired, holder]) = fleet();
+    world.kill(holder);
+    world.run_for(3_000);
+    kill_and_retire(&mut world, plant, retired);
+    let image = world.backup(plant);
+    start_and_settle(&mut world, &[holder]);
+    assert_eq!(world.order(plant, &hold("second")).unwrap().copies, 2);
+    world.isolate(&[holder]);
+    world.restore(plant, &image);
+    start_and_settle(&mut world, &[plant]);
+    assert_waits_for(&mut world, plant, holder, "second");
+}
+
+#[test]
+fn retired_keepers_alone_do_not_hand_over_to_a_list_that_an_old_disk_would_miss() {
+    let (mut world, plant, others) = fleet::<6>();
+    let list = world.replica(plant).store().snapshot().keepers(world.identity(plant).id()).unwrap().to_vec();
+    let keepers = Vec::from_iter(others.into_iter().filter(|it| list.contains(&world.identity(*it).id())));
+    world.isolate(&keepers);
+    world.run_for(10_000);
+    keepers[..2].iter().for_each(|gone| kill_and_retire(&mut world, plant, *gone));
+    assert_eq!(world.order(plant, &hold("second")).unwrap().copies, 1);
+    keepers[2..].iter().for_each(|gone| kill_and_retire(&mut world, plant, *gone));
+    assert!(world.order(plant, &hold("second")).unwrap().copies >= 2);
+}

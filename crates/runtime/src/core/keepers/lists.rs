@@ -115,7 +115,11 @@ impl Core {
     }
 
     pub(super) fn count_fleet(&mut self) {
-        if self.plant.keepers.lists.in_force().any(Vec::is_empty) {
+        // Nobody is left of such a list to lead an old disk on, so the whole fleet must.
+        let mut outgoing = std::mem::take(&mut self.plant.keepers.lists.now.outgoing);
+        outgoing.iter_mut().filter(|list| self.are_all_gone(list)).for_each(Vec::clear);
+        self.plant.keepers.lists.now.outgoing = outgoing;
+        if self.plant.keepers.lists.in_force().any(|list| self.are_all_gone(list)) {
             let writer = |known| if let KnownPlant::Writer(id) = known { Some(id) } else { None };
             self.plant.keepers.lists.fleet = self.known_plants().into_iter().filter_map(writer).collect();
         }
@@ -151,11 +155,18 @@ impl Core {
         self.exchange.is_gone(id) || self.plant.keepers.reach.is_replaced(id)
     }
 
-    /// Whether a quorum of `list` passes `test`. Nothing waits for a plant that is gone.
+    fn are_all_gone(&self, list: &[WriterId]) -> bool {
+        list.iter().all(|id| self.is_gone(*id))
+    }
+
+    /// Whether a quorum of `list` passes `test`. Nothing waits for a plant that is gone, but a start cannot hear one
+    /// either, so some other must pass.
     pub(super) fn has_quorum(&self, list: &[WriterId], test: impl Fn(WriterId) -> bool) -> bool {
+        let list = if self.are_all_gone(list) { &[] } else { list };
         let members = self.plant.keepers.lists.members(list);
         let needed = if list.is_empty() { majority(members.len()) } else { quorum(members.len()) };
-        members.iter().filter(|id| test(**id) || self.is_gone(**id)).nth(needed - 1).is_some()
+        members.iter().any(|id| test(*id) && !self.is_gone(*id))
+            && members.iter().filter(|id| test(**id) || self.is_gone(**id)).nth(needed - 1).is_some()
     }
 
     /// Whether a tick could count as copied now, under the latest list or a new one, with the plants that pass `test`.
