@@ -30,7 +30,7 @@ const LOOSE_BYTES_MAX: u64 = 1 << 30;
 
 #[derive(Default)]
 struct Asking {
-    /// The chains that the tablet has handed over, and that were not in the log.
+    /// The chains that the tablet has handed over or shown, and that were not in the log.
     writers: BTreeSet<WriterId>,
     round: Option<Round>,
     /// Its last answer did not come whole, or could not be shelved.
@@ -107,7 +107,7 @@ impl Causes {
 }
 
 impl Held {
-    /// A tablet has handed over a tip of this chain that is not in the log.
+    /// A tablet has handed over or shown a tip of this chain that is not in the log.
     pub fn expect_causes(&mut self, node: &Node, id: LinkId, writer: WriterId) {
         if node.is_whole() && node.tablet_at(id).is_some() {
             self.causes.links.entry(id).or_default().writers.insert(writer);
@@ -121,7 +121,7 @@ impl Held {
         if asking.is_some_and(|asking| asking.round.is_some()) {
             return true;
         }
-        // A whole-history tablet has the causes' packs. Any other is asked at once, in case it does not come again.
+        // A whole-history tablet mostly has the causes' packs. Any other is asked at once, in case it does not come again.
         if !link.greeted || link.opening.comparing || (link.peer_whole && link.opening.owed > 0) {
             return false;
         }

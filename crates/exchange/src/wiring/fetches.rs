@@ -102,6 +102,8 @@ impl Exchange {
     pub(super) fn on_shown(&mut self, id: LinkId, tips: Vec<ChainTip>, opening: bool) {
         let snapshot = self.node.snapshot();
         for tip in tips.into_iter().filter(|(writer, tip)| !snapshot.holds_seal(*writer, *tip).unwrap_or(false)) {
+            // A tablet that once had a list may have admitted this pack on top of runs whose own pack it lacks.
+            self.held.expect_causes(&self.node, id, tip.0);
             if !self.fetch.is_for_stream(&mut self.node, self.spread.holders(), id, tip, opening) {
                 continue;
             }

@@ -23,6 +23,7 @@ const ADOPT_MS_MAX: u64 = 60_000;
 /// A plant waits ten minutes at most for a cause, and a carrier may have to do so before it.
 const GIVE_UP_MS_MAX: u64 = 1_380_000;
 const REBUILD_MS: u64 = 3_000;
+const REFERRALS_MAX: usize = 3;
 const IDLE_MS: u64 = 4_000;
 /// A plant witnesses its history once more, up to a minute after it last moved.
 const WITNESS_MS: u64 = 62_000;
@@ -324,7 +325,11 @@ impl Run {
             self.world.follow(tablet, &["P0", "last"]).expect("a healthy tablet takes a work list");
         }
         let packs = self.check.packs();
-        sync(self);
+        // A sync that is referred leaves this plant's first contact still to come.
+        let name = self.world.identity(plant).enrolment().name().to_owned();
+        if !(0..REFERRALS_MAX).any(|_| sync(self).peer == name) {
+            return;
+        }
         // It goes on offering a pack that it has let go of until the job that removes it has ended.
         self.run_for(2 * self.world.timing.stall_ms + 2 * self.world.timing.job_ms);
         // What no second plant is known to have is offered at every sync.

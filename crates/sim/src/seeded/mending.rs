@@ -1,6 +1,7 @@
 //! Damage past repair to one plant's log, in a fleet that is level. It must never be served, and a peer must mend it.
 
 use super::Run;
+use crate::NodeId;
 use crate::check::demand;
 use twinlaw_runtime::{At, Code};
 use twinlaw_store::Disk;
@@ -11,7 +12,9 @@ const POLL_MS: u64 = 2_000;
 impl Run {
     /// This comes last, since the checkers' record of the plant's log is of no use afterwards.
     pub(super) fn damage_and_mend(&mut self) -> Option<()> {
-        let (plant, peer) = (*self.plants.first()?, *self.plants.get(1)?);
+        let (plant, id) = (*self.plants.first()?, |plant: &NodeId| self.world.identity(*plant).id());
+        // A plant with nothing but a clone is a fleet of one, which waits for nobody.
+        let peer = *self.plants.iter().find(|other| id(other) != id(&plant))?;
         let disk = self.world.disk(plant).clone();
         let logs: Vec<_> = disk.list().ok()?.into_iter().filter(|name| name.starts_with("log.")).collect();
         let log = self.pick(&logs)?;

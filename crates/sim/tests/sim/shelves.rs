@@ -1,6 +1,6 @@
 //! What is on a shelf twice or only in part, and what waits for room on a disk.
 
-use crate::regressions::{file_of, hold_step, order, under_many_timers};
+use crate::regressions::{file_beyond, file_of, hold_step, order, under_many_timers};
 use crate::split_fleet::*;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use serde_json::json;
@@ -201,4 +201,27 @@ fn a_repair_whose_sync_failed_does_not_fail_a_later_order() {
     assert!(world.replica(plant).store().repaired_bits() > 0);
     world.heal_disk(plant);
     world.order(plant, &hold("B")).unwrap();
+}
+
+#[test]
+fn a_whole_history_tablet_is_asked_for_the_loose_run_under_a_tick_that_only_a_comparison_showed() {
+    under_many_timers(|world| {
+        let Fleet { mut world, north, south, tablet, .. } = split(world);
+        let (writer, witness) = (world.add_tablet("writer", &[]), world.add_tablet("witness", &[]));
+        count(&mut world, writer, "A");
+        world.sync(writer, north).unwrap();
+        world.sync(tablet, north).unwrap();
+        world.order(north, &hold("A")).unwrap();
+        let [earlier, shift] = [south, writer].map(|node| file_of(&world, node, &Contents::Everything));
+        for (node, files) in [(witness, &[&earlier, &shift][..]), (tablet, &[&earlier])] {
+            world.set_work_list(node, WorkList::All).unwrap();
+            world.run_for(1_000);
+            files.iter().for_each(|file| _ = world.import(node, file).unwrap());
+        }
+        world.import(tablet, &file_beyond(&world, north, witness)).unwrap();
+
+        drop(world.sync(tablet, south));
+        world.run_for(ADOPTED_MS);
+        assert!(world.status(south).unwrap().exchange.deferred.iter().any(|it| it.loose));
+    });
 }
