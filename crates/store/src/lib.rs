@@ -3,7 +3,8 @@
 //! A suffix arrives in a [`Spool`], becomes [`Verified`] with no lock held, and is admitted whole or not at all through
 //! a [`Writer`]. Everything is read through a [`Snapshot`]. What cannot be admitted yet waits on the [`Shelf`].
 //!
-//! The store starts no threads and reads no clock or randomness, so a simulator can run it on a [`MemoryDisk`].
+//! The store reads no clock or randomness, and only a [`RealDisk`] starts threads, so a simulator can run it on a
+//! [`MemoryDisk`].
 //! `README.md` gives the files to the byte.
 
 mod admit;

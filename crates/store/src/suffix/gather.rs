@@ -4,6 +4,7 @@
 //! decompressed and hashed a second time.
 
 use super::ahead::WrittenAhead;
+use super::spool::LENGTH_BYTES;
 use super::verify::{Verifier, raw_bytes_limit};
 use super::{Spool, Verified};
 use crate::disk::Temporaries;
@@ -65,21 +66,14 @@ pub struct Gathering {
     verifier: Verifier,
     spool: Spool,
     temporaries: Arc<Temporaries>,
-    /// Once the spool has more bytes than this, its records are written ahead.
-    large_bytes: u64,
+    /// From when the spool outgrows memory.
     ahead: Option<WrittenAhead>,
 }
 
 impl Gathering {
     pub fn new(store: &Store) -> Gathering {
-        let (temporaries, large_bytes) = (store.temporaries.clone(), store.options().large_suffix_bytes);
-        Gathering {
-            verifier: Verifier::new(store.snapshot()),
-            spool: store.spool(),
-            temporaries,
-            large_bytes,
-            ahead: None,
-        }
+        let (verifier, temporaries) = (Verifier::new(store.snapshot()), store.temporaries.clone());
+        Gathering { verifier, spool: store.spool(), temporaries, ahead: None }
     }
 
     /// `held` is the snapshot that the pack was checked against, or a later one. After an error, drop the gathering.
@@ -87,13 +81,15 @@ impl Gathering {
         if items.is_empty() {
             return Ok(());
         }
-        let was_small = self.spool.len() <= self.large_bytes;
-        self.spool.append_pack(pack.bytes())?;
-        self.ahead.take_if(|ahead| ahead.push(pack.bytes()).is_err());
-        if was_small && self.spool.len() > self.large_bytes {
+        // The earlier packs are taken while they are still in memory, since a spool's file has no checksums.
+        if self.spool.in_memory_bytes().is_some()
+            && !self.spool.has_memory_for(LENGTH_BYTES + pack.bytes().len() as u64)
+        {
             self.ahead = self.write_ahead().ok();
             self.verifier.reserve(LONG_RUNS);
         }
+        self.spool.append_pack(pack.bytes())?;
+        self.ahead.take_if(|ahead| ahead.push(pack.bytes()).is_err());
         self.verifier.held = held.clone();
         self.verifier.begin(&pack)?;
         let what = "bytes before compression in a suffix of this size";

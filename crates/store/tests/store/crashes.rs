@@ -69,8 +69,9 @@ impl Scene {
         for operations in 0.. {
             let (crashed, store, acknowledged, finished) = self.interrupted(operations);
             drop(store);
-            // A process can also die while its machine goes on.
-            let lives = (0..).flat_map(|count| [(count, false), (count, true)]);
+            // A process can also die while its machine goes on. An import is few writes, which can tear in many ways.
+            let power_losses = if acknowledged { 1 } else { 4 };
+            let lives = (0..).flat_map(|count| (0..=power_losses).map(move |life| (count, life > 0)));
             let mut is_done = [false; 2];
             for (recovery_operations, loses_power) in lives {
                 let disk = crashed.snapshot();
@@ -94,7 +95,7 @@ impl Scene {
             }
         }
         println!("crashes that left none and all of the shift: {outcomes:?}");
-        assert!(outcomes[0] > 50 && outcomes[1] > 50);
+        assert!(outcomes[0] > 100 && outcomes[1] > 100);
     }
 }
 
