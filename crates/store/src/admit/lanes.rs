@@ -102,8 +102,12 @@ impl Survey {
     }
 
     /// Entries are a set by id, so a run adds only those after the longest start that it shares with an earlier run.
-    pub fn novelty(mut self, held: &Snapshot, suffix: &Verified, wanted: &[bool]) -> Result<Novelty> {
+    /// `order` has the members that are `wanted`, as they will be logged.
+    pub fn novelty(mut self, held: &Snapshot, suffix: &Verified, wanted: &[bool], order: &[usize]) -> Result<Novelty> {
         let facts = suffix.facts();
+        let mut turns = vec![0; facts.members().count()];
+        order.iter().enumerate().for_each(|(turn, member)| turns[*member] = turn);
+        let logged_at = |run: &RunFacts| (turns[facts.packs[run.pack()].member], run.place());
         let mut novelty = Novelty { entries: vec![0; facts.packs.len()], packs: vec![false; facts.packs.len()] };
         self.twins.sort_unstable_by_key(|(lane, row)| (*lane, class(row), *row));
         let mut twins = &self.twins[..];
@@ -113,7 +117,7 @@ impl Survey {
             siblings.clear();
             siblings.extend(lane.clone().filter(|&index| wanted[facts.runs[index].pack()]));
             let class_of = |&index: &usize| class(&facts.runs[index].row);
-            siblings.sort_unstable_by_key(|index| (class_of(index), facts.runs[*index].place()));
+            siblings.sort_unstable_by_key(|index| (class_of(index), logged_at(&facts.runs[*index])));
             let in_lane =
                 twins.split_off(..twins.iter().take_while(|(start, _)| *start < lane.end).count()).expect("counted");
             // Loaded together, since each load reads whole packs.
@@ -134,18 +138,19 @@ impl Survey {
                 }
             }
             doubtful.iter().for_each(|run| novelty.packs[run.pack()] = true);
-            count_new(held, suffix, earlier, doubtful, &mut novelty.entries)?;
+            count_new(held, suffix, earlier, doubtful, logged_at, &mut novelty.entries)?;
         }
         Ok(novelty)
     }
 }
 
 /// Loads runs only if some may share entries, which takes a restored writer or a chance of 2^-16.
-fn count_new(
+fn count_new<Turn: Ord>(
     held: &Snapshot,
     suffix: &Verified,
     mut logged: Vec<RunPlace>,
     mut new: Vec<&RunFacts>,
+    logged_at: impl Fn(&RunFacts) -> Turn,
     entries: &mut [u64],
 ) -> Result<()> {
     let Some(first) = new.first() else { return Ok(()) };
@@ -153,7 +158,9 @@ fn count_new(
     let logged = held.load(suffix.facts().part(first), &logged)?;
     let mut ids: BTreeSet<_> = logged.iter().flat_map(|run| run.entries().map(|(position, _)| position.id)).collect();
     new.sort_unstable_by_key(|run| run.place());
-    for (run, facts) in suffix.load(new.clone())?.iter().zip(new) {
+    let mut runs = Vec::from_iter(suffix.load(new.clone())?.into_iter().zip(new));
+    runs.sort_unstable_by_key(|(_, facts)| logged_at(facts));
+    for (run, facts) in runs {
         entries[facts.pack()] += run.entries().filter(|(position, _)| ids.insert(position.id)).count() as u64;
     }
     Ok(())

@@ -55,7 +55,7 @@ impl Plan {
             .iter_mut()
             .zip(&facts.packs)
             .for_each(|(wanted, pack)| *wanted &= outcomes[pack.member] == Outcome::Ready);
-        let novelty = survey.novelty(held, suffix, &wanted)?;
+        let novelty = survey.novelty(held, suffix, &wanted, &order)?;
         for (index, pack) in facts.packs.iter().enumerate().filter(|(_, pack)| pack.seal.is_none()) {
             wanted[index] = novelty.packs[index] || carries_news(held, pack)?;
         }
@@ -68,7 +68,7 @@ impl Plan {
     /// For packs that are being read back from the log, whose causes were checked when they went in.
     pub fn replayed(held: &Snapshot, suffix: &Verified) -> Result<Plan> {
         let wanted = vec![true; suffix.facts().packs.len()];
-        let novelty = Survey::take(held, suffix.facts(), &wanted)?.novelty(held, suffix, &wanted)?;
+        let novelty = Survey::take(held, suffix.facts(), &wanted)?.novelty(held, suffix, &wanted, &[0])?;
         Ok(Plan::new(suffix, &wanted, &[0], &novelty.entries))
     }
 

@@ -77,6 +77,8 @@ struct Model {
     entries: BTreeSet<(String, Position)>,
     lanes: BTreeMap<String, Vec<Position>>,
     plans: BTreeSet<PlanId>,
+    /// For each suffix that was new, which of `packs` it brought, and how many entries.
+    admitted: Vec<(std::ops::Range<usize>, usize)>,
 }
 
 impl Model {
@@ -104,7 +106,11 @@ impl Model {
                 next.lanes.entry(run.part().into()).or_default().push(run.last());
             }
         }
-        Some(std::mem::replace(self, next).packs.len() < self.packs.len())
+        let packs = self.packs.len()..next.packs.len();
+        let is_new = !packs.is_empty();
+        next.admitted.extend(is_new.then_some((packs, next.entries.len() - self.entries.len())));
+        *self = next;
+        Some(is_new)
     }
 
     fn line(&self, writer: WriterId, tip: Tip) -> impl Iterator<Item = Tip> {
@@ -206,8 +212,12 @@ fn batch(store: &Store, model: &Model, suffixes: &[&Vec<Pack>], rng: &mut Rng) -
         return Ok(model.clone());
     }
     let commit = writer.commit()?;
-    let added: u64 = commit.suffixes.iter().map(|suffix| suffix.new_entries).sum();
-    assert_eq!(added as usize, next.entries.len() - model.entries.len());
+    let expected = &next.admitted[model.admitted.len()..];
+    assert!(commit.suffixes.iter().map(|it| it.new_entries as usize).eq(expected.iter().map(|it| it.1)));
+    for (Admitted { range, .. }, (packs, _)) in commit.suffixes.iter().zip(expected) {
+        let logged = commit.snapshot.packs_between(range.clone()).map(|pack| pack.unwrap().1);
+        assert!(logged.eq(next.packs[packs.clone()].iter().map(|pack| pack.bytes().clone())));
+    }
     let moved: BTreeSet<_> = next.packs[model.packs.len()..].iter().map(|pack| pack.seal().unwrap().writer).collect();
     assert_eq!(commit.moved, Vec::from_iter(moved));
     Ok(next)
@@ -277,7 +287,7 @@ fn run(seed: u64) -> Vec<bytes::Bytes> {
 #[test]
 fn the_store_agrees_with_the_model() {
     let seed = |name, default| std::env::var(name).map_or(default, |seed| seed.parse().unwrap());
-    for seed in seed("TWINLAW_FIRST_SEED", 0)..=seed("TWINLAW_LAST_SEED", 39) {
+    for seed in seed("TWINLAW_FIRST_SEED", 0)..=seed("TWINLAW_LAST_SEED", 79) {
         println!("seed {seed}");
         run(seed);
     }
