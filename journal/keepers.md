@@ -218,7 +218,8 @@ In seed 9100025 the second plant of a fleet died 2 ms after it became ready, bef
 came back and reached it first. Together they looked like a whole fleet of two, so the founder started 135 ms later, while the others were dialling it. With `--keeper`, the same needs no luck in timing.
 
 Behind a split no start can tell this from a real fleet of two. Making every earlier plant confirm a first list would close it, but one dead plant would then cost a new fleet its copies. So a wiped plant that finds
-none of its own lists now waits 3.5 s to be dialled, as a restored one does.
+none of its own lists now waits 3.5 s to be dialled, as a restored one does. Seed 10090702, at 3a8bbeb, which lacks that wait, was of the same kind: the plant
+that answered first had been put back to when it was alone, and the keeper was dialling. It was traced, but not replayed with the fix.
 
 Seed 9032518 was the stated limit of snapshots: a wiped plant heard only one whose image was from before the first list. The checker excused that only if the start had found some list.
 
