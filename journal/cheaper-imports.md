@@ -38,6 +38,9 @@ lock. What is left under it is one write and one layer, so a stream's batch coul
 | Join them, and go back to one at a time if any fails | A plant that lags has a deferred tick in most batches |
 | Look up before the lock, and finish each tick under it | It keeps a layer and a dozen allocations for each tick |
 
+The first version counted entries that two members shared for the one that was given first, and not the one that was logged first. The model test had checked only a commit's
+total. It now checks each suffix, and found this within 80 seeds.
+
 Searches within a lane now start from its highest run, which is where a parent nearly always is.
 
 ## Signatures from tables, by the same rule
@@ -45,7 +48,7 @@ Searches within a lane now start from its highest run, which is where a parent n
 [An earlier trial](import-speed.md) of tables gained nothing sure. It used the library's general addition, and inverted once for each signature.
 This one stores points in the form that an addition needs, which takes 7 products and not 9, and the signatures of a batch share one inversion.
 Each signature's own point is still worked out and compared with its bytes, so this is no batch check and accepts nothing more. The field arithmetic is
-fiat-crypto's. The tables only confirm, and the library decides all the rest, so a slip in them would cost time and not history.
+fiat-crypto's. The tables only confirm, and the library decides all the rest, so a slip that gave a wrong point would cost time and not history.
 
 | µs a signature, best of seven | 40 keys | 200 keys |
 | --- | --- | --- |
@@ -55,6 +58,23 @@ fiat-crypto's. The tables only confirm, and the library decides all the rest, so
 | Tables, sixteen together | 18 | 18 |
 
 We had expected 7 µs, from counting products. In a stream on a quieter core it was 11, and it is still the largest part of a small tick.
+
+We would rather not keep curve arithmetic of our own, and would have given up a quarter of the speed to be rid of it. So we later timed each kind of table that
+curve25519-dalek 5.1.1 makes public, with one shared inversion as in ours. This was a release build on a quieter core, best of seven.
+
+| µs a signature | 40 keys, one at a time | 40 keys, sixteen together | 200 keys, sixteen together |
+| --- | --- | --- | --- |
+| The library's plain check | 19.9 | 20.5 | 19.8 |
+| Our tables | 12.9 | 9.5 | 10.2 |
+| `VartimeEdwardsPrecomputation` of the base point and the key | 19.9 | 16.4 | 23.0 |
+| The same, with each scalar cut in two to halve the doublings | 21.6 | 19.3 | 25.3 |
+| `EdwardsBasepointTable`, which takes constant time | 26.4 | 23.4 | 26.7 |
+| The same with radix 32 | 26.2 | 23.2 | 25.7 |
+
+Cutting scalars into four or eight, and radix 64, were slower still. The best of them takes at least half as long again as ours, so ours stay.
+
+The cases of `signature/tests.rs` were also run once with 40 seeds against the check of `aabd7c5` and the Python verifier. They have keys and commitments of small
+and mixed order, second encodings, scalars around the group's order and flipped bits. All five checks, with the library's strict one, agreed on all 737,280, of which 44,704 were valid.
 
 ## SHA-256 in sixteen lanes
 
@@ -70,6 +90,10 @@ packs at once. It is written as plain loops that the compiler makes into vectors
 
 We had no machine without those instructions, so the gain there was not measured. A frame has only four such runs, so frames are now expanded 160 KiB at a time.
 A bare pack had been hashed twice, once for its head and once for its items, and is now hashed once.
+
+The first version was wrong on a processor with SHA instructions and no AVX-512, which is a common kind that we did not have. To say that AVX2 should never be used there, it
+asked for 17 lanes of 16. But 17 runs were enough to choose it, and it then left every id after the sixteenth as zeros. The tests missed this because they gave each engine
+thresholds of their own. They now take each engine as it would be handed out, with and without SHA instructions. It was found by reading, before any release.
 
 ## Shapes
 
