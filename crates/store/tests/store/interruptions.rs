@@ -104,6 +104,11 @@ fn joined_batches_and_their_upkeep_lose_nothing_wherever_the_disk_stops() {
         for power_losses in [0, 1, 1, 1] {
             let crashed = disk.snapshot();
             (0..power_losses).for_each(|_| crashed.power_loss());
+            let store = open(&crashed.snapshot()).unwrap();
+            assert!(
+                done < 3 || store.recovery().replayed_bytes < store.snapshot().log_bytes(),
+                "a checkpoint was lost"
+            );
             assert!((done..=done + 1).contains(&scene.rounds_on(&crashed)), "at operation {operations}");
         }
         disk.heal();

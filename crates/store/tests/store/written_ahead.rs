@@ -142,7 +142,7 @@ fn a_gathering_is_all_or_nothing_wherever_the_disk_stops() {
 #[test]
 fn records_whose_sync_behind_failed_are_written_again() {
     let items = items();
-    for seed in 0..8 {
+    for seed in 0..32 {
         let syncs = Arc::<AtomicU64>::default();
         let (disk, store) = follower(|it| (it.failing_sync, it.syncs) = (0, syncs.clone()));
         // Each of these moves the disk's random choices on.
