@@ -40,6 +40,9 @@ impl Log {
     pub(super) fn heal(&self, position: u64, repair: bool) -> Result<Option<Vec<u8>>> {
         let header = Header::DICTIONARY;
         let Some(stored) = self.raw(position..position + header.record_bytes())? else { return Ok(None) };
+        // Searching for a flipped bit is dear, but one sound chunk shows that a dictionary is here.
+        let span = |chunk| header.chunk_offset(chunk) as usize..header.chunk_offset(chunk + 1) as usize;
+        let repair = repair || (0..header.chunks()).any(|chunk| header.is_sound(position, chunk, &stored[span(chunk)]));
         let mut bytes = Vec::with_capacity(DICTIONARY_BYTES);
         for chunk in 0..CHUNKS {
             let twin = chunk + CHUNKS;

@@ -106,6 +106,20 @@ fn a_flipped_bit_in_each_copy_of_a_dictionary_is_repaired() {
     check(&open(&disk).unwrap(), &ticks).unwrap();
 }
 
+/// A start that reads the whole log meets the record before it knows it for a dictionary.
+#[test]
+fn a_dictionary_with_one_copy_lost_and_a_flipped_bit_in_the_other_is_repaired() {
+    let Scene { disk, ticks, records } = scene();
+    for lost in [0, 100] {
+        let disk = without_index(&disk);
+        scribble(&disk, "log", records[5].end + lost);
+        disk.flip_bit(&names(&disk, "log.")[0], 8 * (records[5].end + 100 + 2 * 8200));
+        let store = open(&disk).unwrap();
+        assert_eq!(store.recovery().cut_at, None);
+        check(&store, &ticks).unwrap();
+    }
+}
+
 #[test]
 fn a_damaged_tick_is_mended_by_a_copy() {
     for victim in [6, 29, 30] {
