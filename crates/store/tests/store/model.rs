@@ -229,11 +229,11 @@ fn run(seed: u64) -> Vec<bytes::Bytes> {
     let large_suffix_bytes = if seed % 4 < 2 { 1 << 20 } else { options().large_suffix_bytes };
     let open = |disk: &MemoryDisk| {
         Store::open(Arc::new(disk.clone()), Options { first_dictionary_packs, large_suffix_bytes, ..options() })
-            .unwrap()
     };
     let (rng, disk) = (&mut Rng::with_seed(seed), MemoryDisk::new(seed));
     let suffixes = history(rng);
-    let (mut store, mut model, mut flips) = (open(&disk), Model::default(), 0);
+    let (mut store, mut model, mut flips) = (open(&disk).unwrap(), Model::default(), 0);
+    let mut first_mark_flips = 0;
     loop {
         let lacks = |suffix: &Vec<Pack>| !model.seals.keys().any(|seal| seal.1 == tip(&suffix[suffix.len() - 1]));
         let Some(first) = suffixes.iter().position(lacks) else { break };
@@ -265,7 +265,11 @@ fn run(seed: u64) -> Vec<bytes::Bytes> {
                 if rng.u8(..3) == 0 {
                     disk.flip_random_bit("index.");
                 }
-                store = open(&disk);
+                store = match open(&disk) {
+                    // With its first record past repair and its only other mark lost, a log is left as it is.
+                    Err(Error::Unreadable(_)) if first_mark_flips > 1 => return Vec::new(),
+                    store => store.unwrap(),
+                };
                 if store.recovery().cut_at.is_some() {
                     assert!(flips > 1);
                     model = Model::default();
@@ -275,7 +279,11 @@ fn run(seed: u64) -> Vec<bytes::Bytes> {
                     }
                 }
             }
-            8 => flips += disk.flip_random_bit("log.").iter().count(),
+            8 => {
+                let (name, bit) = disk.flip_random_bit("log.").unwrap();
+                flips += 1;
+                first_mark_flips += u32::from(name == names(&disk, "log.")[0] && bit < 64);
+            }
             _ => {}
         }
     }
