@@ -215,7 +215,7 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 | b00a4c5, with departures. From here on, some of the seeds have a theme. | 133,000 from 6000000 | 10, of which 4 were faults of the simulator |
 | a46f61c | 148,000 from 8000000 | 9, of which 7 were faults of the simulator |
 | 66536a4 | about 190,000 from 9000000 | 5: two of `keepers`, and one each of P3, P8 and `convergence` |
-| 34ff9bd | a run of like size, from 10000000 | 5: two of `keepers`, and one each of P7, P8 and `convergence` |
+| 3a8bbeb and 34ff9bd | two runs from 10000000, whose sizes were not noted here | 5: two of `keepers`, and one each of P7, P8 and `convergence` |
 
 The faults of the runs after 440e1fa are in [simulator.md](simulator.md#what-the-next-runs-found). The 23 below replay at 440e1fa. [simulator.md](simulator.md#the-last-of-200000-seeds) has the reasoning behind the later fixes.
 
