@@ -1,7 +1,7 @@
 # Earlier figures
 
 The manual once had five pages of figures, from eight commits and from machines under very different loads. A reader could not tell which were still true. It now gives only
-what was [measured again at one commit](../docs/benchmarks.md). The rest is here, as it was written then, so "now" and "today" below mean `070532d` or earlier. The commands still run.
+what was [measured again at one commit](../docs/benchmarks.md). The rest is here, as it was written then, so "now" and "today" below mean `070532d` or earlier, and about `6f8fe24` for whole work lists. The commands still run.
 
 ## One node
 
@@ -284,7 +284,7 @@ It fetches from 48 tablets at a time, which by reckoning allows about 1,300 patc
 
 ### Tablets with much to fetch
 
-[What one sync costs](../docs/performance-sync.md#a-whole-work-list) has the bytes and the processor time of a whole work list. To see how much of a slow
+[What one sync costs](#a-whole-work-list) has the bytes and the processor time of a whole work list. To see how much of a slow
 link a tablet uses, make a history with busy shared parts, and then time the syncs of 20 new tablets at 200 Mbit/s:
 
 ```sh
@@ -326,3 +326,138 @@ first: at 4,000 a second, up to 5 GB an hour.
 | 500,000 orders | 2 | 1.6 to 1.7 |
 
 The ranges are over runs on a 32-core machine that other work overloaded, by a factor of two or three.
+
+## What one sync costs
+
+
+```sh
+cargo run --release -p twinlaw-fleet --example sync_cost -- /var/tmp/sync-cost
+```
+
+It makes six histories, which take 3.4 GB and are kept for the next run, needs 3 GB more while it runs, and prints
+a table as CSV. `070532d` has the whole of it, in `docs/performance-sync.csv`. `--millions`, `--writers`, `--missing` and `--contact` choose a part of it.
+
+Each cell below is **bytes both ways, round trips, and processor time at both ends together**, for one sync with a plant. In
+the first three columns the asker lacks the entries. In *upload*, a tablet with 400 parts has just recorded them, and the sync
+includes sealing them and the plant's witness. Each sync is checked: just the missing entries moved, and their parts read the
+same at both ends.
+
+### At 100 million entries and 6,000 writers
+
+These tables are from version 0.1.0. Tablets that fetch now take fewer bytes: 4.2 kB for 1,000 entries, and 133 kB for 50,000.
+
+While the plant remembers the tablet:
+
+| entries missing | plant | tablet, 400 parts | tablet, 20,000 parts | upload |
+| --- | --- | --- | --- | --- |
+| 0 | 215 B, 1, 0.32 ms | 384 B, 1, 0.36 ms | 384 B, 1, 0.33 ms | 384 B, 1, 0.34 ms |
+| 1 | 3.4 kB, 4, 1.8 ms | 1.0 kB, 1, 1.4 ms | 1.0 kB, 1, 1.3 ms | 1.1 kB, 3, 2.6 ms |
+| 1,000 | 6.8 kB, 4, 2.4 ms | 5.0 kB, 1, 2.0 ms | 5.0 kB, 1, 2.0 ms | 5.5 kB, 3, 5.9 ms |
+| 50,000 | 178 kB, 4, 8.1 ms | 235 kB, 1, 27 ms | 234 kB, 1, 19 ms | 234 kB, 3, 48 ms |
+
+Just after the asker restarted. A tablet keeps its token, and a plant hashes its trie of tips once:
+
+| entries missing | plant | tablet, 400 parts | tablet, 20,000 parts | upload |
+| --- | --- | --- | --- | --- |
+| 0 | 215 B, 1, 3.6 ms | 384 B, 1, 1.1 ms | 384 B, 1, 2.2 ms | 384 B, 1, 0.96 ms |
+| 1 | 3.4 kB, 4, 5.5 ms | 1.0 kB, 1, 2.8 ms | 1.0 kB, 1, 4.9 ms | 1.1 kB, 3, 5.1 ms |
+| 1,000 | 6.7 kB, 4, 5.8 ms | 4.9 kB, 1, 3.7 ms | 4.9 kB, 1, 6.3 ms | 5.4 kB, 3, 6.4 ms |
+| 50,000 | 178 kB, 4, 12 ms | 234 kB, 1, 25 ms | 234 kB, 1, 19 ms | 245 kB, 3, 55 ms |
+
+### The first contact
+
+A plant that has just restarted does not know the tablet, so the tablet must name its parts. These cells are bytes both ways and round trips, from
+`--millions 1 --writers 60 --contact first`. The first round trip shows the tablet that its token has been forgotten. At a plant that it has never
+met, it saves that one.
+
+| entries missing | tablet, 400 parts | tablet, 20,000 parts | upload |
+| --- | --- | --- | --- |
+| 0 | 1.7 kB, 2 | 7.4 kB, 2 | 1.7 kB, 2 |
+| 1 | 2.7 kB, 3 | 8.4 kB, 3 | 2.3 kB, 4 |
+| 1,000 | 8.3 kB, 3 | 14 kB, 3 | 6.6 kB, 4 |
+| 50,000 | 185 kB, 3 | 278 kB, 3 | 220 kB, 4 |
+
+With nothing missing, 10,000 parts whose serial numbers are in a row take 3.7 kB, where version 0.1.0 took 530 kB. Names that follow no pattern
+compress less. Both ends still look up every part, which takes about 0.3 s in all for 20,000.
+
+### A whole work list
+
+```sh
+lists="cargo run --release -p twinlaw-fleet --example work_lists -- target/release/twinlaw"
+$lists /var/tmp/early --tablets 24 reference 30
+$lists /var/tmp/late --tablets 24 reference 570     # and again with --prepared
+$lists /var/tmp/crowded --tablets 6 crowded 200 500 1
+```
+
+This makes a plant's history as it stands that many seconds into the reference shift change. Real tablet processes then fetch their next lists from
+a real plant, over TLS on loopback. The figures are means over the last 12 tablets, with the largest in brackets.
+
+A running plant encodes its busy lanes as they grow, before any tablet asks. This plant has only just started, so it has not. `--prepared` does that work first,
+and leaves it out of the figures.
+
+| list | entries | answer | plant's processor time | tablet's processor time | whole sync, on four cores |
+| --- | --- | --- | --- | --- | --- |
+| Second 30 | 45,000 | 311 kB | **30 ms** (43) | 59 ms (90) | 45 ms (66) |
+| Second 570 | 172,000 | 1.5 MB | **93 ms** (212) | 221 ms (535) | 163 ms (361) |
+| Second 570, prepared | 172,000 | 1.5 MB | **83 ms** (125) | 257 ms (662) | 224 ms (539) |
+
+Each row is one run, on a shared machine with a load of 12 to 29 on 32 cores. Equal work differs by a fifth between runs. **The plant's
+time misses its targets of 15 and 50 ms.** Over half of it goes to reading runs that lie far apart in the log, and to proving them.
+
+In the other shapes, each writer has made one patch on each of many parts, so every entry needs a proof of its own. Each pair is version 0.1.0, and then today.
+
+| `crowded` writers, parts, stride | bytes an entry | thousand entries a second of the plant's time |
+| --- | --- | --- |
+| 200, 500, 1 | 466, 41 | 34, 241 |
+| 1,500, 100, 1 | 392, 44 | 21, 236 |
+| 100, 10,000, 20 | 625, 179 | 10, **94 to 113** |
+
+The last list has every twentieth part, and misses the target of 200. To prove one run, the plant must hash all the runs in its frame, so a sparser list is slower still.
+
+A tablet with over 100,000 entries to fetch should get a million a second, or 80% of its link. **It gets neither.** The report of `twinlaw fleet` has the median rate,
+counted from the reconnect. It was 580,000 a second in the first three minutes of the [reference shift change](../docs/performance.md), which is about a fifth of a 200 Mbit/s link.
+This command has 100 busy parts on each list, and gave 210,000 a second on the shared machine:
+
+```sh
+twinlaw fleet --plants 2 --tablets 12 --order-rate 4000 --duration-s 40 --parts 20000 --zipf 1.0 --shared-parts 100 --sites 1 --tablet-mbit-s 200
+```
+
+[The journal](work-lists-side-by-side.md) says where the time goes.
+
+### One missing patch, by the size of the history
+
+| entries, writers | plant | tablet, 400 parts | tablet, 20,000 parts | upload |
+| --- | --- | --- | --- | --- |
+| 1 million, 60 | 2.6 kB, 3, 1.5 ms | 1.0 kB, 1, 1.4 ms | 1.0 kB, 1, 1.3 ms | 1.1 kB, 3, 2.6 ms |
+| 1 million, 6,000 | 3.4 kB, 4, 1.6 ms | 1.0 kB, 1, 1.2 ms | 1.0 kB, 1, 1.2 ms | 1.1 kB, 3, 2.6 ms |
+| 10 million, 60 | 2.6 kB, 3, 1.3 ms | 1.0 kB, 1, 1.2 ms | 1.0 kB, 1, 1.2 ms | 1.1 kB, 3, 2.3 ms |
+| 10 million, 6,000 | 3.3 kB, 4, 2.0 ms | 1.0 kB, 1, 1.4 ms | 1.0 kB, 1, 1.4 ms | 1.1 kB, 3, 2.9 ms |
+| 100 million, 60 | 2.8 kB, 3, 1.5 ms | 1.0 kB, 1, 1.2 ms | 1.0 kB, 1, 1.2 ms | 1.1 kB, 3, 2.4 ms |
+| 100 million, 6,000 | 3.4 kB, 4, 1.8 ms | 1.0 kB, 1, 1.4 ms | 1.0 kB, 1, 1.3 ms | 1.1 kB, 3, 2.6 ms |
+
+### Against the targets
+
+| target, at the largest size, with no restart | fetching | upload |
+| --- | --- | --- |
+| Nothing missing: one round trip and 500 B | met | met |
+| One patch: 8 kB and 4 round trips | met | met |
+| One patch: 2 ms | met; a plant has little to spare | **missed**: it makes three fsyncs and two signatures |
+| One patch: twice the time of the smallest size | met | met |
+
+### How it is measured
+
+- The nodes are whole runtimes, with their threads, real stores and fsyncs, in one process. Their messages pass in memory, so
+  TLS, sockets and HTTP are not counted. The plants' background cataloguing is off.
+- Time is the process's, in user and kernel mode, until 20 ms after the answer. After an upload, the tablet later notes which
+  seal a plant has, with two more fsyncs that are not counted.
+- Figures are medians: of 21 syncs for 0 and 1 entries when remembered, of 5 after a restart, and of 3 for more entries.
+- Each part has 44 patches and 3 orders in one line. A lane that has forked costs more on first contact, since all of it is
+  read from the log. The missing entries are measurements, 125 to a part.
+- The machine was a 32-core AMD EPYC virtual machine with ext4, fully loaded by other work, and the stores were in the page
+  cache. Under that load one patch between plants with 6,000 writers took from 1.4 to 2.1 ms in different runs.
+
+[The journal](trie-or-iblt.md) compares the trie of tips with a rateless IBLT:
+
+```sh
+cargo run --release --manifest-path experiments/reconciliation/Cargo.toml
+```

@@ -33,3 +33,15 @@ The last three cannot set the ratio, and would have added to the build and neede
 The first run gave Yrs with one document 0.37 million a second, a sixth of its earlier best. I suspected the new layout of its maps. But four imports of a million patches in a row took 1.11, 1.52,
 0.84 and 0.58 s, and the first harness showed the same on that core, with 0.43, 1.56 and 1.41 million a second. That variant touches 500 MiB of new memory for each million, and the likely cause is that this virtual machine is slow to give out memory
 that nothing has used lately. It would also explain the 702 above. So each of the others now imports twice in a row, and the faster time counts. Twinlaw gets no such second try.
+
+## What it gave
+
+Each row is the median of its rounds, in millions of patches a second, on a shared machine.
+
+| commit | load average | rounds | twinlaw | Loro's snapshots | ratio |
+| --- | --- | --- | --- | --- | --- |
+| `c492c9d` | 75 | 5 | 4.21 | 2.50 | 1.68 |
+| `6f8fe24`, with [cheaper imports](cheaper-imports.md) | 25 to 50 | 7 | 6.98 | 3.36 | 2.08 |
+
+The old README's figures made a ratio of 2.5. Loro was timed at 2.42 for those, and is faster under this method. I did not measure how much of that each of its advantages gives. Its snapshots are the
+hardest to beat because it leaves them undecoded: the first harness measured it at about half that rate once it had read its values and its history.
