@@ -104,3 +104,14 @@ For a first look, read these in order:
 - [Sites on one machine](sites-on-one-machine.md)
 - [A fair race against Loro, Yrs and SQLite](other-systems.md)
 - [Earlier figures](earlier-figures.md)
+
+## Commits that a clone lacks
+
+A few runs were of commits that were rebased afterwards. Each was a commit of this history, with the changes that have these subjects in the log.
+
+| named as | was | with |
+| --- | --- | --- |
+| `b00a4c5` | `12dbb6a` | "Let verified shifts share one commit at a time" |
+| `1450dab` | `c38e56b` | "Stop pushing shifts sooner when a storm begins" |
+| `66536a4` | `7924915` | "Refer tablets while a plant catches up, and wait for a mate's backlog cheaply" |
+| `3a8bbeb` | `4761384` | "Stream a backlog's shifts with the ticks that need them" |
