@@ -83,6 +83,7 @@ class Proxies:
         """The node whose files were looked at longest ago is first."""
         self._files: dict[str, set[str]] = {}
         self._listens: dict[str, str | None] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
         self._cuts: dict[str, Cut] = {}
         self._links: dict[asyncio.StreamWriter, tuple[str, str]] = {}
 
@@ -124,6 +125,10 @@ class Proxies:
         raise ConnectionError("no node of this fleet dialled")
 
     async def _serve(self, name: str, from_near: asyncio.StreamReader, near: asyncio.StreamWriter) -> None:
+        # The loop itself keeps no task alive.
+        if task := asyncio.current_task():
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
         with contextlib.closing(near), contextlib.suppress(OSError):
             if listen := self._listens.get(name):
                 dialler, (host, port) = await self._dialler(near), listen.split(":")
