@@ -29,8 +29,10 @@ pub struct Orphans {
     /// Those that follow no gap, and have all their causes here. One is adopted, whole, only if its causes cannot be
     /// adopted without it.
     pub supported: Vec<Arc<Verified>>,
-    /// Those of which an operator wants whatever can be read.
+    /// Those of which whatever can be read is wanted, by an operator or by a tablet's suffix that rests on them.
     pub in_pieces: Vec<Arc<Verified>>,
+    /// Tablets' suffixes through which a cause of those may have to be proved. Each is adopted whole or not at all.
+    pub with_pieces: Vec<Arc<Verified>>,
 }
 
 /// What came of some [`Orphans`].
@@ -189,10 +191,32 @@ impl Held {
         is_open.into_iter().zip(resting_on(findings, |it| !it.bare_parts.is_empty())).collect()
     }
 
+    /// The ticks that a tablet's suffix rests on, if that suffix has all its causes and no pack may still come.
+    ///
+    /// A stranded tick can never be shown whole. Unless the rest of it is adopted, nothing that this tablet seals can be.
+    fn ticks_under_tablets(&self, node: &Node, suffixes: &[Arc<Verified>], prospects: &[(bool, bool)]) -> Vec<usize> {
+        let findings = self.stuck.findings();
+        let is_held_up = |index: &usize| {
+            prospects[*index] == (false, true) && findings[*index].bare_parts.is_empty() && !is_loose(&suffixes[*index])
+        };
+        let held_up = Vec::from_iter((0..suffixes.len()).filter(is_held_up));
+        if held_up.is_empty() {
+            return held_up;
+        }
+        let plants = BTreeSet::from_iter(self.enrolled_plants(node).map(Enrolment::id));
+        let is_tick = |index: &usize| suffixes[*index].seals().iter().any(|seal| plants.contains(&seal.writer));
+        below(findings, held_up.into_iter().filter(|index| !is_tick(index))).into_iter().filter(is_tick).collect()
+    }
+
     pub(super) fn gather_orphans(&mut self, node: &mut Node) {
         let (suffixes, prospects) = (Vec::from_iter(self.stuck.suffixes().cloned()), self.prospects());
         let given_up = (0..suffixes.len()).filter(|index| self.vigil.is_given_up(&suffixes[*index]));
-        let given_up = below(self.stuck.findings(), given_up);
+        let mut given_up = below(self.stuck.findings(), given_up);
+        let ticks = self.ticks_under_tablets(node, &suffixes, &prospects);
+        let under_ticks = below(self.stuck.findings(), ticks.iter().copied());
+        // Until that adoption has been tried, what lacks no cause of its own may yet be read.
+        let may_be_freed = ticks.iter().any(|tick| !self.vigil.tried.contains(&suffixes[*tick].id()));
+        given_up.extend(ticks);
         let (mut orphans, mut trying) = (Orphans::default(), BTreeSet::new());
         for (index, (suffix, (is_open, is_bare))) in suffixes.into_iter().zip(prospects).enumerate() {
             let waiting = key_of(&suffix).and_then(|key| Some((key, self.room.get(&key)?)));
@@ -207,8 +231,14 @@ impl Held {
                 None if is_loose(&suffix) => &mut orphans.loose,
                 None => continue,
                 Some((key, _)) if is_bare => {
-                    self.room.set_stage(&key, Stage::Stranded);
-                    if is_given_up { &mut orphans.in_pieces } else { continue }
+                    if is_given_up || !may_be_freed || !self.stuck.findings()[index].bare_parts.is_empty() {
+                        self.room.set_stage(&key, Stage::Stranded);
+                    }
+                    match (is_given_up, under_ticks.contains(&index)) {
+                        (true, _) => &mut orphans.in_pieces,
+                        (false, true) => &mut orphans.with_pieces,
+                        (false, false) => continue,
+                    }
                 }
                 Some((key, _)) if self.is_after_gap(node, key) => &mut orphans.after_gap,
                 Some(_) => &mut orphans.supported,

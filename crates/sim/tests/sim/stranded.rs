@@ -29,6 +29,39 @@ fn with_kept_tick() -> (Fleet, OrderAnswer) {
 }
 
 #[test]
+fn a_tablet_that_has_built_on_the_readable_side_of_a_stranded_tick_is_read_with_no_operator() {
+    let mut fleet = split_fleet();
+    let Fleet { ref mut world, north, south, west, tablet } = fleet;
+    world.heal_between(north, west);
+    world.run_for(20_000);
+    world.order(north, &hold("A")).unwrap();
+    world.order(west, &holds_of_a_and_c()).unwrap();
+    assert!(world.run_until(100, |world| !world.replica(south).store().shelf().list().is_empty()));
+    world.cut(south, west);
+    world.follow(tablet, &["C"]).unwrap();
+    world.sync(tablet, west).unwrap();
+    count(world, tablet, "C");
+    world.run_for(10_000);
+    lose_disk(world, west);
+    fleet.destroy_north();
+    let world = &mut fleet.world;
+    world.run_for(ADOPTED_MS);
+    assert_eq!(world.read(south, "C").unwrap_err().kind(), Code::NoSuchPart, "nothing rests on it yet");
+
+    assert_eq!(world.sync(tablet, south).unwrap_err().kind(), Code::Deferred);
+    for plant in [north, south, west].repeat(200) {
+        world.run_for(100);
+        assert!(world.status(plant).unwrap().exchange.stranded.iter().all(|it| it.writer == "west"));
+    }
+    world.sync(tablet, south).unwrap();
+    for plant in [north, south, west] {
+        let reading = world.read(plant, "C").unwrap();
+        assert_eq!((cycles(world, plant, "C"), &reading["status"]), ("1".to_owned(), &json!("held")));
+        assert_eq!(reading["pieces"].as_array().unwrap().len(), 1, "only the order is a piece");
+    }
+}
+
+#[test]
 fn a_plant_waits_for_any_plant_that_may_have_the_cause_of_its_kept_tick() {
     let (Fleet { mut world, north, west, .. }, answer) = with_kept_tick();
     world.kill(north);

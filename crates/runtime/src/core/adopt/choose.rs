@@ -19,9 +19,9 @@ type Suffixes = [Arc<Verified>];
 /// Loose runs go first, and what builds on them is then admitted under its own seal. A sealed suffix is adopted only
 /// when that cannot be: it follows a gap, or a loose run has no proof but a later run in that suffix.
 pub(super) fn choose(replica: &Replica, orphans: &Orphans) -> Result<Option<Goods>> {
-    let Orphans { loose, after_gap, supported, in_pieces, .. } = orphans;
+    let Orphans { loose, after_gap, supported, in_pieces, with_pieces, .. } = orphans;
     let snapshot = replica.store().snapshot();
-    for suffix in after_gap.iter().chain(supported).chain(in_pieces) {
+    for suffix in after_gap.iter().chain(supported).chain(in_pieces).chain(with_pieces) {
         if !matches!(snapshot.check(suffix)?, Outcome::Deferred(_)) {
             return Ok(None);
         }
@@ -35,13 +35,18 @@ pub(super) fn choose(replica: &Replica, orphans: &Orphans) -> Result<Option<Good
     let is_whole = |suffix: &&Arc<Verified>| after_gap.iter().chain(supported).any(|it| Arc::ptr_eq(it, suffix));
     let all_whole: Vec<_> = orphans.sealed.iter().filter(is_whole).cloned().collect();
     for suffixes in [after_gap, &all_whole] {
-        if let Some(stock) = whole(replica, orphans, suffixes)? {
+        if let Some(stock) = whole(replica, orphans, suffixes, &[])? {
             return stock.into_goods().map(Some);
         }
     }
     for batch in batches(in_pieces) {
         let (stock, _) = admissible(replica, orphans, &beside(loose, batch), batch)?;
         if !stock.is_empty() {
+            return stock.into_goods().map(Some);
+        }
+    }
+    for batch in batches(in_pieces) {
+        if let Some(stock) = whole(replica, orphans, with_pieces, batch)? {
             return stock.into_goods().map(Some);
         }
     }
@@ -65,15 +70,21 @@ fn beside(loose: &Suffixes, suffixes: &Suffixes) -> Vec<Arc<Verified>> {
     loose.iter().filter(|lanes| lanes.parts().any(|part| parts.contains(part))).cloned().collect()
 }
 
-/// Some of `suffixes` that can be adopted whole, none of which follows one that cannot.
-fn whole<'a>(replica: &'a Replica, orphans: &Orphans, suffixes: &Suffixes) -> Result<Option<Stock<'a>>> {
+/// Some of `suffixes` that can be adopted whole, none of which follows one that cannot, with what can be read of `pieces`.
+fn whole<'a>(
+    replica: &'a Replica,
+    orphans: &Orphans,
+    suffixes: &Suffixes,
+    pieces: &Suffixes,
+) -> Result<Option<Stock<'a>>> {
     let ends = |suffix: &Arc<Verified>| Vec::from_iter(suffix.seals().iter().map(|seal| (seal.writer, seal.tip)));
     let mut left_out: BTreeSet<(WriterId, Tip)> = orphans.sealed.iter().flat_map(ends).collect();
     for batch in batches(suffixes) {
         let mut batch = batch.to_vec();
         batch.iter().flat_map(ends).for_each(|end| _ = left_out.remove(&end));
         while !batch.is_empty() {
-            let (stock, is_whole) = admissible(replica, orphans, &beside(&orphans.loose, &batch), &batch)?;
+            let sealed = [&batch, pieces].concat();
+            let (stock, is_whole) = admissible(replica, orphans, &beside(&orphans.loose, &sealed), &sealed)?;
             let (count, mut is_whole) = (batch.len(), is_whole.into_iter());
             batch.retain(|suffix| {
                 let mut before = suffix.seals().iter().filter_map(|seal| Some((seal.writer, seal.previous?)));
