@@ -461,3 +461,82 @@ twinlaw fleet --plants 2 --tablets 12 --order-rate 4000 --duration-s 40 --parts 
 ```sh
 cargo run --release --manifest-path experiments/reconciliation/Cargo.toml
 ```
+## The first runs of version 0.2 on separate machines
+
+These are one run each, on two sets of 58 machines, A and B. In set A, the largest plant's machine lost up to a third of a core to its host. The programs of version 0.2
+were [built without inlining](the-slowest-plant.md#how-we-found-it), which cost about an eighth more processor time.
+
+### Shift change
+
+Set B, at `84fe7cc`.
+
+| figure | floor | must reach | goal | `aabd7c5` | measured | ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Catch-up, median | | | | 0.64 s | 0.42 s | 0.65 |
+| Catch-up, p99 | 0.2 s | 0.6 s | 0.35 s | 1.7 s | **3.1 s** | 1.8 |
+| Reconnect until saved, p99 | 45 ms | 170 ms | 80 ms | 168 ms | **303 ms** | 1.8 |
+| Order to receipt, median | | | | | 36 ms | |
+| Order to receipt, p99 | | 35 ms | 15 ms | 51 ms | **152 ms** | 3.0 |
+| Receipts on two plants | | 99.9% | | | 100% | |
+| Hold readable at every plant, median | | | | | 193 ms | |
+| Hold readable at every plant, p99 | 106 ms | 200 ms | 140 ms | 250 ms | **2.6 s** | 10 |
+| Reading of an ordinary part, p99 | | 50 ms | | | 15 ms | |
+| Recovery after SIGKILL | | 1 s | | | 575 ms | |
+| A plant's peak memory | | 2 GiB | | | 960 MiB | |
+| The largest idle tablet | | 30 MiB | | | 12.4 MiB | |
+| Disk for a patch or an order, in this mix | | 15.4 B | | | 12.9 B | |
+
+The p99 of receipts was 50 to 88 ms at 38 plants, 212 ms at the largest, and 1.6 s at one small plant. A hold or a shift must reach that plant too.
+`aabd7c5` left the tablets with much to fetch out of its catch-up time, and they are half of all.
+
+Both versions have also run the first minute on set A, once each. The run of `aabd7c5` was stopped there, unchecked. The ranges are over spans of 10 s.
+
+| the first minute | `aabd7c5` | `2247d54` |
+| --- | --- | --- |
+| Catch-up, median and p99 | 0.98 s, 2.6 s | 0.29 to 0.43 s, 0.8 to 2.0 s |
+| Order to receipt, median and p99 | 39 ms, 180 ms | 28 to 31 ms, 172 to 672 ms |
+| Hold readable at every plant, p99 | 1.4 s | 0.43 to 0.95 s |
+
+### The storm
+
+With `--storm --duration-s 180`, all 3,000 shifts arrive in one second. Set A, at `9da7527`. For this table, `aabd7c5` also ran on set A. That run was
+stopped unchecked after 236 s, so its times are lower bounds.
+
+| figure | floor | must reach | goal | `aabd7c5` | `aabd7c5` on set A | measured |
+| --- | --- | --- | --- | --- | --- | --- |
+| Until all have caught up | 11 s | 45 s | 20 s | 152 s | over 236 s | **141 s** |
+| Reconnect until saved, p99 | | 10 s | 5 s | 32 s | 26 s | **12 s** |
+| Order to receipt, p99 | | 100 ms | 50 ms | 164 ms | 120 s | **2.5 s** |
+| Hold readable at every plant, p99 | | 500 ms | 250 ms | 623 ms | 117 s | **5.2 s** |
+| The longest wait of an order for spreading patches | | 10 s | 2 s | 143 s | 189 s | **147 s** |
+
+One plant's record of this run was not collected. So these figures leave that plant out, and the check is incomplete.
+
+### A split and a power loss
+
+The shift change again. Two sites with ten plants were cut off from second 126 to 246. The largest plant lost power at second 426, and
+was started again 30 s later. Set A, at `2247d54`, reported with `--lost-plant 0 --split-s 126 246`.
+
+| figure | floor | must reach | goal | `aabd7c5` | measured | ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Converging after the split | 3 s | 15 s | 6 s | 60 s | **42 s** | 0.70 |
+| Longest catch-up over the other plants, with the largest lost | | 5 s | 2 s | 29 s | **112 s** | 3.9 |
+| Order to receipt at the other plants, p99 | | 100 ms | 50 ms | 143 ms | **229 ms** | 1.6 |
+| Receipts on two plants | | 99.9% | | | 100% | |
+
+That build let a backlog starve all other work, which [is fixed](scheduler.md#three-faults-in-the-controller). Only the split has been repeated since, unchecked,
+on set B at `9da7527`. Converging took 47 s, and the p99 of saving was 0.4 s.
+
+### 200 plants
+
+`--plants 200 --tablets 450 --order-rate 4000 --duration-s 90` gives the reference rates for 90 s. This was set A with 160 more machines, whose links
+had no cap, at `84fe7cc`. The fleet must stay *sound*, which means the three limits below.
+
+| figure | must reach | `aabd7c5` | measured | ratio |
+| --- | --- | --- | --- | --- |
+| Catch-up, p99 | 3 s | 96 s | **8.7 s** | 0.09 |
+| Order to receipt, p99 | 100 ms | 28 s | **8.9 s** | 0.32 |
+| Hold readable at every plant, p99 | 1 s | 99 s | **4.5 s** | 0.05 |
+| Receipts on two plants | 99.9% | 84% | 100% | |
+
+The median plant took 0.62 of a core. The largest was short of processor time, and 3% of all orders were refused and sent again.

@@ -57,7 +57,7 @@ Ten plants were split off for 120 s at the reference rates. Each row is one run,
 | --- | --- | --- |
 | Each plant for itself, at `70a9266` | first set | 48 s |
 | Following a mate, with cheaper ticks | first set | 37 s |
-| And a far link's tips are not scanned again while it waits. That had taken a fifth of a core. | first set | about 35 s |
+| And a far link's tips are not scanned again while it waits. That had taken up to a fifth of a core. | first set | about 35 s |
 | And a backlog's own shifts no longer look like a flood, which had kept later shifts out of the stream | first set | 35 s |
 | The same build, with each plant for itself | second set | 41 s |
 

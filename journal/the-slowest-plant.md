@@ -35,7 +35,7 @@ the bursts are gone. Both runs are on one set of machines, and were stopped unch
 | | `70a9266`, worst 10 s of 340 | `1450dab`, p99 over 548 s | the same, worst 10 s |
 | --- | --- | --- | --- |
 | From saved until at every plant | 5.5 s | 377 ms | 819 ms |
-| Hold at every plant | 754 ms | 287 ms | about 400 ms |
+| Hold at every plant | 1.4 s | 287 ms | 459 ms |
 
 ## What did not work
 
