@@ -191,14 +191,12 @@ impl Held {
         is_open.into_iter().zip(resting_on(findings, |it| !it.bare_parts.is_empty())).collect()
     }
 
-    /// The ticks that a tablet's suffix rests on, if that suffix has all its causes and no pack may still come.
+    /// The ticks that a tablet's suffix or its loose lanes rest on, if those have all their causes and no pack may still come.
     ///
     /// A stranded tick can never be shown whole. Unless the rest of it is adopted, nothing that this tablet seals can be.
     fn ticks_under_tablets(&self, node: &Node, suffixes: &[Arc<Verified>], prospects: &[(bool, bool)]) -> Vec<usize> {
         let findings = self.stuck.findings();
-        let is_held_up = |index: &usize| {
-            prospects[*index] == (false, true) && findings[*index].bare_parts.is_empty() && !is_loose(&suffixes[*index])
-        };
+        let is_held_up = |index: &usize| prospects[*index] == (false, true) && findings[*index].bare_parts.is_empty();
         let held_up = Vec::from_iter((0..suffixes.len()).filter(is_held_up));
         if held_up.is_empty() {
             return held_up;
