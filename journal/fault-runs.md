@@ -211,11 +211,12 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 | b81dd52 | 8,000 from 1130000 | 4: two pass with c81febf, one was about lost photos, and 1130348 is below |
 | 440e1fa | 3,000 from 1140000 | 0 |
 | 440e1fa | 200,000 from 4000000 | 23, listed next |
-| 070532d | about 150,000 from 5000000 | 4: two of P9, one of P7 and one of `convergence` |
-| b00a4c5, with departures. From here on, some of the seeds have a theme. | 133,000 from 6000000 | 10, of which 4 were faults of the simulator |
+| 070532d | 148,000 from 5000000 | 4: two of P9, one of P7 and one of `convergence` |
+| about c38e56b, with departures. From here on, some of the seeds have a theme. | 133,000 from 6000000 | 10, of which 4 were faults of the simulator |
 | a46f61c | 148,000 from 8000000 | 9, of which 7 were faults of the simulator |
-| 66536a4 | about 190,000 from 9000000 | 5: two of `keepers`, and one each of P3, P8 and `convergence` |
-| 3a8bbeb and 34ff9bd | two runs from 10000000, whose sizes were not noted here | 5: two of `keepers`, and one each of P7, P8 and `convergence` |
+| about 2d7ceea | about 190,000 from 9000000 | 5: two of `keepers`, and one each of P3, P8 and `convergence` |
+| about 1bfbc30 | 210,000 from 10000000 | 5: two of `keepers`, and one each of P7, P8 and `convergence` |
+| 3a4801d | about 230,000 from 12000000 | 3: one each of P8, `prompt` and `verify` |
 
 The faults of the runs after 440e1fa are in [simulator.md](simulator.md#what-the-next-runs-found). The 23 below replay at 440e1fa. [simulator.md](simulator.md#the-last-of-200000-seeds) has the reasoning behind the later fixes.
 

@@ -254,11 +254,13 @@ Those of starting and of releases are in [keepers.md](keepers.md) and [in-touch.
 | 62079 with `clones` | 7f90e49 | The reverse of 4148584: both plants were wiped, and their clones were linked to each other and so dialled neither. A plant whose own clone is empty and waiting now tries every address. |
 | 72532 with `losses` | 1ac7688 | A tablet named a seal that the plant lacked, and left a lane under it to the work list. The lane left the list before it was stated. All lanes under such a seal are now stated. |
 | 7000310 | 12dbb6a | A file was being shelved as its carrier turned to following everything. It was never admitted, and had the last copy of a photo. |
-| 6009582 | b00a4c5 | My fix for 4003061 removed the second copy of a pack once the first was admitted, and with it a photo that only the second had. That copy is now read again first. |
-| 6134612 | b00a4c5 | The sync of a repaired bit failed on an idle plant, and its next order got that error 12 s later. |
-| 8072203, and 9010350 with `clones` | a46f61c, 66536a4 | A tablet fetched runs from a plant's clone, and took the plant to know of them. |
+| 6009582 | about c38e56b | My fix for 4003061 removed the second copy of a pack once the first was admitted, and with it a photo that only the second had. That copy is now read again first. |
+| 6134612 | about c38e56b | The sync of a repaired bit failed on an idle plant, and its next order got that error 12 s later. |
+| 8072203, and 9010350 with `clones` | a46f61c, about 2d7ceea | A tablet fetched runs from a plant's clone, and took the plant to know of them. |
 | 10671434 | 34ff9bd | A whole-history tablet had admitted a tick on top of a run that it had once fetched for its list. The plant got the tick by comparison, and asked for causes only of what was handed over. |
-| 6116913, 9005305 | b00a4c5, 66536a4 | The checker did not count the patches of a pack that it had first seen on a shelf. The second passes with only that mended. |
+| 12580447, 12078875 | 3a4801d | `verify` read only the parts of the index that lead to some row. A flipped bit elsewhere failed a later call, once, after `verify` had called the node sound. It now checks every checksum. |
+| 12020391 with `leaving` | 3a4801d | Two syncs handed over one tip, which waited in memory at a plant whose disk failed. Only the first was answered. This is the kind of 4066539, whose fix covered only tips on the shelf. |
+| 6116913, 9005305 | about c38e56b, about 2d7ceea | The checker did not count the patches of a pack that it had first seen on a shelf. The second passes with only that mended. |
 | 11 seeds | | The simulator did not look at the calls of a node that had left, or struck a node after it had declared the faults over. |
 | 5072052, 5134264 | 070532d | The first is 4148584 again. The second took a round trip too many in a mechanism that has since been replaced. |
 
@@ -267,8 +269,8 @@ Those of starting and of releases are in [keepers.md](keepers.md) and [in-touch.
 | seed | what changed | why |
 | --- | --- | --- |
 | 4155311 | A start without an order is excused if a keeper in the list that it believes once had a later list, and an image took that away. | The plant then sees just what it would see if it had died when the image was made, and in that case it must start. The old excuse named only holders of the order itself. |
-| 9032518, at 66536a4 | The same, if the start finds no list, and another plant had one that an image took away. | All other plants then stand for the list. The first form of this also excused a plant's own image, which a second reading caught. |
-| 9051939 with `leaving`, at 66536a4 | A call that had failed when its tablet was cloned is not made again. | It may be on the clone's disk, and the same patch recorded on two clones is two entries by design. |
+| 9032518, at about 2d7ceea | The same, if the start finds no list, and another plant had one that an image took away. | All other plants then stand for the list. The first form of this also excused a plant's own image, which a second reading caught. |
+| 9051939 with `leaving`, at about 2d7ceea | A call that had failed when its tablet was cloned is not made again. | It may be on the clone's disk, and the same patch recorded on two clones is two entries by design. |
 | 10670112, at 34ff9bd | The sync before a measured one is repeated if it was referred. | The measured sync was that plant's first contact, which takes a second round trip when lanes have left the list. |
 | 10102031, at 34ff9bd | A log is damaged past repair only if the fleet has a second plant that is no clone of the first. | A plant that has only a clone is a fleet of one. It is ready at once, with what is left of its log. |
 | 20810 with `losses`, at d9adbc3 | After a sync that succeeds, patches may be on the plant's shelf and not in its log, if they rest on a run that was destroyed everywhere. Their photos are then not demanded. | The patches rested on a tick behind a stranded one. The product is meant to let such a tablet sync, and the checker of convergence demands that it does. |

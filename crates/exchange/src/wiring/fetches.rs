@@ -74,10 +74,12 @@ impl Exchange {
             let unsent = || Problem::deferred("the peer did not send what it offered");
             self.fail_owed(link, (writer, tip), &problem.clone().or(waits).unwrap_or_else(unsent));
         }
-        // A tip that waits here is no longer wanted, but others that handed it over have yet to be asked about its gap.
+        // A tip that waits here is no longer wanted, but others that handed it over have yet to be asked about its gap. If it
+        // waits only in memory, nothing else would ever answer a tablet.
         for (tip, other) in Vec::from_iter(self.owed.handed(writer)) {
             if self.held.missing(writer, tip).is_some()
-                && self.held.outcome_of(&self.node, &self.safe, writer, tip).is_some()
+                && (self.node.tablet_at(other).is_some()
+                    || self.held.outcome_of(&self.node, &self.safe, writer, tip).is_some())
             {
                 self.want(other, (writer, tip), Haste::Handed);
             }

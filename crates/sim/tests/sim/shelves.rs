@@ -4,7 +4,7 @@ use crate::regressions::{file_beyond, file_of, hold_step, order, under_many_time
 use crate::split_fleet::*;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use serde_json::json;
-use twinlaw_runtime::{Contents, WorkList};
+use twinlaw_runtime::{Code, Contents, WorkList};
 use twinlaw_sim::{NodeId, World};
 use twinlaw_store::Disk;
 
@@ -224,4 +224,55 @@ fn a_whole_history_tablet_is_asked_for_the_loose_run_under_a_tick_that_only_a_co
         world.run_for(ADOPTED_MS);
         assert!(world.status(south).unwrap().exchange.deferred.iter().any(|it| it.loose));
     });
+}
+
+#[test]
+fn verify_finds_any_damage_in_the_index_that_a_later_look_up_could_meet() {
+    let mut world = World::new(1);
+    let plant = world.enrol("plant", twinlaw_history::Role::Plant);
+    world.options(plant).store.checkpoint_bytes = 2_000;
+    world.start(plant).unwrap();
+    // One lane, so that most of the index's directory leads to no row.
+    (0..100).for_each(|n| _ = world.order(plant, &order(&n.to_string(), &[hold_step("A", "H")])).unwrap());
+    world.run_until_quiet();
+    let (image, disk) = (world.backup(plant), world.disk(plant).clone());
+    let size_bytes = |name: &String| disk.open(name).unwrap().size_bytes().unwrap();
+    let segments = disk.list().unwrap().into_iter().filter(|name| name.starts_with("index.segment"));
+    let segment = segments.max_by_key(size_bytes).unwrap();
+    for byte in (0..size_bytes(&segment)).step_by(64) {
+        world.restore(plant, &image);
+        disk.flip_bit(&segment, 8 * byte);
+        world.start(plant).unwrap();
+        world.replica(plant).verify(&mut |_| {}).unwrap();
+        world.run_for(3_000);
+        for part in 0..100 {
+            assert_eq!(world.read(plant, &format!("B{part}")).unwrap_err().kind(), Code::NoSuchPart, "byte {byte}");
+        }
+    }
+}
+
+#[test]
+fn two_syncs_are_both_answered_when_their_suffix_waits_in_memory_and_the_disk_fails() {
+    let mut world = World::new(1);
+    // So that a cause which one plant gets by file stays there.
+    (world.tuning.probe_ms, world.tuning.lone_ask_ms, world.tuning.cause_ask_ms) = (LONG_MS, LONG_MS, LONG_MS);
+    let Fleet { mut world, north, south, west, tablet } = split(world);
+    let other = world.add_plant("other", &[west]);
+    world.cut(other, north);
+    world.set_distance(other, west, 0);
+    world.set_distance(south, west, 50);
+    world.run_until_quiet();
+    world.order(north, &hold("A")).unwrap();
+    world.import(west, &file_of(&world, north, &Contents::Everything)).unwrap();
+    world.sync(tablet, north).unwrap();
+    count(&mut world, tablet, "A");
+    world.import(west, &file_of(&world, tablet, &Contents::Everything)).unwrap();
+    world.run_for(500);
+    world.isolate(&[south, tablet]);
+    assert!(world.status(south).unwrap().exchange.deferred.iter().any(|it| !it.durable));
+
+    world.disk(south).fail_after(0);
+    let syncs = [world.begin_sync(tablet, south), world.begin_sync(tablet, south)];
+    world.run_for(5_000);
+    assert_eq!(syncs.map(|sync| sync.poll().map(|answer| answer.is_err())), [Some(true); 2]);
 }

@@ -146,6 +146,10 @@ impl Index {
         written.chain(self.memory.iter().map(|layer| layer.written_bytes())).map(|bytes| bytes as u64).sum()
     }
 
+    pub fn check(&self) -> Result<()> {
+        self.segments.iter().try_for_each(|segment| segment.check())
+    }
+
     /// The rows of a key with these numbers, for records at or after `after`, in no stated order.
     pub fn find(&self, key: u64, numbers: RangeInclusive<u64>, after: LogPosition) -> Result<Vec<Row>> {
         let mut found = Vec::new();

@@ -131,6 +131,21 @@ impl Segment {
         Ok(())
     }
 
+    /// Checks every checksum, also those that no look-up of a key that is here would meet.
+    pub(super) fn check(&self) -> Result<()> {
+        self.check_rows(0..self.info.rows as usize)?;
+        for offset in (self.directory_offset..).step_by(LINE_BYTES).take(self.buckets.div_ceil(LINE_BUCKETS)) {
+            self.checked_line(offset)?;
+        }
+        (0..self.packed().blocks.len()).try_for_each(|block| self.packed().rows(block).map(drop))
+    }
+
+    #[inline]
+    fn checked_line(&self, offset: usize) -> Result<&[u8]> {
+        let (line, stored) = self.bytes[offset..][..LINE_BYTES].split_at(LINE_BYTES - CHECKSUM_BYTES);
+        if self.info.checksum(offset, line) == stored { Ok(line) } else { Err(Error::IndexDamaged) }
+    }
+
     /// Reads a little of what checking the last of these rows will need. A loop of these has no branches, so its cache
     /// misses overlap.
     #[inline]
@@ -158,10 +173,7 @@ impl Segment {
     #[inline]
     pub(super) fn bucket(&self, key: u64) -> Result<Option<Range<usize>>> {
         let (offset, bucket) = self.line_of(key);
-        let (line, stored) = self.bytes[offset..][..LINE_BYTES].split_at(LINE_BYTES - CHECKSUM_BYTES);
-        if self.info.checksum(offset, line) != stored {
-            return Err(Error::IndexDamaged);
-        }
+        let line = self.checked_line(offset)?;
         let word = |index: usize| u32::from_le_bytes(line.as_chunks().0[2 * bucket + index]);
         let (start, filter, end) = (word(0), word(1), word(2));
         if filter & filter_bits(key) != filter_bits(key) {

@@ -107,6 +107,11 @@ impl Snapshot {
         self.state.index.size_bytes()
     }
 
+    /// Reads all of the index that is on disk. If some of it is damaged, it is rebuilt.
+    pub fn check_index(&self) -> Result<()> {
+        self.watch(self.state.index.check())
+    }
+
     pub fn holds(&self, cause: &Missing) -> Result<bool> {
         match cause {
             Missing::Seal { writer, tip } => self.holds_seal(*writer, *tip),

@@ -104,6 +104,7 @@ impl Replica {
             let checked = lanes.check_vouching(part);
             report.unless_fault(format_args!("part {part:?}"), checked)?;
         }
+        report.unless_fault("the index", snapshot.check_index().map_err(Into::into))?;
         // After another fault the sums differ anyway.
         if report.fault_count == 0 {
             if packs.tally != lanes.tally
