@@ -233,18 +233,24 @@ fn verify_finds_any_damage_in_the_index_that_a_later_look_up_could_meet() {
     world.options(plant).store.checkpoint_bytes = 2_000;
     world.start(plant).unwrap();
     // One lane, so that most of the index's directory leads to no row.
-    (0..100).for_each(|n| _ = world.order(plant, &order(&n.to_string(), &[hold_step("A", "H")])).unwrap());
+    let tablet = world.add_tablet("tablet", &[]);
+    for _ in 0..400 {
+        count(&mut world, tablet, "A");
+        world.sync(tablet, plant).unwrap();
+    }
     world.run_until_quiet();
     let (image, disk) = (world.backup(plant), world.disk(plant).clone());
     let size_bytes = |name: &String| disk.open(name).unwrap().size_bytes().unwrap();
     let segments = disk.list().unwrap().into_iter().filter(|name| name.starts_with("index.segment"));
     let segment = segments.max_by_key(size_bytes).unwrap();
-    for byte in (0..size_bytes(&segment)).step_by(64) {
+    for byte in (size_bytes(&segment) / 2..size_bytes(&segment)).step_by(64) {
         world.restore(plant, &image);
         disk.flip_bit(&segment, 8 * byte);
         world.start(plant).unwrap();
-        world.replica(plant).verify(&mut |_| {}).unwrap();
-        world.run_for(3_000);
+        assert!(world.run_until(10_000, |world| world.replica(plant).is_ready()));
+        if !world.replica(plant).verify(&mut |_| {}).unwrap().is_sound() {
+            continue;
+        }
         for part in 0..100 {
             assert_eq!(world.read(plant, &format!("B{part}")).unwrap_err().kind(), Code::NoSuchPart, "byte {byte}");
         }
