@@ -322,3 +322,63 @@ The changes to existing tests since aabd7c5 were read, those of the simulator an
 | `a_shift_goes_round_relays_that_are_paused` | Its successor pauses one plant, not four. | A new test pauses three of four plants at two sites. Its limit is the successor's 2.5 s, where the old test had 0.6 s. |
 | `the_cache_keeps_to_its_bound_and_a_larger_lane_still_reads` | It looked only after a rest, so nothing tested the bound of a busy tablet. | A unit test does. |
 | `a_chain_with_a_gap_is_adopted_and_its_writer_enrols_again` | After a restart it waits for the adopted suffix to leave the status, where it used to be gone at once. | Left. The plant finds that out in its first survey. |
+
+## A check by a model that wrote neither the exchange nor the keepers
+
+It had written the tablets' check of former lanes, and it mended fault 24 itself. The promises were listed again from the manual. These had no check on real processes, and now have:
+
+| promise | check |
+| --- | --- |
+| A last copy in a dropped lane reaches the plants by itself | The runner no longer follows such a part again, and the theme `rollback` aims at it. The build from before that fix broke `saved` there. |
+| A keyed call that is repeated after a lost disk counts once | `keys`. The same build broke it in both runs that were tried. |
+| No part is released on a recalled gauge, and every recall is carried out | `recalls` |
+| A silent plant is not called level | `behind` |
+| A node stops cleanly on SIGTERM | A fifth of the kills are one. |
+| Relays below a hub may die in a shift change | The theme `relays`, with 20 plants |
+
+Revocation, retirement, full disks and plants that only dial out still have only the simulator or the end-to-end tests. There was no real power loss.
+
+### Faults of the runner and the checker
+
+- At load averages over 150, the runner's threads starved its proxies. Handshakes timed out, and plants were blamed for being out of touch (61000, 61006). The proxies now have a process of their own, and their
+  stalls are on record. The first version of that searched every node's files for each connection, and a run with 20 plants never got going.
+- `synced` held a referred sync to the plant that had been asked (64001). The tablets did lack patches which that plant had shown. The manual promises only what the plant named in the answer has, so the check now goes by that.
+- In 65003 the two plants that were paused died of SIGHUP, just as the shell that had started the sweep ended. The seed held when it was run again.
+
+### Runs
+
+Each row had seeds of its own, from 61000 to 71999. The machine was shared, at load averages from 10 to 240.
+
+| build | runs | held | findings |
+| --- | --- | --- | --- |
+| About 0c9b38a, with the old proxies | 8 | 6 | The starved proxies |
+| Three builds between a46f61c and dbc2d00 | 29 | 26 | 24 (64006), the referred syncs, and the SIGHUP. One more run was stopped. |
+| 1bfbc30 | 23 | 21 | 24 (66004, 66018) |
+| With each of the first three mends of 24. All but two had the theme `two-disks`. | 8; 12; 8 | 7; 10; 7 | 24 (67004; 68001 and 68006; 69000) |
+| de840b3: every theme, and `two-disks` seven times | 21 | 21 | |
+
+| | check | fault | state |
+| --- | --- | --- | --- |
+| 24 | `saved`, `stranded`, `progress` | Two plants lost their disks, and a tick of one was stranded. Tablets that had lost nothing had built on that plant's later ticks. All that they sealed afterwards stayed deferred, and their syncs got 503, until an operator ran `adopt`. It came in 3 of the first 6 runs of `two-disks`. | Fixed in 8d92322 and de840b3 |
+
+The simulator had met this fault, and had been taught to play the operator. A stranded tick can never be shown whole, so now its readable runs are adopted, as pieces, once a tablet's history rests on it. That took four steps, and
+each of the last three came from a further run:
+
+1. The ticks under a tablet's suffix are adopted in pieces.
+2. A lost run could sometimes be proved only through the tablets' own suffixes. Those are now adopted with it, whole or not at all.
+3. Until the adoption had been tried, the status called the tablets' suffixes stranded.
+4. Loose lanes can rest on such a tick too.
+
+Copies of the folders of 66018, 67004 and 69000 converged with no operator once the first, the second and the fourth step were in. Only the first and third have a scripted test.
+
+### Checks that were looser than they had to be
+
+| check | was | now |
+| --- | --- | --- |
+| The way round one paused plant; round three of four at two sites | 2.5 s for both | 1.5 s and 2.2 s. They took up to 1.27 s and 2.05 s. The 0.6 s of version 0.1.0 is not met. |
+| A busy fleet's wait for a tick, in `tempo.rs` | Under 30 ms | Under 20 ms again |
+| The simulator's `pieces`, after an operator's `adopt` | Off for all plants | Off only for the plant that was told |
+| The simulator's `held` and `convergence` | Only the lanes on a work list | All of a tablet's lanes |
+| The simulator's checks of a new pack | Skipped if a shelf had the pack before any log | Made when it first enters a log. By its trace, this explains seed 6116913, which was not run again. |
+
+The other excuses in [simulator.md](simulator.md) were read and left, since each follows a limit that the manual states. The 8 s for which a plant must have been ready is generous, and no shorter time was tried.
