@@ -356,6 +356,7 @@ Each row had seeds of its own, from 61000 to 71999. The machine was shared, at l
 | 1bfbc30 | 23 | 21 | 24 (66004, 66018) |
 | With each of the first three mends of 24. All but two had the theme `two-disks`. | 8; 12; 8 | 7; 10; 7 | 24 (67004; 68001 and 68006; 69000) |
 | de840b3: every theme, and `two-disks` seven times | 21 | 21 | |
+| ca294e9: every theme, with 519,002 calls and 458 faults | 16 | 16 | |
 
 | | check | fault | state |
 | --- | --- | --- | --- |
