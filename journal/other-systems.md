@@ -36,12 +36,13 @@ that nothing has used lately. It would also explain the 702 above. So each of th
 
 ## What it gave
 
-Each row is the median of its rounds, in millions of patches a second, on a shared machine.
+Each row is the median of its rounds, in millions of patches a second. The first two are from a shared machine, and the last from a quiet one.
 
 | commit | load average | rounds | twinlaw | Loro's snapshots | ratio |
 | --- | --- | --- | --- | --- | --- |
 | `c492c9d` | 75 | 5 | 4.21 | 2.50 | 1.68 |
 | `6f8fe24`, with [cheaper imports](cheaper-imports.md) | 25 to 50 | 7 | 6.98 | 3.36 | 2.08 |
+| `34ff9bd` | quiet | 6 | 5.98 | 2.81 | 2.13 |
 
 The old README's figures made a ratio of 2.5. Loro was timed at 2.42 for those, and is faster under this method. I did not measure how much of that each of its advantages gives. Its snapshots are the
 hardest to beat because it leaves them undecoded: the first harness measured it at about half that rate once it had read its values and its history.
