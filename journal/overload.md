@@ -55,7 +55,7 @@ shows this to matter.
 | --- | --- |
 | An answer charged its true cost of 5.5 shifts, and 25 ms a shift everywhere | Two runs, before fixes 2 and 3. In one, receipts reached 31 s. In the other, 2.8 s |
 | 38 ms a shift everywhere, with all five fixes | Receipts reached 19 s while the other 39 were busy, and the storm took over 180 s |
-| 52 ms at plants with few orders, and the largest plant on the machine that had lost least to its host | The checked run in [the manual](../docs/performance.md#the-storm) |
+| 52 ms at plants with few orders, and the largest plant on the machine that had lost least to its host | The checked run in the manual of `aabd7c5` |
 
 The last step changed two things, and we do not know their shares. **So the storm's result depends on the largest plant really having its two cores.**
 

@@ -30,3 +30,10 @@ One run each of `twinlaw fleet --plants 5 --tablets 100 --storm --largest-share 
 
 **What it costs.** A referred tablet is saved later, by one handshake. It reads what the mate holds, which can be a moment behind the plant that it
 asked, and the sync's answer names the mate for that reason. It also leaves with the mate's token, so its next sync at home is a first contact.
+
+## A plant that is catching up
+
+After a power loss, a tablet that came to the largest plant just after its restart waited 13 s for its list, until that plant had caught up. So such a plant now refers
+every tablet that it may. A scripted test shows that, but on separate machines it is not enough: in three runs, 7 to 23 tablets still waited for 3 to 45 s.
+Our guess, which we have not checked, is that a plant with both cores full measures round trips of over 6 ms to its mates, and so believes that it has none.
+In the third run most of them waited almost exactly 30 s, which that does not explain.
