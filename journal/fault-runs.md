@@ -217,6 +217,7 @@ when a build was replaced are not counted. A seed does not fix timing: 10, 17 an
 | about 2d7ceea | about 190,000 from 9000000 | 5: two of `keepers`, and one each of P3, P8 and `convergence` |
 | about 1bfbc30 | 210,000 from 10000000 | 5: two of `keepers`, and one each of P7, P8 and `convergence` |
 | 3a4801d | about 230,000 from 12000000 | 3: one each of P8, `prompt` and `verify` |
+| ca294e9 | 237,120 from 14000000 | 5, **all open and not traced**. `held`: 14064023. `convergence`: 14632846 (a pack is lacking), 15214727 (a sync is deferred), and with `--theme clones` 14049454 (a lane is not saved) and 15209308 (a node is not ready). |
 
 The faults of the runs after 440e1fa are in [simulator.md](simulator.md#what-the-next-runs-found). The 23 below replay at 440e1fa. [simulator.md](simulator.md#the-last-of-200000-seeds) has the reasoning behind the later fixes.
 
