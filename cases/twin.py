@@ -1,0 +1,200 @@
+"""Drives twinlaw as a user would, through its commands and its API. The binary is $TWINLAW."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+import uuid
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Any, Protocol
+
+Json = dict[str, Any]
+
+
+def need(holds: object, shortfall: str) -> None:
+    if not holds:
+        sys.exit(shortfall)
+
+
+def binary() -> str:
+    return os.environ["TWINLAW"]
+
+
+def cli(*args: object, check: bool = True) -> subprocess.CompletedProcess[bytes]:
+    done = subprocess.run([binary(), *map(str, args)], capture_output=True, check=False, timeout=600)
+    need(not check or done.returncode == 0, f"twinlaw {args[0]} failed: {done.stderr[-150:]!r}")
+    return done
+
+
+def until(holds: Callable[[], object], what: str, seconds: float = 60) -> None:
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError):
+            if holds():
+                return
+        time.sleep(0.02)
+    sys.exit(f"not within {seconds} s: {what}")
+
+
+# Below the range that the kernel hands to outgoing connections. Cases that run side by side each get a share.
+PORT_RANGE = range(*map(int, os.environ.get("CASE_PORTS", "10000-30000").split("-")))
+PORTS = iter(random.sample(PORT_RANGE, len(PORT_RANGE)))
+
+
+def free_address() -> str:
+    for port in PORTS:
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", port))
+            return f"127.0.0.1:{port}"
+    raise RuntimeError("no free port")
+
+
+class Peer(Protocol):
+    address: str
+
+
+class Node:
+    def __init__(self, data: Path) -> None:
+        self.data, self.api, self.address = data, free_address(), free_address()
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def start(
+        self,
+        *peers: Peer | str,
+        core: int | str | None = None,
+        ready: bool = True,
+        options: Sequence[str] = (),
+        env: dict[str, str] | None = None,
+    ) -> "Node":
+        command = [] if core is None else ["taskset", "-c", str(core)]
+        command += [binary(), "serve", "--data", str(self.data), "--api", self.api, "--listen", self.address, *options]
+        command += [word for peer in peers for word in ("--peer", peer if isinstance(peer, str) else peer.address)]
+        with open(f"{self.data}.log", "ab") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | (env or {}))
+        until(lambda: self.status()["ready"] or not ready, f"{self.data.name} starts")
+        return self
+
+    def kill(self) -> None:
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+    def token(self) -> str:
+        return (self.data / "api-token").read_text().strip()
+
+    def call(self, method: str, path: str, body: bytes | None = None, kind: str = "application/json") -> bytes:
+        headers = {"Authorization": f"Bearer {self.token()}", "Content-Type": kind}
+        request = urllib.request.Request(f"http://{self.api}/v1/{path}", body, headers, method=method)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=300) as answer:
+            return answer.read()
+
+    def status(self) -> Json:
+        return json.loads(self.call("GET", "status"))
+
+    def record(self, patches: Iterable[Json]) -> list[str]:
+        lines = "".join(json.dumps(patch) + "\n" for patch in patches).encode()
+        return json.loads(self.call("POST", "patches", lines, "application/x-ndjson"))["ids"]
+
+    def order(self, *steps: Json) -> Json:
+        body = {"key": uuid.uuid4().hex, "by": "quality-1", "steps": steps}
+        return json.loads(self.call("POST", "orders", json.dumps(body).encode()))
+
+    def follow(self, *parts: str) -> None:
+        self.call("PUT", "worklist", json.dumps({"parts": parts}).encode())
+
+    def sync(self, peer: Peer) -> Json:
+        return json.loads(self.call("POST", "sync", json.dumps({"peer": peer.address}).encode()))
+
+    def reading_bytes(self, part: str, **query: str) -> bytes:
+        return self.call("GET", "reading?" + urllib.parse.urlencode({"part": part, **query}))
+
+    def reading(self, part: str) -> Json:
+        return json.loads(self.reading_bytes(part))
+
+    def trail(self, part: str) -> list[Json]:
+        try:
+            lines = self.call("GET", "trail?" + urllib.parse.urlencode({"part": part}))
+        except urllib.error.HTTPError as error:
+            if error.code != 404:
+                raise
+            return []
+        return [json.loads(line) for line in lines.splitlines()]
+
+
+class Fleet:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.nodes: list[Node] = []
+        cli("init", root / "fleet")
+
+    def enrol(self, role: str) -> Node:
+        name = f"{role}-{len(self.nodes)}"
+        cli("enrol", self.root / "fleet", "--role", role, "--name", name, "--data", self.root / name)
+        self.nodes.append(Node(self.root / name))
+        return self.nodes[-1]
+
+    def tablet(self) -> Node:
+        return self.enrol("tablet").start()
+
+    def lone_plant(self) -> Node:
+        """A plant that is told to work without the others."""
+        return self.enrol("plant").start(options=["--start-alone"])
+
+    def plants(self, count: int) -> list[Node]:
+        first = self.enrol("plant").start()
+        return [first] + [self.enrol("plant").start(first) for _ in range(count - 1)]
+
+
+@contextlib.contextmanager
+def fleet() -> Iterator[Fleet]:
+    binary()
+    with tempfile.TemporaryDirectory() as root:
+        made = Fleet(Path(root))
+        try:
+            yield made
+        finally:
+            for node in made.nodes:
+                node.kill()
+
+
+def converge(nodes: list[Node], seconds: float = 60) -> None:
+    until(lambda: len({node.status()["history_hash"] for node in nodes}) == 1, "one history hash", seconds)
+
+
+def restore(node: Node, backup: Path) -> None:
+    node.kill()
+    shutil.rmtree(node.data)
+    shutil.copytree(backup, node.data)
+
+
+def measure(part: str, characteristic: str, value: str) -> Json:
+    return {"kind": "measure", "part": part, "characteristic": characteristic, "value": value}
+
+
+def plan(part: str) -> Json:
+    limits = {"characteristic": "C1", "lower": "9.95", "upper": "10.05"}
+    return {"kind": "revise", "part": part, "revision": "A", "characteristics": [limits]}
+
+
+def shift(prefix: str, parts: int = 400, patches: int = 50_000) -> list[Json]:
+    rng = random.Random(prefix)
+    return [
+        measure(f"{prefix}/SN-{part:07}", f"C{n + 1}", f"{10 + n * 0.7919 + rng.gauss(0, 0.01):.4f}")
+        | {"gauge": f"G-{rng.randrange(8)}", "by": "insp-20417"}
+        for part in range(parts)
+        for n in range(patches // parts)
+    ]
+
+
+def kinds(node: Node, part: str, kind: str) -> int:
+    return sum(entry["kind"] == kind for entry in node.trail(part))
