@@ -89,6 +89,6 @@ impl Answer {
     }
 
     pub fn json(self) -> Result<Value> {
-        Ok(serde_json::from_str(&self.text()?)?)
+        Ok(twinlaw_laws::json_value(self.text()?.as_bytes())?)
     }
 }

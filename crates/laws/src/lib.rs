@@ -23,7 +23,7 @@ pub use deep::{Deep, deep};
 pub use input::{BadInput, Draft, Order, Place, Warning, parse_patches, seen_for};
 pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Stamp, judge, judge_by};
 pub use ordered::{Turn, turn_of};
-pub use output::{graph, reading, time_text, trail, trail_after, trail_lines};
+pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};
 pub use past::{Past, Way};
 pub use state::{Life, MissingPlan, Plans, RECALLS, Recall, ReplayError, State, Status, order_of, replay, replay_at};
 pub use version::{Laws, UnknownLaws};

@@ -17,7 +17,7 @@ pub(super) struct Narrator<'a> {
 
 impl<'a> Narrator<'a> {
     pub fn new(view: &'a View<'a>) -> Self {
-        let reading = serde_json::from_slice(&view.reading()).expect("a reading is JSON");
+        let reading = twinlaw_laws::json_value(&view.reading()).expect("a reading is JSON");
         let untrusted = view.dossier.untrusted_entries(view.whole);
         Narrator { view, reading, untrusted, first: view.dossier.sightings.first(view.whole, |_| true) }
     }

@@ -62,7 +62,7 @@ impl Format {
     /// The same for the node's answer, which it returns.
     fn print_answer(&self, answer: Result<Answer>, describe: impl FnOnce(&Value) -> Vec<String>) -> Result<Value> {
         let text = self.checked(answer)?.text()?;
-        let value = serde_json::from_str(&text)?;
+        let value = twinlaw_laws::json_value(text.as_bytes())?;
         if self.json { output::exact(&(text + "\n")) } else { output::lines(describe(&value)) }?;
         Ok(value)
     }

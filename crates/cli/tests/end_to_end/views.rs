@@ -81,3 +81,18 @@ fn a_reading_names_the_limit_the_unit_the_scrap_or_the_void() {
     says(&site, "read --data lyon scrap", &["scrapped: bore sample 2 = 9 mm is below revision A's lower limit 9.9"]);
     says(&site, "read --data lyon void", &["its release now lacks a value for bore", "gauge M-1 was voided: worn"]);
 }
+
+#[test]
+fn a_name_that_the_json_library_keeps_for_itself_is_a_name_like_any_other() {
+    let (site, name) = (Site::new(), "$serde_json::private::RawValue");
+    let tablet = site.tablet("bay", &[]);
+    tablet.record(&[
+        json!({ "kind": "measure", "part": "pin", "characteristic": name, "value": "1", "verdict": "fail" }),
+        json!({ "kind": "count", "part": "pin", "counter": name, "delta": 1 }),
+    ]);
+    site.run("export --data bay pin --output pin.export").ok();
+    for view in ["read", "read --json", "read --deep --json", "why", "form3"] {
+        says(&site, &format!("{view} --data bay pin"), &[name]);
+    }
+    says(&site, "replay --why pin.export", &[name]);
+}

@@ -97,7 +97,7 @@ impl Draft {
                 verdict: o.optional("verdict", verdict)?,
             }),
         };
-        let at = o.optional("at", |value| value.parsed("time", time))?;
+        let at = o.optional("at", |value| value.parsed("time", time))?.flatten();
         let (by, source) = (o.optional("by", Value::label)?, o.optional("source", Value::label)?);
         let reads_state = matches!(body, Body::Untag { .. } | Body::Correct(_));
         let mut encoded = Vec::with_capacity(64);
@@ -225,11 +225,14 @@ fn delta(value: &Value<'_>) -> Result<i64, Fault> {
     }
 }
 
-/// Keeps the instant, to the millisecond below.
-fn time(text: &str) -> Result<Time, &'static str> {
+/// Keeps the instant, to the millisecond below. `None` if it is said to be unknown.
+fn time(text: &str) -> Result<Option<Time>, &'static str> {
+    if text == "unknown" {
+        return Ok(None);
+    }
     let instant: jiff::Timestamp = text.parse().map_err(|_| "expected RFC 3339, such as \"2027-01-05T14:30:00Z\"")?;
     let ms = instant.as_nanosecond().div_euclid(1_000_000).try_into().ok();
-    ms.and_then(Time::from_unix_ms).ok_or("expected a year from 1 to 9998")
+    ms.and_then(Time::from_unix_ms).map(Some).ok_or("expected a year from 1 to 9998")
 }
 
 fn attachment<'a>(value: &'a Value<'a>) -> Result<(Attachment<'a>, Vec<u8>), Fault> {

@@ -111,7 +111,7 @@ impl Site {
     }
 
     pub fn reading(&self, part: &str) -> serde_json::Value {
-        serde_json::from_slice(&self.reading_bytes(part)).expect("a reading is JSON")
+        crate::json_value(&self.reading_bytes(part)).expect("a reading is JSON")
     }
 
     fn header(&self, part: &str) -> Header {

@@ -3,11 +3,10 @@
 use super::{Reader, no_such_part};
 use crate::{At, Replica, Result, WorkList};
 use serde::Serialize;
-use serde_json::value::RawValue;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Entry, Named};
 use twinlaw_history::{Basis, Hash, Lane, OrderId, Position, Run};
-use twinlaw_laws::{Answer, Laws, Status};
+use twinlaw_laws::{Answer, Laws, Life, Status};
 
 /// Fields stand in the order of their names.
 #[derive(Serialize)]
@@ -22,10 +21,15 @@ struct DeepReading<'a> {
     part: &'a str,
     /// The assembly and each component, with `null` where its lane is not held.
     parts: BTreeMap<String, Option<Standing>>,
-    /// The assembly's own.
-    reading: Box<RawValue>,
-    /// The worst of `parts`.
-    status: Status,
+}
+
+impl DeepReading<'_> {
+    /// With its last two fields: the assembly's own reading, to the byte, and the worst status of `parts`.
+    fn with(&self, reading: &[u8], status: Status) -> Vec<u8> {
+        let mut json = serde_json::to_vec(self).expect("its maps have text keys");
+        json.pop();
+        [&json, &b",\"reading\":"[..], reading, format!(",\"status\":\"{status}\"}}").as_bytes()].concat()
+    }
 }
 
 #[derive(Serialize)]
@@ -41,21 +45,35 @@ struct OneSided {
     order: OrderId,
 }
 
+/// One plant's taking of an order. A retried order has several, each with a run in every lane that it wrote to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Taking {
+    order: OrderId,
+    life: Life,
+}
+
+impl Taking {
+    fn of(run: &Run) -> Option<Taking> {
+        Some(Taking { order: Answer::of(run)?.order, life: (run.writer(), run.header().nonce) })
+    }
+}
+
 /// What one lane's receipts say of other lanes.
 #[derive(Default)]
 struct Links {
-    /// The orders here that touch other lanes.
-    orders: BTreeSet<OrderId>,
-    named: Vec<(OrderId, Named)>,
+    /// The orders here.
+    takings: BTreeSet<Taking>,
+    named: Vec<(Taking, Named)>,
 }
 
 impl Links {
     fn of(lane: &Lane) -> Links {
         let mut links = Links::default();
-        for run in lane.runs().iter().map(|held| &held.run).filter(|run| !run.summary().named.is_empty()) {
-            if let (Some(answer), Some((Entry::Receipt(receipt), _))) = (Answer::of(run), run.decoded().last()) {
-                links.orders.insert(answer.order);
-                links.named.extend(receipt.named.into_iter().map(|named| (answer.order, named)));
+        for run in lane.runs().iter().map(|held| &held.run) {
+            let Some(taking) = Taking::of(run) else { continue };
+            links.takings.insert(taking);
+            if let Some((Entry::Receipt(receipt), _)) = run.decoded().last() {
+                links.named.extend(receipt.named.into_iter().map(|named| (taking, named)));
             }
         }
         links
@@ -82,7 +100,7 @@ impl Replica {
         // Where every chain is held, a tick is in all its lanes or in none.
         let is_atomic = *self.work_list() == WorkList::All && *at == At::Latest;
         let (mut parts, mut links, mut reading) = (BTreeMap::new(), BTreeMap::new(), None);
-        let mut seen_as = BTreeMap::<String, Vec<(OrderId, Named)>>::new();
+        let mut seen_as = BTreeMap::<String, Vec<(Taking, Named)>>::new();
         let deep = twinlaw_laws::deep(part, |name| {
             let basis = match at {
                 At::Basis(_) if name != part => Some(reader.as_named(name, seen_as.get(name).map_or(&[], |all| all))?),
@@ -105,31 +123,23 @@ impl Replica {
             }
             Result::<_>::Ok(Some(state))
         })?;
-        let reading = serde_json::from_slice(&reading.ok_or_else(|| no_such_part(part))?).expect("a reading is JSON");
+        let reading = reading.ok_or_else(|| no_such_part(part))?;
         for (standing, status) in parts.values_mut().flatten().zip(deep.parts.values().flatten()) {
             standing.status = *status;
         }
         let cycle = (laws > Laws::One).then_some(deep.cycle);
-        let answer = DeepReading {
-            cycle,
-            frontier,
-            one_sided: one_sided(&links, &parts),
-            part,
-            parts,
-            reading,
-            status: deep.status,
-        };
-        Ok(serde_json::to_vec(&answer).expect("its maps have text keys"))
+        let answer = DeepReading { cycle, frontier, one_sided: one_sided(&links, &parts), part, parts };
+        Ok(answer.with(&reading, deep.status))
     }
 }
 
 impl Reader<'_> {
     /// A component's lane as these receipts saw it, or left it where their orders wrote to it.
-    fn as_named(&self, part: &str, links: &[(OrderId, Named)]) -> Result<Basis> {
+    fn as_named(&self, part: &str, links: &[(Taking, Named)]) -> Result<Basis> {
         let written = links.iter().filter(|(_, named)| named.written);
-        let written: BTreeSet<_> = written.map(|(order, named)| (*order, &named.basis)).collect();
+        let written: BTreeSet<_> = written.map(|(taking, named)| (*taking, &named.basis)).collect();
         let is_written =
-            |run: &Run| Answer::of(run).is_some_and(|answer| written.contains(&(answer.order, &run.header().parents)));
+            |run: &Run| Taking::of(run).is_some_and(|taking| written.contains(&(taking, &run.header().parents)));
         let lane = self.lane(part, None)?;
         let ends = lane.runs().iter().filter(|held| is_written(&held.run)).map(|held| held.run.last());
         let named = links.iter().flat_map(|(_, named)| named.basis.positions()).copied();
@@ -141,9 +151,9 @@ impl Reader<'_> {
 fn one_sided(links: &BTreeMap<String, Links>, parts: &BTreeMap<String, Option<Standing>>) -> Vec<OneSided> {
     let mut found = BTreeSet::new();
     for (held_in, here) in links {
-        for (order, named) in here.named.iter().filter(|(_, named)| named.written && parts.contains_key(&named.part)) {
-            if !links.get(&named.part).is_some_and(|there| there.orders.contains(order)) {
-                found.insert((held_in.clone(), named.part.clone(), *order));
+        for (taking, named) in here.named.iter().filter(|(_, named)| named.written && parts.contains_key(&named.part)) {
+            if !links.get(&named.part).is_some_and(|there| there.takings.contains(taking)) {
+                found.insert((held_in.clone(), named.part.clone(), taking.order));
             }
         }
     }

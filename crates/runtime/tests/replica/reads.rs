@@ -178,6 +178,38 @@ fn a_deep_read_says_when_it_has_one_side_of_an_order() {
     assert_eq!(deep(&tablet, "top", &At::Latest), deep(&plant, "top", &At::Latest));
 }
 
+#[test]
+fn a_deep_read_at_a_basis_leaves_out_another_plants_receipt_for_a_retried_order() {
+    let site = Site::new();
+    let (north, south, tablet) = (site.plant(), site.plant(), site.tablet());
+    let plans = ["top", "bolt", "nut"].map(revise);
+    site.accept(&north, &[&plans[..], &[install("bolt", "top"), install("nut", "top")]].concat());
+    record(&tablet, &["top", "bolt", "nut"].map(|part| measure(part, "1.5")));
+    send(&tablet, &north);
+    site.accept(&north, &[release("nut")]);
+    send(&north, &south);
+    site.accept(&north, &[hold("nut", "H")]);
+    let ship = |plant: &Replica| gist(&tick(plant, vec![keyed("ship", &[release("bolt"), release("top")])])[0]);
+    assert_eq!([ship(&north), ship(&south)], ["component-not-released", "accepted"]);
+
+    let then = At::Basis(basis(&read(&north, "top")));
+    let before = deep(&north, "top", &then);
+    assert_eq!(before["parts"]["bolt"]["status"], "in-work");
+    send(&south, &north);
+    assert_eq!(deep(&north, "top", &then), before);
+}
+
+#[test]
+fn an_order_that_names_no_other_lane_in_a_component_is_held_there_all_the_same() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    site.accept(&plant, &[revise("top"), revise("bolt"), install("bolt", "top")]);
+    record(&tablet, &["top", "bolt"].map(|part| measure(part, "1.5")));
+    send(&tablet, &plant);
+    site.accept(&plant, &[release("bolt"), release("top")]);
+    assert_eq!(deep(&plant, "top", &At::Frontier(plant.frontier().unwrap())), deep(&plant, "top", &At::Latest));
+}
+
 fn parts(page: &ChangesPage) -> Vec<&str> {
     page.changes.iter().map(|change| change.part.as_str()).collect()
 }
