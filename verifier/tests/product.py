@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from twinlaw_verifier.caveats import caveats
+from twinlaw_verifier.format.exports import VERSIONS
 from twinlaw_verifier.laws.readings import reading
 from twinlaw_verifier.laws.states import State
 from twinlaw_verifier.laws.trails import trail
@@ -21,7 +22,7 @@ TIMEOUT_S = 30
 _CAVEATS = [
     r"held (\d+) entr\w+ beyond this basis\W+with those, the part reads ([\w-]+)",
     r"worst component, \W(.*)\W, (reads [\w-]+|is not in the file)",
-    r"by laws 2, (?:the part|its component \W(.*)\W) reads worse: ([\w-]+)",
+    r"by laws 3, (?:the part|its component \W(.*)\W) reads worse: ([\w-]+)",
     r"piece of a lost shift or order, in (\d+) run",
     r"cites (\d+) photos?, and the file has (\d+)",
     r"exporter has been revoked",
@@ -37,6 +38,10 @@ class Verdict:
     caveats: list[list[list[object]]]
     trail: bytes
     true_receipts: int
+
+
+def _others(laws: int) -> list[int]:
+    return [other for other in VERSIONS if other != laws]
 
 
 def _facts(remarks: str) -> list[list[object]]:
@@ -60,11 +65,12 @@ class Twinlaw:
         if first.returncode != 0:
             assert (first.returncode, first.stdout) == (1, b""), first.stderr
             return first.stderr.decode()
-        both = [first, self._replay(path, "--laws", str(3 - json.loads(first.stdout)["laws"]))]
+        others = _others(json.loads(first.stdout)["laws"])
+        all_laws = [first, *(self._replay(path, "--laws", str(laws)) for laws in others)]
         (true_receipts,) = re.findall(rb"judged (\d+) receipts? true", first.stderr)
         return Verdict(
-            readings=[each.stdout for each in both],
-            caveats=[_facts(each.stderr.decode()) for each in both],
+            readings=[each.stdout for each in all_laws],
+            caveats=[_facts(each.stderr.decode()) for each in all_laws],
             trail=self._replay(path, "--trail").stdout,
             true_receipts=int(true_receipts),
         )
@@ -89,10 +95,10 @@ def verdict(data: bytes) -> Verdict | str:
         result = replay(data)
     except Refusal as refusal:
         return str(refusal)
-    both = [result.state, State(result.state.cursor, 3 - result.state.laws)]
+    all_laws = [result.state, *(State(result.state.cursor, n) for n in _others(result.state.laws))]
     return Verdict(
-        readings=[reading(state) for state in both],
-        caveats=[_facts("\n".join(caveats(result.export, state))) for state in both],
+        readings=[reading(state) for state in all_laws],
+        caveats=[_facts("\n".join(caveats(result.export, state))) for state in all_laws],
         trail=trail(result.state),
         true_receipts=result.true_receipts,
     )

@@ -2,7 +2,7 @@
 
 They reach what honest twinlaw nodes never write: patches that claim to have seen anything,
 corrections of any entry, parents that are not heads, and different orders under one order id.
-Each order is judged by laws 1 or laws 2, and most stories have both.
+Each order is judged by one number of the laws, and most stories have several.
 """
 
 from random import Random
@@ -64,7 +64,7 @@ THEMES = [
     Theme(3, [1, 0, 0, 1, 0, 2, 2, 1, 0, 0, 0, 0, 0]),
     Theme(3, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]),
 ]
-KINDS_IN_SCHEMA = {1: 8, 2: 13}
+KINDS_IN_SCHEMA = {1: 8, 2: 13, 3: 13}
 
 
 def _promise(state: State, parts: list[str]) -> list[float]:
@@ -96,7 +96,7 @@ class Story:
         self.runs: list[Run] = []
         self.items: list[Tree] = []
         self.lives = [random.randbytes(8) for _ in range(random.choice([1, 2, 2, 8]))]
-        self.laws = random.choice([[1], [2], [2], [1, 2], [1, 2], [1, 2]])
+        self.laws = random.choice([[1], [2], [3], [3], [1, 2], [2, 3], [1, 2, 3]])
         self.values = random.choice([[*VALUES[:4], *VALUES], VALUES[:4]])
         self.verdicts = random.choice([[None] * 5 + [0, 0, 1], [None, 0], [None, 0, 0, 0]])
         self.shared_id_chance = random.choice([0, 0, 0.2, 0.6])
@@ -120,7 +120,7 @@ class Story:
                 self._patches(writer, random.choice(parts), patch_weights)
             else:
                 self._order(writer, parts, theme.steps)
-        self.draft.version = random.choice([1, 2])
+        self.draft.version = random.choice([1, 2, 3])
         self.draft.sightings = []
         self.draft.set_runs(self.items)
         self.draft.packs.append(Pack(None, [[2, plan] for plan in PLANS], None))

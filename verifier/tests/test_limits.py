@@ -83,17 +83,17 @@ def _piece(count: int) -> Tree:
 
 # Each is a step, its receipt's fields after `token`, and the schemas in which that is valid.
 SCHEMAS: dict[str, tuple[Tree, Tree, list[int]]] = {
-    "hold": (HOLD, [[HELD]], [1, 2]),
-    "allow-stale": (HOLD, [[HELD], None, None, None, True], [2]),
+    "hold": (HOLD, [[HELD]], [1, 2, 3]),
+    "allow-stale": (HOLD, [[HELD], None, None, None, True], [2, 3]),
     "allow-stale-false": (HOLD, [[HELD], None, None, None, False], []),
-    "piece": (_piece(1), [[[7]]], [2]),
+    "piece": (_piece(1), [[[7]]], [2, 3]),
     "piece-of-nothing": (_piece(0), [[[7]]], []),
     "piece-with-a-part": ([*_piece(1), "A"], [[[7]]], []),
-    "clear": ([9, ORDER, ""], [[[7]]], [2]),
-    "recall": ([10, "G", ""], [[[7]]], [2]),
+    "clear": ([9, ORDER, ""], [[[7]]], [2, 3]),
+    "recall": ([10, "G", ""], [[[7]]], [2, 3]),
     "recall-answered-as-a-void": ([10, "G", ""], [[[4]]], []),
-    "end-recall": ([11, "G", ""], [[], None, None, [0, 16, 1, ["G"]]], [2]),
-    "void-for-a-recall": ([12, "", "G", ORDER, 253_370_764_799_999], [[[4]]], [2]),
+    "end-recall": ([11, "G", ""], [[], None, None, [0, 16, 1, ["G"]]], [2, 3]),
+    "void-for-a-recall": ([12, "", "G", ORDER, 253_370_764_799_999], [[[4]]], [2, 3]),
     "void-before-the-year-9999": ([12, "", "G", ORDER, 253_370_764_800_000], [[[4]]], []),
     "void-for-no-recall": ([12, "", "G"], [[[4]]], []),
     "unknown-step": ([13, "G", ""], [[[7]]], []),
@@ -103,31 +103,31 @@ SCHEMAS: dict[str, tuple[Tree, Tree, list[int]]] = {
 @pytest.mark.parametrize("name", SCHEMAS)
 def test_schemas(twinlaw: Twinlaw, name: str) -> None:
     step, receipt, valid = SCHEMAS[name]
-    for schema in (1, 2, 3):
+    for schema in (1, 2, 3, 4):
         sketch = Sketch()
         entries = [[7, "key", "", [step]], [8, 0, "", *receipt]]
         sketch.write(sketch.plant, "A", entries, schema=schema)
         assert twinlaw.agrees_on(sketch.to_bytes(), name) == (schema in valid)
 
 
-@pytest.mark.parametrize("laws", [1, 2])
-def test_schema_2_is_for_orders(twinlaw: Twinlaw, laws: int) -> None:
+@pytest.mark.parametrize("laws", [1, 2, 3])
+def test_later_schemas_are_for_orders(twinlaw: Twinlaw, laws: int) -> None:
     for entry in (NOTE, [9]):
         sketch = Sketch()
         sketch.write(sketch.tablet if entry is NOTE else sketch.plant, "A", [entry], schema=laws)
         assert twinlaw.agrees_on(sketch.to_bytes(), "schema") == (laws == 1)
 
 
-@pytest.mark.parametrize("laws", [1, 2])
-def test_reason_16_is_for_schema_2(twinlaw: Twinlaw, laws: int) -> None:
+@pytest.mark.parametrize("laws", [1, 2, 3])
+def test_reason_16_is_not_in_schema_1(twinlaw: Twinlaw, laws: int) -> None:
     """The failing step is in a lane that the file lacks, so only the receipt's form decides."""
     sketch = Sketch(laws)
     named: Tree = [["B", [], True]]
     sketch.order("A", [HOLD], [], shared=[ORDER, [1]], named=named, rejection=[0, 16, 0, []])
-    assert twinlaw.agrees_on(sketch.to_bytes(), "reason") == (laws == 2)
+    assert twinlaw.agrees_on(sketch.to_bytes(), "reason") == (laws >= 2)
 
 
-@pytest.mark.parametrize(("laws", "mib"), [(1, 8), (2, 32)])
+@pytest.mark.parametrize(("laws", "mib"), [(1, 8), (2, 32), (3, 32)])
 def test_the_size_of_a_run(twinlaw: Twinlaw, laws: int, mib: int) -> None:
     for count in (mib - 1, mib):
         sketch = Sketch(laws)

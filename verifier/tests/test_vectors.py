@@ -10,7 +10,7 @@ from twinlaw_verifier.__main__ import main
 VECTORS = Path(__file__).parents[2] / "vectors"
 VALID = sorted(VECTORS.glob("**/valid/*.export"))
 INVALID = sorted(VECTORS.glob("**/invalid/*.export"))
-RELEASED = sorted(VECTORS.glob("before-laws-2/*.export"))
+RELEASED = sorted(VECTORS.glob("before-laws-*/*.export"))
 FLEET = "7f34ecd2c7e0223c3815a255c66306c6934c854adc44f2e178f08eda82ad3e9f"
 
 Capture = pytest.CaptureFixture[bytes]
@@ -43,11 +43,11 @@ def test_valid_by_the_other_laws(path: Path, capsysbinary: Capture) -> None:
 
 
 @pytest.mark.parametrize("path", RELEASED, ids=lambda path: path.stem)
-def test_exports_of_the_first_release(path: Path, capsysbinary: Capture) -> None:
+def test_exports_of_earlier_releases(path: Path, capsysbinary: Capture) -> None:
     assert main([str(path)]) == 0
     reading, notes = capsysbinary.readouterr()
     assert reading == path.with_suffix(".reading.json").read_bytes()
-    assert (b"by laws 2, the part reads worse: escape" in notes) == (path.stem == "bare")
+    assert (b"by laws 3, the part reads worse: escape" in notes) == (path.stem == "bare")
 
 
 @pytest.mark.parametrize("path", INVALID, ids=lambda path: path.stem)

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from .format.exports import Export
+from .format.exports import VERSIONS, Export
 from .format.fields import Id
 from .format.items import ForeignRun, Revocation
 from .format.patches import Flag, Note
@@ -17,8 +17,8 @@ def caveats(export: Export, state: State) -> Iterator[str]:
     components = deep.component_statuses(export, state)
     yield from _old_basis(export, state)
     yield from _worst_component(export, components)
-    if state.laws == 1:
-        yield from _worse_by_laws_2(export, state, components)
+    if state.laws < max(VERSIONS):
+        yield from _worse_by_the_newest(export, state, components)
     if runs := state.effects.pieces():
         where = _count(len(runs), "run", "runs")
         yield f"it holds a piece of a lost shift or order, in {where}; the rest of that is gone"
@@ -52,14 +52,15 @@ def _worst_component(export: Export, components: dict[str, str]) -> Iterator[str
         yield f"its worst component, {worst!r}, {how}"
 
 
-def _worse_by_laws_2(export: Export, state: State, components: dict[str, str]) -> Iterator[str]:
-    newer = State(state.cursor, 2)
+def _worse_by_the_newest(export: Export, state: State, components: dict[str, str]) -> Iterator[str]:
+    newer = State(state.cursor, max(VERSIONS))
+    by = f"by laws {newer.laws}"
     if _is_worse(newer.status, state.status):
-        yield f"this reading is by laws 1; by laws 2, the part reads worse: {newer.status}"
+        yield f"this reading is by laws {state.laws}; {by}, the part reads worse: {newer.status}"
     statuses = deep.component_statuses(export, newer).items()
     if worse := {part: status for part, status in statuses if _is_worse(status, components[part])}:
         worst = _worst(worse)
-        yield f"by laws 2, its component {worst!r} reads worse: {worse[worst]}"
+        yield f"{by}, its component {worst!r} reads worse: {worse[worst]}"
 
 
 def _photos(export: Export, state: State) -> Iterator[str]:

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use sha2::{Digest, Sha256};
 use std::sync::OnceLock;
 
-/// The newest schema of entries. Schema 2 is for orders alone, so patches and joins are still written in schema 1.
-pub const SCHEMA: u64 = 2;
+/// The newest schema of entries. Those after 1 are for orders alone, so patches and joins are still written in schema 1.
+pub const SCHEMA: u64 = 3;
 
 /// Drawn at each start of a node, so that a clone's entries get ids of their own.
 pub type Nonce = [u8; 8];
@@ -97,7 +97,7 @@ impl Run {
 
     /// The same, with the [`last_id`] of these very bytes if that is known.
     pub(crate) fn parse_hashed(writer: WriterId, bytes: Bytes, id: Option<EntryId>) -> Result<Run, Invalid> {
-        let limit = if bytes.get(1) == Some(&2) { limits::ORDER_RUN_BYTES } else { limits::RUN_BYTES };
+        let limit = if bytes.get(1) > Some(&1) { limits::ORDER_RUN_BYTES } else { limits::RUN_BYTES };
         Invalid::unless_within("a run's size", bytes.len(), limit)?;
         let mut r = Reader::new(&bytes);
         let header = Header::decode(&mut r)?;

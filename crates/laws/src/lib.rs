@@ -5,7 +5,7 @@
 //! - The ordered law is [`judge`], and [`Rejudge`] holds stored receipts to it.
 //! - JSON goes out through [`reading`] and [`trail`].
 //!
-//! `docs/laws.md` gives every rule and both schemas.
+//! `docs/laws.md` gives every rule and every schema.
 
 mod ancestry;
 mod deep;

@@ -4,18 +4,19 @@ use twinlaw_history::Run;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Laws {
     One = 1,
-    #[default]
     Two = 2,
+    #[default]
+    Three = 3,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("this build knows laws 1 and 2")]
+#[error("this build knows laws 1 to 3")]
 pub struct UnknownLaws;
 
 impl Laws {
-    pub const ALL: [Laws; 2] = [Laws::One, Laws::Two];
+    pub const ALL: [Laws; 3] = [Laws::One, Laws::Two, Laws::Three];
     /// What nodes read and judge by.
-    pub const NEWEST: Laws = Laws::Two;
+    pub const NEWEST: Laws = Laws::Three;
 
     pub fn number(self) -> u64 {
         self as u64

@@ -14,7 +14,7 @@ from .receipts import Receipt
 from .records import Record
 from .submissions import Revise, Submission
 
-RUN_BYTES_MAX_BY_SCHEMA = {1: 8 * MIB, 2: 32 * MIB}
+RUN_BYTES_MAX_BY_SCHEMA = {1: 8 * MIB, 2: 32 * MIB, 3: 32 * MIB}
 PARENTS_MAX = 16_384
 ENTRIES_MAX = 65_535
 
@@ -97,7 +97,7 @@ def parse(writer: Id, data: bytes) -> Run:
         found.append(Entry(hasher.digest(), height, parents, writer, nonce, seen, not found, body))
         parents = (found[-1].position,)
     role = _role([entry.body for entry in found])
-    require(schema == 1 or isinstance(found[0].body, Submission), "schema 2 is for orders alone")
+    require(schema == 1 or isinstance(found[0].body, Submission), "only orders have later schemas")
     return Run(writer, role, part, nonce, tuple(found))
 
 

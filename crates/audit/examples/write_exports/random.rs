@@ -38,8 +38,13 @@ pub fn export(seed: u64) -> (Vec<u8>, bool) {
     // A fleet is upgraded after its plans were written, midway, or never.
     let length = story.rng.usize(20..120);
     let upgrade = story.pick(&[0, 0, length / 2, length]);
+    let newest = story.pick(&[0, 0, length * 3 / 4, length]);
     for done in 0..length {
-        story.world.laws = if done < upgrade { Laws::One } else { Laws::Two };
+        story.world.laws = match done {
+            _ if done < upgrade => Laws::One,
+            _ if done < newest => Laws::Two,
+            _ => Laws::Three,
+        };
         story.go_on(seed % 10 == 9);
     }
     (story.finish(), story.has_lied)

@@ -1,4 +1,4 @@
-//! A fleet of version 0.1.0 is upgraded, with history that laws 2 read worse than laws 1 did.
+//! Fleets of earlier releases are upgraded. That of version 0.1.0 has history that laws 2 read worse than laws 1 did.
 
 use crate::harness::{Node, Site};
 use crate::stored::stored;
@@ -33,7 +33,7 @@ fn upgrade_and_go_on(site: &Site, plant_name: &str, tablet_name: &str) {
         [plant.get("/v1/reading?part=left&deep=true&laws=1").json(), site.read("left.deep.json").parse().unwrap()];
     (deep["frontier"], old["frontier"]) = (Value::Null, Value::Null);
     assert_eq!(deep, old);
-    plant.call("GET", "/v1/reading?part=good&laws=3", "").is_problem(400, "bad-input", &["laws 1 and 2"]);
+    plant.call("GET", "/v1/reading?part=good&laws=4", "").is_problem(400, "bad-input", &["laws 1 to 3"]);
 
     // An old key keeps its old receipt, and a new order gets the new laws.
     let release = |key| {
@@ -56,7 +56,7 @@ fn upgrade_and_go_on(site: &Site, plant_name: &str, tablet_name: &str) {
 }
 
 #[test]
-fn old_folders_are_read_by_laws_2_and_their_catalogue_is_made_again() {
+fn old_folders_are_read_by_the_newest_laws_and_their_catalogue_is_made_again() {
     let site = stored("before-laws-2");
     assert!(site.path("plant/store/catalogue").exists());
     upgrade_and_go_on(&site, "plant", "tablet");
@@ -89,4 +89,43 @@ fn an_old_export_replays_to_its_old_bytes_with_a_remark_if_laws_2_read_it_worse(
         assert_eq!(String::from_utf8(replayed.stderr).unwrap().contains("the part reads worse: escape"), is_worse);
     }
     assert_eq!(site.run("replay bare.export --laws 2").json()["status"], "escape");
+}
+
+const PARTS_OF_LAWS_2: [&str; 7] = ["good", "again", "open", "voided", "keyed", "rotor", "twinlaw/recalls"];
+
+fn go_on_from_laws_2(site: &Site, plant_name: &str, tablet_name: &str) {
+    let (plant, tablet) = (site.serve(plant_name, "--start-alone"), site.serve(tablet_name, ""));
+    for part in PARTS_OF_LAWS_2 {
+        let old = site.read(&format!("{}.reading.json", part.replace('/', "-")));
+        assert_eq!(plant.get(&format!("/v1/reading?part={part}&laws=2")).text(), old);
+        assert_eq!(plant.reading(part).to_string().replace("\"laws\":3", "\"laws\":2"), old);
+    }
+    assert_eq!(tablet.status()["unsent"], 2);
+    tablet.sync(&plant).json();
+    let keyed = plant.reading("keyed");
+    assert_eq!((&keyed["counters"]["cycles"], &keyed["tags"]), (&json!("11"), &json!(["sealed"])));
+    // A value that was taken after a recall had ended under laws 2 still supports a release.
+    plant.accept("ship-once-more", json!({"kind": "release", "part": "again"}));
+    [plant_name, tablet_name].into_iter().for_each(|node| assert_all_receipts_true(site, node));
+}
+
+#[test]
+fn folders_and_backups_of_laws_2_read_as_they_did_and_go_on() {
+    let site = stored("before-laws-3");
+    for node in ["plant", "tablet"] {
+        site.run(&format!("restore {node}-backup --data restored-{node}")).ok();
+    }
+    go_on_from_laws_2(&site, "plant", "tablet");
+    go_on_from_laws_2(&site, "restored-plant", "restored-tablet");
+}
+
+#[test]
+fn exports_and_a_suffix_file_of_laws_2_are_read() {
+    let site = stored("before-laws-3");
+    for part in ["again", "open", "voided", "rotor"] {
+        assert_eq!(site.run(&format!("replay {part}.export")).ok(), site.read(&format!("{part}.reading.json")));
+    }
+    let plant = site.serve("plant", "--start-alone");
+    site.run("receive --data plant tablet.suffix").ok();
+    assert_eq!(plant.reading("keyed")["tags"], json!(["sealed"]));
 }

@@ -41,9 +41,7 @@ impl History {
         // How busy the parts and how frequent the syncs are differs from seed to seed.
         let (parts, syncs) = (history.rng.usize(1..=PARTS.len()), history.rng.u32(2..12));
         // In some, one plant has not been upgraded.
-        if history.rng.u8(..3) == 0 {
-            history.sites[0].laws = Laws::One;
-        }
+        history.sites[0].laws = Laws::ALL[history.rng.usize(..4).min(2)];
         for _ in 0..actions {
             let part = history.pick(&PARTS[..parts]);
             let (plant, tablet) =

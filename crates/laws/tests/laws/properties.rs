@@ -103,7 +103,7 @@ fn a_sifted_state_has_the_status_and_the_verdicts_of_a_folded_one() {
         let plans = |id: &_| whole.plan(id);
         for (part, lane) in lanes(&whole) {
             for basis in lane.runs().iter().map(|held| Basis::from_iter([held.run.last()])).chain([lane.heads()]) {
-                let laws = if seed % 4 == 0 { Laws::One } else { Laws::Two };
+                let laws = Laws::ALL[(seed % 4).min(2) as usize];
                 let fresh = || replay_at(&lane, &basis, &plans).unwrap().0.under(laws);
                 let folded = fresh();
                 reading(&folded, part, &basis);
@@ -247,11 +247,11 @@ fn the_kernel_agrees_with_the_model() {
         let (whole, mut rng) = (History::random(seed, 70).whole, Rng::with_seed(seed));
         reasons.extend(whole.log.iter().filter_map(|run| Answer::of(run)?.reason()));
         for (part, lane) in lanes(&whole) {
-            let [old, new] = Laws::ALL.map(|laws| Model::new(laws, &lane, &whole));
-            let model_of = |laws| if laws == Laws::One { &old } else { &new };
+            let models = Laws::ALL.map(|laws| Model::new(laws, &lane, &whole));
+            let model_of = |laws: Laws| &models[laws.number() as usize - 1];
             for basis in [lane.heads(), any_basis(&lane, &mut rng), any_basis(&lane, &mut rng)] {
                 let (state, heads) = replay_at(&lane, &basis, &|id: &_| whole.plan(id)).unwrap();
-                let state = state.under(if rng.u8(..3) == 0 { Laws::One } else { Laws::Two });
+                let state = state.under(Laws::ALL[rng.usize(..4).min(2)]);
                 let model = model_of(state.laws());
                 let reading: Value = serde_json::from_slice(&reading(&state, part, &heads)).unwrap();
                 assert_eq!(Model::project(&reading), model.read(&basis), "seed {seed}, part {part}");
