@@ -100,7 +100,7 @@ impl Send {
     }
 }
 
-/// Admit a file that `twinlaw send` wrote, whole or not at all
+/// Admit a file that `twinlaw send` wrote. A shift or tick in it that lacks a cause is saved, and waits
 #[derive(clap::Args)]
 pub struct Receive {
     #[command(flatten)]

@@ -82,9 +82,10 @@ fn a_deferred_file_does_not_hold_up_a_writer_whose_packs_are_in_it() {
     site.run("receive --data bay-1 second").ok();
     site.run("receive --data bay-1 third").ok();
     site.run("send --data bay-1 --output all").ok();
-    site.run("receive --data island all").fails(&["deferred"]);
+    site.run("receive --data island all").fails(&["deferred", "2 entries"]);
+    assert_eq!(island.status()["entries"], 2, "only the shifts that lack nothing are admitted");
     for other in &others {
-        assert_eq!(other.sync(&island).json()["sent"], 1);
+        assert_eq!(other.sync(&island).json()["sent"], 0);
     }
     lyon.sync(&island).json();
     island.await_status("P", "nonconforming");

@@ -6,8 +6,9 @@
 
 use super::ahead::Start;
 use super::loose::{is_causes, shelve_loose};
+use super::resting::{below, resting_on};
 use super::room::{Stage, Waiting, key_of};
-use super::survey::{Lanes, below, is_loose, resting_on, survey};
+use super::survey::{Lanes, is_loose, survey};
 use super::{Event, Held};
 use crate::level::Owed;
 use crate::message::ChainTip;

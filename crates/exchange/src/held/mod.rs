@@ -7,7 +7,7 @@
 //! | `answers` | what a peer is told of a suffix that is held |
 //! | `loose` | runs that are held without their packs |
 //! | `causes`, `ahead`, `heads` | fetching from a tablet the runs that this node lacks |
-//! | `stuck`, `survey` | what has waited too long to be merely late, and what it lacks |
+//! | `stuck`, `survey`, `resting` | what has waited too long to be merely late, what it lacks, and what it rests on |
 //! | `copies` | getting that onto the shelf of every plant |
 //! | `inquiry`, `talk` | finding out whether a missing pack is gone for good |
 //! | `orphans` | what to adopt once it is |
@@ -26,6 +26,7 @@ mod loose;
 mod orders;
 mod orphans;
 mod report;
+mod resting;
 mod room;
 mod shelf;
 mod stuck;
@@ -40,7 +41,6 @@ pub(crate) use loose::is_causes;
 pub use orphans::{Adopted, Orphans};
 pub use report::DeferredStatus;
 pub(crate) use report::HeldStatus;
-pub(crate) use room::is_compound;
 pub use room::{Deferred, name_of};
 pub(crate) use survey::Lanes;
 pub(crate) use talk::{Talk, tell};

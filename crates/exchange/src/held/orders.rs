@@ -1,7 +1,6 @@
 //! Where held history may have orders, so that a plant can tell others what a release must be judged against.
 
 use super::Held;
-use super::room::is_compound;
 use super::shelf::previous_of;
 use crate::level::FIRST_TIP;
 use crate::message::ChainTip;
@@ -11,7 +10,7 @@ use twinlaw_store::Verified;
 impl Held {
     /// Each row of ticks that are on the shelf and have yet to be read: the seal before it, and its last.
     pub fn shelved_ticks(&self) -> impl Iterator<Item = (Option<Tip>, ChainTip)> {
-        let is_tick = |it: &Verified| !is_compound(it) && it.seals().last().is_some_and(|it| it.role == Role::Plant);
+        let is_tick = |it: &Verified| it.seals().last().is_some_and(|it| it.role == Role::Plant);
         let ticks = self.room.stretches().filter(move |(first, _)| first.is_open() && is_tick(first.suffix()));
         ticks.map(|(first, last)| (previous_of(first.suffix(), last.0), last))
     }
@@ -27,15 +26,13 @@ impl Held {
         self.room.stretch_start(key).map(|first| previous_of(first.suffix(), key.0))
     }
 
-    /// The names of the loose lanes, and of the files on the shelf that have several ticks or shifts.
+    /// The names of the loose lanes.
     pub fn bundles(&self) -> impl Iterator<Item = Hash> {
-        let open = self.room.stretches().map(|(first, _)| first).filter(|it| it.is_open());
-        open.map(|it| it.suffix()).filter(|it| is_compound(it)).chain(self.loose.all()).map(|it| it.id())
+        self.loose.all().map(|it| it.id())
     }
 
     pub fn bundle(&self, name: Hash) -> Option<&Verified> {
-        let file = self.room.of(WriterId(name.0)).next().map(|(_, waiting)| waiting.suffix());
-        file.or_else(|| self.loose.get(name)).map(|suffix| &**suffix)
+        self.loose.get(name).map(|suffix| &**suffix)
     }
 
     /// Whether this bundle is here, or has been fetched and found to be in the log.

@@ -5,11 +5,12 @@
 
 use super::Held;
 use super::inquiry::Party;
+use super::resting::{below, knots, resting_on};
 use super::room::{Stage, key_of};
-use super::survey::{below, is_loose, resting_on};
+use super::survey::is_loose;
 use crate::Node;
 use crate::roster::Roster;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{Enrolment, Hash, Role, WriterId};
 use twinlaw_store::{Missing, Verified};
@@ -33,6 +34,9 @@ pub struct Orphans {
     pub in_pieces: Vec<Arc<Verified>>,
     /// Tablets' suffixes through which a cause of those may have to be proved. Each is adopted whole or not at all.
     pub with_pieces: Vec<Arc<Verified>>,
+    /// A number for each of all these, by its id. Those with one number rest on each other, so it may be that none can be
+    /// adopted without the rest. None rests on one with a higher number.
+    pub knots: BTreeMap<Hash, usize>,
 }
 
 /// What came of some [`Orphans`].
@@ -44,7 +48,9 @@ pub enum Adopted {
     Nothing,
     /// A suffix is about to be admitted, which may change what is left to adopt.
     Later,
-    Failed,
+    /// All that is left to adopt is more than one tick can hold.
+    TooLarge(String),
+    Failed(String),
 }
 
 #[derive(Default)]
@@ -60,6 +66,8 @@ pub(super) struct Vigil {
     trying: Option<BTreeSet<Hash>>,
     /// What has been tried in vain since the last survey.
     tried: BTreeSet<Hash>,
+    /// Why the last adoption failed.
+    failure: Option<String>,
     adopted_entries: u64,
     adopted_parts: BTreeSet<String>,
 }
@@ -75,6 +83,16 @@ impl Vigil {
 
     pub fn is_given_up(&self, suffix: &Verified) -> bool {
         self.has_word() && suffix.seals().iter().any(|seal| self.word.contains(&seal.writer))
+    }
+
+    /// What keeps a suffix from being read, though its causes are here and no pack that it needs may still come.
+    pub fn obstacle(&self, suffix: &Verified) -> Option<String> {
+        match &self.failure {
+            Some(reason) => Some(format!("an adoption, which has failed: {reason}")),
+            None => {
+                self.tried.contains(&suffix.id()).then(|| "an operator, since it cannot be adopted whole".to_owned())
+            }
+        }
     }
 
     pub fn on_survey(&mut self) {
@@ -111,6 +129,7 @@ impl Held {
     pub fn orphans_done(&mut self, adopted: Adopted) {
         let vigil = &mut self.vigil;
         let tried = vigil.trying.take().unwrap_or_default();
+        vigil.failure = None;
         match adopted {
             Adopted::Entries { count, parts } => {
                 tracing::warn!(entries = count, parts = parts.len(), "adopted entries whose packs are gone for good");
@@ -125,8 +144,12 @@ impl Held {
                 vigil.end_word(true);
             }
             Adopted::Later => {}
-            Adopted::Failed => {
-                vigil.due_ms = None;
+            Adopted::TooLarge(reason) => {
+                (vigil.tried, vigil.due_ms, vigil.failure) = (tried, None, Some(reason));
+                vigil.end_word(false);
+            }
+            Adopted::Failed(reason) => {
+                (vigil.due_ms, vigil.failure) = (None, Some(reason));
                 vigil.end_word(false);
             }
         }
@@ -135,12 +158,15 @@ impl Held {
     pub fn held_writers(&self, node: &Node, name: &str) -> BTreeSet<WriterId> {
         let waiting = self.room.all().filter(|(_, waiting)| waiting.stage() != Stage::Adopted);
         let suffixes = waiting.map(|(_, waiting)| waiting.suffix()).chain(self.loose.all());
+        let is_named = |it: &&Enrolment| it.name() == name || it.id().to_string() == name;
         let mut found = BTreeSet::new();
         for suffix in suffixes {
             let sealers = suffix.seals().iter().filter_map(|seal| node.view().enrolment(seal.writer));
-            let is_named = |it: &&Enrolment| it.name() == name || it.id().to_string() == name;
             found.extend(sealers.chain(suffix.enrolments()).filter(is_named).map(Enrolment::id));
         }
+        let awaited =
+            self.stuck.findings().iter().flat_map(|it| &it.lacks).filter_map(|it| node.view().enrolment(it.writer));
+        found.extend(awaited.filter(is_named).map(Enrolment::id));
         found
     }
 
@@ -165,6 +191,16 @@ impl Held {
         absent
     }
 
+    /// The retired plants that have no link to this one, and have been neither revoked nor replaced. They are not asked
+    /// about others' packs. But a plant is also retired when it goes on at a site with no link, so it may have its own.
+    pub(super) fn retired_writers(&self, node: &Node, roster: &Roster) -> BTreeSet<WriterId> {
+        let revoked = BTreeSet::from_iter(node.view().revoked());
+        let linked = node.plants().filter(|it| it.is_responsive(node.now_ms())).map(|it| it.peer.name());
+        let present = BTreeSet::from_iter(linked.chain([node.host().identity().enrolment().name()]));
+        let retired = self.enrolled_plants(node).filter(|it| roster.is_gone(it.id()) && !revoked.contains(&it.id()));
+        retired.filter(|it| !present.contains(it.name())).map(Enrolment::id).collect()
+    }
+
     /// Asks for the missing packs, and concludes what it can.
     pub(super) fn seek_packs(&mut self, node: &mut Node, roster: &Roster) {
         let plants = BTreeSet::from_iter(node.link_ids(|link| link.mesh && link.greeted));
@@ -176,8 +212,9 @@ impl Held {
             return;
         }
         let has_all = self.absent_plants(node, roster).is_empty() && !self.copies.is_behind();
-        let (unlisted, revoked) = (self.unlisted_writers(), BTreeSet::from_iter(node.view().revoked()));
-        self.inquiry.conclude(has_all, |writer| revoked.contains(&writer), |writer| unlisted.contains(&writer));
+        let unsure = &self.unlisted_writers() | &self.retired_writers(node, roster);
+        let revoked = BTreeSet::from_iter(node.view().revoked());
+        self.inquiry.conclude(has_all, |writer| revoked.contains(&writer), |writer| unsure.contains(&writer));
         plants.into_iter().for_each(|id| _ = self.inquire(node, id, Party::Plant));
         for id in node.link_ids(|link| !link.mesh && link.opening.level_sent) {
             node.tablet_at(id).into_iter().for_each(|tablet| _ = self.inquire(node, id, Party::Tablet(tablet)));
@@ -210,12 +247,14 @@ impl Held {
         let (suffixes, prospects) = (Vec::from_iter(self.stuck.suffixes().cloned()), self.prospects());
         let given_up = (0..suffixes.len()).filter(|index| self.vigil.is_given_up(&suffixes[*index]));
         let mut given_up = below(self.stuck.findings(), given_up);
+        let by_word = given_up.clone();
         let ticks = self.ticks_under_tablets(node, &suffixes, &prospects);
         let under_ticks = below(self.stuck.findings(), ticks.iter().copied());
         // Until that adoption has been tried, what lacks no cause of its own may yet be read.
         let may_be_freed = ticks.iter().any(|tick| !self.vigil.tried.contains(&suffixes[*tick].id()));
         given_up.extend(ticks);
         let (mut orphans, mut trying) = (Orphans::default(), BTreeSet::new());
+        orphans.knots = suffixes.iter().map(|suffix| suffix.id()).zip(knots(self.stuck.findings())).collect();
         for (index, (suffix, (is_open, is_bare))) in suffixes.into_iter().zip(prospects).enumerate() {
             let waiting = key_of(&suffix).and_then(|key| Some((key, self.room.get(&key)?)));
             orphans.sealed.extend((!is_loose(&suffix)).then(|| suffix.clone()));
@@ -242,7 +281,9 @@ impl Held {
                 Some(_) => &mut orphans.supported,
             };
             trying.insert(suffix.id());
-            kind.push(suffix);
+            kind.push(suffix.clone());
+            // If it cannot be adopted whole after all, the operator wants whatever of it can be.
+            orphans.in_pieces.extend((by_word.contains(&index) && !is_bare && !is_loose(&suffix)).then_some(suffix));
         }
         let (now_ms, has_word) = (node.now_ms(), self.vigil.has_word());
         if !node.host().is_ready() || (!has_word && trying.is_subset(&self.vigil.tried)) {

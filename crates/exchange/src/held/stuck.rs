@@ -5,8 +5,9 @@
 //! other plants and asked about.
 
 use super::copies::Listed;
+use super::resting::resting_on;
 use super::room::{Stage, Waiting, key_of};
-use super::survey::{Finding, is_loose, resting_on, survey};
+use super::survey::{Finding, is_loose, survey};
 use super::{Event, Held};
 use crate::fetch::Fetch;
 use crate::message::ChainTip;
@@ -17,9 +18,6 @@ use std::sync::Arc;
 use twinlaw_history::{Hash, Role, WriterId};
 use twinlaw_store::{Error, Missing, Verified};
 
-/// A survey reads all that is stuck, so the next look waits a millisecond for each of this many bytes.
-const SURVEYED_BYTES_PER_MS: u64 = 4 << 10;
-
 #[derive(Default)]
 pub(super) struct Stuck {
     /// What the last survey was of, with sealed suffixes first, and what it found for each.
@@ -28,6 +26,8 @@ pub(super) struct Stuck {
     ids: BTreeSet<Hash>,
     surveyed_ms: u64,
     look_ms: u64,
+    /// A survey reads all that is stuck, so the next one waits for as long as the last one took.
+    rested_ms: u64,
     is_busy: bool,
     /// The log has grown since the last look, and it has grown by an adoption.
     has_grown: bool,
@@ -48,7 +48,7 @@ impl Stuck {
     }
 
     pub fn look_at_once(&mut self) {
-        self.look_ms = 0;
+        (self.look_ms, self.rested_ms) = (0, 0);
     }
 }
 
@@ -108,8 +108,6 @@ impl Held {
         let (now_ms, tuning, last) = (node.now_ms(), node.tuning(), &self.stuck);
         // What a lagging or flooded plant lacks is among all that it has yet to fetch.
         if now_ms < last.look_ms
-            || last.is_busy
-            || self.vigil.is_busy()
             || fetch.is_lagging(node)
             || (is_flooded && !self.vigil.has_word())
             || !self.has_started()
@@ -127,18 +125,26 @@ impl Held {
         let must_survey = is_old || last.is_stale || ids != last.ids;
         self.stuck.look_ms = now_ms + tuning.stuck_look_ms;
         self.copies.keep_links(|id| node.links().contains_key(id));
+        self.room.by_part.set_stuck(ids.clone());
+        let must_wait = self.stuck.is_busy || self.vigil.is_busy() || now_ms < self.stuck.rested_ms;
+        if must_wait || !must_survey {
+            self.copies.set_stuck(stuck.iter().map(|suffix| Listed::of(suffix)));
+        }
+        if must_wait {
+            // A failure must stop releases at the other plants, however long the work on what else is stuck takes.
+            return self.list_stuck(node);
+        }
         if !(std::mem::take(&mut self.stuck.has_grown) && !ids.is_empty() || must_survey) {
             return self.events.push(Event::Surveyed);
         }
-        self.room.by_part.set_stuck(ids.clone());
         let lacks = self.stuck.findings.iter().flat_map(|finding| &finding.lacks).map(|lack| lack.what.clone());
         let lacks = (!must_survey).then(|| lacks.collect());
         (self.stuck.is_busy, self.stuck.is_stale) = (true, false);
         node.job(
             Class::Bulk,
             move |host| (look(host, &stuck, lacks), stuck),
-            |held: &mut Self, node, (found, stuck)| {
-                held.stuck.is_busy = false;
+            move |held: &mut Self, node, (found, stuck)| {
+                (held.stuck.is_busy, held.stuck.rested_ms) = (false, 2 * node.now_ms() - now_ms);
                 match found {
                     Ok(Some(findings)) => held.on_survey(node, stuck, ids, findings),
                     Ok(None) => held.events.push(Event::Surveyed),
@@ -175,9 +181,7 @@ impl Held {
         held.inquiry.set_lacks(findings.iter().flat_map(|finding| &finding.lacks));
         held.copies.set_stuck(suffixes.iter().map(|suffix| Listed::of(suffix)));
         held.vigil.on_survey();
-        let size_bytes: u64 = suffixes.iter().map(|suffix| suffix.size_bytes()).sum();
         let stuck = &mut held.stuck;
-        stuck.look_ms = stuck.look_ms.max(now_ms + size_bytes / SURVEYED_BYTES_PER_MS);
         (stuck.suffixes, stuck.ids, stuck.findings, stuck.surveyed_ms) = (suffixes, ids, findings, now_ms);
         self.events.push(Event::Surveyed);
     }

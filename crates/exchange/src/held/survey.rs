@@ -32,35 +32,6 @@ pub(super) struct Finding {
     pub seal: Option<(WriterId, Tip)>,
 }
 
-/// For each finding, whether it or one that it rests on, however indirectly, is `marked`.
-pub(super) fn resting_on(findings: &[Finding], marked: impl Fn(&Finding) -> bool) -> Vec<bool> {
-    let mut above = vec![Vec::new(); findings.len()];
-    for (index, finding) in findings.iter().enumerate() {
-        finding.rests_on.iter().for_each(|below| above[*below].push(index));
-    }
-    let marked = (0..findings.len()).filter(|index| marked(&findings[*index]));
-    let reached = reach(marked, |index| above[index].iter().copied());
-    (0..findings.len()).map(|index| reached.contains(&index)).collect()
-}
-
-/// These findings, and all that they rest on.
-pub(super) fn below(findings: &[Finding], tops: impl IntoIterator<Item = usize>) -> BTreeSet<usize> {
-    reach(tops, |index| findings[index].rests_on.iter().copied())
-}
-
-fn reach<I: Iterator<Item = usize>>(
-    from: impl IntoIterator<Item = usize>,
-    next: impl Fn(usize) -> I,
-) -> BTreeSet<usize> {
-    let (mut open, mut reached) = (Vec::from_iter(from), BTreeSet::new());
-    while let Some(index) = open.pop() {
-        if reached.insert(index) {
-            open.extend(next(index));
-        }
-    }
-    reached
-}
-
 pub(super) fn is_loose(suffix: &Verified) -> bool {
     suffix.seals().is_empty()
 }
@@ -133,7 +104,7 @@ fn for_each_item(
     suffix: &Verified,
     mut visit: impl FnMut(Item) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    for bytes in suffix.spool().packs() {
+    for bytes in suffix.history_packs() {
         Pack::parse(bytes?, host.identity().fleet())?.visit(|_, item| visit(item))?;
     }
     Ok(())
@@ -243,17 +214,4 @@ pub(super) fn survey(
         }
     }
     Ok(findings)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_mark_reaches_all_that_rests_on_it_also_round_a_cycle() {
-        let on = |below: &[usize]| Finding { rests_on: below.iter().copied().collect(), ..Finding::default() };
-        let findings = [on(&[1]), on(&[0, 2]), Finding { is_logged: true, ..on(&[3]) }, on(&[]), on(&[3])];
-        assert_eq!(resting_on(&findings, |it| it.is_logged), [true, true, true, false, false]);
-        assert_eq!(below(&findings, [1]), [0, 1, 2, 3].into());
-    }
 }

@@ -44,7 +44,7 @@ impl Held {
     pub fn on_talk(&mut self, node: &mut Node, id: LinkId, talk: Talk) -> Result<(), &'static str> {
         let Some(link) = node.link(id) else { return Ok(()) };
         match talk {
-            Talk::Stuck(listed) if link.mesh => self.copies.on_listed(id, listed),
+            Talk::Stuck(listed) if link.mesh => self.copies.on_listed(id, listed)?,
             Talk::Ask(packs) if link.peer.role() == Role::Plant && packs.len() <= ASKED_MAX => {
                 return self.on_asked(node, id, packs);
             }

@@ -1,7 +1,7 @@
 //! Verified suffixes that lack a cause. Each is admitted by itself when its cause comes.
 
 use super::{Event, Held};
-use crate::held::room::{Gapless, Times, Waiting, is_compound, name_of};
+use crate::held::room::{Gapless, Times, Waiting, name_of};
 use crate::intake::{self, Fate, Origin};
 use crate::message::{ChainTip, Message};
 use crate::{Class, Deferred, Node};
@@ -95,7 +95,7 @@ impl Held {
         }
         // The cause may have been committed since the job looked.
         (self.retries.due, self.retries.deferred_ms) = (true, now_ms);
-        if shelved && !is_compound(&suffix) {
+        if shelved {
             self.shelf.shelved(&suffix);
         }
         true

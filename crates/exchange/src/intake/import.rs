@@ -1,9 +1,10 @@
 //! The work of one job: verifying a batch of suffixes, and committing or holding each.
 
 use super::arrival::Arrival;
+use super::{cut, is_compound};
 use crate::{Admit, Host, Problem};
 use std::sync::Arc;
-use twinlaw_history::{Item, Pack, PackBuilder, Role};
+use twinlaw_history::{Hash, Item, Pack, PackBuilder, Role};
 use twinlaw_store::{self as store, Missing, Verified};
 
 /// What became of a suffix.
@@ -17,30 +18,63 @@ pub(crate) enum Fate {
     },
     /// On a work-list tablet's shelf. True for each whose entries are all in the log.
     Carried(Vec<(Arc<Verified>, bool)>),
+    /// The suffix with this id lacks a cause, and has several shifts or ticks. Each has a fate of its own.
+    Cut(Hash, Vec<Fate>),
     Failed(Problem),
+}
+
+impl Fate {
+    /// Why it, or one of its parcels, is neither admitted nor held. Trouble that may pass goes before a refusal.
+    pub fn failure(&self) -> Option<&Problem> {
+        match self {
+            Fate::Failed(problem) => Some(problem),
+            Fate::Cut(_, fates) => {
+                fates.iter().filter_map(Fate::failure).min_by_key(|it| matches!(it, Problem::Refused(_)))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A new writer's enrolment is admitted ahead of its deferred first pack, so that its later packs can be verified and
 /// held too.
-fn hold(host: &dyn Host, suffix: &Verified, shelve: bool) -> Result<(), store::Error> {
-    let (store, fleet) = (host.store(), host.identity().fleet());
-    if suffix.seals().iter().any(|seal| seal.previous.is_none() && store.snapshot().enrolment(seal.writer).is_none()) {
-        let mut enrolments = PackBuilder::default();
-        for pack in suffix.spool().packs() {
-            Pack::parse(pack?, fleet)?
-                .own_enrolment()?
-                .into_iter()
-                .for_each(|it| enrolments.push(&Item::Enrolment(it)));
-        }
+fn hold(host: &dyn Host, suffixes: &[&Verified], shelve: bool) -> Result<(), store::Error> {
+    let (store, fleet, mut enrolments) = (host.store(), host.identity().fleet(), PackBuilder::default());
+    let is_new = |seal: &store::SealFacts| seal.previous.is_none() && store.snapshot().enrolment(seal.writer).is_none();
+    for pack in suffixes.iter().filter(|it| it.seals().iter().any(is_new)).flat_map(|it| it.spool().packs()) {
+        Pack::parse(pack?, fleet)?.own_enrolment()?.into_iter().for_each(|it| enrolments.push(&Item::Enrolment(it)));
+    }
+    if !enrolments.is_empty() {
         let enrolments = store.verify_packs([&enrolments.unsealed(fleet)?], store::Source::Peer)?;
         host.admit(&[Arc::new(enrolments)]).map_err(std::io::Error::other)?;
     }
-    crate::photo::admit_attached(host, suffix)?;
-    if shelve { store.shelf().put(&[suffix]) } else { Ok(()) }
+    suffixes.iter().try_for_each(|suffix| crate::photo::admit_attached(host, suffix))?;
+    if shelve { store.shelf().put(suffixes) } else { Ok(()) }
 }
 
-/// Commits `suffixes`. With `shelve`, those that lack a cause are made durable.
+/// Commits `suffixes`. One that lacks a cause is held, or cut if it is compound. With `shelve`, what is held is durable.
 pub(crate) fn admit(host: &dyn Host, suffixes: Vec<Arc<Verified>>, shelve: bool) -> Vec<Fate> {
+    let mut fates = commit(host, suffixes, shelve);
+    for fate in &mut fates {
+        match fate {
+            Fate::Deferred { suffix, .. } if is_compound(suffix) => {
+                *fate = match cut(host, suffix) {
+                    Ok(parcels) => {
+                        let mut fates = commit(host, parcels, shelve);
+                        hold_deferred(host, &mut fates, shelve);
+                        Fate::Cut(suffix.id(), fates)
+                    }
+                    Err(error) => Fate::Failed(Problem::of_store(&error)),
+                };
+            }
+            _ => hold_deferred(host, std::slice::from_mut(fate), shelve),
+        }
+    }
+    fates
+}
+
+/// What this calls deferred has yet to be held.
+fn commit(host: &dyn Host, suffixes: Vec<Arc<Verified>>, shelved: bool) -> Vec<Fate> {
     let outcomes = match if suffixes.is_empty() { Ok(Vec::new()) } else { host.admit(&suffixes) } {
         Ok(outcomes) => outcomes,
         Err(deferral) => return suffixes.iter().map(|_| Fate::Failed(Problem::Deferred(deferral.clone()))).collect(),
@@ -50,14 +84,23 @@ pub(crate) fn admit(host: &dyn Host, suffixes: Vec<Arc<Verified>>, shelve: bool)
         Admit::Known => Fate::Known(suffix),
         Admit::Refused(refusal) => Fate::Failed(Problem::Refused(refusal.to_string())),
         Admit::Deferred(missing) if suffix.seals().is_empty() => Fate::Failed(Problem::missing(&missing)),
-        Admit::Deferred(missing) => match hold(host, &suffix, shelve) {
-            Ok(()) => Fate::Deferred { suffix, missing, shelved: shelve },
-            Err(error) => {
-                Fate::Failed(Problem::deferred(format!("{missing} is missing, and the suffix cannot be held: {error}")))
-            }
-        },
+        Admit::Deferred(missing) => Fate::Deferred { suffix, missing, shelved },
     };
     suffixes.into_iter().zip(outcomes).map(fate).collect()
+}
+
+/// Holds all that are deferred, or fails them all.
+fn hold_deferred(host: &dyn Host, fates: &mut [Fate], shelve: bool) {
+    let deferred =
+        fates.iter().filter_map(|it| if let Fate::Deferred { suffix, .. } = it { Some(&**suffix) } else { None });
+    let Err(error) = hold(host, &Vec::from_iter(deferred), shelve) else { return };
+    for fate in fates {
+        if let Fate::Deferred { missing, .. } = fate {
+            *fate = Fate::Failed(Problem::deferred(format!(
+                "{missing} is missing, and the suffix cannot be held: {error}"
+            )));
+        }
+    }
 }
 
 /// The fate of each spool, in order.

@@ -6,12 +6,14 @@
 mod arrival;
 mod batch;
 mod commits;
+mod cut;
 mod import;
 mod inbox;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use batch::{Batch, Import, Sharing, Work};
+pub(crate) use cut::{cut, is_compound};
 pub(crate) use import::{Fate, admit};
 pub(crate) use inbox::Pushed;
 

@@ -18,7 +18,7 @@ impl Span {
     }
 }
 
-/// A *bundle* is held history that is not one tick: loose lanes, or a file of several ticks or shifts.
+/// A *bundle* is loose lanes that came together.
 pub(crate) trait Holdings {
     fn admitted_tips(&self, writer: WriterId) -> Vec<Tip>;
     fn has_admitted(&self, writer: WriterId, tip: Tip) -> bool;

@@ -1,19 +1,55 @@
 //! What became of a suffix, and who must hear of it.
 
-use crate::held::is_compound;
 use crate::intake::{Fate, Imported, Origin, Source};
 use crate::message::{Message, Outcome};
 use crate::{Exchange, Problem};
 use std::collections::BTreeSet;
+use twinlaw_history::Hash;
 use twinlaw_store::Verified;
 
 impl Exchange {
     /// `source` is none for a suffix that was tried again after waiting.
     pub(super) fn on_fate(&mut self, fate: Fate, origin: Origin, source: Option<Source>) {
         if source == Some(Source::Shelf) {
-            self.held.on_shelved_read(if let Fate::Failed(problem) = &fate { Some(problem) } else { None });
+            self.held.on_shelved_read(fate.failure());
         }
-        let result = match fate {
+        let result = self.act_on_fate(fate, origin, source);
+        if let Some(Source::File(file)) = source {
+            self.intake.answer_file(file, result);
+        }
+    }
+
+    /// The worst of the parcels' answers stands for the whole: a failure, and then a missing cause.
+    fn act_on_cut(
+        &mut self,
+        id: Hash,
+        fates: Vec<Fate>,
+        origin: Origin,
+        source: Option<Source>,
+    ) -> Result<Imported, Problem> {
+        let is_safe =
+            |fate: &Fate| !matches!(fate, Fate::Deferred { shelved: false, .. } | Fate::Failed(Problem::Deferred(_)));
+        let (is_safe, mut problem) = (fates.iter().all(is_safe), fates.iter().find_map(Fate::failure).cloned());
+        let mut entries = 0;
+        for fate in fates {
+            match self.act_on_fate(fate, origin, source) {
+                Ok(imported) => entries += imported.entries,
+                Err(next) => _ = problem.get_or_insert(next),
+            }
+        }
+        // An earlier release shelved files uncut.
+        if is_safe {
+            self.held.unshelve(&self.node, id);
+        }
+        if let Some(problem) = problem.as_mut().filter(|_| entries > 0) {
+            *problem.reason_mut() +=
+                &format!(". Other shifts or ticks, with {entries} entries, lacked nothing and are admitted");
+        }
+        problem.map_or(Ok(Imported { outcome: "admitted", entries }), Err)
+    }
+
+    fn act_on_fate(&mut self, fate: Fate, origin: Origin, source: Option<Source>) -> Result<Imported, Problem> {
+        match fate {
             Fate::Admitted(suffix, entries) => {
                 self.on_held(&suffix, origin, entries);
                 self.on_admitted(&suffix, origin);
@@ -36,7 +72,7 @@ impl Exchange {
             }
             Fate::Deferred { suffix, missing, shelved } => {
                 let problem = Problem::missing(&missing);
-                let writer = suffix.seals().last().map(|seal| seal.writer).filter(|_| shelved && !is_compound(&suffix));
+                let writer = suffix.seals().last().map(|seal| seal.writer).filter(|_| shelved);
                 let has_room = self.held.defer(&self.node, suffix, missing, origin, shelved);
                 writer.filter(|_| has_room).into_iter().for_each(|writer| self.settle_owed(writer));
                 if !has_room && let Some(Source::Transfer(transfer)) = source {
@@ -45,13 +81,11 @@ impl Exchange {
                 }
                 Err(problem)
             }
+            Fate::Cut(id, fates) => self.act_on_cut(id, fates, origin, source),
             Fate::Failed(problem) => {
                 self.on_failed(&problem, origin, source);
                 Err(problem)
             }
-        };
-        if let Some(Source::File(file)) = source {
-            self.intake.answer_file(file, result);
         }
     }
 

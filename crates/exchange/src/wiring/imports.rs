@@ -8,7 +8,8 @@ use twinlaw_history::{Role, Witness};
 use twinlaw_store::Spool;
 
 impl Exchange {
-    /// Admits a suffix that came as a file, whole or not at all. One that lacks a cause is held durably.
+    /// Admits a suffix that came as a file, in one commit. If it lacks a cause, each of its shifts and ticks is admitted
+    /// whole or held durably.
     pub fn import(&mut self, suffix: Spool, reply: Reply<Imported>) {
         self.intake.push_file(suffix, reply);
     }

@@ -2,7 +2,6 @@
 
 use crate::{Code, Error, IncomingLanes, LaneAnswer, Replica};
 use bytes::Bytes;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_exchange::{
     Admit, Answer, Commit, Deferral, Delay, Incoming, Introduced, Kept, LaneRequest, Problem, Step, WorkList,
@@ -98,7 +97,7 @@ impl twinlaw_exchange::Host for Host {
         introduced: &mut Introduced,
     ) -> Result<(Spool, Vec<String>), Deferral> {
         self.0.end_open_shift(snapshot)?;
-        let excerpt = self.0.excerpt_after(snapshot, lanes, &BTreeSet::new(), introduced)?;
+        let excerpt = self.0.causes(snapshot, lanes, introduced)?;
         Ok((excerpt.spool, excerpt.unproven))
     }
 

@@ -114,6 +114,7 @@ impl Run {
         let deadline_ms = self.world.now_ms() + GIVE_UP_MS_MAX;
         while let Some(reason) = self.still_deferred() {
             demand!("convergence", self.world.now_ms() < deadline_ms, "{reason}");
+            self.revoke_awaited_plants();
             self.run_for(ADOPT_MS_MAX);
         }
         self.converge();
@@ -133,7 +134,7 @@ impl Run {
         deferred.or(failed)
     }
 
-    fn status(&mut self, node: NodeId) -> Status {
+    pub(super) fn status(&mut self, node: NodeId) -> Status {
         let pending = self.world.begin(node, Core::status);
         self.wait(node, pending).expect("a healthy node gives its status")
     }
@@ -228,6 +229,7 @@ impl Run {
                 // The writer of a missing pack is asked for it only when it syncs.
                 self.offline_tablets().into_iter().for_each(|tablet| self.sync(tablet, plant));
                 self.run_for(REBUILD_MS);
+                self.revoke_awaited_plants();
             }
         }
         self.give_up_stranded(plant, tablet);

@@ -1,6 +1,6 @@
 //! A node is destroyed and never comes back, and an operator revokes it or, if it is a plant, may retire it instead.
 //!
-//! Until then others may rightly wait for it. Afterwards nothing may.
+//! Until then others may rightly wait for it. Afterwards nothing may, but for history that lacks a retired plant's pack.
 
 use super::Run;
 use crate::NodeId;
@@ -95,6 +95,23 @@ impl Run {
                 self.run_for(RETRY_MS);
             }
         }
+    }
+
+    /// A retired plant may still have its own packs. If history awaits one that is destroyed, the operator revokes it.
+    pub(super) fn revoke_awaited_plants(&mut self) {
+        for (index, Departure { node, is_retired, .. }) in self.faults.departures.clone().into_iter().enumerate() {
+            let name = self.world.identity(node).enrolment().name().to_owned();
+            let plants = self.plants.clone();
+            let is_awaited = |plant| {
+                let deferred = self.status(plant).exchange.deferred;
+                deferred.iter().any(|it| it.awaits.contains(&name))
+            };
+            if is_retired && plants.into_iter().any(is_awaited) {
+                self.check.tally.add("retired plants revoked, since their packs were awaited", 1);
+                self.faults.departures[index] = Departure { node, is_retired: false, told: None };
+            }
+        }
+        self.settle_departures();
     }
 
     fn tell_of_departure(&mut self, index: usize) -> Option<()> {

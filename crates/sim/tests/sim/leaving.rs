@@ -1,6 +1,6 @@
 //! Nodes that are retired or revoked.
 
-use crate::regressions::{file_of, under_many_timers};
+use crate::regressions::{file_of, hold_step, order, under_many_timers};
 use crate::split_fleet::*;
 use std::collections::BTreeSet;
 use twinlaw_runtime::Contents;
@@ -47,4 +47,27 @@ fn a_plant_of_which_only_history_has_come_can_be_retired_so_that_no_adoption_wai
     retire(&mut fleet.world, south, &["far"]);
     fleet.world.run_for(ADOPTED_MS);
     fleet.assert_shift_is_read();
+}
+
+#[test]
+fn a_retired_plants_order_is_not_shown_in_pieces_until_its_file_comes_or_an_operator_gives_it_up() {
+    for has_file in [true, false] {
+        let Fleet { mut world, north, south, west, tablet } = split_fleet();
+        retire(&mut world, south, &["north"]);
+        world.order(north, &order("both", &[hold_step("A", "H"), hold_step("C", "H")])).unwrap();
+        world.sync(tablet, north).unwrap();
+        count(&mut world, tablet, "A");
+        world.sync(tablet, south).unwrap_err();
+        world.run_for(LONG_MS);
+        assert!(world.read(west, "A").is_err());
+        let deferred = world.status(west).unwrap().exchange.deferred;
+        assert!(!deferred.is_empty() && deferred.iter().all(|it| it.awaits == ["north"]), "{deferred:?}");
+
+        match has_file {
+            true => _ = world.import(south, &file_of(&world, north, &Contents::Everything)).unwrap(),
+            false => _ = give_up(&mut world, south, "north"),
+        }
+        world.run_for(ADOPTED_MS);
+        assert_eq!((cycles(&world, west, "A"), world.read(west, "C").is_ok()), ("1".into(), has_file));
+    }
 }

@@ -1,3 +1,4 @@
+mod adopting;
 mod backlog;
 mod causes;
 mod clones;

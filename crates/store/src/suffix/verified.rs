@@ -194,6 +194,23 @@ impl Verified {
         Ok(runs)
     }
 
+    pub fn pack_count(&self) -> usize {
+        self.facts().packs.len()
+    }
+
+    /// Whether the pack with this index in the suffix has a seal.
+    pub fn is_sealed(&self, index: usize) -> bool {
+        self.facts().packs[index].seal.is_some()
+    }
+
+    /// Its packs that have a run or a plan.
+    pub fn history_packs(&self) -> impl Iterator<Item = Result<bytes::Bytes>> {
+        let packs = self.facts().packs.iter().enumerate().filter(|(_, pack)| {
+            pack.first_run.is_some() || pack.mentions.iter().any(|(_, it)| matches!(it, Mention::Plan(_)))
+        });
+        packs.map(|(index, _)| self.pack_bytes(index))
+    }
+
     /// The pack with this index in the suffix.
     pub fn pack_bytes(&self, index: usize) -> Result<bytes::Bytes> {
         let pack = &self.facts().packs[index];

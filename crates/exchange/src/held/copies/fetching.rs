@@ -24,8 +24,7 @@ fn with_enrolment(host: &dyn Host, suffix: &Verified) -> Result<Arc<Spool>, Erro
     // The shelf's copy has checksums, and the one that was staged may have lain there for days without.
     let packs = host.store().shelf().load(suffix.id())?.map_or_else(|| suffix.spool().clone(), Arc::new);
     let (log, last) = (host.store().snapshot(), suffix.seals().last());
-    // Any other suffix is named by its bytes.
-    let last = last.filter(|seal| name_of(suffix) == Hash(seal.tip.id.0) && suffix.enrolment(seal.writer).is_none());
+    let last = last.filter(|seal| suffix.enrolment(seal.writer).is_none());
     let Some(enrolment) = last.and_then(|seal| log.enrolment(seal.writer)) else { return Ok(packs) };
     let (mut spool, mut first) = (host.store().spool(), PackBuilder::default());
     first.push(&Item::Enrolment(enrolment.clone()));
@@ -52,7 +51,7 @@ fn take(host: &dyn Host, spools: Vec<Spool>) -> Taken {
             }
             Ok(suffix)
         });
-        match (held, taken.fates.pop_if(|fate| matches!(fate, Fate::Failed(Problem::Deferred(_))))) {
+        match (held, taken.fates.pop_if(|fate| matches!(fate.failure(), Some(Problem::Deferred(_))))) {
             (Ok(suffix), None) => taken.names.push(name_of(&suffix)),
             (Err(error @ (Error::Refused(_) | Error::Missing(_))), _) => {
                 tracing::warn!(%error, "another plant's stuck suffix cannot be held here");
@@ -87,6 +86,10 @@ impl Held {
         tell(node, id, Talk::Stuck(Vec::new()));
     }
 
+    pub(in crate::held) fn has_room_for_copies(&self) -> bool {
+        self.room.size_bytes().max(self.loose.size_bytes()) < HELD_BYTES_MAX
+    }
+
     pub fn fetch_copies(&mut self, node: &mut Node, fetch: &Fetch) {
         self.copies.note_copied();
         let (now_ms, copies) = (node.now_ms(), &self.copies);
@@ -94,12 +97,10 @@ impl Held {
         if !copies.is_behind() || copies.fetch.is_some() || now_ms < copies.rest_ms || fetch.is_lagging(node) {
             return;
         }
-        if self.room.size_bytes().max(self.loose.size_bytes()) >= HELD_BYTES_MAX {
-            tracing::error!("too much is deferred here for this plant to copy what is stuck at the others");
-            return self.copies.wanted.clear();
-        }
-        let (view, usable) = (node.view().clone(), node.link_ids(|link| link.mesh && link.is_responsive(now_ms)));
-
+        // Without room, what is wanted stays so. No pack is then taken to be gone, since it may be among that.
+        let has_room = self.has_room_for_copies();
+        let (view, usable) =
+            (node.view().clone(), node.link_ids(|link| has_room && link.mesh && link.is_responsive(now_ms)));
         let is_here = |end: ChainTip| {
             self.room.get(&end).is_some_and(|it| it.is_shelved()) || view.holds_seal(end.0, end.1).unwrap_or(false)
         };

@@ -5,7 +5,7 @@
 
 mod fetching;
 
-use super::room::{is_compound, key_of, name_of};
+use super::room::{key_of, name_of};
 use crate::LinkId;
 use crate::message::ChainTip;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,14 +15,14 @@ use twinlaw_store::Verified;
 /// The suffixes in one list or one fetch, and the bytes after which a fetch takes no more.
 const BATCH_SUFFIXES: usize = 256;
 const BATCH_BYTES: u64 = 16 << 20;
-/// More than a shelf takes.
-const NAMES_MAX: usize = 200_000;
+/// As many as a shelf takes.
+const NAMES_MAX: usize = twinlaw_store::limits::SHELF_SUFFIXES as usize;
 
 /// A stuck suffix, as other plants are told of it.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Listed {
     pub name: Hash,
-    /// Its last seal, if it is one shift or tick.
+    /// Its last seal, unless it is loose lanes.
     pub end: Option<ChainTip>,
     pub size_bytes: u64,
 }
@@ -30,11 +30,7 @@ cbor_struct!(Listed { name, end, size_bytes });
 
 impl Listed {
     pub(super) fn of(suffix: &Verified) -> Listed {
-        Listed {
-            name: name_of(suffix),
-            end: key_of(suffix).filter(|_| !is_compound(suffix)),
-            size_bytes: suffix.size_bytes(),
-        }
+        Listed { name: name_of(suffix), end: key_of(suffix), size_bytes: suffix.size_bytes() }
     }
 }
 
@@ -95,21 +91,25 @@ impl Copies {
     }
 
     /// An empty list ends what the peer had when the link opened.
-    pub fn on_listed(&mut self, link: LinkId, list: Vec<Listed>) {
+    /// An error ends the link, whose next opening lists them all again.
+    pub fn on_listed(&mut self, link: LinkId, list: Vec<Listed>) -> Result<(), &'static str> {
         if list.is_empty() {
             self.listed.insert(link);
             self.note_copied();
         }
         for listed in list.into_iter().filter(|listed| !self.seen.contains(&listed.name)) {
-            if self.wanted.len() < NAMES_MAX {
-                self.wanted.entry(listed.name).or_insert((listed, BTreeSet::new())).1.insert(link);
+            if self.wanted.len() >= NAMES_MAX && !self.wanted.contains_key(&listed.name) {
+                return Err("more is stuck at the other plants than a shelf takes");
             }
+            self.wanted.entry(listed.name).or_insert((listed, BTreeSet::new())).1.insert(link);
         }
+        Ok(())
     }
 
     fn note_copied(&mut self) {
-        let is_copied = |link: &LinkId| !self.wanted.values().any(|(_, holders)| holders.contains(link));
-        self.copied.extend(self.listed.extract_if(.., is_copied));
+        let (behind, copied): (BTreeSet<_>, _) = self.listed.iter().partition(|link| self.is_behind_on(**link));
+        self.listed = behind;
+        self.copied.extend(copied);
     }
 
     pub fn has_copied(&self, link: LinkId) -> bool {
@@ -119,6 +119,11 @@ impl Copies {
     /// Whether another plant may have something stuck that this one lacks.
     pub fn is_behind(&self) -> bool {
         !self.wanted.is_empty()
+    }
+
+    /// Whether the plant on this link has listed something that this one has yet to copy.
+    pub fn is_behind_on(&self, link: LinkId) -> bool {
+        self.wanted.values().any(|(_, holders)| holders.contains(&link))
     }
 
     pub fn is_fetching_on(&self, link: LinkId) -> bool {
@@ -198,14 +203,14 @@ mod tests {
     fn a_suffix_is_wanted_until_it_comes_or_every_holder_has_answered_without_it() {
         let mut copies = Copies::default();
         let fetch = |copies: &mut Copies| copies.begin_fetch(|_| false, |holders| holders.first().copied()).unwrap();
-        [1, 2].into_iter().for_each(|link| copies.on_listed(LinkId(link), vec![listed(7), listed(8)]));
+        [1, 2].into_iter().for_each(|link| copies.on_listed(LinkId(link), vec![listed(7), listed(8)]).unwrap());
         fetch(&mut copies);
         copies.end_fetch(vec![listed(7).name], Some(100));
         for link in [1, 2] {
             assert_eq!(fetch(&mut copies), (LinkId(link), vec![listed(8).name]));
             copies.end_fetch(Vec::new(), None);
         }
-        copies.on_listed(LinkId(3), vec![listed(7)]);
+        copies.on_listed(LinkId(3), vec![listed(7)]).unwrap();
         assert!(!copies.is_behind());
     }
 }

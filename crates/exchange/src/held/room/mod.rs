@@ -10,7 +10,7 @@ pub use deferred::Deferred;
 pub(crate) use stage::Stage;
 pub(crate) use stretches::Gapless;
 pub use waiting::name_of;
-pub(crate) use waiting::{Waiting, is_compound, key_of};
+pub(crate) use waiting::{Waiting, key_of};
 
 use crate::LinkId;
 use crate::intake::Origin;
@@ -194,7 +194,7 @@ impl Room {
             new.ask_ms = if new.missing == old.missing { old.ask_ms } else { new.ask_ms };
             (new.since_ms, new.asked_ms, new.unfilled_by) =
                 (old.since_ms, old.asked_ms.clone(), old.unfilled_by.clone());
-        } else if !shelved && (self.unshelved_bytes >= ROOM_BYTES_MAX || self.waiting.len() >= ROOM_SUFFIXES_MAX) {
+        } else if !shelved && (self.unshelved_bytes >= ROOM_BYTES_MAX || self.unshelved.len() >= ROOM_SUFFIXES_MAX) {
             return false;
         }
         // Added before the old one goes, so that a tick never finds neither.

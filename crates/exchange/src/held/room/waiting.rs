@@ -83,20 +83,13 @@ impl Waiting {
     }
 }
 
-/// Whether a suffix, such as a file, has several shifts or ticks. Each may be admissible though the whole is not, so
-/// holding it never counts as holding them.
-pub(crate) fn is_compound(suffix: &Verified) -> bool {
-    suffix.seals().iter().filter(|seal| !seal.more).nth(1).is_some()
-}
-
-/// A suffix's last seal, so that a chain's suffixes lie together and in order. A compound one is in no chain.
+/// A suffix's last seal, so that a chain's suffixes lie together and in order. Each is one shift or tick.
 pub(crate) fn key_of(suffix: &Verified) -> Option<ChainTip> {
-    let seal = suffix.seals().last()?;
-    Some((if is_compound(suffix) { WriterId(suffix.id().0) } else { seal.writer }, seal.tip))
+    suffix.seals().last().map(|seal| (seal.writer, seal.tip))
 }
 
-/// What every plant calls a held suffix: the id of its last seal if it is one shift or tick, since copies of that differ
-/// in what comes with the packs, and otherwise its own id.
+/// What every plant calls a held suffix: the id of its last seal, since its copies differ in what comes with the packs.
+/// Loose lanes go by their own id.
 pub fn name_of(suffix: &Verified) -> Hash {
-    suffix.seals().last().filter(|_| !is_compound(suffix)).map_or(suffix.id(), |seal| Hash(seal.tip.id.0))
+    suffix.seals().last().map_or(suffix.id(), |seal| Hash(seal.tip.id.0))
 }

@@ -1,14 +1,14 @@
 //! Choosing the runs of the next adoption, among those whose missing packs are gone for good.
 
 use super::stock::{Goods, Lane, Stock, key};
-use crate::{Replica, Result};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::{Code, Error, Replica, Result};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_exchange::Orphans;
 use twinlaw_history::{EntryId, Item, Outline, Pack, Position, Run, Tip, WriterId, vouch};
 use twinlaw_store::{Missing, Outcome, Verified};
 
-/// One adoption takes no further suffixes once they have this many bytes.
+/// One adoption takes no more bytes than this before compression, unless they cannot be adopted apart.
 const BATCH_BYTES: u64 = 8 << 20;
 
 type Suffixes = [Arc<Verified>];
@@ -19,85 +19,140 @@ type Suffixes = [Arc<Verified>];
 /// Loose runs go first, and what builds on them is then admitted under its own seal. A sealed suffix is adopted only
 /// when that cannot be: it follows a gap, or a loose run has no proof but a later run in that suffix.
 pub(super) fn choose(replica: &Replica, orphans: &Orphans) -> Result<Option<Goods>> {
-    let Orphans { loose, after_gap, supported, in_pieces, with_pieces, .. } = orphans;
+    let Orphans { after_gap, supported, in_pieces, with_pieces, .. } = orphans;
     let snapshot = replica.store().snapshot();
     for suffix in after_gap.iter().chain(supported).chain(in_pieces).chain(with_pieces) {
         if !matches!(snapshot.check(suffix)?, Outcome::Deferred(_)) {
             return Ok(None);
         }
     }
-    for batch in batches(loose) {
-        let (stock, _) = admissible(replica, orphans, batch, &[])?;
-        if !stock.is_empty() {
-            return stock.into_goods().map(Some);
-        }
+    let mut search = Search { replica, orphans, too_large: None };
+    match search.run()? {
+        Some(goods) => Ok(Some(goods)),
+        None => search.too_large.map_or(Ok(Some(Goods::default())), Err),
     }
-    let is_whole = |suffix: &&Arc<Verified>| after_gap.iter().chain(supported).any(|it| Arc::ptr_eq(it, suffix));
-    let all_whole: Vec<_> = orphans.sealed.iter().filter(is_whole).cloned().collect();
-    for suffixes in [after_gap, &all_whole] {
-        if let Some(stock) = whole(replica, orphans, suffixes, &[])? {
-            return stock.into_goods().map(Some);
-        }
-    }
-    for batch in batches(in_pieces) {
-        let (stock, _) = admissible(replica, orphans, &beside(loose, batch), batch)?;
-        if !stock.is_empty() {
-            return stock.into_goods().map(Some);
-        }
-    }
-    for batch in batches(in_pieces) {
-        if let Some(stock) = whole(replica, orphans, with_pieces, batch)? {
-            return stock.into_goods().map(Some);
-        }
-    }
-    Ok(Some(Goods::default()))
 }
 
-fn batches(mut suffixes: &Suffixes) -> impl Iterator<Item = &Suffixes> {
-    std::iter::from_fn(move || {
-        let mut size_bytes = 0;
-        let has_room = |suffix: &&Arc<Verified>| {
-            size_bytes += suffix.size_bytes();
-            size_bytes - suffix.size_bytes() < BATCH_BYTES
-        };
-        suffixes.split_off(..suffixes.iter().take_while(has_room).count()).filter(|batch| !batch.is_empty())
-    })
+struct Search<'a> {
+    replica: &'a Replica,
+    orphans: &'a Orphans,
+    /// A batch that is too large for one tick holds up no other.
+    too_large: Option<Error>,
+}
+
+impl<'a> Search<'a> {
+    fn run(&mut self) -> Result<Option<Goods>> {
+        let Search { replica, orphans, .. } = *self;
+        let Orphans { loose, sealed, after_gap, supported, in_pieces, with_pieces, .. } = orphans;
+        for batch in self.batches(loose)? {
+            if let Some(goods) = self.goods(admissible(replica, orphans, &batch, &[]).map(|(stock, _)| stock))? {
+                return Ok(Some(goods));
+            }
+        }
+        let whole_ids = BTreeSet::from_iter(after_gap.iter().chain(supported).map(|suffix| suffix.id()));
+        let all_whole = Vec::from_iter(sealed.iter().filter(|suffix| whole_ids.contains(&suffix.id())).cloned());
+        for suffixes in [after_gap, &all_whole] {
+            if let Some(goods) = self.whole(suffixes, &[])? {
+                return Ok(Some(goods));
+            }
+        }
+        let batches = self.batches(in_pieces)?;
+        for batch in &batches {
+            let stock = admissible(replica, orphans, &beside(loose, batch), batch).map(|(stock, _)| stock);
+            if let Some(goods) = self.goods(stock)? {
+                return Ok(Some(goods));
+            }
+        }
+        for batch in &batches {
+            if let Some(goods) = self.whole(with_pieces, batch)? {
+                return Ok(Some(goods));
+            }
+        }
+        Ok(None)
+    }
+
+    /// None if the stock is empty, or too large.
+    fn goods(&mut self, stock: Result<Stock<'_>>) -> Result<Option<Goods>> {
+        match stock.and_then(|stock| (!stock.is_empty()).then(|| stock.into_goods()).transpose()) {
+            Err(error) if error.kind() == Code::TooLarge => {
+                self.too_large = Some(error);
+                Ok(None)
+            }
+            goods => goods,
+        }
+    }
+
+    /// No batch rests on a later one, and no knot is cut. Each chain stays in order.
+    fn batches(&self, suffixes: &Suffixes) -> Result<Vec<Vec<Arc<Verified>>>> {
+        let (knot, fleet) =
+            (|suffix: &Arc<Verified>| self.orphans.knots[&suffix.id()], self.replica.identity().fleet());
+        let (mut sorted, mut batches, mut batch_bytes) = (suffixes.to_vec(), Vec::<Vec<_>>::new(), 0);
+        sorted.sort_by_key(knot);
+        for knot in sorted.chunk_by(|a, b| knot(a) == knot(b)) {
+            let size_bytes = knot.iter().map(|it| it.spool().raw_bytes(fleet)).sum::<Result<u64, _>>()?;
+            batch_bytes += size_bytes;
+            match batches.last_mut().filter(|_| batch_bytes <= BATCH_BYTES) {
+                Some(batch) => batch.extend_from_slice(knot),
+                None => {
+                    batches.push(knot.to_vec());
+                    batch_bytes = size_bytes;
+                }
+            }
+        }
+        Ok(batches)
+    }
+
+    /// Some of `suffixes` that can be adopted whole, none of which follows one that cannot, with what can be read of `pieces`.
+    fn whole(&mut self, suffixes: &Suffixes, pieces: &Suffixes) -> Result<Option<Goods>> {
+        let (log, mut left_out) = (self.replica.store().snapshot(), BTreeSet::new());
+        for (writer, tip) in self.orphans.sealed.iter().flat_map(seals) {
+            left_out.extend((!log.holds_seal(writer, tip)?).then_some((writer, tip)));
+        }
+        for batch in self.batches(suffixes)? {
+            let stock = self.whole_of(batch, pieces, &mut left_out);
+            if let Some(goods) = self.goods(stock)? {
+                return Ok(Some(goods));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The same for one batch. Those that it has are taken from `left_out`.
+    fn whole_of(
+        &self,
+        mut batch: Vec<Arc<Verified>>,
+        pieces: &Suffixes,
+        left_out: &mut BTreeSet<(WriterId, Tip)>,
+    ) -> Result<Stock<'a>> {
+        while !batch.is_empty() {
+            let sealed = [&batch, pieces].concat();
+            let (stock, is_whole) =
+                admissible(self.replica, self.orphans, &beside(&self.orphans.loose, &sealed), &sealed)?;
+            let (count, mut is_whole, mut kept) = (batch.len(), is_whole.into_iter(), BTreeSet::new());
+            batch.retain(|suffix| {
+                let before = suffix.seals().first().and_then(|seal| Some((seal.writer, seal.previous?)));
+                let stays = is_whole.next() == Some(true)
+                    && before.is_none_or(|it| kept.contains(&it) || !left_out.contains(&it));
+                kept.extend(seals(suffix).filter(|_| stays));
+                stays
+            });
+            if batch.len() == count {
+                kept.iter().for_each(|seal| _ = left_out.remove(seal));
+                return Ok(stock);
+            }
+        }
+        Ok(Stock::new(self.replica))
+    }
+}
+
+fn seals(suffix: &Arc<Verified>) -> impl Iterator<Item = (WriterId, Tip)> {
+    suffix.seals().iter().map(|seal| (seal.writer, seal.tip))
 }
 
 /// The loose lanes that share a part with these suffixes.
 fn beside(loose: &Suffixes, suffixes: &Suffixes) -> Vec<Arc<Verified>> {
     let parts: BTreeSet<_> = suffixes.iter().flat_map(|suffix| suffix.parts()).collect();
     loose.iter().filter(|lanes| lanes.parts().any(|part| parts.contains(part))).cloned().collect()
-}
-
-/// Some of `suffixes` that can be adopted whole, none of which follows one that cannot, with what can be read of `pieces`.
-fn whole<'a>(
-    replica: &'a Replica,
-    orphans: &Orphans,
-    suffixes: &Suffixes,
-    pieces: &Suffixes,
-) -> Result<Option<Stock<'a>>> {
-    let ends = |suffix: &Arc<Verified>| Vec::from_iter(suffix.seals().iter().map(|seal| (seal.writer, seal.tip)));
-    let mut left_out: BTreeSet<(WriterId, Tip)> = orphans.sealed.iter().flat_map(ends).collect();
-    for batch in batches(suffixes) {
-        let mut batch = batch.to_vec();
-        batch.iter().flat_map(ends).for_each(|end| _ = left_out.remove(&end));
-        while !batch.is_empty() {
-            let sealed = [&batch, pieces].concat();
-            let (stock, is_whole) = admissible(replica, orphans, &beside(&orphans.loose, &sealed), &sealed)?;
-            let (count, mut is_whole) = (batch.len(), is_whole.into_iter());
-            batch.retain(|suffix| {
-                let mut before = suffix.seals().iter().filter_map(|seal| Some((seal.writer, seal.previous?)));
-                let stays = is_whole.next() == Some(true) && !before.any(|end| left_out.contains(&end));
-                left_out.extend(ends(suffix).into_iter().filter(|_| !stays));
-                stays
-            });
-            if batch.len() == count {
-                return Ok(Some(stock).filter(|stock| !stock.is_empty()));
-            }
-        }
-    }
-    Ok(None)
 }
 
 /// The runs of `loose` and `sealed` that the store would admit, and for each of `sealed` whether that is all of its
@@ -111,8 +166,10 @@ fn admissible<'a>(
     let mut stock = Stock::new(replica);
     loose.iter().try_for_each(|lanes| stock.add_shelved(lanes).map(drop))?;
     for suffix in &orphans.sealed {
-        let shares_lanes = suffix.parts().any(|part| stock.lanes.contains_key(part));
-        for bytes in suffix.spool().packs().filter(|_| shares_lanes) {
+        if !suffix.parts().any(|part| stock.lanes.contains_key(part)) {
+            continue;
+        }
+        for bytes in suffix.history_packs() {
             for run in Pack::parse(bytes?, stock.snapshot.fleet())?.items()?.iter().filter_map(Item::run) {
                 // A loose run may be only the start of it, which its writer sealed in another life.
                 let is_in_run = |(_, last): &(_, Position), _: &mut _| run.count_through(*last).is_some();
@@ -133,20 +190,17 @@ fn admissible<'a>(
     stock.plans.retain(|id, _| cited.contains(id));
     let is_stocked = |run: &Run| stock.lanes.get(run.part()).is_some_and(|lane| lane.contains_key(&key(run)));
     let is_whole: Vec<_> = runs.iter().map(|runs| runs.iter().all(is_stocked)).collect();
-    let mut intact_ends = BTreeSet::new();
+    let mut intact_seals = BTreeSet::new();
     for ((suffix, runs), _) in sealed.iter().zip(runs).zip(&is_whole).filter(|(_, is_whole)| **is_whole) {
-        // A file can have several chains, of which only some follow a gap.
-        let mut has_gap = BTreeMap::<_, bool>::new();
-        for seal in suffix.seals() {
-            let follows_gap = match seal.previous.filter(|tip| !intact_ends.contains(&(seal.writer, *tip))) {
-                Some(tip) => !stock.snapshot.holds_seal(seal.writer, tip)?,
-                None => false,
-            };
-            intact_ends.extend((!follows_gap).then_some((seal.writer, seal.tip)));
-            *has_gap.entry(seal.writer).or_default() |= follows_gap;
+        let Some(first) = suffix.seals().first() else { continue };
+        let follows_gap = match first.previous.filter(|tip| !intact_seals.contains(&(first.writer, *tip))) {
+            Some(tip) => !stock.snapshot.holds_seal(first.writer, tip)?,
+            None => false,
+        };
+        if !follows_gap {
+            intact_seals.extend(seals(suffix));
+            stock.intact.extend(runs.iter().filter(|run| run.writer() == first.writer).map(|run| run.last().id));
         }
-        let intact = runs.iter().filter(|run| has_gap.get(&run.writer()) == Some(&false));
-        stock.intact.extend(intact.map(|run| run.last().id));
     }
     Ok((stock, is_whole))
 }

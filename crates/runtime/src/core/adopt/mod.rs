@@ -104,8 +104,9 @@ impl Core {
 
     fn on_adoption_failed(&mut self, error: Error) {
         tracing::warn!(%error, "orphans cannot be adopted");
+        let failed = if error.kind() == Code::TooLarge { Adopted::TooLarge } else { Adopted::Failed };
+        self.exchange.orphans_done(failed(error.detail().to_owned()));
         self.plant.adoptions.error = Some(error);
-        self.exchange.orphans_done(Adopted::Failed);
     }
 
     fn answer_adoption_calls(&mut self) {

@@ -3,12 +3,12 @@
 use crate::{Code, Error, Replica, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{
-    Domain, Enrolment, EntryId, Height, Item, Pack, PlanId, Position, Proof, Run, WriterId, unsealed_suffix,
+    Domain, Enrolment, EntryId, Height, Item, Pack, PhotoId, PlanId, Position, Proof, Run, WriterId, unsealed_suffix,
 };
 use twinlaw_store::{Missing, Snapshot, Source, Spool, Verified};
 
-/// Runs are held in memory while they are adopted.
-const ADOPTED_BYTES_MAX: usize = 512 << 20;
+/// Runs are held in memory while they are adopted. This is what every node takes in one tick, and so in one shift.
+const ADOPTED_BYTES_MAX: usize = twinlaw_store::limits::SUFFIX_RAW_BYTES as usize;
 
 /// One lane's runs, each with its proof if it has one. By first height, which is a causal order.
 pub(super) type Lane = BTreeMap<(Height, Position), (Run, Option<Box<Proof>>)>;
@@ -78,7 +78,7 @@ impl<'a> Stock<'a> {
                     self.plans.insert(id, item);
                 }
             }
-            Item::Photo(ref photo) => {
+            Item::Photo(ref photo) if !self.snapshot.holds_photo(PhotoId(Domain::Photo.hash(photo)))? => {
                 self.grow(photo.len())?;
                 self.photos.push(item);
             }
@@ -97,7 +97,7 @@ impl<'a> Stock<'a> {
     fn grow(&mut self, size_bytes: usize) -> Result<()> {
         self.size_bytes += size_bytes;
         match self.size_bytes > ADOPTED_BYTES_MAX {
-            true => Err(Error::new(Code::TooLarge, "an adoption is limited to 512 MiB: adopt fewer parts at a time")),
+            true => Err(Error::new(Code::TooLarge, "an adoption is limited to 1 GiB: adopt fewer parts at a time")),
             false => Ok(()),
         }
     }

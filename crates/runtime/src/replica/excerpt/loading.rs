@@ -31,6 +31,7 @@ pub(super) struct Loading {
     met: HashSet<(usize, WriterId)>,
     /// Runs that follow the first lane's in the same suffix.
     later: Vec<Run>,
+    keeps_all_proofs: bool,
     size_bytes: usize,
 }
 
@@ -40,7 +41,15 @@ impl Loading {
         (0..).zip(&wanted).for_each(|(lane, it)| places.extend(it.places.iter().map(|place| (*place, lane))));
         places.sort_unstable();
         let loaded = wanted.iter().map(|it| Vec::with_capacity(it.places.len())).collect();
-        Loading { wanted, loaded, places, met: HashSet::default(), later: Vec::new(), size_bytes: 0 }
+        Loading {
+            wanted,
+            loaded,
+            places,
+            met: HashSet::default(),
+            later: Vec::new(),
+            keeps_all_proofs: false,
+            size_bytes: 0,
+        }
     }
 
     /// For one lane, whose `later` runs will follow in the same suffix. Each of those vouches whether or not it has a
@@ -48,6 +57,11 @@ impl Loading {
     pub fn before(wanted: Wanted, later: Vec<Run>) -> Loading {
         let met = later.iter().map(|run| (0, run.writer())).collect();
         Loading { met, later, ..Loading::new(vec![wanted]) }
+    }
+
+    /// With `keeps_all_proofs`, a run keeps any proof that is held, even if it is vouched for.
+    pub fn keeping(self, keeps_all_proofs: bool) -> Loading {
+        Loading { keeps_all_proofs, ..self }
     }
 
     pub fn lanes(&self) -> usize {
@@ -92,7 +106,7 @@ impl Loading {
             leave_out_held(&wanted, &mut loaded);
             let (mut reader, needs) = (snapshot.run_reader(), needs_proof(&loaded, &self.later, proven));
             for ((place, (run, proof)), is_needed) in loaded.iter_mut().zip(needs) {
-                if !is_needed && !revoked.contains(&run.writer()) {
+                if !is_needed && !self.keeps_all_proofs && !revoked.contains(&run.writer()) {
                     *proof = None;
                 } else if proof.is_none() {
                     *proof = reader.proof(place)?.map(Box::new);

@@ -33,12 +33,35 @@ impl Replica {
         proven: &BTreeSet<EntryId>,
         introduced: &mut Introduced,
     ) -> Result<Excerpt> {
+        self.pack_lanes(snapshot, requests, proven, false, introduced)
+    }
+
+    /// As [`Replica::excerpt_after`], with every proof that is held. A plant may have to adopt these runs. It can adopt one
+    /// with a proof alone, but any other only with its voucher, and so with every shift that lies between the two.
+    pub(crate) fn causes(
+        &self,
+        snapshot: &Snapshot,
+        requests: &[LaneRequest],
+        introduced: &mut Introduced,
+    ) -> Result<Excerpt> {
+        self.pack_lanes(snapshot, requests, &BTreeSet::new(), true, introduced)
+    }
+
+    fn pack_lanes(
+        &self,
+        snapshot: &Snapshot,
+        requests: &[LaneRequest],
+        proven: &BTreeSet<EntryId>,
+        keeps_all_proofs: bool,
+        introduced: &mut Introduced,
+    ) -> Result<Excerpt> {
         let excerpt = Excerpt { spool: self.store.spool(), entries: 0, unproven: Vec::new() };
         let mut out = Output { replica: self, snapshot, introduced, pack: PackBuilder::default(), excerpt };
         for request in requests {
             let mut next = Some(request.clone());
             while let Some(request) = next.take() {
-                for lane in Loading::new(vec![Wanted::find(self, snapshot, request)?]).finish(snapshot, proven)? {
+                let loading = Loading::new(vec![Wanted::find(self, snapshot, request)?]).keeping(keeps_all_proofs);
+                for lane in loading.finish(snapshot, proven)? {
                     match lane {
                         (_, Some(loaded)) => out.lane(loaded)?,
                         (wanted, None) => {
