@@ -99,6 +99,7 @@ fn a_patch_that_damage_took_from_the_end_of_the_journal_is_reported_until_someon
     let name = tablet.disk.list().unwrap().into_iter().find(|name| name.starts_with("journal.")).unwrap();
     let before = tablet.disk.map(&name).unwrap();
     record(&tablet, &[count("B")]);
+    tablet.disk.lose_parity();
     tablet.disk.create(&name).unwrap().write_at(0, &before).unwrap();
 
     let tablet = site.copy(&tablet);

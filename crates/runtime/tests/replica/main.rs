@@ -10,6 +10,7 @@ mod reads;
 mod recalls;
 mod recording;
 mod revocation;
+mod sectors;
 mod site;
 mod spreading;
 mod ticks;

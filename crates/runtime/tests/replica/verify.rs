@@ -71,6 +71,7 @@ fn damage_is_found_though_the_caches_still_answer() {
     site.accept(&plant, &[hold("A", "H")]);
     let reading = read(&plant, "A");
     let log = plant.disk.list().unwrap().into_iter().find(|name| name.starts_with("log")).unwrap();
+    plant.disk.lose_parity();
     (0..16).for_each(|bit| plant.disk.flip_bit(&log, 8 * 200 + bit));
     assert_eq!(read(&plant, "A"), reading);
     let report = plant.verify(&mut |_| {}).unwrap();

@@ -22,6 +22,7 @@ impl Run {
         let first_byte =
             self.rng.choice(64..(disk.open(&log).ok()?.size_bytes().ok()? as usize).saturating_sub(64))? as u64;
         tracing::info!(ms = self.world.now_ms(), "{plant} has damage at byte {first_byte} of {log}");
+        disk.lose_parity();
         (0..16).for_each(|byte| disk.flip_bit(&log, 8 * (first_byte + byte)));
         self.check.tally.add("fault: damage past repair", 1);
 

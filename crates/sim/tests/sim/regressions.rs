@@ -129,6 +129,7 @@ fn a_plant_starts_though_a_pack_after_its_checkpoint_needs_a_damaged_one_before_
 
     world.crash(plant);
     let log = world.disk(plant).list().unwrap().into_iter().find(|name| name.starts_with("log.")).unwrap();
+    world.disk(plant).lose_parity();
     (10_000..10_016).for_each(|byte| world.disk(plant).flip_bit(&log, 8 * byte));
     world.start(plant).unwrap();
     assert!(world.replica(plant).store().recovery().cut_at.is_some(), "the damage was met");

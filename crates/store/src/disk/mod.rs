@@ -4,11 +4,13 @@ mod memory;
 mod real;
 mod small;
 mod temporary;
+mod unreadable;
 
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 pub use small::{read_file, replace_file};
 pub(crate) use temporary::{Temporaries, Temporary};
+pub(crate) use unreadable::{PAGE_BYTES, is_unreadable, read_or_zeros};
 
 use bytes::Bytes;
 use std::io;
@@ -76,12 +78,12 @@ pub type Syncing = std::thread::JoinHandle<io::Result<()>>;
 /// The most that is held in memory while bytes are copied from file to file.
 pub(crate) const COPY_BYTES: usize = 1 << 20;
 
-/// Copies a range of `from` to the same offsets of `to`, which may be the same file.
+/// Copies a range of `from` to the same offsets of `to`, which may be the same file. A lost sector is copied as zeros.
 pub(crate) fn copy(from: &dyn File, to: &dyn File, range: std::ops::Range<u64>) -> io::Result<()> {
     let mut buffer = Vec::new();
     for offset in range.clone().step_by(COPY_BYTES) {
         buffer.resize((range.end - offset).min(COPY_BYTES as u64) as usize, 0);
-        from.read_at(offset, &mut buffer)?;
+        read_or_zeros(from, offset, &mut buffer)?;
         to.write_at(offset, &buffer)?;
     }
     Ok(())

@@ -1,16 +1,39 @@
-//! Small files that are replaced whole: their bytes and a checksum, twice over, so that damage to one copy does
-//! not keep a node from starting.
+//! Small files that are replaced whole: their bytes and a checksum, twice over and in different pages, so that damage to
+//! one copy does not keep a node from starting.
 
-use super::Disk;
+use super::{Disk, PAGE_BYTES, read_or_zeros};
+use crate::checksum::checksum;
 use crate::{Error, Result};
 use std::io;
 use xxhash_rust::xxh3::xxh3_64;
+
+/// A copy ends with the length of its bytes, and a checksum.
+const TRAILER_BYTES: usize = 16;
+
+fn encode(bytes: &[u8]) -> Vec<u8> {
+    let (mut copy, length) = (bytes.to_vec(), bytes.len() as u64);
+    copy.resize((bytes.len() + TRAILER_BYTES).next_multiple_of(PAGE_BYTES as usize) - TRAILER_BYTES, 0);
+    let sum = checksum(&copy, [length, 0]);
+    copy.extend([length, sum].into_iter().flat_map(u64::to_le_bytes));
+    copy
+}
+
+fn decode(copy: &[u8]) -> Option<&[u8]> {
+    let (rest, sum) = copy.split_last_chunk()?;
+    let (padded, length) = rest.split_last_chunk().map(|(padded, length)| (padded, u64::from_le_bytes(*length)))?;
+    padded.get(..usize::try_from(length).ok()?).filter(|_| checksum(padded, [length, 0]).to_le_bytes() == *sum)
+}
+
+/// Earlier releases wrote each copy as just its bytes and their checksum.
+fn decode_unpadded(copy: &[u8]) -> Option<&[u8]> {
+    copy.split_last_chunk().filter(|(bytes, sum)| xxh3_64(bytes).to_le_bytes() == **sum).map(|(bytes, _)| bytes)
+}
 
 /// Durably replaces a file. After a crash it holds either the old bytes or the new. One name has one writer at a time.
 pub fn replace_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
     let draft = format!("{name}.new");
     let file = disk.create(&draft)?;
-    file.write_at(0, &[bytes, &xxh3_64(bytes).to_le_bytes()].concat().repeat(2))?;
+    file.write_at(0, &encode(bytes).repeat(2))?;
     // The name must never reach the disk before the bytes do.
     file.sync()?;
     disk.rename(&draft, name)?;
@@ -25,15 +48,19 @@ pub fn read_file(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
         file => file?,
     };
     let mut bytes = vec![0; file.size_bytes()? as usize];
-    file.read_at(0, &mut bytes)?;
+    read_or_zeros(&*file, 0, &mut bytes)?;
     let (first, second) = bytes.split_at(bytes.len() / 2);
-    let is_sound =
-        |copy: &&[u8]| copy.split_last_chunk().is_some_and(|(body, sum)| xxh3_64(body).to_le_bytes() == *sum);
-    let sound = [first, second].into_iter().find(is_sound).ok_or_else(|| Error::DamagedFile(name.to_owned()))?;
+    let Some(sound) = [first, second].into_iter().find_map(decode) else {
+        let sound = [first, second].into_iter().find_map(decode_unpadded);
+        let sound = sound.ok_or_else(|| Error::DamagedFile(name.to_owned()))?;
+        // Its copies may share a sector. If there is no room to part them now, the next read tries again.
+        let _ = replace_file(disk, name, sound);
+        return Ok(Some(sound.to_vec()));
+    };
     if first != second {
         // The sound copy gets the bytes that it has, so a torn write cannot harm it.
-        let mended = file.write_at(0, &sound.repeat(2)).and_then(|()| file.sync());
+        let mended = file.write_at(0, &encode(sound).repeat(2)).and_then(|()| file.sync());
         tracing::warn!(name, mended = mended.is_ok(), "one copy in a small file was damaged");
     }
-    Ok(Some(sound[..sound.len() - size_of::<u64>()].to_vec()))
+    Ok(Some(sound.to_vec()))
 }

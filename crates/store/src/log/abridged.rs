@@ -33,7 +33,11 @@ impl Log {
     /// A loss is remembered too, since finding it takes a search for flipped bits.
     pub fn dictionary(&self, position: u64) -> Result<Arc<Option<Vec<u8>>>> {
         let cached = self.dictionaries.read().get(&position).cloned();
-        cached.map_or_else(|| Ok(self.cache_dictionary(position, self.heal(position, true)?)), Ok)
+        cached.map_or_else(|| Ok(self.cache_dictionary(position, self.read_dictionary(position)?)), Ok)
+    }
+
+    pub(super) fn read_dictionary(&self, position: u64) -> Result<Option<Vec<u8>>> {
+        self.or_restored(position..position + Header::DICTIONARY.record_bytes(), || self.heal(position, true))
     }
 
     /// Reads the dictionary whose record starts here, if one does, and writes a damaged chunk again from its twin.

@@ -2,8 +2,10 @@
 //!
 //! Damage that reaches the end of a log looks just like a write that a crash cut short. This note tells the two apart. It
 //! is written after each commit's sync and is not synced itself, so it may be behind the log but is never ahead of it.
+//! The log's parity says the same, and is synced, but needs room on the disk.
 
 use crate::checksum::checksum;
+use crate::disk::read_or_zeros;
 use crate::{Disk, File, Result};
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -21,10 +23,10 @@ fn encode(position: u64) -> Vec<u8> {
 /// The position in the note, or 0 if there is no note that can be read.
 pub(super) fn read(disk: &dyn Disk, log: &str) -> Result<u64> {
     let mut bytes = [0; NOTE_BYTES];
-    match disk.open(&file_name(log)).and_then(|file| file.read_at(0, &mut bytes)) {
+    match disk.open(&file_name(log)).and_then(|file| read_or_zeros(&*file, 0, &mut bytes)) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => return Ok(0),
         read => read?,
-    }
+    };
     let position = u64::from_le_bytes(*bytes.first_chunk().expect("8 of 16 bytes"));
     Ok(if encode(position) == bytes { position } else { 0 })
 }
@@ -33,10 +35,10 @@ pub(super) fn read(disk: &dyn Disk, log: &str) -> Result<u64> {
 pub(super) struct Acknowledged(Option<Arc<dyn File>>);
 
 impl Acknowledged {
-    /// Takes over the note, which said `noted`, for a log that now ends at `end`.
-    pub fn open(disk: &dyn Disk, log: &str, noted: u64, end: u64) -> Result<Acknowledged> {
+    /// Takes over the note for a log that now ends at `end`.
+    pub fn open(disk: &dyn Disk, log: &str, end: u64) -> Result<Acknowledged> {
         let name = file_name(log);
-        if noted <= end {
+        if read(disk, log)? <= end {
             return Ok(Acknowledged(disk.open(&name).or_else(|_| disk.create(&name)).ok()));
         }
         // The loss has been dealt with. If the old note came back, a later torn tail would be taken for damage.

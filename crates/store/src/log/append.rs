@@ -11,6 +11,8 @@ use std::sync::Arc;
 pub(super) const ROOM_BYTES_MAX: u64 = 128 << 10;
 /// Room is made only for batches of which this many would fit in it.
 const ROOM_BATCHES_MIN: u64 = 4;
+/// Of the bytes that earlier commits had to leave without parity, a commit covers at most this many.
+const ARREARS_BYTES_MAX: u64 = 8 << 20;
 
 /// Records that were framed before they have a position.
 #[derive(Default)]
@@ -73,6 +75,8 @@ pub(crate) struct Appender {
     log: Arc<Log>,
     committed: End,
     acknowledged: Acknowledged,
+    /// Parity covers the log up to here.
+    protected: u64,
     /// The end of the open batch.
     end: End,
     /// Bytes that are not this batch's may lie past the last commit. They must be gone for good before it starts:
@@ -99,9 +103,11 @@ impl Appender {
             }
         }
         let (end, buffer) = (scan.end, Vec::new());
-        let acknowledged = Acknowledged::open(&*log.disk, &log.name, log.acknowledged, end.position)?;
+        let acknowledged = Acknowledged::open(&*log.disk, &log.name, end.position)?;
+        let protected = log.take_over_parity(end.position)?;
         let mut appender = Appender {
             log,
+            protected,
             committed: end,
             acknowledged,
             end,
@@ -113,8 +119,17 @@ impl Appender {
         };
         match appender.clear_litter() {
             // The first batch will try again.
-            Ok(()) | Err(Error::Full(_)) => Ok(appender),
-            Err(error) => Err(error),
+            Ok(()) | Err(Error::Full(_)) => appender.protect(u64::MAX),
+            Err(error) => return Err(error),
+        }
+        Ok(appender)
+    }
+
+    /// Covers this many more of the committed bytes with parity. They stand without it, and the next commit tries again.
+    fn protect(&mut self, size_bytes: u64) {
+        let end = self.committed.position.min(self.protected.max(self.log.start()).saturating_add(size_bytes));
+        if let Err(error) = self.log.protect(&mut self.protected, end) {
+            tracing::debug!(%error, log = self.log.name, "the parity is behind its log");
         }
     }
 
@@ -132,6 +147,8 @@ impl Appender {
 
     fn clear_litter(&mut self) -> Result<()> {
         let (log, end) = (&self.log, self.committed.position);
+        // No file can be cut or continued within a page that cannot be read.
+        log.restore(end.saturating_sub(1)..end)?;
         *log.lost_writes.lock() = false;
         for start in log.starts().into_iter().rev().filter(|&start| start > end) {
             log.disk.remove(&log.file_name(start))?;
@@ -234,11 +251,13 @@ impl Appender {
         Ok(self.end.position)
     }
 
-    /// Removes the files before the one that starts at `position`: oldest first, so that a crash leaves no gap.
+    /// Removes the files before the one that holds `position`: oldest first, so that a crash leaves no gap.
     pub fn drop_before(&mut self, position: u64) -> Result<()> {
-        for start in self.log.starts().into_iter().filter(|&start| start < position) {
+        let starts = self.log.starts();
+        for start in starts.windows(2).filter(|pair| pair[1] <= position).map(|pair| pair[0]) {
             self.log.disk.remove(&self.log.file_name(start))?;
             self.log.files.write().remove(&start);
+            self.log.drop_parity(start)?;
             self.log.disk.sync_folder()?;
         }
         Ok(())
@@ -268,9 +287,11 @@ impl Appender {
         self.make_room()?;
         self.sync()?;
         self.has_begun = false;
+        let batch_bytes = self.end.position - self.committed.position;
         self.committed = self.end;
         self.acknowledged.note(self.end.position);
         self.mark();
+        self.protect(batch_bytes + ARREARS_BYTES_MAX);
         Ok(self.committed)
     }
 

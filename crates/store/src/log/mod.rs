@@ -9,6 +9,8 @@ mod ahead;
 mod append;
 mod dictionary;
 mod frame;
+mod parity;
+mod protect;
 mod read;
 mod record_file;
 mod scan;
@@ -57,6 +59,8 @@ pub(crate) struct Log {
     /// Held during each sync. It is set when a repair's sync fails, since that may have lost the open batch's writes
     /// to the same file, and the appender's own sync would not say so.
     lost_writes: Mutex<bool>,
+    /// Held while parity is written or used. It is taken before `lost_writes`.
+    protecting: Mutex<()>,
     pub repaired_bits: AtomicU64,
     /// How far an earlier process had acknowledged it, at least.
     acknowledged: u64,
@@ -78,17 +82,19 @@ impl Log {
                 Err(_) => continue,
             };
         }
-        let log = Arc::new(Log {
+        let mut log = Log {
             acknowledged: acknowledged::read(&*disk, name)?,
             disk,
             name: name.to_owned(),
             files: RwLock::new(files),
             opened: Mutex::default(),
             lost_writes: Mutex::new(false),
+            protecting: Mutex::default(),
             repaired_bits: AtomicU64::new(0),
             dictionaries: RwLock::default(),
-        });
-        log.check_readable().map(|()| log)
+        };
+        log.acknowledged = log.acknowledged.max(log.protected_end(u64::MAX)?);
+        log.check_readable().map(|()| Arc::new(log))
     }
 
     fn file_name(&self, start: u64) -> String {
@@ -141,7 +147,13 @@ impl Log {
         for start in self.starts().into_iter().filter(|&start| start < end) {
             let (_, file) = self.file_at(start)?.expect("committed files stay");
             let copy = target.create(&self.file_name(start))?;
-            disk::copy(&*file, &*copy, 0..self.next_start(start).map_or(end, |next| next.min(end)) - start)?;
+            let file_end = self.next_start(start).map_or(end, |next| next.min(end));
+            // The copy gets a parity of its own, which could not undo damage that came with it.
+            for from in (start..file_end).step_by(disk::COPY_BYTES) {
+                let to = file_end.min(from + disk::COPY_BYTES as u64);
+                self.restore(from..to)?;
+                disk::copy(&*file, &*copy, from - start..to - start)?;
+            }
             copy.sync()?;
         }
         Ok(target.sync_folder()?)
@@ -185,7 +197,7 @@ impl Log {
     fn room_bytes(&self, range: Range<u64>) -> Result<u64> {
         let Some((file, piece)) = self.pieces(range)?.pop() else { return Ok(0) };
         let mut last = vec![0; (piece.end - piece.start).min(append::ROOM_BYTES_MAX) as usize];
-        file.read_at(piece.end - last.len() as u64, &mut last)?;
+        disk::read_or_zeros(&*file, piece.end - last.len() as u64, &mut last)?;
         Ok(last.iter().rev().take_while(|byte| **byte == 0).count() as u64)
     }
 
@@ -199,7 +211,7 @@ impl Log {
         for (file, piece) in self.pieces(range)? {
             for offset in piece.clone().step_by(disk::COPY_BYTES) {
                 let mut bytes = vec![0; (piece.end - offset).min(disk::COPY_BYTES as u64) as usize];
-                file.read_at(offset, &mut bytes)?;
+                disk::read_or_zeros(&*file, offset, &mut bytes)?;
                 copy.write_at(written, &bytes)?;
                 written += bytes.len() as u64;
             }

@@ -3,33 +3,37 @@
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, STRIDE_BYTES};
 use super::{End, Header, Kind, Log};
 use crate::Result;
+use crate::disk::read_or_zeros;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 /// Holds a tick of a few orders, and costs little more to copy than a header alone.
 const SMALL_RECORD_BYTES: u64 = 1536;
+const FIRST_CHUNK_END: u64 = (HEADER_BYTES + STRIDE_BYTES) as u64;
 
 impl Log {
     /// `None` if the log does not have all of these bytes in one file.
     pub(super) fn raw(&self, range: Range<u64>) -> Result<Option<Vec<u8>>> {
         let Some((start, file)) = self.file_at(range.start)? else { return Ok(None) };
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        match file.read_at(range.start - start, &mut bytes) {
-            Ok(()) => Ok(Some(bytes)),
+        match read_or_zeros(&*file, range.start - start, &mut bytes) {
+            Ok(_) => Ok(Some(bytes)),
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
             Err(error) => Err(error.into()),
         }
     }
 
     /// Durably writes bytes over what is there. Readers may run meanwhile: they see the good bytes, or fail a checksum.
-    fn overwrite(&self, position: u64, bytes: &[u8], lost_writes: &mut bool) -> Result<()> {
+    pub(super) fn overwrite(&self, position: u64, bytes: &[u8], lost_writes: &mut bool) -> Result<()> {
         let (start, file) = self.file_at(position)?.ok_or(std::io::Error::from(ErrorKind::NotFound))?;
         file.write_at(position - start, bytes)?;
         Ok(file.sync().inspect_err(|_| *lost_writes = true)?)
     }
 
     pub(super) fn note_repair(&self, position: u64, bytes: &[u8]) {
+        // The reader has its answer even if a write here fails, and the next read would repair it again.
+        let _ = self.correct_parity(position, bytes);
         // Two readers may have found the same bit, and the other been first.
         let mut lost_writes = self.lost_writes.lock();
         if self.raw(position..position + bytes.len() as u64).is_ok_and(|stored| stored.as_deref() == Some(bytes)) {
@@ -37,7 +41,6 @@ impl Log {
         }
         self.repaired_bits.fetch_add(1, Ordering::Relaxed);
         tracing::warn!(log = self.name, position, "repaired damaged bits");
-        // The reader has its answer either way, and the next read would repair it again.
         let _ = self.overwrite(position, bytes, &mut lost_writes);
     }
 
@@ -45,6 +48,7 @@ impl Log {
     pub fn mend(&self, position: u64, kind: Kind, payload: &[u8]) -> Result<()> {
         let mut record = Vec::new();
         frame::encode(kind, position, payload, &mut record);
+        self.correct_parity(position, &record)?;
         self.overwrite(position, &record, &mut self.lost_writes.lock())
     }
 
@@ -84,11 +88,17 @@ impl Log {
         Ok(stored.and_then(|stored| self.unframe(position, header, chunks.start, stored, repair)))
     }
 
+    /// As [`Log::chunks`], with every means of repair.
+    fn repaired_chunks(&self, position: u64, header: Header, chunks: Range<usize>) -> Result<Option<Vec<u8>>> {
+        let stored = position + header.chunk_offset(chunks.start)..position + header.chunk_offset(chunks.end);
+        self.or_restored(stored, || self.chunks(position, header, chunks.clone(), true))
+    }
+
     /// A record's header and the first chunk of its payload, or `None` if there is no sound record here. An abridged
     /// record gives its whole pack, and so more bytes than its header says.
     pub fn head(&self, position: u64) -> Result<Option<(Header, Vec<u8>)>> {
         let found = match self.small_record(position) {
-            None => self.first_chunk(position)?,
+            None => self.or_restored(position..position + FIRST_CHUNK_END, || self.first_chunk(position))?,
             small => small,
         };
         let Some((header, first)) = found else { return Ok(None) };
@@ -126,7 +136,7 @@ impl Log {
     pub fn range(&self, position: u64, header: Header, range: Range<usize>) -> Result<Option<Vec<u8>>> {
         assert!(range.end <= header.payload_bytes, "the range is within the record");
         let chunks = range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES);
-        Ok(self.chunks(position, header, chunks, true)?.map(|mut bytes| {
+        Ok(self.repaired_chunks(position, header, chunks)?.map(|mut bytes| {
             bytes.drain(..range.start % CHUNK_BYTES);
             bytes.truncate(range.len());
             bytes
@@ -135,11 +145,11 @@ impl Log {
 
     /// A whole record, or `None` if there is no sound record here.
     pub fn record(&self, position: u64) -> Result<Option<(Header, Vec<u8>)>> {
-        let dictionary = |repair| Ok(self.heal(position, repair)?.map(|bytes| (Header::DICTIONARY, bytes)));
+        let dictionary = |bytes: Option<Vec<u8>>| bytes.map(|bytes| (Header::DICTIONARY, bytes));
         match self.head(position)? {
-            Some((Header::DICTIONARY, _)) => dictionary(true),
+            Some((Header::DICTIONARY, _)) => self.read_dictionary(position).map(dictionary),
             // The damage may be to the first copy of a dictionary.
-            None => dictionary(false),
+            None => self.heal(position, false).map(dictionary),
             Some((header, _)) if header.chunks() > 1 => {
                 Ok(self.range(position, header, 0..header.payload_bytes)?.map(|payload| (header, payload)))
             }
@@ -152,6 +162,8 @@ impl Log {
         let Some(position) = end.position.checked_sub(Header::COMMIT.record_bytes()) else {
             return Ok(end == End::default());
         };
-        Ok(self.chunks(position, Header::COMMIT, 0..1, true)?.is_some_and(|digest| digest == end.digest.to_le_bytes()))
+        Ok(self
+            .repaired_chunks(position, Header::COMMIT, 0..1)?
+            .is_some_and(|digest| digest == end.digest.to_le_bytes()))
     }
 }

@@ -37,13 +37,13 @@ impl RecordFile {
             }
         };
         let mut scan = Scan::new(&log, End { position: log.start(), digest: 0 });
-        let mut records = Vec::new();
+        let (mut records, mut cancelled_end) = (Vec::new(), 0);
         loop {
             match scan.next_batch()? {
                 Ok(batch) => {
                     for record in batch.records {
                         match record.kind {
-                            Kind::Note => (records, gaps) = Default::default(),
+                            Kind::Note => (records, gaps, cancelled_end) = (Vec::new(), Vec::new(), record.position),
                             _ => records.push(record.payload(&log)?.ok_or_else(damaged)?),
                         }
                     }
@@ -56,7 +56,8 @@ impl RecordFile {
             }
         }
         log.keep_tail(scan.end)?;
-        let appender = Appender::recover(log.clone(), &scan)?;
+        let mut appender = Appender::recover(log.clone(), &scan)?;
+        let _ = appender.drop_before(cancelled_end);
         Ok((RecordFile { appender, size_bytes: size_of_all(&records)?, gaps }, records))
     }
 

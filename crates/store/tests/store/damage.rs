@@ -196,6 +196,7 @@ fn a_spool_that_changes_after_it_was_verified_is_not_logged() {
 #[test]
 fn a_log_that_ends_before_its_checkpoint_is_reported() {
     let scene = scene(5, true);
+    scene.disk.lose_parity();
     scene.disk.open(&names(&scene.disk, "log.")[0]).unwrap().truncate(scene.positions[2].0 + 9).unwrap();
     let store = open(&scene.disk);
     assert_eq!((store.snapshot().entries(), store.recovery().cut_at), (10, Some(store.snapshot().position())));
@@ -206,6 +207,7 @@ fn a_log_that_ends_before_its_checkpoint_is_reported() {
 #[test]
 fn a_log_with_no_readable_record_is_left_alone() {
     for scene in [scene(5, true), scene(5, false)] {
+        scene.disk.lose_parity();
         for name in names(&scene.disk, "log.") {
             let noise: Vec<u8> = scene.disk.map(&name).unwrap().iter().map(|byte| byte ^ 0x55).collect();
             scene.disk.open(&name).unwrap().write_at(0, &noise).unwrap();
@@ -236,6 +238,7 @@ fn damage_to_the_very_end_of_the_log_is_not_taken_for_a_torn_tail() {
     let size_bytes = scene.disk.map(name).unwrap().len() as u64;
     for end in [size_bytes - 14, scene.positions[4].0] {
         let disk = scene.disk.snapshot();
+        disk.lose_parity();
         disk.open(name).unwrap().write_at(end, &vec![0; (size_bytes - end) as usize]).unwrap();
         assert!(open(&disk).recovery().cut_at.is_some());
         disk.power_loss();

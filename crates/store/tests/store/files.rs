@@ -27,7 +27,7 @@ fn a_record_file_keeps_whole_batches_across_crashes() {
         }
         disk.power_loss();
     }
-    assert!(disk.used_bytes() < 50_000);
+    assert!(bytes_without_parity(&disk) < 50_000);
 }
 
 #[test]
@@ -42,6 +42,7 @@ fn a_record_file_repairs_a_bit_and_reports_more() {
     file.append(&[b"later"]).unwrap();
     assert_eq!(journal(&disk).unwrap().1, [b"later"]);
 
+    disk.lose_parity();
     disk.create(&names(&disk, "journal")[0]).unwrap().write_at(0, &[0xff; 100]).unwrap();
     assert_eq!(disk.map(&journal(&disk).unwrap().0.gaps()[0].copy).unwrap()[..], [0xff; 100]);
 }
@@ -59,11 +60,22 @@ fn a_small_file_is_old_or_new() {
         assert!(bytes == [9; 2000] || (bytes == b"old" && !replaced));
         disk.flip_bit("list", seed);
         assert_eq!(read_file(&disk, "list").unwrap().unwrap(), bytes);
-        let twin = 8 * (bytes.len() as u64 + 8) + seed;
+        let twin = 4 * disk.map("list").unwrap().len() as u64 + seed;
         disk.flip_bit("list", twin);
         assert_eq!(read_file(&disk, "list").unwrap().unwrap(), bytes, "the first read has mended its copy");
         [seed, twin].into_iter().for_each(|bit| disk.flip_bit("list", bit));
         assert!(matches!(read_file(&disk, "list"), Err(Error::DamagedFile(_))));
+    }
+}
+
+#[test]
+fn a_small_file_of_an_earlier_release_is_read_and_then_outlives_any_page() {
+    for (page, is_unreadable) in [(0, false), (0, true), (4096, false), (4096, true)] {
+        let (disk, sum) = (MemoryDisk::new(1), xxhash_rust::xxh3::xxh3_64(b"old").to_le_bytes());
+        disk.create("list").unwrap().write_at(0, &[&b"old"[..], &sum].concat().repeat(2)).unwrap();
+        assert_eq!(read_file(&disk, "list").unwrap().unwrap(), b"old");
+        disk.lose("list", page..page + 4096, is_unreadable);
+        assert_eq!(read_file(&disk, "list").unwrap().unwrap(), b"old");
     }
 }
 

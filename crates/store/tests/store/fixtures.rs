@@ -102,8 +102,19 @@ pub fn names(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
 }
 
-/// Overwrites eight bytes of a log, which is more than a checksum can repair.
+/// What the disk holds besides parity. Each file of that must belong to a file of a log, with at most a slot for each page.
+pub fn bytes_without_parity(disk: &MemoryDisk) -> u64 {
+    let parity_bytes = names(disk, "parity-").into_iter().map(|name| {
+        let [parity, log] = [&name, &name["parity-".len()..]].map(|name| disk.map(name).unwrap().len() as u64);
+        assert!(parity <= log.div_ceil(4096) * 4368);
+        parity
+    });
+    disk.used_bytes() - parity_bytes.sum::<u64>()
+}
+
+/// Overwrites eight bytes of a log, which is more than a checksum can repair, and takes the parity that could.
 pub fn scribble(disk: &MemoryDisk, log: &str, position: u64) {
+    disk.lose_parity();
     let start = |name: &String| u64::from_str_radix(name.rsplit('.').next().unwrap(), 16).unwrap();
     let name = names(disk, &format!("{log}.")).into_iter().rfind(|name| start(name) <= position).unwrap();
     (0..64).for_each(|bit| disk.flip_bit(&name, (position - start(&name)) * 8 + bit));

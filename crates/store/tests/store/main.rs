@@ -9,6 +9,7 @@ mod fixtures;
 mod interruptions;
 mod lanes_alone;
 mod model;
+mod parity;
 mod shelf;
 mod threads;
 mod writers;

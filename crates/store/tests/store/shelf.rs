@@ -31,7 +31,7 @@ fn putting_removing_and_compacting_are_each_atomic() {
         let held = ids(&store);
         assert!((held.is_empty() && !put) || (held == all && !removed) || (held == all[..2] && put));
         if finished {
-            assert!(disk.used_bytes() < 2 * store.shelf().size_bytes());
+            assert!(bytes_without_parity(&disk) < 2 * store.shelf().size_bytes());
             assert_eq!(store.snapshot().entries(), 0);
             break;
         }

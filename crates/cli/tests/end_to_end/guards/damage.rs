@@ -15,8 +15,9 @@ fn files(site: &Site, node: &str, prefix: &str) -> Vec<PathBuf> {
     entries.filter(|entry| entry.file_name().to_str().unwrap().starts_with(prefix)).map(|entry| entry.path()).collect()
 }
 
-/// Flips these bits in the middle of the node's largest file of a kind.
+/// Flips these bits in the middle of the node's largest file of a kind, and takes the parity that could undo that.
 fn scribble(site: &Site, node: &str, prefix: &str, bits: &[u8]) {
+    files(site, node, "parity-").into_iter().for_each(|file| fs::remove_file(file).unwrap());
     let path = files(site, node, prefix).into_iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
     let file = fs::File::options().read(true).write(true).open(path).unwrap();
     let (middle, mut bytes) = (file.metadata().unwrap().len() / 2, bits.to_vec());

@@ -1,6 +1,8 @@
 //! One file of a [`MemoryDisk`](super::MemoryDisk): what reads see, and what a power loss would leave.
 
+use crate::disk::PAGE_BYTES;
 use fastrand::Rng;
+use std::ops::Range;
 
 const SECTOR_BYTES: usize = 512;
 
@@ -15,6 +17,8 @@ pub(super) struct Content {
     pub visible: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
+    /// Parts of pages that the medium cannot read, each until all of it is written at once or cut off.
+    unreadable: Vec<Range<usize>>,
 }
 
 fn write(into: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
@@ -22,13 +26,19 @@ fn write(into: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     into[offset..][..bytes.len()].copy_from_slice(bytes);
 }
 
+fn overlap(a: &Range<usize>, b: &Range<usize>) -> bool {
+    a.start.max(b.start) < a.end.min(b.end)
+}
+
 impl Content {
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
+        self.unreadable.retain(|bad| !overlap(bad, &(offset..offset + bytes.len())));
         write(&mut self.visible, offset, bytes);
         self.unsynced.push(Change::Write { offset, bytes: bytes.to_vec() });
     }
 
     pub fn resize(&mut self, size: usize) {
+        self.unreadable.iter_mut().for_each(|bad| bad.end = bad.end.min(size));
         self.visible.resize(size, 0);
         self.unsynced.push(Change::Resize(size));
     }
@@ -72,6 +82,24 @@ impl Content {
             }
         }
         self.visible = self.durable.clone();
+    }
+
+    pub fn lose(&mut self, range: Range<usize>, is_unreadable: bool) {
+        let range = range.start..range.end.min(self.visible.len());
+        for bytes in [&mut self.visible, &mut self.durable] {
+            bytes.iter_mut().take(range.end).skip(range.start).for_each(|byte| *byte = 0);
+        }
+        let pages = range.clone().step_by(PAGE_BYTES as usize).filter(|_| is_unreadable);
+        self.unreadable.extend(pages.map(|start| start..range.end.min(start + PAGE_BYTES as usize)));
+    }
+
+    pub fn is_unreadable(&self, range: Range<usize>) -> bool {
+        self.unreadable.iter().any(|bad| overlap(bad, &range))
+    }
+
+    /// To write a part of a sector, the system must read the rest.
+    pub fn is_unwritable(&self, range: Range<usize>) -> bool {
+        self.unreadable.iter().any(|bad| overlap(bad, &range) && (bad.start < range.start || range.end < bad.end))
     }
 
     pub fn flip(&mut self, bit: u64) {

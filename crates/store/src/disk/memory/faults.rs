@@ -2,6 +2,7 @@
 
 use super::{Inode, MemoryDisk, Names, Relink};
 use parking_lot::Mutex;
+use std::ops::Range;
 use std::sync::Arc;
 
 impl MemoryDisk {
@@ -58,6 +59,19 @@ impl MemoryDisk {
     /// Flips one bit of a file, on the medium and in what reads see.
     pub fn flip_bit(&self, name: &str, bit: u64) {
         self.0.lock().inode(name).expect("the file to damage exists").lock().flip(bit);
+    }
+
+    /// These bytes of a file are zeros from now on. If they are unreadable, a read of any of them fails with `EIO`, as does
+    /// a write of only some of those in a page.
+    pub fn lose(&self, name: &str, bytes: Range<usize>, is_unreadable: bool) {
+        self.0.lock().inode(name).expect("the file to damage exists").lock().lose(bytes, is_unreadable);
+    }
+
+    /// Makes zeros of the logs' parity, so that what a log loses next cannot be restored from it.
+    pub fn lose_parity(&self) {
+        let folder = self.0.lock();
+        let files = folder.visible.iter().filter(|(name, _)| name.starts_with("parity-"));
+        files.for_each(|(_, inode)| inode.lock().lose(0..usize::MAX, false));
     }
 
     /// Flips a bit drawn evenly from the files whose names start with `prefix`, and says which.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use content::Content;
 use fastrand::Rng;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -172,6 +173,9 @@ impl File for Handle {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (_folder, content) = (self.folder()?, self.inode.lock());
+        if content.is_unreadable(offset as usize..offset as usize + buffer.len()) {
+            return Err(Errno::IO.into());
+        }
         let bytes = content.visible.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -182,6 +186,9 @@ impl File for Handle {
         folder.operate()?;
         let free_bytes = folder.capacity_bytes.map(|capacity| capacity.saturating_sub(folder.used_bytes()));
         let mut content = self.inode.lock();
+        if content.is_unwritable(offset as usize..offset as usize + bytes.len()) {
+            return Err(Errno::IO.into());
+        }
         let room = free_bytes.map_or(u64::MAX, |free| (content.visible.len() as u64 + free).saturating_sub(offset));
         let fits = room.min(bytes.len() as u64) as usize;
         if fits > 0 {

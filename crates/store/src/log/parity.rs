@@ -1,0 +1,229 @@
+//! The parity of one file of a log, from which a lost sector is made again with no peer and no free room.
+//!
+//! The file is cut into blocks of one page, and those into stripes. Each stripe deals its blocks to a few groups in turn,
+//! so that neighbours are in different groups. A group's *slot* has the XOR of its blocks and a checksum of each, so any
+//! one of them follows from the others.
+//!
+//! A slot says how far it covers the file, and has a checksum of its own. So one that is behind is still of use, and one
+//! that is torn is made again. It covers only committed bytes, which never change.
+
+use crate::checksum::checksum;
+use crate::disk::{File, PAGE_BYTES, read_or_zeros};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+const BLOCK_BYTES: u64 = PAGE_BYTES;
+/// This many blocks in a row can be lost at once.
+const GROUPS: u64 = 8;
+const GROUP_BLOCKS: u64 = 64;
+const STRIPE_BLOCKS: u64 = GROUPS * GROUP_BLOCKS;
+const STRIPE_BYTES: u64 = STRIPE_BLOCKS * BLOCK_BYTES;
+const SLOT_BYTES: u64 = BLOCK_BYTES + 4 * GROUP_BLOCKS + 8 + 8;
+
+/// The blocks that hold any of these bytes.
+pub(super) fn blocks_of(bytes: Range<u64>) -> Range<u64> {
+    bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES)
+}
+
+fn slot_of(block: u64) -> u64 {
+    block / STRIPE_BLOCKS * GROUPS + block % GROUPS
+}
+
+fn place_of(block: u64) -> usize {
+    (block % STRIPE_BLOCKS / GROUPS) as usize
+}
+
+fn blocks_in(slot: u64) -> impl Iterator<Item = u64> {
+    (0..GROUP_BLOCKS).map(move |place| slot / GROUPS * STRIPE_BLOCKS + place * GROUPS + slot % GROUPS)
+}
+
+/// How many of a block's bytes lie before `end`.
+fn length_before(block: u64, end: u64) -> usize {
+    end.saturating_sub(block * BLOCK_BYTES).min(BLOCK_BYTES) as usize
+}
+
+fn block_sum(block: u64, bytes: &[u8]) -> u32 {
+    checksum(bytes, [block, 0]) as u32
+}
+
+fn xor(into: &mut [u8], bytes: &[u8]) {
+    into.iter_mut().zip(bytes).for_each(|(into, byte)| *into ^= byte);
+}
+
+struct Slot {
+    xor: Vec<u8>,
+    sums: Vec<u32>,
+    /// It covers the bytes of its blocks that lie before this offset.
+    end: u64,
+}
+
+impl Slot {
+    fn empty() -> Slot {
+        Slot { xor: vec![0; BLOCK_BYTES as usize], sums: vec![0; GROUP_BLOCKS as usize], end: 0 }
+    }
+
+    fn encode(&self, number: u64) -> Vec<u8> {
+        let mut bytes = self.xor.clone();
+        bytes.extend(self.sums.iter().flat_map(|sum| sum.to_le_bytes()));
+        bytes.extend(self.end.to_le_bytes());
+        bytes.extend(checksum(&bytes, [number, 0]).to_le_bytes());
+        bytes
+    }
+
+    fn decode(bytes: &[u8], number: u64) -> Option<Slot> {
+        let (body, _) =
+            bytes.split_last_chunk().filter(|(body, sum)| checksum(body, [number, 0]).to_le_bytes() == **sum)?;
+        let (body, end) = body.split_last_chunk()?;
+        let (xor, sums) = body.split_at(BLOCK_BYTES as usize);
+        let sums = sums.as_chunks().0.iter().map(|sum| u32::from_le_bytes(*sum)).collect();
+        Some(Slot { xor: xor.to_vec(), sums, end: u64::from_le_bytes(*end) })
+    }
+
+    /// Whether a block starts with what was covered of it.
+    fn agrees(&self, block: u64, bytes: &[u8]) -> bool {
+        let covered = &bytes[..length_before(block, self.end)];
+        covered.is_empty() || block_sum(block, covered) == self.sums[place_of(block)]
+    }
+}
+
+/// The covered bytes of a damaged block, as they were written.
+pub(super) struct Remade {
+    pub offset: u64,
+    pub bytes: Vec<u8>,
+    pub changed_bits: u64,
+}
+
+/// A file of a log, and the file of its slots.
+pub(super) struct Parity {
+    pub data: Arc<dyn File>,
+    pub slots: Arc<dyn File>,
+}
+
+/// Whatever is lost, or past the file's end, is zeros. Also says whether the disk failed to read any of it.
+fn read_padded(file: &dyn File, offset: u64, size_bytes: usize) -> io::Result<(Vec<u8>, bool)> {
+    let mut bytes = vec![0; size_bytes];
+    let has_holes = match read_or_zeros(file, offset, &mut bytes) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+            let held_bytes = file.size_bytes()?.saturating_sub(offset).min(size_bytes as u64) as usize;
+            bytes.fill(0);
+            held_bytes > 0 && read_or_zeros(file, offset, &mut bytes[..held_bytes])?
+        }
+        read => read?,
+    };
+    Ok((bytes, has_holes))
+}
+
+impl Parity {
+    fn slot(&self, number: u64) -> io::Result<Slot> {
+        let (bytes, _) = read_padded(&*self.slots, number * SLOT_BYTES, SLOT_BYTES as usize)?;
+        Ok(Slot::decode(&bytes, number).unwrap_or_else(Slot::empty))
+    }
+
+    fn block(&self, block: u64, end: u64) -> io::Result<(Vec<u8>, bool)> {
+        read_padded(&*self.data, block * BLOCK_BYTES, length_before(block, end))
+    }
+
+    /// The file was once committed up to here, at least. No slot that can be read covers more.
+    pub fn end(&self) -> io::Result<u64> {
+        for stripe in (0..self.slots.size_bytes()?.div_ceil(GROUPS * SLOT_BYTES)).rev() {
+            let ends = (stripe * GROUPS..(stripe + 1) * GROUPS).map(|number| Ok(self.slot(number)?.end));
+            if let Some(end @ 1..) = ends.collect::<io::Result<Vec<_>>>()?.into_iter().max() {
+                return Ok(end);
+            }
+        }
+        Ok(0)
+    }
+
+    /// Covers these committed bytes, and whatever else their slots lack before them. Says whether it wrote anything.
+    pub fn extend(&self, bytes: Range<u64>) -> io::Result<bool> {
+        let (blocks, mut has_written) = (blocks_of(bytes.clone()), false);
+        for stripe in bytes.start / STRIPE_BYTES..bytes.end.div_ceil(STRIPE_BYTES) {
+            let in_stripe = blocks.start.max(stripe * STRIPE_BLOCKS)..blocks.end.min((stripe + 1) * STRIPE_BLOCKS);
+            for block in in_stripe.take(GROUPS as usize) {
+                has_written |= self.extend_slot(slot_of(block), bytes.end)?;
+            }
+        }
+        Ok(has_written)
+    }
+
+    fn extend_slot(&self, number: u64, end: u64) -> io::Result<bool> {
+        let mut slot = self.slot(number)?;
+        let covered = slot.end;
+        for block in blocks_in(number).filter(|block| length_before(*block, covered) < length_before(*block, end)) {
+            let (mut bytes, _) = self.block(block, end)?;
+            // The checksum must not come to stand for damage to the part that is covered already.
+            if !slot.agrees(block, &bytes)
+                && let Some(sound) = self.remake_from(&slot, block)?
+            {
+                bytes[..sound.len()].copy_from_slice(&sound);
+            }
+            let known_bytes = length_before(block, covered);
+            xor(&mut slot.xor[known_bytes..], &bytes[known_bytes..]);
+            (slot.sums[place_of(block)], slot.end) =
+                (block_sum(block, &bytes), block * BLOCK_BYTES + bytes.len() as u64);
+        }
+        if slot.end > covered {
+            self.slots.write_at(number * SLOT_BYTES, &slot.encode(number))?;
+        }
+        Ok(slot.end > covered)
+    }
+
+    /// Takes in bytes that are about to be written over damage. The slots may have been made from that damage, and would
+    /// then bring it back. Says whether it wrote anything.
+    pub fn correct(&self, offset: u64, good: &[u8]) -> io::Result<bool> {
+        let mut has_written = false;
+        for block in blocks_of(offset..offset + good.len() as u64) {
+            let (number, start) = (slot_of(block), block * BLOCK_BYTES);
+            let mut slot = self.slot(number)?;
+            let corrected = |mut bytes: Vec<u8>| {
+                let places = bytes.iter_mut().skip(offset.saturating_sub(start) as usize);
+                places.zip(&good[start.saturating_sub(offset) as usize..]).for_each(|(byte, good)| *byte = *good);
+                bytes
+            };
+            if slot.agrees(block, &corrected(self.block(block, slot.end)?.0)) {
+                continue;
+            }
+            match self.remake_from(&slot, block)? {
+                Some(old) => {
+                    let new = corrected(old.clone());
+                    [&old, &new].into_iter().for_each(|bytes| xor(&mut slot.xor, bytes));
+                    slot.sums[place_of(block)] = block_sum(block, &new);
+                }
+                None => slot = Slot::empty(),
+            }
+            self.slots.write_at(number * SLOT_BYTES, &slot.encode(number))?;
+            has_written = true;
+        }
+        Ok(has_written)
+    }
+
+    /// Whether the disk cannot read a sector among the slots of the stripes that hold these bytes.
+    pub fn has_bad_slot(&self, bytes: Range<u64>) -> bool {
+        let mut numbers = bytes.start / STRIPE_BYTES * GROUPS..bytes.end.div_ceil(STRIPE_BYTES) * GROUPS;
+        numbers
+            .any(|number| matches!(read_padded(&*self.slots, number * SLOT_BYTES, SLOT_BYTES as usize), Ok((_, true))))
+    }
+
+    /// None if the block is sound, is not covered, or is not the only one of its group that is damaged.
+    pub fn remake(&self, block: u64) -> io::Result<Option<Remade>> {
+        let slot = self.slot(slot_of(block))?;
+        let (stored, has_holes) = self.block(block, slot.end)?;
+        if !has_holes && slot.agrees(block, &stored) {
+            return Ok(None);
+        }
+        Ok(self.remake_from(&slot, block)?.map(|bytes| {
+            let changed_bits = bytes.iter().zip(stored).map(|(byte, was)| u64::from((byte ^ was).count_ones())).sum();
+            Remade { offset: block * BLOCK_BYTES, bytes, changed_bits }
+        }))
+    }
+
+    fn remake_from(&self, slot: &Slot, block: u64) -> io::Result<Option<Vec<u8>>> {
+        let mut bytes = slot.xor.clone();
+        for other in blocks_in(slot_of(block)).filter(|other| *other != block && length_before(*other, slot.end) > 0) {
+            xor(&mut bytes, &self.block(other, slot.end)?.0);
+        }
+        bytes.truncate(length_before(block, slot.end));
+        Ok(slot.agrees(block, &bytes).then_some(bytes))
+    }
+}

@@ -1,0 +1,150 @@
+//! Keeping a [`Parity`] beside each file of a log, and restoring damaged bytes from it.
+//!
+//! Parity is written after the commit that it covers is durable, and a commit stands even if that fails. It is made file by
+//! file and stretch by stretch, each synced before the next begins. So only the last stretch can be unfinished.
+
+use super::Log;
+use super::parity::{Parity, Remade, blocks_of};
+use crate::disk::{PAGE_BYTES, is_unreadable, read_or_zeros};
+use crate::{Error, Result};
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+
+const PREFIX: &str = "parity-";
+const STRETCH_BYTES: u64 = 64 << 20;
+
+impl Log {
+    fn parity_name(&self, start: u64) -> String {
+        format!("{PREFIX}{}", self.file_name(start))
+    }
+
+    /// Of the file that holds this position, with that file's start.
+    fn parity_at(&self, position: u64) -> Result<Option<(u64, Parity)>> {
+        let Some((start, data)) = self.file_at(position)? else { return Ok(None) };
+        match self.disk.open(&self.parity_name(start)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            slots => Ok(Some((start, Parity { data, slots: slots? }))),
+        }
+    }
+
+    /// How far the parity of the file that holds this position shows the log to have been committed.
+    pub(super) fn protected_end(&self, position: u64) -> Result<u64> {
+        let Some((start, parity)) = self.parity_at(position)? else { return Ok(0) };
+        Ok(Some(parity.end()?).filter(|end| *end > 0).map_or(0, |end| start + end))
+    }
+
+    /// Tries a read again if it fails, once those of these bytes that can be have been restored.
+    pub(super) fn or_restored<T>(&self, bytes: Range<u64>, read: impl Fn() -> Result<Option<T>>) -> Result<Option<T>> {
+        match read()? {
+            // Another reader may have restored them meanwhile.
+            None if self.restore(bytes)? => read(),
+            found => Ok(found),
+        }
+    }
+
+    /// Writes again the damaged blocks among these bytes of one file. False if the file has no parity.
+    pub(super) fn restore(&self, bytes: Range<u64>) -> Result<bool> {
+        let _no_change = self.protecting.lock();
+        let Some((start, parity)) = self.parity_at(bytes.start)? else { return Ok(false) };
+        for block in blocks_of(bytes.start - start..bytes.end - start) {
+            if let Some(remade) = parity.remake(block)? {
+                self.write_back(start, &parity, remade)?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn write_back(&self, start: u64, parity: &Parity, Remade { offset, bytes, changed_bits }: Remade) -> Result<()> {
+        let (position, lost_writes) = (start + offset, &mut *self.lost_writes.lock());
+        match self.overwrite(position, &bytes, lost_writes) {
+            // A page that cannot be read can only be written whole, and the rest of it may be an open batch's.
+            Err(Error::Io(error)) if is_unreadable(&error) => {
+                let held_bytes = parity.data.size_bytes()?.saturating_sub(offset).min(PAGE_BYTES) as usize;
+                let mut page = vec![0; held_bytes.max(bytes.len())];
+                read_or_zeros(&*parity.data, offset, &mut page[..held_bytes])?;
+                page[..bytes.len()].copy_from_slice(&bytes);
+                *lost_writes = true;
+                self.overwrite(position, &page, lost_writes)?;
+            }
+            written => written?,
+        }
+        self.repaired_bits.fetch_add(changed_bits.max(1), Ordering::Relaxed);
+        tracing::warn!(log = self.name, position, "restored a damaged sector from its parity");
+        Ok(())
+    }
+
+    /// Must come before bytes from any other source are written over damage.
+    pub(super) fn correct_parity(&self, position: u64, good: &[u8]) -> Result<()> {
+        let _no_restoring = self.protecting.lock();
+        let Some((start, parity)) = self.parity_at(position)? else { return Ok(()) };
+        if parity.correct(position - start, good)? { Ok(parity.slots.sync()?) } else { Ok(()) }
+    }
+
+    /// For a log that is about to be cut at `end`. Returns how far it is protected.
+    ///
+    /// Other bytes will take the place of those that go. So any parity of those must be gone for good first.
+    pub(super) fn take_over_parity(&self, end: u64) -> Result<u64> {
+        let mut kept = self.starts();
+        kept.retain(|start| *start < end);
+        if !kept.is_empty() && self.protected_end(end - 1)? > end {
+            kept.pop();
+        }
+        let prefix = format!("{PREFIX}{}.", self.name);
+        let mut names = BTreeSet::from_iter(self.disk.list()?);
+        names.retain(|name| name.starts_with(&prefix));
+        let is_there: Vec<_> = kept.iter().map(|start| names.remove(&self.parity_name(*start))).collect();
+        if !names.is_empty() {
+            names.iter().try_for_each(|name| self.disk.remove(name))?;
+            self.disk.sync_folder()?;
+        }
+        let Some(last) = is_there.iter().take_while(|is_there| **is_there).count().checked_sub(1) else {
+            return Ok(self.start());
+        };
+        let covered_bytes = self.protected_end(kept[last])?.saturating_sub(kept[last] + 1);
+        Ok(kept[last] + covered_bytes / STRETCH_BYTES * STRETCH_BYTES)
+    }
+
+    /// Durably covers the committed bytes from `protected` up to `end`, and moves it as far as that has been done.
+    pub(super) fn protect(&self, protected: &mut u64, end: u64) -> Result<()> {
+        *protected = self.start().max(*protected);
+        while *protected < end {
+            let (start, parity) = self.parity_at(*protected)?.map_or_else(|| self.new_parity(*protected), Ok)?;
+            let from = *protected - start;
+            let file_end = self.next_start(start).map_or(end, |next| next.min(end));
+            let to = (file_end - start).min((from + 1).next_multiple_of(STRETCH_BYTES));
+            let extended = {
+                let _no_restoring = self.protecting.lock();
+                parity.extend(from..to)
+            };
+            match extended {
+                Ok(true) => parity.slots.sync()?,
+                Ok(false) => {}
+                // A slot cannot be written over a part of a bad page, so the next try begins a new file.
+                Err(error) if is_unreadable(&error) && parity.has_bad_slot(from..to) => {
+                    self.drop_parity(start)?;
+                    *protected = start;
+                    return Err(error.into());
+                }
+                Err(error) => return Err(error.into()),
+            }
+            *protected = start + to;
+        }
+        Ok(())
+    }
+
+    fn new_parity(&self, position: u64) -> Result<(u64, Parity)> {
+        let (start, data) = self.file_at(position)?.expect("committed files stay");
+        let slots = self.disk.create(&self.parity_name(start))?;
+        self.disk.sync_folder()?;
+        Ok((start, Parity { data, slots }))
+    }
+
+    pub(super) fn drop_parity(&self, start: u64) -> Result<()> {
+        match self.disk.remove(&self.parity_name(start)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+}
