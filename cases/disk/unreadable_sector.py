@@ -10,8 +10,6 @@ Wrong: the node exits at every start, or the pack's parts answer 503 for good.
 CONTROL=1 leaves every sector readable.
 """
 
-# expect: fail
-
 from _badsector import BadSector
 from _disk import log_files, records, serve, stop
 

@@ -18,6 +18,7 @@ from _faults import CONTROL
 
 import twin
 from entries import release
+from nodes import lose_parity
 from outcome import attempt, given, said, verdict, within
 
 with _faults.fleet() as fleet:
@@ -36,6 +37,7 @@ with _faults.fleet() as fleet:
     ids += tablet.record([{"kind": "correct", "part": "P", "target": ids[0], "text": "measured on the wrong piece"}])
     tablet.kill()
     if not CONTROL:
+        lose_parity(log)
         with open(log, "r+b") as disk:
             disk.seek((before + after) // 2 // 512 * 512)
             disk.write(bytes(512))

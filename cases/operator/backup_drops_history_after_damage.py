@@ -16,6 +16,7 @@ from _tools import CONTROL, node_at, text
 
 import twin
 from entries import hold
+from nodes import lose_parity
 from outcome import given, verdict, within
 
 COUNT = 200
@@ -26,7 +27,8 @@ with twin.fleet() as fleet:
         given(plant.order(hold("P", f"H-{n}") | {"text": os.urandom(300).hex()})["verdict"] == "accepted", "a hold")
     before = plant.status()
     if not CONTROL:
-        with open(min((plant.data / "store").glob("log.v*")), "r+b") as file:
+        lose_parity(log := min((plant.data / "store").glob("log.v*")))
+        with open(log, "r+b") as file:
             file.seek(before["log_bytes"] // 10 // 512 * 512)
             file.write(bytes(512))
     backup = twin.cli("backup", "--data", plant.data, "--output", fleet.root / "backup", check=False)

@@ -15,7 +15,7 @@ import time
 
 import twin
 from entries import hold, release, revise
-from nodes import mesh, status_of, wipe
+from nodes import lose_parity, mesh, status_of, wipe
 from outcome import attempt, given, said, verdict, withheld, within
 
 with twin.fleet() as fleet:
@@ -38,6 +38,7 @@ with twin.fleet() as fleet:
 
     wipe(writer)
     given(after - before > 128, "the log has not grown")
+    lose_parity(log)
     with open(log, "r+b") as file:
         file.seek((before + after) // 2 - 32)
         file.write(b"\xa5" * 64)

@@ -16,12 +16,14 @@ import time
 
 import twin
 from network import port
+from nodes import lose_parity
 from outcome import given, reply, verdict, within
 
 SECTOR, HOLDS = 512, 100
 
 
 def lose_sector(file, offset: int) -> None:
+    lose_parity(file)
     with open(file, "r+b") as disk:
         disk.seek(offset // SECTOR * SECTOR)
         disk.write(bytes(SECTOR))

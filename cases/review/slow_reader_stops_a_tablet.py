@@ -16,6 +16,7 @@ import threading
 import time
 
 import twin
+from nodes import lose_parity
 from outcome import given, reply, verdict, within
 
 SECTOR = 512
@@ -50,6 +51,7 @@ with twin.fleet() as fleet:
         time.sleep(1)
         if os.environ.get("CONTROL") == "1":
             reader.kill()
+        lose_parity(log)
         with open(log, "r+b") as disk:
             disk.seek(middle)
             disk.write(bytes(SECTOR))

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import twin
 from network import Relay, port
-from nodes import preload
+from nodes import lose_parity, preload
 from outcome import attempt, given
 from twin import Fleet, Json, Node
 
@@ -48,7 +48,8 @@ def node_at(made: Fleet, data: Path) -> Node:
 
 
 def zero_sector(file: Path, offset: int) -> None:
-    """The aligned sector with this offset reads as zeros. The file keeps its length."""
+    """The aligned sector with this offset reads as zeros, and the parity is lost too. The file keeps its length."""
+    lose_parity(file)
     start = offset - offset % SECTOR
     with open(file, "r+b") as disk:
         disk.seek(start)
