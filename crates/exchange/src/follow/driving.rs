@@ -1,7 +1,7 @@
 //! The questions and jobs of a fetch on one link.
 
 use super::receiving::{Fetched, Next};
-use super::{Event, Follower, Locators, Request, Sequel, parts, statement, token};
+use super::{Event, Follower, Locators, Request, Sequel, carried, parts, statement, token};
 use crate::link::{Link, encode};
 use crate::message::Message;
 use crate::transfer::{Cargo, Rests};
@@ -47,14 +47,14 @@ impl Follower {
     pub fn follow_carried(&mut self, node: &mut Node, suffix: &Verified, is_read: bool, link: Option<LinkId>) {
         let Some(writer) = suffix.seals().last().map(|seal| seal.writer) else { return };
         if link.is_some() || !is_read {
-            self.want_carried(writer, suffix.parts().map(str::to_owned));
+            self.unread.add((writer, suffix.id()), suffix.parts().map(str::to_owned).collect());
         }
         link.into_iter().for_each(|id| self.follow_once(node, id, writer));
     }
 
     /// The peer has handed over this writer's chain, so it should have the lanes too.
     pub fn follow_once(&mut self, node: &mut Node, id: LinkId, writer: WriterId) {
-        if self.want_once(id, writer) {
+        if self.unread.want(id, writer) {
             self.on_changed(node, id);
         }
     }
@@ -99,7 +99,7 @@ impl Follower {
             && (!is_early || may_be_early)
             && let Some(request) = self.begin(id, peer, node.list(), is_early, now_ms)
         {
-            self.ask_for_lanes(node, id, peer, request);
+            self.ask_for_lanes(node, id, peer, request, is_plant);
         }
     }
 
@@ -109,14 +109,19 @@ impl Follower {
         id: LinkId,
         peer: WriterId,
         Request { since, saved, mut lanes, stated, digest }: Request,
+        is_plant: bool,
     ) {
         let (salt, hops) = (node.rng().u64(..), self.next_hops(node, id));
+        let unclosed = (self.closed.is_none() && since.is_none() && !is_plant).then(|| node.list().clone());
         let state = move |host: &dyn Host| {
             let summed = statement::sum(host, &mut lanes, salt)?;
-            Ok((statement::pages(host, lanes, stated)?, summed, host.incoming(peer, digest)))
+            // Lanes with no fetched run have no part of anything.
+            let closed = unclosed.filter(|list| statement::has_fetched(host, parts(list)).is_ok_and(|has| !has));
+            Ok((statement::pages(host, lanes, stated)?, summed, host.incoming(peer, digest), closed))
         };
         node.job(Class::Bulk, state, move |follower: &mut Self, node, stated: Result<_, Deferral>| match stated {
-            Ok((pages, summed, incoming)) if node.links().contains_key(&id) => {
+            Ok((pages, summed, incoming, closed)) if node.links().contains_key(&id) => {
+                closed.inspect(|list| follower.note_closed(list));
                 let kept = incoming.kept().rchunks(KEPT_MAX).next().unwrap_or_default().to_vec();
                 let ask = Ask { since, saved, kept, salt: summed.salt, sums: summed.sums() };
                 follower.downloads.begin(id, peer, incoming, summed, node.now_ms());
@@ -145,6 +150,7 @@ impl Follower {
         match response {
             Response::Differ(groups) => self.on_differ(node, id, &groups),
             Response::Piece(bytes, is_last) => downloads.on_piece(id, &bytes, is_last, now_ms),
+            Response::Doubted(runs) => downloads.on_doubted(id, runs, now_ms),
             Response::Pause => downloads.on_pause(id, now_ms),
             Response::End(ending) => downloads.on_end(id, ending, now_ms),
             Response::Changed => {
@@ -172,9 +178,16 @@ impl Follower {
     }
 
     /// What has come over a link that has ended is still kept.
-    pub fn on_link_down(&mut self, node: &Node, id: LinkId) {
+    pub fn on_link_down(&mut self, node: &mut Node, id: LinkId, ended: &Link) {
         // It fails if no answer was arriving.
         let _ = self.downloads.on_end(id, Ending::Failed(link_ended()), node.now_ms());
+        self.unread.forget_link(id);
+        self.end_former_lanes(node, id, ended);
+        // A peer tells of changes only on the standing link that asked last, which may have been this one.
+        if !ended.once && !node.is_whole() {
+            let others = node.link_ids(|link| !link.once && link.peer.id() == ended.peer.id());
+            others.into_iter().for_each(|other| self.on_changed(node, other));
+        }
     }
 
     pub fn advance(&mut self, node: &mut Node) {
@@ -187,7 +200,7 @@ impl Follower {
                 Some(Next::Over(fetched)) => self.on_lanes_fetched(node, id, fetched),
                 Some(Next::Task(task)) => node.job(
                     Class::Bulk,
-                    |_| task.run(),
+                    |host| task.checked(&host.store().snapshot()).run(),
                     move |follower: &mut Self, node, taken| match follower.downloads.on_taken(id, taken) {
                         Ok(fetched) => follower.on_lanes_fetched(node, id, fetched),
                         Err(true) => node.send(id, &Message::Question(Question::Cancel)),
@@ -199,8 +212,30 @@ impl Follower {
         }
     }
 
+    fn drop_if_read(&mut self, node: &mut Node, mut names: Vec<carried::Name>) {
+        if names.is_empty() {
+            return;
+        }
+        let read = move |host: &dyn Host| {
+            names.retain(|(_, id)| carried::is_read(host, *id).unwrap_or(false));
+            names
+        };
+        node.job(Class::Heavy, read, |follower: &mut Self, _, read| {
+            read.into_iter().for_each(|it| follower.unread.remove(it))
+        });
+    }
+
     fn on_lanes_fetched(&mut self, node: &mut Node, id: LinkId, Fetched { peer, ending, admitted }: Fetched) {
+        let fetch = self.peers.get(&peer).and_then(|memory| memory.fetch.as_ref()).filter(|fetch| fetch.link == id);
+        let answered =
+            fetch.filter(|_| matches!(ending, Ending::Level(_))).map(|it| (it.list.clone(), it.carried.clone()));
         let Some(sequel) = self.end(id, peer, ending, admitted.map(|(suffix, _)| suffix)) else { return };
+        if let Some((list, carried)) = answered {
+            if node.link(id).is_some_and(|link| link.peer_whole || link.peer.role() == Role::Plant) {
+                self.note_closed(&list);
+            }
+            self.drop_if_read(node, carried);
+        }
         let problem = if let Sequel::Failed(problem) = &sequel { Some(problem) } else { None };
         self.events.push(Event::Fetched(id, problem.cloned()));
         if let Some(problem) = problem {

@@ -6,9 +6,11 @@
 //! | `statement` | what the tablet holds in the lanes that it asks for |
 //! | `receiving` | taking answers in |
 //! | `token` | keeping tokens across a restart |
+//! | `carried` | the lanes that it wants once, for suffixes that it carries |
 //! | `former` | the lanes that have left the list |
 //! | `driving` | the questions and jobs of a fetch on one link |
 
+mod carried;
 mod driving;
 mod former;
 mod receiving;
@@ -64,7 +66,8 @@ struct Fetch {
     link: LinkId,
     list: Arc<WorkList>,
     moved: BTreeSet<String>,
-    once: BTreeSet<String>,
+    /// The carried suffixes whose lanes it asks for.
+    carried: Vec<carried::Name>,
     /// The peer may not have this tablet's packs yet, and must not send their runs back once it has.
     is_early: bool,
     /// The unsealed suffixes that have been admitted meanwhile, with their lanes. One of them may be its own answer.
@@ -109,10 +112,9 @@ pub(crate) struct Follower {
     /// Standing links on which to ask again, and when.
     due_ms: BTreeMap<LinkId, u64>,
     asked_ms: BTreeMap<LinkId, u64>,
-    /// By writer, the parts of carried suffixes whose lanes have yet to be fetched.
-    unread: BTreeMap<WriterId, BTreeSet<String>>,
-    /// Those of them to ask for on each link.
-    once: BTreeMap<LinkId, BTreeSet<String>>,
+    unread: carried::Unread,
+    /// See [`Follower::closed_list`].
+    closed: Option<Arc<WorkList>>,
     /// The last list that was asked for, with its digest.
     digested: Option<(Arc<WorkList>, u64)>,
     downloads: Downloads,
@@ -141,6 +143,19 @@ impl Follower {
         self.is_loading
     }
 
+    /// The list in whose lanes this tablet has all of each tick and shift that it has any of. An answer from a
+    /// whole-history node makes that so, and every later answer for the same list leaves it so.
+    pub fn closed_list(&self) -> Option<&WorkList> {
+        self.closed.as_deref()
+    }
+
+    /// It counts only while no other list has been asked for since.
+    fn note_closed(&mut self, list: &Arc<WorkList>) {
+        if self.digested.as_ref().is_none_or(|(asked, _)| Arc::ptr_eq(asked, list)) {
+            self.closed = Some(list.clone());
+        }
+    }
+
     /// Forgets all about peers, for a tablet whose list has changed its kind. Jobs that are under way still end.
     pub fn reset(&mut self) {
         let Follower { downloads, mut former, .. } = std::mem::take(self);
@@ -153,6 +168,9 @@ impl Follower {
         for (saved, moved) in loaded {
             let moved = moved.into_iter().filter(|part| list.follows(part)).collect();
             let token = Some((saved.token, list.clone()));
+            if saved.is_closed {
+                self.note_closed(list);
+            }
             self.peers.entry(saved.peer).or_insert(Memory { token, moved, saved: Some(saved), ..Memory::default() });
         }
     }
@@ -165,15 +183,6 @@ impl Follower {
                 None => memory.note_moved(parts().map(str::to_owned), unsealed.is_some()),
             }
         }
-    }
-
-    fn want_carried(&mut self, writer: WriterId, parts: impl Iterator<Item = String>) {
-        self.unread.entry(writer).or_default().extend(parts);
-    }
-
-    /// Asks this link's peer for the lanes of a writer's carried suffixes. False if there are none.
-    fn want_once(&mut self, link: LinkId, writer: WriterId) -> bool {
-        self.unread.get(&writer).map(|parts| self.once.entry(link).or_default().extend(parts.iter().cloned())).is_some()
     }
 
     /// Asks again on a link, but no sooner than `gap_ms` after the last time.
@@ -193,7 +202,7 @@ impl Follower {
     fn sweep(&mut self, is_open: impl Fn(LinkId) -> bool) -> Vec<LinkId> {
         self.due_ms.retain(|link, _| is_open(*link));
         self.asked_ms.retain(|link, _| is_open(*link));
-        self.once.retain(|link, _| is_open(*link));
+        self.unread.keep_links(&is_open);
         self.due_ms.keys().copied().collect()
     }
 
@@ -234,12 +243,13 @@ impl Follower {
         self.asked_ms.insert(link, now_ms);
         self.digested.take_if(|(digested, _)| !Arc::ptr_eq(digested, list));
         let listed = self.digested.get_or_insert_with(|| (list.clone(), digest(0, parts(list)))).1;
-        let (once, memory) = (self.once.remove(&link).unwrap_or_default(), self.memory_for(peer));
+        self.closed.take_if(|closed| !Arc::ptr_eq(closed, list));
+        let ((carried, once), memory) = (self.unread.take(link), self.memory_for(peer));
         let fetch = Fetch {
             link,
             list: list.clone(),
             moved: std::mem::take(&mut memory.moved),
-            once,
+            carried,
             is_early,
             answers: Vec::new(),
         };
@@ -247,14 +257,16 @@ impl Follower {
             memory.token.as_ref().map_or((None, parts(&WorkList::All)), |(token, list)| (Some(*token), parts(list)));
         let (now, mut lanes) = (parts(list), BTreeMap::new());
         lanes.extend(fetch.moved.iter().filter(|part| now.contains(*part)).map(|part| (part, Change::Moved)));
-        lanes.extend(fetch.once.iter().filter(|part| !now.contains(*part)).map(|part| (part, Change::Once)));
         if !std::ptr::eq(now, before) {
             lanes.extend(before.difference(now).map(|part| (part, Change::Dropped)));
             lanes.extend(now.difference(before).map(|part| (part, Change::Added)));
         }
-        let lanes = lanes.into_iter().map(|(part, change)| (part.clone(), change)).collect();
+        // A lane that has just left the list is stated twice: it is dropped, and then wanted once.
+        let wanted = once.iter().filter(|part| !now.contains(*part)).map(|part| (part, Change::Once));
+        let mut lanes = Vec::from_iter(lanes.into_iter().chain(wanted).map(|(part, change)| (part.clone(), change)));
+        lanes.sort_by(|(a, _), (b, _)| a.cmp(b));
         let (saved, stated) = (memory.saved.map(|saved| saved.token.position), std::mem::take(&mut memory.stated));
-        let request = Request { since, saved, lanes, stated, digest: digest(listed, &fetch.once) };
+        let request = Request { since, saved, lanes, stated, digest: digest(listed, &once) };
         (memory.fetch, memory.used_ms, memory.has_fetched_news) = (Some(fetch), now_ms, false);
         Some(request)
     }
@@ -271,24 +283,21 @@ impl Follower {
     /// None if the fetch was begun before a [`Follower::reset`].
     fn end(&mut self, link: LinkId, peer: WriterId, ending: Ending, answer: Option<Hash>) -> Option<Sequel> {
         let memory = self.peers.get_mut(&peer)?;
-        let Fetch { list, moved, once, is_early, answers, .. } = memory.fetch.take_if(|fetch| fetch.link == link)?;
+        let Fetch { list, moved, carried, is_early, answers, .. } = memory.fetch.take_if(|fetch| fetch.link == link)?;
         let others = answers.into_iter().filter(|(suffix, _)| Some(*suffix) != answer);
         memory.note_moved(others.flat_map(|(_, parts)| parts), true);
         if let Ending::Level(token) = ending {
+            self.closed.take_if(|closed| answer.is_some() && !Arc::ptr_eq(closed, &list));
             let sequel = if is_early && !moved.is_empty() { Sequel::Restate } else { Sequel::Nothing };
             memory.token = Some((token, list));
             memory.moved.extend(moved.into_iter().filter(|_| is_early));
-            self.unread.retain(|_, parts| {
-                parts.retain(|part| !once.contains(part));
-                !parts.is_empty()
-            });
             return Some(sequel);
         }
         // A peer that did apply a change of list will not honour the old token, so after a break it is safe to keep.
         memory.token.take_if(|_| !matches!(ending, Ending::Failed(Problem::Unreachable(_))));
         memory.moved.extend(moved);
         memory.stated.clear();
-        self.once.entry(link).or_default().extend(once);
+        self.unread.put_back(link, carried);
         Some(if let Ending::Failed(problem) = ending { Sequel::Failed(problem) } else { Sequel::AskAgain })
     }
 
@@ -298,8 +307,11 @@ impl Follower {
     fn token_to_save(&mut self, peer: WriterId, position: u64) -> Option<(Saved, Arc<WorkList>)> {
         let memory = self.peers.get_mut(&peer).filter(|memory| !memory.has_fetched_news)?;
         let Memory { token: Some((token, list)), saved, .. } = memory else { return None };
-        let will_do = |old: Saved| old.token.watch == token.watch && position < old.position + SAVE_BYTES;
+        let is_closed = self.closed.as_ref().is_some_and(|closed| Arc::ptr_eq(closed, list));
+        let will_do = |old: Saved| {
+            (old.token.watch, old.is_closed) == (token.watch, is_closed) && position < old.position + SAVE_BYTES
+        };
         let is_due = !parts(list).is_empty() && !saved.is_some_and(will_do);
-        is_due.then(|| (*saved.insert(Saved { peer, token: *token, position }), list.clone()))
+        is_due.then(|| (*saved.insert(Saved { peer, token: *token, position, is_closed }), list.clone()))
     }
 }

@@ -1,12 +1,14 @@
 //! The answers that are arriving, and the jobs that take them in.
 
 use super::statement::Summed;
+use crate::held::Lanes;
 use crate::watch::WINDOW_BYTES;
 use crate::watch::message::Ending;
 use crate::{Delay, Incoming, LinkId, Problem};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::{Hash, WriterId, limits};
+use twinlaw_store::Snapshot;
 
 /// A plant may have thousands of work lists to answer before this one.
 const STALL_MS: u64 = 600_000;
@@ -20,6 +22,8 @@ struct Download {
     /// None while a job has it.
     incoming: Option<Box<dyn Incoming>>,
     summed: Option<Summed>,
+    /// The runs that this node must have already, until a job looks for them.
+    doubted: Lanes,
     partial: Vec<u8>,
     chunks: Vec<Bytes>,
     /// Of those chunks.
@@ -46,6 +50,7 @@ pub(super) struct Fetched {
 /// Takes some chunks in, and concludes the download if it has ended.
 pub(super) struct Task {
     incoming: Box<dyn Incoming>,
+    doubted: Lanes,
     chunks: Vec<Bytes>,
     ending: Option<Ending>,
     problem: Option<Problem>,
@@ -57,8 +62,22 @@ pub(super) enum Taken {
 }
 
 impl Task {
+    /// Fails the answer if it would bring a run that its sender [doubts](crate::watch::message::Response::Doubted).
+    pub fn checked(mut self, log: &Snapshot) -> Task {
+        let lacks = |(part, ends): &&(String, Vec<_>)| {
+            ends.iter().any(|end| !matches!(log.run_ending_with(part, *end), Ok(Some(_))))
+        };
+        if let Some((part, _)) = self.doubted.iter().find(lacks) {
+            self.problem.get_or_insert(Problem::deferred(format!(
+                "the other tablet has more of part {part:?}, but has not fetched every part on this work list with it, \
+                 so taking that could show half of an order or shift: sync with a plant first"
+            )));
+        }
+        self
+    }
+
     pub fn run(self) -> Taken {
-        let Task { mut incoming, chunks, ending, problem } = self;
+        let Task { mut incoming, chunks, ending, problem, .. } = self;
         let problem = problem.or_else(|| incoming.take(&chunks).err());
         let Some(ending) = ending else { return Taken::Going(incoming, problem) };
         let result = match (problem, ending) {
@@ -94,6 +113,7 @@ impl Downloads {
             peer,
             incoming,
             summed,
+            doubted: Lanes::new(),
             partial,
             chunks,
             backlog_bytes,
@@ -133,6 +153,10 @@ impl Downloads {
         fits.then_some(()).ok_or("an answer ran past its window")
     }
 
+    pub fn on_doubted(&mut self, link: LinkId, runs: Lanes, now_ms: u64) -> Result<(), &'static str> {
+        self.open(link, now_ms).map(|download| download.doubted = runs)
+    }
+
     pub fn on_pause(&mut self, link: LinkId, now_ms: u64) -> Result<(), &'static str> {
         self.open(link, now_ms).map(|download| download.pauses += 1)
     }
@@ -170,7 +194,7 @@ impl Downloads {
         download.backlog_bytes = 0;
         let (chunks, ending, problem) =
             (std::mem::take(&mut download.chunks), download.ending.clone(), download.problem.clone());
-        Some(Next::Task(Task { incoming, chunks, ending, problem }))
+        Some(Next::Task(Task { incoming, doubted: std::mem::take(&mut download.doubted), chunks, ending, problem }))
     }
 
     /// Returns how the download ended, or else whether the peer should now be asked to stop.

@@ -5,6 +5,7 @@ use crate::watch::fingerprint::{self, Fingerprint, GROUP_LANES, NO_FINGERPRINT, 
 use crate::watch::message::{Change, PAGE_LANES_MAX, Page, Stated};
 use crate::{Deferral, Host};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 
 /// Up to this many lanes in which the tablet holds something get locators at once. Sums are far shorter, but cost a round
 /// trip if any lane differs.
@@ -64,6 +65,19 @@ pub(super) fn sum(host: &dyn Host, lanes: &mut [(String, Change)], salt: u64) ->
     }
     indexes.into_iter().for_each(|index| lanes[index].1 = Change::Summed);
     Ok(summed)
+}
+
+/// Whether the log has a run without its pack in any of these lanes.
+pub(super) fn has_fetched(host: &dyn Host, parts: &BTreeSet<String>) -> twinlaw_store::Result<bool> {
+    let log = host.store().snapshot();
+    for part in parts {
+        for place in log.lane(part, Default::default())? {
+            if log.seal_at(place.position)?.is_none() {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// A lane that has moved and is among those `stated` before keeps that locator.

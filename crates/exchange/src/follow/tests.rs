@@ -16,6 +16,19 @@ fn fetch(follower: &mut Follower, list: &Arc<WorkList>, is_early: bool, ending: 
     (lanes.join(", "), follower.end(LINK, PEER, ending, None).unwrap())
 }
 
+fn carry(follower: &mut Follower, parts: &str) {
+    follower.unread.add((PEER, Hash::default()), parts.chars().map(String::from).collect());
+    follower.unread.want(LINK, PEER);
+}
+
+#[test]
+fn a_carried_lane_is_asked_for_though_it_has_just_left_the_list() {
+    let mut follower = Follower::default();
+    fetch(&mut follower, &list("AB"), false, Ending::Level(TOKEN));
+    carry(&mut follower, "AC");
+    assert_eq!(fetch(&mut follower, &list("B"), false, Ending::Level(TOKEN)).0, "A Dropped, A Once, C Once");
+}
+
 #[test]
 fn a_peer_is_told_only_what_it_does_not_know() {
     let (mut follower, level, second) = (Follower::default(), || Ending::Level(TOKEN), list("BC"));
@@ -64,8 +77,7 @@ fn a_locator_is_stated_again_only_while_its_lane_has_not_moved() {
 fn a_digest_covers_the_list_and_the_carried_lanes_whatever_is_stated() {
     let mut follower = Follower::default();
     let mut digest = |parts: &str, carried: &str| {
-        follower.want_carried(PEER, carried.chars().map(String::from));
-        follower.want_once(LINK, PEER);
+        carry(&mut follower, carried);
         let request = follower.begin(LINK, PEER, &list(parts), false, 0).unwrap();
         follower.end(LINK, PEER, Ending::Level(TOKEN), None);
         request.digest

@@ -19,8 +19,10 @@ pub(super) struct Saved {
     pub token: Token,
     /// The end of the tablet's own log when the token came.
     pub position: u64,
+    /// Its list was [closed](super::Follower::closed_list).
+    pub is_closed: bool,
 }
-cbor_struct!(Saved { peer, token, position });
+cbor_struct!(Saved { peer, token, position, is_closed });
 
 /// A digest of the list, and the tokens that were saved for that very list, newest first.
 fn read(snapshot: &Snapshot, list: &WorkList) -> (Hash, Vec<Saved>) {

@@ -1,16 +1,19 @@
 //! The heads that tablets have stated and this plant lacked, until it has asked for those lanes.
 //!
 //! They are kept by tablet and not by link, because a tablet states a lane only once, and its link may break. Another
-//! start of the tablet is asked for them too, but that does not settle them, since it may be a clone.
+//! start of the tablet is asked for them too, but that does not settle them, since it may be a clone. No head is dropped
+//! unless its tablet is made to state all its lanes again.
 
 use super::survey::Lanes;
 use crate::LinkId;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_history::{Position, WriterId};
 
-/// Past this many heads in all, counting each lane's name too, the tablet that has waited longest is forgotten.
+/// Past this many heads in all, counting each lane's name too, tablets that have no link are forgotten.
 const WEIGHT_MAX: usize = 2_000_000;
-/// No more other starts than this are asked for what one stated.
+/// Past this many, so are those that have one. It is more than the longest statement of a work list weighs.
+const LINKED_WEIGHT_MAX: usize = 14_000_000;
+/// So many other starts are remembered to have been asked for what one stated.
 const OTHER_STARTS_MAX: usize = 64;
 
 /// A tablet, and which start of it.
@@ -23,7 +26,7 @@ struct Stated {
     /// Until then a connected tablet is not asked, since the packs are most likely on their way.
     due_ms: u64,
     /// The other starts that have been asked.
-    asked_of: BTreeSet<u64>,
+    asked_of: VecDeque<u64>,
 }
 
 #[derive(Default)]
@@ -41,34 +44,46 @@ impl Ahead {
     pub fn add(&mut self, tablet: Start, link: LinkId, lanes: Lanes, due_ms: u64) {
         let stated = self.tablets.entry(tablet).or_insert_with(|| Stated { due_ms, ..Stated::default() });
         self.weight -= stated.weight;
-        for (part, heads) in lanes {
-            if stated.weight >= WEIGHT_MAX {
-                break;
+        for (part, mut heads) in lanes {
+            // Statements and failed rounds come in any order, so neither these heads nor those here need be the later.
+            if let Some(earlier) = stated.lanes.remove(&part) {
+                stated.weight -= weight(&part, &earlier);
+                heads.extend(earlier);
+                heads.sort_unstable();
+                heads.dedup();
             }
             stated.weight += weight(&part, &heads);
-            // Later heads descend from the earlier ones.
-            stated.weight -= stated.lanes.get(&part).map_or(0, |earlier| weight(&part, earlier));
             stated.lanes.insert(part, heads);
         }
         self.weight += stated.weight;
         self.alarms.insert((stated.due_ms, link));
-        while self.weight > WEIGHT_MAX && self.tablets.len() > 1 {
-            let others = self.tablets.iter().filter(|(other, _)| **other != tablet);
-            others.min_by_key(|(_, it)| it.due_ms).map(|(oldest, _)| *oldest).map(|oldest| self.remove(oldest));
-        }
     }
 
     /// The lanes could not be had over this link. It is tried again at `due_ms`.
-    pub fn put_back(&mut self, tablet: Start, link: LinkId, lanes: Lanes, due_ms: u64) {
+    pub fn put_back(&mut self, tablet: Start, link: LinkId, mut lanes: Lanes, due_ms: u64) {
         if !lanes.is_empty() {
-            // Rounds can fail in any order, so neither these heads nor those that are here need be the later ones.
-            let mut all = BTreeMap::<_, BTreeSet<_>>::new();
-            for (part, heads) in lanes.into_iter().chain(self.remove(tablet)) {
-                all.entry(part).or_default().extend(heads);
-            }
-            let lanes = all.into_iter().map(|(part, heads)| (part, Vec::from_iter(heads)));
-            self.add(tablet, link, lanes.collect(), due_ms);
+            lanes.extend(self.remove(tablet));
+            self.add(tablet, link, lanes, due_ms);
         }
+    }
+
+    /// Forgets the heaviest until all are within the limits, and returns the tablets that must state their lanes again.
+    pub fn trim(&mut self, linked: impl FnOnce() -> BTreeSet<WriterId>) -> BTreeSet<WriterId> {
+        let mut forgotten = BTreeSet::new();
+        if self.weight <= WEIGHT_MAX {
+            return forgotten;
+        }
+        let linked = linked();
+        let mut all =
+            Vec::from_iter(self.tablets.iter().map(|(it, stated)| (!linked.contains(&it.0), stated.weight, *it)));
+        all.sort_unstable();
+        for (is_away, _, tablet) in all.into_iter().rev() {
+            if self.weight > if is_away { WEIGHT_MAX } else { LINKED_WEIGHT_MAX } {
+                self.remove(tablet);
+                forgotten.insert(tablet.0);
+            }
+        }
+        forgotten
     }
 
     /// What to ask this tablet for now. A link that `cannot_wait` also gets what is not due yet.
@@ -76,8 +91,9 @@ impl Ahead {
         let is_due = |it: &Stated| cannot_wait || now_ms >= it.due_ms;
         let mut lanes = if self.tablets.get(&tablet).is_some_and(is_due) { self.remove(tablet) } else { Vec::new() };
         for (other, stated) in self.tablets.range_mut((tablet.0, 0)..=(tablet.0, u64::MAX)) {
-            let may_ask = *other != tablet && is_due(stated) && stated.asked_of.len() < OTHER_STARTS_MAX;
-            if may_ask && stated.asked_of.insert(tablet.1) {
+            if *other != tablet && is_due(stated) && !stated.asked_of.contains(&tablet.1) {
+                stated.asked_of.push_front(tablet.1);
+                stated.asked_of.truncate(OTHER_STARTS_MAX);
                 lanes.extend(stated.lanes.clone());
             }
         }
@@ -124,6 +140,29 @@ mod tests {
             }
             assert_eq!(ahead.take(tablet, true, 0), [("A".to_owned(), vec![head(1), head(2)])]);
         }
+    }
+
+    #[test]
+    fn a_stale_statement_does_not_replace_later_heads() {
+        let lane = |heights: &[u64]| {
+            let head = |height: &u64| Position { height: Height(*height), id: EntryId([0; 32]) };
+            vec![("A".to_owned(), Vec::from_iter(heights.iter().map(head)))]
+        };
+        let (mut ahead, tablet) = (Ahead::default(), (WriterId([1; 32]), 7));
+        ahead.put_back(tablet, LinkId(1), lane(&[1, 2]), 0);
+        ahead.add(tablet, LinkId(2), lane(&[1]), 0);
+        assert_eq!((ahead.take(tablet, true, 0), ahead.weight), (lane(&[1, 2]), 0));
+    }
+
+    #[test]
+    fn past_the_limit_no_lane_goes_unless_its_tablet_is_away_and_is_named() {
+        let (mut ahead, [away, linked]) = (Ahead::default(), [1, 2].map(|id| WriterId([id; 32])));
+        let lanes = |count| Vec::from_iter((0..count).map(|lane| (format!("{lane:01000}"), Vec::new())));
+        ahead.add((away, 7), LinkId(1), lanes(1), 0);
+        assert_eq!(ahead.trim(BTreeSet::new), BTreeSet::new());
+        ahead.add((linked, 7), LinkId(2), lanes(WEIGHT_MAX / 32), 0);
+        assert_eq!(ahead.trim(|| [linked].into()), [away].into());
+        assert_eq!(ahead.take((linked, 7), true, 0).len(), WEIGHT_MAX / 32);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use super::survey::Lanes;
 use super::talk::{Talk, tell};
 use super::{Event, Held};
 use crate::{Class, Host, LinkId, Node, Problem};
+use std::collections::BTreeSet;
 use twinlaw_history::{Role, WriterId};
 
 /// The lanes in one message.
@@ -38,6 +39,11 @@ impl Held {
             }
             node.stir(id);
         }
+    }
+
+    /// The tablets whose heads there was no room to keep. The caller must see that each states them again.
+    pub fn forget_heads(&mut self, node: &Node) -> BTreeSet<WriterId> {
+        self.ahead.trim(|| node.links().values().map(|link| link.peer.id()).collect())
     }
 
     /// Call it before the link's chains are compared. A pack that comes after that is not shown to this plant, so the

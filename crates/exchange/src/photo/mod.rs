@@ -5,13 +5,14 @@ mod copies;
 #[cfg(test)]
 mod tests;
 
+use crate::held::Held;
 use crate::intake::Origin;
 use crate::message::{ChainTip, TransferId};
 use crate::safe::Safe;
 use crate::transfer::message::Want;
 use crate::transfer::{Cargo, Rests};
 use crate::{Host, LinkId, Node, Problem, Reply};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use twinlaw_history::{PhotoId, Role, WriterId};
 use twinlaw_store::{self as store, Verified};
@@ -20,6 +21,8 @@ const BATCH_PHOTOS: usize = 4_096;
 /// Fetches from other plants at once. Photos must leave room for the history itself.
 const MESH_BATCH_PHOTOS: usize = 256;
 const MESH_FETCHES_MAX: usize = 2;
+/// Photos that users wait for are fetched so many at a time, which leaves the peer room for the tablet's other wants.
+const SHOWN_FETCHES_MAX: usize = 4;
 /// How often some plant is asked for whatever is still missing or damaged.
 const ASK_MS: u64 = 500;
 /// Photos may be gone for good. So each question in a row that brings none puts the next off by a millisecond more for
@@ -48,6 +51,8 @@ impl Fetch {
 #[derive(Default)]
 pub(crate) struct Photos {
     fetches: BTreeMap<TransferId, Fetch>,
+    /// The photos that users wait for, and that wait for their turn.
+    shown: VecDeque<(PhotoId, Reply<()>)>,
     /// The writers whose photos each peer is likely to have, and is yet to be asked for, from which id on.
     due: BTreeMap<LinkId, BTreeMap<WriterId, PhotoId>>,
     /// The tips that each peer will hear about again, once it has been asked for their photos.
@@ -73,13 +78,24 @@ impl Photos {
         self.due.entry(link).or_default().insert(writer, PhotoId::default());
     }
 
-    /// One photo from a linked peer, for a tablet that wants to show it.
-    pub fn one(node: &Node, id: PhotoId, reply: Reply<()>) -> Option<Fetch> {
-        let linked = node.links().iter().filter(|(_, link)| link.greeted && !link.once);
-        let Some((&link, _)) = linked.min_by_key(|(_, link)| link.peer.role()) else {
+    /// One photo from a linked peer, for a tablet that wants to show it. With no peer, that is [`Problem::Unreachable`].
+    /// Any later failure is a deferral, since the peer may have the photo.
+    pub fn one(&mut self, node: &Node, id: PhotoId, reply: Reply<()>) -> Option<Fetch> {
+        if likeliest_holder(node).is_none() {
             reply(Err(Problem::Unreachable("no peer is connected".to_owned())));
             return None;
+        }
+        self.shown.push_back((id, reply));
+        self.next_shown(node)
+    }
+
+    fn next_shown(&mut self, node: &Node) -> Option<Fetch> {
+        let Some(link) = likeliest_holder(node) else {
+            self.shown.drain(..).for_each(|(_, reply)| reply(Err(Problem::deferred("the link to the peer ended"))));
+            return None;
         };
+        let has_room = self.fetches.values().filter(|fetch| fetch.reply.is_some()).count() < SHOWN_FETCHES_MAX;
+        let (id, reply) = self.shown.pop_front_if(|_| has_room)?;
         Some(Fetch { link, ids: vec![id], writer: None, reply: Some(reply) })
     }
 
@@ -88,16 +104,29 @@ impl Photos {
     }
 
     /// The next photos that this peer is likely to have. Once there are none, it gets the answers that were withheld.
-    pub fn next_due(&mut self, node: &mut Node, link: LinkId, rests: &Rests, safe: &Safe) -> Option<Fetch> {
-        // A plant takes every photo. A whole-history tablet takes those that it may be the only one to deliver.
-        let takes_from = |peer: Role| node.role() == Role::Plant || (node.is_whole() && peer == Role::Tablet);
+    pub fn next_due(
+        &mut self,
+        node: &mut Node,
+        link: LinkId,
+        rests: &Rests,
+        safe: &Safe,
+        held: &Held,
+    ) -> Option<Fetch> {
+        // A plant takes every photo. A tablet takes those that it may be the only one to deliver.
+        let takes_from = |peer: Role| node.role() == Role::Plant || peer == Role::Tablet;
         let takes = node.link(link).is_some_and(|link| link.greeted && takes_from(link.peer.role()));
         if !takes || rests.is_resting(node, Cargo::Photos, link) || self.is_fetching_on(link) {
             return None;
         }
         while let Some((writer, from)) = self.due.get_mut(&link).and_then(BTreeMap::pop_first) {
             let snapshot = node.snapshot();
-            let mut wanted = snapshot.wanted_photos_of(writer).skip_while(|id| *id < from);
+            // A tablet that has none of a chain in its log cites that writer's photos there only in fetched lanes.
+            let logged = snapshot.wanted_photos_of(writer).skip_while(|id| *id < from);
+            let logged =
+                logged.take(if node.is_whole() || !snapshot.tips(writer).is_empty() { BATCH_PHOTOS + 1 } else { 0 });
+            let is_wanted = |id: &PhotoId| *id >= from && !snapshot.holds_photo(*id).unwrap_or(false);
+            let mut wanted =
+                BTreeSet::from_iter(logged.chain(held.shelf().absent_photos(writer).filter(is_wanted))).into_iter();
             let ids: Vec<_> = wanted.by_ref().take(BATCH_PHOTOS).collect();
             self.due.entry(link).or_default().extend(wanted.next().map(|next| (writer, next)));
             if !ids.is_empty() {
@@ -114,7 +143,10 @@ impl Photos {
             self.fetches.remove(&transfer).expect("each photo transfer has its fetch");
         let snapshot = node.snapshot();
         match (reply, problem, writer) {
-            (Some(reply), problem, _) => reply(problem.map_or(Ok(()), Err)),
+            (Some(reply), problem, _) => {
+                reply(problem.map_or(Ok(()), |problem| Err(Problem::deferred(problem))));
+                return self.next_shown(node);
+            }
             (None, Some(problem), Some(_)) => {
                 self.withheld.remove(&link);
                 node.note_problem(link, &problem);
@@ -206,6 +238,11 @@ impl Photos {
     pub fn on_mended(&mut self) {
         self.is_mending = false;
     }
+}
+
+fn likeliest_holder(node: &Node) -> Option<LinkId> {
+    let linked = node.links().iter().filter(|(_, link)| link.greeted && !link.once);
+    linked.min_by_key(|(_, link)| link.peer.role()).map(|(id, _)| *id)
 }
 
 /// Admits the photos that came in a deferred suffix. They have no causes, and the suffix may leave the shelf unread

@@ -142,19 +142,35 @@ pub(crate) fn shelf(host: Arc<dyn Host>, ids: Vec<Hash>) -> Pieces {
 }
 
 /// Writes, as one suffix, the packs of `chains` beyond their locators, and then those that a work-list tablet carries.
-/// What a whole-history node has on its shelf lacks a cause, and would hold up the rest. Returns its size in bytes.
-pub fn write_suffix(host: Arc<dyn Host>, wanted: &[(WriterId, Vec<Tip>)], out: &mut dyn Write) -> Result<u64, Error> {
-    let carries = *host.work_list() != crate::WorkList::All;
-    // A tablet that has just stopped following everything may still hold causes, which no node takes from a file.
-    let is_packs = |id: &Hash| !matches!(host.store().shelf().load(*id), Ok(Some(spool)) if is_causes(&*host, &spool));
-    let shelved = host.store().shelf().list().iter().map(|it| it.id).filter(|id| carries && is_packs(id)).collect();
-    let logged = chains(host.store().snapshot(), host.identity().fleet(), wanted, true);
+/// What a whole-history node has on its shelf lacks a cause, and would hold up the rest. With them go their photos, and
+/// those that the receiver has `lacked` for packs that it has. Returns its size in bytes.
+pub fn write_suffix(
+    host: Arc<dyn Host>,
+    wanted: &[(WriterId, Vec<Tip>)],
+    lacked: &[PhotoId],
+    out: &mut dyn Write,
+) -> Result<u64, Error> {
+    let (snapshot, fleet) = (host.store().snapshot(), host.identity().fleet());
+    let (logged, mut lacked) =
+        (chains(snapshot.clone(), fleet, wanted, true), BTreeSet::from_iter(lacked.iter().copied()));
     if host.identity().role() == Role::Plant {
-        return write(logged, out);
+        return write(photos(snapshot, fleet, Vec::from_iter(lacked), false).chain(logged), out);
     }
     let mut unordered = host.store().outgoing_spool();
-    logged.chain(shelf(host.clone(), shelved)).try_for_each(|piece| unordered.append(&piece?.0))?;
-    let places = super::causal::sort(&unordered, host.identity().fleet())?;
+    logged.into_iter().try_for_each(|piece| unordered.append(&piece?.0))?;
+    let carried = if *host.work_list() == crate::WorkList::All { Vec::new() } else { host.store().shelf().list() };
+    for spool in carried.iter().filter_map(|shelved| host.store().shelf().load(shelved.id).transpose()) {
+        // A tablet that has just stopped following everything may still hold causes, which no node takes from a file.
+        let Some(spool) = Some(spool?).filter(|spool| !is_causes(&*host, spool)) else { continue };
+        for pack in spool.packs() {
+            let pack = pack?;
+            unordered.append_pack(&pack)?;
+            // A photo that came after its suffix is in the log.
+            lacked.extend(cited_photos(pack, fleet)?);
+        }
+    }
+    photos(snapshot, fleet, Vec::from_iter(lacked), false).try_for_each(|piece| unordered.append(&piece?.0))?;
+    let places = super::causal::sort(&unordered, fleet)?;
     write(places.into_iter().map(|(offset, size_bytes)| Ok((unordered.read(offset, size_bytes)?, false))), out)
 }
 

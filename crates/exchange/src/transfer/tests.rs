@@ -65,6 +65,15 @@ fn a_sender_stops_at_its_window_and_goes_on_with_credit() {
 }
 
 #[test]
+fn a_carrier_with_many_shifts_keeps_within_its_links_queue() {
+    let mut bench = Bench::new(Role::Tablet);
+    let link = bench.link(Role::Plant);
+    (0..16).for_each(|transfer| serve(&mut bench, link, transfer, &vec![7; WINDOW_BYTES as usize], None));
+    let sent_bytes = data_bytes(&pump(&mut bench));
+    assert!((16 << 20..=32 << 20).contains(&sent_bytes), "{sent_bytes}");
+}
+
+#[test]
 fn a_tablet_that_wants_too_much_at_once_is_told_to_try_later() {
     let mut bench = Bench::new(Role::Plant);
     let link = bench.link(Role::Tablet);

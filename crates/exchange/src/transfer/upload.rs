@@ -11,6 +11,8 @@ use twinlaw_history::{Role, WriterId};
 
 /// Bytes of all transfers that may be on their way. Past this, each transfer has only one batch out at a time.
 const TOTAL_BYTES: u64 = 128 << 20;
+/// The same on one link that is not between plants. A link whose queue holds much more than this is ended.
+const LINK_BYTES: u64 = 16 << 20;
 const PER_LINK_MAX: usize = 256;
 /// Transfers to one tablet over all its links, and the memory for any peer's
 /// wants. A want past these is told to try again later.
@@ -92,10 +94,13 @@ impl Uploads {
     /// Reads the next batch of each transfer whose window has room.
     pub fn advance(&mut self, node: &mut Node) {
         while let Some((link, transfer)) = self.stirred.pop_first() {
+            let is_mesh = node.link(link).is_some_and(|link| link.mesh);
+            let link_bytes = || self.on_link(link).map(|it| self.open[&(link, it)].unacknowledged_bytes).sum::<u64>();
+            let has_room = self.unacknowledged_bytes < TOTAL_BYTES && (is_mesh || link_bytes() < LINK_BYTES);
+            let window = if has_room { WINDOW_BYTES } else { BATCH_BYTES };
             let Some(upload) = self.open.get_mut(&(link, transfer)) else { continue };
-            let window = if self.unacknowledged_bytes < TOTAL_BYTES { WINDOW_BYTES } else { BATCH_BYTES };
             let Some(reader) = upload.reader.take_if(|_| upload.unacknowledged_bytes < window) else { continue };
-            let (hops, is_mesh) = (upload.hops, node.link(link).is_some_and(|link| link.mesh));
+            let hops = upload.hops;
             let then = move |uploads: &mut Self, node: &mut Node, batch| uploads.on_read(node, link, transfer, batch);
             node.job(Class::Urgent, move |_| reader.read(transfer, hops, is_mesh), then);
         }

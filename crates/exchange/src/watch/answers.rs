@@ -220,8 +220,8 @@ mod tests {
     use bytes::Bytes;
 
     fn ask(answers: &mut Answers, link: u64, lanes: usize) {
-        let (lanes, (kept, locators, survey)) = (vec![LaneRequest::default(); lanes], Default::default());
-        let request = Request { snapshot: empty_snapshot(), lanes, kept, locators, survey };
+        let (lanes, (kept, locators, survey, exposed)) = (vec![LaneRequest::default(); lanes], Default::default());
+        let request = Request { snapshot: empty_snapshot(), lanes, kept, locators, survey, exposed };
         answers.begin(LinkId(link), Owner::default(), Token { watch: link, position: 0 }, request, 1);
     }
 
@@ -233,8 +233,15 @@ mod tests {
         is_last: bool,
     ) -> Vec<Response> {
         let next = if is_last { Next::End(None) } else { Next::Step(stage) };
-        let (made, mut out) =
-            (Made { next, step: Step { chunks: vec![chunk], ..Step::default() }, ahead: Vec::new() }, Vec::new());
+        let (made, mut out) = (
+            Made {
+                next,
+                step: Step { chunks: vec![chunk], ..Step::default() },
+                ahead: Vec::new(),
+                doubted: Vec::new(),
+            },
+            Vec::new(),
+        );
         answers.on_step(Stepped { link, number, speed, made }, &mut out);
         out
     }

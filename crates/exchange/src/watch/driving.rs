@@ -1,14 +1,22 @@
 //! Where the work lists meet the node: its links, its outbox and its jobs.
 
 use super::message::{Ending, Question, Response};
-use super::{Action, Asker, Event, Watches};
+use super::{Action, Asker, Event, Source, Watches};
 use crate::link::encode;
 use crate::message::Message;
 use crate::wiring::Node;
-use crate::{Channel, Class, LinkId};
+use crate::{Channel, Class, LinkId, WorkList};
+use twinlaw_history::Role;
 
 impl Watches {
-    pub fn hear(&mut self, node: &mut Node, id: LinkId, question: Question) -> Result<(), &'static str> {
+    /// `closed` is a tablet's [closed list](crate::follow::Follower::closed_list).
+    pub fn hear(
+        &mut self,
+        node: &mut Node,
+        id: LinkId,
+        question: Question,
+        closed: Option<&WorkList>,
+    ) -> Result<(), &'static str> {
         let Some(link) = node.link(id) else { return Ok(()) };
         let (hops, owner, listens) = (link.hops, (link.peer.id(), link.peer_start), !link.once);
         let unserved = node.unserved_mut(id).expect("the link was just found");
@@ -18,7 +26,11 @@ impl Watches {
         if matches!(question, Question::Ask(_)) {
             unserved.on_asked();
         }
-        self.on_question(&Asker { link: id, owner, listens, view: node.view(), now_ms: node.now_ms() }, question)
+        let source = if node.role() == Role::Plant { Source::Plant } else { Source::Tablet(closed) };
+        self.on_question(
+            &Asker { link: id, owner, listens, view: node.view(), source, now_ms: node.now_ms() },
+            question,
+        )
     }
 
     pub fn sweep(&mut self, node: &mut Node) {

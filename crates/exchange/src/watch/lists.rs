@@ -1,7 +1,7 @@
 //! The work lists that a node remembers, and which of their lanes have moved.
 
 use super::message::{Change, Stated, Token};
-use crate::{Commit, LaneRequest, LinkId};
+use crate::{Commit, LaneRequest, LinkId, WorkList};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use twinlaw_history::WriterId;
@@ -33,6 +33,18 @@ pub(super) struct Watch {
     /// The link to tell, once, when a lane moves.
     pub listener: Option<LinkId>,
     pub used_ms: u64,
+}
+
+impl Watch {
+    /// Those of these lanes in which a tablet's runs could show the asker part of a tick or shift. The tablet has all of
+    /// each in the lanes of its `closed` list.
+    pub fn exposed(&self, lanes: &[LaneRequest], closed: Option<&WorkList>) -> BTreeSet<String> {
+        let is_covered = || closed.is_some_and(|closed| self.parts.iter().all(|part| closed.follows(part)));
+        if lanes.is_empty() || self.parts.len() == 1 || is_covered() {
+            return BTreeSet::new();
+        }
+        lanes.iter().map(|lane| &lane.part).filter(|part| self.parts.contains(part.as_str())).cloned().collect()
+    }
 }
 
 /// Who follows one part. A list hears of the first move only, so a commit on a part that hundreds of offline tablets
@@ -72,7 +84,7 @@ impl Lists {
     pub fn create(&mut self, owner: Owner, id: u64) -> usize {
         // The list may come over a link for one exchange, while a standing one is listening.
         let listener = self.forget(owner);
-        let starts: Vec<_> = self.owners.range((owner.0, 0)..=(owner.0, u64::MAX)).map(|(owner, _)| *owner).collect();
+        let starts = self.starts_of(owner.0);
         if starts.len() >= PER_TABLET_MAX {
             self.forget_least_used(starts);
         }
@@ -118,6 +130,14 @@ impl Lists {
         let watch = self.slots[slot].take()?;
         watch.parts.iter().for_each(|part| self.unlist(slot, part));
         watch.listener
+    }
+
+    pub fn forget_tablet(&mut self, tablet: WriterId) {
+        self.starts_of(tablet).into_iter().for_each(|owner| _ = self.forget(owner));
+    }
+
+    fn starts_of(&self, tablet: WriterId) -> Vec<Owner> {
+        self.owners.range((tablet, 0)..=(tablet, u64::MAX)).map(|(owner, _)| *owner).collect()
     }
 
     /// Prefers a list that no link listens to.

@@ -1,10 +1,12 @@
 //! The stages of one answer, and the job that takes it a step further.
 
+use super::doubt;
 use super::fingerprint::{self, Fingerprint, GROUP_LANES};
 use super::message::{Ending, Stated};
+use crate::held::Lanes;
 use crate::{Answer, Deferral, Host, Kept, LaneRequest, Problem, Step};
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::Position;
 use twinlaw_store::Snapshot;
 
@@ -22,6 +24,8 @@ pub(super) struct Request {
     /// Stated locators that have yet to be looked up, to find where the tablet is ahead.
     pub locators: Ahead,
     pub survey: Survey,
+    /// The lanes whose runs may have to be [doubted](doubt).
+    pub exposed: BTreeSet<String>,
 }
 
 /// The lanes that a tablet has summed, while they are compared.
@@ -101,20 +105,28 @@ pub(super) struct Made {
     pub next: Next,
     pub step: Step,
     pub ahead: Ahead,
+    pub doubted: Lanes,
 }
 
 impl Stage {
     pub fn step(self, host: &dyn Host) -> Made {
-        let (mut step, mut ahead) = (Step::default(), Ahead::new());
-        let next = self.try_step(host, &mut step, &mut ahead);
+        let (mut step, mut ahead, mut doubted) = Default::default();
+        let next = self.try_step(host, &mut step, &mut ahead, &mut doubted);
         Made {
             next: next.unwrap_or_else(|reason| Next::End(Some(Ending::Failed(Problem::deferred(reason))))),
             step,
             ahead,
+            doubted,
         }
     }
 
-    fn try_step(self, host: &dyn Host, step: &mut Step, ahead: &mut Ahead) -> Result<Next, Deferral> {
+    fn try_step(
+        self,
+        host: &dyn Host,
+        step: &mut Step,
+        ahead: &mut Ahead,
+        doubted: &mut Lanes,
+    ) -> Result<Next, Deferral> {
         let mut answer = match self {
             Stage::Answering(answer) => answer,
             Stage::Asked(mut request) => {
@@ -129,6 +141,8 @@ impl Stage {
                     return Ok(Next::Restatement(request, differing));
                 }
                 request.restate(Vec::new());
+                let exposed = request.lanes.iter().filter(|lane| request.exposed.contains(&lane.part));
+                *doubted = doubt::doubted(host.store(), &request.snapshot, exposed)?;
                 let Some(answer) = host.answer(request.snapshot, request.lanes, request.kept)? else {
                     return Ok(Next::End(Some(Ending::Afresh)));
                 };

@@ -45,9 +45,12 @@ pub(crate) enum Response {
     End(Ending),
     /// A lane of the receiver's work list has moved.
     Changed,
+    /// From a tablet, before its chunks: the ends of runs whose packs may have more for the receiver's list than the
+    /// answer does. The receiver takes the answer only if it has all those runs already.
+    Doubted(crate::held::Lanes),
 }
 cbor_enum!(Response, "a response about lanes" {
-    0 => Differ(groups), 1 => Piece(bytes, last), 2 => Pause, 3 => End(ending), 4 => Changed,
+    0 => Differ(groups), 1 => Piece(bytes, last), 2 => Pause, 3 => End(ending), 4 => Changed, 5 => Doubted(runs),
 });
 
 /// Asks for what is missing from a work list. The statement before it is the whole list, or its changes since `since`.

@@ -7,10 +7,12 @@
 //! | `lists` | the remembered lists, and their marks |
 //! | `fingerprint` | comparing lanes on a first contact |
 //! | `answers`, `making`, `flow` | whose turn it is, one step of an answer, and sending it |
+//! | `doubt` | the runs that a tablet serves without knowing that it has the rest of their packs |
 //! | `preparing` | which busy lanes are encoded before they are asked for |
 //! | `driving` | messages and jobs, in and out |
 
 mod answers;
+mod doubt;
 mod driving;
 pub(crate) mod fingerprint;
 mod flow;
@@ -23,14 +25,14 @@ mod tests;
 
 pub(crate) use flow::WINDOW_BYTES;
 
-use crate::{Commit, LinkId, Problem};
+use crate::{Commit, LinkId, Problem, WorkList};
 use answers::{Answers, Stepped};
 use lists::{Lists, Owner};
 use making::{Ahead, Request, Survey};
 use message::{Ask, Change, Ending, Page, Question, Response, Stated, Token};
 use preparing::Preparing;
-use std::collections::{BTreeMap, VecDeque};
-use twinlaw_history::Role;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use twinlaw_history::{Role, WriterId};
 use twinlaw_store::{LogPosition, Snapshot};
 
 /// Memory for statements that are still arriving or being answered. Past it, the largest that is arriving is dropped.
@@ -47,6 +49,15 @@ struct Statement {
     size_bytes: usize,
 }
 
+/// What this node's history is to a work list.
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    /// It has every pack whole.
+    Plant,
+    /// With the list, if any, in whose lanes it has all of each tick and shift that it has any of.
+    Tablet(Option<&'a WorkList>),
+}
+
 /// Who asks, and when.
 struct Asker<'a> {
     link: LinkId,
@@ -55,6 +66,7 @@ struct Asker<'a> {
     listens: bool,
     /// The history that the marks reflect. Answers are cut from it, so all of a tick's runs are sent or none.
     view: &'a Snapshot,
+    source: Source<'a>,
     now_ms: u64,
 }
 
@@ -115,6 +127,11 @@ impl Watches {
         self.answers.forget(link);
     }
 
+    /// None of its tokens is honoured any more, so it states its whole list again.
+    pub fn forget_tablet(&mut self, tablet: WriterId) {
+        self.lists.forget_tablet(tablet);
+    }
+
     fn on_question(&mut self, asker: &Asker<'_>, question: Question) -> Result<(), &'static str> {
         let link = asker.link;
         match question {
@@ -165,7 +182,7 @@ impl Watches {
     }
 
     fn on_ask(&mut self, asker: &Asker<'_>, Ask { since, saved, kept, salt, sums }: Ask) -> Result<(), &'static str> {
-        let &Asker { link, owner, listens, view, now_ms } = asker;
+        let &Asker { link, owner, listens, view, source, now_ms } = asker;
         let Statement { lanes: statement, mut size_bytes } = self.statements.remove(&link).unwrap_or_default();
         let summed = statement.iter().filter(|lane| lane.change == Change::Summed).map(|lane| lane.part.clone());
         let survey = Survey::new(summed.collect(), salt, sums).ok_or("a work list's sums do not match its lanes")?;
@@ -196,7 +213,9 @@ impl Watches {
         if lanes.is_empty() && kept.is_empty() && locators.is_empty() {
             self.actions.push_back(Action::Send(link, Response::End(Ending::Level(token))));
         } else {
-            let request = Request { snapshot: view.clone(), lanes, kept, locators, survey };
+            let exposed =
+                if let Source::Tablet(closed) = source { watch.exposed(&lanes, closed) } else { BTreeSet::new() };
+            let request = Request { snapshot: view.clone(), lanes, kept, locators, survey, exposed };
             self.answers.begin(link, owner, token, request, size_bytes);
         }
         Ok(())
@@ -211,6 +230,9 @@ impl Watches {
             // Both before the tablet can have the token.
             self.lists.withhold(owner, unproven);
             self.actions.extend((!ahead.is_empty()).then_some(Action::Tell(Event::Ahead(stepped.link, ahead))));
+            let doubted = std::mem::take(&mut stepped.made.doubted);
+            self.actions
+                .extend((!doubted.is_empty()).then_some(Action::Send(stepped.link, Response::Doubted(doubted))));
         }
         self.answering(stepped.link, |answers, out| answers.on_step(stepped, out));
     }

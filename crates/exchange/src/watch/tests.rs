@@ -14,8 +14,14 @@ fn page(change: Change, parts: &[&str]) -> Question {
 
 /// How the request ended, if it did so with no job.
 fn ask(watches: &mut Watches, link: u64, questions: &[Question]) -> Result<Option<Ending>, &'static str> {
-    let asker =
-        Asker { link: LinkId(link), owner: Owner::default(), listens: false, view: &empty_snapshot(), now_ms: 0 };
+    let asker = Asker {
+        link: LinkId(link),
+        owner: Owner::default(),
+        listens: false,
+        view: &empty_snapshot(),
+        source: Source::Plant,
+        now_ms: 0,
+    };
     questions.iter().try_for_each(|question| watches.on_question(&asker, question.clone()))?;
     Ok(watches.actions.drain(..).find_map(|action| match action {
         Action::Send(_, Response::End(ending)) => Some(ending),

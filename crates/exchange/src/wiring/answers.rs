@@ -67,7 +67,7 @@ impl Exchange {
         if asked {
             // The history may have come over another link, or one that broke before its photos.
             if self.node.links.get(&id).is_some_and(|link| !link.mesh)
-                && self.node.snapshot().enrolment(writer).is_some()
+                && (self.node.snapshot().enrolment(writer).is_some() || self.held.shelf().is_shelved(writer, tip))
             {
                 self.photos.expect(id, writer);
                 outcome = self.photos.withhold(&mut self.node, id, (writer, tip), outcome);

@@ -49,7 +49,7 @@ impl Exchange {
         self.fetch.wants.forget_link(id);
         self.abandon_downloads(id);
         self.uploads.forget_link(id);
-        self.follower.on_link_down(&self.node, id);
+        self.follower.on_link_down(&mut self.node, id, &link);
         self.watches.forget_link(id);
         self.loads.forget_link(id);
         self.node.host.set_connected(!self.node.links.is_empty());

@@ -1,7 +1,7 @@
 //! Starts the downloads that the photos ask for.
 
 use crate::message::ChainTip;
-use crate::photo::{Fetch, Photos};
+use crate::photo::Fetch;
 use crate::transfer::Purpose;
 use crate::{Exchange, LinkId, Reply};
 use twinlaw_history::PhotoId;
@@ -9,7 +9,7 @@ use twinlaw_history::PhotoId;
 impl Exchange {
     /// Fetches one photo from a linked peer, for a tablet that wants to show it.
     pub fn fetch_photo(&mut self, id: PhotoId, reply: Reply<()>) {
-        self.fetch_photos(|it| Photos::one(&it.node, id, reply));
+        self.fetch_photos(|it| it.photos.one(&it.node, id, reply));
     }
 
     pub(super) fn fetch_photos(&mut self, choose: impl FnOnce(&mut Exchange) -> Option<Fetch>) {
@@ -20,7 +20,7 @@ impl Exchange {
     }
 
     pub(super) fn fetch_photos_if_due(&mut self, link: LinkId) {
-        self.fetch_photos(|it| it.photos.next_due(&mut it.node, link, &it.rests, &it.safe));
+        self.fetch_photos(|it| it.photos.next_due(&mut it.node, link, &it.rests, &it.safe, &it.held));
     }
 
     pub(super) fn on_photos_copied(&mut self, link: LinkId, (writer, tip): ChainTip, lacked: Vec<PhotoId>) {

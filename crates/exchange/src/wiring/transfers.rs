@@ -62,6 +62,10 @@ impl Exchange {
         transfer: TransferId,
         pieces: Vec<(Bytes, bool)>,
     ) -> Result<(), &'static str> {
+        // A tablet's link may be so slow that its other transfers wait long behind this one.
+        if self.node.link(link).is_some_and(|link| !link.mesh) {
+            self.downloads.on_progress(link, self.node.now_ms());
+        }
         if self.downloads.on_data(link, transfer, pieces, self.node.now_ms())? {
             self.stage(transfer);
         }

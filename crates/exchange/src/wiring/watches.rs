@@ -17,13 +17,19 @@ impl Exchange {
 
     pub(super) fn on_question(&mut self, id: LinkId, question: Question) -> Result<(), &'static str> {
         self.take_commits();
-        self.watches.hear(&mut self.node, id, question)?;
+        self.watches.hear(&mut self.node, id, question, self.follower.closed_list())?;
         self.act_on_watches();
         Ok(())
     }
 
     pub(super) fn advance_watches(&mut self) {
         self.act_on_watches();
+        for tablet in self.held.forget_heads(&self.node) {
+            self.watches.forget_tablet(tablet);
+            for id in self.node.link_ids(|link| link.peer.id() == tablet) {
+                self.close(id, "too many lanes that only tablets have wait to be saved here; try again later");
+            }
+        }
         self.watches.start_steps(&mut self.node);
     }
 

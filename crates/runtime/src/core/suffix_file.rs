@@ -35,13 +35,15 @@ impl Replica {
         for (writer, ours) in snapshot.all_tips() {
             let mut held = theirs.and_then(|frontier| frontier.chains.get(&writer)).cloned().unwrap_or_default();
             // A receiver that is further on most likely has all of this chain. Its last pack goes all the same, so
-            // that a fork is reported as a missing cause and not passed over.
-            if ours.len() == 1 && held.iter().any(|tip| tip.number > ours[0].number) {
+            // that a fork is reported as a missing cause and not passed over. One that is further on in this node's own
+            // chain has another life's branch, and may lack any of this one.
+            if writer != self.identity().id() && ours.len() == 1 && held.iter().any(|tip| tip.number > ours[0].number) {
                 held.extend(snapshot.locator(writer)?.into_iter().filter(|tip| *tip != ours[0]));
             }
             chains.push((writer, held));
         }
-        Ok(twinlaw_exchange::write_suffix(Arc::new(Host(self.clone())), &chains, out)?)
+        let lacked = theirs.map_or(&[][..], |frontier| &frontier.photos_missing);
+        Ok(twinlaw_exchange::write_suffix(Arc::new(Host(self.clone())), &chains, lacked, out)?)
     }
 
     fn write_causes(&self, after: Option<Tip>, out: &mut dyn Write) -> Result<u64> {

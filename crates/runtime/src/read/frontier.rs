@@ -4,7 +4,7 @@ use super::Reader;
 use crate::{Code, Error, Replica, Result, WorkList};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use twinlaw_history::{Basis, FleetId, Hash, Tip, WriterId};
+use twinlaw_history::{Basis, FleetId, Hash, PhotoId, Tip, WriterId};
 use twinlaw_store::LogPosition;
 
 /// It names the runs in the packs of `chains`, and the entries under `lanes`.
@@ -17,6 +17,9 @@ pub struct FrontierFile {
     pub chains: BTreeMap<WriterId, Vec<Tip>>,
     /// A basis for each lane of a work-list node, or for each in which a whole-history tablet holds more than its chains.
     pub lanes: BTreeMap<String, String>,
+    /// The photos that the packs of `chains` cite and that the node lacked. They are no part of the history hash.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub photos_missing: Vec<PhotoId>,
 }
 
 impl Replica {
@@ -24,7 +27,7 @@ impl Replica {
         self.require_ready()?;
         let mut reader = self.reader();
         let history_hash = self.name_frontier(&mut reader)?;
-        let (chains, lanes);
+        let (chains, lanes): (BTreeMap<_, _>, _);
         if *self.work_list() == WorkList::All {
             chains = reader.snapshot.all_tips().filter(|(_, tips)| !tips.is_empty()).collect();
             lanes = self.beyond_chains(&reader)?.into_iter().map(|(part, ends)| (part, ends.to_string())).collect();
@@ -34,7 +37,9 @@ impl Replica {
             lanes = parts.map(|part| Ok((part.to_owned(), reader.heads(part)?.to_string()))).collect::<Result<_>>()?;
             chains = BTreeMap::new();
         }
-        Ok(FrontierFile { fleet: self.identity.fleet(), history_hash, chains, lanes })
+        let photos_missing =
+            reader.snapshot.wanted_photos(PhotoId::default()).take_while(|_| !chains.is_empty()).collect();
+        Ok(FrontierFile { fleet: self.identity.fleet(), history_hash, chains, lanes, photos_missing })
     }
 }
 

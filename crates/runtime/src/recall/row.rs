@@ -90,13 +90,14 @@ impl Row {
         Row { terms: Vec::new(), folded: Some(folded), ..*self }
     }
 
-    /// Adds a share from later in the log.
+    /// Adds a later layer's share. That of a tablet's unsealed runs comes last, and has the first position.
     pub fn absorb(&mut self, later: &Row) {
         (self.first, self.last) = (self.first.min(later.first), self.last.max(later.last));
-        let news: Vec<_> = later.terms.iter().filter(|(term, _)| !self.had(*term, u64::MAX)).collect();
+        let news: Vec<_> = later.terms.iter().filter(|(term, at)| !self.had(*term, at.saturating_add(1))).collect();
         if !news.is_empty() {
             self.terms.extend(news);
             self.terms.sort();
+            self.terms.dedup_by_key(|(term, _)| *term);
         }
         let end = |row: &Row| row.folded.as_ref().map(|folded| folded.end);
         if end(later) > end(self) {
@@ -123,5 +124,19 @@ impl Row {
     pub fn size_bytes(&self) -> usize {
         let tags = self.folded.as_ref().map_or(0, |folded| size_of_val(&folded.tags[..]));
         2 * size_of::<(String, Row)>() + size_of_val(&self.terms[..]) + tags
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_that_is_sealed_during_a_listing_still_counts_as_unsealed() {
+        let (writer, end) = (WriterId([1; 32]), 100);
+        let mut row = Row::of_run(LogPosition(end), writer, &[]);
+        assert!(!row.had(Kind::Writer.term(writer.0), end));
+        row.absorb(&Row::of_run(LogPosition(0), writer, &[]));
+        assert_eq!(row.terms, [(Kind::Writer.term(writer.0), 0)]);
     }
 }

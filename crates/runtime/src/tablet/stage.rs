@@ -64,7 +64,8 @@ impl<'a> Stage<'a> {
 
     pub fn add(&mut self, mut call: Call) -> Result<Recorded> {
         if let Some(memo) = call.key.map(|key| self.memo(key)).transpose()?.flatten() {
-            return self.repeat(&call.drafts, memo);
+            let recorded = self.repeat(&call.drafts, memo)?;
+            return self.keep_lost_photos(&mut call.drafts).map(|()| recorded);
         }
         let (parts, mark) = (by_part(&call.drafts), call.key.map(|key| key.mark()));
         if parts.len() > CALL_PARTS_MAX {
@@ -75,7 +76,8 @@ impl<'a> Stage<'a> {
         if let Some(mark) = mark
             && self.has_mark(&parts, mark)?
         {
-            return self.repeat_by_mark(&call.drafts, mark);
+            let recorded = self.repeat_by_mark(&call.drafts, mark)?;
+            return self.keep_lost_photos(&mut call.drafts).map(|()| recorded);
         }
         let mut share = Share { ids: vec![EntryId::default(); call.drafts.len()], ..Share::default() };
         let nonce = mark.unwrap_or(self.replica.nonce);
@@ -84,12 +86,7 @@ impl<'a> Stage<'a> {
                 self.write_lane(&mut share, desk, part, &drafts, (nonce, call.now))
             })?;
         }
-        for (id, bytes) in call.drafts.iter_mut().filter_map(|draft| draft.photo.take()) {
-            let bytes = Bytes::from(bytes);
-            let is_new =
-                !self.saved.photos.contains_key(&id) && share.change.photos.insert(id, bytes.clone()).is_none();
-            share.records.extend(is_new.then_some(Record::Photo { id, bytes }));
-        }
+        self.write_photos(&mut share, &mut call.drafts);
         if let Some(key) = call.key {
             let memo = Bytes::from(Memo { content: key.content, spans: share.spans }.to_cbor());
             share.change.keys.insert(key.id, memo.clone());
@@ -98,6 +95,30 @@ impl<'a> Stage<'a> {
         self.change.absorb(share.change);
         self.records.append(&mut share.records);
         Ok(Recorded { ids: share.ids, warnings: listed(share.warnings), repeated: false })
+    }
+
+    fn write_photos(&self, share: &mut Share, drafts: &mut [Draft]) {
+        for (id, bytes) in drafts.iter_mut().filter_map(|draft| draft.photo.take()) {
+            let bytes = Bytes::from(bytes);
+            let is_new =
+                !self.saved.photos.contains_key(&id) && share.change.photos.insert(id, bytes.clone()).is_none();
+            share.records.extend(is_new.then_some(Record::Photo { id, bytes }));
+        }
+    }
+
+    /// A repeated call's patches may have outlived its photos, through a restore or damage.
+    fn keep_lost_photos(&mut self, drafts: &mut [Draft]) -> Result<()> {
+        for draft in drafts.iter_mut() {
+            let Some((id, _)) = &draft.photo else { continue };
+            if self.change.photos.contains_key(id) || self.snapshot.holds_photo(*id)? {
+                draft.photo = None;
+            }
+        }
+        let mut share = Share::default();
+        self.write_photos(&mut share, drafts);
+        self.change.absorb(share.change);
+        self.records.append(&mut share.records);
+        Ok(())
     }
 
     fn write_lane(

@@ -150,6 +150,13 @@ impl World {
         }
     }
 
+    /// Resets one of a node's connections, counted from its oldest, and leaves the others alone.
+    pub fn drop_one_connection(&mut self, node: NodeId, index: usize) {
+        let socket = self.process(node).and_then(|process| self.network.sockets(process).nth(index));
+        let ends = socket.map(|(socket, inbox)| [socket, inbox.peer]).expect("the node has that many");
+        ends.into_iter().for_each(|socket| self.reset(socket, Some("the connection was reset")));
+    }
+
     /// Forgets a process's sockets. The kernel of one that was killed tells their peers.
     pub(super) fn abandon_sockets(&mut self, process: Process, killed: bool) {
         let sockets: Vec<_> = self.network.sockets(process).map(|(socket, inbox)| (socket, inbox.peer)).collect();

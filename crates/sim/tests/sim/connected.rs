@@ -31,3 +31,23 @@ fn patches_that_come_together_share_commits_and_reach_whoever_follows_them() {
         assert_eq!(world.read(*tablet, &part(index)).unwrap(), world.read(plant, &part(index)).unwrap());
     }
 }
+
+#[test]
+fn a_tablet_with_two_links_to_a_plant_hears_of_changes_whichever_ends() {
+    for (lost, seed) in [(0, 1), (1, 1), (0, 2), (1, 2)] {
+        let mut world = World::new(seed);
+        let plant = world.add_plant("plant", &[]);
+        let [tablet, writer] = ["tablet", "writer"].map(|name| world.add_tablet(name, &[]));
+        world.follow(tablet, &["A"]).unwrap();
+        world.move_to(plant, "wireless:1");
+        world.config(tablet).peers = vec![world.address(plant), "wireless:1".to_owned()];
+        world.restart(tablet);
+        world.run_until_quiet();
+        world.drop_one_connection(tablet, lost);
+        world.run_until_quiet();
+        count(&mut world, writer, "A");
+        world.sync(writer, plant).unwrap();
+        world.run_until_quiet();
+        assert_eq!(world.read(tablet, "A"), world.read(plant, "A"));
+    }
+}

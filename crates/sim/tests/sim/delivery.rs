@@ -1,5 +1,8 @@
 //! A tablet delivers all that it acknowledged, and says truly how far that has got.
 
+mod between_tablets;
+mod carriers;
+
 use serde_json::json;
 use twinlaw_history::{Domain, PhotoId};
 use twinlaw_runtime::{Contents, WorkList};
@@ -16,17 +19,21 @@ pub fn fleet<const N: usize>() -> (World, [NodeId; N]) {
     (world, plants)
 }
 
-/// Records a photo of part A that does not compress.
-fn photograph(world: &mut World, tablet: NodeId, seed: u64) -> PhotoId {
+/// A note on part A with a photo that does not compress.
+fn photo_patch(seed: u64) -> (String, PhotoId) {
     use base64::Engine;
     let mut bytes = vec![0; 200_000];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);
     let base64 = base64::prelude::BASE64_STANDARD.encode(&bytes);
     let attachment = json!({"name": "view.jpg", "type": "image/jpeg", "base64": base64});
-    world
-        .record(tablet, &json!({"kind": "note", "part": "A", "text": "see", "attachment": attachment}).to_string())
-        .unwrap();
-    PhotoId(Domain::Photo.hash(&bytes))
+    let patch = json!({"kind": "note", "part": "A", "text": "see", "attachment": attachment});
+    (patch.to_string(), PhotoId(Domain::Photo.hash(&bytes)))
+}
+
+fn photograph(world: &mut World, tablet: NodeId, seed: u64) -> PhotoId {
+    let (patch, photo) = photo_patch(seed);
+    world.record(tablet, &patch).unwrap();
+    photo
 }
 
 fn has_photo(world: &World, node: NodeId, id: PhotoId) -> bool {
@@ -171,4 +178,64 @@ fn a_carrier_keeps_a_photo_from_a_file_with_the_pack_that_cites_it() {
     world.heal_disk(north);
     world.sync(carrier, north).unwrap();
     assert!(has_photo(&world, north, photo));
+}
+
+#[test]
+fn a_repeated_call_saves_the_photo_that_was_lost_with_a_restore() {
+    let (mut world, [plant]) = fleet();
+    let tablet = world.add_tablet("tablet", &[]);
+    world.follow(tablet, &["A"]).unwrap();
+    let (backup, (patch, photo)) = (world.run_backup(tablet), photo_patch(1));
+    world.record_with_key(tablet, &patch, Some("crack")).unwrap();
+    world.begin_sync(tablet, plant);
+    assert!(world.run_until(10_000, |world| world.read(plant, "A").is_ok()));
+    world.restore(tablet, &backup);
+    world.start(tablet).unwrap();
+    world.sync(tablet, plant).unwrap();
+    assert!(!has_photo(&world, plant, photo));
+
+    assert!(world.record_with_key(tablet, &patch, Some("crack")).unwrap().repeated);
+    world.restart(tablet);
+    assert_eq!(unsent(&mut world, tablet), 1);
+    world.sync(tablet, plant).unwrap();
+    assert!(has_photo(&world, plant, photo));
+    assert_eq!(world.read(plant, "A").unwrap()["entries"], 1);
+}
+
+fn file_for(world: &World, sender: NodeId, receiver: NodeId) -> Vec<u8> {
+    let (contents, mut file) = (Contents::Beyond(world.replica(receiver).frontier().unwrap()), Vec::new());
+    world.replica(sender).write_suffix(&contents, &mut file).unwrap();
+    file
+}
+
+#[test]
+fn a_file_has_the_photos_of_packs_that_its_receiver_got_without_them() {
+    let (mut world, [here, there]) = fleet();
+    world.cut(here, there);
+    let [writer, whole] = ["writer", "whole"].map(|name| world.add_tablet(name, &[]));
+    let photo = photograph(&mut world, writer, 1);
+    world.sync(writer, here).unwrap();
+    world.set_work_list(whole, WorkList::All).unwrap();
+    [here, there].iter().for_each(|plant| _ = world.sync(whole, *plant).unwrap());
+    assert!(world.read(there, "A").is_ok() && !has_photo(&world, there, photo));
+    world.import(there, &file_for(&world, here, there)).unwrap();
+    assert!(has_photo(&world, there, photo));
+}
+
+#[test]
+fn a_restored_tablets_file_has_all_of_its_shorter_branch() {
+    let (mut world, [plant]) = fleet();
+    let tablet = world.add_tablet("tablet", &[]);
+    let backup = world.run_backup(tablet);
+    let seal_shifts = |world: &mut World, shifts| {
+        for _ in 0..shifts {
+            world.record(tablet, COUNT).unwrap();
+            world.replica(tablet).seal(Vec::new()).unwrap();
+        }
+        world.import(plant, &file_for(world, tablet, plant)).unwrap().entries
+    };
+    assert_eq!(seal_shifts(&mut world, 5), 5);
+    world.restore(tablet, &backup);
+    world.start(tablet).unwrap();
+    assert_eq!(seal_shifts(&mut world, 2), 2);
 }

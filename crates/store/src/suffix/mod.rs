@@ -3,6 +3,7 @@
 mod ahead;
 mod facts;
 mod gather;
+mod photos;
 mod spool;
 mod verified;
 mod verify;

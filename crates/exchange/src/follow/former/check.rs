@@ -4,6 +4,7 @@ use super::log::{FEW_BYTES, Fetched, lacking_parts};
 use super::{Fate, Lacking, NAMED_MAX, Named, fates};
 use crate::follow::Follower;
 use crate::held::{Lanes, Talk, tell, tell_heads};
+use crate::link::Link;
 use crate::{Class, Deferral, Host, LinkId, Node, Problem, WorkList};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -27,6 +28,8 @@ enum Stage {
     InJob,
     Asked(Check, Named),
     Stated(Check),
+    /// The plant has the heads, but may forget them until it has saved their lanes.
+    Noted(Check),
     /// With the changes that it has covered.
     Done(u64),
 }
@@ -91,9 +94,13 @@ impl Follower {
         let (checks, link) = (&self.former, &node.links()[&id]);
         let (start, changes) = (link.peer_start, checks.changes);
         match checks.links.get(&id) {
-            Some(Stage::Done(covered)) if *covered == changes || link.once => return false,
-            Some(Stage::Done(_)) | None if checks.passed == Some((start, changes)) => return false,
-            Some(Stage::Done(_)) | None => {}
+            Some(Stage::Done(covered) | Stage::Noted(Check { changes: covered, .. }))
+                if *covered == changes || link.once =>
+            {
+                return false;
+            }
+            Some(Stage::Done(_) | Stage::Noted(_)) | None if checks.passed == Some((start, changes)) => return false,
+            Some(Stage::Done(_) | Stage::Noted(_)) | None => {}
             Some(_) => return true,
         }
         self.advance_check(node, id, Check { start, round: 0, lacking: Lacking::new(), changes }, None);
@@ -182,11 +189,21 @@ impl Follower {
         Ok(())
     }
 
-    /// From now on this start of the plant asks for those lanes until it has them.
+    /// The plant asks for those lanes until it has them, or ends the link.
     pub fn on_former_lanes_noted(&mut self, node: &mut Node, id: LinkId) {
-        let mut stated = self.former.links.extract_if(id..=id, |_, stage| matches!(stage, Stage::Stated(_)));
-        if let Some((_, Stage::Stated(check))) = stated.next() {
-            drop(stated);
+        let stated = self.former.links.extract_if(id..=id, |_, stage| matches!(stage, Stage::Stated(_))).next();
+        if let Some((_, Stage::Stated(check))) = stated {
+            self.former.links.insert(id, Stage::Noted(check));
+            node.stir(id);
+        }
+    }
+
+    /// Only a sync that has ended level shows that the plant has saved the lanes that were stated.
+    pub(in crate::follow) fn end_former_lanes(&mut self, node: &mut Node, id: LinkId, ended: &Link) {
+        if let Some(Stage::Noted(check)) = self.former.links.remove(&id)
+            && ended.once
+            && ended.opening.is_still_level()
+        {
             self.end_check(node, id, &check);
         }
     }

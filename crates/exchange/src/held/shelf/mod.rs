@@ -6,7 +6,7 @@ use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Hash, Tip, WriterId};
+use twinlaw_history::{Hash, PhotoId, Tip, WriterId};
 use twinlaw_store::Verified;
 
 const RELEASED_MAX: usize = 10_000;
@@ -24,6 +24,8 @@ pub(crate) struct Shelf {
     ends: BTreeMap<ChainTip, Vec<Shelved>>,
     /// The same by suffix.
     ends_of: BTreeMap<Hash, Vec<ChainTip>>,
+    /// By writer, each suffix that cites photos which it does not bring.
+    absent_photos: BTreeMap<WriterId, BTreeMap<Hash, Vec<PhotoId>>>,
     /// What this start has let go of. A tablet that has not met a plant goes on offering it.
     released: BTreeSet<ChainTip>,
     unloaded: Vec<Hash>,
@@ -79,7 +81,16 @@ impl Shelf {
         for (end, previous) in ends {
             self.ends.entry(end).or_default().push(Shelved { id: suffix.id(), previous });
         }
+        let absent = suffix.absent_photos();
+        for (writer, _) in self.ends_of[&suffix.id()].iter().filter(|_| !absent.is_empty()) {
+            self.absent_photos.entry(*writer).or_default().insert(suffix.id(), absent.clone());
+        }
         self.unwanted.remove(&suffix.id());
+    }
+
+    /// The photos that this writer's suffixes cite and came without.
+    pub fn absent_photos(&self, writer: WriterId) -> impl Iterator<Item = PhotoId> {
+        self.absent_photos.get(&writer).into_iter().flat_map(BTreeMap::values).flatten().copied()
     }
 
     fn of(&self, writer: WriterId) -> impl DoubleEndedIterator<Item = (Tip, &Shelved)> {
@@ -143,6 +154,9 @@ impl Shelf {
 
     fn forget(&mut self, id: Hash) {
         for end in self.ends_of.remove(&id).into_iter().flatten() {
+            if self.absent_photos.get_mut(&end.0).is_some_and(|it| it.remove(&id).is_some() && it.is_empty()) {
+                self.absent_photos.remove(&end.0);
+            }
             let copies = self.ends.get_mut(&end).expect("the two maps agree");
             copies.retain(|copy| copy.id != id);
             if copies.is_empty() {

@@ -179,8 +179,10 @@ async fn photo(State(api): State<Api>, Query(Photo { id }): Query<Photo>) -> Ans
         Err(Problem(error)) if error.kind() == Code::NoSuchPhoto => {
             let (reply, fetched) = work::reply();
             api.runtime.fetch_photo(id, reply);
-            let unfetched =
-                |Problem(why)| Problem::new(Code::NoSuchPhoto, format!("{error}, and was not fetched: {why}"));
+            let unfetched = |Problem(why)| {
+                let code = if why.kind() == Code::Unreachable { Code::NoSuchPhoto } else { why.kind() };
+                Problem::new(code, format!("{error}, and was not fetched: {why}"))
+            };
             fetched.await.map_err(unfetched)?;
             attempt().await
         }
