@@ -111,11 +111,11 @@ pub(crate) enum Message {
     Vouches,
     /// About history that is held and not admitted.
     Held(crate::held::Talk),
-    /// The sender has named every plant that it knows of.
-    Introduced,
+    /// The sender's whole roster. It has now named every plant that it knows of.
+    Introduced(Vec<crate::roster::Member>),
     /// A message from the receiver of this one is arriving slowly.
     Receiving,
-    /// Plants that have been linked to the fleet: all of them as a link opens, and later those that change.
+    /// Changes to the roster.
     Roster(Vec<crate::roster::Member>),
     /// The next outcome for this tip says nothing of its photos. Another follows when the sender has fetched them.
     AwaitsPhotos {
@@ -166,7 +166,7 @@ cbor_enum!(Message, "a kind of message" {
     19 => Level { entries, problem, tips },
     20 => Ready(tips),
     21 => Vouches,
-    22 => Introduced,
+    22 => Introduced(members),
     70 => Receiving,
     30 => Held(talk),
     40 => Roster(members),

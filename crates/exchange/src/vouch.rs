@@ -30,7 +30,8 @@ pub enum Provenance {
 /// What one plant says of its disk to another.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Standing {
-    pub(crate) ready: bool,
+    /// The plant has caught up since it started.
+    pub ready: bool,
     /// The plant has been ready with this disk.
     pub established: bool,
     /// This disk has had all of the other's ticks, at a time when the other was ready. So it has each one that the
@@ -158,7 +159,7 @@ impl Vouching {
             return Err("the peer has become ready, and must be heard again");
         }
         if let Some(introduction) = introduction.filter(|_| !std::mem::replace(&mut said.introduced, true)) {
-            introduction().iter().chain([&Message::Introduced]).for_each(|message| node.send(id, message));
+            introduction().iter().for_each(|message| node.send(id, message));
         }
         if ready && !std::mem::replace(&mut said.ready, true) {
             let tips = node.snapshot().tips(node.me());

@@ -9,6 +9,9 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Enrolment, FleetId, PublicKey, Role, SecretKey};
 use twinlaw_runtime::folder::{DataFolder, FleetFolder, random_bytes};
 
+/// Follows the enrolment in its file, if no other node was enrolled under that name.
+const FIRST: &str = "first";
+
 fn new_key() -> SecretKey {
     SecretKey::from_seed(random_bytes())
 }
@@ -78,13 +81,14 @@ impl Enrol {
         };
         let enrolment = if let Some((key, output)) = self.key.zip(self.output) {
             let enrolment = fleet.enrol(key, &self.name, role)?;
-            output::save(&output, format!("{}\n", hex::encode(enrolment.to_cbor())).as_bytes())?;
+            let kind = if fleet.is_first(&self.name)? { FIRST } else { "replacement" };
+            output::save(&output, format!("{}\n{kind}\n", hex::encode(enrolment.to_cbor())).as_bytes())?;
             enrolment
         } else {
             let data = self.data.expect("clap requires it without a key");
             fleet.enrol_node(&data, new_key(), &self.name, role)?.identity()?.enrolment().clone()
         };
-        if fleet.enrolled(&self.name)?.len() > 1 {
+        if !fleet.is_first(&self.name)? {
             let name = self.name;
             output::warn([format!(
                 "another node was enrolled as {name:?}, and this one replaces it: stop and revoke that one"
@@ -135,11 +139,13 @@ pub struct Accept {
 
 impl Accept {
     pub fn run(self) -> Result<()> {
-        let bytes = hex::decode(read_input(&self.file)?.trim_ascii()).ok();
+        let file = read_input(&self.file)?;
+        let mut words = file.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+        let bytes = words.next().and_then(|word| hex::decode(word).ok());
         let enrolment = bytes.and_then(|bytes| Enrolment::from_cbor(&bytes).ok());
         let enrolment = enrolment.with_context(|| format!("{} is not an enrolment", self.file.display()))?;
         enrolment.check(self.fleet.unwrap_or(enrolment.fleet())).context("the enrolment is refused")?;
-        DataFolder::finish(&self.target.data, &enrolment)?;
+        DataFolder::finish(&self.target.data, &enrolment, words.eq([FIRST.as_bytes()]))?;
         print(&self.target.format, &enrolment)
     }
 }

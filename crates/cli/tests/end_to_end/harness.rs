@@ -157,6 +157,13 @@ impl Site {
     }
 
     pub fn serve_with(&self, name: &str, options: &str, environment: &[(&str, PathBuf)]) -> Node {
+        let node = self.launch(name, options, environment);
+        eventually("the node was ready", || (node.get("/health").status == 200).then_some(()));
+        node
+    }
+
+    /// Does not wait for the node to be ready.
+    pub fn launch(&self, name: &str, options: &str, environment: &[(&str, PathBuf)]) -> Node {
         let log_path = self.path(&format!("{name}.log"));
         let log = File::options().create(true).append(true).open(&log_path).unwrap();
         let mut command = self.command(&format!("serve --data {name} --listen 127.0.0.1:0 {options}"));
@@ -167,15 +174,13 @@ impl Site {
             Running::find(&self.path(name)).unwrap()
         });
         let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
-        let node = Node {
+        Node {
             process,
             agent: config.timeout_global(Some(PATIENCE)).build().into(),
             api: running.api.to_string(),
             address: running.listen.unwrap().to_string(),
             token: self.read(&format!("{name}/api-token")).trim().to_owned(),
-        };
-        eventually("the node was ready", || (node.get("/health").status == 200).then_some(()));
-        node
+        }
     }
 }
 

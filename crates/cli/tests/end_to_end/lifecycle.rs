@@ -82,3 +82,24 @@ fn the_later_of_two_addresses_counts() {
     let tablet = site.serve("bay-1", "--api 127.0.0.1:1 --api 127.0.0.1:0");
     assert!(!tablet.api.ends_with(":1"), "{}", tablet.api);
 }
+
+#[test]
+fn a_replacement_founds_no_fleet_even_with_a_new_plant_whose_folder_was_copied() {
+    let site = Site::new();
+    for data in ["lyon", "replacement"] {
+        let key = site.run(&format!("keygen --data {data}")).ok();
+        site.run(&format!("enrol fleet --role plant --name lyon --key {} --output grant", key.trim())).ok();
+        site.run(&format!("accept --data {data} grant")).ok();
+    }
+    site.run("enrol fleet --role plant --name graz --data made").ok();
+    let copied = std::process::Command::new("cp").arg("-pR").args([site.path("made"), site.path("graz")]).status();
+    assert!(copied.unwrap().success());
+    assert_eq!(site.serve("lyon", "").status()["ready"], true);
+    let replacement = site.launch("replacement", "", &[]);
+    let graz = site.launch("graz", &format!("--peer {}", replacement.address), &[]);
+    for plant in [&graz, &replacement] {
+        eventually("the plant waits", || {
+            plant.status()["waiting_for"].as_str()?.contains("has lost its store").then_some(())
+        });
+    }
+}

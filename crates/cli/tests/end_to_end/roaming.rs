@@ -56,7 +56,8 @@ fn a_deferred_suffix_outlives_a_crash_and_its_writer_and_is_admitted_when_its_ca
     graz.await_status("P", "nonconforming");
     assert_eq!(["P", "Q"].map(|part| graz.reading(part)), readings);
     eventually("the shelf was empty", || (graz.status()["shelved"] == 0).then_some(()));
-    assert_eq!(graz.status()["deferred"], json!([]));
+    // Loose lanes are not counted there, and go at the plant's next look at them.
+    eventually("nothing was deferred", || (graz.status()["deferred"] == json!([])).then_some(()));
 }
 
 #[test]

@@ -106,7 +106,7 @@ impl Fetch {
         level
     }
 
-    pub(super) fn compare_again(&self, node: &mut Node, link: LinkId) {
+    pub fn compare_again(&self, node: &mut Node, link: LinkId) {
         let spans = vec![node.chains(|chains| describe(chains, Prefix::default()))];
         node.send(link, &Message::Compare { opening: true, spans });
     }

@@ -3,6 +3,7 @@
 use super::backlog::Left;
 use super::lag::are_far;
 use super::{Fetch, Haste, Pressure};
+use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
 use crate::spread::holders::Holders;
 use crate::transfer::Cargo;
@@ -19,7 +20,7 @@ const BACKOFF_MAX_MS: u64 = 30_000;
 #[derive(Debug, Default)]
 pub(crate) struct Behind {
     tips: BTreeSet<ChainTip>,
-    /// Tips from the opening that were not admitted. A plant has not caught up with this peer until they are.
+    /// Tips that were not admitted. A plant has not caught up with this peer until they are, so none may be left out.
     unadmitted: BTreeSet<ChainTip>,
     streaming: bool,
     /// The last stream was a long catch-up, which makes this plant lag while it runs.
@@ -45,13 +46,11 @@ impl Behind {
     }
 
     pub fn unadmitted(&mut self, writer: WriterId, tip: Tip, mesh: bool) {
-        if mesh && self.unadmitted.len() < 1_000 {
-            self.unadmitted.insert((writer, tip));
-        }
+        self.unadmitted.extend(mesh.then_some((writer, tip)));
     }
 
     pub fn has_unadmitted(&self, writer: WriterId) -> bool {
-        self.unadmitted.iter().any(|(of, _)| *of == writer)
+        self.unadmitted.range((writer, FIRST_TIP)..=(writer, LAST_TIP)).next().is_some()
     }
 
     /// Whether the peer has shown tips that no stream has brought yet.

@@ -65,3 +65,12 @@ fn a_stream_that_brings_nothing_leads_to_three_more_comparisons_and_then_fails()
         bench.node().opening_mut(link).unwrap().comparing = false;
     }
 }
+
+#[test]
+fn a_plant_has_not_caught_up_while_any_of_a_whole_fleets_tips_is_unadmitted() {
+    let writer = |index: u64| WriterId(twinlaw_history::Domain::Key.hash(&index.to_be_bytes()));
+    let mut behind = Behind::default();
+    (0..7_000).for_each(|index| behind.unadmitted(writer(index), FIRST_TIP, true));
+    behind.forget_admitted(|(of, _)| of != writer(6_999));
+    assert!(!behind.is_admitted() && behind.has_unadmitted(writer(6_999)) && !behind.has_unadmitted(writer(0)));
+}

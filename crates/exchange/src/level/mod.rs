@@ -1,11 +1,13 @@
 //! The exchange that opens each link, from the hellos until both ends are level, and its outcome.
 
+mod gate;
 mod opening;
 mod owed;
 mod syncs;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use gate::Gate;
 pub(crate) use opening::Opening;
 pub(crate) use owed::Owed;
 pub use syncs::Synced;

@@ -1,6 +1,6 @@
 //! How far the exchange on one link has come.
 
-use super::Sync;
+use super::{Gate, Sync};
 use crate::message::ChainTip;
 use crate::{Deferral, Problem};
 use std::collections::BTreeSet;
@@ -8,6 +8,8 @@ use std::collections::BTreeSet;
 #[derive(Debug, Default)]
 pub(crate) struct Opening {
     pub sync: Option<Sync>,
+    /// Until this plant is ready, on a link with a tablet.
+    pub gate: Option<Gate>,
     pub comparing: bool,
     /// How many of the peer's tips are in [`Owed`](super::Owed).
     pub owed: usize,

@@ -23,10 +23,10 @@ pub struct Synced {
 
 pub(crate) struct Sync {
     pub address: String,
-    /// The addresses to try if this one cannot be reached, the next one last.
+    /// The addresses to try if this one cannot be reached or cannot serve it now, the next one last.
     pub spares: Vec<String>,
     /// Why those before it could not.
-    pub failures: Vec<String>,
+    pub failures: Vec<Problem>,
     pub reply: Reply<Synced>,
     pub called_ms: u64,
     pub saved_ms: Option<u64>,
@@ -43,7 +43,7 @@ impl std::fmt::Debug for Sync {
 pub(crate) struct Syncs(BTreeMap<LinkId, Sync>);
 
 impl Syncs {
-    /// With the first of these addresses that can be reached. False if the call has been refused.
+    /// With the first of these addresses that can serve it. False if the call has been refused.
     pub fn begin(&mut self, node: &mut Node, mut addresses: Vec<String>, reply: Reply<Synced>) -> bool {
         addresses.reverse();
         let Some(address) = addresses.pop() else {
@@ -70,13 +70,20 @@ impl Syncs {
         self.0.remove(&link)
     }
 
-    /// Answers the call, unless its peer could not be reached and there is another to try.
+    /// Answers the call, unless it has failed where another peer may do better, and there is one to try.
     pub fn answer(&mut self, node: &mut Node, mut sync: Sync, outcome: Result<Synced, Problem>) {
-        let Err(Problem::Unreachable(reason)) = outcome else { return (sync.reply)(outcome) };
-        sync.failures.push(reason);
-        match sync.spares.pop() {
-            Some(address) => _ = self.dial(node, Sync { address, ..sync }),
-            None => (sync.reply)(Err(Problem::Unreachable(sync.failures.join("; ")))),
+        let Err(problem @ (Problem::Unreachable(_) | Problem::Deferred(_))) = outcome else {
+            return (sync.reply)(outcome);
+        };
+        sync.failures.push(problem);
+        if let Some(address) = sync.spares.pop() {
+            self.dial(node, Sync { address, saved_ms: None, ..sync });
+            return;
         }
+        let reason = Vec::from_iter(sync.failures.iter_mut().map(|it| std::mem::take(it.reason_mut()))).join("; ");
+        // A peer that answered says more than one that did not.
+        let mut problem = sync.failures.into_iter().max_by_key(|it| it.delay().is_some()).expect("one was just added");
+        *problem.reason_mut() = reason;
+        (sync.reply)(Err(problem));
     }
 }

@@ -74,8 +74,9 @@ impl Roster {
         }
     }
 
+    /// A plant's changes to its list. A link can outlast its plant by seconds, so only the plant itself says that it is
+    /// alive. It hears of this too.
     pub fn on_members(&mut self, node: &Node, members: Vec<Member>) {
-        // A link can outlast its plant by seconds, so only the plant itself says that it is alive. It hears of this too.
         self.merge(members, |id| id == node.me());
     }
 

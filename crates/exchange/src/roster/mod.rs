@@ -105,6 +105,36 @@ impl Roster {
         }
     }
 
+    /// Takes in the whole list of a plant that has just been linked.
+    ///
+    /// If one of the two has retired the other, they have been apart, and each side may have retired the plants of the
+    /// other. Those are not gone. So the retirements that only one list has then stand only if they leave over half of the
+    /// plants. Otherwise those plants count again, in the same change that brings this one back.
+    pub fn meet(&mut self, mut theirs: Vec<Member>, me: WriterId, peer: WriterId) {
+        let listed: BTreeMap<_, _> = theirs.iter().map(|member| (member.id, member.turns)).collect();
+        let turns =
+            |id: &WriterId| [self.members.get(id).map_or(0, |it| it.turns), listed.get(id).copied().unwrap_or(0)];
+        // Whether that list, and not the other, retires the plant.
+        let is_retired_by =
+            |side: usize, id: &WriterId| turns(id)[side] % 2 == 1 && turns(id)[side] > turns(id)[1 - side];
+        if is_retired_by(0, &peer) || is_retired_by(1, &me) {
+            let is_gone = |id: &WriterId| self.revoked.contains(id) || turns(id).iter().all(|turns| turns % 2 == 1);
+            let plants: BTreeSet<_> = self.members.keys().chain(listed.keys()).filter(|id| !is_gone(id)).collect();
+            for side in [0, 1] {
+                let retired = Vec::from_iter(plants.iter().filter(|id| is_retired_by(side, id)));
+                if 2 * retired.len() >= plants.len() {
+                    let back = |id: &&&WriterId| Member {
+                        id: ***id,
+                        name: String::new(),
+                        turns: turns(id)[side].saturating_add(1),
+                    };
+                    theirs.extend(retired.iter().map(back));
+                }
+            }
+        }
+        self.merge(theirs, |id| id == me);
+    }
+
     /// A hello can outlast its plant too, so this brings no retired plant back.
     pub fn on_linked(&mut self, id: WriterId, name: &str) {
         self.merge(vec![Member { id, name: name.to_owned(), turns: 0 }], |_| false);

@@ -1,5 +1,6 @@
 //! What a tick needs to know of being in touch, in a form that it can take to another thread.
 
+use super::TOUCH_MS;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -19,6 +20,12 @@ impl Lease {
     /// Whether the plant still holds every order that a majority held 5 s before this time.
     pub fn covers(&self, steady_ms: u64) -> bool {
         steady_ms < self.until_ms && !self.is_withdrawn.load(SeqCst)
+    }
+
+    /// Whether it rests on questions that were sent after this time. Only then is it sure that the machine has not
+    /// stood still, with its clocks, between those questions and that time.
+    pub fn is_newer_than(&self, steady_ms: u64) -> bool {
+        steady_ms + TOUCH_MS < self.until_ms
     }
 
     /// Whether this is a tick that another plant has admitted, so that its causes are on their way.

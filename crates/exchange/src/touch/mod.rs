@@ -3,6 +3,9 @@
 //! It sends other plants the time by its own steady clock. Each echoes that time with a summary of the ticks that it
 //! holds, and once this plant holds those too it has *heard* that plant as of that time. An echo that sat in a buffer
 //! through a pause bears an old time, so it counts for nothing. Any half of the plants includes one of each majority.
+//!
+//! A machine can also be paused together with its clocks. So a release counts only on questions that were sent after it
+//! came, and releases that come together share a round of them.
 
 mod chains;
 mod events;
@@ -28,7 +31,13 @@ pub const TOUCH_MS: u64 = 5_000;
 const WORRY_MS: u64 = 2_500;
 /// How often echoes are looked at again while this plant lacks some of their ticks.
 const LOOK_MS: u64 = 50;
-/// Echoes of one link that wait for their ticks. They come over a second apart.
+/// The same while a release waits.
+const HURRIED_LOOK_MS: u64 = 5;
+/// How long releases wait for a round that is under way before the next begins, and how soon after a round that was
+/// answered the next may.
+const HURRIED_ROUND_MS_MAX: u64 = 700;
+const HURRIED_ROUND_MS_MIN: u64 = 2;
+/// Echoes of one link that wait for their ticks.
 const AWAITED_MAX: usize = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -82,6 +91,12 @@ pub(crate) struct Touch {
     /// Shared by the leases that have been given out since then.
     is_withdrawn: Arc<AtomicBool>,
     next_round_ms: u64,
+    /// A release waits for the answers to questions that were sent after this time.
+    wanted_after_ms: Option<u64>,
+    /// When the last round for releases began.
+    hurried_ms: Option<u64>,
+    /// When the next is due.
+    hurry_ms: Option<u64>,
     looked_ms: u64,
     next_look_ms: u64,
     /// The links whose echoes wait for ticks, and those that are to be asked at once.
@@ -102,6 +117,9 @@ impl Touch {
             until_ms: None,
             is_withdrawn: Arc::default(),
             next_round_ms: 0,
+            wanted_after_ms: None,
+            hurried_ms: None,
+            hurry_ms: None,
             looked_ms: 0,
             next_look_ms: 0,
             awaiting: BTreeSet::new(),
@@ -156,14 +174,32 @@ impl Touch {
         let Some(peer) = self.peers.get_mut(&link).filter(|peer| Some(sent_ms) <= peer.asked_ms) else { return };
         peer.round_trip_ms = now_ms - sent_ms;
         match self.chains.read(held) {
-            Some(lacking) if peer.awaited.len() < AWAITED_MAX => {
+            Some(lacking) => {
+                // The oldest is the first to be met, and the newest is the one that a release can use.
+                peer.awaited.truncate(AWAITED_MAX - 1);
                 peer.awaited.push_back((sent_ms, lacking));
                 self.awaiting.insert(link);
-                self.next_look_ms = self.next_look_ms.min(self.looked_ms + LOOK_MS);
+                let look_ms = if self.wanted_after_ms.is_some() { now_ms } else { self.looked_ms + LOOK_MS };
+                self.next_look_ms = self.next_look_ms.min(look_ms);
             }
-            Some(_) => {}
             None => self.urgent.extend(peer.on_unclear().then_some(link)),
         }
+    }
+
+    /// Has questions sent after this time, unless the plants have already been heard since.
+    pub fn hear_after(&mut self, steady_ms: u64) {
+        self.wanted_after_ms = self.wanted_after_ms.max(Some(steady_ms));
+        self.hurry_ms = self.hurried_round().map(|(due_ms, _)| due_ms);
+    }
+
+    /// When the next round for releases is due, and whether the last is still unanswered.
+    fn hurried_round(&mut self) -> Option<(u64, bool)> {
+        let until_ms = self.until_ms();
+        self.wanted_after_ms.take_if(|wanted_ms| *wanted_ms + TOUCH_MS < until_ms);
+        let (wanted_ms, last_ms) = (self.wanted_after_ms?, self.hurried_ms);
+        let is_unanswered = last_ms.is_some_and(|last_ms| until_ms < last_ms + TOUCH_MS);
+        let gap_ms = if is_unanswered { HURRIED_ROUND_MS_MAX } else { HURRIED_ROUND_MS_MIN };
+        Some((last_ms.map_or(0, |last_ms| last_ms + gap_ms).max(wanted_ms + 1), is_unanswered))
     }
 
     /// Forgets all that has been heard, and asks again.
@@ -214,7 +250,7 @@ impl Touch {
 
     pub fn wake_ms(&self) -> Option<u64> {
         let look_ms = (!self.awaiting.is_empty()).then_some(self.next_look_ms);
-        look_ms.into_iter().chain((!self.peers.is_empty()).then_some(self.next_round_ms)).min()
+        look_ms.into_iter().chain((!self.peers.is_empty()).then_some(self.next_round_ms)).chain(self.hurry_ms).min()
     }
 
     /// Returns the questions to send.
@@ -222,9 +258,13 @@ impl Touch {
         if !self.awaiting.is_empty() && now_ms >= self.next_look_ms {
             self.look_at_echoes(holdings, now_ms);
         }
-        if now_ms >= self.next_round_ms {
-            self.choose_whom_to_ask(now_ms);
+        if let Some((_, is_unanswered)) = self.hurried_round().filter(|(due_ms, _)| *due_ms <= now_ms) {
+            self.choose_whom_to_ask(now_ms, is_unanswered, 1);
+            self.hurried_ms = Some(now_ms);
+        } else if now_ms >= self.next_round_ms {
+            self.choose_whom_to_ask(now_ms, false, self.round_ms / 2);
         }
+        self.hurry_ms = self.hurried_round().map(|(due_ms, _)| due_ms);
         let mut named = None;
         let ask = |link| {
             let named = *named.get_or_insert_with(|| self.chains.summary(false, holdings).sum_of_named());
@@ -257,17 +297,19 @@ impl Touch {
         // With time in hand there is no need to wake often.
         let is_worried = self.until_ms() < now_ms + WORRY_MS;
         self.looked_ms = now_ms;
-        self.next_look_ms = now_ms + if is_worried { LOOK_MS } else { 5 * LOOK_MS };
+        let rest_ms = if is_worried { LOOK_MS } else { 5 * LOOK_MS };
+        let is_hurried = self.wanted_after_ms.is_some() && !is_worried;
+        self.next_look_ms = now_ms + if is_hurried { HURRIED_LOOK_MS } else { rest_ms };
     }
 
     /// Asks as many as are needed and a few more, the quickest of those that were heard last time. It asks all if
-    /// that has not been enough.
-    fn choose_whom_to_ask(&mut self, now_ms: u64) {
+    /// that has not been enough. None is asked twice within `gap_ms`.
+    fn choose_whom_to_ask(&mut self, now_ms: u64, has_failed: bool, gap_ms: u64) {
         let (needed, until_ms) = (self.needed(), self.until_ms());
-        let wanted = if until_ms <= now_ms + WORRY_MS { usize::MAX } else { needed + 1 + needed / 8 };
+        let wanted = if has_failed || until_ms <= now_ms + WORRY_MS { usize::MAX } else { needed + 1 + needed / 8 };
         let mut peers: Vec<_> = self.peers.iter().filter(|(_, peer)| self.heard.contains_key(&peer.name)).collect();
         peers.sort_by_key(|(_, peer)| (peer.heard_ms < peer.asked_ms, peer.round_trip_ms));
-        let is_due = |peer: &Peer| peer.asked_ms.is_none_or(|asked_ms| now_ms >= asked_ms + self.round_ms / 2);
+        let is_due = |peer: &Peer| peer.asked_ms.is_none_or(|asked_ms| now_ms >= asked_ms + gap_ms);
         self.urgent.extend(peers.into_iter().take(wanted).filter(|(_, peer)| is_due(peer)).map(|(link, _)| *link));
         self.next_round_ms = now_ms + self.round_ms;
     }

@@ -1,5 +1,6 @@
 //! The two hellos that open a link, and settle what kind it is.
 
+use crate::level::Gate;
 use crate::link::Link;
 use crate::message::{Hello, Message, Offer, PROTOCOL_VERSION};
 use crate::{Exchange, LinkId};
@@ -36,6 +37,8 @@ impl Exchange {
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
         link.on_hello(&hello, self.node.role, self.node.now.steady_ms);
         link.opening.comparing = both_whole.is_some();
+        let is_gated = self.node.role == Role::Plant && link.peer.role() == Role::Tablet && !self.node.host.is_ready();
+        link.opening.gate = is_gated.then(|| Gate::new(self.node.now.steady_ms));
         let (listener, mesh) = (!link.spoke, link.mesh);
         if link.peer.id() == self.node.me && hello.start == self.node.start {
             return self.close(id, crate::dial::OWN_ADDRESS);

@@ -104,7 +104,10 @@ impl Exchange {
             Message::Filler(_) if link.mesh => {}
             Message::Place(place) if link.mesh => self.on_place(id, place),
             Message::Queue(syncs) if link.mesh => self.loads.on_report(id, syncs),
-            Message::Introduced if link.mesh => link.vouch.introduced = true,
+            Message::Introduced(members) if link.mesh => {
+                link.vouch.introduced = true;
+                self.roster.meet(members, self.node.me, link.peer.id());
+            }
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
             Message::Ready(tips) if link.mesh => self.vouching.on_peer_ready(id, tips)?,
             Message::Roster(members) if link.mesh => self.roster.on_members(&self.node, members),
@@ -139,14 +142,16 @@ impl Exchange {
             | Message::Vouches
             | Message::Referral { .. }
             | Message::Queue(_)
-            | Message::Introduced => {
+            | Message::Introduced(_) => {
                 return Err("this message is not for this kind of link");
             }
             Message::Offers(offers) => offers.into_iter().for_each(|offer| self.on_offer(id, offer)),
             Message::Held(talk) => self.on_talk(id, talk)?,
             Message::Need(missing) => self.needs.on_need(&mut self.node, id, missing),
             Message::Outcome { writer, tip, outcome } => self.on_outcome(id, writer, tip, outcome),
-            Message::Question(question) => self.on_question(id, question)?,
+            Message::Question(question) => {
+                self.put_off_question(id, question).map_or(Ok(()), |question| self.on_question(id, question))?
+            }
             Message::Response(response) => self.follower.on_response(&mut self.node, id, response)?,
             Message::Want { transfer, want, staged } => self.on_want(id, transfer, want, staged)?,
             Message::Resumed(transfer) => self.downloads.on_resumed(id, transfer),

@@ -10,6 +10,7 @@ pub(crate) mod bench;
 mod fates;
 mod fetches;
 mod fleet;
+mod gate;
 mod greetings;
 mod held;
 mod imports;
@@ -149,6 +150,7 @@ impl Exchange {
             self.watches.sweep(&mut self.node);
             self.follower.sweep_links(&mut self.node);
             self.act_on_follower();
+            self.sweep_gates();
             self.sweep_referrals();
             self.sweep_downloads();
             self.carrier.sweep(&mut self.node, || self.held.shelf().tips(None));

@@ -48,7 +48,7 @@ impl Exchange {
     }
 
     fn finish_opening(&mut self, id: LinkId) {
-        if self.awaits_tablet(id) || self.awaits_second_copy(id) {
+        if self.awaits_tablet(id) || self.awaits_second_copy(id) || self.is_gated(id) {
             return;
         }
         let (whole, fetching) = (self.node.is_whole(), self.photos.is_fetching_on(id));

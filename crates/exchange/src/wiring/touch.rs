@@ -13,6 +13,11 @@ impl Exchange {
         Some(self.touch.as_mut()?.lease(self.node.now_ms()))
     }
 
+    /// Asks the other plants again, for a release that came at this time.
+    pub fn hear_plants_after(&mut self, came_ms: u64) {
+        self.touch.iter_mut().for_each(|touch| touch.hear_after(came_ms));
+    }
+
     /// The plants that count and have not been heard in the last 5 s.
     pub fn unheard_plants(&self) -> Vec<String> {
         self.touch.as_ref().map_or_else(Vec::new, |touch| touch.unheard(self.node.now_ms()))
@@ -26,8 +31,8 @@ impl Exchange {
 
     pub(crate) fn advance_touch(&mut self) {
         self.count_for_touch();
-        // A disk that has not caught up may have lost what it held, and a shelf that is unread may have anything.
-        let is_sure = self.is_established() && self.has_started();
+        // Until it has caught up, any disk may have lost what it held.
+        let is_sure = self.node.host().is_ready();
         if let Some(touch) = &mut self.touch {
             let messages = touch.speak(&Stock { log: self.node.view(), held: &self.held }, is_sure, self.node.now_ms());
             messages.into_iter().for_each(|(link, message)| self.node.send(link, &message));

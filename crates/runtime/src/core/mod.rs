@@ -151,7 +151,12 @@ impl Core {
     /// Submits an order to a plant.
     pub fn order(&mut self, order: WaitingOrder, reply: Reply<OrderAnswer>) {
         match self.check_ready_plant("orders").and(order.check_key()).and_then(|()| self.check_room(&order)) {
-            Ok(()) => self.plant.queue.submit(order, Some(reply), self.now.steady_ms),
+            Ok(()) => {
+                if order.needs_touch() {
+                    self.exchange.hear_plants_after(self.now.steady_ms);
+                }
+                self.plant.queue.submit(order, Some(reply), self.now.steady_ms);
+            }
             Err(error) => reply(Err(error)),
         }
     }

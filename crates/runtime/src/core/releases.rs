@@ -1,4 +1,4 @@
-//! Releases that wait because this plant is out of touch with the fleet.
+//! Releases that wait until this plant has heard from enough others since they came.
 
 use super::Core;
 use super::queue::Submitted;
@@ -41,6 +41,8 @@ impl Clock {
 pub(super) struct Releases {
     waiting: VecDeque<(u64, Submitted)>,
     size_bytes: usize,
+    /// When the plant was last out of touch while one waited.
+    out_of_touch_ms: Option<u64>,
 }
 
 impl Releases {
@@ -79,7 +81,7 @@ impl Core {
 
     pub(super) fn await_touch(&mut self, mut submitted: Submitted) {
         let now_ms = self.now.steady_ms;
-        let due_ms = *submitted.out_of_touch_ms.get_or_insert(now_ms) + WAIT_MS_MAX;
+        let due_ms = *submitted.unheard_ms.get_or_insert(now_ms) + WAIT_MS_MAX;
         if now_ms >= due_ms
             && let unheard @ [_, ..] = &self.out_of_touch_with()[..]
         {
@@ -91,7 +93,8 @@ impl Core {
             let detail = self.exchange.with_dial_trouble(detail);
             return submitted.answer(Err(Error::new(Code::OutOfTouch, detail)));
         }
-        submitted.warmed = None;
+        self.exchange.hear_plants_after(submitted.since_ms);
+        submitted.warmed = submitted.warmed.take().filter(|_| !submitted.is_large() && self.is_in_touch());
         let releases = &mut self.plant.releases;
         releases.size_bytes += submitted.order.size_bytes();
         let place = releases.waiting.partition_point(|(earlier_ms, _)| *earlier_ms <= due_ms);
@@ -104,8 +107,13 @@ impl Core {
             return;
         }
         let now_ms = self.now.steady_ms;
-        let (is_in_touch, plant) = (self.is_in_touch(), &mut self.plant);
-        while let Some((_, submitted)) = plant.releases.waiting.pop_front_if(|it| is_in_touch || it.0 <= now_ms) {
+        let (is_in_touch, lease, plant) = (self.is_in_touch(), self.exchange.touch_lease(), &mut self.plant);
+        plant.releases.out_of_touch_ms = plant.releases.out_of_touch_ms.max((!is_in_touch).then_some(now_ms));
+        let is_heard =
+            |it: &Submitted| is_in_touch && lease.as_ref().is_none_or(|lease| lease.is_newer_than(it.since_ms));
+        while let Some((_, mut submitted)) = plant.releases.waiting.pop_front_if(|it| is_heard(&it.1) || it.0 <= now_ms)
+        {
+            submitted.was_out_of_touch |= plant.releases.out_of_touch_ms >= submitted.unheard_ms;
             plant.releases.size_bytes -= submitted.order.size_bytes();
             plant.queue.resubmit(submitted, now_ms);
         }

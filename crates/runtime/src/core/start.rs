@@ -18,6 +18,8 @@ const GRACE_MS_MAX: u64 = 6_000;
 /// How long a plant that may know too little of its fleet waits for others to dial it. It is longer
 /// than any plant waits to dial again.
 const CALLERS_MS: u64 = 3_500;
+/// The smallest fleet that can do without any one plant.
+const FOUNDED_PLANTS_MIN: usize = 4;
 /// The most plants that a status names.
 const NAMED_MAX: usize = 10;
 /// Ends each reason to wait that only another plant can end.
@@ -53,6 +55,7 @@ impl Core {
         }
         for plant in self.exchange.plants().filter(|plant| plant.caught_up) {
             let heard = self.plant.start.heard.entry(plant.enrolment.name().to_owned()).or_default();
+            heard.ready |= plant.standing.ready;
             heard.established |= plant.standing.established;
             heard.vouches |= plant.standing.vouches;
             heard.provenance = plant.standing.provenance;
@@ -107,26 +110,28 @@ impl Core {
         absent.or_else(|| self.plants_in_reach()).or_else(|| self.recent_majority())
     }
 
-    /// A release must meet every order that a majority held 5 s before. This plant may have been one of them with the
-    /// disk that it lost, so until that long has passed, it must hear another of any such majority.
+    /// A release must meet every order that a majority held 5 s before. This plant may have been one of them with a
+    /// disk that it no longer has, so until that long has passed, it must hear another of any such majority.
     fn recent_majority(&self) -> Option<String> {
         let is_recent = self.now.steady_ms < self.plant.start.started_ms + TOUCH_MS;
-        if !is_recent || self.exchange.is_established() {
+        if !is_recent {
             return None;
         }
         let (heard, others) = (&self.plant.start.heard, BTreeSet::from_iter(self.exchange.counted_plants().values()));
-        let unsure = others.iter().filter(|name| !heard.get(**name).is_some_and(|it| it.established)).count();
+        let unsure = others.iter().filter(|name| !heard.get(**name).is_some_and(|it| it.ready)).count();
         let may_miss = unsure + 1 >= majority(others.len() + 1) && !others.iter().all(|name| heard.contains_key(*name));
-        may_miss.then(|| "waiting a moment for plants that may have orders which its lost disk had".to_owned())
+        may_miss.then(|| "waiting a moment for plants that may have orders which it held before this start".to_owned())
     }
 
-    /// Plants that have never been ready with their disks may know nothing of the fleet that they belong to.
+    /// Plants that have not caught up may know nothing of the fleet that they belong to.
     fn unknown_fleet(&self) -> Option<String> {
         let heard = self.plant.start.heard.values();
         let is_young = self.now.steady_ms < self.plant.start.started_ms + CALLERS_MS;
         let await_callers = || is_young.then(|| "waiting a moment for any plant that knows of this one".to_owned());
         if self.exchange.is_established() {
-            return None;
+            // A disk that was put back to when the fleet was being founded looks the same as one of a small fleet.
+            let is_small = self.exchange.counted_plants().len() + 1 < FOUNDED_PLANTS_MIN;
+            return await_callers().filter(|_| is_small && !heard.clone().any(|plant| plant.ready));
         }
         if heard.clone().any(|plant| plant.established) {
             // One that has none of this plant's lists may have been away since before the fleet grew.
@@ -134,7 +139,10 @@ impl Core {
             return await_callers().filter(|_| is_unlisted);
         }
         let stores: Vec<_> = heard.map(|plant| plant.provenance).chain([self.replica.provenance()]).collect();
-        if stores.contains(&Provenance::Copied) {
+        // A copy of a folder that was never started knows no more than a new one.
+        let snapshot = self.replica.store().snapshot();
+        let has_ticks = snapshot.enrolments().any(|it| it.role() == Role::Plant && !snapshot.tips(it.id()).is_empty());
+        if stores.contains(&Provenance::Copied) && (has_ticks || !stores.contains(&Provenance::Lost)) {
             return await_callers();
         }
         let is_lost = |(_, plant): &(&String, &Standing)| plant.provenance == Provenance::Lost;
@@ -212,7 +220,10 @@ impl Core {
         // A silent `--peer` may be another address of a plant that is away. If none is, the plants that were heard do
         // not know the whole fleet.
         let all_known = addresses.len() <= unheard.len() - addresses.len();
-        let enough = all_known && established > 0 && plants.len() - established < majority(plants.len());
+        // One that may be joining needs over half. The other half of a split could not know that it counts.
+        let is_member = self.exchange.is_established() || !lists.is_empty();
+        let needed = if is_member { plants.len().div_ceil(2).max(1) } else { majority(plants.len()) };
+        let enough = all_known && established >= needed;
         (!enough)
             .then(|| format!("waiting for {}, since too few plants can say what it may have lost", listed(unheard)))
     }

@@ -33,16 +33,8 @@ pub struct FolderLock(#[expect(dead_code, reason = "the open file is the lock")]
 impl DataFolder {
     /// Makes a folder for a node that is already enrolled. Only the API token is random.
     pub fn create(path: &Path, identity: &Identity) -> Result<DataFolder, FolderError> {
-        DataFolder::create_as(path, identity, Provenance::New)
-    }
-
-    pub(super) fn create_as(
-        path: &Path,
-        identity: &Identity,
-        provenance: Provenance,
-    ) -> Result<DataFolder, FolderError> {
         DataFolder::begin(path, identity.secret())?;
-        DataFolder::finish_as(path, identity.enrolment(), provenance)
+        DataFolder::finish(path, identity.enrolment(), true)
     }
 
     /// Refuses if `path` holds anything that [`DataFolder::create`] would write.
@@ -64,18 +56,15 @@ impl DataFolder {
     }
 
     /// Adds the enrolment, last of all: a folder without one is not yet a data folder.
-    pub fn finish(path: &Path, enrolment: &Enrolment) -> Result<DataFolder, FolderError> {
-        // An enrolment does not say whether it replaces a plant that was lost.
-        DataFolder::finish_as(path, enrolment, Provenance::Copied)
-    }
-
-    fn finish_as(path: &Path, enrolment: &Enrolment, provenance: Provenance) -> Result<DataFolder, FolderError> {
+    /// Only a plant that `is_first` under its name may found a fleet. A replacement must get back what the plant that it
+    /// replaces had acknowledged.
+    pub fn finish(path: &Path, enrolment: &Enrolment, is_first: bool) -> Result<DataFolder, FolderError> {
         if Identity::new(files::read_key(path)?, enrolment.clone())?.role() == Role::Root {
             return Err(Invalid::Misplaced("a node is a plant or a tablet, never a root").into());
         }
         files::require_absent(path, &[ENROLMENT])?;
-        if enrolment.role() == Role::Plant {
-            mark::leave(path, provenance)?;
+        if enrolment.role() == Role::Plant && is_first {
+            mark::leave(path)?;
         }
         files::write_hex(&path.join(ENROLMENT), &enrolment.to_cbor())?;
         Ok(DataFolder { path: path.to_owned() })

@@ -2,7 +2,6 @@ use super::files::{self, ENROLMENT, KEY};
 use super::{DataFolder, FolderError, FolderLock};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use twinlaw_exchange::Provenance;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{
     Decree, Domain, Enrolment, FleetId, Identity, Item, Pack, PackBuilder, PublicKey, Role, SecretKey, limits,
@@ -74,9 +73,13 @@ impl FleetFolder {
     pub fn enrol_node(&self, data: &Path, key: SecretKey, name: &str, role: Role) -> Result<DataFolder, FolderError> {
         DataFolder::require_vacant(data)?;
         let enrolment = self.enrol(key.public(), name, role)?;
-        // A replacement must get back what the plant that it replaces had acknowledged.
-        let provenance = if self.enrolled(name)?.len() > 1 { Provenance::Lost } else { Provenance::New };
-        DataFolder::create_as(data, &Identity::new(key, enrolment)?, provenance)
+        DataFolder::begin(data, &key)?;
+        DataFolder::finish(data, &enrolment, self.is_first(name)?)
+    }
+
+    /// Whether only one writer has been enrolled under this name.
+    pub fn is_first(&self, name: &str) -> Result<bool, FolderError> {
+        Ok(self.enrolled(name)?.len() == 1)
     }
 
     /// Every writer that was enrolled under this name.

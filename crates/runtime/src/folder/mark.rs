@@ -16,17 +16,15 @@ fn describe(folder: &Path) -> Result<String, FolderError> {
     Ok(format!("{} {}\n", folder.ino(), folder.created().ok().and_then(super::copied::since_1970_ns).unwrap_or(0)))
 }
 
-pub(super) fn leave(folder: &Path, provenance: Provenance) -> Result<(), FolderError> {
-    match provenance {
-        Provenance::New => files::write_over(&folder.join(MARK), describe(folder)?.as_bytes()),
-        Provenance::Copied => files::write_over(&folder.join(MARK), b""),
-        Provenance::Lost => Ok(()),
-    }
+pub(super) fn leave(folder: &Path) -> Result<(), FolderError> {
+    files::write_over(&folder.join(MARK), describe(folder)?.as_bytes())
 }
 
 pub(super) fn read(folder: &Path) -> Result<Option<Provenance>, FolderError> {
     match fs::read(folder.join(MARK)) {
         Ok(bytes) if bytes == describe(folder)?.as_bytes() => Ok(Some(Provenance::New)),
+        // An earlier release's `accept` left this, for a replacement too.
+        Ok(bytes) if bytes.is_empty() => Ok(Some(Provenance::Lost)),
         Ok(_) => Ok(Some(Provenance::Copied)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(FolderError::at(&folder.join(MARK))(error)),

@@ -121,9 +121,9 @@ fn a_device_takes_only_the_enrolment_of_its_own_key() {
     let path = scratch.path().join("data");
     DataFolder::begin(&path, &key(1)).unwrap();
     assert!(DataFolder::open(&path).is_err());
-    assert!(DataFolder::finish(&path, &fleet.enrol(key(2).public(), "t", Role::Tablet).unwrap()).is_err());
+    assert!(DataFolder::finish(&path, &fleet.enrol(key(2).public(), "t", Role::Tablet).unwrap(), true).is_err());
     let own = fleet.enrol(DataFolder::awaited_key(&path).unwrap().unwrap(), "t", Role::Tablet).unwrap();
-    assert_eq!(DataFolder::finish(&path, &own).unwrap().identity().unwrap().id(), own.id());
+    assert_eq!(DataFolder::finish(&path, &own, true).unwrap().identity().unwrap().id(), own.id());
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub struct WaitingOrder {
     client: Option<Weak<()>>,
     /// A tick loads only a little for it, and otherwise answers [`Answer::Cold`].
     pub(super) is_unwarmed: bool,
+    /// When it came, by the steady clock.
+    pub(super) came_ms: u64,
 }
 
 impl WaitingOrder {
@@ -45,12 +47,25 @@ impl WaitingOrder {
         let hasher = foldhash::quality::FixedState::default();
         let part_hashes = BTreeSet::from_iter(order.parts().map(|part| hasher.hash_one(part))).into_iter().collect();
         let (is_hold, order, token_name) = (order.is_only_holds(), Arc::new(order), token_name.into());
-        WaitingOrder { order, token_name, size_bytes, is_hold, part_hashes, client: None, is_unwarmed: false }
+        WaitingOrder {
+            order,
+            token_name,
+            size_bytes,
+            is_hold,
+            part_hashes,
+            client: None,
+            is_unwarmed: false,
+            came_ms: 0,
+        }
     }
 
     /// The order is wanted for as long as `client` is not dropped.
     pub fn for_client(self, client: &Arc<()>) -> WaitingOrder {
         WaitingOrder { client: Some(Arc::downgrade(client)), ..self }
+    }
+
+    pub(crate) fn came_at(self, came_ms: u64) -> WaitingOrder {
+        WaitingOrder { came_ms, ..self }
     }
 
     pub(crate) fn is_abandoned(&self) -> bool {
@@ -91,6 +106,11 @@ impl WaitingOrder {
     /// The kind of each step, in order.
     pub fn kinds(&self) -> impl Iterator<Item = &'static str> {
         self.order.steps().map(|(_, step)| step.action.kind())
+    }
+
+    /// Whether it may be judged only by a plant that is in touch.
+    pub(crate) fn needs_touch(&self) -> bool {
+        self.releases() && !self.order.allow_stale()
     }
 
     pub(crate) fn releases(&self) -> bool {

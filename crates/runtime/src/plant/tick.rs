@@ -117,8 +117,10 @@ impl Batch<'_> {
             let detail = "the fleet has switched on a schema that this plant cannot read: upgrade it to release parts";
             return Err(Error::new(Code::ReleasesStopped, detail));
         }
-        let lease = self.lease.filter(|_| waiting.releases() && !order.allow_stale());
-        let is_out_of_touch = || lease.is_some_and(|(lease, steady_ms)| !lease.covers(steady_ms));
+        let lease = self.lease.filter(|_| waiting.needs_touch());
+        let is_out_of_touch = || {
+            lease.is_some_and(|(lease, steady_ms)| !lease.covers(steady_ms) || !lease.is_newer_than(waiting.came_ms))
+        };
         if is_out_of_touch() {
             return Ok(Pending::Final(Answer::OutOfTouch));
         }

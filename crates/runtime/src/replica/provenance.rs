@@ -24,7 +24,9 @@ impl Replica {
         match mark {
             Some(Provenance::New) => self.set_note(NEW_NOTE, Some(&[])),
             Some(Provenance::Copied) => self.set_note(COPIED_NOTE, Some(&[])),
-            None if self.store.snapshot().all_tips().next().is_none() => self.set_note(LOST_NOTE, Some(&[])),
+            None | Some(Provenance::Lost) if self.store.snapshot().all_tips().next().is_none() => {
+                self.set_note(LOST_NOTE, Some(&[]))
+            }
             _ => Ok(()),
         }
     }

@@ -2,6 +2,7 @@
 
 use crate::keepers::{hold, is_ready};
 use twinlaw_history::Role;
+use twinlaw_runtime::{Code, WorkList};
 use twinlaw_sim::{NodeId, World};
 use twinlaw_store::MemoryDisk;
 
@@ -77,7 +78,8 @@ fn a_fleet_of_one_starts_from_its_backup_and_from_nothing_only_when_told_to() {
     world.order(plant, &hold("A")).unwrap();
     world.config(plant).start_alone = false;
     world.restart(plant);
-    assert!(world.run_until(100, |world| is_ready(world, plant)));
+    assert!(!world.run_until(3_400, |world| is_ready(world, plant)), "it gives a fleet the time to dial it");
+    assert!(world.run_until(700, |world| is_ready(world, plant)));
     let backup = world.run_backup(plant);
     world.restore(plant, &backup);
     world.start(plant).unwrap();
@@ -103,4 +105,58 @@ fn a_wiped_plant_that_first_meets_one_which_died_before_the_fleet_grew_waits_to_
     world.heal();
     assert!(world.run_until(20_000, |world| is_ready(world, first)));
     assert_eq!(world.read(first, "A").unwrap()["status"], "held");
+}
+
+#[test]
+fn an_image_from_when_the_plant_was_alone_waits_to_be_dialled() {
+    let mut world = World::new(1);
+    let first = world.add_plant("p0", &[]);
+    world.run_until_quiet();
+    let image = world.backup(first);
+    ["p1", "p2", "p3"].into_iter().for_each(|name| _ = world.add_plant(name, &[first]));
+    world.run_until_quiet();
+    assert!(world.order(first, &hold("A")).unwrap().copies >= 2);
+    world.restore(first, &image);
+    world.run_for(30_000);
+    world.start(first).unwrap();
+    assert!(world.run_until(20_000, |world| is_ready(world, first)));
+    assert_eq!(world.read(first, "A").unwrap()["status"], "held");
+}
+
+#[test]
+fn a_plant_serves_no_tablet_from_an_old_log_but_saves_what_it_brings() {
+    for list in [WorkList::All, WorkList::Parts(["A".to_owned()].into())] {
+        let (mut world, [first, ..], _) = founded();
+        let (tablet, connected) = (world.add_tablet("tablet", &[]), world.enrol("connected", Role::Tablet));
+        world.set_peers(connected, &[first]);
+        world.wipe(first);
+        world.isolate(&[first, tablet, connected]);
+        for node in [first, connected] {
+            world.start(node).unwrap();
+        }
+        [tablet, connected].into_iter().for_each(|it| world.set_work_list(it, list.clone()).unwrap());
+        world.record(tablet, r#"{"kind":"note","part":"B","text":"seen"}"#).unwrap();
+        let refusal = world.sync(tablet, first).unwrap_err();
+        assert!(refusal.kind() == Code::Deferred && refusal.detail().contains("has not caught up"), "{refusal}");
+        assert_eq!(world.status(tablet).unwrap().unsent, 0);
+
+        let pending = world.begin_sync(tablet, first);
+        world.run_for(1_000);
+        world.heal();
+        world.wait(pending).unwrap();
+        assert_eq!(world.read(tablet, "A").unwrap()["status"], "held");
+        assert!(world.run_until(40_000, |world| world.read(connected, "A").is_ok_and(|it| it["status"] == "held")));
+    }
+}
+
+#[test]
+fn a_sync_goes_on_to_the_next_peer_if_the_first_cannot_serve_it() {
+    let (mut world, [first, second, ..], _) = founded();
+    world.wipe(first);
+    world.isolate(&[first]);
+    world.start(first).unwrap();
+    let tablet = world.add_tablet("tablet", &[first, second]);
+    world.follow(tablet, &["A"]).unwrap();
+    let pending = world.begin(tablet, |core, reply| core.sync(None, reply));
+    assert_eq!(world.wait(pending).unwrap().peer, "p1");
 }

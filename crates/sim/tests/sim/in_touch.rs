@@ -198,11 +198,15 @@ fn keepers_of(world: &World, plant: NodeId) -> Vec<NodeId> {
 
 /// The plant itself was one of the majority that had the hold.
 #[test]
-fn a_plant_that_has_just_been_wiped_releases_nothing_on_the_word_of_those_that_were_cut_off() {
+fn a_plant_that_has_just_been_wiped_or_rolled_back_releases_nothing_on_the_word_of_those_that_were_cut_off() {
+    [true, false].into_iter().for_each(assert_waits_until_the_hold_is_with_a_minority);
+}
+
+fn assert_waits_until_the_hold_is_with_a_minority(is_wiped: bool) {
     let (mut world, plant, mut others) = fleet::<6>();
     let release = releasable(&mut world, plant, "A");
     world.run_until_quiet();
-    let keepers = keepers_of(&world, plant);
+    let (keepers, image) = (keepers_of(&world, plant), world.backup(plant));
     others.sort_by_key(|other| !keepers.contains(other));
     let (behind, holders) = others.split_at(3);
     world.isolate(behind);
@@ -210,7 +214,10 @@ fn a_plant_that_has_just_been_wiped_releases_nothing_on_the_word_of_those_that_w
     world.order(holders[0], &hold("A")).unwrap();
     world.run_for(10_000);
     holders.iter().for_each(|holder| world.kill(*holder));
-    world.wipe(plant);
+    match is_wiped {
+        true => world.wipe(plant),
+        false => world.restore(plant, &image),
+    }
     world.heal();
     let wiped_ms = world.now_ms();
     world.start(plant).unwrap();
@@ -273,4 +280,84 @@ fn a_release_builds_on_an_order_that_another_plant_has_admitted_though_it_would_
     assert_eq!(entries(&world), 2, "the plant has admitted only the revision");
     assert!(world.order(plant, &release.to_string()).unwrap().decision.answer.is_accepted());
     assert_eq!(entries(&world), 2 + 500 + 2 + 2);
+}
+
+fn assert_is_not_released(world: &mut World, plant: NodeId, release: &serde_json::Value) {
+    assert_eq!(world.order(plant, &release.to_string()).map(drop).map_err(|error| error.kind()), Err(Code::OutOfTouch));
+}
+
+/// To a plant, a cut looks the same as the end of a pause in which its clocks stood still.
+#[test]
+fn a_release_does_not_count_on_what_the_plant_heard_before_it_came() {
+    let (mut world, plant, _) = fleet::<4>();
+    let release = releasable(&mut world, plant, "A");
+    world.run_until_quiet();
+    world.isolate(&[plant]);
+    assert_is_not_released(&mut world, plant, &release);
+}
+
+#[test]
+fn releases_that_come_together_share_their_questions() {
+    let (mut world, plant, _) = fleet::<4>();
+    let releases: Vec<_> = (0..100).map(|index| releasable(&mut world, plant, &format!("P{index}"))).collect();
+    let began_ms = world.now_ms();
+    let pending: Vec<_> = releases.iter().map(|release| world.begin_order(plant, &release.to_string())).collect();
+    assert!(pending.into_iter().all(|it| world.wait(it).is_ok_and(|answer| !answer.waited_for_touch)));
+    assert!(world.now_ms() - began_ms < 500);
+}
+
+#[test]
+fn a_plant_that_is_not_ready_puts_no_other_in_touch() {
+    let (mut world, alone, [writer, moved, _]) = fleet::<3>();
+    let release = releasable(&mut world, alone, "A");
+    world.run_until_quiet();
+    let image = world.backup(moved);
+    world.isolate(&[alone]);
+    world.order(writer, &hold("A")).unwrap();
+    world.run_for(10_000);
+    world.restore(moved, &image);
+    world.heal();
+    world.isolate(&[alone, moved]);
+    world.start(moved).unwrap();
+    assert_is_not_released(&mut world, alone, &release);
+}
+
+#[test]
+fn no_plant_joins_one_half_of_a_split_fleet() {
+    let (mut world, east, [_, west, west_too]) = fleet::<3>();
+    let fifth = world.enrol("fifth", twinlaw_history::Role::Plant);
+    world.set_peers(fifth, &[east]);
+    world.isolate(&[west, west_too]);
+    world.start(fifth).unwrap();
+    world.run_for(60_000);
+    assert!(world.status(fifth).unwrap().waiting_for.is_some_and(|reason| reason.contains("other-1, other-2")));
+    world.heal();
+    assert!(world.run_until(20_000, |world| is_ready(world, fifth)));
+}
+
+#[test]
+fn a_plant_that_went_on_alone_retires_nobody_where_it_returns() {
+    let retire = |world: &mut World, plant, name: &str| {
+        let names = [name.to_owned()];
+        let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
+        world.wait(pending).unwrap();
+    };
+    for was_retired in [true, false] {
+        let (mut world, lyon, [graz, writer, ..]) = fleet::<4>();
+        let release = releasable(&mut world, lyon, "A");
+        world.run_until_quiet();
+        world.isolate(&[graz]);
+        world.run_for(10_000);
+        if was_retired {
+            retire(&mut world, lyon, "other-0");
+        }
+        ["other-1", "other-2", "other-3", "plant"].into_iter().for_each(|name| retire(&mut world, graz, name));
+        world.run_for(1_000);
+        world.isolate(&[lyon]);
+        world.order(writer, &hold("A")).unwrap();
+        world.run_for(10_000);
+        world.heal_between(lyon, graz);
+        world.run_for(10_000);
+        [lyon, graz].into_iter().for_each(|plant| assert_is_not_released(&mut world, plant, &release));
+    }
 }

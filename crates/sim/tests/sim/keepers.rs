@@ -137,10 +137,24 @@ fn two_empty_plants_do_not_vouch_for_each_other() {
 }
 
 #[test]
-fn a_new_plant_joins_beside_a_dead_one_and_counts_no_copy_that_an_empty_disk_could_miss() {
+fn a_new_plant_joins_beside_a_dead_one_of_three() {
+    let (mut world, first, [dead, _]) = fleet();
+    world.kill(dead);
+    let new = world.add_plant("new", &[first]);
+    world.run_until_quiet();
+    assert!(world.order(new, &hold("second")).unwrap().copies >= 2);
+}
+
+#[test]
+fn a_new_plant_waits_for_a_dead_one_of_two_and_counts_no_copy_that_an_empty_disk_could_miss() {
     let (mut world, first, [dead]) = fleet();
     world.kill(dead);
     let new = world.add_plant("new", &[first]);
+    world.run_for(60_000);
+    assert!(world.status(new).unwrap().waiting_for.is_some_and(|reason| reason.contains("other-0")));
+    world.start(dead).unwrap();
+    assert!(world.run_until(20_000, |world| is_ready(world, new)));
+    world.kill(dead);
     world.run_until_quiet();
     assert_eq!(world.order(new, &hold("second")).unwrap().copies, 1);
     start_and_settle(&mut world, &[dead]);

@@ -212,7 +212,7 @@ fn finish((submitted, decision): (Submitted, Decision), copies: usize) {
             decision,
             copies: copies as u32,
             waited: submitted.waited,
-            waited_for_touch: submitted.out_of_touch_ms.is_some(),
+            waited_for_touch: submitted.was_out_of_touch,
         }),
     };
     submitted.answer(result);

@@ -43,8 +43,10 @@ pub(super) struct Submitted {
     pub warmed: Option<Arc<Warmed>>,
     pub waited: bool,
     pub since_ms: u64,
-    /// When it was first found to be a release at a plant that is out of touch.
-    pub out_of_touch_ms: Option<u64>,
+    /// When it first had to wait for other plants to be heard.
+    pub unheard_ms: Option<u64>,
+    /// The plant was out of touch during that wait.
+    pub was_out_of_touch: bool,
     /// The spreading suffixes that were last hurried for it.
     pub hurried: Vec<LogPosition>,
     ticket: Ticket,
@@ -119,9 +121,17 @@ impl Queue {
     }
 
     pub fn submit(&mut self, order: WaitingOrder, reply: Option<Reply<OrderAnswer>>, now_ms: u64) {
-        let (warmed, out_of_touch_ms, hurried) = (None, None, Vec::new());
-        let submitted =
-            Submitted { order, reply, warmed, waited: false, since_ms: now_ms, out_of_touch_ms, hurried, ticket: 0 };
+        let submitted = Submitted {
+            order: order.came_at(now_ms),
+            reply,
+            warmed: None,
+            waited: false,
+            since_ms: now_ms,
+            unheard_ms: None,
+            was_out_of_touch: false,
+            hurried: Vec::new(),
+            ticket: 0,
+        };
         self.resubmit(submitted, now_ms);
     }
 
