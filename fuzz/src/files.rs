@@ -7,7 +7,7 @@ pub fn convert(name: &str, input: &[u8]) -> Option<()> {
     let (choices, file) = input.split_first()?;
     let chosen = |bit: u8| choices & 1 << bit != 0;
     let options = Options {
-        part: chosen(0).then(|| "PN/{serial}".to_owned()),
+        part: chosen(0).then(|| "SN-{serial}".to_owned()),
         decimal: chosen(1).then_some(if chosen(2) { DecimalMark::Comma } else { DecimalMark::Point }),
         lower_tolerance: chosen(3).then_some(if chosen(4) { LowerTolerance::Signed } else { LowerTolerance::Unsigned }),
         encoding: chosen(5).then(|| "windows-1252".to_owned()),

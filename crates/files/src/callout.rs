@@ -5,7 +5,9 @@ use std::sync::LazyLock;
 use regex::{Captures, Regex};
 
 use crate::number::{self, Decimal, Limits};
-use crate::{fits, words};
+use crate::report::{or_ignore, quoted};
+use crate::sheet::Measure;
+use crate::{Options, fits, words};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Callout {
@@ -88,8 +90,12 @@ static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
 static ZONE_NAME: LazyLock<Regex> = LazyLock::new(|| pattern(&format!(r"(?:{ZONES})(?:\P{{L}}|$)")));
 static NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern("#"));
 /// These have several numbers, and none is a limit.
-static THREAD_OR_CHAMFER: LazyLock<Regex> =
-    LazyLock::new(|| pattern(r"\bM#|\b(?:unj?[cfer]*|nptf?|bspp?|thread)\b|#~[x×]\s*#\s*(?:°|deg)"));
+static THREAD_OR_CHAMFER: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(r"\bM#|(?:\b|[0-9])(?:unj?[cfers]*|nptf?|bsp[pt]?|bs[wf]|acme|thread)\b|#~[x×]\s*#\s*(?:°|deg)")
+});
+/// What follows the size and pitch of `10-32 UNF`.
+static THREAD_SERIES: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\s*(?:unj?[cfers]*|nptf?|bsp[pt]?|bs[wf]|acme)\b"));
+static FIT_OF_A_DIAMETER: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\s*(?:[Ø⌀]|bore\b|shaft\b|dia)"));
 static REFERENCE: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^\s*(?:[(\[][Ø⌀r]?\s*#~[)\]]|[Ø⌀r]?\s*#~\(?(?:ref|reference|basic|bsc)\.?\)?)\s*$"));
 
@@ -112,7 +118,8 @@ pub(crate) fn read(text: &str, is_requirement: bool, numbers: Numbers) -> Result
         // Any other number or sign could change what these mean. So could a prefix, as in the thread `M8-6H`.
         let is_joined = before.ends_with(|c: char| c.is_ascii_alphanumeric() && !"RrDdaz".contains(c))
             || found[0].starts_with('-') && before.ends_with(char::is_alphanumeric)
-            || after.starts_with(|c: char| c.is_ascii_digit() || c == '\'');
+            || after.starts_with(|c: char| c.is_ascii_digit() || "'′’‘´″”".contains(c))
+            || THREAD_SERIES.is_match(after);
         let is_alone = !is_joined && [before, after].iter().all(|rest| !has_number(rest) && !SIGNS.is_match(rest));
         let has_fractions =
             ["a", "b"].iter().filter_map(|name| found.name(name)).all(|n| n.as_str().contains(['.', ',']));
@@ -137,15 +144,20 @@ pub(crate) fn is_wider_than_named_zone<'a>(
 ) -> bool {
     limits.upper.is_some_and(|upper| number::sign(upper).is_ge())
         && limits.exclude_by_size(value)
-        && texts.into_iter().any(|text| ZONE_NAME.is_match(text))
+        && texts.into_iter().any(names_a_zone)
+}
+
+pub(crate) fn names_a_zone(text: &str) -> bool {
+    ZONE_NAME.is_match(text)
 }
 
 /// A number beside these words alone is a nominal or a count, and no limit.
 const NAMES_OF_SIZES: &str = "length width height depth deep thickness thick diameter dia diam radius rad angle distance \
     dim dimension size bore hole holes slot step chamfer fillet pitch overall od id nom nominal typ thru through qty \
     break sharp edge edges all r d ø x";
+const SMALL_UNITS: &str = "µ μ u my micron microns thou mil mils tenths arcmin arcsec minutes sec seconds moa mrad";
 /// A number after one of these names a document or a place in it.
-const CITATIONS: &str = "per iaw note section para rev class type grade iso din astm ams asme no";
+pub(crate) const CITATIONS: &str = "per iaw note section para rev class type grade iso din astm ams asme no";
 
 fn doubt(text: &str, is_requirement: bool) -> Option<Callout> {
     let numbers: Vec<_> = NUMBER.find_iter(text).collect();
@@ -182,9 +194,9 @@ fn stated(form: Form, found: &Captures, text: &str, numbers: Numbers) -> Result<
         units.retain(|&unit| unit != "%");
     }
     let Ok(unit) = words::one_unit(units.into_iter().map(Some)) else { return Ok(None) };
-    // In `10.00 ±5 µm` the unit may be that of the tolerance alone.
-    if matches!(unit, Some("µm" | "µin" | "thou"))
-        && b.is_some_and(|b| b.scale() < a.scale() && number::sign(b).is_ne())
+    if matches!(form, Form::EitherWay | Form::Offsets) && may_differ_in_unit(found, text, unit)
+        || matches!(unit, Some("µm" | "µin" | "thou"))
+            && b.is_some_and(|b| b.scale() < a.scale() && number::sign(b).is_ne())
     {
         return Ok(None);
     }
@@ -222,6 +234,89 @@ fn stated(form: Form, found: &Captures, text: &str, numbers: Numbers) -> Result<
         _ => return Ok(None),
     };
     Ok(Some(Stated { nominal, limits, unit, is_zone: form == Form::Zone }))
+}
+
+/// Whether a unit may be that of the tolerance alone, as in `25 ±50 µm`, `45° ±30 arcmin` and `5 ±50 mV`.
+fn may_differ_in_unit(found: &Captures, text: &str, unit: Option<&str>) -> bool {
+    let (Some(a), Some(b)) = (found.name("a"), found.name("b")) else { return false };
+    let nominal_has_unit = text[a.end()..b.start()].contains(|c: char| c.is_alphabetic() || "°\"".contains(c));
+    let after = &text[found.get_match().end()..];
+    let word = words::split(after).into_iter().next().filter(|_| after.starts_with(char::is_alphabetic));
+    let is_bare = !found[0].trim_end().ends_with(|c: char| c.is_alphabetic() || "°\"%".contains(c));
+    let size = |digits: &str| number::parse(&digits.trim_start_matches(['+', '-', ' ']).replace(',', "."));
+    let is_outsized =
+        size(a.as_str()).zip(size(b.as_str())).is_some_and(|(a, b)| number::sign(a).is_ne() && !number::less(b, a));
+    match word.filter(|word| is_bare && !words::listed(NAMES_OF_SIZES, word)) {
+        Some(word) => nominal_has_unit || is_outsized || words::listed(SMALL_UNITS, &word),
+        None => !nominal_has_unit && matches!(unit, Some("µm" | "µin" | "thou")),
+    }
+}
+
+/// Limits that a name, or a text that is not read for limits, may give.
+pub(crate) enum Named {
+    /// As in `Bore 10 ±0.05`, `Wall 1.2 MIN` and `Ra 1.6`.
+    Plain(Stated),
+    /// As in `Position 1.2` and `Hole 2 max`, which may be only names.
+    Possible(Stated),
+    Unreadable,
+}
+
+impl Named {
+    pub fn of(text: &str, callout: Callout) -> Option<Self> {
+        let (lower, has_sign) = (text.to_lowercase(), text.contains(['±', '+', '≤', '≥', '<', '>']));
+        let has_fraction = NUMBER.find_iter(text).any(|number| number.as_str().contains(['.', ',']));
+        match callout {
+            Callout::Stated(it) => {
+                let is_small = it.limits.upper.is_some_and(number::is_below_one);
+                let is_plain = match it.is_zone {
+                    true => is_small || lower.starts_with("ra ") || lower.starts_with("rz "),
+                    false if it.nominal.is_some() => has_sign || FIT_OF_A_DIAMETER.is_match(text),
+                    false => has_sign || has_fraction && (lower.contains("min") || lower.contains("max")),
+                };
+                Some(if is_plain { Self::Plain(it) } else { Self::Possible(it) })
+            }
+            Callout::Unreadable if has_fraction && text.contains(' ') || text.contains('±') => Some(Self::Unreadable),
+            _ => None,
+        }
+    }
+
+    /// Whether they may fail a value that `limits` pass. Limits that lie apart from those are about something else, as
+    /// in `Depth of the 10 H7 bore`.
+    pub fn may_fail(&self, value: Decimal, limits: Limits) -> bool {
+        let is_below = |a: Limits, b: Limits| a.upper.zip(b.lower).is_some_and(|(a, b)| !number::less(b, a));
+        match self {
+            Self::Plain(it) | Self::Possible(it) => {
+                let is_apart = is_below(it.limits, limits) || is_below(limits, it.limits);
+                it.limits.exclude(value) && !limits.exclude(value) && !is_apart
+            }
+            Self::Unreadable => limits.is_open(),
+        }
+    }
+}
+
+/// Refuses a value that only the limits in one of these texts may fail.
+pub(crate) fn check_names<'a>(
+    result: Measure,
+    texts: impl IntoIterator<Item = &'a str>,
+    options: &Options,
+) -> Result<(), String> {
+    let Some(value) = result.value.filter(|_| !result.fails()) else { return Ok(()) };
+    for text in texts.into_iter().filter(|text| text.contains([' ', '±']) && !options.ignores(text)) {
+        let callout =
+            read(text, false, &|text| Ok(number::parse(&text.replace(',', ".")))).unwrap_or(Callout::Unreadable);
+        if Named::of(text, callout).is_some_and(|named| named.may_fail(value, result.limits)) {
+            return Err(in_a_name(text));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn in_a_name(text: &str) -> String {
+    format!(
+        "{} may give limits that the file has nowhere else; state them as limits; {}",
+        quoted(text),
+        or_ignore(text)
+    )
 }
 
 /// Whether one is over twice the other, as in the flatness per length `0.05/25.0`, and unlike two limits of a size.

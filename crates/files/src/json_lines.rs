@@ -1,7 +1,6 @@
 //! JSON Lines, which the node validates. They pass through with their line numbers unchanged.
 
 use serde::Deserialize;
-use sha2::{Digest, Sha256};
 
 use crate::report::quoted;
 use crate::{Error, MAX_JSON_LINES_BYTES, Options};
@@ -13,8 +12,8 @@ struct Named {
     part: Option<String>,
 }
 
-/// Gives `--part` to each patch that has none, and adds the result to `key`.
-pub(crate) fn read(text: &str, options: &Options, key: &mut Sha256) -> Result<String, Error> {
+/// Gives `--part` to each patch that has none.
+pub(crate) fn read(text: &str, options: &Options) -> Result<String, Error> {
     let mut out = String::with_capacity(text.len() + 1);
     for (line, patch) in (1..).zip(text.lines().map(str::trim)) {
         if !patch.is_empty() {
@@ -35,6 +34,5 @@ pub(crate) fn read(text: &str, options: &Options, key: &mut Sha256) -> Result<St
             return Err(crate::sheet::too_large(line, MAX_JSON_LINES_BYTES));
         }
     }
-    key.update(&out);
     Ok(out)
 }

@@ -3,11 +3,14 @@
 //! Converting does no I/O and reads no clock, so a result depends only on the bytes and the [`Options`].
 //! A file is converted whole or refused whole. `README.md` says how each format is read.
 
+mod asides;
 mod callout;
 mod dfq;
 mod fits;
 mod form3;
+mod gauges;
 mod json_lines;
+mod key;
 mod number;
 mod options;
 mod parts;
@@ -21,10 +24,10 @@ mod text;
 mod time;
 mod words;
 
-use sha2::{Digest, Sha256};
-
 pub use form3::{Assembly, form3};
-pub use options::{BlankTolerance, Column, DecimalMark, LowerTolerance, Options, UtcOffset};
+pub use options::{
+    BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
+};
 pub use plan::{Characteristic, Plan};
 pub use report::Error;
 use report::Warnings;
@@ -45,12 +48,14 @@ pub struct Patches {
     /// The body for `POST /v1/patches`.
     pub json_lines: String,
     pub count: usize,
-    /// The `Idempotency-Key` to send. It covers the file's bytes and its patches, but not the file's name
+    /// The `Idempotency-Key` to send. It covers the file's text and its patches, but not the file's name
     /// in their `source`. So if a node knows the key with another body, it has this file under another name.
     pub key: String,
+    /// The other keys under which an earlier release may have recorded this file.
+    pub former_keys: Vec<String>,
     pub warnings: Vec<String>,
     /// The lines of `json_lines` are not the file's own.
-    is_converted: bool,
+    pub is_converted: bool,
 }
 
 impl Patches {
@@ -70,22 +75,22 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
     let convert = || {
         let text = text::decode(name, bytes, options)?;
         let mut warnings = Warnings::default();
-        let mut key = Sha256::new().chain_update("twinlaw file\0").chain_update(Sha256::digest(bytes));
         let mut sheet = sheet::Sheet::new(options, &mut warnings);
         let json_lines = match Format::of(name, &text) {
-            Format::JsonLines => Some(json_lines::read(&text, options, &mut key)?),
+            Format::JsonLines => Some(json_lines::read(&text, options)?),
             Format::Csv => table::results(&text, options, &mut sheet).map(|()| None)?,
             Format::Qif => qif::results(&text, options, beside, &mut sheet).map(|()| None)?,
             Format::Dfq => dfq::results(&text, options, &mut sheet).map(|()| None)?,
         };
         let is_converted = json_lines.is_none();
-        let json_lines = json_lines.map_or_else(|| sheet.into_json_lines(name, &mut key), Ok)?;
+        let (json_lines, content) =
+            json_lines.map_or_else(|| sheet.into_json_lines(name), |own| Ok((own, key::Content::JsonLines)))?;
         let count = json_lines.lines().filter(|line| !line.trim().is_empty()).count();
         if count == 0 {
             return Err(Error::new("it holds no results"));
         }
-        let key = format!("file-{}", hex::encode(key.finalize()));
-        Ok(Patches { json_lines, count, key, warnings: warnings.finish(name), is_converted })
+        let (key, former_keys) = content.keys(bytes, &text, &json_lines, options.utc_offset);
+        Ok(Patches { json_lines, count, key, former_keys, warnings: warnings.finish(name), is_converted })
     };
     convert().map_err(|error| error.in_file(name))
 }
@@ -95,12 +100,13 @@ pub fn plan(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> Resu
     let convert = || {
         let text = text::decode(name, bytes, options)?;
         let mut warnings = Warnings::default();
-        let rows = match Format::of(name, &text) {
+        let (rows, numbers) = match Format::of(name, &text) {
             Format::Csv => table::plan(&text, options, &mut warnings)?,
             Format::Qif => qif::plan(&text, options, beside, &mut warnings)?,
             Format::JsonLines | Format::Dfq => return Err(Error::new("a plan is read from CSV or QIF")),
         };
-        Ok(Plan { characteristics: plan::distinct(rows)?, warnings: warnings.finish(name) })
+        let characteristics = plan::distinct(rows)?;
+        Ok(Plan { characteristics, warnings: warnings.finish(name), file: name.to_owned(), numbers })
     };
     convert().map_err(|error| error.in_file(name))
 }

@@ -37,6 +37,10 @@ pub(crate) fn less(a: Decimal, b: Decimal) -> bool {
     a.compare(b).is_lt()
 }
 
+pub(crate) fn is_below_one(number: Decimal) -> bool {
+    number.to_string().starts_with("0.")
+}
+
 pub(crate) fn negate(number: Decimal) -> Decimal {
     Decimal::new(-number.integer(), number.scale()).expect("the range is symmetric")
 }

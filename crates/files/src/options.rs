@@ -6,6 +6,7 @@ use jiff::fmt::strtime;
 use jiff::tz::Offset;
 
 use crate::Loading;
+use crate::report::quoted;
 use crate::table::Field;
 
 #[derive(Debug, Clone, Default)]
@@ -22,10 +23,16 @@ pub struct Options {
     pub encoding: Option<String>,
     /// `--utc-offset`, for times that the file gives without one.
     pub utc_offset: Option<UtcOffset>,
-    /// Dates the values whose times take a guess. Without it, they are dated when they are recorded.
+    /// `--date-order`, for files that do not show which day `03/04/2026` is.
+    pub date_order: Option<DateOrder>,
+    /// Gives the zone of local times, and shows which times have not come yet. Without it, local times are unknown.
     pub loading: Option<Loading>,
     /// `--blank-tolerance`, for CSV that gives a size a tolerance on one side and an empty cell on the other.
     pub blank_tolerance: Option<BlankTolerance>,
+    /// `--gauge-list`, for a text such as `1042, 1077`.
+    pub gauge_list: Option<GaugeList>,
+    /// `--blank-gauge`, for a value that names no gauge below one that does.
+    pub blank_gauge: Option<BlankGauge>,
     /// `--ignore`: the columns, labels, QIF elements and K-fields that the user knows not to matter.
     pub ignore: Vec<String>,
     /// `--same-piece`: results that have the same serial number, or none, are of one piece.
@@ -37,6 +44,13 @@ pub struct Options {
 impl Options {
     pub(crate) fn ignores(&self, name: &str) -> bool {
         self.ignore.iter().any(|ignored| ignored.trim().to_lowercase() == name.trim().to_lowercase())
+    }
+
+    /// The gauge of a value that names none, below a value that names `above`.
+    pub(crate) fn blank_gauge<'a>(&self, above: &'a str) -> Result<Option<&'a str>, String> {
+        let fix = "give --blank-gauge above or --blank-gauge none";
+        let doubt = || format!("this value names no gauge, and may have {} from above; {fix}", quoted(above));
+        Ok((self.blank_gauge.ok_or_else(doubt)? == BlankGauge::Above).then_some(above))
     }
 }
 
@@ -56,6 +70,64 @@ impl FromStr for BlankTolerance {
             "zero" => Ok(Self::Zero),
             "open" => Ok(Self::Open),
             _ => Err("expected zero or open"),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum DateOrder {
+    DayFirst,
+    MonthFirst,
+    YearFirst,
+}
+
+impl FromStr for DateOrder {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "day-first" => Ok(Self::DayFirst),
+            "month-first" => Ok(Self::MonthFirst),
+            "year-first" => Ok(Self::YearFirst),
+            _ => Err("expected day-first, month-first or year-first"),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum GaugeList {
+    /// The whole text is one gauge's name.
+    One,
+    Several,
+}
+
+impl FromStr for GaugeList {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "one" => Ok(Self::One),
+            "several" => Ok(Self::Several),
+            _ => Err("expected one or several"),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BlankGauge {
+    /// The value has the gauge that was last named above it.
+    Above,
+    None,
+}
+
+impl FromStr for BlankGauge {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "above" => Ok(Self::Above),
+            "none" => Ok(Self::None),
+            _ => Err("expected above or none"),
         }
     }
 }

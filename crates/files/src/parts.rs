@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use crate::report::{Warnings, quoted};
-use crate::{Error, Options};
+use crate::{Error, Options, words};
 
 const SERIAL: &str = "{serial}";
 const NUMBER: &str = "{number}";
@@ -15,25 +15,56 @@ struct Part {
 }
 
 impl Part {
-    /// Fills in the pattern, or says what is missing. What is filled in is not searched again.
+    /// Fills in the pattern, or says what is missing.
     fn name(&self, pattern: &str) -> Result<String, &'static str> {
         match (&self.serial, &self.number) {
             (None, _) if pattern.contains(SERIAL) => Err("there is no serial number here"),
-            (_, None) if pattern == NUMBER => Err("the file has no serial number; name the part with --part"),
             (_, None) if pattern.contains(NUMBER) => Err("there is no part number here for --part"),
-            (serial, number) => {
-                let pieces = pattern.split(SERIAL).map(|piece| piece.replace(NUMBER, number.as_deref().unwrap_or("")));
-                Ok(pieces.collect::<Vec<_>>().join(serial.as_deref().unwrap_or("")))
-            }
+            (serial, number) => Ok(filled_in(pattern, serial.as_deref(), number.as_deref())),
         }
     }
 }
 
-/// `PN-7/SN-12` ends with the serial `12` or `SN-12`, but not with `2`.
-fn ends_with_serial(name: &str, serial: &str) -> bool {
+/// What is filled in is not searched again.
+pub(crate) fn filled_in(pattern: &str, serial: Option<&str>, number: Option<&str>) -> String {
+    let pieces = pattern.split(SERIAL).map(|piece| piece.replace(NUMBER, number.unwrap_or_default()));
+    pieces.collect::<Vec<_>>().join(serial.unwrap_or_default())
+}
+
+/// What stands before the serial. `PN-7/SN-12` ends with the serial `12` or `SN-12`, but not with `2`, and nor does
+/// `PN-7/SN-1-2`.
+fn before_serial<'a>(name: &'a str, serial: &str) -> Option<&'a str> {
     let runs_on = |before: &str, class: fn(char) -> bool| before.ends_with(class) && serial.starts_with(class);
+    let is_within = |before: &str| before.rsplit_once('/').is_some_and(|(_, own)| own.contains(char::is_numeric));
     name.strip_suffix(serial)
-        .is_some_and(|rest| !runs_on(rest, char::is_numeric) && !runs_on(rest, char::is_alphabetic))
+        .filter(|rest| !runs_on(rest, char::is_numeric) && !runs_on(rest, char::is_alphabetic) && !is_within(rest))
+}
+
+/// Whether the name has a part number, and not this one. `PN-4821/7` has `4821`, and `4821-12/7` has not.
+pub(crate) fn has_other_number(name: &str, serial: Option<&str>, number: &str) -> bool {
+    let stem = match (serial.and_then(|serial| before_serial(name, serial)), name.rsplit_once('/')) {
+        (Some(stem), _) if stem.contains(|c: char| c == '/' || c.is_numeric()) => stem,
+        (None, Some(_)) => name,
+        _ => return false,
+    };
+    let is_only = |text: &str, list| words::split(text).iter().all(|word| words::listed(list, word));
+    !stem.match_indices(number).any(|(at, _)| {
+        let before = stem[..at].rsplit('/').next().unwrap_or_default();
+        let after = stem[at + number.len()..].split('/').next().unwrap_or_default();
+        is_only(before, "pn p n part no") && is_only(after, "sn s n ser serial no")
+    })
+}
+
+/// Whether a text that may be a serial number or a part number is neither of this name's.
+pub(crate) fn is_other_name(name: &str, text: &str) -> bool {
+    text.contains(char::is_numeric)
+        && before_serial(name, text).is_none()
+        && (!name.contains('/') || has_other_number(name, None, text))
+}
+
+pub(crate) fn other_part(line: usize, what: &str, text: &str, name: &str) -> Error {
+    let (text, name, fix) = (quoted(text), quoted(name), "if they are the same part, give --rename");
+    Error::at(line, format_args!("the {what} is {text}, but --part is {name}; {fix}"))
 }
 
 #[derive(Default)]
@@ -53,9 +84,17 @@ impl Parts {
     }
 
     /// The names, by index. Two parts never share one, or one part's passes would count for the other.
-    pub fn names(&self, options: &Options, warnings: &mut Warnings) -> Result<Vec<String>, Error> {
+    pub fn names(&self, has_repeats: bool, options: &Options, warnings: &mut Warnings) -> Result<Vec<String>, Error> {
         let given = options.part.as_deref();
         let has_serials = self.listed.iter().any(|(part, _)| part.serial.is_some());
+        // Under its part number, a piece's failure would stop nothing. Only runs of values for several part numbers, as
+        // process control keeps them, are plainly of no one piece.
+        let is_named =
+            has_serials || has_repeats && self.listed.len() > 1 && self.listed.iter().all(|it| it.0.number.is_some());
+        if let (Some(&(ref part, line)), None, false) = (self.listed.first(), given, is_named) {
+            let or = part.number.as_ref().map_or("", |_| ", or give --part '{number}' if it is of no one piece");
+            return Err(Error::at(line, format_args!("the file has no serial number; name the part with --part{or}")));
+        }
         let pattern = given.unwrap_or(if has_serials { SERIAL } else { NUMBER });
         let mut first_lines = HashMap::new();
         let names = self.listed.iter().map(|&(ref part, line)| {
@@ -70,27 +109,25 @@ impl Parts {
                 );
                 return Err(Error::at(line, cause));
             }
-            let is_typed_out = given.is_some_and(|pattern| !pattern.contains(SERIAL) && !pattern.contains(NUMBER));
-            if let Some(number) = part.number.as_ref().filter(|_| is_typed_out && name.contains('/') && !options.rename)
-                && !name.contains(number)
-            {
-                let (number, fix) = (quoted(number), "if they are the same part, give --rename");
-                return Err(Error::at(line, format_args!("the part number is {number}, but --part is {shown}; {fix}")));
+            let serial = part.serial.as_deref();
+            if given.is_none() && serial.is_none() {
+                warnings.at(line, format_args!("no serial number, so the part is {shown}"));
             }
-            match (given, &part.serial) {
-                (None, None) => warnings.at(line, format_args!("no serial number, so the part is {shown}")),
-                (Some(pattern), Some(serial)) if !pattern.contains(SERIAL) && !ends_with_serial(&name, serial) => {
-                    if !options.rename {
-                        let serial = quoted(serial);
-                        let fix = "if they are the same part, give --rename";
-                        return Err(Error::at(
-                            line,
-                            format_args!("the serial is {serial}, but --part is {shown}; {fix}"),
-                        ));
-                    }
-                    warnings.at(line, format_args!("serial {} is recorded as {shown}", quoted(serial)));
+            // A model's number may be only a title, such as `Wing rib`, which no pattern is expected to repeat.
+            let is_compared = |number: &&str| number.contains(char::is_numeric) || !pattern.contains(SERIAL);
+            if let Some(number) = part.number.as_deref().filter(is_compared)
+                && !options.rename
+                && !pattern.contains(NUMBER)
+                && pattern != SERIAL
+                && has_other_number(&name, serial, number)
+            {
+                return Err(other_part(line, "part number", number, &name));
+            }
+            if let Some(serial) = serial.filter(|it| !pattern.contains(SERIAL) && before_serial(&name, it).is_none()) {
+                if !options.rename {
+                    return Err(other_part(line, "serial", serial, &name));
                 }
-                _ => {}
+                warnings.at(line, format_args!("serial {} is recorded as {shown}", quoted(serial)));
             }
             Ok(name)
         });

@@ -4,14 +4,31 @@ use std::collections::HashMap;
 
 use serde::Serialize;
 
-use crate::Error;
 use crate::number::{Decimal, Limits, as_text};
 use crate::report::quoted;
+use crate::{Error, parts};
 
 #[derive(Debug)]
 pub struct Plan {
     pub characteristics: Vec<Characteristic>,
     pub warnings: Vec<String>,
+    pub(crate) file: String,
+    pub(crate) numbers: PartNumbers,
+}
+
+/// The part numbers that a file is about, each with its line.
+pub(crate) type PartNumbers = Vec<(usize, String)>;
+
+impl Plan {
+    /// Refuses a part whose name has another part number than the file.
+    pub fn check_part(&self, name: &str) -> Result<(), Error> {
+        match self.numbers.first() {
+            Some((line, number)) if self.numbers.iter().all(|it| parts::has_other_number(name, None, &it.1)) => {
+                Err(parts::other_part(*line, "part number", number, name).in_file(&self.file))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize)]

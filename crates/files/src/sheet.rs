@@ -3,14 +3,15 @@
 use std::collections::{HashMap, HashSet};
 
 use serde::Serialize;
-use sha2::{Digest, Sha256};
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 
+use crate::key::{Content, Keyed};
 use crate::number::{self, Decimal, Limits, as_text};
 use crate::parts::Parts;
 use crate::report::{Warnings, quoted};
+use crate::time::{Times, When};
 use crate::words::{self, Verdict};
-use crate::{Error, MAX_FILE_BYTES, Options, remarks, time};
+use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, remarks, time};
 
 /// The codes of the flags that a file can give rise to.
 pub(crate) const PART_FAILED: &str = "part-failed";
@@ -19,9 +20,6 @@ pub(crate) const UNCLEAR_STATUS: &str = "unclear-status";
 pub(crate) const NOT_MEASURED: &str = "not-measured";
 const ADVERSE_REMARK: &str = "adverse-remark";
 
-/// The most gauges that one value may rest on.
-pub(crate) const GAUGES_MAX: usize = 32;
-
 /// Where a result stands in the file, and what the file says it is about.
 #[derive(Default, Clone, Copy)]
 pub(crate) struct Origin<'a> {
@@ -29,7 +27,9 @@ pub(crate) struct Origin<'a> {
     pub serial: Option<&'a str>,
     pub number: Option<&'a str>,
     pub by: Option<&'a str>,
-    pub time: Option<&'a str>,
+    pub when: Option<When>,
+    /// The text that stands for the time in the [key](crate::key).
+    pub keyed_time: Option<&'a str>,
 }
 
 #[derive(Default, Clone, Copy, Serialize)]
@@ -48,35 +48,76 @@ pub(crate) struct Measure<'a> {
     pub unit: Option<&'a str>,
     #[serde(flatten)]
     pub limits: Limits,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub gauge: Option<&'a str>,
-    /// Further gauges that the value rests on.
+    /// Each text that names gauges which the value rests on.
     #[serde(skip)]
-    pub more_gauges: &'a [&'a str],
+    pub gauges: &'a [&'a str],
+    /// The gauges that stand for it in the [key](crate::key).
+    #[serde(skip)]
+    pub keyed_gauges: &'a [&'a str],
+    /// The limits and unit that stand for it there, if they are not its own.
+    #[serde(skip)]
+    pub keyed_limits: Option<(Limits, Option<&'a str>)>,
+}
+
+/// A patch has one gauge.
+#[derive(Serialize)]
+struct WithGauge<'a> {
+    #[serde(flatten)]
+    measure: Measure<'a>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    gauge: Option<&'a str>,
 }
 
 impl Measure<'_> {
-    fn fails(&self) -> bool {
+    pub fn fails(&self) -> bool {
         self.verdict == Some(Verdict::Fail) || self.value.is_some_and(|value| self.limits.exclude(value))
+    }
+
+    /// The fields of a patch for each gauge. Each further one gets a sample of its own, which its recall leaves
+    /// unmeasured. The first comes last.
+    fn for_each_of(self, gauges: &[&str]) -> Vec<String> {
+        let measure = Measure { limits: self.value.map(|_| self.limits).unwrap_or_default(), ..self };
+        let further = (2..).zip(gauges.iter().skip(1)).map(|(number, gauge)| {
+            let sample = joined([measure.sample, Some(&format!("gauge {number}"))]);
+            fields(&WithGauge { measure: Measure { sample: sample.as_deref(), ..measure }, gauge: Some(gauge) })
+        });
+        further.chain([fields(&WithGauge { measure, gauge: gauges.first().copied() })]).collect()
     }
 }
 
 /// A patch whose part has no name yet, since that depends on what else the file holds.
-struct Row {
+pub(crate) struct Row {
     line: usize,
     kind: &'static str,
     /// An index into `Sheet::parts`.
     part: usize,
     /// The patch's other fields as JSON, without braces.
     fields: String,
-    /// A time that could not become `at`.
-    time: Option<String>,
+}
+
+impl Row {
+    pub fn up_to_source(&self, parts: &[String], at: Option<&str>) -> String {
+        let Self { kind, part, fields, .. } = self;
+        let at = at.map(|at| format!(",\"at\":\"{at}\"")).unwrap_or_default();
+        format!("{{\"kind\":\"{kind}\",\"part\":{},{fields}{at},\"source\":", parts[*part])
+    }
+
+    /// The line, and a time that does not give its own offset.
+    pub fn place(&self, local: Option<&str>) -> String {
+        local.map_or_else(|| self.line.to_string(), |time| format!("{} ({time})", self.line))
+    }
 }
 
 pub(crate) struct Sheet<'a> {
     options: &'a Options,
     pub warnings: &'a mut Warnings,
-    rows: Vec<Row>,
+    pub times: Times,
+    rows: Vec<(Row, Option<When>)>,
+    /// The rows as the [key](crate::key) has them.
+    keyed: Vec<Keyed>,
+    is_keying: bool,
+    /// Where the patches of the last two measurements start in `rows`.
+    latest: [usize; 2],
     parts: Parts,
     /// How many results each part, characteristic and feature has had.
     repeats: HashMap<(usize, String, Option<String>), usize>,
@@ -88,8 +129,17 @@ pub(crate) struct Sheet<'a> {
 
 impl<'a> Sheet<'a> {
     pub fn new(options: &'a Options, warnings: &'a mut Warnings) -> Self {
-        let (rows, parts, repeats, measured, blanks) = Default::default();
-        Self { options, warnings, rows, parts, repeats, measured, blanks, size_bytes: 0 }
+        let (times, rows, keyed, latest, parts, repeats, measured, blanks) = Default::default();
+        let (is_keying, size_bytes) = (true, 0);
+        Self { options, warnings, times, rows, keyed, is_keying, latest, parts, repeats, measured, blanks, size_bytes }
+    }
+
+    /// Adds patches that the [key](crate::key) may not cover.
+    pub fn keyed_if<T>(&mut self, is_keyed: bool, add: impl FnOnce(&mut Self) -> T) -> T {
+        self.is_keying = is_keyed;
+        let added = add(self);
+        self.is_keying = true;
+        added
     }
 
     /// Adds a measurement whose value is `text`, which reads as `measure.value`. If it does not, that is flagged.
@@ -106,8 +156,8 @@ impl<'a> Sheet<'a> {
             numbered = (*count > 1).then(|| count.to_string());
         }
         let sample = joined([measure.feature, measure.sample.or(numbered.as_deref())]);
-        let mut measure = Measure { sample: sample.as_deref(), ..measure };
-        check_names(origin.line, [Some(measure.characteristic), measure.sample, measure.unit, measure.gauge])?;
+        let measure = Measure { sample: sample.as_deref(), ..measure };
+        check_names(origin.line, [Some(measure.characteristic), measure.sample, measure.unit])?;
         match (text, measure.value, measure.verdict) {
             (Some(text), None, verdict) => {
                 let text = format!("{} is not a valid measured value", quoted(text));
@@ -123,20 +173,16 @@ impl<'a> Sheet<'a> {
             }
             _ => {}
         }
-        if measure.value.is_none() {
-            measure.limits = Limits::default();
-        }
         self.measured.insert((part, measure.characteristic.to_owned()));
-        if measure.more_gauges.len() >= GAUGES_MAX {
-            return Err(Error::at(origin.line, format_args!("the value has more than {GAUGES_MAX} gauges")));
+        let gauges = gauges::all(measure.gauges, self.options).map_err(|cause| Error::at(origin.line, cause))?;
+        check_names(origin.line, gauges.iter().copied().map(Some))?;
+        if gauges.len() > 1 {
+            check_names(origin.line, [joined([measure.sample, Some(&format!("gauge {}", gauges.len()))]).as_deref()])?;
         }
-        // A patch has one gauge. So each further one gets a sample of its own, which its recall leaves unmeasured.
-        for (number, gauge) in (2..).zip(measure.more_gauges) {
-            let sample = joined([measure.sample, Some(&format!("gauge {number}"))]);
-            check_names(origin.line, [sample.as_deref(), Some(gauge), None, None])?;
-            self.push(origin, "measure", &Measure { sample: sample.as_deref(), gauge: Some(gauge), ..measure })?;
-        }
-        self.push(origin, "measure", &measure)?;
+        self.latest = [self.latest[1], self.rows.len()];
+        let (limits, unit) = measure.keyed_limits.unwrap_or((measure.limits, measure.unit));
+        let keyed = Measure { limits, unit, ..measure }.for_each_of(measure.keyed_gauges);
+        self.push(origin, "measure", measure.for_each_of(&gauges), keyed)?;
         Ok(sample)
     }
 
@@ -149,7 +195,8 @@ impl<'a> Sheet<'a> {
         text: &str,
         value: Option<Decimal>,
     ) -> Result<(), Error> {
-        let measure = Measure { feature: of.sample, sample: Some(which), value, verdict: None, more_gauges: &[], ..of };
+        let keyed_gauges = of.keyed_gauges.get(..1).unwrap_or_default();
+        let measure = Measure { feature: of.sample, sample: Some(which), value, verdict: None, keyed_gauges, ..of };
         self.measure(origin, Some(text), measure).map(drop)
     }
 
@@ -193,6 +240,11 @@ impl<'a> Sheet<'a> {
                 let text = format!("the file describes it as {}", quoted(text));
                 return self.flag(origin, ADVERSE_REMARK, Some(result.characteristic), &text);
             }
+            if asides::is_a_fail(text) {
+                let cause =
+                    format!("{} may be a verdict; give --column verdict=HEADING, or --ignore its field", quoted(text));
+                return Err(Error::at(origin.line, cause));
+            }
             denial = denial.or((is_count && remarks::demands_none(text)).then_some(text));
         }
         let Some((denial, amount)) = denial.zip(amount) else { return Ok(()) };
@@ -208,7 +260,8 @@ impl<'a> Sheet<'a> {
             if self.measured.contains(&key) {
                 self.warnings.at(line, format_args!("flagged as {NOT_MEASURED}: {text}"));
                 let fields = fields(&serde_json::json!({"code": NOT_MEASURED, "text": text, "characteristic": key.1}));
-                self.rows.push(Row { line, kind: "flag", part, fields, time: None });
+                self.keyed.push((Row { line, kind: "flag", part, fields: fields.clone() }, None));
+                self.rows.push((Row { line, kind: "flag", part, fields }, None));
             } else {
                 self.warnings.at(line, format_args!("{text}, and is not recorded"));
             }
@@ -221,70 +274,75 @@ impl<'a> Sheet<'a> {
         if let Some(characteristic) = characteristic {
             flag["characteristic"] = characteristic.into();
         }
-        self.push(origin, "flag", &flag)
+        self.push(origin, "flag", vec![fields(&flag)], vec![fields(&flag)])
     }
 
     pub fn note(&mut self, origin: Origin, text: &str) -> Result<(), Error> {
-        self.push(origin, "note", &serde_json::json!({"text": text}))
+        let note = fields(&serde_json::json!({"text": text}));
+        self.push(origin, "note", vec![note.clone()], vec![note])
     }
 
-    /// Puts the latest patch before the one before it. A reading shows the last value of a characteristic.
+    /// Puts the latest measurement before the one before it. A reading shows the last value of a characteristic.
     pub fn swap_last_two(&mut self) {
-        if let [.., before, last] = &mut self.rows[..] {
+        let [before, last] = self.latest;
+        self.rows[before..].rotate_left(last - before);
+        self.latest = [before, self.rows.len() - (last - before)];
+        if let [.., before, last] = &mut self.keyed[..] {
             std::mem::swap(before, last);
         }
     }
 
     fn part_index(&mut self, origin: Origin) -> Result<usize, Error> {
-        check_names(origin.line, [origin.serial, origin.number, origin.by, origin.time])?;
+        check_names(origin.line, [origin.serial, origin.number, origin.by])?;
         Ok(self.parts.index(origin.line, origin.serial, origin.number))
     }
 
-    fn push(&mut self, origin: Origin, kind: &'static str, body: &impl Serialize) -> Result<(), Error> {
-        let mut fields = fields(body);
-        let at = origin.time.and_then(|text| time::rfc3339(text, self.options.utc_offset));
-        for (name, text) in [("by", origin.by), ("at", at.as_deref())] {
-            if let Some(text) = text {
-                fields += &format!(",\"{name}\":{}", json(&text));
-            }
-        }
-        let time = origin.time.filter(|_| at.is_none());
-        self.size_bytes += fields.len() + time.map_or(0, str::len) + origin.serial.map_or(0, str::len);
+    /// Adds a patch for each of `recorded`, which are their fields. `keyed` stand for them in the key.
+    fn push(
+        &mut self,
+        origin: Origin,
+        kind: &'static str,
+        recorded: Vec<String>,
+        keyed: Vec<String>,
+    ) -> Result<(), Error> {
+        let part = self.part_index(origin)?;
+        let by = origin.by.map(|by| format!(",\"by\":{}", json(&by))).unwrap_or_default();
+        let row = |fields| Row { line: origin.line, kind, part, fields: fields + by.as_str() };
+        let beside_bytes = by.len() + origin.keyed_time.map_or(0, str::len) + origin.serial.map_or(0, str::len);
+        self.size_bytes += recorded.iter().map(|fields| fields.len() + beside_bytes).sum::<usize>();
         if self.size_bytes > MAX_FILE_BYTES {
             return Err(too_large(origin.line, MAX_FILE_BYTES));
         }
-        let part = self.part_index(origin)?;
-        self.rows.push(Row { line: origin.line, kind, part, fields, time: time.map(str::to_owned) });
+        self.rows.extend(recorded.into_iter().map(|fields| (row(fields), origin.when)));
+        if self.is_keying {
+            self.keyed.extend(keyed.into_iter().map(|fields| (row(fields), origin.keyed_time.map(str::to_owned))));
+        }
         Ok(())
     }
 
-    /// Writes the patches, and adds to `key` all of each that the file itself gives.
-    pub fn into_json_lines(mut self, file: &str, key: &mut Sha256) -> Result<String, Error> {
+    /// Writes the patches, and returns them with what their key covers.
+    pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content), Error> {
         self.settle_blanks();
-        let parts: Vec<String> = self.parts.names(self.options, self.warnings)?.iter().map(json).collect();
+        let has_repeats = self.repeats.values().any(|&count| count > 1);
+        let parts: Vec<String> = self.parts.names(has_repeats, self.options, self.warnings)?.iter().map(json).collect();
+        let times = self.times.settle(self.options)?;
         let mut out = String::new();
-        for Row { line, kind, part, fields, time } in self.rows {
-            let start = out.len();
-            out.extend(["{\"kind\":\"", kind, "\",\"part\":", &parts[part], ",", &fields, ",\"source\":"]);
-            let place = time.as_ref().map_or_else(|| line.to_string(), |time| format!("{line} ({time})"));
-            key.update(&out[start..]);
-            key.update(json(&place));
-            out += &json(&format!("{file}:{place}"));
-            // This is no part of the key, since it depends on the day and the machine.
-            let loading = self.options.loading.as_ref();
-            if let Some(at) = loading.zip(time).and_then(|(it, time)| it.latest(&time, self.options.utc_offset)) {
-                out.extend([",\"at\":\"", &at, "\""]);
-            }
-            out += "}\n";
+        for (row, when) in self.rows {
+            let dated = when.map(|when| times.get(when));
+            let local = dated.map(|it| &*it.text).filter(|text| time::rfc3339(text, self.options.utc_offset).is_none());
+            check_names(row.line, [local])?;
+            // A value with no `at` would count as measured just now.
+            let at = dated.and_then(|it| it.at.as_deref()).or((row.kind == "measure").then_some("unknown"));
+            out.extend([&row.up_to_source(&parts, at), &json(&format!("{file}:{}", row.place(local))), "}\n"]);
             if out.len() > MAX_FILE_BYTES {
-                return Err(too_large(line, MAX_FILE_BYTES));
+                return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }
-        Ok(out)
+        Ok((out, Content::Rows(self.keyed, parts)))
     }
 }
 
-fn check_names(line: usize, names: [Option<&str>; 4]) -> Result<(), Error> {
+fn check_names<'a>(line: usize, names: impl IntoIterator<Item = Option<&'a str>>) -> Result<(), Error> {
     match names.into_iter().flatten().find(|name| name.len() > MAX_NAME_BYTES) {
         Some(name) => Err(Error::at(line, format_args!("{} is longer than {MAX_NAME_BYTES} bytes", quoted(name)))),
         None => Ok(()),
@@ -302,7 +360,7 @@ fn fields(body: &impl Serialize) -> String {
     object[1..object.len() - 1].to_owned()
 }
 
-fn json(value: &impl Serialize) -> String {
+pub(crate) fn json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("patches hold only strings")
 }
 

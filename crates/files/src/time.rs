@@ -1,34 +1,47 @@
 //! Claimed times, as files write them.
+//!
+//! A value is dated at the earliest instant that its file can mean. Dated later, it could pass for one that was taken
+//! after its gauge's recall had ended.
 
-use jiff::Timestamp;
-use jiff::civil::{Date, DateTime};
-use jiff::tz::TimeZone;
+use std::collections::HashMap;
+use std::sync::LazyLock;
 
-use crate::UtcOffset;
+use jiff::civil::{Date, DateTime, Time};
+use jiff::tz::{Offset, TimeZone};
+use jiff::{SignedDuration, Timestamp};
+use regex::{Captures, Regex};
 
-/// Day first with dots and year first with hyphens each have one meaning. Slashes have two, and are not read.
+use crate::report::{or_ignore, quoted};
+use crate::{DateOrder, Error, Options, UtcOffset};
+
+/// How far a measuring machine's clock may be ahead of this one.
+const CLOCK_LEAD_MAX: SignedDuration = SignedDuration::from_secs(60);
 const LOCAL_FORMATS: [&str; 4] = ["%d.%m.%Y/%H:%M:%S", "%d.%m.%Y %H:%M:%S", "%d.%m.%Y/%H:%M", "%d.%m.%Y %H:%M"];
 
-/// The RFC 3339 form of a time, if that takes no guess.
+static CLOCK: LazyLock<Regex> = LazyLock::new(|| {
+    let clock = r"(?:^|[\sT/,_-])(?<h>[0-9]{1,2}):(?<m>[0-9]{1,2})(?::(?<s>[0-9]{1,2})(?:[.,](?<part>[0-9]{1,9}))?)?";
+    let zone = r"(?<utc>z|utc|gmt)?\s*(?:(?<zh>[+-][0-9]{2}):?(?<zm>[0-9]{2})?)?";
+    Regex::new(&format!(r"(?i){clock}\s*(?:(?<half>[ap])\.?m\.?)?\s*{zone}(?:\s|$)")).expect("the pattern is fixed")
+});
+/// `20260302`, or `20260302T070509`.
+static PACKED: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"^((?:19|20)[0-9]{2})([0-9]{2})([0-9]{2})(?:[T _-]?([0-9]{2})([0-9]{2})([0-9]{2})?(Z?))?$";
+    Regex::new(pattern).expect("the pattern is fixed")
+});
+
+/// The RFC 3339 form of a whole time, if the text or `offset` gives its offset.
 pub(crate) fn rfc3339(text: &str, offset: Option<UtcOffset>) -> Option<String> {
     if let Ok(instant) = text.parse::<Timestamp>() {
         return Some(instant.to_string());
     }
     let UtcOffset(offset) = offset?;
-    offset.to_timestamp(local(text)?).ok().map(|instant| instant.to_string())
-}
-
-/// A date with its time of day, in a form that has one meaning.
-fn local(text: &str) -> Option<DateTime> {
     let iso = text.parse::<DateTime>().ok().filter(|_| text.contains(':'));
     let local = iso.or_else(|| LOCAL_FORMATS.iter().find_map(|format| DateTime::strptime(format, text).ok()))?;
     // A year of two digits parses as one in the first century.
-    (local.year() >= 1900).then_some(local)
+    offset.to_timestamp(local).ok().filter(|_| local.year() >= 1900).map(|instant| instant.to_string())
 }
 
-/// Where and when a file is loaded. With this, a time that takes a guess still shows that a value is old.
-///
-/// Dated at its loading, such a value would pass for one that was taken after its gauge's recall had ended.
+/// Where and when a file is loaded.
 #[derive(Debug, Clone)]
 pub struct Loading {
     zone: TimeZone,
@@ -40,64 +53,270 @@ impl Loading {
     pub fn here_and_now() -> Loading {
         Loading { zone: TimeZone::system(), now: Timestamp::now() }
     }
+}
 
-    /// The latest instant that the text can mean, in RFC 3339. None if it is no date, or may mean the present.
-    pub(crate) fn latest(&self, text: &str, offset: Option<UtcOffset>) -> Option<String> {
-        let zone = offset.map_or_else(|| self.zone.clone(), |UtcOffset(offset)| TimeZone::fixed(offset));
-        let local = local(text).or_else(|| {
-            // A later day is a reading that the file cannot have meant.
-            let tomorrow = zone.to_datetime(self.now).date().tomorrow().ok()?;
-            dates(text)?.filter(|date| *date <= tomorrow).max().map(|date| date.at(23, 59, 59, 0))
-        })?;
-        let instant = zone.to_ambiguous_timestamp(local).later().ok()?;
-        (instant < self.now).then(|| instant.to_string())
+/// What one cell or field says: a day, a time of day, or both.
+#[derive(Default)]
+struct Written {
+    /// Each day that it can mean, with the order of fields that gives it. `None` is the only order of its form.
+    days: Vec<(Option<DateOrder>, Date)>,
+    clock: Option<(Time, Option<Offset>)>,
+}
+
+impl Written {
+    fn parse(text: &str) -> Option<Self> {
+        if let Some(found) = PACKED.captures(text) {
+            let form = match (found.get(4), found.get(6)) {
+                (None, _) => "$1-$2-$3",
+                (_, None) => "$1-$2-$3 $4:$5$7",
+                _ => "$1-$2-$3 $4:$5:$6$7",
+            };
+            return Self::parse(&PACKED.replace(text, form));
+        }
+        let found = CLOCK.captures(text);
+        let clock = found.as_ref().map_or(Some(None), |found| clock(found).map(Some))?;
+        let rest = CLOCK.replace(text, " ");
+        let rest = rest.trim();
+        let days = if rest.is_empty() { Vec::new() } else { Some(days(rest)?).filter(|days| !days.is_empty())? };
+        Some(Self { days, clock })
     }
 }
 
-/// Each day that the text may start with.
-fn dates(text: &str) -> Option<impl Iterator<Item = Date>> {
-    let mut fields = text.split(|c: char| !c.is_alphanumeric() || c == 'T').filter(|field| !field.is_empty());
-    let fields = [fields.next()?, fields.next()?, fields.next()?];
-    let separator = text.trim_start_matches(char::is_numeric).chars().next().filter(|&it| it != ':')?;
-    let is_dotted = separator == '.';
-    let orders = [[2, 1, 0], [0, 1, 2], [2, 0, 1]]
-        .into_iter()
-        .filter(move |[year, month, _]| fields[0].len() == 4 || !is_dotted || (*year, *month) == (2, 1));
-    Some(orders.filter_map(move |order| {
-        let [year, month, day] = order.map(|at| fields[at]);
-        let year = match year.len() {
-            2 => format!("20{year}"),
-            4 => year.to_owned(),
-            _ => return None,
+fn clock(found: &Captures) -> Option<(Time, Option<Offset>)> {
+    let number = |name| found.name(name).map_or(Some(0), |digits| digits.as_str().parse::<i8>().ok());
+    let hour = match found.name("half").map(|half| half.as_str().eq_ignore_ascii_case("p")) {
+        Some(is_late) => Some(number("h")?).filter(|&hour| hour <= 12)? % 12 + 12 * i8::from(is_late),
+        None => number("h")?,
+    };
+    let nanoseconds = format!("{:0<9}", found.name("part").map_or("", |part| part.as_str())).parse().ok()?;
+    let offset = match found.name("zh") {
+        Some(hours) => {
+            let seconds = i32::from(number("zh")?.abs()) * 3600 + i32::from(number("zm")?) * 60;
+            Some(Offset::from_seconds(if hours.as_str().starts_with('-') { -seconds } else { seconds }).ok()?)
+        }
+        None => found.name("utc").map(|_| Offset::UTC),
+    };
+    Some((Time::new(hour, number("m")?, number("s")?, nanoseconds).ok()?, offset))
+}
+
+fn days(text: &str) -> Option<Vec<(Option<DateOrder>, Date)>> {
+    let is_weekday = |field: &str| {
+        let names = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
+        field.len() >= 3 && names.iter().any(|name| name.starts_with(&field.to_lowercase()))
+    };
+    let fields = text.split([' ', '.', ',', '/', '-']).filter(|field| !field.is_empty() && !is_weekday(field));
+    let fields: [&str; 3] = fields.collect::<Vec<_>>().try_into().ok()?;
+    let day = |order| {
+        let [year, month, day] = match order {
+            DateOrder::DayFirst => [fields[2], fields[1], fields[0]],
+            DateOrder::MonthFirst => [fields[2], fields[0], fields[1]],
+            DateOrder::YearFirst => fields,
         };
-        let text = format!("{year} {month} {day}");
-        ["%Y %m %d", "%Y %b %d", "%Y %B %d"].iter().find_map(|format| Date::strptime(format, &text).ok())
-    }))
+        let century = if year.len() == 2 { "20" } else { "" };
+        let text = format!("{century}{year} {month} {day}");
+        let date = ["%Y %m %d", "%Y %b %d", "%Y %B %d"].iter().find_map(|format| Date::strptime(format, &text).ok());
+        date.filter(|date| (1900..9000).contains(&date.year()))
+    };
+    let is_name = |at: usize| fields[at].starts_with(char::is_alphabetic);
+    let only = if is_name(0) {
+        Some(DateOrder::MonthFirst)
+    } else if fields[0].len() == 4 {
+        Some(DateOrder::YearFirst)
+    } else {
+        (is_name(1) || text.contains('.')).then_some(DateOrder::DayFirst)
+    };
+    let orders = [DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
+    Some(match only {
+        Some(order) => vec![(None, day(order)?)],
+        None => orders.into_iter().filter_map(|order| Some((Some(order), day(order)?))).collect(),
+    })
+}
+
+/// A time's text, after the name by which `--ignore` leaves it out.
+pub(crate) type Stated<'a> = (&'a str, &'a str);
+
+/// The place in [`Times`] of what a file says of one value's time.
+#[derive(Clone, Copy)]
+pub(crate) struct When(usize);
+
+struct Claim {
+    line: usize,
+    name: String,
+    text: String,
+    written: Written,
+}
+
+/// A value's time as the file has it, and in RFC 3339 if it has a day and a zone.
+pub(crate) struct Dated {
+    pub text: String,
+    pub at: Option<String>,
+}
+
+/// All the times of one file. They are worked out together, since one date may show the order of another's fields.
+#[derive(Default)]
+pub(crate) struct Times {
+    claims: Vec<Claim>,
+    by_text: HashMap<String, usize>,
+    /// For each [`When`], its indexes into `claims`.
+    whens: Vec<Vec<usize>>,
+}
+
+impl Times {
+    /// Takes the times that hold for a value, from its own to those of the whole file. The first that give a day stand.
+    pub fn add(&mut self, line: usize, levels: &[&[Stated]]) -> Result<Option<When>, Error> {
+        let mut when = Vec::new();
+        for level in levels {
+            let has_clock = when.iter().any(|&at: &usize| self.claims[at].written.clock.is_some());
+            for &stated in *level {
+                let at = self.claim(line, stated)?;
+                if !(when.contains(&at) || has_clock && self.claims[at].written.days.is_empty()) {
+                    when.push(at);
+                }
+            }
+            if when.iter().any(|&at| !self.claims[at].written.days.is_empty()) {
+                break;
+            }
+        }
+        if when.is_empty() {
+            return Ok(None);
+        }
+        if self.whens.last() != Some(&when) {
+            self.whens.push(when);
+        }
+        Ok(Some(When(self.whens.len() - 1)))
+    }
+
+    fn claim(&mut self, line: usize, (name, text): Stated) -> Result<usize, Error> {
+        if let Some(&at) = self.by_text.get(text) {
+            return Ok(at);
+        }
+        let written = Written::parse(text).ok_or_else(|| {
+            let fix = "write it as 2026-03-02 07:05, and not as a spreadsheet's count of days";
+            Error::at(line, format_args!("{} is not a date or a time; {fix}; {}", quoted(text), or_ignore(name)))
+        })?;
+        self.by_text.insert(text.to_owned(), self.claims.len());
+        self.claims.push(Claim { line, name: name.to_owned(), text: text.to_owned(), written });
+        Ok(self.claims.len() - 1)
+    }
+
+    pub fn settle(self, options: &Options) -> Result<Settled, Error> {
+        let mut orders = vec![DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
+        orders.retain(|&order| options.date_order.is_none_or(|given| given == order));
+        for Claim { line, text, written, .. } in &self.claims {
+            let fits = |order| written.days.iter().any(|day| day.0.is_none_or(|own| own == order));
+            orders.retain(|&order| written.days.is_empty() || fits(order));
+            if orders.is_empty() {
+                let cause = "is not in the order of the other dates, or of --date-order";
+                return Err(Error::at(*line, format_args!("{} {cause}", quoted(text))));
+            }
+        }
+        let days = self.claims.iter().map(|Claim { line, text, written, .. }| {
+            let mut days = written.days.iter().filter(|day| day.0.is_none_or(|own| orders.contains(&own)));
+            let first = days.next().map(|day| day.1);
+            if days.any(|other| Some(other.1) != first) {
+                let fix = "give --date-order day-first, month-first or year-first";
+                return Err(Error::at(*line, format_args!("{} may be one of two days; {fix}", quoted(text))));
+            }
+            Ok(first)
+        });
+        let days = days.collect::<Result<Vec<_>, _>>()?;
+        let dated = self.whens.iter().map(|when| {
+            let claims: Vec<_> = when.iter().map(|&at| (&self.claims[at], days[at])).collect();
+            let text = claims.iter().map(|claim| &*claim.0.text).collect::<Vec<_>>().join(" ");
+            Ok(Dated { text, at: earliest(&claims, options)?.map(|instant| instant.to_string()) })
+        });
+        dated.collect::<Result<_, _>>().map(Settled)
+    }
+}
+
+fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Option<Timestamp>, Error> {
+    let mut instants = Vec::new();
+    for &(claim, day) in claims {
+        let Some(day) = day else { continue };
+        // A bare day takes its time from a `Time` beside it, or from another time of the same day.
+        let others = claims.iter().filter(|other| other.1.is_none_or(|other| other == day));
+        let clock = claim.written.clock.or_else(|| others.filter_map(|it| it.0.written.clock).min_by_key(|it| it.0));
+        let (time, offset) = clock.unwrap_or((Time::midnight(), None));
+        let offset = offset.or(options.utc_offset.map(|given| given.0));
+        let zone = offset.map(TimeZone::fixed).or_else(|| Some(options.loading.as_ref()?.zone.clone()));
+        let instant = zone.and_then(|zone| zone.to_ambiguous_timestamp(day.to_datetime(time)).earlier().ok());
+        let Some(instant) = instant else { return Ok(None) };
+        if options.loading.as_ref().is_some_and(|loading| loading.now.duration_until(instant) > CLOCK_LEAD_MAX) {
+            let fix = "if it is another zone's, give --utc-offset; if a clock is wrong, mend it";
+            let (text, ignore) = (quoted(&claim.text), or_ignore(&claim.name));
+            return Err(Error::at(claim.line, format_args!("the time {text} has not come yet; {fix}; {ignore}")));
+        }
+        instants.push(instant);
+    }
+    Ok(instants.into_iter().min())
+}
+
+pub(crate) struct Settled(Vec<Dated>);
+
+impl Settled {
+    pub fn get(&self, When(at): When) -> &Dated {
+        &self.0[at]
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_time_that_takes_a_guess_is_the_latest_that_it_can_mean() {
+    /// `|` stands between the texts of one level, and `>` between levels.
+    fn at(texts: &str) -> Result<String, String> {
         let loading = Loading { zone: TimeZone::fixed(jiff::tz::offset(2)), now: "2027-03-10T12:00Z".parse().unwrap() };
-        for (text, latest) in [
+        let levels: Vec<Vec<_>> = texts.split('>').map(|it| it.split('|').map(|it| ("Date", it)).collect()).collect();
+        let mut times = Times::default();
+        let when = times.add(1, &Vec::from_iter(levels.iter().map(Vec::as_slice))).map_err(|error| error.cause)?;
+        let settled = times.settle(&Options { loading: Some(loading), ..Options::default() });
+        Ok(settled.map_err(|error| error.cause)?.get(when.unwrap()).at.clone().unwrap_or_default())
+    }
+
+    #[test]
+    fn a_time_is_the_earliest_that_it_can_mean() {
+        for (text, earliest) in [
             ("02.03.2026/07:05:09", "2026-03-02T05:05:09Z"),
+            ("2026-03-02T07:05:09.25-05:30", "2026-03-02T12:35:09.25Z"),
+            ("2026-03-02 07:05 UTC", "2026-03-02T07:05:00Z"),
             ("2027-03-10 13:59", "2027-03-10T11:59:00Z"),
-            ("2026-03-02", "2026-03-02T21:59:59Z"),
-            ("02.03.26", "2026-03-02T21:59:59Z"),
-            ("03/04/2026 10:00 AM", "2026-04-03T21:59:59Z"),
-            ("03/09/2027", "2027-03-09T21:59:59Z"),
-            ("4-Mar-26", "2026-03-04T21:59:59Z"),
-            ("March 4, 2026", "2026-03-04T21:59:59Z"),
-            ("2027-03-10", ""),
-            ("2027-03-10 14:01", ""),
-            ("10/03/2027", ""),
+            ("2027-03-10", "2027-03-09T22:00:00Z"),
+            ("02.03.26", "2026-03-01T22:00:00Z"),
+            ("20260302", "2026-03-01T22:00:00Z"),
+            ("20260302T070509", "2026-03-02T05:05:09Z"),
+            ("202603020705", "2026-03-02T05:05:00Z"),
+            ("03/24/2026 1:00 PM", "2026-03-24T11:00:00Z"),
+            ("24/03/2026 12:10 am", "2026-03-23T22:10:00Z"),
+            ("4-Mar-26", "2026-03-03T22:00:00Z"),
+            ("Wednesday, March 4, 2026", "2026-03-03T22:00:00Z"),
+            ("Wed Mar 4 07:05:09 2026", "2026-03-04T05:05:09Z"),
+            ("07:05:09|2026-03-02", "2026-03-02T05:05:09Z"),
+            ("07:05>2026-03-02|06:00", "2026-03-02T05:05:00Z"),
+            ("2026-03-05|2026-03-02 09:00|2026-03-02", "2026-03-02T07:00:00Z"),
+            ("2026-03-05>2026-03-02", "2026-03-04T22:00:00Z"),
+            ("03/04/2026|03/24/2026", "2026-03-03T22:00:00Z"),
             ("07:05:09", ""),
-            ("night shift", ""),
         ] {
-            assert_eq!(loading.latest(text, None).unwrap_or_default(), latest, "{text}");
+            assert_eq!(at(text).as_deref(), Ok(earliest), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_time_that_is_unreadable_ambiguous_or_yet_to_come_is_refused() {
+        for (text, fix) in [
+            ("46353", "count of days"),
+            ("46353.4375", "count of days"),
+            ("night shift", "--ignore \"Date\""),
+            ("2026-03-02 07:05 EST", "--ignore \"Date\""),
+            ("2026-02-30", "--ignore \"Date\""),
+            ("03/04/2026", "--date-order"),
+            ("25-12-26", "--date-order"),
+            ("24/03/2026|03/24/2026", "order of the other dates"),
+            ("2027-03-10 14:02", "--utc-offset"),
+            ("2027-03-10T13:00Z", "has not come yet"),
+            ("2027-03-11", "has not come yet"),
+        ] {
+            assert!(at(text).is_err_and(|cause| cause.contains(fix)), "{text}: {:?}", at(text));
         }
     }
 }

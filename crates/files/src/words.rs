@@ -6,8 +6,6 @@ const PASSES: &str = "pass passed p ok accept accepted acceptable acc go good co
     intol intolerance inspec io";
 const FAILS: &str = "fail failed f nok notok ng reject rejected rej nogo bad nonconforming nonconform oot outtol \
     outoftol outoftolerance outofspec nio scrap scrapped rework";
-/// Unlike `no go` or `rework`, these are never the name of a check or an operation.
-pub(crate) const PLAIN_FAILS: &str = "fail failed nok ng reject rejected scrap oot";
 /// In free text, these say that something is wrong, unless one of `EXCUSES` comes shortly before.
 pub(crate) const TROUBLE: &str = "fail fails failed failure reject rejected rej scrap scrapped rework repair nok ng nio oot oos \
     nogo nonconforming nonconformance nonconformity ncr mrb quarantine quarantined hold invalid void aborted \

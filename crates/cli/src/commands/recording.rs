@@ -7,7 +7,9 @@ use crate::progress;
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
 use std::path::PathBuf;
-use twinlaw_files::{Beside, BlankTolerance, Column, DecimalMark, LowerTolerance, Options, UtcOffset};
+use twinlaw_files::{
+    Beside, BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
+};
 use twinlaw_laws::{State, Warning};
 use ureq::http::Method;
 
@@ -70,6 +72,15 @@ pub struct Record {
     /// Results with the same serial number, or with none, are of one piece, where the file leaves it in doubt
     #[arg(long)]
     same_piece: bool,
+    /// Which field of a date such as 03/04/2026 comes first, where the file leaves it in doubt
+    #[arg(long, value_name = "day-first|month-first|year-first")]
+    date_order: Option<DateOrder>,
+    /// Whether a text such as "1042, 1077" names one gauge or several
+    #[arg(long, value_name = "one|several")]
+    gauge_list: Option<GaugeList>,
+    /// Which gauge a value has that names none, below a value that does
+    #[arg(long, value_name = "above|none")]
+    blank_gauge: Option<BlankGauge>,
     /// Check the patches and print them as JSON Lines, and record nothing
     #[arg(long)]
     dry_run: bool,
@@ -88,11 +99,14 @@ const ALREADY_RECORDED: &str = "this file is already recorded, so nothing change
 
 impl Record {
     pub fn run(self) -> Result<()> {
-        // Only a file is the same when it comes twice. Two equal lines from a script are two events.
-        let once = !self.again && self.source.file != *"-";
-        let (part, loading) = (self.part, Some(twinlaw_files::Loading::here_and_now()));
-        let of_part = Options { part, loading, rename: self.rename, same_piece: self.same_piece, ..Options::default() };
+        let is_piped = self.source.file == *"-";
+        let Record { part, rename, same_piece, date_order, gauge_list, blank_gauge, .. } = self;
+        let loading = Some(twinlaw_files::Loading::here_and_now());
+        let of_part =
+            Options { part, loading, rename, same_piece, date_order, gauge_list, blank_gauge, ..Options::default() };
         let mut patches = self.source.convert(of_part, twinlaw_files::patches)?;
+        // Only a file is the same when it comes twice. Two equal JSON lines from a script are two events.
+        let once = !self.again && (patches.is_converted || !is_piped);
         output::warn(&patches.warnings);
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
         patches.json_lines = super::short_ids::in_patches(connect, std::mem::take(&mut patches.json_lines))?;
@@ -112,12 +126,17 @@ impl Record {
             return output::exact(&patches.json_lines);
         };
         let node = Client::connect(&data)?;
-        let mut request = node.request(Method::POST, "/v1/patches").header("Content-Type", "application/jsonl");
-        if once {
-            request = request.header("Idempotency-Key", &patches.key);
-        }
-        let answer = match progress::of_step("saving", || node.run(request, &patches.json_lines)) {
-            // The key covers all but the file's name and the times that took a guess, so this is the same file.
+        let save = |key: Option<&str>, json_lines: &str| {
+            let request = node.request(Method::POST, "/v1/patches").header("Content-Type", "application/jsonl");
+            node.run(key.into_iter().fold(request, |request, key| request.header("Idempotency-Key", key)), json_lines)
+        };
+        let save_once = || {
+            // An empty body saves no patch, and is refused if its key was ever used for any.
+            patches.former_keys.iter().filter(|_| once).try_for_each(|key| save(Some(key), "")?.text().map(drop))?;
+            save(once.then_some(&patches.key), &patches.json_lines)
+        };
+        let answer = match progress::of_step("saving", save_once) {
+            // The key covers all but the file's name and how its times are read, so this is the same file.
             Err(error) if error.downcast_ref().is_some_and(|problem: &Problem| problem.code == "key-reused") => {
                 let nothing_new = json!({ "ids": [], "warnings": [], "repeated": true });
                 return self.format.print(&nothing_new, |_| vec![ALREADY_RECORDED.into()]);
@@ -138,6 +157,9 @@ pub struct Plan {
     /// A part to revise. Give it once for each
     #[arg(long = "part", value_name = "PART", required = true)]
     parts: Vec<String>,
+    /// Revise the parts although the file gives another part number
+    #[arg(long)]
+    rename: bool,
     /// The revision's name
     #[arg(long)]
     revision: String,
@@ -154,6 +176,7 @@ pub struct Plan {
 impl Plan {
     pub fn run(self) -> Result<()> {
         let plan = self.source.convert(Options::default(), twinlaw_files::plan)?;
+        self.parts.iter().filter(|_| !self.rename).try_for_each(|part| plan.check_part(part))?;
         output::warn(&plan.warnings);
         let (revision, characteristics) = (self.revision, plan.characteristics);
         let step =

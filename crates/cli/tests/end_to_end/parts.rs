@@ -76,6 +76,28 @@ fn record_says_at_once_which_values_fail() {
 }
 
 #[test]
+fn a_file_counts_once_however_it_comes_and_whichever_release_loaded_it() {
+    let site = Site::new();
+    let tablet = site.tablet("bay-1", &[]);
+    let file = |part| format!("serial,characteristic,value,timestamp\n{part},bore,10.0,2026-03-02 07:05:09\n");
+    assert_eq!(site.run_with_input("record --data bay-1 -", &file("P")).ok(), "saved 1 patch\n");
+    assert!(site.run_with_input("record --data bay-1 -", &file("P")).ok().contains("already recorded"));
+    site.write("a.csv", file("P").replace('\n', "\r\n"));
+    for options in ["", " --utc-offset +01:00"] {
+        assert!(site.run(&format!("record --data bay-1 a.csv{options}")).ok().contains("already recorded"));
+    }
+    assert_eq!(tablet.reading("P")["entries"], 1);
+
+    // The last release gave this file, with this offset, this key.
+    site.write("b.csv", file("Q").replace('\n', "\r\n"));
+    let key = "file-0bf58c37ba0fcf398bca659d0f37b1b6bc8d2ca9d6925209b349d2dc5e990bfa";
+    let headers = [("Authorization", &*format!("Bearer {}", tablet.token)), ("Idempotency-Key", key)];
+    tablet.call_with("POST", "/v1/patches", &headers, json_lines(&[measure("Q", "bore", "10.0")]).as_bytes()).json();
+    assert!(site.run("record --data bay-1 b.csv --utc-offset +01:00").ok().contains("already recorded"));
+    assert_eq!(tablet.reading("Q")["entries"], 1);
+}
+
+#[test]
 fn a_file_or_a_key_is_recorded_once() {
     let site = Site::new();
     let tablet = site.tablet("bay-1", &[]);

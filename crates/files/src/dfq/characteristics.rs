@@ -10,7 +10,7 @@ use crate::callout::{self, Callout};
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
 
-pub(super) struct Characteristic<'a> {
+pub(super) struct Characteristic {
     pub name: String,
     pub part: usize,
     pub limits: Limits,
@@ -20,11 +20,9 @@ pub(super) struct Characteristic<'a> {
     pub scrap: Limits,
     /// A value outside these is a fault of the measurement.
     pub plausible: Limits,
-    /// Its own gauge, and the part's.
-    pub gauges: [Option<&'a str>; 2],
 }
 
-pub(super) fn read<'a>(file: &File<'a>) -> Result<HashMap<usize, Characteristic<'a>>, Error> {
+pub(super) fn read(file: &File) -> Result<HashMap<usize, Characteristic>, Error> {
     let first_of = |keys: [u16; 2], index| keys.into_iter().find_map(|key| file.text(key, index));
     let mut name_counts: HashMap<_, usize> = HashMap::new();
     for (&index, &part) in &file.parts {
@@ -40,9 +38,8 @@ pub(super) fn read<'a>(file: &File<'a>) -> Result<HashMap<usize, Characteristic<
         let described = Described { file, index };
         let limits = described.limits()?;
         described.check(limits, measured.contains(&index))?;
-        let gauges = [first_of(CHARACTERISTIC_GAUGE, index), first_of(PART_GAUGE, part)];
         let (scrap, plausible) = (described.bounds(SCRAP_LIMITS)?, described.bounds(PLAUSIBLE)?);
-        Ok((index, Characteristic { name, part, limits, worded: described.worded(limits), scrap, plausible, gauges }))
+        Ok((index, Characteristic { name, part, limits, worded: described.worded(limits), scrap, plausible }))
     });
     described.collect()
 }

@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use super::keys::{self, *};
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
-use crate::words::{self, PLAIN_FAILS};
-use crate::{Error, Options};
+use crate::{Error, Options, asides};
 
 /// Separates characteristics within a line.
 const NEXT_CHARACTERISTIC: char = '\x0f';
@@ -28,6 +27,8 @@ pub(super) struct Field<'a> {
 pub(super) struct Value<'a> {
     pub line: usize,
     pub characteristic: usize,
+    /// It stands in a line without keys, where a field that is left off is that of the value before.
+    pub is_in_a_line: bool,
     /// Few keys are given for any one value.
     fields: Vec<(u16, &'a str)>,
 }
@@ -58,6 +59,8 @@ pub(super) struct File<'a> {
     pub parts: BTreeMap<usize, usize>,
     pub values: Vec<Value<'a>>,
     current_part: usize,
+    /// How many characteristics each part has.
+    part_sizes: HashMap<usize, usize>,
     /// Each characteristic's values, as indexes into `values`.
     series: HashMap<usize, Vec<usize>>,
     /// The values that a field with index 0 is for, by characteristic: the latest run that repeats none.
@@ -66,10 +69,23 @@ pub(super) struct File<'a> {
     round_keys: Vec<u16>,
 }
 
+/// Whether a field that is read holds free text which is not searched for trouble.
+fn is_no_remark(key: u16) -> bool {
+    [
+        &PIECE[..],
+        &PART_GAUGE,
+        &CHARACTERISTIC_GAUGE,
+        &[PART_SERIAL, INSPECTOR, SHORT_NAME, TOLERANCE_TEXT, TOLERANCE_WIDTH, SUBGROUP_SIZE, UNIT_NUMBER, GROUP_TYPE],
+    ]
+    .iter()
+    .any(|keys| keys.contains(&key))
+}
+
 impl<'a> File<'a> {
     pub fn parse(text: &'a str, options: &'a Options, serial_key: u16) -> Result<Self, Error> {
-        let (fields, parts, values, series, round, round_keys) = Default::default();
-        let mut file = Self { options, serial_key, fields, parts, values, current_part: 1, series, round, round_keys };
+        let (fields, parts, part_sizes, values, series, round, round_keys) = Default::default();
+        let mut file =
+            Self { options, serial_key, fields, parts, values, current_part: 1, part_sizes, series, round, round_keys };
         // DOS ends a text file with a substitute character.
         for (line, text) in (1..).zip(text.trim_end().trim_end_matches('\x1a').lines()) {
             let Some(text) = filled(text) else { continue };
@@ -90,6 +106,11 @@ impl<'a> File<'a> {
         self.field(key, index).map(|field| field.text)
     }
 
+    /// Each field of a part or a characteristic, with its key and index, in no order.
+    pub fn fields(&self) -> impl Iterator<Item = (u16, usize, Field<'a>)> {
+        self.fields.iter().map(|(&(key, index), &field)| (key, index, field))
+    }
+
     /// Whether the characteristic is an attribute or a tally of defects.
     pub fn is_counted(&self, characteristic: usize) -> bool {
         matches!(self.text(TYPE, characteristic), Some("1" | "5" | "6"))
@@ -104,34 +125,62 @@ impl<'a> File<'a> {
         let key = u16::try_from(numbers[0]).map_err(|_| bad())?;
         match numbers.get(1) {
             Some(&index) => self.set(key, index, numbers.get(2).copied(), Field { line, text: text.trim() }),
-            None => (1..).zip(text.split(NEXT_CHARACTERISTIC)).try_for_each(|(index, text)| {
-                filled(text).map_or(Ok(()), |text| self.set(key, index, None, Field { line, text }))
-            }),
+            None => {
+                if matches!(key, VALUE | SUBGROUP_SIZE | DEFECTS) {
+                    self.check_part_of_list(text)?;
+                }
+                (1..).zip(text.split(NEXT_CHARACTERISTIC)).try_for_each(|(index, text)| {
+                    filled(text).map_or(Ok(()), |text| self.set(key, index, None, Field { line, text }))
+                })
+            }
         }
+    }
+
+    /// Some programs number a list's values from the file's first characteristic, and some from the latest part's.
+    fn check_part_of_list(&self, list: &str) -> Result<(), String> {
+        if self.parts.values().next().is_none_or(|&first| first == self.current_part) {
+            return Ok(());
+        }
+        let places = (1..).zip(list.split(NEXT_CHARACTERISTIC)).filter(|(_, text)| filled(text).is_some());
+        let own_count = self.part_sizes.get(&self.current_part).copied().unwrap_or_default();
+        if places.last().is_some_and(|(last, _)| last <= own_count) {
+            let fix = "key them, as in K0001/3, or split the file by part";
+            return Err(format!("these values may be of the first part or of part {}; {fix}", self.current_part));
+        }
+        Ok(())
     }
 
     fn value_line(&mut self, line: usize, text: &'a str) -> Result<(), String> {
         if !text.contains([NEXT_CHARACTERISTIC, NEXT_FIELD]) && super::decimal(text).is_none() {
             return Err(format!("{} is neither a K-field nor a line of values", quoted(text)));
         }
+        self.check_part_of_list(text)?;
         (self.round, self.round_keys) = Default::default();
+        let first = self.values.len();
         for (index, portion) in (1..).zip(text.split(NEXT_CHARACTERISTIC)).filter(|(_, text)| filled(text).is_some()) {
             let order: &[u16] = if self.is_counted(index) { &COUNTED_ORDER } else { &MEASURED_ORDER };
-            for (&key, text) in order.iter().zip(portion.split(NEXT_FIELD)) {
+            let mut texts = portion.split(NEXT_FIELD);
+            for (&key, text) in order.iter().zip(&mut texts) {
                 self.set(key, index, None, Field { line, text: text.trim() })?;
             }
+            if let Some(text) = texts.filter_map(filled).find(|&text| text != "0") {
+                return Err(format!("{} stands after the last field that a value can have; remove it", quoted(text)));
+            }
         }
+        self.values[first..].iter_mut().for_each(|value| value.is_in_a_line = true);
         Ok(())
     }
 
     fn set(&mut self, key: u16, index: usize, number: Option<usize>, field: Field<'a>) -> Result<(), String> {
         let is_ignored = !self.options.ignore.is_empty() && self.options.ignores(&keys::name(key));
-        if !is_ignored && !keys::is_known(key) && filled(field.text).is_some_and(|text| text != "0") {
-            return Err(format!("{} is not a known field; {}", keys::name(key), or_ignore(&keys::name(key))));
-        }
-        if !is_ignored && keys::is_free_text(key) && words::listed(PLAIN_FAILS, &field.text.to_lowercase()) {
-            let (name, text) = (keys::name(key), quoted(field.text));
-            return Err(format!("{name} holds {text}, which may be a verdict; {}", or_ignore(&name)));
+        let is_serial = key == self.serial_key;
+        match filled(field.text).filter(|&text| text != "0" && !is_ignored).map(|_| keys::use_of(key)) {
+            Some(Use::Unknown) if !is_serial => {
+                return Err(format!("{} is not a known field; {}", keys::name(key), or_ignore(&keys::name(key))));
+            }
+            Some(Use::Harmless) => asides::check_harmless(&keys::name(key), field.text)?,
+            Some(Use::Read) if is_no_remark(key) => asides::check_harmless(&keys::name(key), field.text)?,
+            _ => {}
         }
         match key {
             _ if is_ignored => return Ok(()),
@@ -139,9 +188,13 @@ impl<'a> File<'a> {
             2000..3000 if index > MAX_CHARACTERISTICS => {
                 return Err(format!("a file may have at most {MAX_CHARACTERISTICS} characteristics"));
             }
-            2000..3000 if index > 0 => _ = self.parts.entry(index).or_insert(self.current_part),
+            2000..3000 if index > 0 && !self.parts.contains_key(&index) => {
+                self.parts.insert(index, self.current_part);
+                *self.part_sizes.entry(self.current_part).or_default() += 1;
+            }
             2000..3000 => {}
-            _ if VALUE_KEYS.contains(&key) || key == self.serial_key => {
+            _ if CATALOGUE_GAUGE.contains(&key) => {}
+            _ if VALUE_KEYS.contains(&key) || PIECE.contains(&key) || is_serial => {
                 return self.set_of_value(key, index, number, field);
             }
             _ => return Ok(()),
@@ -187,7 +240,12 @@ impl<'a> File<'a> {
             }
             self.round.insert(index, self.values.len());
             series.push(self.values.len());
-            self.values.push(Value { line: field.line, characteristic: index, fields: Vec::new() });
+            self.values.push(Value {
+                line: field.line,
+                characteristic: index,
+                is_in_a_line: false,
+                fields: Vec::new(),
+            });
         }
         let value = number.map_or(series.last(), |number| series.get(number.wrapping_sub(1))).ok_or_else(misplaced)?;
         let value = &mut self.values[*value];

@@ -11,33 +11,23 @@ pub(super) const GAUGE: u16 = 12;
 pub(super) const SERIAL: u16 = 14;
 pub(super) const SUBGROUP_SIZE: u16 = 20;
 pub(super) const DEFECTS: u16 = 21;
-/// The batch, cavity, production number, order and the free field in which shops most often put a piece's number.
-pub(super) const PIECE: [u16; 5] = [6, 7, 16, 53, 55];
-/// The fields of a value that are read.
-pub(super) const VALUE_KEYS: [u16; 14] = [
-    VALUE,
-    ATTRIBUTE,
-    TIME,
-    EVENT,
-    TEXT,
-    GAUGE,
-    SERIAL,
-    SUBGROUP_SIZE,
-    DEFECTS,
-    PIECE[0],
-    PIECE[1],
-    PIECE[2],
-    PIECE[3],
-    PIECE[4],
-];
+/// The free field in which shops most often put a piece's number.
+pub(super) const PIECE_NUMBER: u16 = 55;
+/// The batch, cavity, production number, order and free fields.
+pub(super) const PIECE: [u16; 11] = [6, 7, 16, 53, 54, PIECE_NUMBER, 56, 57, 58, 59, 60];
+/// With [`PIECE`], the fields of a value that are read.
+pub(super) const VALUE_KEYS: [u16; 9] = [VALUE, ATTRIBUTE, TIME, EVENT, TEXT, GAUGE, SERIAL, SUBGROUP_SIZE, DEFECTS];
 
 pub(super) const PART_NUMBER: u16 = 1001;
 pub(super) const PART_SERIAL: u16 = 1014;
-/// A number, then a description.
-pub(super) const PART_GAUGE: [u16; 2] = [1201, 1202];
+/// A number, a description, and the further numbers of the same gauge.
+pub(super) const PART_GAUGE: [u16; 3] = [1201, 1202, 1208];
+/// The start and the end of the test.
+pub(super) const PART_TIMES: [u16; 2] = [1204, 1205];
 pub(super) const INSPECTOR: u16 = 1222;
-/// The contents of the shop's own fields, and the remark.
-pub(super) const PART_REMARKS: [u16; 7] = [1802, 1812, 1822, 1832, 1842, 1852, 1900];
+/// The contents of the shop's own fields, and the remark. The [key](crate::key) covers only the first seven.
+pub(super) const PART_REMARKS: [u16; 11] = [1802, 1812, 1822, 1832, 1842, 1852, 1900, 1862, 1872, 1882, 1892];
+pub(super) const KEYED_PART_REMARKS: usize = 7;
 
 pub(super) const NAME: [u16; 2] = [2001, 2002];
 pub(super) const TYPE: u16 = 2004;
@@ -52,49 +42,87 @@ pub(super) const UNIT_NUMBER: u16 = 2141;
 pub(super) const UNIT: u16 = 2142;
 pub(super) const TOLERANCE_TEXT: u16 = 2151;
 pub(super) const TOLERANCE_WIDTH: u16 = 2152;
-pub(super) const CHARACTERISTIC_GAUGE: [u16; 2] = [2401, 2402];
+pub(super) const CHARACTERISTIC_GAUGE: [u16; 4] = [2401, 2402, 2405, 2415];
+pub(super) const CHARACTERISTIC_TIMES: [u16; 4] = [2076, 2411, 2412, 2437];
+/// A gauge's number and description in the file's catalogue, where a value's [`GAUGE`] is its index.
+pub(super) const CATALOGUE_GAUGE: [u16; 2] = [4072, 4073];
+pub(super) const SHORT_NAME: u16 = 2003;
 /// The remark, the conditions of the test, and the contents of the shop's own fields.
 pub(super) const CHARACTERISTIC_REMARKS: [u16; 12] =
     [2900, 2901, 2802, 2812, 2822, 2832, 2842, 2852, 2862, 2872, 2882, 2892];
 /// The fields that may give limits in words.
 pub(super) const WORDS: [u16; 3] = [TOLERANCE_TEXT, NAME[1], CHARACTERISTIC_REMARKS[0]];
 
-/// The crate's `README.md` says what each of these holds.
-const KNOWN: [RangeInclusive<u16>; 25] = [
-    0..=2,
-    4..=12,
-    14..=17,
-    20..=21,
-    31..=34,
-    53..=63,
-    80..=81,
-    97..=101,
-    1000..=1999,
-    2000..=2009,
-    2011..=2098,
-    2100..=2107,
-    2110..=2117,
-    2120..=2121,
-    2130..=2131,
-    2141..=2146,
-    2151..=2152,
-    2160..=2176,
-    2201..=2448,
-    2501..=2506,
-    2800..=2901,
-    2997..=2999,
-    4000..=4999,
-    5000..=5999,
-    8000..=8999,
+/// The other fields that are read, beside those in the lists above.
+const READ: [u16; 13] = [
+    PART_NUMBER,
+    PART_SERIAL,
+    INSPECTOR,
+    SHORT_NAME,
+    TYPE,
+    GROUP_TYPE,
+    NOMINAL,
+    UNIT_NUMBER,
+    UNIT,
+    TOLERANCE_TEXT,
+    TOLERANCE_WIDTH,
+    NAME[0],
+    NAME[1],
 ];
 
-pub(super) fn is_known(key: u16) -> bool {
-    KNOWN.iter().any(|keys| keys.contains(&key))
+/// These cannot bear on conformance, identity, gauge or time. The crate's `README.md` says what each holds.
+#[rustfmt::skip]
+const HARMLESS: &[RangeInclusive<u16>] = &[
+    0..=0, 8..=8, 10..=11, 15..=15, 17..=17, 31..=34, 61..=63, 80..=81, 97..=101,
+    1000..=1000, 1002..=1013, 1015..=1018, 1020..=1023, 1030..=1033, 1040..=1048, 1050..=1054, 1060..=1063, 1070..=1073,
+    1080..=1087, 1091..=1092, 1100..=1115, 1203..=1203, 1206..=1207, 1209..=1210, 1221..=1221, 1223..=1223,
+    1230..=1232, 1300..=1304, 1311..=1311, 1341..=1344, 1350..=1350, 1997..=1998,
+    2000..=2000, 2005..=2007, 2009..=2009, 2011..=2031, 2041..=2041, 2044..=2068, 2071..=2075, 2080..=2080, 2090..=2100,
+    2102..=2107, 2120..=2121, 2143..=2146, 2160..=2163, 2201..=2207, 2220..=2246, 2301..=2307, 2311..=2313,
+    2320..=2323, 2331..=2333, 2341..=2344, 2403..=2404, 2406..=2406, 2408..=2410, 2421..=2423, 2430..=2432,
+    2501..=2506, 2997..=2999,
+    5000..=5113, 8000..=8613,
+];
+
+#[derive(PartialEq)]
+pub(super) enum Use {
+    Read,
+    Harmless,
+    /// Lists of what may happen, which say nothing of what did.
+    Catalogue,
+    Unknown,
 }
 
-/// Whether a shop may put words of its own in this field, which is not read as a name, a unit or a remark.
-pub(super) fn is_free_text(key: u16) -> bool {
-    key != UNIT && matches!(key, 11 | 53..=63 | 1002..1800 | 1901..2000 | 2004..2800)
+pub(super) fn use_of(key: u16) -> Use {
+    let lists: [&[u16]; 14] = [
+        &READ,
+        &VALUE_KEYS,
+        &PIECE,
+        &PART_GAUGE,
+        &PART_TIMES,
+        &PART_REMARKS,
+        &LIMITS,
+        &ALLOWANCES,
+        &SCRAP_LIMITS,
+        &PLAUSIBLE,
+        &CHARACTERISTIC_GAUGE,
+        &CHARACTERISTIC_TIMES,
+        &CHARACTERISTIC_REMARKS,
+        &CATALOGUE_GAUGE,
+    ];
+    // Each of the shop's own fields has a label, a type and its contents.
+    let is_label_or_type = matches!(key, 1800..1900 | 2800..2900) && key % 10 < 2;
+    match key {
+        _ if is_label_or_type || lists.iter().any(|keys| keys.contains(&key)) => Use::Read,
+        _ if HARMLESS.iter().any(|keys| keys.contains(&key)) => Use::Harmless,
+        4000..5000 => Use::Catalogue,
+        _ => Use::Unknown,
+    }
+}
+
+/// The label of a field of the shop's own, given the key of its contents.
+pub(super) fn label_of(key: u16) -> Option<u16> {
+    (matches!(key, 1800..1900 | 2800..2900) && key % 10 == 2).then(|| key - 2)
 }
 
 pub(super) fn name(key: u16) -> String {

@@ -4,19 +4,21 @@ mod characteristics;
 mod fields;
 mod keys;
 mod pieces;
+mod tracing;
 
 use std::collections::HashSet;
 
 use characteristics::Characteristic;
-use fields::{File, Value};
+use fields::{Field, File, Value};
 use keys::*;
+use tracing::{Trace, Tracing};
 
 use crate::number::{self, Decimal};
 use crate::report::{or_ignore, quoted};
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::text::filled;
-use crate::words::Verdict;
-use crate::{Error, Options, callout};
+use crate::words::{self, Verdict};
+use crate::{Error, Options, asides, callout};
 
 /// DFQ has no thousands separators, so a comma is a decimal mark.
 fn decimal(text: &str) -> Option<Decimal> {
@@ -34,16 +36,18 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     let characteristics = characteristics::read(&file)?;
     let serials = pieces::serials(&file, serial_key, options)?;
     let (mut pieces, mut remarked) = (HashSet::new(), HashSet::new());
+    let mut tracing = Tracing::default();
     for (value, serial) in file.values.iter().zip(serials).filter(|(value, _)| !is_filler(value)) {
         let characteristic = &characteristics[&value.characteristic];
         let part = characteristic.part;
         let (number, by) = (file.text(PART_NUMBER, part), file.text(INSPECTOR, part));
-        let origin = Origin { line: value.line, serial, number, by, time: value.get(TIME) };
+        let trace = tracing.next(&file, value, options, sheet)?;
+        let origin = Origin { line: value.line, serial, number, by, when: trace.when, keyed_time: value.get(TIME) };
         if let Some(event) = value.get(EVENT).filter(|&event| event != "0") {
             let cause = format!("the value has the event {}, which only a catalogue explains", quoted(event));
             return Err(Error::at(value.line, format_args!("{cause}; {}", or_ignore(&keys::name(EVENT)))));
         }
-        record(&file, value, origin, characteristic, sheet)?;
+        record(&file, value, origin, &trace, characteristic, sheet)?;
         let result = Measure {
             characteristic: &characteristic.name,
             value: value.get(VALUE).and_then(decimal).filter(|_| !file.is_counted(value.characteristic)),
@@ -51,6 +55,8 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             limits: characteristic.limits,
             ..Measure::default()
         };
+        let names = [NAME[0], SHORT_NAME].into_iter().filter_map(|key| file.text(key, value.characteristic));
+        callout::check_names(result, names, options).map_err(|cause| Error::at(value.line, cause))?;
         sheet.described(origin, result, file.text(NAME[1], value.characteristic))?;
         if let Some(text) = value.get(TEXT) {
             sheet.remark_on(origin, result, text)?;
@@ -60,9 +66,39 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             sheet.remark(Origin { line: remark.line, ..origin }, Some(&characteristic.name), remark.text)?;
         }
         if pieces.insert((part, serial)) {
-            for remark in PART_REMARKS.into_iter().filter_map(|key| file.field(key, part)) {
-                sheet.remark(Origin { line: remark.line, ..origin }, None, remark.text)?;
+            for (place, remark) in (0..).zip(PART_REMARKS).filter_map(|(at, key)| Some((at, file.field(key, part)?))) {
+                let add = |sheet: &mut Sheet| sheet.remark(Origin { line: remark.line, ..origin }, None, remark.text);
+                sheet.keyed_if(place < KEYED_PART_REMARKS, add)?;
             }
+        }
+    }
+    check_remarks(&file)
+}
+
+/// Refuses a field of the shop's own that is more than a remark, and a remark of trouble that no value has taken up.
+fn check_remarks(file: &File) -> Result<(), Error> {
+    let values = file.values.iter().filter(|value| !is_filler(value));
+    let measured: HashSet<_> = values.map(|value| value.characteristic).collect();
+    let parts: HashSet<_> = measured.iter().map(|index| file.parts[index]).collect();
+    let mut remarks: Vec<_> =
+        file.fields().filter(|it| PART_REMARKS.contains(&it.0) || CHARACTERISTIC_REMARKS.contains(&it.0)).collect();
+    remarks.sort_by_key(|&(key, index, field)| (field.line, key, index));
+    for (key, index, Field { line, text }) in remarks {
+        let name = keys::name(key);
+        let is_taken_up = index == 0 || if key < 2000 { &parts } else { &measured }.contains(&index);
+        if words::tells_of_trouble(text) && !is_taken_up {
+            let cause = format!("{name} remarks {}, but there is no value to show of which piece", quoted(text));
+            return Err(Error::at(line, format_args!("{cause}; {}", or_ignore(&name))));
+        }
+        if let Some(label) = keys::label_of(key).filter(|_| text != "0" || file.text(key - 2, index).is_some()) {
+            let label = file.text(label, index).unwrap_or(&name);
+            asides::check_own(&name, label, text).map_err(|cause| Error::at(line, cause))?;
+        }
+    }
+    for value in file.values.iter().filter(|value| is_filler(value)) {
+        if let Some(text) = value.get(TEXT).filter(|text| words::tells_of_trouble(text)) {
+            let cause = format!("a value that is marked as empty has the remark {}", quoted(text));
+            return Err(Error::at(value.line, format_args!("{cause}; {}", or_ignore(&keys::name(TEXT)))));
         }
     }
     Ok(())
@@ -72,18 +108,17 @@ fn record(
     file: &File,
     value: &Value,
     origin: Origin,
+    trace: &Trace,
     required: &Characteristic,
     sheet: &mut Sheet,
 ) -> Result<(), Error> {
     let index = value.characteristic;
     let text = value.get(VALUE).and_then(filled);
-    let own = value.get(GAUGE).filter(|&number| number != "0").or(required.gauges[0]);
-    let gauges: Vec<_> = own.into_iter().chain(required.gauges[1].filter(|&of_part| Some(of_part) != own)).collect();
     let measure = Measure {
         characteristic: &required.name,
         limits: required.limits,
-        gauge: gauges.first().copied(),
-        more_gauges: gauges.get(1..).unwrap_or_default(),
+        gauges: &trace.gauges,
+        keyed_gauges: &trace.keyed_gauges,
         ..Measure::default()
     };
     let mut unclear = |cause: &str| {

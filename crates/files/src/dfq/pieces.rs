@@ -3,10 +3,10 @@
 use std::collections::{HashMap, HashSet};
 
 use super::fields::{File, Value};
-use super::keys::{self, PART_NUMBER, PART_SERIAL, PIECE, SERIAL};
+use super::keys::{self, PART_NUMBER, PART_SERIAL, PIECE, PIECE_NUMBER, SERIAL};
 use crate::report::{or_ignore, quoted};
 use crate::table::Field;
-use crate::{Error, Options};
+use crate::{Error, Options, parts};
 
 /// K0014, unless `--column part=K0055` or the like names another field of a value.
 pub(super) fn serial_key(options: &Options) -> Result<u16, Error> {
@@ -31,10 +31,14 @@ pub(super) fn serials<'a>(file: &File<'a>, key: u16, options: &Options) -> Resul
     let serials = file.values.iter().map(|value| {
         let part = part_of(value);
         let (given, of_part) = (&given[&part], file.text(PART_SERIAL, part));
+        let refuse = |cause: &str| Err(Error::at(value.line, cause));
+        if let Some(other) = of_part.filter(|other| !given.is_empty() && !given.contains(other)) {
+            let name = keys::name(PART_SERIAL);
+            return refuse(&format!("{name} names the piece {}, and no value does; {}", quoted(other), or_ignore(&name)));
+        }
         if value.get(key).is_some() || super::is_filler(value) {
             return Ok(value.get(key));
         }
-        let refuse = |cause: &str| Err(Error::at(value.line, cause));
         match (given.iter().next(), given.len()) {
             // Machines often give the serial with one value only. With one value of each kind, there is one piece.
             (Some(&only), 1) if options.same_piece || of_part == Some(only) || !has_repeats.contains(&part) => return Ok(Some(only)),
@@ -54,6 +58,12 @@ pub(super) fn serials<'a>(file: &File<'a>, key: u16, options: &Options) -> Resul
                 let fix = format!("if it names the piece, give --column part={key}; {}", or_ignore(&key));
                 return refuse(&format!("{key} is both {first} and {text}, so the values may be of different pieces; {fix}"));
             }
+        }
+        let named = options.part.as_deref().filter(|_| of_part.is_none() && !options.rename);
+        if let Some((part, text)) = named.zip(value.get(PIECE_NUMBER)).filter(|it| it.1 != "0" && parts::is_other_name(it.0, it.1)) {
+            let key = keys::name(PIECE_NUMBER);
+            let fix = format!("if it names the piece, give --column part={key}; {}", or_ignore(&key));
+            return refuse(&format!("{key} is {}, but --part is {}; {fix}", quoted(text), quoted(part)));
         }
         Ok(of_part)
     });

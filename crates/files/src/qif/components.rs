@@ -27,9 +27,9 @@ impl<'a> Components<'a> {
         schema::COMPONENT.check(component, options)?;
         let serial = component.text_at("SerialNumber");
         // The product may be in a file that is not at hand, which matters only if the serial comes twice.
-        let path = component.at("AsmPathId").and_then(|id| id.target().ok()).filter(|_| serial.is_some());
-        let piece = (serial, path.and_then(model));
-        let place = path.map(Element::identity);
+        let path = component.at("AsmPathId").and_then(|id| id.target().ok());
+        let piece = (serial, path.and_then(model).filter(|model| serial.is_some() || model.contains(char::is_numeric)));
+        let place = path.filter(|_| serial.is_some()).map(Element::identity);
         let first = *self.0.entry(piece).or_insert((component.identity(), place));
         if first.0 == component.identity() || place.is_some() && first.1 == place || options.same_piece {
             return Ok(piece);

@@ -162,6 +162,15 @@ impl<'a> Element<'a> {
         self.node.children().filter(Node::is_element).map(move |node| Self { node, ..self })
     }
 
+    /// The elements within this one, at any depth.
+    pub fn descendants(self) -> impl Iterator<Item = Self> {
+        self.node.descendants().skip(1).filter(Node::is_element).map(move |node| Self { node, ..self })
+    }
+
+    pub fn parent(self) -> Option<Self> {
+        self.node.parent_element().map(|node| Self { node, ..self })
+    }
+
     /// The first element at a path such as `Status/CharacteristicStatusEnum`.
     pub fn at(self, path: &str) -> Option<Self> {
         path.split('/').try_fold(self, |parent, tag| parent.children().find(|child| child.tag() == tag))

@@ -4,12 +4,13 @@ use super::document::Element;
 use super::requirement::Requirement;
 use super::schema;
 use super::status::{self, Status};
+use super::tracing::Trace;
 use super::zone::{OVERALL, SEGMENTS, Zone};
 use crate::number::{self, Limits};
 use crate::report::quoted;
 use crate::sheet::{self, Measure, NOT_MEASURED, Origin, Sheet, UNCLEAR_STATUS};
 use crate::words::{self, Verdict};
-use crate::{Error, Options};
+use crate::{Error, Options, callout};
 
 const OVERALL_VALUES: [&str; 4] = ["MaxStraightness", "MaxFlatness", "MaxCircularity", "MaxCylindricity"];
 const EXTREMES: [(&str, &str); 2] = [("MinValue", "min"), ("MaxValue", "max")];
@@ -19,6 +20,7 @@ pub(super) struct Measurement<'a, 'r> {
     pub element: Element<'a>,
     pub required: &'r Requirement<'a>,
     pub origin: Origin<'a>,
+    pub trace: &'r Trace<'a>,
     pub options: &'r Options,
 }
 
@@ -54,18 +56,21 @@ impl<'a> Measurement<'a, '_> {
             )));
         }
 
-        let own: Vec<_> = element.list("MeasurementDeviceIds").collect();
-        let mut gauges = Vec::new();
-        for device in if own.is_empty() { &required.devices } else { &own } {
-            gauges.extend(device.target()?.text_at("Name"));
-        }
-        let (gauge, more_gauges) = (gauges.first().copied(), gauges.get(1..).unwrap_or_default());
-        let feature = self.feature();
-        let measure =
-            Measure { characteristic, feature: feature.as_deref(), verdict, gauge, more_gauges, ..Measure::default() };
+        let (gauges, keyed_gauges) = self.trace.gauges(element, &required.devices)?;
+        let (feature, gauges, keyed_gauges) = (self.feature(), &gauges[..], &keyed_gauges[..]);
+        let measure = Measure {
+            characteristic,
+            feature: feature.as_deref(),
+            verdict,
+            gauges,
+            keyed_gauges,
+            ..Measure::default()
+        };
         // An attribute's value is a word, such as a colour.
         let reading = reading.filter(|_| required.quantity != "Attribute");
         let (sample, result) = self.values(element, reading, required.zone.as_ref(), measure, sheet)?;
+        let texts = required.descriptions.iter().copied().chain([characteristic]);
+        callout::check_names(result, texts, self.options).map_err(|cause| element.error(cause))?;
         sheet.described(origin, result, required.descriptions.iter().copied())?;
 
         let overall = OVERALL_VALUES.into_iter().find_map(|tag| element.at(tag));
@@ -180,7 +185,7 @@ impl<'a> Measurement<'a, '_> {
             Some(_) => limits.exclude_by_size(value),
             None => {
                 let names = self.required.descriptions.iter().copied().chain([measure.characteristic]);
-                crate::callout::is_wider_than_named_zone(value, limits, names)
+                callout::is_wider_than_named_zone(value, limits, names)
             }
         });
         let verdict = if is_too_wide { Some(Verdict::Fail) } else { measure.verdict };
@@ -201,7 +206,7 @@ impl<'a> Measurement<'a, '_> {
         sheet.extreme(self.origin, Measure { unit, ..of }, which, text, number::parse(text))
     }
 
-    /// The limits with the bonus that `holder` reports. One that it does not report is the machine's to vouch for.
+    /// The limits with the bonus that `holder` reports. Only the user can vouch for one that it does not report.
     fn limits(
         &self,
         holder: Element<'a>,
@@ -221,9 +226,12 @@ impl<'a> Measurement<'a, '_> {
             }
             (Some(_), None) if is_over && verdict == Some(Verdict::Pass) => {
                 let name = quoted(&self.required.name_of(zone));
-                sheet
-                    .warnings
-                    .at(self.origin.line, format_args!("{name} passed on a bonus that the file does not state"));
+                let cause = format!("{name} passed on a bonus that the file does not state");
+                if !self.options.ignores("Bonus") {
+                    let fix = "export it with its Bonus, or give --ignore Bonus to go by its status";
+                    return Err(holder.error(format_args!("{cause}; {fix}")));
+                }
+                sheet.warnings.at(self.origin.line, cause);
                 Ok(Limits { upper: zone.cap, ..zone.limits })
             }
             _ => Ok(zone.limits),

@@ -1,5 +1,6 @@
 //! QIF 3: results and plans.
 
+mod asides;
 mod components;
 mod coverage;
 mod document;
@@ -8,11 +9,13 @@ mod requirement;
 mod results;
 mod schema;
 mod status;
+mod tracing;
 mod zone;
 
 use requirement::Requirement;
 
 use crate::number::Limits;
+use crate::plan::PartNumbers;
 use crate::report::{Warnings, quoted};
 use crate::sheet::Sheet;
 use crate::{Beside, Characteristic, Error, Options};
@@ -26,7 +29,7 @@ pub(crate) fn plan(
     options: &Options,
     beside: Beside,
     warnings: &mut Warnings,
-) -> Result<Vec<(usize, Characteristic)>, Error> {
+) -> Result<(Vec<(usize, Characteristic)>, PartNumbers), Error> {
     document::open(text, options, beside, |root| {
         let mut rows = Vec::new();
         for item in root.list("Characteristics/CharacteristicItems") {
@@ -56,6 +59,9 @@ pub(crate) fn plan(
                 rows.push((item.line(), line(required.name_of(zone), None, zone.limits, zone.words(required.kind))));
             }
         }
-        Ok(rows)
+        let designs = root.list("Product/PartSet").chain(root.list("Product/AssemblySet"));
+        let numbers = designs.filter_map(|design| Some((design.line(), design.text_at("ModelNumber")?.to_owned())));
+        // A model's number may be only a title, such as `Wing rib`.
+        Ok((rows, numbers.filter(|(_, number)| number.contains(char::is_numeric)).collect()))
     })
 }

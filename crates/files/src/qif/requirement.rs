@@ -4,9 +4,9 @@ use super::document::Element;
 use super::schema;
 use super::zone::{OVERALL, SEGMENTS, Zone};
 use crate::callout::{self, Callout};
+use crate::gauges::GAUGES_MAX;
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
-use crate::sheet::GAUGES_MAX;
 use crate::{Error, Options, fits, words};
 
 const FIT: &str = "LimitsAndFitsSpecification";

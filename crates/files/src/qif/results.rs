@@ -8,8 +8,9 @@ use super::coverage::Coverage;
 use super::document::Element;
 use super::measurement::Measurement;
 use super::requirement::Requirement;
-use super::schema;
 use super::status::{self, Status};
+use super::tracing::{Inspection, Trace};
+use super::{asides, schema};
 use crate::report::quoted;
 use crate::sheet::{Origin, PART_FAILED, Sheet, UNCLEAR_STATUS};
 use crate::words::Verdict;
@@ -24,13 +25,14 @@ struct Reader<'a, 's, 'o> {
     said: HashSet<(Piece<'a>, &'a str)>,
     measured: HashSet<Piece<'a>>,
     coverage: Coverage<'a>,
+    root: Element<'a>,
 }
 
 pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
     schema::DOCUMENT.check(root, options)?;
     root.at("Results").map(|results| schema::ALL_RESULTS.check(results, options)).transpose()?;
     let (requirements, components, said, measured, coverage) = Default::default();
-    let mut reader = Reader { sheet, options, requirements, components, said, measured, coverage };
+    let mut reader = Reader { sheet, options, requirements, components, said, measured, coverage, root };
     let components: Vec<_> = root.list("Results/ActualComponentSets").flat_map(Element::children).collect();
     let only_component = if let [only] = components[..] { Some(only) } else { None };
     for results in root.list("Results/MeasurementResultsSet") {
@@ -40,8 +42,14 @@ pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Resul
         let origin = components::origin(reader.components.piece(component, options)?);
         reader.part_status(component.at("Status"), origin)?;
         reader.part_remarks(component, origin)?;
+        if let Some(trace) = component.at("Traceability") {
+            schema::TRACEABILITY.check(trace, options)?;
+            let remarks = new_remarks(&mut reader.said, trace, origin);
+            reader.sheet.keyed_if(false, |sheet| flag_remarks(remarks, sheet))?;
+        }
     }
-    reader.coverage.flag_gaps(options, reader.sheet)
+    reader.coverage.flag_gaps(options, reader.sheet)?;
+    asides::check(root, options)
 }
 
 impl<'a> Reader<'a, '_, '_> {
@@ -67,28 +75,36 @@ impl<'a> Reader<'a, '_, '_> {
         }
         let (mut pieces, mut seen) = (Vec::new(), HashSet::new());
         for component in own.into_iter().filter(|component| seen.insert(component.identity())) {
-            pieces.push(self.components.piece(component, self.options)?);
+            pieces.push((self.components.piece(component, self.options)?, Some(component)));
         }
         if pieces.is_empty() {
-            pieces.push(self.components.unnamed(results, self.options)?);
+            pieces.push((self.components.unnamed(results, self.options)?, None));
         }
         let traces = [results.at("InspectionTraceability"), shared];
         let trace = |path| traces.iter().find_map(|trace| trace.as_ref()?.text_at(path));
-        let (by, time) =
+        let (by, keyed_time) =
             (trace("InspectionOperator/Name"), trace("InspectionEnd").or_else(|| trace("InspectionStart")));
+        for trace in traces.into_iter().flatten() {
+            schema::TRACEABILITY.check(trace, self.options)?;
+        }
+        let inspection = Inspection::of(self.root, results, traces, self.options)?;
         let mut previous = None;
         for measurement in measurements() {
-            let piece = match (measurement.at("ActualComponentId"), &pieces[..]) {
-                (Some(id), _) => self.components.piece(id.target()?, self.options)?,
+            let (piece, component) = match (measurement.at("ActualComponentId"), &pieces[..]) {
+                (Some(id), _) => (self.components.piece(id.target()?, self.options)?, Some(id.target()?)),
                 (None, &[piece]) => piece,
                 (None, _) => return Err(measurement.error("the measurement does not say which component it is of")),
             };
-            self.measurement(measurement, Origin { by, time, ..components::origin(piece) }, &mut previous)?;
+            let trace = inspection.trace(measurement, component, self.sheet)?;
+            let origin = Origin { by, when: trace.when, keyed_time, ..components::origin(piece) };
+            self.measurement(measurement, origin, &trace, &mut previous)?;
         }
-        for piece in pieces {
-            let origin = Origin { by, time, ..components::origin(piece) };
+        for (piece, component) in pieces {
+            let when = inspection.when(results.line(), &[], component, self.sheet)?;
+            let origin = Origin { by, when, keyed_time, ..components::origin(piece) };
             self.part_status(results.at("InspectionStatus"), origin)?;
             for group in results.list("MeasuredCharacteristics/CharacteristicGroupStatuses") {
+                schema::GROUP_STATUS.check(group, self.options)?;
                 self.part_status(group.at("Status"), origin)?;
             }
             [Some(results)]
@@ -119,19 +135,7 @@ impl<'a> Reader<'a, '_, '_> {
     }
 
     fn part_remarks(&mut self, element: Element<'a>, origin: Origin<'a>) -> Result<(), Error> {
-        let (origin, piece) = (Origin { line: element.line(), ..origin }, (origin.serial, origin.number));
-        if let Some(error) =
-            element.list("Errors").find_map(Element::text).filter(|&text| self.said.insert((piece, text)))
-        {
-            self.sheet.flag(
-                origin,
-                UNCLEAR_STATUS,
-                None,
-                &format!("the inspection had the error {}", quoted(error)),
-            )?;
-        }
-        let mut remarks = status::remarks(element).filter(|&text| self.said.insert((piece, text)));
-        remarks.try_for_each(|text| self.sheet.remark(origin, None, text))
+        flag_remarks(new_remarks(&mut self.said, element, origin), self.sheet)
     }
 
     /// `previous` is the part and item of the measurement before, if that had a value.
@@ -139,9 +143,11 @@ impl<'a> Reader<'a, '_, '_> {
         &mut self,
         element: Element<'a>,
         origin: Origin<'a>,
+        trace: &Trace<'a>,
         previous: &mut Option<(Piece<'a>, (&'a str, usize))>,
     ) -> Result<(), Error> {
-        let origin = Origin { line: element.line(), time: element.text_at("TimeStamp").or(origin.time), ..origin };
+        let keyed_time = element.text_at("TimeStamp").or(origin.keyed_time);
+        let origin = Origin { line: element.line(), keyed_time, ..origin };
         let piece = (origin.serial, origin.number);
         self.measured.insert(piece);
         let item = element.follow("CharacteristicItemId", "CharacteristicItem")?;
@@ -149,7 +155,7 @@ impl<'a> Reader<'a, '_, '_> {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => new.insert(Requirement::of(item, self.options)?),
         };
-        Measurement { element, required, origin, options: self.options }.record(self.sheet)?;
+        Measurement { element, required, origin, trace, options: self.options }.record(self.sheet)?;
         self.coverage.add(item, required, element, origin)?;
 
         // Some machines follow each deviation with a second measurement of 0, which must not be the one shown.
@@ -160,4 +166,25 @@ impl<'a> Reader<'a, '_, '_> {
         }
         Ok(())
     }
+}
+
+/// An element's first error and its remarks, unless they have been said of the part already.
+struct Remarks<'a> {
+    origin: Origin<'a>,
+    error: Option<&'a str>,
+    texts: Vec<&'a str>,
+}
+
+fn new_remarks<'a>(said: &mut HashSet<(Piece<'a>, &'a str)>, element: Element<'a>, origin: Origin<'a>) -> Remarks<'a> {
+    let mut is_news = |text: &&'a str| said.insert(((origin.serial, origin.number), *text));
+    let error = element.list("Errors").find_map(Element::text).filter(&mut is_news);
+    let texts = status::remarks(element).filter(is_news).collect();
+    Remarks { origin: Origin { line: element.line(), ..origin }, error, texts }
+}
+
+fn flag_remarks(Remarks { origin, error, texts }: Remarks, sheet: &mut Sheet) -> Result<(), Error> {
+    if let Some(error) = error {
+        sheet.flag(origin, UNCLEAR_STATUS, None, &format!("the inspection had the error {}", quoted(error)))?;
+    }
+    texts.into_iter().try_for_each(|text| sheet.remark(origin, None, text))
 }

@@ -81,13 +81,13 @@ pub(super) const ITEM: Children = Children {
 /// Also for a further segment of a composite tolerance.
 pub(super) const MEASUREMENT: Children = Children {
     read: "Attributes Description Status CharacteristicItemId TimeStamp FeatureMeasurementIds ActualComponentId \
-        MeasurementDeviceIds NonConformanceDesignator Value MaxValue MinValue RoughnessAverageValue DatumsOk Bonus \
+        MeasurementDeviceIds NonConformanceDesignator NotedEventIds Value MaxValue MinValue RoughnessAverageValue DatumsOk Bonus \
         MaxStraightness MaxFlatness MaxCircularity MaxCylindricity WorstPositiveDeviation WorstNegativeDeviation \
         SecondCompositeSegmentPositionMeasurement ThirdCompositeSegmentPositionMeasurement \
         FourthCompositeSegmentPositionMeasurement SecondCompositeSegmentProfileMeasurement \
         ThirdCompositeSegmentProfileMeasurement FourthCompositeSegmentProfileMeasurement \
         SecondCompositeSegmentSymmetryMeasurement ThirdCompositeSegmentSymmetryMeasurement",
-    harmless: "SubstituteFeatureAlgorithm ManufacturingProcessId NotedEventIds ReferenceLength DRFTransformActualId \
+    harmless: "SubstituteFeatureAlgorithm ManufacturingProcessId ReferenceLength DRFTransformActualId \
         ZoneOrientation ZoneLine ZonePlane ZoneRadii ZoneAxis ZonePoint ZoneDataSet AnalysisVector Vertex \
         TypeOfCoordinates Distance",
     for_the_machine: "PointDeviations PitchDiameter FunctionalSize LocationSignificance BothSides OneSide \
@@ -111,10 +111,35 @@ pub(super) const MEASURED: Children =
     Children { read: "CharacteristicMeasurements CharacteristicGroupStatuses", harmless: "", for_the_machine: "" };
 
 pub(super) const COMPONENT: Children = Children {
-    read: "Attributes SerialNumber Status AsmPathId AdditionalChanges",
-    harmless: "Traceability",
+    read: "Attributes SerialNumber Status AsmPathId AdditionalChanges Traceability",
+    harmless: "",
     for_the_machine: "",
 };
+
+/// Of an inspection or of a component.
+pub(super) const TRACEABILITY: Children = Children {
+    read: "Attributes Errors NotedEvents NotedEventIds InspectionStart InspectionEnd ReportPreparationDate \
+        InspectionOperator MeasurementDeviceIds",
+    harmless: "InspectingOrganization CustomerOrganization SupplierCode PurchaseOrderNumber OrderNumber ReportNumber \
+        InspectionScope InspectionMode PartialInspection NotableEvents NotableEventIds InspectionSoftwareItems \
+        InspectionProgram ReportPreparer ReportType SecurityClassification PlantLocation ReferencedQIFPlanInstance \
+        ReferencedQIFPlan SampleNumber LotNumber ManufacturingProcessId FixtureId ProductEnvironments",
+    for_the_machine: "",
+};
+
+/// A feature's geometry is judged only through the characteristics that are measured on it.
+pub(super) const FEATURE: Children = Children {
+    read: "Attributes FeatureItemId FeatureName TimeStamp ActualComponentId MeasurementDeviceIds NotedEventIds",
+    harmless: "ActualTransformId ManufacturingProcessId PointList ProxyMeasurementId SubstituteFeatureAlgorithm \
+        AdjacentNormal Axis AxisVector CenterLine CenterPlane Checked DefiningPoints Depth DepthMax DepthMin DepthVector \
+        Diameter DiameterMax DiameterMin Direction DraftAngle EndRadius1 EndRadius2 Form FullAngle FunctionalSize \
+        HalfAngle LargeEndDistance LatitudeLongitudeSweepFull LatitudeLongitudeSweepMeasurementRange Length LengthMax \
+        LengthMin LengthVector Location MajorDiameter MinorDiameter Normal PitchDiameter Plane PolyLine Radius RadiusMax \
+        RadiusMin Set SmallEndDistance SweepFull SweepMeasurementRange TaperAngle Text Width WidthMax WidthMin",
+    for_the_machine: "",
+};
+
+pub(super) const GROUP_STATUS: Children = Children { read: "Status GroupId", harmless: "", for_the_machine: "" };
 
 impl Children {
     /// Refuses a child that is unknown or repeated, and returns the first that only the machine can judge.

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
-use crate::words;
+use crate::report::{or_ignore, quoted};
+use crate::{asides, words};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Field {
@@ -27,13 +28,13 @@ pub(crate) enum Field {
     Max,
     Deviation,
     Bonus,
-    Gauge,
     By,
-    At,
     Requirement,
     Description,
     Required,
     // Each field from here on may have several columns.
+    Gauge,
+    At,
     Verdict,
     /// A verdict as yes or no.
     Conforms,
@@ -48,15 +49,17 @@ pub(crate) enum Field {
     /// Says more of a part, and so must be the same in all its rows.
     Piece,
     Remark,
-    /// Known not to bear on conformance or identity.
+    /// Known not to bear on conformance, identity, gauge or time.
     Other,
+    /// The user has said so.
+    Ignored,
 }
 use Field::*;
 
 /// Each field, its name for `--column`, and its headings as [`Heading`] leaves them.
 ///
 /// Headings after a `>` are taken only if none before it is there, and no field above has taken the column.
-pub(super) const FIELDS: [(Field, &str, &str); 32] = [
+pub(super) const FIELDS: [(Field, &str, &str); 33] = [
     (
         Part,
         "part",
@@ -96,17 +99,25 @@ pub(super) const FIELDS: [(Field, &str, &str); 32] = [
     (Max, "max", "measuredmax maxmeasured measmax maxmeas actualmax maxactual maxreading maxresult > max maximum"),
     (Deviation, "deviation", "dev deviation"),
     (Bonus, "bonus", "bonus bonustol bonustolerance"),
+    (By, "by", "by inspector operator > inspectedby measuredby"),
+    (Requirement, "requirement", "requirement specification > spec requirements drawingrequirement callout"),
+    (Description, "description", "description > desc characteristicdescription"),
+    (Required, "required", "required"),
     (
         Gauge,
         "gauge",
         "gauge gage gaugeid gageid gaugeno gageno > instrument > designedtooling \
-        designed/qualifiedtooling > equipment equipmentid tool toolid",
+        designed/qualifiedtooling > equipment equipmentid tool toolid \
+        > gauges gages gaugeserial gageserial gaugesn gagesn gauges/n gages/n gaugeused gageused inspectiongauge \
+        inspectiongage measuringequipment inspectionequipment testequipment cmm",
     ),
-    (By, "by", "by inspector operator > inspectedby measuredby"),
-    (At, "at", "at timestamp datetime date/time > date > time"),
-    (Requirement, "requirement", "requirement specification > spec requirements drawingrequirement callout"),
-    (Description, "description", "description > desc characteristicdescription"),
-    (Required, "required", "required"),
+    (
+        At,
+        "at",
+        "at timestamp datetime date/time > date > time \
+        > inspectiondate inspectiontime dateinspected dateofinspection measurementdate measurementtime datemeasured \
+        measuredat testdate reportdate starttime endtime startdate enddate",
+    ),
     (
         Verdict,
         "verdict",
@@ -152,12 +163,13 @@ pub(super) const FIELDS: [(Field, &str, &str); 32] = [
     (
         Other,
         "other",
-        "no row line index date time shift machine cmm program plant site customer supplier po report \
-        fair instrument method inspectionmethod equipment tool inspector operator signature temperature temp \
+        "no row line index shift machine program plant site customer supplier po report \
+        fair method inspectionmethod inspector operator signature temperature temp \
         humidity frequency decimals decimalplaces graphic cp cpk pp ppk lcl ucl stddev sigma featuresigma \
         warninglimitcf link linkmode mmc useruppertol userlowertol fftphi fftphiunit zoneroundnessangle \
         natuppertolid natlowertolid",
     ),
+    (Ignored, "ignored", ""),
 ];
 
 pub(super) const TOLERANCES: [Field; 3] = [MinusTolerance, PlusTolerance, Tolerance];
@@ -181,12 +193,12 @@ impl Field {
     }
 
     pub fn has_many_columns(self) -> bool {
-        self as usize >= Verdict as usize
+        self as usize >= Gauge as usize
     }
 
     /// Whether a row may end before this column: nothing that judges or names a value is lost with it.
     pub fn may_be_left_off(self) -> bool {
-        matches!(self, Unit | Gauge | By | At | Detail | Piece | Remark | Other)
+        matches!(self, Unit | Gauge | By | At | Detail | Piece | Remark | Other | Ignored)
     }
 }
 
@@ -195,6 +207,7 @@ impl FromStr for Field {
 
     fn from_str(name: &str) -> Result<Self, String> {
         let field = FIELDS.iter().find(|entry| entry.1 == name).map(|entry| entry.0);
+        let field = field.map(|field| if field == Other { Ignored } else { field });
         field.ok_or_else(|| format!("the fields are {}", FIELDS.map(|entry| entry.1).join(", ")))
     }
 }
@@ -225,11 +238,32 @@ impl Heading {
 
     /// How well this names the field, with 0 as the best. `Lot No.` is as good as `Lot` for a field of many columns.
     pub fn rank(&self, field: Field) -> Option<usize> {
-        let rank = |name: &str| RANKS.get(name)?.iter().find(|entry| entry.0 == field).map(|entry| entry.1);
+        let rank = |name| exact_rank(name, field);
         let mut stems = ["no", "nr", "number", "id", "name"].into_iter().filter_map(|end| self.name.strip_suffix(end));
-        let takes_stems = field as usize >= Failed as usize;
+        let takes_stems = field as usize >= Failed as usize || field == Gauge;
         rank(&self.name).or_else(|| stems.find_map(rank).filter(|_| takes_stems))
     }
+
+    /// For a gauge or a time, whether the [key](crate::key) covers it. It does not cover the last tier of headings.
+    pub fn is_keyed(&self, field: Field) -> bool {
+        exact_rank(&self.name, field).is_some_and(|rank| rank < FIELDS[field as usize].2.matches('>').count())
+    }
+
+    /// For a text under one of the headings of [`Other`]. A method or a machine may be a gauge.
+    pub fn check_harmless(&self, title: &str, text: &str) -> Result<(), String> {
+        let is_measuring = || words::split(text).iter().any(|word| words::listed("cmm gauge gage g", word));
+        if (self.name.contains("method") || self.name.starts_with("machine") && is_measuring())
+            && asides::has_a_code(text)
+        {
+            let fix = format!("if it does, give --column gauge={}; {}", quoted(title), or_ignore(title));
+            return Err(format!("{} may name a gauge; {fix}", quoted(text)));
+        }
+        asides::check_harmless(title, text)
+    }
+}
+
+fn exact_rank(name: &str, field: Field) -> Option<usize> {
+    RANKS.get(name)?.iter().find(|entry| entry.0 == field).map(|entry| entry.1)
 }
 
 #[test]

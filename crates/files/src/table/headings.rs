@@ -10,11 +10,13 @@ use crate::{Column, Options, words};
 
 pub(super) struct Headings {
     pub cells: StringRecord,
-    headings: Vec<Heading>,
+    pub headings: Vec<Heading>,
     /// Each column's field. A column with none refuses the file as soon as it holds anything.
     fields: Vec<Option<Field>>,
     /// Each field's columns.
     columns: Vec<Vec<usize>>,
+    /// The fields that `--column` names.
+    given: Vec<Field>,
     /// The unit that the headings of the number columns give.
     pub unit: Option<&'static str>,
     /// The headings that `--column` names and no column has. Each must be a label above.
@@ -30,6 +32,7 @@ impl Headings {
             headings: cells.iter().map(Heading::of).collect(),
             fields: vec![None; cells.len()],
             columns: vec![Vec::new(); FIELDS.len()],
+            given: options.columns.iter().map(|column| column.field).collect(),
             unit: None,
             missing: Vec::new(),
             fault: None,
@@ -41,11 +44,11 @@ impl Headings {
             }
         }
         let ignored = (0..cells.len()).filter(|&at| this.fields[at].is_none() && options.ignores(&this.title(at)));
-        this.take(Other, ignored.collect());
+        this.take(Ignored, ignored.collect());
         for (field, ..) in FIELDS {
             this.find(field, options);
         }
-        this.read_min_and_max_as_limits(options);
+        this.read_min_and_max_as_limits();
         if let Err(cause) = this.find_unit() {
             this.fault = Some(format!("the columns are in {cause}"));
         }
@@ -61,12 +64,15 @@ impl Headings {
         let given = options.columns.iter().find(|column| {
             column.field == field || (column.field, field) == (Tolerance, ToleranceText) && column.heading.is_empty()
         });
-        let free = self.free(|heading| heading.rank(field).is_some());
+        let mut free = self.free(|heading| heading.rank(field).is_some());
+        if matches!(field, Gauge | At) {
+            free.sort_by_key(|&at| (!self.headings[at].is_keyed(field), self.headings[at].rank(field)));
+        }
         match given {
-            Some(given) if given.heading.is_empty() => self.take(Other, free),
+            Some(given) if given.heading.is_empty() => self.take(Ignored, free),
             // The other headings of a name may still tell parts or features apart.
             Some(_) if matches!(field, Part | PartNumber | Characteristic | Sample) => false,
-            Some(_) if !field.has_many_columns() => self.take(Other, self.free(|own| own.rank(field) == Some(0))),
+            Some(_) if !field.has_many_columns() => self.take(Ignored, self.free(|own| own.rank(field) == Some(0))),
             _ if field.has_many_columns() => self.take(field, free),
             _ => {
                 let best = free.iter().filter_map(|&at| self.headings[at].rank(field)).min();
@@ -85,26 +91,42 @@ impl Headings {
         !columns.is_empty()
     }
 
-    /// With no other limits, a bare `Min` and `Max` before the value are its limits. After it they could be either.
-    fn read_min_and_max_as_limits(&mut self, options: &Options) {
-        let is_given = |field| options.columns.iter().any(|column| column.field == field);
-        let has_tolerances = TOLERANCES.iter().chain(&[ToleranceText]).any(|&field| self.has(field));
-        for (extreme, limit) in [(Min, Lower), (Max, Upper)] {
-            let Some(at) = self.column(extreme).filter(|&at| self.headings[at].rank(extreme) == Some(1)) else {
-                continue;
-            };
-            if has_tolerances || self.has(limit) || is_given(extreme) || is_given(limit) {
-                continue;
-            }
-            if self.column(Value).is_some_and(|value| value < at) {
-                let (title, limit, extreme) = (quoted(&self.cells[at]), limit.name(), extreme.name());
-                self.fault.get_or_insert(format!(
-                    "{title} may be a limit or a measured value; give --column {limit}={title} or --column {extreme}={title}"
-                ));
-            }
-            self.columns[extreme as usize].clear();
-            self.take(limit, vec![at]);
+    /// With no other limits, and nothing that was found, a bare `Min` and `Max` are a plan's limits.
+    fn read_min_and_max_as_limits(&mut self) {
+        let rivals = [ToleranceText, Lower, Upper, Value, Verdict, Conforms];
+        if TOLERANCES.into_iter().chain(rivals).any(|field| self.has(field)) {
+            return;
         }
+        for (extreme, limit) in [(Min, Lower), (Max, Upper)] {
+            if self.doubt_of(extreme).is_some() && !self.given.contains(&limit) {
+                let columns = std::mem::take(&mut self.columns[extreme as usize]);
+                self.take(limit, columns);
+            }
+        }
+    }
+
+    /// Why the column of `Min` or `Max` may as well hold limits, if its heading is bare.
+    pub fn doubt_of(&self, extreme: Field) -> Option<String> {
+        let is_bare = |&at: &usize| self.headings[at].rank(extreme) == Some(1) && !self.given.contains(&extreme);
+        let title = quoted(self.cells[self.column(extreme).filter(is_bare)?].trim());
+        let (limit, extreme) = (if extreme == Min { Lower } else { Upper }.name(), extreme.name());
+        Some(format!(
+            "{title} may be a limit or a measured value; give --column {limit}={title} or --column {extreme}={title}"
+        ))
+    }
+
+    /// The column of a gauge or a time that the [key](crate::key) covers.
+    pub fn keyed(&self, field: Field) -> Option<usize> {
+        self.column(field).filter(|&at| self.given.contains(&field) || self.headings[at].is_keyed(field))
+    }
+
+    pub fn fields_are_known(&self) -> bool {
+        self.cells.iter().zip(&self.fields).all(|(cell, field)| field.is_some() || filled(cell).is_none())
+    }
+
+    /// Whether these cells can be nothing but a header.
+    pub fn is_beyond_doubt(&self) -> bool {
+        self.fields_are_known() && self.cells.iter().all(|cell| words::verdict(cell).is_none())
     }
 
     fn find_unit(&mut self) -> Result<(), String> {

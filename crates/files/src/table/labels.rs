@@ -5,33 +5,53 @@ use csv::StringRecord;
 use super::fields::Field::{self, *};
 use super::fields::Heading;
 use super::verdicts;
+use crate::gauges::GAUGES_MAX;
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict::Fail};
-use crate::{Options, number};
+use crate::{Options, asides};
 
 /// The fields that a label can give, in the order in which a heading is tried as each.
-const LABELS: [Field; 11] = [Part, PartNumber, Unit, Gauge, By, At, Verdict, Conforms, Failed, Remark, Piece];
-/// A label with one of these words is about the report or the shop, and not about what was found.
-const HARMLESS: &str = "report inspection export exported generated created printed prepared approved reviewed signed \
-    signature date time page sheet form title file filename source version software program routine plan project \
-    customer supplier company organization department plant site line station shift machine cmm probe temperature \
-    humidity material description name drawing order po fair fai author user contact address phone stats sep period \
-    quantity qty operation";
-/// Unless its label is understood, text with one of these words may bear on the results.
-const BEARING: &str = "tol tolerance tolerances limit limits unit units inch inches mm µm um microns thou metric \
-    imperial scale offset deviation deviations result status verdict disposition";
+const LABELS: [Field; 12] = [Part, PartNumber, Unit, Gauge, By, At, Verdict, Conforms, Failed, Remark, Piece, Other];
+/// Beside the headings of [`Other`], these labels are about the report or the shop, and not about what was found.
+const HARMLESS: &str = "sep page sheet form form1 form2 form3 file filename source version software softwareversion \
+    programname routine inspectionplan measurementplan project company organization organizationname department \
+    station material materialspec purchaseorder purchaseorderno purchaseordernumber suppliercode fairidentifier fai \
+    faino fainumber fairreportnumber reporttype inspectiontype author user contact address phone statscount quantity \
+    qty operation exported exportdate generated created printed printdate preparedby approvedby reviewedby signedby \
+    checkedby verifiedby createdby generatedby exportedby";
+/// The values of these are titles.
+const TITLES: &str = "title description name inspection inspectionreport partdescription";
+/// A label, and also a value of others, as in `Equipment,CMM`.
+const CMM: &str = "cmm";
 const MAX_PIECE_LABELS: usize = 100;
-const SERIAL_WORDS: &str = "serial sn ser";
+
+/// A label that gives a field.
+#[derive(Clone)]
+pub(super) struct Label {
+    field: Field,
+    pub name: String,
+    pub value: String,
+    /// It has come since the last row of results.
+    is_fresh: bool,
+    /// It only says again what was in force, as on a second page.
+    is_repeat: bool,
+}
 
 /// What the labels so far say of the rows below them.
 #[derive(Default, Clone)]
 pub(super) struct Labels {
-    values: Vec<(Field, String)>,
+    /// Those in force. Only gauges and times may be several.
+    values: Vec<Label>,
+    /// The gauge and the time that stand for these in the [key](crate::key).
+    keyed: Vec<Label>,
     /// The labels that name a piece, such as its lot, with their values.
     pub pieces: Vec<(String, String)>,
-    /// The fields that were given since the last row of results.
-    fresh: Vec<Field>,
+    /// The first label that was left empty where an earlier one is in force, with its line.
+    pub blank: Option<(usize, String)>,
+    /// A time has been given between rows of results.
+    has_time_within: bool,
+    pub has_rows: bool,
     /// The labels that `--column` names, as they have come.
     named: Vec<String>,
     /// The lines that give the part a fail.
@@ -39,31 +59,35 @@ pub(super) struct Labels {
     pub remarks: Vec<(usize, String)>,
 }
 
-fn field_of(label: &str, options: &Options) -> Option<Field> {
-    if options.ignores(label) {
-        return Some(Other);
-    }
+/// The field that a label gives by its exact name.
+pub(crate) fn field_of_label(label: &str) -> Option<Field> {
     let heading = Heading::of(label);
-    let given = options.columns.iter().find(|column| Heading::of(&column.heading).name == heading.name);
     // A bare `Part` above a table is the name of a design more often than that of a piece.
     let is_own = |&field: &Field| {
         heading.rank(field).is_some() && (field != Part && field != PartNumber || heading.name != "part")
     };
-    let field = given.map(|column| column.field).filter(|field| LABELS.contains(field) && !heading.name.is_empty());
-    let field = field.or_else(|| LABELS.into_iter().chain([Other]).find(is_own))?;
+    let is_harmless = || [HARMLESS, TITLES].iter().any(|list| words::listed(list, &heading.name));
+    LABELS.into_iter().find(is_own).or_else(|| is_harmless().then_some(Other))
+}
+
+fn field_of(label: &str, options: &Options) -> Option<Field> {
+    if options.ignores(label) {
+        return Some(Ignored);
+    }
+    let name = Heading::of(label).name;
+    let given = options.columns.iter().find(|column| Heading::of(&column.heading).name == name && !name.is_empty());
+    let field = given.map(|column| column.field).filter(|field| LABELS.contains(field) || *field == Ignored);
+    let field = field.or_else(|| field_of_label(label))?;
     let is_declined = options.columns.iter().any(|column| column.field == field && column.heading.is_empty());
-    Some(if is_declined { Other } else { field })
+    Some(if is_declined { Ignored } else { field })
 }
 
 /// Splits `Serial: SN-2` in one cell. A colon between digits is that of a time.
-fn split(cell: &str) -> Option<(&str, Option<&str>)> {
+pub(super) fn split(cell: &str) -> Option<(&str, Option<&str>)> {
     let (label, value) = cell.split_once([':', '='])?;
     let is_time = label.ends_with(|c: char| c.is_ascii_digit()) && value.starts_with(|c: char| c.is_ascii_digit());
-    (!is_time).then(|| (label.trim(), filled(value)))
-}
-
-fn is_harmless(label: &str) -> bool {
-    words::split(label).iter().any(|word| words::listed(HARMLESS, word))
+    // Programs start their comments with a `#`.
+    (!is_time).then(|| (label.trim_start_matches("# ").trim(), filled(value)))
 }
 
 /// The field of the label that the row starts with.
@@ -75,18 +99,22 @@ pub(super) fn first_label(cells: &StringRecord, options: &Options) -> Option<Fie
 /// Whether the row is several labels, whose values stand in the row below.
 pub(super) fn is_row_of_labels(cells: &StringRecord, options: &Options) -> bool {
     let mut labels = cells.iter().filter_map(filled);
-    labels.clone().count() > 1
-        && labels.clone().any(|cell| field_of(cell, options).is_some_and(|field| field != Other))
-        && labels.all(|cell| {
-            !cell.contains(':')
-                && words::verdict(cell).is_none()
-                && (field_of(cell, options).is_some() || is_harmless(cell))
-        })
+    labels.clone().filter(|cell| !cell.eq_ignore_ascii_case(CMM)).count() > 1
+        && labels.clone().any(|cell| field_of(cell, options).is_some_and(|field| !matches!(field, Other | Ignored)))
+        && labels.all(|cell| !cell.contains(':') && words::verdict(cell).is_none() && field_of(cell, options).is_some())
 }
 
 impl Labels {
+    pub fn all(&self, field: Field) -> impl Iterator<Item = &Label> {
+        self.values.iter().filter(move |label| label.field == field)
+    }
+
     pub fn get(&self, field: Field) -> Option<&str> {
-        self.values.iter().find(|entry| entry.0 == field).map(|entry| entry.1.as_str())
+        self.all(field).next().map(|label| &*label.value)
+    }
+
+    pub fn keyed(&self, field: Field) -> Option<&str> {
+        self.keyed.iter().find(|label| label.field == field).map(|label| &*label.value)
     }
 
     pub fn has_seen(&self, label: &str) -> bool {
@@ -95,40 +123,78 @@ impl Labels {
 
     /// Whether a label that changes the meaning of rows has come since the last row.
     pub fn is_waiting_for_a_table(&self) -> bool {
-        self.fresh.iter().any(|field| matches!(field, Part | PartNumber | Unit))
+        let is_waiting = |field| self.all(field).any(|label| label.is_fresh && !label.is_repeat);
+        [Part, PartNumber, Unit, Gauge].into_iter().any(is_waiting)
+    }
+
+    /// At the end of a file, the times below its last row, as beside a signature. They are for all of its rows.
+    pub fn closing_times(&self) -> Result<Vec<Label>, String> {
+        let closing: Vec<_> = self.all(At).filter(|label| label.is_fresh).cloned().collect();
+        match closing.first().filter(|_| self.has_time_within) {
+            Some(Label { name, .. }) => {
+                Err(format!("each {} may be for the rows above it or below it; {}", quoted(name), or_ignore(name)))
+            }
+            None => Ok(closing),
+        }
     }
 
     pub fn a_row_follows(&mut self) {
-        self.fresh.clear();
+        self.has_time_within |= self.has_rows && self.all(At).any(|label| label.is_fresh);
+        self.has_rows = true;
+        self.values.iter_mut().chain(&mut self.keyed).for_each(|label| label.is_fresh = false);
     }
 
-    /// Reads a row as labels and values in turn.
-    pub fn read(&mut self, line: usize, cells: &StringRecord, options: &Options) -> Result<(), String> {
-        let mut cells = cells.iter().filter_map(filled).peekable();
-        while let Some(cell) = cells.next() {
+    /// Reads a row as labels and values in turn. A text alone in a table may also name a characteristic.
+    pub fn read(
+        &mut self,
+        line: usize,
+        cells: &StringRecord,
+        may_be_a_name: bool,
+        options: &Options,
+    ) -> Result<(), String> {
+        let last = (0..cells.len()).rfind(|&at| filled(&cells[at]).is_some());
+        let mut cells = cells.iter().enumerate().filter_map(|(at, cell)| Some((at, filled(cell)?))).peekable();
+        while let Some((at, cell)) = cells.next() {
             let (label, value) = split(cell).unwrap_or((cell, None));
             let is_label = |next: &str| split(next).is_some_and(|(label, _)| field_of(label, options).is_some());
-            let is_value = |next: &&str| {
-                !is_label(next)
-                    && field_of(next, options).is_none_or(|field| matches!(field, Conforms | Failed | Other))
+            let is_value = |&(next_at, next): &(usize, &str)| match field_of(next, options) {
+                _ if is_label(next) => false,
+                // In `Serial,,Customer,Aerolux` the serial is empty.
+                Some(Other | Ignored) => {
+                    next_at == at + 1 || Some(next_at) == last || verdicts::yes_or_no(next).is_some()
+                }
+                Some(Gauge) => next.eq_ignore_ascii_case(CMM) && (next_at == at + 1 || Some(next_at) == last),
+                field => field.is_none_or(|field| matches!(field, Conforms | Failed)),
             };
-            match value.or_else(|| cells.next_if(is_value)) {
-                Some(value) => self.set(line, label, value, options)?,
-                None if field_of(label, options).is_some() && words::verdict(label).is_none() => {}
-                None => self.free_text(line, label, label)?,
+            let is_an_answer = words::verdict(label).is_some() || verdicts::yes_or_no(label).is_some();
+            match value.or_else(|| cells.next_if(is_value).map(|next| next.1)) {
+                Some(value) => self.set(line, label, Some(value), options)?,
+                None if options.ignores(label) => {}
+                None if field_of(label, options).is_some() && !is_an_answer => self.set(line, label, None, options)?,
+                None => self.title(line, label, may_be_a_name)?,
             }
         }
         Ok(())
     }
 
-    pub fn set(&mut self, line: usize, label: &str, value: &str, options: &Options) -> Result<(), String> {
-        let name = Heading::of(label).name;
-        if options.columns.iter().any(|column| Heading::of(&column.heading).name == name) && !self.has_seen(label) {
-            self.named.push(name);
+    pub fn set(&mut self, line: usize, label: &str, value: Option<&str>, options: &Options) -> Result<(), String> {
+        let heading = Heading::of(label);
+        let is_given = options.columns.iter().any(|column| Heading::of(&column.heading).name == heading.name);
+        if is_given && !self.has_seen(label) {
+            self.named.push(heading.name.clone());
         }
-        match field_of(label, options) {
-            Some(Other) => {}
-            Some(_) if words::is_nothing(value) => {}
+        let field = field_of(label, options);
+        let Some(value) = value.filter(|value| !words::is_nothing(value)) else {
+            let field = field.filter(|&field| field != By);
+            if field.is_some_and(|field| self.all(field).next().is_some() && self.all(field).all(|it| !it.is_fresh)) {
+                self.blank.get_or_insert((line, label.to_owned()));
+            }
+            return Ok(());
+        };
+        match field {
+            Some(Ignored) => {}
+            Some(Other) if words::listed(TITLES, &heading.name) => self.title(line, value, false)?,
+            Some(Other) => heading.check_harmless(label, value)?,
             Some(field @ (Verdict | Conforms | Failed)) => {
                 let verdict = verdicts::read(field, value).map_err(|cause| format!("{cause}; {}", or_ignore(label)))?;
                 self.fails.extend((verdict == Some(Fail)).then_some(line));
@@ -136,22 +202,17 @@ impl Labels {
             Some(Remark) => self.remarks.push((line, value.to_owned())),
             Some(Piece) if self.pieces.len() > MAX_PIECE_LABELS => return Err("there are too many labels".into()),
             Some(Piece) => {
+                asides::check_harmless(label, value)?;
                 self.pieces.retain(|entry| entry.0 != label);
                 self.pieces.push((label.to_owned(), value.to_owned()));
             }
-            Some(field) if self.get(field) == Some(value) => {}
-            Some(field @ (Part | PartNumber | Unit)) if self.fresh.contains(&field) => {
-                return Err(format!("a second {} is given for the same rows; {}", field.name(), or_ignore(label)));
-            }
-            // `Date` comes before `Time`, and says more.
-            Some(field) if self.fresh.contains(&field) => {}
             Some(field) => {
-                self.values.retain(|entry| entry.0 != field);
-                self.values.push((field, value.to_owned()));
-                self.fresh.push(field);
-            }
-            None if is_harmless(label) => {
-                self.free_text(line, label, &format!("{label} {value}"))?;
+                let label =
+                    Label { field, name: label.to_owned(), value: value.to_owned(), is_fresh: true, is_repeat: false };
+                if matches!(field, Gauge | At) && (is_given || heading.is_keyed(field)) {
+                    keep_first(&mut self.keyed, &label);
+                }
+                self.give(label)?;
             }
             None => {
                 let fix = "if it is the serial number or another field, give --column FIELD=LABEL";
@@ -161,21 +222,42 @@ impl Labels {
         Ok(())
     }
 
-    fn free_text(&mut self, line: usize, label: &str, text: &str) -> Result<(), String> {
-        let words = words::split(&text.to_lowercase().replace("s/n", "sn"));
-        let names_a_serial = |word: &str| words::listed(SERIAL_WORDS, word.trim_end_matches(char::is_numeric));
-        // Results with another separator, or with none, look like one cell of text.
-        let is_decimal = |word: &&str| word.contains(['.', ',']) && number::parse(&word.replace(',', ".")).is_some();
-        let decimals = text.split([' ', ';', '|', '\t']).filter(is_decimal).count();
-        if decimals > usize::from(!text.contains([';', '|', '\t'])) {
-            return Err(format!("{} looks like results outside a table; {}", quoted(text), or_ignore(label)));
-        } else if words::tells_of_trouble(text) {
-            self.remarks.push((line, text.to_owned()));
-        } else if text.contains(['±']) || words.iter().any(|word| words::listed(BEARING, word) || names_a_serial(word))
-        {
-            let fix = "write it as a label and a value, such as Serial: or Unit:";
-            return Err(format!("{} may bear on the results; {fix}; {}", quoted(text), or_ignore(label)));
+    fn give(&mut self, label: Label) -> Result<(), String> {
+        let field = label.field;
+        let rival = self.all(field).find(|other| other.is_fresh && other.value != label.value);
+        match field {
+            Part | PartNumber | Unit if rival.is_some() => {
+                return Err(format!(
+                    "a second {} is given for the same rows; {}",
+                    field.name(),
+                    or_ignore(&label.name)
+                ));
+            }
+            Gauge | At if self.all(field).count() >= GAUGES_MAX => return Err("there are too many labels".into()),
+            // A signature's `Date` does not end the `Inspection Date`, nor one table's `Gauge` the report's `Equipment`.
+            Gauge | At => {
+                let is_same = |other: &Label| other.field == field && other.name.eq_ignore_ascii_case(&label.name);
+                let is_repeat = self.values.iter().any(|it| is_same(it) && it.value == label.value && !it.is_fresh);
+                self.values.retain(|other| other.is_fresh || !is_same(other));
+                self.values.push(Label { is_repeat, ..label });
+            }
+            By if rival.is_some() => asides::check_harmless(&label.name, &label.value)?,
+            _ => keep_first(&mut self.values, &label),
         }
         Ok(())
+    }
+
+    fn title(&mut self, line: usize, text: &str, may_be_a_name: bool) -> Result<(), String> {
+        asides::check_title(text, may_be_a_name)?;
+        self.remarks.push((line, text.to_owned()));
+        Ok(())
+    }
+}
+
+/// Of the labels for one field between two rows, the first stands. One that repeats what is in force changes nothing.
+fn keep_first(labels: &mut Vec<Label>, label: &Label) {
+    if !labels.iter().any(|other| other.field == label.field && (other.is_fresh || other.value == label.value)) {
+        labels.retain(|other| other.field != label.field);
+        labels.push(label.clone());
     }
 }

@@ -1,24 +1,30 @@
 //! A row's limits: from limit columns, from a nominal and tolerances, and from the words of its requirement.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 
 use super::fields::{Field, NUMBERS, TOLERANCES};
+use super::labels::Labels;
 use super::marks::Marks;
 use super::row::Row;
 use super::rows::Table;
-use crate::callout::{self, Callout, Stated};
+use crate::callout::{self, Callout, Named};
 use crate::number::{self, Decimal, Limits};
-use crate::report::quoted;
-use crate::{BlankTolerance, Error, LowerTolerance, Options};
+use crate::report::{or_ignore, quoted};
+use crate::{BlankTolerance, Error, LowerTolerance, Options, words};
+
+/// The fields that are read for limits in words.
+const IN_WORDS: [Field; 3] = [Field::ToleranceText, Field::Requirement, Field::Description];
+/// Beside a nominal, such a word makes it a limit, or says that it has none.
+const QUALIFIERS: &str = "max maximum min minimum ref reference basic bsc";
 
 /// How one file writes its numbers.
-pub(super) struct Numbers {
+pub(super) struct Numbers<'o> {
+    options: &'o Options,
     pub marks: Marks,
     /// `None` if the file does not show it.
     lower_tolerance: Option<LowerTolerance>,
-    blank_tolerance: Option<BlankTolerance>,
     /// The callouts that have been read. Each part of a file repeats the same ones.
     callouts: RefCell<HashMap<(String, bool), Callout>>,
 }
@@ -32,6 +38,8 @@ pub(super) struct Required {
     pub is_reference: bool,
     /// Its words name a geometric tolerance or a roughness.
     pub is_zone: bool,
+    /// The limits and unit that stand for these in the [key](crate::key).
+    pub keyed: (Limits, Option<&'static str>),
 }
 
 /// Which values the limits have to be right for. A doubt that cannot change their verdict refuses nothing.
@@ -50,21 +58,32 @@ impl Judging<'_> {
     }
 }
 
-impl Numbers {
-    pub fn survey(table: &Table, options: &Options) -> Result<Self, Error> {
-        let mut marks = Marks::new(options.decimal, table.separator);
-        let mut has_minus = false;
-        table.each_row(|row| {
-            NUMBERS.iter().filter_map(|&field| row.get(field)).for_each(|text| marks.see(text));
+impl<'o> Numbers<'o> {
+    /// Also returns the labels as they stand at the end of the file.
+    pub fn survey(table: &Table, options: &'o Options) -> Result<(Self, Labels), Error> {
+        let marks = RefCell::new(Marks::new(options.decimal, table.separator));
+        let (mut has_minus, mut seen) = (false, HashSet::new());
+        let labels = table.each_row(|row| {
+            for text in NUMBERS.iter().chain(&[Field::Deviation]).filter_map(|&field| row.get(field)) {
+                marks.borrow_mut().see(text.trim_matches(|c: char| !c.is_ascii_digit() && !".,".contains(c)));
+            }
+            // Of the numbers in words, only those of limits show the mark. `Note 3.1` does not.
+            let see = |text: &str| {
+                marks.borrow_mut().see(text);
+                Ok(None)
+            };
+            for (field, text) in IN_WORDS.into_iter().filter_map(|field| Some((field, row.get(field)?))) {
+                if !seen.contains(text) {
+                    seen.insert(text.to_owned());
+                    let text = if field == Field::ToleranceText { format!("1 {text}") } else { text.to_owned() };
+                    callout::read(&text, field != Field::Description, &see).map_err(|cause| row.error(cause))?;
+                }
+            }
             has_minus |= row.headings.has(Field::MinusTolerance);
             Ok(())
         })?;
-        let mut this = Self {
-            marks,
-            lower_tolerance: options.lower_tolerance,
-            blank_tolerance: options.blank_tolerance,
-            callouts: RefCell::default(),
-        };
+        let (marks, lower_tolerance) = (marks.into_inner(), options.lower_tolerance);
+        let mut this = Self { options, marks, lower_tolerance, callouts: RefCell::default() };
         if has_minus && this.lower_tolerance.is_none() {
             let (mut signed, mut unsigned) = (false, false);
             table.each_row(|row| {
@@ -82,7 +101,7 @@ impl Numbers {
                 _ => None,
             };
         }
-        Ok(this)
+        Ok((this, labels))
     }
 
     /// A number that says what is required. Unlike a measured value, an unreadable one refuses the file.
@@ -105,26 +124,26 @@ impl Numbers {
         let written = written.and_then(|text| self.marks.read(text.trim_start_matches(['Ø', '⌀', 'R', ' '])).ok()?);
         let nominal = self.number(row, Field::Nominal)?.or(written);
         let stated = Limits { lower: self.number(row, Field::Lower)?, upper: self.number(row, Field::Upper)? };
-        if let (Some(nominal), Some(lower), None) = (nominal, stated.lower, stated.upper)
-            && number::sign(lower).is_lt()
-            && number::sign(nominal).is_gt()
-        {
-            let fix = "give --column minus-tolerance=HEADING --column plus-tolerance=HEADING";
-            return Err(row.error(format_args!("the lower limit {lower} looks like an offset from {nominal}; {fix}")));
+        if let Some(nominal) = nominal.filter(|&nominal| may_be_offsets(stated, nominal)) {
+            let fix = "if so, give --column minus-tolerance=HEADING --column plus-tolerance=HEADING";
+            return Err(row.error_in(
+                Field::Nominal,
+                format_args!("a limit looks like an offset from the nominal {nominal}; {fix}"),
+            ));
         }
         let limits = stated.agreed(self.tolerances(row, nominal)?);
         let limits = limits.ok_or_else(|| row.error("the limits disagree with the nominal and its tolerances"))?;
         let mut required = Required { nominal, limits, ..Required::default() };
-        for field in [Field::ToleranceText, Field::Requirement, Field::Description] {
+        for field in IN_WORDS {
             self.add_words(row, field, &mut required, judging)?;
         }
         if required.limits.is_open() {
             self.add_words(row, Field::Remark, &mut required, judging)?;
         }
-        if required.limits.is_open() && !required.is_reference && self.has_limits_in_its_name(row) {
-            self.add_words(row, Field::Characteristic, &mut required, judging)?;
-        }
         self.fill_blank_side(row, &mut required, judging)?;
+        required.keyed = (required.limits, required.unit);
+        self.add_qualifier(row, &mut required, judging)?;
+        self.add_names(row, &mut required, judging)?;
         required.limits = required.limits.checked().map_err(|cause| row.error(cause))?;
         Ok(required)
     }
@@ -168,12 +187,71 @@ impl Numbers {
         })
     }
 
-    /// As in `Bore 10 ±0.05` and `Flatness 0.05`, but not `Position 1.2` or `1-2-3`, which are only names.
-    fn has_limits_in_its_name(&self, row: &Row) -> bool {
-        let name = row.get(Field::Characteristic).unwrap_or_default();
-        let is_small = |limit: Decimal| limit.to_string().starts_with("0.");
-        let is_plain = |it: Stated| name.contains(['±', '+']) || it.is_zone && it.limits.upper.is_some_and(is_small);
-        name.contains([' ', '±']) && matches!(self.callout(name, false), Ok(Callout::Stated(it)) if is_plain(it))
+    /// Reads a nominal with the word beside it, as in `0.030` and `MAX`. No other word may stand for a tolerance.
+    fn add_qualifier(&self, row: &Row, required: &mut Required, judging: Judging) -> Result<(), Error> {
+        let nominal = row.stated(Field::Nominal).or(row.stated(Field::Requirement));
+        let Some(nominal) = nominal.filter(|text| text.contains(char::is_numeric)) else { return Ok(()) };
+        let fields = IN_WORDS.into_iter().chain([Field::Remark, Field::Detail]);
+        for (at, text) in fields.flat_map(|field| row.all(field)).filter(|it| !it.1.contains(char::is_numeric)) {
+            let is_tolerance = row.headings.field_at(at) == Some(Field::ToleranceText);
+            let word = words::split(text).concat();
+            let is_read = words::listed(QUALIFIERS, &word) && (is_tolerance || required.limits.is_open());
+            let callout = is_read.then(|| self.callout(&format!("{nominal} {word}"), true)).transpose();
+            let refuse =
+                |cause| row.error(format_args!("{} {cause}; {}", quoted(text), or_ignore(&row.headings.title(at))));
+            match callout.map_err(|cause| row.error(cause))? {
+                Some(Callout::Stated(stated)) => {
+                    let limits = required.limits.agreed(stated.limits);
+                    required.limits = limits.ok_or_else(|| refuse("disagrees with the row's other limits"))?;
+                }
+                Some(Callout::Reference) => required.is_reference = required.limits.is_open(),
+                _ if (is_tolerance || is_read) && required.limits.is_open() && judging.any(|_| true) => {
+                    return Err(refuse("is no tolerance that can be read; put the limits in columns Lower and Upper"));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the limits that a name plainly gives. Any others in a name or a remark must not change a verdict.
+    fn add_names(&self, row: &Row, required: &mut Required, judging: Judging) -> Result<(), Error> {
+        let fields = [Field::Characteristic, Field::Detail, Field::Feature, Field::Remark];
+        let texts = fields.into_iter().flat_map(|field| row.all(field).map(move |(at, text)| (field, at, text)));
+        for (field, at, text) in texts.filter(|it| it.2.contains([' ', '±', '≤', '≥']) && !self.options.ignores(it.2))
+        {
+            let is_a_name =
+                field == Field::Characteristic || row.headings.headings[at].rank(Field::Characteristic).is_some();
+            let callout = self.callout(text, false).unwrap_or(Callout::Unreadable);
+            let named = match Named::of(text, callout) {
+                Some(Named::Plain(it))
+                    if is_a_name && !required.is_reference && required.limits.agreed(it.limits).is_some() =>
+                {
+                    let is_keyed = field == Field::Characteristic
+                        && required.limits.is_open()
+                        && (text.contains(['±', '+'])
+                            || it.is_zone && it.limits.upper.is_some_and(number::is_below_one));
+                    required.limits = required.limits.agreed(it.limits).expect("they agree");
+                    required.nominal = required.nominal.or(it.nominal);
+                    required.unit = required.unit.or(it.unit);
+                    required.is_zone |= it.is_zone;
+                    if is_keyed {
+                        required.keyed = (required.limits, required.unit);
+                    }
+                    continue;
+                }
+                Some(named) if is_a_name || matches!(named, Named::Plain(_)) => named,
+                _ => continue,
+            };
+            let matters = match judging {
+                Judging::AnyValue => required.limits.is_open() && !required.is_reference,
+                Judging::These(values) => values.iter().any(|&value| named.may_fail(value, required.limits)),
+            };
+            if matters {
+                return Err(row.error(callout::in_a_name(text)));
+            }
+        }
+        Ok(())
     }
 
     /// Adds the limits that a cell gives in words. They must agree with those of the other columns.
@@ -239,7 +317,7 @@ impl Numbers {
             closed.upper.get_or_insert(nominal);
         }
         let matters = |value| closed.exclude(value) && !required.limits.exclude(value);
-        match self.blank_tolerance {
+        match self.options.blank_tolerance {
             Some(BlankTolerance::Zero) => required.limits = closed,
             None if closed != required.limits && judging.any(matters) => {
                 let fix = "give --blank-tolerance zero or --blank-tolerance open";
@@ -249,4 +327,16 @@ impl Numbers {
         }
         Ok(())
     }
+}
+
+/// A fit's limits lie close beside their nominal. Limits that lie far from it, or around 0, may be its tolerances.
+fn may_be_offsets(limits: Limits, nominal: Decimal) -> bool {
+    let tenth = number::percent(Decimal::new(10, 0).expect("it fits"), nominal);
+    let Ok(near) = tenth.and_then(|tenth| Limits::either_way(tenth).around(nominal)) else { return false };
+    let is_far = [near.lower, Some(nominal), near.upper].into_iter().flatten().all(|it| limits.exclude(it));
+    let is_close = [limits.lower, limits.upper].into_iter().flatten().any(|limit| !near.exclude(limit));
+    let is_around_zero = limits.lower.is_some_and(|lower| number::sign(lower).is_lt()) && number::sign(nominal).is_gt();
+    let sum = limits.lower.zip(limits.upper).and_then(|(lower, upper)| number::add(lower, upper).ok());
+    let is_centred = sum.zip(number::add(nominal, nominal).ok()).is_some_and(|(sum, twice)| sum.compare(twice).is_eq());
+    number::sign(nominal).is_ne() && (is_far && !is_close || is_around_zero && !is_centred)
 }

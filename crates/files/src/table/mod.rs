@@ -1,5 +1,6 @@
 //! CSV: one row for each measurement, or for each characteristic of a plan.
 
+mod extremes;
 mod fields;
 mod headings;
 mod labels;
@@ -9,38 +10,54 @@ mod results;
 mod row;
 mod rows;
 mod sameness;
+mod sorting;
 mod verdicts;
 
 use std::collections::BTreeSet;
 
 pub(crate) use fields::Field;
+pub(crate) use labels::field_of_label;
 use limits::{Judging, Numbers};
 use rows::Table;
 use sameness::Sameness;
+pub(crate) use verdicts::{FIELDS as VERDICTS, read as read_verdict, yes_or_no};
 
+use crate::plan::PartNumbers;
 use crate::report::{Warnings, quoted};
 use crate::sheet::{Measure, Origin, PART_FAILED, Sheet};
-use crate::{Characteristic, Error, Options, words};
+use crate::{Characteristic, Error, Options, parts, words};
 
 pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
     let table = Table::find(text, options, &[Field::Value, Field::Verdict, Field::Conforms])?;
-    let numbers = Numbers::survey(&table, options)?;
+    let (numbers, labels) = Numbers::survey(&table, options)?;
+    let closing_times = labels.closing_times().map_err(Error::new)?;
     let (mut pieces, mut features) = (Sameness::default(), Sameness::default());
     let (mut parts, mut above) = (BTreeSet::new(), results::Above::default());
-    let labels = table.each_row(|row| {
+    let mut has_warned = false;
+    table.each_row(|row| {
         let (serial, number) = (row.of_part(Field::Part)?, row.of_part(Field::PartNumber)?);
-        let origin =
-            Origin { line: row.line, serial, number, by: row.or_label(Field::By), time: row.or_label(Field::At) };
+        let own: Vec<_> = row.all(Field::At).map(|(at, text)| (row.headings.cells[at].trim(), text)).collect();
+        let labelled = row.labels.all(Field::At).chain(&closing_times).map(|label| (&*label.name, &*label.value));
+        let when = sheet.times.add(row.line, &[&own, &Vec::from_iter(labelled)])?;
+        let (by, keyed_time) = (row.or_label(Field::By), row.keyed(Field::At));
+        let origin = Origin { line: row.line, serial, number, by, when, keyed_time };
         let (characteristic, feature, sample) = (row.characteristic()?, row.feature(), row.get(Field::Sample));
         let named =
             Measure { characteristic: &characteristic, feature: feature.as_deref(), sample, ..Measure::default() };
-        // With no serial and no --part, the rows are recorded as those of a part number, whatever their pieces.
-        if serial.is_some() || options.part.is_some() {
-            pieces.of_piece(row, [serial, number])?;
+        pieces.of_piece(row, [serial, number])?;
+        if let Some(name) = options.part.as_deref().filter(|_| !options.rename) {
+            let name = parts::filled_in(name, serial, number);
+            let count = (serial.is_none() || name.contains('/')).then(|| row.check_named_as(&name)).transpose()?;
+            if let Some(count) =
+                count.flatten().filter(|_| serial.is_none() && !std::mem::replace(&mut has_warned, true))
+            {
+                let name = quoted(&name);
+                sheet
+                    .warnings
+                    .at(row.line, format_args!("partnb {count} is taken for a count of runs, and the part is {name}"));
+            }
         }
-        if let (None, Some(part), false) = (serial, &options.part, options.rename) {
-            row.check_named_as(part)?;
-        }
+        row.is_required()?;
         let name = [serial, number, Some(&characteristic), named.feature, sample];
         features.of_feature(
             row,
@@ -51,7 +68,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         if parts.len() < 2 {
             parts.insert([serial, number].map(|name| name.map(str::to_owned)));
         }
-        results::record(row, &numbers, origin, named, &mut above, sheet)
+        sheet.keyed_if(row.is_keyed, |sheet| results::record(row, &numbers, origin, named, &mut above, options, sheet))
     })?;
 
     let remarks = labels.remarks.iter().filter(|(_, text)| words::tells_of_trouble(text));
@@ -74,22 +91,28 @@ pub(crate) fn plan(
     text: &str,
     options: &Options,
     warnings: &mut Warnings,
-) -> Result<Vec<(usize, Characteristic)>, Error> {
+) -> Result<(Vec<(usize, Characteristic)>, PartNumbers), Error> {
     let needs = [Field::Nominal, Field::Lower, Field::Upper, Field::Requirement, Field::Description, Field::Required];
     let table = Table::find(text, options, &needs)?;
-    let numbers = Numbers::survey(&table, options)?;
-    let (mut plan, mut features) = (Vec::new(), Sameness::default());
+    let (numbers, _) = Numbers::survey(&table, options)?;
+    let (mut plan, mut features, mut part_numbers) = (Vec::new(), Sameness::default(), PartNumbers::new());
     table.each_row(|row| {
         let characteristic = row.characteristic()?;
         // One line of a plan is met by one measurement, so it cannot stand for two features.
         features.of_feature(row, &[Some(&characteristic)], &[Field::Feature, Field::Detail], "axis")?;
         let stated = numbers.required(row, Judging::AnyValue)?;
-        let required = match row.get(Field::Required) {
-            None => !stated.is_reference,
-            Some("x" | "X") => true,
-            Some(word) => verdicts::yes_or_no(word)
-                .ok_or_else(|| row.error(format_args!("required is {}, not yes or no", quoted(word))))?,
-        };
+        if row.stated(Field::Value).is_none() || stated.limits.is_open() {
+            extremes::measured(row, &numbers, stated.limits)?;
+        }
+        let required = row.is_required()?.unwrap_or(!stated.is_reference);
+        match (row.of_part(Field::PartNumber)?, part_numbers.first()) {
+            (Some(number), None) => part_numbers.push((row.line, number.to_owned())),
+            (Some(number), Some((line, first))) if number != first => {
+                let cause = format!("this row and line {line} are about different part numbers; split the file");
+                return Err(row.error_in(Field::PartNumber, cause));
+            }
+            _ => {}
+        }
         if required && stated.nominal.is_some() && stated.limits.is_open() {
             let name = quoted(&characteristic);
             warnings
@@ -106,5 +129,5 @@ pub(crate) fn plan(
         plan.push((row.line, characteristic));
         Ok(())
     })?;
-    Ok(plan)
+    Ok((plan, part_numbers))
 }

@@ -4,13 +4,15 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
+use super::extremes;
 use super::fields::Field;
 use super::limits::{Judging, Numbers, Required};
 use super::row::Row;
 use crate::number::{self, Decimal, Limits};
+use crate::report::quoted;
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::words::{self, Verdict};
-use crate::{Error, callout};
+use crate::{Error, Options, callout, gauges};
 
 /// A value as a first article form has it: `Ø10.02 mm`, or the range of several, `10.01 - 10.03`.
 static WRITTEN: LazyLock<Regex> = LazyLock::new(|| {
@@ -53,11 +55,13 @@ impl<'a> Cell<'a> {
     }
 }
 
-/// The characteristic and limits of the row above. A spreadsheet's merged cells give limits only in the first of their rows.
+/// What the rows above give. A spreadsheet's merged cells give their text only in the first of their rows.
 #[derive(Default)]
 pub(super) struct Above {
     characteristic: String,
     limits: Limits,
+    /// The last text in the first column of gauges.
+    gauge: Option<String>,
 }
 
 impl Above {
@@ -71,6 +75,21 @@ impl Above {
         self.limits = required.limits;
         false
     }
+
+    /// Takes the next row, and returns each text that names its gauges.
+    fn gauges<'a>(&'a mut self, row: &Row<'a>, has_value: bool, options: &Options) -> Result<Vec<&'a str>, Error> {
+        let mut texts: Vec<_> = row.all(Field::Gauge).map(|(_, text)| text).collect();
+        // A first article form lists only the tooling that was made for the part.
+        let column =
+            row.headings.column(Field::Gauge).filter(|&at| !row.headings.headings[at].name.ends_with("tooling"));
+        if column.is_none() || row.get(Field::Gauge).is_some() {
+            self.gauge = row.stated(Field::Gauge).filter(|_| column.is_some()).map(str::to_owned);
+        } else if let Some(above) = self.gauge.as_deref().filter(|_| has_value && texts.is_empty()) {
+            texts.extend(options.blank_gauge(above).map_err(|cause| row.error(cause))?);
+        }
+        texts.extend(row.labels.all(Field::Gauge).map(|label| &*label.value));
+        Ok(texts)
+    }
 }
 
 pub(super) fn record(
@@ -79,15 +98,19 @@ pub(super) fn record(
     origin: Origin,
     named: Measure,
     above: &mut Above,
+    options: &Options,
     sheet: &mut Sheet,
 ) -> Result<(), Error> {
     let cell = Cell::read(row.get(Field::Value), numbers).map_err(|cause| row.error(cause))?;
-    let mut extremes = [numbers.number(row, Field::Min)?, numbers.number(row, Field::Max)?];
+    let extremes = [numbers.number(row, Field::Min)?, numbers.number(row, Field::Max)?];
     let values: Vec<_> = [cell.value, cell.last].into_iter().chain(extremes).flatten().collect();
     let required = numbers.required(row, Judging::These(&values))?;
-    let limits = with_bonus(row, numbers, &required)?;
+    let (limits, keyed_limits) = with_bonus(row, numbers, &required, &values)?;
     let mut verdict = words::worse(row.verdict()?, cell.verdict);
-    check_deviation(row, numbers, &required, limits, cell.value, verdict)?;
+    let unit = row.unit([cell.unit, required.unit])?;
+    let spread = extremes::measured(row, numbers, limits)?;
+    let mut extremes = [spread.lower, spread.upper];
+    check_deviation(row, numbers, &required, Measure { value: cell.value, verdict, unit, limits, ..named })?;
     if above.would_fail(named.characteristic, &required, &values) {
         let text = "the row has no limits, and its value is outside those of the row above";
         sheet.flag(origin, UNCLEAR_STATUS, Some(named.characteristic), text)?;
@@ -104,11 +127,7 @@ pub(super) fn record(
         verdict = Some(Verdict::Fail);
     }
 
-    let spread = Limits { lower: extremes[0], upper: extremes[1] };
-    if sides(spread) == sides(limits) && limits.agreed(spread).is_some() {
-        // They only repeat the limits.
-        extremes = [None; 2];
-    } else if is_zone(&required) && limits.lower.is_none_or(|lower| number::sign(lower).is_eq()) {
+    if is_zone(required.nominal, required.limits) && limits.lower.is_none_or(|lower| number::sign(lower).is_eq()) {
         // Beside the width of a zone, they are signed distances, and none can be greater than the widest zone.
         let widest = limits.upper.map(Limits::either_way).unwrap_or_default();
         if extremes.iter().flatten().any(|&extreme| widest.exclude(extreme)) {
@@ -120,10 +139,11 @@ pub(super) fn record(
         return Err(row.error_in(field, "the value is not between the least and the greatest that were measured"));
     }
 
-    let unit = row.unit([cell.unit, required.unit])?;
-    let gauges = row.or_label(Field::Gauge).map(gauges).unwrap_or_default();
-    let (gauge, more_gauges) = (gauges.first().copied(), gauges.get(1..).unwrap_or_default());
-    let measure = Measure { value: cell.value, verdict, unit, limits, gauge, more_gauges, ..named };
+    let gauges = above.gauges(row, !values.is_empty(), options)?;
+    let keyed_gauges = row.keyed(Field::Gauge).map(gauges::plain_list).unwrap_or_default();
+    let keyed_limits = Some((keyed_limits, row.unit([cell.unit, required.keyed.1])?));
+    let (gauges, keyed_gauges) = (&gauges[..], &keyed_gauges[..]);
+    let measure = Measure { value: cell.value, verdict, unit, limits, gauges, keyed_gauges, keyed_limits, ..named };
     let others = [("to", cell.last), ("min", extremes[0]), ("max", extremes[1])];
     let mut others = others.into_iter().filter_map(|(which, value)| Some((which, value?)));
     // With only a least and a greatest value, the first stands for the row.
@@ -138,48 +158,80 @@ pub(super) fn record(
     row.all(Field::Remark).try_for_each(|(_, text)| sheet.remark_on(origin, Measure { value, ..measure }, text))
 }
 
-/// `G-3, G-7` is two gauges, and `Caliper, 150 mm` is one.
-fn gauges(text: &str) -> Vec<&str> {
-    let pieces =
-        text.split([',', ';', '&', '+']).flat_map(|piece| piece.split(" / ")).flat_map(|piece| piece.split(" and "));
-    let pieces: Vec<_> = pieces.map(str::trim).collect();
-    let is_code = |piece: &&str| piece.starts_with(char::is_alphabetic) && piece.ends_with(char::is_numeric);
-    if pieces.iter().all(is_code) { pieces } else { vec![text] }
-}
-
-fn sides(limits: Limits) -> [bool; 2] {
-    [limits.lower.is_some(), limits.upper.is_some()]
-}
-
-/// Whether this is a geometric tolerance, such as a flatness or a position.
-fn is_zone(required: &Required) -> bool {
-    let Required { nominal, limits, .. } = required;
+/// Whether these may be the limits of a geometric tolerance, such as a flatness or a position.
+fn is_zone(nominal: Option<Decimal>, limits: Limits) -> bool {
     limits.upper.is_some() && nominal.map_or(limits.lower.is_none(), |nominal| number::sign(nominal).is_eq())
 }
 
+/// The limits, and those that stand for them in the [key](crate::key).
+///
 /// A bonus widens a zone. Machines also print it beside the size that earned it, whose limits stay.
-fn with_bonus(row: &Row, numbers: &Numbers, required: &Required) -> Result<Limits, Error> {
-    let bonus = numbers.number(row, Field::Bonus)?.filter(|_| is_zone(required));
-    let Some((bonus, upper)) = bonus.zip(required.limits.upper) else { return Ok(required.limits) };
-    Ok(Limits { upper: Some(number::add(upper, bonus).map_err(|cause| row.error(cause))?), ..required.limits })
-}
-
-/// A deviation must not tell of a failure that the value hides.
-fn check_deviation(
+fn with_bonus(
     row: &Row,
     numbers: &Numbers,
     required: &Required,
-    limits: Limits,
-    value: Option<Decimal>,
-    verdict: Option<Verdict>,
-) -> Result<(), Error> {
-    let is_comparable = row.headings.unit_of(Field::Deviation).is_none_or(|unit| Some(unit) == row.headings.unit);
-    let Some(text) = row.stated(Field::Deviation).filter(|_| is_comparable) else { return Ok(()) };
-    let deviation = numbers.marks.read(text).ok().flatten().zip(required.nominal);
-    let implied = deviation.and_then(|(deviation, nominal)| number::add(nominal, deviation).ok());
-    let fails = verdict == Some(Verdict::Fail) || value.is_some_and(|value| limits.exclude(value));
-    if !fails && (implied.is_some_and(|implied| limits.exclude(implied)) || words::tells_of_trouble(text)) {
-        return Err(row.error_in(Field::Deviation, "the deviation is out of tolerance, but the value is not"));
+    values: &[Decimal],
+) -> Result<(Limits, Limits), Error> {
+    let Some(bonus) = numbers.number(row, Field::Bonus)? else { return Ok((required.limits, required.keyed.0)) };
+    let widened = |limits: Limits| {
+        let upper = limits.upper.filter(|_| is_zone(required.nominal, limits)).map(|upper| number::add(upper, bonus));
+        Ok::<_, Error>(Limits {
+            upper: upper.transpose().map_err(|cause| row.error(cause))?.or(limits.upper),
+            ..limits
+        })
+    };
+    let (wide, keyed) = (widened(required.limits)?, widened(required.keyed.0)?);
+    let names = [Field::Characteristic, Field::Description, Field::Requirement, Field::Axis, Field::Detail];
+    let is_named = names.into_iter().flat_map(|field| row.all(field)).any(|(_, text)| callout::names_a_zone(text));
+    let is_from_zero = required.nominal.is_some() && required.limits.lower.is_none_or(|it| number::sign(it).is_eq());
+    if is_named || is_from_zero {
+        return Ok((wide, keyed));
+    }
+    if values.iter().any(|&value| required.limits.exclude(value) != wide.exclude(value)) {
+        let cause = "the bonus decides this value, but it widens only a zone, and the row names none";
+        return Err(row.error_in(Field::Bonus, cause));
+    }
+    Ok((required.limits, keyed))
+}
+
+/// A deviation is not recorded, so it must tell of nothing that the result hides.
+fn check_deviation(row: &Row, numbers: &Numbers, required: &Required, result: Measure) -> Result<(), Error> {
+    let Some(text) = row.stated(Field::Deviation).filter(|_| !result.fails()) else { return Ok(()) };
+    let refuse = |cause: &str| Err(row.error_in(Field::Deviation, format_args!("the deviation {cause}")));
+    let Some(deviation) = numbers.marks.read(text).map_err(|cause| row.error(cause))? else {
+        return refuse(&format!("{} is not a number", quoted(text)));
+    };
+    let unit = row.headings.unit_of(Field::Deviation);
+    let is_of_a_size = result.unit.is_none() && matches!(unit.and_then(words::unit), Some("µm" | "µin" | "thou" | "%"));
+    if is_of_a_size || words::one_unit([result.unit, unit]).is_err() {
+        return refuse("may be in another unit than the value, and so cannot be checked");
+    }
+    let Limits { lower, upper } = result.limits;
+    let sum = |a, b| number::add(a, b).map_err(|cause| row.error(cause));
+    let is_out = match (required.nominal, lower, upper, result.value) {
+        // Only a plan will judge the value, so the two must say the same, but for their rounding.
+        (Some(nominal), None, None, Some(value)) => {
+            let rounding = Decimal::new(1, deviation.scale().min(value.scale())).expect("it fits");
+            let offset = sum(value, number::negate(nominal))?;
+            let around = |offset| Limits::either_way(rounding).around(offset).map_err(|cause| row.error(cause));
+            around(offset)?.exclude(deviation) && around(number::negate(offset))?.exclude(deviation)
+        }
+        (_, None, None, None) => {
+            return refuse("is the row's only number, and has no limits; give --column value=HEADING");
+        }
+        (Some(nominal), ..) => result.limits.exclude(sum(nominal, deviation)?),
+        // Whatever it deviates from lies within the limits.
+        (None, Some(lower), Some(upper), _) => {
+            Limits::either_way(sum(upper, number::negate(lower))?).exclude(deviation)
+        }
+        (None, None, Some(upper), _) => Limits::either_way(upper).exclude(deviation),
+        (None, _, None, value) => value.is_none() && number::sign(deviation).is_lt(),
+    };
+    if is_out {
+        return refuse("is out of tolerance or at odds with the value, but the row does not fail");
+    }
+    if result.value.is_none() && result.verdict.is_none() && row.get(Field::Value).is_none() {
+        return refuse("is the row's only result; write its value, or give --column value=HEADING");
     }
     Ok(())
 }

@@ -10,8 +10,8 @@ use super::labels::Labels;
 use super::verdicts;
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
-use crate::words::{self, PLAIN_FAILS, Verdict};
-use crate::{Error, number, sheet};
+use crate::words::{self, Verdict};
+use crate::{Error, asides, number, parts, sheet};
 
 const TOTALS: &str = "total totals subtotal grandtotal sum average mean";
 
@@ -20,6 +20,8 @@ pub(super) struct Row<'a> {
     pub cells: &'a StringRecord,
     pub headings: &'a Headings,
     pub labels: &'a Labels,
+    /// Whether the [key](crate::key) covers it. It does not cover a row that resembles a header or a label.
+    pub is_keyed: bool,
 }
 
 impl<'a> Row<'a> {
@@ -29,7 +31,7 @@ impl<'a> Row<'a> {
 
     /// An error that goes away if the field's column is not read.
     pub fn error_in(&self, field: Field, cause: impl Display) -> Error {
-        let title = self.headings.column(field).map(|at| self.headings.title(at)).unwrap_or_default();
+        let title = self.headings.column(field).map_or_else(|| "LABEL".into(), |at| self.headings.title(at));
         self.error(format_args!("{cause}; {}", or_ignore(&title)))
     }
 
@@ -53,6 +55,11 @@ impl<'a> Row<'a> {
         self.stated(field).or_else(|| self.labels.get(field))
     }
 
+    /// The gauge or time that stands for the row's in the [key](crate::key).
+    pub fn keyed(&self, field: Field) -> Option<&'a str> {
+        self.headings.keyed(field).and_then(|_| self.stated(field)).or_else(|| self.labels.keyed(field))
+    }
+
     /// A name of the part, on which its cell and a label above the table must agree.
     pub fn of_part(&self, field: Field) -> Result<Option<&'a str>, Error> {
         match (self.stated(field), self.labels.get(field)) {
@@ -70,16 +77,34 @@ impl<'a> Row<'a> {
         }
     }
 
-    /// With no serial in the file, a label such as `Part: 4711` may name the piece, and another one than `--part`.
-    pub fn check_named_as(&self, part: &str) -> Result<(), Error> {
-        let names_another = |(label, text): &&(String, String)| {
-            matches!(&*Heading::of(label).name, "part" | "piece")
-                && text.contains(char::is_numeric)
-                && !part.contains(text)
-        };
-        let Some((label, text)) = self.labels.pieces.iter().find(names_another) else { return Ok(()) };
-        let fix = format!("if it is the serial number, give --column part={}; {}", quoted(label), or_ignore(label));
-        Err(self.error(format_args!("a label above says {}, but --part is {}; {fix}", quoted(text), quoted(part))))
+    /// A label or column such as `Part` or `partnb` may name the piece or its design, and another one than `name`.
+    ///
+    /// Calypso also counts its runs in `partnb`. Such a count is returned, for a warning.
+    pub fn check_named_as(&self, name: &str) -> Result<Option<&'a str>, Error> {
+        let labels = self.labels.pieces.iter().map(|(label, text)| (&**label, &**text, "a label above"));
+        let cells = self.all(Field::Piece).map(|(at, text)| (self.headings.cells[at].trim(), text, "the row"));
+        let mut count = None;
+        for (title, text, place) in labels.chain(cells).filter(|(_, text, _)| parts::is_other_name(name, text)) {
+            match &*Heading::of(title).name {
+                "partnb" if text.len() <= 3 && !text.starts_with('0') && text.parse::<u16>().is_ok() => {
+                    count = Some(text)
+                }
+                "part" | "partnb" | "piece" | "pieceno" | "piecenr" | "piecenumber" | "pieceid" => {
+                    let fix = format!(
+                        "if it is the serial number, give --column part={}; {}",
+                        quoted(title),
+                        or_ignore(title)
+                    );
+                    return Err(self.error(format_args!(
+                        "{place} says {}, but --part is {}; {fix}",
+                        quoted(text),
+                        quoted(name)
+                    )));
+                }
+                _ => {}
+            }
+        }
+        Ok(count)
     }
 
     /// Each axis has limits of its own, so it is a characteristic of its own. PC-DMIS writes `M` for no axis.
@@ -106,6 +131,13 @@ impl<'a> Row<'a> {
         Ok(unit.map_err(|cause| self.error(format_args!("the row has {cause}")))?.or(self.labels.get(Field::Unit)))
     }
 
+    /// What a plan's column `Required` says.
+    pub fn is_required(&self) -> Result<Option<bool>, Error> {
+        let answer = |word| verdicts::yes_or_no(word).or(matches!(word, "x" | "X").then_some(true));
+        let refuse = |word| self.error_in(Field::Required, format_args!("required is {}, not yes or no", quoted(word)));
+        self.get(Field::Required).map(|word| answer(word).ok_or_else(|| refuse(word))).transpose()
+    }
+
     /// The worst of all the row's verdicts.
     pub fn verdict(&self) -> Result<Option<Verdict>, Error> {
         let mut worst = None;
@@ -120,8 +152,14 @@ impl<'a> Row<'a> {
 
     /// Refuses anything in a column that is not understood.
     pub fn check_columns(&self) -> Result<(), Error> {
-        let is_a_fail = |(_, text): &(usize, &str)| words::listed(PLAIN_FAILS, &text.to_lowercase());
-        if let Some((at, text)) = self.all(Field::Detail).chain(self.all(Field::Piece)).find(is_a_fail) {
+        for (at, text) in self.all(Field::Other) {
+            self.headings.headings[at]
+                .check_harmless(&self.headings.title(at), text)
+                .map_err(|cause| self.error(cause))?;
+        }
+        let names =
+            [Field::Detail, Field::Piece, Field::Gauge, Field::By, Field::Unit, Field::Sample, Field::ToleranceText];
+        if let Some((at, text)) = names.into_iter().flat_map(|it| self.all(it)).find(|it| asides::is_a_fail(it.1)) {
             let title = self.headings.title(at);
             let fix = format!("if it is one, give --column verdict={}; {}", quoted(&title), or_ignore(&title));
             return Err(self.error(format_args!("{} looks like a verdict; {fix}", quoted(text))));

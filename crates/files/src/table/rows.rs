@@ -6,7 +6,8 @@ use super::fields::{Field, Heading, NUMBERS};
 use super::headings::Headings;
 use super::labels::{self, Labels};
 use super::row::Row;
-use crate::report::quoted;
+use super::sorting::{self, Sort, is_number};
+use crate::report::{or_ignore, quoted};
 use crate::text::{Lines, filled};
 use crate::{Error, Options, words};
 
@@ -15,6 +16,7 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 const MAX_PREAMBLE_ROWS: usize = 200;
 const MAX_PREAMBLE_BYTES: usize = 64 << 10;
 const MAX_COLUMNS: usize = 16_384;
+const HEADER_OR_RESULT: &str = "this may be a header or a row of results; load each table from a file of its own";
 
 pub(super) struct Table<'a> {
     text: &'a str,
@@ -40,13 +42,6 @@ fn records(text: &str, separator: u8) -> impl Iterator<Item = (usize, StringReco
 
 fn is_end(cell: &str) -> bool {
     words::listed("end endofreport endoffile endofdata", &words::split(cell).concat())
-}
-
-fn is_number(cell: &str) -> bool {
-    let cell = cell.trim();
-    !cell.is_empty()
-        && cell.chars().all(|c| c.is_ascii_digit() || ".,+-".contains(c))
-        && cell.contains(char::is_numeric)
 }
 
 fn header(cells: &StringRecord, options: &Options, needs: &[Field]) -> Option<Headings> {
@@ -94,52 +89,81 @@ impl<'a> Table<'a> {
         let (mut labels, mut current, mut start) = (Labels::default(), None::<Headings>, 0);
         // Why the rows since the last result are wrong, unless they turn out to stand above a header.
         let mut stray: Option<Error> = None;
+        // The same for a header that may be a row of results, unless rows turn out to stand below it.
+        let mut bare_header: Option<Error> = None;
+        // Whether anything stands between this row and the table's last.
+        let mut is_apart = false;
         let mut rows = records(self.text, self.separator).peekable();
         while let Some((end, cells)) = rows.next() {
             let raw = self.text[start..end].trim_start_matches('\n');
             let line = self.lines.at(end - raw.len());
             let at_line = |cause| Error::at(line, cause);
+            is_apart |= raw.len() < end - start;
             start = end;
             if width(&cells) == 0 || width(&cells) == 1 && is_end(&cells[0]) {
+                is_apart = true;
                 continue;
             }
+            let follows_the_table = !std::mem::replace(&mut is_apart, true);
+            let row =
+                current.as_ref().map(|headings| Row { line, cells: &cells, headings, labels: &labels, is_keyed: true });
             let may_be_header = end == self.body_offset || end > self.body_offset && !cells.iter().any(is_number);
-            if let Some(headings) = may_be_header.then(|| header(&cells, self.options, self.needs)).flatten() {
+            let mut headings = may_be_header.then(|| header(&cells, self.options, self.needs)).flatten();
+            let is_like_a_header = headings.is_some();
+            if let Some((row, other)) = row.as_ref().zip(headings.as_ref())
+                && sorting::has_a_result(row, other)
+            {
+                if !follows_the_table && other.fields_are_known() {
+                    return Err(at_line(HEADER_OR_RESULT.into()));
+                }
+                headings = None;
+            }
+            if let Some(headings) = headings {
                 headings.fault.clone().map_or(Ok(()), |fault| Err(at_line(fault)))?;
                 if let Some(heading) = headings.missing.iter().find(|heading| !labels.has_seen(heading)) {
                     return Err(at_line(format!("no column has the heading {} that --column names", quoted(heading))));
                 }
-                (current, stray) = (Some(headings), None);
+                if current.as_ref().is_none_or(|current| current.cells != headings.cells) {
+                    let doubt = (!headings.is_beyond_doubt()).then(|| at_line(HEADER_OR_RESULT.into()));
+                    std::mem::replace(&mut bare_header, doubt).map_or(Ok(()), Err)?;
+                }
+                (current, stray, is_apart) = (Some(headings), None, false);
                 continue;
             }
-            if let Some(headings) = &current {
-                let shape = self.check_shape(raw, &cells, headings).map_err(at_line);
-                let row = Row { line, cells: &cells, headings, labels: &labels };
-                let is_named = row.get(Field::Characteristic).is_some();
-                let is_result = shape.is_ok() && is_named && self.needs.iter().any(|&field| row.get(field).is_some());
-                let filled_count = cells.iter().filter_map(filled).count();
-                let label =
-                    (!is_result || filled_count == 2).then(|| labels::first_label(&cells, self.options)).flatten();
-                // Under two columns, `Serial,S2` has the shape of a result. `Serial,OK` is the check of a marking.
-                let verdict = || cells.iter().find_map(words::verdict);
-                let is_of_the_part = match label {
-                    Some(Field::Part | Field::PartNumber | Field::Unit) => verdict().is_none(),
-                    Some(Field::Verdict) => verdict() == Some(words::Verdict::Fail),
-                    _ => false,
-                };
-                let (is_label, is_title) =
-                    (label.is_some() && !is_result || is_of_the_part, !is_result && filled_count == 1);
-                if is_title && shape.is_ok() && is_named {
-                    // A section's title cannot be told from a characteristic that has no result.
-                    visit(&row)?;
-                } else if is_title && !is_label {
-                    stray.get_or_insert(shape.err().unwrap_or_else(|| row.error("the row names no characteristic")));
-                } else if !is_label {
-                    stray.take().map_or(shape, Err)?;
-                    row.check_columns()?;
-                    visit(&row)?;
-                    labels.a_row_follows();
-                    continue;
+            let mut may_be_a_name = false;
+            if let Some(row) = row {
+                self.check_quotes(raw, &cells, row.headings).map_err(at_line)?;
+                let shape = self.check_shape(raw, &cells, row.headings).map_err(at_line);
+                match sorting::sort(&row, shape.is_ok(), self.needs, self.options) {
+                    sort @ (Sort::Result | Sort::LikeALabel) => {
+                        stray.take().map_or(shape, Err)?;
+                        if let Some((line, label)) = &labels.blank {
+                            let cause = "is empty here, and the one above may not be for these rows; fill it in";
+                            return Err(Error::at(
+                                *line,
+                                format_args!("{} {cause}; {}", quoted(label), or_ignore(label)),
+                            ));
+                        }
+                        row.check_columns()?;
+                        visit(&Row { is_keyed: matches!(sort, Sort::Result) && !is_like_a_header, ..row })?;
+                        labels.a_row_follows();
+                        (bare_header, is_apart) = (None, false);
+                        continue;
+                    }
+                    Sort::Title if shape.is_ok() && row.get(Field::Characteristic).is_some() => {
+                        visit(&row)?;
+                        (bare_header, may_be_a_name) = (None, true);
+                    }
+                    Sort::Title => {
+                        stray
+                            .get_or_insert(shape.err().unwrap_or_else(|| row.error("the row names no characteristic")));
+                    }
+                    Sort::LabelOrResult => {
+                        let fix = "end a label with a colon, and give a characteristic another name";
+                        stray
+                            .get_or_insert(row.error(format_args!("this may be a label or a row of the table; {fix}")));
+                    }
+                    Sort::Labels => {}
                 }
             }
             let below = rows.next_if(|(_, below)| {
@@ -150,30 +174,38 @@ impl<'a> Table<'a> {
             });
             if let Some((end, below)) = below {
                 start = end;
-                for (at, value) in below.iter().enumerate().filter_map(|(at, value)| Some((at, filled(value)?))) {
+                for at in 0..cells.len().max(below.len()) {
+                    let value = below.get(at).and_then(filled);
                     labels.set(line, cells.get(at).unwrap_or_default().trim(), value, self.options).map_err(at_line)?;
                 }
             } else {
-                labels.read(line, &cells, self.options).map_err(at_line)?;
+                labels.read(line, &cells, may_be_a_name, self.options).map_err(at_line)?;
             }
             if current.is_some() && labels.is_waiting_for_a_table() {
                 let fix = "put it above a header, or give --ignore LABEL";
                 stray.get_or_insert(at_line(format!("this label may be for the rows above it or below it; {fix}")));
             }
         }
-        stray.map_or(Ok(labels), Err)
+        stray.or(bare_header.filter(|_| labels.has_rows)).map_or(Ok(labels), Err)
     }
 
-    /// Refuses a row whose cells may have slipped into the wrong columns, or have swallowed other rows.
-    fn check_shape(&self, raw: &str, cells: &StringRecord, headings: &Headings) -> Result<(), String> {
-        let header_width = width(&headings.cells);
-        let is_row = |line: &str| line.matches(char::from(self.separator)).count() + 1 >= header_width;
+    /// Refuses a cell that has swallowed others, as it does between two ditto marks.
+    fn check_quotes(&self, raw: &str, cells: &StringRecord, headings: &Headings) -> Result<(), String> {
+        let separator = char::from(self.separator);
+        let has_a_row = |cell: &str| cell.matches(separator).count() + 1 >= width(&headings.cells);
         let swallowed = |cell: &str| {
-            cell.contains('\n') && (raw.matches('"').count() % 2 == 1 || cell.split('\n').skip(1).any(is_row))
+            cell.contains('\n') && (raw.matches('"').count() % 2 == 1 || has_a_row(cell) || cell.starts_with(separator))
+                || cell.starts_with(separator) && cell.ends_with(separator)
         };
         if cells.iter().any(swallowed) {
-            return Err("a quotation mark opens here and does not close before the next row".into());
+            return Err("a quotation mark opens here and does not close in its cell; write out a ditto mark".into());
         }
+        Ok(())
+    }
+
+    /// Refuses a row whose cells may have slipped into the wrong columns.
+    fn check_shape(&self, raw: &str, cells: &StringRecord, headings: &Headings) -> Result<(), String> {
+        let header_width = width(&headings.cells);
         let digits = |at: usize| cells.get(at).is_some_and(|cell| cell.trim().parse::<i128>().is_ok());
         let mut numbers = NUMBERS.iter().filter_map(|&field| headings.column(field));
         let is_long = width(cells) > header_width;

@@ -5,9 +5,9 @@ use crate::number;
 use crate::report::quoted;
 use crate::words::{self, Verdict};
 
-pub(super) const FIELDS: [Field; 3] = [Field::Verdict, Field::Conforms, Field::Failed];
+pub(crate) const FIELDS: [Field; 3] = [Field::Verdict, Field::Conforms, Field::Failed];
 
-pub(super) fn yes_or_no(text: &str) -> Option<bool> {
+pub(crate) fn yes_or_no(text: &str) -> Option<bool> {
     match text.to_lowercase().as_str() {
         "yes" | "y" | "true" | "1" | "✓" | "✔" => Some(true),
         "no" | "n" | "false" | "0" => Some(false),
@@ -15,7 +15,7 @@ pub(super) fn yes_or_no(text: &str) -> Option<bool> {
     }
 }
 
-pub(super) fn read(field: Field, text: &str) -> Result<Option<Verdict>, String> {
+pub(crate) fn read(field: Field, text: &str) -> Result<Option<Verdict>, String> {
     let verdict = match (field, words::verdict(text), yes_or_no(text)) {
         // Nothing out of tolerance is no pass: machines also write that where there is no tolerance.
         (Field::Failed, word, answer) => {

@@ -139,7 +139,7 @@ fn a_pass_does_not_hide_limits_in_a_form_that_is_not_known() {
 fn limits_in_a_name_a_negative_zone_and_trouble_in_other_words_stop_the_part() {
     for (text, bad, good) in [
         ("Char,Value,Status\nBore 10 ±0.05,@,Pass\n", "10.2", "10.0"),
-        ("Char,Value,Status\n@,3,Pass\n", "Flatness 0.05", "Position 1.2"),
+        ("Char,Value,Status\n@,3,Pass\n", "Flatness 0.05", "Position 2"),
         ("Char,Requirement,Value\n1,Runout 0.05,@\n", "-0.09", "-0.04"),
         ("Char,Nominal,+Tol,-Tol,Value\n1,0,0.1,,@\n", "-0.3", "0.05"),
         ("Char,Description,Upper,Value\n1,@,0.1,-0.3\n", "Flatness of face A", "Radial offset"),

@@ -22,7 +22,7 @@ fn a_row_becomes_a_patch_that_names_its_line() {
     let patches = convert("a.csv", CLEAN, &Options::default());
     assert_eq!(
         patches.json_lines.lines().nth(1).unwrap(),
-        r#"{"kind":"measure","part":"SN-2","characteristic":"Ø bore","value":"12.700","verdict":"fail","unit":"mm","lower":"12.69","upper":"12.71","source":"a.csv:3"}"#
+        r#"{"kind":"measure","part":"SN-2","characteristic":"Ø bore","value":"12.700","verdict":"fail","unit":"mm","lower":"12.69","upper":"12.71","at":"unknown","source":"a.csv:3"}"#
     );
     assert_eq!((patches.count, patches.warnings.len()), (2, 0));
     let spaced = "Report\r\n\r\nchar,value,note\r\n\r\nA,1,\"two\r\nlines\"\r\n,,\r\nB,2,";
@@ -44,7 +44,7 @@ fn spreadsheet_habits_change_nothing() {
         CLEAN.replace(',', " , "),
         CLEAN.replace('\n', "\n\n,,,,,,\n"),
         format!("{}\n{body}", header.to_uppercase()),
-        format!("sep=,\nFinal inspection; line 4, 5\" flange\n\n{CLEAN}{header}\n"),
+        format!("sep=,\n\"Final inspection; line 4, 5\"\" flange\"\n\n{CLEAN}{header}\n"),
     ];
     for bytes in texts.map(String::into_bytes).into_iter().chain([utf16]) {
         assert_eq!(fields(&convert("a.csv", &bytes, &Options::default()), all), expected, "{bytes:?}");
@@ -147,14 +147,17 @@ fn two_parts_never_become_one() {
 }
 
 #[test]
-fn a_time_that_needs_a_guess_stays_in_the_source() {
-    let text = "char,value,date\nA,1,2026-03-04T10:00:00+01:00\nB,1,2026-03-04 10:00\nC,1,03/04/2026 10:00\n";
+fn a_local_time_stays_in_the_source() {
+    let text = "char,value,date\nA,1,2026-03-04T10:00:00+01:00\nB,1,2026-03-04 10:00\nC,1,03/24/2026 10:00\n";
     assert_eq!(
         read(text, "at source"),
-        ["2026-03-04T09:00:00Z a.csv:2", "_ a.csv:3 (2026-03-04 10:00)", "_ a.csv:4 (03/04/2026 10:00)"]
+        ["2026-03-04T09:00:00Z a.csv:2", "unknown a.csv:3 (2026-03-04 10:00)", "unknown a.csv:4 (03/24/2026 10:00)"]
     );
     let options = Options { utc_offset: Some("-05:00".parse().unwrap()), ..for_part("P") };
-    assert_eq!(fields(&convert("a.csv", text, &options), "at"), ["2026-03-04T09:00:00Z", "2026-03-04T15:00:00Z", "_"]);
+    assert_eq!(
+        fields(&convert("a.csv", text, &options), "at"),
+        ["2026-03-04T09:00:00Z", "2026-03-04T15:00:00Z", "2026-03-24T15:00:00Z"]
+    );
 }
 
 #[test]

@@ -47,7 +47,7 @@ fn limits_are_read_however_the_table_gives_them() {
         ("Char,Nominal,Tol,Value\npin,6,h7,@\n", "6.001", "5.990"),
         ("Char,Requirement,+Tol,-Tol,Results\n1,Ø4.00,0.1,-0.1,@\nEnd of report\n", "4.2", "4.0"),
         ("Char No.,Characteristic,Value,Note\n1,web,@,max 4.1\n", "4.2", "4.0"),
-        ("Char,Min,Max,Value\nweb,3.9,4.1,@\n", "4.2", "4.0"),
+        ("Char,Min Limit,Max Limit,Value\nweb,3.9,4.1,@\n", "4.2", "4.0"),
         ("Char,Nominal,+Tol,Bonus,Value\npos,0,0.2,0.05,@\n", "0.26", "0.24"),
         ("Char,Nominal,+Tol,-Tol,Bonus,Value\nhole,5,0.1,-0.1,0.2,@\n", "5.2", "5.1"),
         ("Char,Nominal,+Tol,Value,Min,Max\nform,0,0.2,0.1,@,0.05\n", "-0.3", "-0.05"),

@@ -8,7 +8,8 @@ pub const HEAD: &str = "K0100 2\r\nK1001/1 PN-9\r\nK2142/0 mm\r\n\
 
 #[track_caller]
 pub fn read(rest: &str, names: &str) -> Vec<String> {
-    fields(&convert("a.dfq", format!("{HEAD}{rest}"), &Options::default()), names)
+    let part = if rest.contains("K0014") || rest.contains("K1014") { "{serial}" } else { "{number}" };
+    fields(&convert("a.dfq", format!("{HEAD}{rest}"), &for_part(part)), names)
 }
 
 #[track_caller]
@@ -39,6 +40,8 @@ fn without_serials_each_part_number_is_a_part() {
     let patches = convert("a.dfq", &text, &Options::default());
     assert_eq!(fields(&patches, "part sample upper"), ["PN-9 _ 8.1", "PN-9 2 8.1", "PN-10 _ _"]);
     assert_eq!(patches.warnings[0], "a.dfq line 12: no serial number, so the part is \"PN-9\"");
+    let single = text.replace("K0001/1 8.2\n", "");
+    assert_refused("a.dfq", single, &Options::default(), "a.dfq line 12: the file has no serial number");
     assert_refused("a.dfq", &text, &for_part("P"), "different parts");
 }
 
@@ -65,7 +68,7 @@ fn doubtful_values_are_flagged() {
 #[test]
 fn a_local_time_needs_an_offset() {
     let text = format!("{HEAD}K0001/1 8\nK0004/1 2.3.2026/07:05:09\n");
-    assert_eq!(fields(&convert("a.dfq", &text, &for_part("P")), "at source"), ["_ a.dfq:12 (2.3.2026/07:05:09)"]);
+    assert_eq!(fields(&convert("a.dfq", &text, &for_part("P")), "at source"), ["unknown a.dfq:12 (2.3.2026/07:05:09)"]);
     let options = Options { utc_offset: Some("+01:00".parse().unwrap()), ..for_part("P") };
     assert_eq!(fields(&convert("a.dfq", &text, &options), "at source"), ["2026-03-02T06:05:09Z a.dfq:12"]);
 }

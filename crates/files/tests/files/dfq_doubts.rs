@@ -72,7 +72,7 @@ fn a_field_that_cannot_be_worked_out_refuses_the_file_until_it_is_ignored() {
     ] {
         let rest = format!("K0001/1 8\n{rest}");
         refused(&rest, &format!("--ignore \"{key}\""));
-        assert_eq!(convert("a.dfq", format!("{HEAD}{rest}"), &ignoring(key, Options::default())).count, 1);
+        assert_eq!(convert("a.dfq", format!("{HEAD}{rest}"), &ignoring(key, for_part("S1"))).count, 1);
     }
 }
 

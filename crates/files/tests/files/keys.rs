@@ -17,14 +17,38 @@ fn the_key_follows_content_and_meaning_but_not_the_name() {
 
 #[test]
 fn an_old_file_with_local_times_is_dated_in_the_past_and_keeps_the_key_that_it_had_without() {
-    let text = "char,value,date\nA,1,04.03.2021 10:00\nB,1,03/04/2021\n";
+    let text = "char,value,date\nA,1,04.03.2021 10:00\nB,1,13/04/2021\n";
     let options = Options { loading: Some(twinlaw_files::Loading::here_and_now()), ..for_part("P") };
     let dated = convert("a.csv", text, &options);
     assert_eq!(
         Vec::from_iter(crate::fields(&dated, "at").iter().map(|at| at[..9].to_owned())),
-        ["2021-03-0", "2021-04-0"]
+        ["2021-03-0", "2021-04-1"]
     );
     assert_eq!(dated.key, convert("a.csv", text, &for_part("P")).key);
+}
+
+/// The last release read less from each of these files, and gave them these keys.
+#[test]
+fn a_file_keeps_its_key_when_more_is_read_from_it() {
+    for (name, text, key) in [
+        (
+            "a.csv",
+            "Equipment: CMM-1\nGauge: G-7\nChar,Value,Date,Time\nWall 1.2 MIN,1.3,2026-03-02,07:05\n",
+            "file-cd9ddf4be19d0cc7",
+        ),
+        (
+            "a.csv",
+            "Inspection Date: 2026-03-02\nChar,Accept,Reject\nFinish,Yes,\nHeat Number,,X\n",
+            "file-3d10c8d664cfbc15",
+        ),
+        (
+            "a.dfq",
+            "K0100 1\nK1862 NOK\nK2001/1 C1\nK2415/1 4077\n10\x140\x1402.03.2026/07:05:09\n10\n",
+            "file-bbfba9e08c77d6f1",
+        ),
+    ] {
+        assert_eq!(&convert(name, text, &for_part("P")).key[..key.len()], key, "{text}");
+    }
 }
 
 #[test]

@@ -5,11 +5,15 @@ mod csv_exports;
 mod damage;
 mod dfq;
 mod dfq_doubts;
+mod every_cell;
 mod form3;
 mod keys;
 mod qif;
 mod qif_doubts;
+mod readings;
 mod remarks;
+mod sorting;
+mod tracing;
 
 use serde_json::Value;
 use twinlaw_files::{Options, Patches};

@@ -116,7 +116,9 @@ fn a_bonus_widens_the_zone() {
         upper(&format!("{AT_MMC}<MaximumToleranceValue>0.55</MaximumToleranceValue>"), "PASS", with_bonus),
         ["0.55"]
     );
-    assert_eq!(upper(AT_MMC, "PASS", "<Value>0.6</Value>"), ["_"]);
+    let unstated = file("Position", AT_MMC, &measurement("PASS", "<Value>0.6</Value>"));
+    assert_refused("a.qif", &unstated, &Options::default(), "--ignore Bonus");
+    assert_eq!(fields(&convert("a.qif", &unstated, &crate::ignoring("Bonus", Options::default())), "upper"), ["_"]);
     assert_eq!(upper(AT_MMC, "NOT_ANALYZED", "<Value>0.6</Value>"), ["0.5"]);
     assert_eq!(upper(&AT_MMC.replace("MAXIMUM", "REGARDLESS"), "PASS", with_bonus), ["0.5"]);
 }

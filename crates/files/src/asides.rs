@@ -1,0 +1,88 @@
+//! Text that is not recorded: titles, the fields that are known not to matter, and those that a shop names itself.
+//!
+//! Each is checked for what would make it matter after all.
+
+use crate::report::{or_ignore, quoted};
+use crate::table::{self, Field};
+use crate::words::{self, Verdict, listed};
+use crate::{callout, number, remarks};
+
+/// Unless its label is understood, text with one of these words may bear on the results.
+const BEARING: &str = "tol tolerance tolerances limit limits unit units inch inches mm µm um microns thou metric \
+    imperial scale offset deviation deviations result status verdict disposition serial sn ser";
+/// Beside a number, these name a gauge, a piece or a day.
+const NUMBERED: &str = "gauge gauges gage gages instrument equipment tool cmm part piece pn date";
+const DENIALS: &str = "no not non never bad false nicht nein";
+
+/// Unlike `F`, `no go` or `rework`, such a text is never the name of a zone, a check or an operation.
+pub(crate) fn is_a_fail(text: &str) -> bool {
+    words::verdict(text) == Some(Verdict::Fail) && !listed("f nogo rework", &words::split(text).concat())
+}
+
+/// For a field that is known not to matter. `name` is what `--ignore` calls it.
+pub(crate) fn check_harmless(name: &str, text: &str) -> Result<(), String> {
+    if is_a_fail(text) || remarks::reports_trouble(text) {
+        return Err(format!("{name} holds {}, which may be a verdict; {}", quoted(text), or_ignore(name)));
+    }
+    Ok(())
+}
+
+/// Whether the text has a code or a number that is not that of a document, as `Micrometer 1042` has.
+pub(crate) fn has_a_code(text: &str) -> bool {
+    let words = words::split(text);
+    let mut uncited = words.iter().take_while(|word| !listed(callout::CITATIONS, word));
+    uncited.any(|word| word.contains(char::is_numeric))
+}
+
+/// For a field whose label the shop has chosen, as a QIF attribute's. Its text must be searched as a remark too.
+pub(crate) fn check_own(name: &str, label: &str, text: &str) -> Result<(), String> {
+    let may_matter = match table::field_of_label(label) {
+        _ if words::is_nothing(text) || words::tells_of_trouble(text) => false,
+        Some(Field::Other | Field::By | Field::Piece | Field::Remark) => is_a_fail(text),
+        Some(field) if table::VERDICTS.contains(&field) => {
+            !table::read_verdict(field, text).is_ok_and(|verdict| verdict != Some(Verdict::Fail))
+        }
+        Some(_) => true,
+        None => {
+            let is_about_trouble = words::tells_of_trouble(label) && words::verdict(text).is_none();
+            text.contains(char::is_numeric) || is_about_trouble || is_a_fail(text) || table::yes_or_no(text).is_some()
+        }
+    };
+    if may_matter {
+        let (label, text) = (quoted(label), quoted(text));
+        return Err(format!("{label} is {text}, which may bear on the results and is not read; {}", or_ignore(name)));
+    }
+    Ok(())
+}
+
+/// For text with no label. A title may have only words and small counts, such as `Final inspection, line 4`. In a
+/// table, the text may also be the name of a characteristic that has no result.
+pub(crate) fn check_title(text: &str, may_be_a_name: bool) -> Result<(), String> {
+    // Results with another separator, or with none, look like one cell of text.
+    let is_decimal = |word: &&str| word.contains(['.', ',']) && number::parse(&word.replace(',', ".")).is_some();
+    let decimals =
+        text.split([' ', ';', '|', '\t']).map(|word| word.trim_end_matches(['.', ','])).filter(is_decimal).count();
+    if decimals > usize::from(!text.contains([';', '|', '\t'])) {
+        return Err(format!("{} looks like results outside a table; {}", quoted(text), or_ignore(text)));
+    }
+    let words = words::split(&text.to_lowercase().replace("s/n", "sn").replace("p/n", "pn"));
+    let has = |list| words.iter().any(|word| listed(list, word.trim_end_matches(char::is_numeric)));
+    let is_plain = |token: &str| {
+        let token = token.trim_matches(|c: char| !c.is_alphanumeric());
+        !token.contains(char::is_numeric)
+            || token.starts_with("AS9102")
+            || token.len() <= 2 && token.parse::<u8>().is_ok()
+    };
+    let is_title = text.split_whitespace().all(is_plain)
+        && text.contains(char::is_alphabetic)
+        && !has(DENIALS)
+        && !is_a_fail(text)
+        && table::yes_or_no(text).is_none();
+    let is_mute = !text.contains(char::is_alphanumeric);
+    let may_bear = text.contains('±') || has(BEARING) || has(NUMBERED) && text.contains(char::is_numeric);
+    if !words::tells_of_trouble(text) && (may_bear || !(is_title || is_mute || may_be_a_name)) {
+        let fix = "write it as a label and a value, such as Serial:, Gauge:, Date: or Unit:";
+        return Err(format!("{} may bear on the results; {fix}; {}", quoted(text), or_ignore(text)));
+    }
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! With which gauges and when each value of a DFQ file was measured.
+//!
+//! In a line of values, a time or gauge that is left off is that of the characteristic's value before. Some programs
+//! also hand it on to the next characteristic, and some to keyed values. A gauge is in doubt there.
+
+use std::collections::HashMap;
+
+use super::fields::{File, Value};
+use super::keys::{self, *};
+use crate::sheet::Sheet;
+use crate::time::When;
+use crate::{Error, Options};
+
+pub(super) struct Trace<'a> {
+    pub when: Option<When>,
+    pub gauges: Vec<&'a str>,
+    /// Those that stand for them in the [key](crate::key).
+    pub keyed_gauges: Vec<&'a str>,
+}
+
+/// The last text of [`TIME`] and of [`GAUGE`], by key and characteristic. Index 0 is for the whole file.
+#[derive(Default)]
+pub(super) struct Tracing<'a>(HashMap<(u16, usize), &'a str>);
+
+/// A gauge's numbers. Its description counts where there is no number, or where it may hold one itself.
+fn names<'a>(file: &File<'a>, keys: &[u16], index: usize) -> Vec<&'a str> {
+    let text = |key| file.text(key, index).filter(|&text| text != "0" && !crate::words::is_nothing(text));
+    let is_a_name = |key, own: &str| key != keys[1] || text(keys[0]).is_none() || own.contains(char::is_numeric);
+    keys.iter().filter_map(|&key| text(key).filter(|own| is_a_name(key, own))).collect()
+}
+
+impl<'a> Tracing<'a> {
+    pub fn next(
+        &mut self,
+        file: &File<'a>,
+        value: &Value<'a>,
+        options: &Options,
+        sheet: &mut Sheet,
+    ) -> Result<Trace<'a>, Error> {
+        let (index, part) = (value.characteristic, file.parts[&value.characteristic]);
+        for (key, text) in [TIME, GAUGE].into_iter().filter_map(|key| Some((key, value.get(key)?))) {
+            self.0.extend([((key, index), text), ((key, 0), text)]);
+        }
+        let last = |key, index| self.0.get(&(key, index)).copied();
+        let taken_over = |key| value.get(key).or(last(key, index).filter(|_| value.is_in_a_line));
+        let is_set = |text: &&str| *text != "0";
+
+        let mut own = taken_over(GAUGE).filter(is_set);
+        let described = names(file, &CHARACTERISTIC_GAUGE, index);
+        if taken_over(GAUGE).is_none()
+            && let Some(above) = last(GAUGE, index).or(last(GAUGE, 0).filter(|_| described.is_empty())).filter(is_set)
+        {
+            own = options.blank_gauge(above).map_err(|cause| Error::at(value.line, cause))?;
+        }
+        let listed = own.and_then(|number| number.parse().ok()).map(|at| names(file, &CATALOGUE_GAUGE, at));
+        let gauges = [Vec::from_iter(own), described, listed.unwrap_or_default(), names(file, &PART_GAUGE, part)];
+
+        let first_of = |keys: &[u16], index| keys[..2].iter().find_map(|&key| file.text(key, index));
+        let first = value.get(GAUGE).filter(is_set).or(first_of(&CHARACTERISTIC_GAUGE, index));
+        let second = first_of(&PART_GAUGE, part).filter(|&of_part| Some(of_part) != first);
+
+        let time = taken_over(TIME).or(last(TIME, 0).filter(|_| value.is_in_a_line)).map(|text| (TIME, text));
+        let of = |keys: &[u16], index| keys.iter().filter_map(|&key| Some((key, file.text(key, index)?))).collect();
+        let levels: [Vec<_>; 3] = [Vec::from_iter(time), of(&CHARACTERISTIC_TIMES, index), of(&PART_TIMES, part)];
+        let levels = levels.map(|level| {
+            Vec::from_iter(level.into_iter().filter(|it| is_set(&it.1)).map(|(key, text)| (keys::name(key), text)))
+        });
+        let levels = levels.each_ref().map(|level| Vec::from_iter(level.iter().map(|(name, text)| (&**name, *text))));
+        let when = sheet.times.add(value.line, &levels.each_ref().map(Vec::as_slice))?;
+        Ok(Trace { when, gauges: gauges.concat(), keyed_gauges: first.into_iter().chain(second).collect() })
+    }
+}

@@ -1,0 +1,68 @@
+//! The gauges that a text names. A recall finds only a gauge's exact name.
+
+use crate::report::quoted;
+use crate::{GaugeList, Options, words};
+
+/// The most gauges that one value may rest on.
+pub(crate) const GAUGES_MAX: usize = 32;
+const DITTOS: &str = "\" '' “ ” „ 〃 ″ ditto do. same dito dto.";
+
+fn pieces(text: &str) -> impl Iterator<Item = &str> {
+    let pieces = text.split([',', ';', '&', '+']).flat_map(|piece| piece.split(" / "));
+    pieces.flat_map(|piece| piece.split(" and ")).map(str::trim)
+}
+
+fn has_digit(text: &str) -> bool {
+    text.contains(char::is_numeric)
+}
+
+/// `G-3, G-7` is plainly two gauges. Any other text is left whole.
+pub(crate) fn plain_list(text: &str) -> Vec<&str> {
+    let is_code = |piece: &str| piece.starts_with(char::is_alphabetic) && piece.ends_with(char::is_numeric);
+    if pieces(text).all(is_code) { pieces(text).collect() } else { vec![text] }
+}
+
+/// The gauges in the text if it is a list. `Caliper, 150 mm` and `1/4-20 plug` are none.
+fn as_list(text: &str) -> Vec<&str> {
+    let is_size =
+        |piece: &str| words::unit(piece.trim_start_matches(|c: char| !c.is_alphabetic() && c != '"')).is_some();
+    let pieces = pieces(text).flat_map(|piece| piece.split(['\n', '|'])).map(str::trim);
+    let names = pieces.filter(|piece| !piece.is_empty() && !is_size(piece)).flat_map(|piece| {
+        let tokens: Vec<_> = piece.split([' ', '\t', '/']).filter(|token| !token.is_empty()).collect();
+        let codes = tokens.iter().filter(|token| token.starts_with(char::is_alphabetic) && has_digit(token));
+        let is_list = codes.count() > 1 || tokens.iter().all(|token| has_digit(token));
+        if is_list { tokens.into_iter().filter(|token| has_digit(token)).collect() } else { vec![piece] }
+    });
+    names.collect()
+}
+
+/// Each gauge that the texts name, once.
+pub(crate) fn all<'a>(texts: &[&'a str], options: &Options) -> Result<Vec<&'a str>, String> {
+    let mut gauges = Vec::new();
+    for &text in texts {
+        if words::listed(DITTOS, &text.to_lowercase()) {
+            return Err(format!("the gauge {} stands for another one; write its name", quoted(text)));
+        }
+        let listed = if options.gauge_list == Some(GaugeList::One) { vec![text] } else { plain_list(text) };
+        for piece in listed {
+            let names = match (as_list(piece), options.gauge_list) {
+                (names, Some(GaugeList::Several)) if names.len() > 1 => names,
+                (names, None) if names.len() > 1 => {
+                    let fix = "give --gauge-list one or --gauge-list several";
+                    return Err(format!("{} may be one gauge or several; {fix}", quoted(piece)));
+                }
+                _ => vec![piece],
+            };
+            for name in names {
+                if gauges.contains(&name) {
+                    continue;
+                }
+                if gauges.len() == GAUGES_MAX {
+                    return Err(format!("the value has more than {GAUGES_MAX} gauges"));
+                }
+                gauges.push(name);
+            }
+        }
+    }
+    Ok(gauges)
+}

@@ -1,0 +1,81 @@
+//! What a QIF file may say of its results beside them, in places that no reader of a measurement looks at.
+
+use super::document::Element;
+use super::schema;
+use crate::report::{or_ignore, quoted};
+use crate::{Error, Options, asides, words};
+
+/// The elements whose attributes are remarks, by the end of their tags.
+const REMARKED: [&str; 5] =
+    ["CharacteristicMeasurement", "MeasurementResults", "ActualComponent", "InspectionTraceability", "Traceability"];
+/// Each of these is one text.
+const LEAVES: &str = "Value MinValue MaxValue Bonus SerialNumber TimeStamp NonConformanceDesignator DatumsOk Error \
+    InspectionStart InspectionEnd ReportPreparationDate FeatureName CharacteristicStatusEnum InspectionStatusEnum";
+/// How the tags of lists end, and those of their members.
+const LISTS: [(&str, &str); 7] = [
+    ("MeasurementResultsSet", "MeasurementResults"),
+    ("ActualComponentSets", "ActualComponentSet"),
+    ("ActualComponentSet", "ActualComponent"),
+    ("MeasuredFeatures", "FeatureMeasurement"),
+    ("CharacteristicMeasurements", "CharacteristicMeasurement"),
+    ("Errors", "Error"),
+    ("Ids", "Id"),
+];
+
+pub(super) fn check(root: Element, options: &Options) -> Result<(), Error> {
+    let of_the_file = ["Attributes", "Header"].into_iter().flat_map(|tag| root.at(tag)).flat_map(Element::descendants);
+    let of_results = root.at("Results").into_iter().flat_map(Element::descendants);
+    for element in of_the_file.chain(of_results).filter(|element| !options.ignores(element.tag())) {
+        let (tag, parent) = (element.tag(), element.parent().map_or("", Element::tag));
+        let room = match tag {
+            "Status" | "InspectionStatus" => 1,
+            _ if words::listed(LEAVES, tag) || tag.ends_with("Id") => 0,
+            _ => usize::MAX,
+        };
+        let member = LISTS.iter().find(|list| tag.ends_with(list.0)).map_or("", |list| list.1);
+        let mut children = element.children().filter(|child| !options.ignores(child.tag())).enumerate();
+        if let Some((_, child)) = children.find(|(place, child)| *place >= room || !child.tag().ends_with(member)) {
+            return Err(child.error(format_args!("{} in {tag} is not known; {}", child.tag(), or_ignore(child.tag()))));
+        }
+        if parent == "MeasuredFeatures" {
+            schema::FEATURE.check(element, options)?;
+        }
+        let checked = match (tag, parent) {
+            (_, "Attributes") if options.ignores(parent) => Ok(()),
+            (_, "Attributes") => attribute(element, options),
+            ("Description", "Header") => unread(tag, element.text()),
+            ("NotableEventId", "NotedEvent") => unread(tag, element.target()?.text_at("Description")),
+            // Those of an inspection are remarks. These may have come from another file.
+            ("Id", "NotedEventIds") if !options.ignores(parent) => {
+                let event = element.target()?;
+                unread(parent, event.text_at("Description").filter(|_| event.identity().0 != element.identity().0))
+            }
+            _ => Ok(()),
+        };
+        checked.map_err(|cause| element.error(cause))?;
+    }
+    Ok(())
+}
+
+fn attribute(element: Element, options: &Options) -> Result<(), String> {
+    let name = element.attribute("name").unwrap_or(element.tag());
+    if options.ignores(name) {
+        return Ok(());
+    }
+    if element.children().next().is_some() || element.text().is_some() {
+        return Err(format!("the data in the attribute {} is not read; {}", quoted(name), or_ignore(name)));
+    }
+    let owner = element.parent().and_then(Element::parent).map_or("", Element::tag);
+    if !REMARKED.iter().any(|end| owner.ends_with(end)) {
+        unread(name, element.attribute("value"))?;
+    }
+    element.attribute("value").map_or(Ok(()), |text| asides::check_own(name, name, text))
+}
+
+/// For free text that is about no one part.
+fn unread(name: &str, text: Option<&str>) -> Result<(), String> {
+    match text.filter(|text| words::tells_of_trouble(text)) {
+        Some(text) => Err(format!("{} tells of trouble, but not of which part; {}", quoted(text), or_ignore(name))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,135 @@
+//! With which devices and when a QIF measurement was made, wherever the file says so.
+
+use super::document::Element;
+use crate::gauges::GAUGES_MAX;
+use crate::report::or_ignore;
+use crate::sheet::Sheet;
+use crate::time::{Stated, When};
+use crate::{Error, Options};
+
+const DEVICES: &str = "MeasurementDeviceIds";
+
+/// What holds for all the measurements of one `MeasurementResults`.
+pub(super) struct Inspection<'a, 'o> {
+    options: &'o Options,
+    traces: [Option<Element<'a>>; 2],
+    /// The devices and sensors that its traceability and its sets of points name.
+    devices: Vec<Element<'a>>,
+    /// Those of all its features, for a measurement that names no feature.
+    of_features: Vec<Element<'a>>,
+    /// The file's list of devices, unless the user has said that it does not matter.
+    resources: Option<Element<'a>>,
+}
+
+pub(super) struct Trace<'a> {
+    pub when: Option<When>,
+    /// The devices that the file names for the measurement elsewhere than in it or its item.
+    devices: Vec<Element<'a>>,
+    resources: Option<Element<'a>>,
+}
+
+/// The distinct targets, or enough of them to show that they are too many.
+fn targets<'a>(references: impl Iterator<Item = Element<'a>>) -> Result<Vec<Element<'a>>, Error> {
+    let mut found: Vec<Element> = Vec::new();
+    for reference in references {
+        let target = reference.target()?;
+        if found.len() <= GAUGES_MAX && found.iter().all(|other| other.identity() != target.identity()) {
+            found.push(target);
+        }
+    }
+    Ok(found)
+}
+
+impl<'a, 'o> Inspection<'a, 'o> {
+    pub fn of(
+        root: Element<'a>,
+        results: Element<'a>,
+        traces: [Option<Element<'a>>; 2],
+        options: &'o Options,
+    ) -> Result<Self, Error> {
+        let of_points =
+            results.list("MeasuredPointSets").flat_map(|set| [set.at("MeasurementDeviceId"), set.at("SensorId")]);
+        let of_traces = traces.into_iter().flatten().flat_map(|trace| trace.list(DEVICES));
+        Ok(Self {
+            options,
+            traces,
+            devices: targets(of_traces.chain(of_points.flatten()))?,
+            of_features: targets(results.list("MeasuredFeatures").flat_map(|feature| feature.list(DEVICES)))?,
+            resources: root.at("MeasurementResources/MeasurementDevices").filter(|it| !options.ignores(it.tag())),
+        })
+    }
+
+    /// `stamped` are the elements whose `TimeStamp` is the value's own.
+    pub fn when(
+        &self,
+        line: usize,
+        stamped: &[Element<'a>],
+        component: Option<Element<'a>>,
+        sheet: &mut Sheet,
+    ) -> Result<Option<When>, Error> {
+        let of = |elements: &[Option<Element<'a>>], tags: &[&'static str]| -> Vec<Stated<'a>> {
+            let tags = || tags.iter().filter(|tag| !self.options.ignores(tag));
+            let texts = |element: Element<'a>| tags().filter_map(move |&tag| Some((tag, element.text_at(tag)?)));
+            elements.iter().copied().flatten().flat_map(texts).collect()
+        };
+        let span = ["InspectionStart", "InspectionEnd"];
+        let of_component = component.and_then(|component| component.at("Traceability"));
+        let levels = [
+            of(&Vec::from_iter(stamped.iter().copied().map(Some)), &["TimeStamp"]),
+            of(&[self.traces[0], of_component], &span),
+            of(&self.traces[1..], &span),
+            of(&[self.traces[0], self.traces[1], of_component], &["ReportPreparationDate"]),
+        ];
+        sheet.times.add(line, &levels.each_ref().map(Vec::as_slice))
+    }
+
+    pub fn trace(
+        &self,
+        measurement: Element<'a>,
+        component: Option<Element<'a>>,
+        sheet: &mut Sheet,
+    ) -> Result<Trace<'a>, Error> {
+        let features = measurement.list("FeatureMeasurementIds").filter_map(|id| id.target().ok());
+        let mut features: Vec<_> = features.collect();
+        for id in features.iter().filter_map(|feature| feature.at("ActualComponentId")) {
+            if component.map(Element::identity) != Some(id.target()?.identity()) {
+                return Err(id.error("this feature is of another component than the measurement that rests on it"));
+            }
+        }
+        let of_component =
+            component.into_iter().flat_map(|component| component.list("Traceability/MeasurementDeviceIds"));
+        let mut devices = targets(features.iter().flat_map(|feature| feature.list(DEVICES)).chain(of_component))?;
+        devices.extend(&self.devices);
+        if features.is_empty() {
+            devices.extend(&self.of_features);
+        }
+        features.insert(0, measurement);
+        let when = self.when(measurement.line(), &features, component, sheet)?;
+        Ok(Trace { when, devices, resources: self.resources })
+    }
+}
+
+impl<'a> Trace<'a> {
+    /// The names and serial numbers of a measurement's devices, and the names that stand for them in the
+    /// [key](crate::key). `allowed` are its item's devices, which stand for a measurement that names none.
+    pub fn gauges(
+        &self,
+        measurement: Element<'a>,
+        allowed: &[Element<'a>],
+    ) -> Result<(Vec<&'a str>, Vec<&'a str>), Error> {
+        let own: Vec<_> = measurement.list(DEVICES).take(GAUGES_MAX + 1).collect();
+        let devices = if own.is_empty() { allowed } else { &own }.iter().map(|id| id.target());
+        let mut devices = devices.collect::<Result<Vec<_>, _>>()?;
+        let keyed = devices.iter().filter_map(|device| device.text_at("Name")).collect();
+        devices.extend(&self.devices);
+        if let Some(resources) = self.resources.filter(|_| devices.is_empty()) {
+            devices.extend(resources.children().take(2));
+            if devices.len() > 1 {
+                let cause = "the measurement does not say which of the file's devices it was made with";
+                return Err(measurement.error(format_args!("{cause}; {}", or_ignore(resources.tag()))));
+            }
+        }
+        let names = devices.iter().flat_map(|device| [device.text_at("Name"), device.text_at("SerialNumber")]);
+        Ok((names.flatten().collect(), keyed))
+    }
+}
