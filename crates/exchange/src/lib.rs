@@ -45,7 +45,7 @@ pub use link::PlantLink;
 pub use problem::{Deferral, Delay, Problem};
 pub use seam::*;
 pub use status::{CatchUpStatus, PeerStatus, RefusalStatus, Status};
-pub use tablet::Delivered;
+pub use tablet::{Delivered, Reached, Stretch};
 pub use touch::{Lease, TOUCH_MS};
 pub use transfer::{write_spool, write_suffix};
 pub use tuning::{Timer, Tuning};

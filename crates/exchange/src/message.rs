@@ -8,7 +8,7 @@ use crate::transfer::message::{End, Staged, Want};
 use crate::watch::message::{Ending, Question, Response};
 use crate::{Problem, Standing};
 use bytes::Bytes;
-use twinlaw_history::{Hash, PhotoId, Prefix, Tip, WriterId, cbor_enum, cbor_struct};
+use twinlaw_history::{Hash, PhotoId, Prefix, SealNumber, Tip, WriterId, cbor_enum, cbor_struct};
 use twinlaw_store::Missing;
 
 pub(crate) const PROTOCOL_VERSION: u64 = 3;
@@ -21,6 +21,9 @@ pub(crate) type TransferId = u64;
 
 /// One seal of one writer's chain.
 pub(crate) type ChainTip = (WriterId, Tip);
+
+/// The number of the seal before some packs of a chain. None if the chain begins with them.
+pub(crate) type Floor = Option<SealNumber>;
 
 #[derive(Debug, Clone)]
 pub(crate) enum Message {
@@ -234,8 +237,10 @@ pub(crate) enum OfferKind {
     Hand,
     /// A root's tip in a hello. It is a hand-over that needs no outcome, since nearly always both ends have it.
     Root,
+    /// A tablet's hand-over. It will send the packs above this floor, and the receiver must have them all.
+    HandAbove(Floor),
 }
-cbor_enum!(OfferKind, "a kind of offer" { 0 => Announce, 1 => Covered(cover), 2 => Hurry, 3 => Hand, 4 => Root });
+cbor_enum!(OfferKind, "a kind of offer" { 0 => Announce, 1 => Covered(cover), 2 => Hurry, 3 => Hand, 4 => Root, 5 => HandAbove(floor) });
 
 #[derive(Debug, Clone)]
 pub(crate) enum Outcome {

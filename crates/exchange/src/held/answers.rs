@@ -2,7 +2,7 @@
 
 use super::Held;
 use super::room::Waiting;
-use crate::message::{ChainTip, Outcome};
+use crate::message::{ChainTip, Floor, Outcome};
 use crate::safe::Safe;
 use crate::{LinkId, Node, Problem};
 use std::collections::BTreeSet;
@@ -16,15 +16,29 @@ const UNADMITTED_MAX: usize = 8;
 
 impl Held {
     /// What this node holds unadmitted of a chain, next after its log. With
-    /// `durable`, what it holds only in memory is asked for again.
-    pub fn unadmitted(&self, node: &Node, writer: WriterId, durable: bool) -> Vec<Tip> {
+    /// `durable`, what it holds only in memory is asked for again. A carrier leaves out what has a gap above the `floor`
+    /// from which the peer would send.
+    pub fn unadmitted(&self, node: &Node, writer: WriterId, durable: bool, floor: Floor) -> Vec<Tip> {
         // The root's chain is admitted and not carried, so a pack after a gap says nothing of those before it.
         if node.is_whole() || node.is_root(writer) || self.has_writer(writer) {
             self.gapless(node, writer, durable).tips().rev().take(UNADMITTED_MAX).collect()
         } else {
             let shelved = self.shelf().tips(Some(writer)).into_iter().map(|(_, tip)| tip);
+            let shelved = shelved.filter(|tip| !self.has_gap(node, (writer, *tip), floor));
             self.shelf().released(writer).chain(shelved).rev().take(UNADMITTED_MAX).collect()
         }
+    }
+
+    /// Whether a tip is on the shelf, and a pack before it with a number above `floor` is not here.
+    pub fn has_gap(&self, node: &Node, (writer, tip): ChainTip, floor: Floor) -> bool {
+        // The store drops a suffix that it finds damaged.
+        let is_saved = |tip: &Tip| self.shelf.ids(writer, *tip).any(|id| node.host().store().shelf().contains(id));
+        let first = self.shelf.stretch(writer, tip).take_while(is_saved).last();
+        let before = first.map_or(Some(tip), |first| self.shelf.previous(writer, first));
+        let is_lacking =
+            |before: Tip| !node.holds(writer, before) && !self.shelf.released(writer).any(|it| it == before);
+        self.shelf.is_shelved(writer, tip)
+            && before.is_some_and(|before| Some(before.number) > floor && is_lacking(before))
     }
 
     /// The ends of a plant's ticks that are on the shelf here, and go on from the log with no gap.

@@ -1,7 +1,7 @@
 //! The tips that peers have shown or handed over, until this node has dealt with them.
 
 use super::{FIRST_TIP, LAST_TIP};
-use crate::message::ChainTip;
+use crate::message::{ChainTip, Floor};
 use crate::{LinkId, Node};
 use std::collections::BTreeMap;
 use twinlaw_history::{Tip, WriterId};
@@ -19,6 +19,8 @@ const RETRY_PATIENCE_MS: u64 = 5_000;
 pub(crate) struct Owed {
     /// True where the peer waits for an outcome.
     tips: BTreeMap<(WriterId, Tip, LinkId), bool>,
+    /// For tablets' hand-overs, the number above which the peer has packs that it has yet to send.
+    floors: BTreeMap<(LinkId, ChainTip), Floor>,
     /// Deferred tips that have no outcome yet, since their causes may be among the rest of what the link brings.
     postponed: BTreeMap<LinkId, Postponed>,
 }
@@ -33,7 +35,21 @@ struct Postponed {
 impl Owed {
     pub fn forget_link(&mut self, link: LinkId) {
         self.tips.retain(|(_, _, owner), _| *owner != link);
+        self.floors.retain(|(owner, _), _| *owner != link);
         self.postponed.remove(&link);
+    }
+
+    pub fn floor(&self, link: LinkId, tip: ChainTip) -> Option<Floor> {
+        self.floors.get(&(link, tip)).copied()
+    }
+
+    pub fn set_floor(&mut self, link: LinkId, tip: ChainTip, floor: Floor) {
+        self.floors.insert((link, tip), floor);
+    }
+
+    /// The tip has been answered for, or the peer has sent all that it has before it.
+    pub fn clear_floor(&mut self, link: LinkId, tip: ChainTip) {
+        self.floors.remove(&(link, tip));
     }
 
     pub fn has(&self, writer: WriterId, link: LinkId) -> bool {

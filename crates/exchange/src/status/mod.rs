@@ -40,7 +40,7 @@ pub struct Status {
     /// The latest of a tablet's own seals that one plant is known to have saved, and that two are.
     pub at_plant: Option<Tip>,
     pub at_two_plants: Option<Tip>,
-    /// What plants have saved of a tablet's own chain, on each of its branches.
+    /// What plants have saved of all that a tablet must deliver.
     #[serde(skip)]
     pub delivered: crate::Delivered,
     /// Why a tablet's latest suffix was not admitted.

@@ -1,70 +1,29 @@
 //! A tablet's duty to its own packs and those it carries: to offer them to every peer, and to mark what two plants have.
 
-use crate::message::{ChainTip, Message, Outcome, hand};
+use super::marks::{Delivered, Marks, Reached, Stretch, is_tablet, lower, raise};
+use crate::held::Held;
+use crate::message::{ChainTip, Message, Offer, OfferKind, Outcome};
 use crate::note::Hint;
-use crate::{Host, LinkId, Node, Problem};
-use std::collections::BTreeMap;
+use crate::{Commit, Host, LinkId, Node, Problem};
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Role, Tip, WriterId, cbor_struct};
-use twinlaw_store::{Snapshot, Verified};
+use twinlaw_history::{Hash, Role, Tip, WriterId};
+use twinlaw_store::{SealFacts, Snapshot, Verified};
 
 const NOTE: &str = "marks";
 /// How often the gap between offers doubles while nothing happens.
 const OFFER_DOUBLINGS_MAX: u32 = 4;
 
-/// The latest seal on each branch of a tablet's own chain that a plant is known to have saved.
-#[derive(Debug, Default, Clone, PartialEq, Eq)]
-pub struct Delivered {
-    pub packs: Vec<Tip>,
-    /// The same for the photos that those packs cite, which a plant fetches after them.
-    pub photos: Vec<Tip>,
-}
-cbor_struct!(Delivered { packs, photos });
-
-/// What plants have said. A mark never keeps anything from a plant: it only spares other tablets, so losing it or
-/// restoring an old one costs nothing but bytes.
-#[derive(Debug, Default, Clone)]
-struct Marks {
-    /// The latest seal on each branch of each chain that two plants hold, with its photos.
-    safe: Vec<ChainTip>,
-    /// Other tablets' chains in a whole-history tablet's log that are not safe yet.
-    passing: Vec<WriterId>,
-    delivered: Delivered,
-}
-cbor_struct!(Marks { safe, passing, delivered });
-
-/// The marks as release 0.1.0 wrote them. They say nothing of photos.
-struct FirstMarks {
-    safe: Vec<ChainTip>,
-    passing: Vec<WriterId>,
-    saved: Option<Tip>,
-}
-cbor_struct!(FirstMarks { safe, passing, saved });
-
-impl Marks {
-    fn read(bytes: &[u8]) -> Option<Marks> {
-        Marks::from_cbor(bytes).ok().or_else(|| {
-            let FirstMarks { safe, passing, saved } = FirstMarks::from_cbor(bytes).ok()?;
-            Some(Marks { safe, passing, delivered: Delivered { packs: Vec::from_iter(saved), photos: Vec::new() } })
-        })
-    }
-}
-
-/// Moves the mark on `tip`'s branch up to it, and drops marks on seals that the log does not have. False if that mark was
-/// there or further already.
-fn raise(marks: &mut Vec<Tip>, (writer, tip): ChainTip, held: &Snapshot) -> bool {
-    if marks.iter().any(|mark| *mark == tip || held.descends(writer, *mark, tip).unwrap_or(false)) {
-        return false;
-    }
-    let is_held = |mark: Tip| held.holds_seal(writer, mark).unwrap_or(false);
-    marks.retain(|mark| is_held(*mark) && !held.descends(writer, tip, *mark).unwrap_or(false));
-    marks.push(tip);
-    true
+fn is_passed_on(node: &Node, seal: &SealFacts) -> bool {
+    node.role() == Role::Tablet && seal.role == Role::Tablet && seal.writer != node.me()
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Carrier {
+    me: WriterId,
     marks: Marks,
+    /// Where each commit of other tablets' packs starts, until it is known whether it came from a plant.
+    unsorted: BTreeMap<Hash, u64>,
     /// The tip whose next outcome on each link says nothing of its photos.
     photos_awaited: BTreeMap<LinkId, ChainTip>,
     note: Hint,
@@ -79,12 +38,25 @@ pub(crate) struct Carrier {
 
 impl Carrier {
     pub fn new(host: &dyn Host) -> Self {
-        let marks = host.note(NOTE).and_then(|bytes| Marks::read(&bytes));
-        Carrier { marks: marks.unwrap_or_default(), ..Carrier::default() }
+        let (me, log) = (host.identity().id(), host.store().snapshot());
+        if host.identity().role() != Role::Tablet {
+            return Carrier::default();
+        }
+        let note = host.note(NOTE);
+        let mut carrier = Carrier { me, marks: Marks::load(note.as_deref(), me, &log), ..Carrier::default() };
+        if host.store().shelf().list().is_empty() {
+            carrier.marks.delivered.shelved.clear();
+        }
+        // If the log has been cut, other packs will come at the positions that were sorted.
+        if carrier.marks.sorted > log.position().0 || note.is_some_and(|note| note != carrier.marks.to_save().to_cbor())
+        {
+            carrier.note.on_changed();
+        }
+        carrier
     }
 
     pub fn saved(&self) -> Option<Tip> {
-        self.marks.delivered.packs.iter().max().copied()
+        self.marks.delivered.logged.get(&self.me)?.packs.iter().max().copied()
     }
 
     pub fn delivered(&self) -> &Delivered {
@@ -120,40 +92,87 @@ impl Carrier {
         self.on_news();
     }
 
-    /// A whole-history tablet has admitted other tablets' packs, and passes them on like those it would carry.
-    pub fn pass_on(&mut self, node: &Node, suffix: &Verified) {
-        for seal in suffix.seals().iter().filter(|seal| seal.role == Role::Tablet && seal.writer != node.me()) {
-            self.on_news();
-            if !self.marks.passing.contains(&seal.writer) {
-                self.marks.passing.push(seal.writer);
-                self.note.on_changed();
-            }
+    /// [`Carrier::on_admitted`] follows, unless the tablet stops first.
+    pub fn on_commit(&mut self, node: &Node, commit: &Commit) {
+        if commit.suffix.seals().iter().any(|seal| is_passed_on(node, seal)) {
+            self.unsorted.insert(commit.suffix.id(), commit.range.start.0);
         }
     }
 
-    /// What a tablet hands from its log to a peer of this role. A plant is always offered the tablet's own chain.
-    pub fn logged_tips(&self, node: &Node, peer: Role) -> Vec<ChainTip> {
-        let snapshot = node.snapshot();
-        let writers = self.marks.passing.iter().copied().chain([node.me()]);
-        let logged = writers.flat_map(|writer| snapshot.tips(writer).into_iter().map(move |tip| (writer, tip)));
-        logged.filter(|tip| !self.marks.safe.contains(tip) || (tip.0 == node.me() && peer == Role::Plant)).collect()
+    /// A whole-history tablet passes on other tablets' packs like those it would carry, unless they came from a plant.
+    pub fn on_admitted(&mut self, node: &Node, suffix: &Verified, is_from_plant: bool) {
+        let (log, logged) = (node.snapshot(), &mut self.marks.delivered.logged);
+        for seal in suffix.seals().iter().filter(|seal| seal.role == Role::Tablet) {
+            let (tip, previous) = ((seal.writer, seal.tip), Vec::from_iter(seal.previous));
+            if is_from_plant {
+                logged.entry(seal.writer).and_modify(|reached| _ = raise(&mut reached.packs, tip, &log));
+            } else if is_passed_on(node, seal) {
+                let reached =
+                    logged.entry(seal.writer).or_insert(Reached { packs: previous.clone(), photos: previous });
+                // A later pack may have been heard of first.
+                lower(&mut reached.packs, tip, seal.previous, &log);
+                lower(&mut reached.photos, tip, seal.previous, &log);
+                self.idle_offers = 0;
+            }
+            self.note.on_changed();
+        }
+        self.unsorted.remove(&suffix.id());
     }
 
-    pub fn on_plant_outcome(&mut self, node: &Node, link: LinkId, (writer, tip): ChainTip, outcome: &Outcome) {
-        let (held, mut is_changed) = (node.snapshot(), false);
+    /// Another tablet has handed over a chain that this one has in its log, from when it followed everything. It no
+    /// longer compares chains with plants, so it must pass that on.
+    pub fn on_handed_again(&mut self, node: &Node, (writer, tip): ChainTip) {
+        if !self.marks.delivered.logged.contains_key(&writer) && is_tablet(&node.snapshot(), writer) {
+            self.marks.delivered.logged.insert(writer, Reached { packs: vec![tip], photos: Vec::new() });
+            self.note.on_changed();
+            self.rested_ms = 0;
+        }
+    }
+
+    /// Hands over a chain in the log. What two plants have of it may be left out.
+    pub fn hand(&self, log: &Snapshot, (writer, tip): ChainTip) -> Offer {
+        let safe = self.safe(writer).filter(|safe| log.descends(writer, tip, *safe).unwrap_or(false));
+        Offer { writer, tip, kind: OfferKind::HandAbove(safe.map(|safe| safe.number).max()) }
+    }
+
+    /// What a tablet hands from its log to a peer of this role. A plant is always offered the tablet's own chain.
+    pub fn logged_offers(&self, node: &Node, peer: Role) -> Vec<Offer> {
+        let log = node.snapshot();
+        let writers = self.marks.delivered.logged.keys().copied();
+        let logged = writers.flat_map(|writer| log.tips(writer).into_iter().map(move |tip| (writer, tip)));
+        let due = logged.filter(|tip| !self.marks.safe.contains(tip) || (tip.0 == node.me() && peer == Role::Plant));
+        due.map(|tip| self.hand(&log, tip)).collect()
+    }
+
+    pub fn on_plant_outcome(
+        &mut self,
+        node: &Node,
+        held: &Held,
+        link: LinkId,
+        (writer, tip): ChainTip,
+        outcome: &Outcome,
+    ) {
+        let (log, mut is_changed) = (node.snapshot(), false);
         let awaits_photos = self.photos_awaited.remove(&link) == Some((writer, tip));
-        if writer == node.me() && held.holds_seal(writer, tip).unwrap_or(false) {
+        let is_saved = !matches!(outcome, Outcome::Problem(_));
+        let has_photos = matches!(outcome, Outcome::Held { .. }) && !awaits_photos;
+        let is_logged = log.holds_seal(writer, tip).unwrap_or(false);
+        if writer == node.me() && is_logged {
             self.problem = match outcome {
                 Outcome::Problem(problem) | Outcome::Shelved(Some(problem)) => Some(problem.clone()),
                 _ => None,
             };
-            let Delivered { packs, photos } = &mut self.marks.delivered;
-            is_changed |= !matches!(outcome, Outcome::Problem(_)) && raise(packs, (writer, tip), &held);
-            is_changed |=
-                matches!(outcome, Outcome::Held { .. }) && !awaits_photos && raise(photos, (writer, tip), &held);
+        }
+        if let Some(Reached { packs, photos }) = self.marks.delivered.logged.get_mut(&writer).filter(|_| is_logged) {
+            is_changed |= is_saved && raise(packs, (writer, tip), &log);
+            is_changed |= has_photos && raise(photos, (writer, tip), &log);
+        }
+        if is_saved && held.shelf().is_shelved(writer, tip) {
+            let floor = if matches!(outcome, Outcome::Held { .. }) { None } else { held.shelf().floor(writer, tip) };
+            is_changed |= self.mark_shelved(held, writer, Stretch { tip, floor, has_photos });
         }
         is_changed |= match *outcome {
-            Outcome::Held { safe } => safe.is_some_and(|safe| self.mark_safe(node.me(), (writer, safe), &held)),
+            Outcome::Held { safe } => safe.is_some_and(|safe| self.mark_safe((writer, safe), &log)),
             // The plants that had it may have lost it, so it is offered again until two have it once more.
             _ => self.marks.safe.extract_if(.., |safe| *safe == (writer, tip)).count() > 0,
         };
@@ -163,15 +182,30 @@ impl Carrier {
     }
 
     /// False if that changes nothing.
-    fn mark_safe(&mut self, me: WriterId, (writer, safe): ChainTip, held: &Snapshot) -> bool {
+    fn mark_shelved(&mut self, held: &Held, writer: WriterId, new: Stretch) -> bool {
+        let marks = self.marks.delivered.shelved.entry(writer).or_default();
+        let says_all_of =
+            |more: &Stretch, less: &Stretch| more.floor <= less.floor && more.has_photos >= less.has_photos;
+        if marks.iter().any(|mark| mark.tip == new.tip && says_all_of(mark, &new)) {
+            return false;
+        }
+        let under = BTreeSet::from_iter(held.shelf().stretch(writer, new.tip));
+        marks.retain(|mark| {
+            held.shelf().is_shelved(writer, mark.tip) && !(under.contains(&mark.tip) && says_all_of(&new, mark))
+        });
+        marks.push(new);
+        true
+    }
+
+    /// False if that changes nothing.
+    fn mark_safe(&mut self, (writer, safe): ChainTip, held: &Snapshot) -> bool {
         let (mut safe_tips, marks) = (Vec::from_iter(self.safe(writer)), &mut self.marks);
-        let is_passing = marks.passing.contains(&writer);
-        if !((writer == me || is_passing) && raise(&mut safe_tips, (writer, safe), held)) {
+        if !(marks.delivered.logged.contains_key(&writer) && raise(&mut safe_tips, (writer, safe), held)) {
             return false;
         }
         marks.safe.retain(|(marked, _)| *marked != writer);
-        if is_passing && held.tips(writer).iter().all(|tip| safe_tips.contains(tip)) {
-            marks.passing.retain(|marked| *marked != writer);
+        if writer != self.me && held.tips(writer).iter().all(|tip| safe_tips.contains(tip)) {
+            marks.delivered.logged.remove(&writer);
         } else {
             marks.safe.extend(safe_tips.into_iter().map(|tip| (writer, tip)));
         }
@@ -179,20 +213,20 @@ impl Carrier {
     }
 
     /// Saves the marks, and offers again what no second plant has, which includes all that is `shelved`.
-    pub fn sweep(&mut self, node: &mut Node, shelved: impl FnOnce() -> Vec<ChainTip>) {
+    pub fn sweep(&mut self, node: &mut Node, shelved: impl FnOnce() -> Vec<Offer>) {
         let now_ms = node.now_ms();
         self.photos_awaited.retain(|link, _| node.link(*link).is_some());
         if self.note.is_due() && (now_ms >= self.rested_ms || node.links().is_empty()) {
             self.rested_ms = now_ms + node.tuning().delivered_save_ms;
-            self.note.save(node, NOTE, &self.marks, |carrier: &mut Self| &mut carrier.note);
+            self.marks.sorted = self.unsorted.values().copied().fold(node.view().position().0, u64::min);
+            self.note.save(node, NOTE, &self.marks.to_save(), |carrier: &mut Self| &mut carrier.note);
         }
         let gap_ms = node.tuning().offer_again_ms << self.idle_offers.min(OFFER_DOUBLINGS_MAX);
         if node.role() != Role::Tablet || now_ms < self.offered_ms + gap_ms {
             return;
         }
         (self.idle_offers, self.offered_ms) = (self.idle_offers + 1, now_ms);
-        let tips = self.logged_tips(node, Role::Tablet).into_iter().chain(shelved());
-        let offers: Vec<_> = tips.map(|(writer, tip)| hand(writer, tip)).collect();
+        let offers = [self.logged_offers(node, Role::Tablet), shelved()].concat();
         for id in node.link_ids(|link| link.greeted && !link.once && !offers.is_empty()) {
             node.send(id, &Message::Offers(offers.clone()));
         }

@@ -1,12 +1,13 @@
 //! A tablet's own packs, and those that it carries for others.
 
 mod carry;
+mod marks;
 mod parcel;
 mod sealing;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use carry::Carrier;
-pub use carry::Delivered;
+pub use marks::{Delivered, Reached, Stretch};
 pub(crate) use parcel::carry;
 pub(crate) use sealing::Sealer;

@@ -48,7 +48,9 @@ fn offers_of_what_is_carried_thin_out_until_something_happens() {
             if round == 50 {
                 carrier.on_news();
             }
-            carrier.sweep(node, || vec![(WriterId::default(), Tip { number: SealNumber(1), ..FIRST_TIP })]);
+            carrier.sweep(node, || {
+                vec![crate::message::hand(WriterId::default(), Tip { number: SealNumber(1), ..FIRST_TIP })]
+            });
         });
         offered.extend(bench.sent().iter().map(|_| round));
     }

@@ -5,6 +5,7 @@ use crate::{Commit, LaneRequest, LinkId, WorkList};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use twinlaw_history::WriterId;
+use twinlaw_laws::RECALLS;
 use twinlaw_store::LogPosition;
 
 /// Lanes on all remembered lists together, where a long name counts as several. Past that, the longest unused list is
@@ -37,13 +38,15 @@ pub(super) struct Watch {
 
 impl Watch {
     /// Those of these lanes in which a tablet's runs could show the asker part of a tick or shift. The tablet has all of
-    /// each in the lanes of its `closed` list.
+    /// each in the lanes of its `closed` list. The lane of recalls is no part, and any of it is better than none.
     pub fn exposed(&self, lanes: &[LaneRequest], closed: Option<&WorkList>) -> BTreeSet<String> {
-        let is_covered = || closed.is_some_and(|closed| self.parts.iter().all(|part| closed.follows(part)));
-        if lanes.is_empty() || self.parts.len() == 1 || is_covered() {
+        let parts = || self.parts.iter().filter(|part| ***part != *RECALLS);
+        let is_covered = || closed.is_some_and(|closed| parts().all(|part| closed.follows(part)));
+        if lanes.is_empty() || parts().nth(1).is_none() || is_covered() {
             return BTreeSet::new();
         }
-        lanes.iter().map(|lane| &lane.part).filter(|part| self.parts.contains(part.as_str())).cloned().collect()
+        let requested = lanes.iter().map(|lane| &lane.part);
+        requested.filter(|part| *part != RECALLS && self.parts.contains(part.as_str())).cloned().collect()
     }
 }
 
@@ -270,6 +273,19 @@ mod tests {
         let requests = lists.requests(slot, LogPosition(0), LogPosition(100), Vec::new());
         let starts: Vec<_> = requests.iter().map(|request| (request.part.as_str(), request.after.0)).collect();
         assert_eq!(starts, [("A", 100), ("B", 0)]);
+    }
+
+    #[test]
+    fn the_lane_of_recalls_passes_between_any_tablets() {
+        let mut lists = Lists::default();
+        let slot = lists.create((WriterId::default(), 1), 7);
+        let mut exposed = |parts: &[&str]| {
+            let added = |part: &&str| Stated { part: (*part).to_owned(), change: Change::Added, held: Vec::new() };
+            let lanes = lists.requests(slot, LogPosition(0), LogPosition(0), parts.iter().map(added).collect());
+            Vec::from_iter(lists.watch(slot).exposed(&lanes, None))
+        };
+        assert!(exposed(&["A", RECALLS]).is_empty());
+        assert_eq!(exposed(&["A", "B", RECALLS]), ["A", "B"]);
     }
 
     #[test]

@@ -11,10 +11,20 @@ impl Exchange {
             && self.owed.add(&mut self.node, id, tip, asked).map_err(|reason| self.close(id, reason)).is_ok()
     }
 
+    /// Whether this node has shelved a tip that the peer hands over, and lacks a pack before it that the peer has.
+    pub(super) fn has_gap(&self, link: LinkId, tip: ChainTip) -> bool {
+        self.owed.floor(link, tip).is_some_and(|floor| self.held.has_gap(&self.node, tip, floor))
+    }
+
+    /// None while there is something to fetch from this peer.
+    pub(super) fn outcome_for(&self, link: LinkId, (writer, tip): ChainTip) -> Option<Outcome> {
+        self.held.outcome_for(&self.node, &self.safe, link, writer, tip).filter(|_| !self.has_gap(link, (writer, tip)))
+    }
+
     /// Answers for each owed tip of `writer` that is now in the log or on the shelf.
     pub(super) fn settle_owed(&mut self, writer: WriterId) {
         for (tip, link) in self.owed.of(writer).collect::<Vec<_>>() {
-            if let Some(outcome) = self.held.outcome_for(&self.node, &self.safe, link, writer, tip) {
+            if let Some(outcome) = self.outcome_for(link, (writer, tip)) {
                 self.conclude_owed(link, (writer, tip), outcome);
             }
         }
@@ -33,6 +43,7 @@ impl Exchange {
 
     /// Records how a peer's tip fared here, and tells the peer if it asked.
     pub(super) fn answer(&mut self, id: LinkId, tip: ChainTip, outcome: Outcome, asked: bool) {
+        self.owed.clear_floor(id, tip);
         if matches!(outcome, Outcome::Shelved(Some(_))) && self.node.links.get(&id).is_some_and(|link| !link.mesh) {
             return self.owed.postpone(id, tip, asked, self.node.now_ms());
         }

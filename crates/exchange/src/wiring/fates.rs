@@ -5,6 +5,7 @@ use crate::message::{Message, Outcome};
 use crate::{Exchange, Problem};
 use std::collections::BTreeSet;
 use twinlaw_history::Hash;
+use twinlaw_history::Role;
 use twinlaw_store::Verified;
 
 impl Exchange {
@@ -112,7 +113,11 @@ impl Exchange {
     fn on_admitted(&mut self, suffix: &Verified, origin: Origin) {
         self.witnesses.note(&mut self.node, suffix, origin);
         self.photos.on_cited(&mut self.node, suffix, origin);
-        if origin.handed {
+        if self.node.role == Role::Tablet {
+            // The carrier must hear of the commit first.
+            self.take_commits();
+            self.carrier.on_admitted(&self.node, suffix, !origin.handed);
+        } else if origin.handed {
             self.on_handed(suffix, origin);
         }
     }

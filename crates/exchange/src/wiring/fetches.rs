@@ -38,7 +38,8 @@ impl Exchange {
             let shelve = link.peer.role() == Role::Tablet || !node.is_whole() || is_own;
             // All else that comes from a plant is taken to be in its log.
             let shelf = haste == Haste::Handed && (is_own || !link.mesh);
-            let chains = vec![(writer, self.held.unadmitted(node, writer, shelve))];
+            let floor = tips.iter().filter_map(|tip| self.owed.floor(id, (writer, *tip))).min().flatten();
+            let chains = vec![(writer, self.held.unadmitted(node, writer, shelve, floor))];
             self.downloads.open_chains(node, id, chains, shelf, Purpose::Chain { writer, tips, shelve })
         });
     }
@@ -58,6 +59,7 @@ impl Exchange {
     pub(super) fn on_pulled(&mut self, link: LinkId, writer: WriterId, tips: Vec<Tip>, problem: Option<Problem>) {
         if problem.is_none() {
             self.held.note_unfilled(&self.node, link, writer, &tips);
+            tips.iter().for_each(|tip| self.owed.clear_floor(link, (writer, *tip)));
         }
         self.settle_owed(writer);
         if matches!(problem, Some(Problem::Unreachable(_))) {
@@ -77,10 +79,10 @@ impl Exchange {
         // A tip that waits here is no longer wanted, but others that handed it over have yet to be asked about its gap. If it
         // waits only in memory, nothing else would ever answer a tablet.
         for (tip, other) in Vec::from_iter(self.owed.handed(writer)) {
-            if self.held.missing(writer, tip).is_some()
+            let waits = self.held.missing(writer, tip).is_some()
                 && (self.node.tablet_at(other).is_some()
-                    || self.held.outcome_of(&self.node, &self.safe, writer, tip).is_some())
-            {
+                    || self.held.outcome_of(&self.node, &self.safe, writer, tip).is_some());
+            if waits || self.has_gap(other, (writer, tip)) {
                 self.want(other, (writer, tip), Haste::Handed);
             }
         }
@@ -133,7 +135,9 @@ impl Exchange {
             }
             Next::Stream { tips, everything, shelve, resends } => {
                 let writers: BTreeSet<_> = tips.iter().map(|(writer, _)| *writer).collect();
-                let held = |writer| if resends { Vec::new() } else { self.held.unadmitted(&self.node, writer, shelve) };
+                let held = |writer| {
+                    if resends { Vec::new() } else { self.held.unadmitted(&self.node, writer, shelve, None) }
+                };
                 let chains = writers.iter().map(|writer| (*writer, held(*writer))).collect();
                 let purpose = Purpose::Stream { tips, everything, shelve };
                 let transfer = self.downloads.open_chains(&mut self.node, id, chains, false, purpose);

@@ -153,7 +153,7 @@ impl Exchange {
             self.sweep_gates();
             self.sweep_referrals();
             self.sweep_downloads();
-            self.carrier.sweep(&mut self.node, || self.held.shelf().tips(None));
+            self.carrier.sweep(&mut self.node, || self.held.shelf().offers());
             self.sweep_photos();
             self.sweep_arrears();
         }
@@ -236,6 +236,7 @@ impl Exchange {
                 self.settle_owed(writer);
             }
             self.photos.on_commit(&self.node, &commit);
+            self.carrier.on_commit(&self.node, &commit);
             self.offer_commit(&commit);
             self.held.on_commit(&commit);
             self.node.notify(Notice::Committed(commit));

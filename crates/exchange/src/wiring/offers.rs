@@ -13,9 +13,11 @@ impl Exchange {
         let offers = match (self.node.role, peer.role()) {
             // A plant that lost its disk must learn of the ticks that were kept for it, admitted here or not.
             // Those after a gap were never acknowledged, and waiting for them could keep it from ever starting.
-            (Role::Plant, Role::Plant) => self.held.kept_for(&self.node, peer.id()),
+            (Role::Plant, Role::Plant) => {
+                self.held.kept_for(&self.node, peer.id()).into_iter().map(|(writer, tip)| hand(writer, tip)).collect()
+            }
             (Role::Plant, _) => Vec::new(),
-            (_, peer) => [self.carrier.logged_tips(&self.node, peer), self.held.shelf().tips(None)].concat(),
+            (_, peer) => [self.carrier.logged_offers(&self.node, peer), self.held.shelf().offers()].concat(),
         };
         let mut roots = self.root_tips();
         roots.retain(|root| {
@@ -23,8 +25,8 @@ impl Exchange {
         });
         let roots = roots.into_iter().map(|(writer, tip)| Offer { kind: OfferKind::Root, ..hand(writer, tip) });
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
-        link.opening.unanswered.extend(offers.iter().copied());
-        offers.into_iter().map(|(writer, tip)| hand(writer, tip)).chain(roots).collect()
+        link.opening.unanswered.extend(offers.iter().map(|offer| (offer.writer, offer.tip)));
+        offers.into_iter().chain(roots).collect()
     }
 
     fn root_tips(&self) -> Vec<(WriterId, Tip)> {
@@ -44,8 +46,10 @@ impl Exchange {
         if !own && !root {
             return;
         }
-        let tips = if own { vec![(seal.writer, seal.tip)] } else { self.root_tips() };
-        let offers = Message::Offers(tips.into_iter().map(|(writer, tip)| hand(writer, tip)).collect());
+        let offers = Message::Offers(match own {
+            true => vec![self.carrier.hand(&self.node.view, (seal.writer, seal.tip))],
+            false => self.root_tips().into_iter().map(|(writer, tip)| hand(writer, tip)).collect(),
+        });
         let revoked = root && self.node.view.decrees().iter().any(|decree| matches!(decree, Decree::Revoke { .. }));
         for id in self.node.link_ids(|link| link.spoke) {
             if self.node.links.get(&id).is_some_and(|link| !link.once) {
@@ -66,6 +70,13 @@ impl Exchange {
             return;
         }
         let Some(link) = self.node.links.get(&id) else { return };
+        if let OfferKind::HandAbove(floor) = kind {
+            self.owed.set_floor(id, (writer, tip), floor);
+            if !self.node.is_whole() && self.node.holds(writer, tip) {
+                self.carrier.on_handed_again(&self.node, (writer, tip));
+            }
+            return self.on_offer(id, hand(writer, tip));
+        }
         let (mesh, held_there) = (link.mesh, link.mesh && kind != OfferKind::Hand);
         if kind != OfferKind::Hand && !mesh {
             return;
@@ -86,7 +97,7 @@ impl Exchange {
         if matches!(kind, OfferKind::Announce | OfferKind::Covered(_)) {
             self.spread.on_report(&self.node, id, offer);
         }
-        match (self.held.outcome_for(&self.node, &self.safe, id, writer, tip), kind) {
+        match (self.outcome_for(id, (writer, tip)), kind) {
             (Some(outcome), OfferKind::Hand) => {
                 // One that has yet to be fetched will be pushed or announced, which brings that answer unasked.
                 if matches!(outcome, Outcome::Held { safe } if safe != Some(tip)) {
@@ -144,7 +155,7 @@ impl Exchange {
             self.carrier.on_news();
         }
         if self.node.role == Role::Tablet && from_plant {
-            self.carrier.on_plant_outcome(&self.node, id, (writer, tip), &outcome);
+            self.carrier.on_plant_outcome(&self.node, &self.held, id, (writer, tip), &outcome);
             if let Outcome::Held { safe: Some(safe) } = outcome {
                 self.held.release(writer, safe);
             }

@@ -65,11 +65,8 @@ impl Exchange {
         }
     }
 
-    /// A suffix has entered here, from a tablet or a file.
+    /// A suffix has entered at this plant, from a tablet or a file.
     pub(super) fn on_handed(&mut self, suffix: &Verified, origin: Origin) {
-        if self.node.role == Role::Tablet {
-            return self.carrier.pass_on(&self.node, suffix);
-        }
         if let Some((link, seal)) = origin.link.zip(suffix.seals().last()).filter(|(_, it)| it.role == Role::Tablet) {
             self.safe.await_second_copy(&self.node, link, (seal.writer, seal.tip));
         }

@@ -1,39 +1,131 @@
 //! How much would be lost with the tablet.
 
 use crate::{Replica, Result};
-use std::collections::BTreeSet;
-use twinlaw_exchange::Delivered;
-use twinlaw_history::{Item, Pack, PhotoId, Tip, WriterId};
-use twinlaw_store::Snapshot;
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_exchange::{Delivered, Reached};
+use twinlaw_history::{Domain, Hash, Item, Pack, PhotoId, Role, Tip, WriterId};
+use twinlaw_store::{Snapshot, Spool, Store};
 
 /// The sealed entries and photos that no plant is known to have saved. It is kept, so that a status reads only the packs
 /// that are new since the last.
 #[derive(Default)]
 pub(super) struct Backlog {
-    delivered: Delivered,
-    /// The tablet's own chain is counted through these.
+    chains: BTreeMap<WriterId, Chain>,
+    shelf: BTreeMap<Hash, Suffix>,
+}
+
+/// Of a chain in the log.
+#[derive(Default)]
+struct Chain {
+    reached: Reached,
+    /// It is counted through these.
     counted: Vec<Tip>,
     entries: u64,
+    /// Those that are cited, whether or not they are here.
     photos: BTreeSet<PhotoId>,
 }
 
-impl Backlog {
-    fn follow(mut self, me: WriterId, snapshot: &Snapshot) -> Result<Backlog> {
+/// The tablets' packs in a suffix on the shelf, and the photos that it brings.
+#[derive(Default)]
+struct Suffix {
+    packs: BTreeMap<(WriterId, Tip), ShelvedPack>,
+    photos: BTreeSet<PhotoId>,
+}
+
+struct ShelvedPack {
+    previous: Option<Tip>,
+    entries: u64,
+    photos: Vec<PhotoId>,
+}
+
+fn entries_in(items: &[Item]) -> u64 {
+    items.iter().filter_map(Item::run).map(|run| u64::from(run.count())).sum()
+}
+
+fn cited_in(items: &[Item]) -> impl Iterator<Item = PhotoId> {
+    items.iter().filter_map(Item::run).flat_map(|run| &run.summary().photos).map(|(id, _)| *id)
+}
+
+impl Chain {
+    fn follow(mut self, writer: WriterId, snapshot: &Snapshot) -> Result<Chain> {
         // A plant gets photos after their packs, so what is beyond their marks includes the packs that it lacks.
-        for pack in snapshot.missing(&[(me, [&self.delivered.photos[..], &self.counted].concat())]) {
+        for pack in snapshot.missing(&[(writer, [&self.reached.photos[..], &self.counted].concat())]) {
             let (pack, mut is_saved) = (pack?, false);
-            for saved in &self.delivered.packs {
-                is_saved |= snapshot.descends(me, *saved, pack.tip()?)?;
+            for saved in &self.reached.packs {
+                is_saved |= snapshot.descends(writer, *saved, pack.tip()?)?;
             }
-            for run in Pack::parse(pack.bytes, snapshot.fleet())?.items()?.iter().filter_map(Item::run) {
-                self.entries += if is_saved { 0 } else { u64::from(run.count()) };
-                for (id, _) in &run.summary().photos {
-                    // Another life's pack may cite a photo whose bytes were never here.
-                    self.photos.extend(snapshot.holds_photo(*id)?.then_some(*id));
+            let items = Pack::parse(pack.bytes, snapshot.fleet())?.items()?;
+            self.entries += if is_saved { 0 } else { entries_in(&items) };
+            self.photos.extend(cited_in(&items));
+        }
+        Ok(Chain { counted: snapshot.tips(writer), ..self })
+    }
+}
+
+impl Suffix {
+    fn read(spool: &Spool, snapshot: &Snapshot) -> Result<Suffix> {
+        let (mut suffix, mut roles) = (Suffix::default(), BTreeMap::new());
+        for pack in spool.packs() {
+            let pack = Pack::parse(pack?, snapshot.fleet())?;
+            let items = pack.items()?;
+            for item in &items {
+                match item {
+                    Item::Photo(bytes) => _ = suffix.photos.insert(PhotoId(Domain::Photo.hash(bytes))),
+                    Item::Enrolment(enrolment) => _ = roles.insert(enrolment.id(), enrolment.role()),
+                    _ => {}
                 }
             }
+            let role = |writer| roles.get(&writer).copied().or(snapshot.enrolment(writer).map(|it| it.role()));
+            if let Some(seal) = pack.seal().filter(|seal| role(seal.writer).is_none_or(|role| role == Role::Tablet)) {
+                let (previous, entries, photos) = (seal.previous_tip(), entries_in(&items), cited_in(&items).collect());
+                suffix.packs.insert((seal.writer, seal.tip()), ShelvedPack { previous, entries, photos });
+            }
         }
-        Ok(Backlog { counted: snapshot.tips(me), ..self })
+        Ok(suffix)
+    }
+}
+
+impl Backlog {
+    fn follow(&mut self, delivered: &Delivered, store: &Store, shelved: &[Hash], snapshot: &Snapshot) -> Result<()> {
+        let mut earlier = std::mem::take(self);
+        for (writer, reached) in &delivered.logged {
+            let known = earlier.chains.remove(writer).filter(|known| known.reached == *reached);
+            let known = known.unwrap_or_else(|| Chain { reached: reached.clone(), ..Chain::default() });
+            self.chains.insert(*writer, known.follow(*writer, snapshot)?);
+        }
+        // One that cannot be read cannot be delivered either. The store reports that.
+        let read = |id| Suffix::read(&store.shelf().load(id).ok()??, snapshot).ok();
+        self.shelf.extend(shelved.iter().filter_map(|id| Some((*id, earlier.shelf.remove(id).or_else(|| read(*id))?))));
+        Ok(())
+    }
+
+    /// The entries, and the photos.
+    fn count(&self, delivered: &Delivered, snapshot: &Snapshot) -> Result<(u64, BTreeSet<PhotoId>)> {
+        let packs = BTreeMap::from_iter(self.shelf.values().flat_map(|suffix| &suffix.packs));
+        // True for those whose photos are saved too.
+        let mut saved = BTreeMap::<_, bool>::new();
+        for (writer, mark) in delivered.shelved.iter().flat_map(|(writer, marks)| marks.iter().map(|it| (*writer, it)))
+        {
+            let stretch = std::iter::successors(Some(mark.tip), |tip| packs.get(&(writer, *tip))?.previous);
+            for tip in stretch.take_while(|tip| Some(tip.number) > mark.floor) {
+                *saved.entry((writer, tip)).or_default() |= mark.has_photos;
+            }
+        }
+        let mut entries = self.chains.values().map(|chain| chain.entries).sum();
+        let mut cited = BTreeSet::from_iter(self.chains.values().flat_map(|chain| &chain.photos));
+        for (name @ (writer, tip), pack) in packs {
+            if !snapshot.holds_seal(*writer, *tip)? && saved.get(name) != Some(&true) {
+                entries += if saved.contains_key(name) { 0 } else { pack.entries };
+                cited.extend(&pack.photos);
+            }
+        }
+        let (brought, mut photos) =
+            (BTreeSet::from_iter(self.shelf.values().flat_map(|it| &it.photos)), BTreeSet::new());
+        for id in cited {
+            // A pack may cite a photo whose bytes were never here.
+            photos.extend((brought.contains(id) || snapshot.holds_photo(*id)?).then_some(*id));
+        }
+        Ok((entries, photos))
     }
 }
 
@@ -43,19 +135,19 @@ impl Replica {
         self.tablet.as_ref()?.ages.lock().of_last(unsent)
     }
 
-    /// How many of a tablet's entries and photos no plant is known to have saved.
+    /// How many of the entries and photos that a tablet has recorded or carries no plant is known to have saved.
     pub(crate) fn unsent(&self, delivered: &Delivered) -> Result<u64> {
         let Some(tablet) = &self.tablet else { return Ok(0) };
         // Taken first, so that each caller has a later snapshot than the last.
         let mut backlog = tablet.backlog.lock();
+        let shelved = Vec::from_iter(self.store().shelf().list().iter().map(|shelved| shelved.id));
         let journal = tablet.journal.lock();
-        let (entries, photos) = (journal.entries(), Vec::from_iter(journal.unsealed.photos.keys().copied()));
+        let (unsealed, unsealed_photos) = (journal.entries(), Vec::from_iter(journal.unsealed.photos.keys().copied()));
         let snapshot = self.store().snapshot();
         drop(journal);
-        let known = Some(std::mem::take(&mut *backlog)).filter(|known| known.delivered == *delivered);
-        let known = known.unwrap_or_else(|| Backlog { delivered: delivered.clone(), ..Backlog::default() });
-        *backlog = known.follow(self.identity().id(), &snapshot)?;
-        let photos = backlog.photos.len() + photos.iter().filter(|id| !backlog.photos.contains(id)).count();
-        Ok(entries + backlog.entries + photos as u64)
+        backlog.follow(delivered, self.store(), &shelved, &snapshot)?;
+        let (entries, mut photos) = backlog.count(delivered, &snapshot)?;
+        photos.extend(unsealed_photos);
+        Ok(unsealed + entries + photos.len() as u64)
     }
 }

@@ -148,9 +148,7 @@ fn a_restored_tablet_with_two_branches_says_when_both_are_at_a_plant() {
     world.restore(tablet, &backup);
     world.start(tablet).unwrap();
     world.record(tablet, COUNT).unwrap();
-    for _ in 0..2 {
-        world.sync(tablet, plant).unwrap();
-    }
+    world.sync(tablet, plant).unwrap();
     assert_eq!(unsent(&mut world, tablet), 0);
     world.record(tablet, COUNT).unwrap();
     world.replica(tablet).seal(Vec::new()).unwrap();

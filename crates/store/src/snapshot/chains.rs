@@ -83,6 +83,11 @@ impl Snapshot {
         Ok(self.branch_of(writer, tip)?.is_some())
     }
 
+    /// Where the pack under a seal is, if it is held.
+    pub fn seal_position(&self, writer: WriterId, tip: Tip) -> Result<Option<LogPosition>> {
+        Ok(self.seal_row(writer, tip)?.map(|row| row.position()))
+    }
+
     /// Whether both seals are held, and `ancestor` is `tip` or comes before it on its line of descent.
     pub fn descends(&self, writer: WriterId, tip: Tip, ancestor: Tip) -> Result<bool> {
         let (Some(chain), Some(branch)) = (self.chain(writer), self.branch_of(writer, tip)?) else { return Ok(false) };

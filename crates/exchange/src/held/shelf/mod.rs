@@ -3,7 +3,7 @@
 mod loading;
 
 use crate::level::{FIRST_TIP, LAST_TIP};
-use crate::message::ChainTip;
+use crate::message::{ChainTip, Floor, Offer, OfferKind};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{Hash, PhotoId, Tip, WriterId};
@@ -104,6 +104,29 @@ impl Shelf {
         let before = shelved.clone().filter_map(|((writer, _), copies)| Some((*writer, copies.last()?.previous?)));
         let before: BTreeSet<_> = before.collect();
         shelved.map(|(tip, _)| *tip).filter(|tip| !before.contains(tip)).collect()
+    }
+
+    /// The ends of the suffixes that lead up to `tip` with no gap, from that one backwards.
+    pub fn stretch(&self, writer: WriterId, tip: Tip) -> impl Iterator<Item = Tip> {
+        let before = std::iter::successors(Some(tip), move |tip| self.previous(writer, *tip));
+        before.take_while(move |tip| self.is_shelved(writer, *tip))
+    }
+
+    /// What that stretch starts above.
+    pub fn floor(&self, writer: WriterId, tip: Tip) -> Floor {
+        let before = self.stretch(writer, tip).last().map_or(Some(tip), |first| self.previous(writer, first));
+        before.map(|before| before.number)
+    }
+
+    /// The suffixes that end with `tip`.
+    pub fn ids(&self, writer: WriterId, tip: Tip) -> impl Iterator<Item = Hash> {
+        self.ends.get(&(writer, tip)).into_iter().flatten().map(|copy| copy.id)
+    }
+
+    /// A tablet's hand-over of each stretch.
+    pub fn offers(&self) -> Vec<Offer> {
+        let offer = |(writer, tip)| Offer { writer, tip, kind: OfferKind::HandAbove(self.floor(writer, tip)) };
+        self.tips(None).into_iter().map(offer).collect()
     }
 
     /// The tips on the shelf that are among `tips` or lead up to one.

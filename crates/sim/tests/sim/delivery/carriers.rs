@@ -71,3 +71,97 @@ fn a_carrier_asks_the_writer_for_causes_that_another_carrier_lacked() {
     world.sync(writer, second).unwrap();
     assert_eq!(cycles(&world, second, "A"), "1");
 }
+
+#[test]
+fn a_shift_that_a_carrier_had_no_room_for_is_asked_for_again_though_it_has_the_next() {
+    let (mut world, [plant]) = fleet();
+    let [writer, carrier] = tablets(&mut world);
+    let (photo, disk) = (photograph(&mut world, writer, 1), world.disk(carrier).clone());
+    world.replica(writer).seal(Vec::new()).unwrap();
+    count(&mut world, writer, "B");
+    disk.set_capacity(Some(disk.used_bytes() + 100_000));
+    for _ in 0..2 {
+        assert!(world.sync(writer, carrier).is_err());
+    }
+    assert_eq!(carried(&world, carrier), 1);
+    world.heal_disk(carrier);
+    world.sync(writer, carrier).unwrap();
+    world.sync(carrier, plant).unwrap();
+    assert!(has_photo(&world, plant, photo) && cycles(&world, plant, "B") == "1");
+}
+
+#[test]
+fn a_gap_is_filled_by_a_carrier_that_lacked_the_pack_when_it_was_first_asked() {
+    let (mut world, [plant]) = fleet();
+    let [writer, carrier, next] = tablets(&mut world);
+    count(&mut world, writer, "A");
+    world.replica(writer).seal(Vec::new()).unwrap();
+    let mut after = world.replica(plant).frontier().unwrap();
+    let id = world.identity(writer).id();
+    after.chains.insert(id, world.replica(writer).store().snapshot().tips(id));
+    count(&mut world, writer, "B");
+    let mut second = Vec::new();
+    world.replica(writer).write_suffix(&Contents::Beyond(after), &mut second).unwrap();
+    world.import(carrier, &second).unwrap();
+    for source in [None, Some(writer)] {
+        source.inspect(|writer| _ = world.sync(*writer, carrier).unwrap());
+        [next, plant].iter().for_each(|peer| _ = world.sync(carrier, *peer).unwrap());
+        assert_eq!(carried(&world, next), 1 + usize::from(source.is_some()));
+    }
+    assert_eq!(["A", "B"].map(|part| cycles(&world, plant, part)), ["1"; 2]);
+}
+
+#[test]
+fn what_two_plants_have_is_no_gap() {
+    let (mut world, [plant, _]) = fleet();
+    let [writer, carrier] = tablets(&mut world);
+    count(&mut world, writer, "A");
+    for _ in 0..2 {
+        world.sync(writer, plant).unwrap();
+        world.run_until_quiet();
+    }
+    photograph(&mut world, writer, 1);
+    world.sync(writer, carrier).unwrap();
+    count(&mut world, writer, "A");
+    assert!(world.sync(writer, carrier).unwrap().bytes_sent < 10_000, "the photo went again");
+    assert_eq!(carried(&world, carrier), 2);
+}
+
+#[test]
+fn a_whole_history_carrier_that_stops_at_once_still_passes_the_shift_on() {
+    let (mut world, [plant]) = fleet();
+    let [writer, carrier] = tablets(&mut world);
+    world.set_work_list(carrier, WorkList::All).unwrap();
+    count(&mut world, writer, "A");
+    world.sync(writer, plant).unwrap();
+    world.sync(carrier, plant).unwrap();
+    world.run_until_quiet();
+    let photo = photograph(&mut world, writer, 1);
+    world.sync(writer, carrier).unwrap();
+    world.restart(carrier);
+    assert_eq!(unsent(&mut world, carrier), 2);
+    world.follow(carrier, &["B"]).unwrap();
+    world.sync(carrier, plant).unwrap();
+    assert!(has_photo(&world, plant, photo));
+}
+
+#[test]
+fn what_is_carried_is_unsent_until_a_plant_has_it() {
+    for list in [WorkList::All, WorkList::Parts(Default::default())] {
+        let (mut world, [plant]) = fleet();
+        let [writer, carrier] = tablets(&mut world);
+        world.set_work_list(carrier, list).unwrap();
+        for seed in 0..2 {
+            count(&mut world, writer, "A");
+            photograph(&mut world, writer, seed);
+            world.sync(writer, carrier).unwrap();
+            for expected in [3, 0] {
+                assert_eq!(unsent(&mut world, carrier), expected);
+                world.run_until_quiet();
+                world.restart(carrier);
+                assert_eq!(unsent(&mut world, carrier), expected);
+                world.sync(carrier, plant).unwrap();
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! What a tablet remembers of how far its own history, and what it carries, has got.
+//!
+//! Marks are saved some time after they change. Those that are lost or old only make the tablet offer more, and count more
+//! as unsent.
+
+use crate::message::ChainTip;
+use std::collections::BTreeMap;
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::{Role, SealNumber, Tip, WriterId, cbor_struct};
+use twinlaw_store::Snapshot;
+
+/// The latest seal on each branch of a chain in the log that a plant is known to have saved.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct Reached {
+    pub packs: Vec<Tip>,
+    /// The same for the photos that those packs cite, which a plant fetches after them.
+    pub photos: Vec<Tip>,
+}
+cbor_struct!(Reached { packs, photos });
+
+/// Packs on the shelf that a plant has saved: the one at `tip`, and those before it with numbers above `floor`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stretch {
+    pub tip: Tip,
+    pub floor: Option<SealNumber>,
+    pub has_photos: bool,
+}
+cbor_struct!(Stretch { tip, floor, has_photos });
+
+/// What plants are known to have saved of all that a tablet must deliver.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct Delivered {
+    /// Its own chain, and those in its log that it passes on. Plants have all the others.
+    pub logged: BTreeMap<WriterId, Reached>,
+    pub shelved: BTreeMap<WriterId, Vec<Stretch>>,
+}
+
+#[derive(Debug, Default, Clone)]
+pub(super) struct Marks {
+    /// The latest seal on each branch of each chain that two plants hold, with its photos.
+    pub safe: Vec<ChainTip>,
+    /// Another tablet's chain leaves `logged` once it is safe.
+    pub delivered: Delivered,
+    /// Each other tablet's pack before this position of the log came from a plant, or has been put into `delivered`.
+    pub sorted: u64,
+}
+
+struct Saved {
+    safe: Vec<ChainTip>,
+    logged: Vec<(WriterId, Reached)>,
+    shelved: Vec<(WriterId, Vec<Stretch>)>,
+    sorted: u64,
+}
+cbor_struct!(Saved { safe, logged, shelved, sorted });
+
+/// The marks as the second release wrote them.
+struct SecondMarks {
+    safe: Vec<ChainTip>,
+    passing: Vec<WriterId>,
+    own: Reached,
+}
+cbor_struct!(SecondMarks { safe, passing, own });
+
+/// The marks as release 0.1.0 wrote them. They say nothing of photos.
+struct FirstMarks {
+    safe: Vec<ChainTip>,
+    passing: Vec<WriterId>,
+    saved: Option<Tip>,
+}
+cbor_struct!(FirstMarks { safe, passing, saved });
+
+fn read_earlier(bytes: &[u8], me: WriterId, log: &Snapshot) -> Option<Marks> {
+    let SecondMarks { safe, passing, own } = SecondMarks::from_cbor(bytes).ok().or_else(|| {
+        let FirstMarks { safe, passing, saved } = FirstMarks::from_cbor(bytes).ok()?;
+        Some(SecondMarks { safe, passing, own: Reached { packs: Vec::from_iter(saved), photos: Vec::new() } })
+    })?;
+    let logged = passing.into_iter().map(|writer| (writer, Reached::default())).chain([(me, own)]).collect();
+    Some(Marks { safe, delivered: Delivered { logged, shelved: BTreeMap::new() }, sorted: log.position().0 })
+}
+
+impl Marks {
+    /// From the note, and from what the log has got since that was saved. It may have come from a tablet.
+    pub fn load(note: Option<&[u8]>, me: WriterId, log: &Snapshot) -> Marks {
+        let saved =
+            note.and_then(|bytes| Saved::from_cbor(bytes).ok()).map(|Saved { safe, logged, shelved, sorted }| {
+                let (logged, shelved) = (logged.into_iter().collect(), shelved.into_iter().collect());
+                Marks { safe, delivered: Delivered { logged, shelved }, sorted }
+            });
+        let mut marks = saved.or_else(|| read_earlier(note?, me, log)).unwrap_or_default();
+        marks.delivered.logged.entry(me).or_default();
+        for (writer, tips) in log.all_tips().filter(|(writer, _)| *writer != me && is_tablet(log, *writer)) {
+            let is_sorted = |tip: &Tip| matches!(log.seal_position(writer, *tip), Ok(Some(at)) if at.0 < marks.sorted);
+            if !tips.iter().all(is_sorted) {
+                let packs = Vec::from_iter(log.locator(writer).into_iter().flatten().filter(is_sorted));
+                marks.delivered.logged.entry(writer).or_insert(Reached { photos: packs.clone(), packs });
+            }
+        }
+        marks
+    }
+
+    pub fn to_save(&self) -> impl Codec + use<> {
+        let Delivered { logged, shelved } = self.delivered.clone();
+        let (logged, shelved) = (Vec::from_iter(logged), Vec::from_iter(shelved));
+        Saved { safe: self.safe.clone(), logged, shelved, sorted: self.sorted }
+    }
+}
+
+pub(super) fn is_tablet(log: &Snapshot, writer: WriterId) -> bool {
+    log.enrolment(writer).is_some_and(|enrolment| enrolment.role() == Role::Tablet)
+}
+
+/// Moves the mark on `tip`'s branch up to it, and drops marks on seals that the log does not have. False if that mark was
+/// there or further already.
+pub(super) fn raise(marks: &mut Vec<Tip>, (writer, tip): ChainTip, held: &Snapshot) -> bool {
+    if marks.iter().any(|mark| *mark == tip || held.descends(writer, *mark, tip).unwrap_or(false)) {
+        return false;
+    }
+    let is_held = |mark: Tip| held.holds_seal(writer, mark).unwrap_or(false);
+    marks.retain(|mark| is_held(*mark) && !held.descends(writer, tip, *mark).unwrap_or(false));
+    marks.push(tip);
+    true
+}
+
+/// Moves the marks that stand for the seal at `tip` back to the `previous` one.
+pub(super) fn lower(marks: &mut Vec<Tip>, (writer, tip): ChainTip, previous: Option<Tip>, held: &Snapshot) {
+    if marks.extract_if(.., |mark| held.descends(writer, *mark, tip).unwrap_or(true)).count() > 0 {
+        marks.extend(previous);
+    }
+}
