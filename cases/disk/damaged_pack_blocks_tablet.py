@@ -10,8 +10,6 @@ record, is right too. Wrong: it goes on acknowledging patches, and waits for eve
 CONTROL=1 loses no sector.
 """
 
-# expect: fail
-
 import time
 
 from _disk import CONTROL, lose_sector, records, serve, stop

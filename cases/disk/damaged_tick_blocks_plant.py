@@ -9,8 +9,6 @@ Wrong: the plant waits for ever for a peer's copy that cannot exist, and another
 CONTROL=1 loses no sector.
 """
 
-# expect: fail
-
 import os
 
 from _disk import CONTROL, lose_sector, records, stop

@@ -8,8 +8,6 @@ Right: within 40 s it gives its status, and every part reads as at the plant. Wr
 CONTROL=1 loses no sector.
 """
 
-# expect: fail
-
 from _disk import CONTROL, lose_sector, records, serve, stop
 
 import twin

@@ -38,6 +38,8 @@ pub struct Options {
     /// Salts the hashes of a new index. It must be secret and random, except in a simulation.
     pub seed: u64,
     pub holding: Holding,
+    /// A tablet waits for no peer's copy of a damaged pack, and keeps what is left of one for sealing again.
+    pub is_tablet: bool,
     /// The index is saved whenever the log has grown by this much, which bounds the work of a restart.
     pub checkpoint_bytes: u64,
     /// Memory for packs' decoded heads, and for their frames.
@@ -59,6 +61,7 @@ impl Options {
             fleet,
             seed,
             holding: Holding::Whole,
+            is_tablet: false,
             checkpoint_bytes: 8 << 20,
             head_cache_bytes: 96 << 20,
             frame_cache_bytes: 32 << 20,
@@ -73,6 +76,7 @@ impl Options {
         let plant = Options::plant(fleet, seed);
         Options {
             holding: Holding::WorkList,
+            is_tablet: true,
             checkpoint_bytes: 2 << 20,
             head_cache_bytes: 256 << 10,
             frame_cache_bytes: 768 << 10,

@@ -9,8 +9,9 @@ use crate::upkeep::{self, Checkpoint, Maintainer, Salvage, Writers};
 use crate::*;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use twinlaw_history::{Tip, WriterId};
 
 const LOG_NAME: &str = "log";
 /// When maintenance is this many checkpoints behind, writers do it themselves: that bounds the index's memory.
@@ -32,6 +33,8 @@ pub struct Store {
     latest: RwLock<Snapshot>,
     /// How many times in a row a damaged record has kept the index from being rebuilt.
     stalls: AtomicU64,
+    /// A damaged pack holds up its chain, and no peer has a copy.
+    has_given_up: AtomicBool,
 }
 
 impl Store {
@@ -65,6 +68,7 @@ impl Store {
         };
         let shared = Arc::new(Shared {
             fleet: options.fleet,
+            is_tablet: options.is_tablet,
             keys: Keys { salt },
             packs: Packs::new(log.clone(), &options),
             signers: twinlaw_history::Signers::new(options.signers),
@@ -85,7 +89,8 @@ impl Store {
         };
         let torn_bytes = if damage.is_none() { log.keep_tail(scan.end)? } else { 0 };
         let spool = || Spool::new(temporaries.clone(), options.large_suffix_bytes / 16);
-        let salvage = damage.map(|range| Salvage::shelve(&log, range, &shelf, options.fleet, spool)).transpose()?;
+        let shelve = |range| Salvage::shelve(&held.shared.packs, range, &shelf, &options, spool);
+        let salvage = damage.map(shelve).transpose()?;
         let cut_at = salvage.is_some().then(|| held.position());
         let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at };
         let committer = Mutex::new(Committer::new(Appender::recover(log.clone(), &scan)?, &options));
@@ -100,6 +105,7 @@ impl Store {
             committer,
             latest,
             stalls: 0.into(),
+            has_given_up: false.into(),
             long_step: Mutex::default(),
         };
         if let Some(position) = cut_at {
@@ -199,11 +205,31 @@ impl Store {
         self.latest.read().shared.packs.log.repaired_bits.load(Relaxed)
     }
 
-    /// Whether commits will fail until the store is opened again. The index is damaged, and so is a record that it must be
-    /// rebuilt from, which no peer has mended. A start cuts that record out of the log.
+    /// No peer has a copy of this damaged pack. If there is room to cut it out, the store will soon [say so](Store::is_stuck).
+    pub fn give_up_on(&self, pack: (WriterId, Tip)) {
+        let held = self.snapshot();
+        if let Some(damage) = held.shared.damage.lock().values_mut().find(|damage| damage.pack == Some(pack))
+            && self.has_room_to_cut(&held, damage)
+        {
+            damage.pack = None;
+            self.has_given_up.store(true, Relaxed);
+        }
+    }
+
+    /// A cut first copies the rest of the log to the shelf. A plant that could not finish that would never start again, so
+    /// it goes on serving what it can read. A tablet with damage can deliver nothing, so it has nothing to lose.
+    fn has_room_to_cut(&self, held: &Snapshot, damage: &Damage) -> bool {
+        let rest_bytes = held.position().0.saturating_sub(damage.position.0);
+        self.options.is_tablet || self.disk.free_bytes().is_none_or(|free| free > rest_bytes + rest_bytes / 8)
+    }
+
+    /// Whether the store must be opened again, which cuts a damaged record out of the log. No peer has mended that record,
+    /// and either its chain waits for it, or commits do because a damaged index must be rebuilt from it.
     pub fn is_stuck(&self) -> bool {
         let stalls = self.stalls.load(Relaxed);
-        stalls >= MAX_STALLS || (stalls > 0 && self.damage().iter().any(|damage| damage.pack.is_none()))
+        (self.has_given_up.load(Relaxed) && self.maintainer.try_lock().is_some_and(|maintainer| maintainer.abandoned))
+            || stalls >= MAX_STALLS
+            || (stalls > 0 && self.damage().iter().any(|damage| damage.pack.is_none()))
     }
 
     pub fn needs_maintenance(&self) -> bool {
@@ -241,7 +267,8 @@ impl Store {
 
     /// Damage that no peer's copy can mend is left to a recovery, which finds it only if it reads the whole log.
     fn must_abandon(&self, maintainer: &Maintainer) -> bool {
-        !maintainer.abandoned && self.damage().iter().any(|damage| damage.pack.is_none())
+        let is_to_be_cut = |damage: &Damage| damage.pack.is_none() && self.has_room_to_cut(&self.snapshot(), damage);
+        !maintainer.abandoned && self.damage().iter().any(is_to_be_cut)
     }
 
     /// Does one step of background work, of some tens of milliseconds: call it while [`Store::needs_maintenance`],

@@ -2,6 +2,7 @@
 
 mod answers;
 mod copies;
+mod mend;
 #[cfg(test)]
 mod tests;
 
@@ -66,7 +67,7 @@ pub(crate) struct Photos {
     rest_until_ms: u64,
     /// The links on which the photos' writer was asked lately, and when.
     writers_asked_ms: BTreeMap<LinkId, u64>,
-    is_mending: bool,
+    pub mender: mend::Mender,
 }
 
 impl Photos {
@@ -225,18 +226,6 @@ impl Photos {
     pub fn any_if_rested(&self, node: &mut Node, link: LinkId, rests: &Rests) -> Option<Fetch> {
         let has_rested = node.now_ms() >= self.rest_until_ms && !rests.is_resting(node, Cargo::Photos, link);
         (node.role() == Role::Plant && has_rested).then(|| self.any(node, link))?
-    }
-
-    /// A damaged pack to download. [`Photos::on_mended`] must follow.
-    pub fn next_mend(&mut self, node: &mut Node) -> Option<Want> {
-        let damaged: Vec<_> = node.host().store().damage().into_iter().filter_map(|damage| damage.pack).collect();
-        let (writer, tip) = node.rng().choice(damaged).filter(|_| !self.is_mending)?;
-        self.is_mending = true;
-        Some(Want::Pack { writer, tip })
-    }
-
-    pub fn on_mended(&mut self) {
-        self.is_mending = false;
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::message::ChainTip;
 use crate::photo::Fetch;
 use crate::transfer::Purpose;
-use crate::{Exchange, LinkId, Reply};
+use crate::{Exchange, LinkId, Problem, Reply};
 use twinlaw_history::PhotoId;
 
 impl Exchange {
@@ -32,7 +32,21 @@ impl Exchange {
     pub(super) fn sweep_photos(&mut self) {
         let Some(link) = self.photos.sweep(&mut self.node) else { return };
         self.fetch_photos(|it| it.photos.any_if_rested(&mut it.node, link, &it.rests));
-        if let Some(want) = self.photos.next_mend(&mut self.node) {
+        self.mend(link);
+    }
+
+    /// Wide damage takes many ticks, and a peer that had one is likely to have the next.
+    pub(super) fn on_mend_answered(&mut self, link: LinkId, problem: Option<Problem>) {
+        if self.photos.mender.on_answered(&self.node, link, problem.as_ref())
+            && problem.is_none()
+            && self.node.link(link).is_some()
+        {
+            self.mend(link);
+        }
+    }
+
+    fn mend(&mut self, link: LinkId) {
+        if let Some(want) = self.photos.mender.next(&mut self.node) {
             self.downloads.open(&mut self.node, link, want, Purpose::Mend);
         }
     }

@@ -140,7 +140,7 @@ impl Exchange {
                 self.held.on_causes_fetched(&mut self.node, link, problem);
                 self.act_on_held();
             }
-            Purpose::Mend => self.photos.on_mended(),
+            Purpose::Mend => self.on_mend_answered(link, problem),
         }
         self.node.stir(link);
     }

@@ -112,7 +112,7 @@ impl Replica {
         let store = Store::open(disk.clone(), options.store.clone())?;
         store.set_holding(work_list::holding(&work_list));
         let is_tablet = identity.role() == Role::Tablet;
-        let open_tablet = || Tablet::open(disk.clone(), (identity.id(), seed.to_be_bytes()), &store.snapshot());
+        let open_tablet = || Tablet::open(disk.clone(), &identity, seed.to_be_bytes(), &store);
         // Reading the journal may be what finds that the index is damaged.
         let open_tablet =
             || open_tablet().or_else(|_| store.maintain().map_err(Error::from).and_then(|()| open_tablet()));

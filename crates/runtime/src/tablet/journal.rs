@@ -1,5 +1,6 @@
 //! The file that makes a patch durable before it is sealed.
 
+use super::recover::{Recovered, recover};
 use super::reserve::Reserve;
 use super::unsealed::{Record, Unsealed};
 use crate::replica::possible_twins;
@@ -11,8 +12,6 @@ use twinlaw_history::{Nonce, WriterId};
 use twinlaw_store::{Disk, LogPosition, RecordFile, Snapshot};
 
 const FILE: &str = "journal";
-/// Emptying the file costs several fsyncs, so a connected tablet does not do it for every patch that it seals.
-const STALE_BYTES_MAX: u64 = 16 << 10;
 /// With this, no shift can pass the limits of a suffix. One call of the greatest size fits in an empty journal.
 const SIZE_BYTES_MAX: u64 = 384 << 20;
 /// A run's header costs as much disk as 300 bytes of patches do.
@@ -37,6 +36,13 @@ fn encoded(records: &[Record]) -> Vec<Vec<u8>> {
     records.iter().map(Record::to_cbor).collect()
 }
 
+/// A later reset drops them, and until then a start passes over them.
+fn warn_if_kept(dropped: twinlaw_store::Result<()>) {
+    if let Err(error) = dropped {
+        tracing::warn!(%error, "the journal keeps records that are already sealed");
+    }
+}
+
 impl Journal {
     pub(super) fn open(
         disk: Arc<dyn Disk>,
@@ -46,10 +52,12 @@ impl Journal {
         let mut reserve = Reserve::new(disk.clone());
         let read = || {
             let (mut file, records) = RecordFile::open(disk.clone(), FILE)?;
-            let (unsealed, moved) = super::recover::recover(life, records, file.gaps(), snapshot)?;
+            let Recovered { unsealed, moved, has_sealed } = recover(life, records, file.gaps(), snapshot)?;
             if moved.is_some() || !file.gaps().is_empty() {
                 // The new ids must be the same at every later start, since patches will build on them.
                 file.replace(&encoded(&unsealed.records()?))?;
+            } else if has_sealed {
+                warn_if_kept(file.replace(&encoded(&unsealed.records()?)));
             }
             Result::<_>::Ok((file, unsealed, moved))
         };
@@ -142,21 +150,19 @@ impl Journal {
         Ok(())
     }
 
-    /// Forgets everything, now that the store has it.
+    /// Forgets everything, now that the store has it. If sealed records stayed, damage could make them look unsent, and
+    /// they would count again under new ids.
     pub(super) fn reset(&mut self) {
         (self.unsealed, self.entries, self.size_bytes) = (Unsealed::default(), 0, 0);
-        if self.file.size_bytes() <= STALE_BYTES_MAX {
+        if self.file.size_bytes() == 0 {
             return;
         }
-        let mut emptied = self.file.replace(&encoded(&[]));
+        let mut emptied = self.file.clear();
         if matches!(emptied, Err(twinlaw_store::Error::Full(_))) {
             self.reserve.release();
-            emptied = self.file.replace(&encoded(&[]));
+            emptied = self.file.clear();
         }
-        // Records that stay do no harm: a later reset drops them, and a start passes over them.
-        if let Err(error) = emptied {
-            tracing::warn!(%error, "the journal keeps records that are already sealed");
-        }
+        warn_if_kept(emptied);
     }
 
     /// Writes what is unsealed as a new journal on another disk.

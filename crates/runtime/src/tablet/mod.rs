@@ -8,6 +8,7 @@ mod journal;
 mod keys;
 mod record;
 mod recover;
+mod rescue;
 mod reserve;
 mod seal;
 mod stage;
@@ -26,8 +27,8 @@ use crate::{Code, Error, Replica, Result};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use twinlaw_history::{Nonce, WriterId};
-use twinlaw_store::{Disk, Snapshot};
+use twinlaw_history::{Identity, Nonce};
+use twinlaw_store::{Disk, Store};
 
 /// What a tablet has and a plant does not.
 pub(crate) struct Tablet {
@@ -48,11 +49,18 @@ pub(crate) struct Tablet {
 }
 
 impl Tablet {
-    pub fn open(disk: Arc<dyn Disk>, life: (WriterId, Nonce), snapshot: &Snapshot) -> Result<Tablet> {
-        let (journal, losses) = Journal::open(disk, life, snapshot)?;
+    pub fn open(disk: Arc<dyn Disk>, identity: &Identity, nonce: Nonce, store: &Store) -> Result<Tablet> {
+        // A tablet that cannot start cannot deliver the rest.
+        let unrescued = match rescue::rescue(&*disk, store, identity) {
+            Err(error) if error.kind() == Code::DiskFull => Some(rescue::NO_ROOM.to_owned()),
+            rescued => rescued.map(|()| None)?,
+        };
+        let snapshot = store.snapshot();
+        let (journal, mut losses) = Journal::open(disk, (identity.id(), nonce), &snapshot)?;
+        losses.extend(unrescued);
         Ok(Tablet {
             // If the store cannot tell, sealing will report why.
-            needs_seal: AtomicBool::new(seal::has_work(&journal, snapshot).unwrap_or(true)),
+            needs_seal: AtomicBool::new(seal::has_work(&journal, identity.id(), &snapshot).unwrap_or(true)),
             is_unrested: AtomicBool::new(!journal.unsealed.is_empty()),
             journal: Mutex::new(journal),
             losses,

@@ -3,11 +3,13 @@
 //! An entry's id covers all that it builds on. Where some of that is lost, the entry is kept all the same, on top of
 //! what is left, and so gets another id. Dropping it instead could hide a failing measurement.
 
+use super::keys::Memo;
 use super::unsealed::{Record, Unsealed, UnsealedLane};
 use crate::{Error, Result};
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Basis, Header, Nonce, Position, Run, RunBuilder, WriterId, entry, limits};
+use twinlaw_history::entry::{Body, Entry, Patch};
+use twinlaw_history::{Basis, EntryId, Header, Nonce, Position, Run, RunBuilder, WriterId, entry, limits};
 use twinlaw_store::{Gap, Snapshot};
 
 /// Parts that the report names.
@@ -17,15 +19,25 @@ fn unreadable(cause: impl std::fmt::Display) -> Error {
     Error::unreadable("the journal", cause)
 }
 
-/// What the store does not have yet, with all its runs closed, and a line about the patches that got new ids.
-///
+pub(super) struct Recovered {
+    /// What the store does not have yet, with all its runs closed.
+    pub unsealed: Unsealed,
+    /// A line about the patches that got new ids.
+    pub moved: Option<String>,
+    /// The journal also has runs that the store has.
+    pub has_sealed: bool,
+}
+
+/// Where each entry that got a new id now is, by its old id.
+type Moves = BTreeMap<EntryId, Position>;
+
 /// A crash between a seal's commit and the journal's reset leaves both with the same things. The store's stand.
 pub(super) fn recover(
     (writer, nonce): (WriterId, Nonce),
     records: Vec<Vec<u8>>,
     gaps: &[Gap],
     snapshot: &Snapshot,
-) -> Result<(Unsealed, Option<String>)> {
+) -> Result<Recovered> {
     let (mut unsealed, mut lanes) = (Unsealed::default(), BTreeMap::<String, Vec<Vec<u8>>>::new());
     for (index, record) in records.iter().enumerate() {
         match Record::from_cbor(record).map_err(unreadable)? {
@@ -46,25 +58,31 @@ pub(super) fn recover(
             Record::Key { key, memo } => unsealed.keys.extend(snapshot.memo(&key.0)?.is_none().then_some((key, memo))),
         }
     }
-    let mut moved = Vec::new();
+    let (mut moved, mut moves, mut has_sealed) = (Vec::new(), Moves::new(), false);
     for (part, runs) in lanes {
         let mut lane = UnsealedLane::default();
         lane.write = 1;
         for bytes in runs {
             let mut run = Run::parse(writer, bytes.into()).map_err(unreadable)?;
             if snapshot.find(&part, run.last())?.is_some() {
+                has_sealed = true;
                 continue;
             }
             let held = held_parents(&run, &lane, snapshot)?;
             if held.len() < run.parents().len() {
-                run = with_parents(&run, held.into_iter().chain(lane.last).collect())?;
+                run = with_parents(&run, held.into_iter().chain(lane.last).collect(), &mut moves)?;
                 moved.extend((moved.last() != Some(&part)).then(|| part.clone()));
             }
             lane.add(run);
         }
         unsealed.lanes.extend(lane.last.is_some().then_some((part, lane)));
     }
-    Ok((unsealed, (!moved.is_empty()).then(|| new_ids(&moved))))
+    for bytes in unsealed.keys.values_mut().filter(|_| !moves.is_empty()) {
+        let mut memo = Memo::from_cbor(bytes).map_err(unreadable)?;
+        memo.spans.iter_mut().for_each(|span| span.last = moves.get(&span.last.id).copied().unwrap_or(span.last));
+        *bytes = memo.to_cbor().into();
+    }
+    Ok(Recovered { unsealed, moved: (!moved.is_empty()).then(|| new_ids(&moved)), has_sealed })
 }
 
 /// A run's limits hold only for the entries that were really added to it, and a later run's header may be in the gap.
@@ -76,7 +94,8 @@ fn has_room(writer: WriterId, run: &[u8], entries: &[u8]) -> bool {
         || Run::parse(writer, [run, entries].concat().into()).is_ok()
 }
 
-fn held_parents(run: &Run, lane: &UnsealedLane, snapshot: &Snapshot) -> Result<Vec<Position>> {
+/// Those that are in the store, or in the unsealed lane.
+pub(super) fn held_parents(run: &Run, lane: &UnsealedLane, snapshot: &Snapshot) -> Result<Vec<Position>> {
     let mut held = Vec::new();
     for parent in run.parents() {
         let is_unsealed = lane.closed().rev().any(|earlier| earlier.count_through(*parent).is_some());
@@ -85,9 +104,21 @@ fn held_parents(run: &Run, lane: &UnsealedLane, snapshot: &Snapshot) -> Result<V
     Ok(held)
 }
 
-fn with_parents(run: &Run, parents: Basis) -> Result<Run> {
+/// A patch that names a moved one, as a withdrawal does, must go on naming it.
+fn with_parents(run: &Run, parents: Basis, moves: &mut Moves) -> Result<Run> {
     let mut moved = RunBuilder::new(run.writer(), &Header { parents, ..run.header().clone() });
-    run.decoded().for_each(|(entry, _)| _ = moved.push(&entry));
+    for (old, mut entry) in run.entries() {
+        let follow = |id: &mut EntryId| *id = moves.get(id).map_or(*id, |new| new.id);
+        match &mut entry {
+            Entry::Patch(Patch { body: Body::Correct(correction), .. }) => follow(&mut correction.target),
+            Entry::Patch(Patch { body: Body::Untag { adds, .. }, .. }) => {
+                adds.iter_mut().for_each(follow);
+                adds.sort_unstable();
+            }
+            _ => {}
+        }
+        moves.insert(old.id, moved.push(&entry));
+    }
     Ok(moved.finish()?)
 }
 

@@ -1,16 +1,15 @@
 //! Moves the journal's content into the store, as the next packs of the tablet's chain.
 
 use super::{Journal, Tablet};
-use crate::{Code, Error, Replica, Result, Sealed};
+use crate::{Code, Replica, Result, Sealed};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Item, Tip, Witness, seal_suffix, unsealed_suffix};
+use twinlaw_history::{Item, Tip, Witness, WriterId, seal_suffix, unsealed_suffix};
 use twinlaw_store::Snapshot;
 
-/// The memo that holds the last own seal if it says that more follows. Idempotency keys' memos have longer names.
-const OPEN_SEAL: &[u8] = b"open seal";
-/// The memo that holds the [weight](super::unsealed::Unsealed::weight_bytes) of the shift that such a seal leaves open.
+/// The memo that holds the [weight](super::unsealed::Unsealed::weight_bytes) of the shift that is open. Idempotency keys'
+/// memos have longer names.
 const OPEN_WEIGHT: &[u8] = b"open weight";
 
 /// Why a journal is sealed.
@@ -27,7 +26,7 @@ impl Replica {
     pub fn seal(&self, witnesses: Vec<Witness>) -> Result<Option<Sealed>> {
         let tablet = self.tablet("a plant seals its ticks as it commits them")?;
         let mut journal = tablet.journal.lock();
-        if witnesses.is_empty() && !has_work(&journal, &self.store().snapshot())? {
+        if witnesses.is_empty() && !has_work(&journal, self.identity.id(), &self.store().snapshot())? {
             tablet.needs_seal.store(false, Ordering::Release);
             return Ok(None);
         }
@@ -42,7 +41,7 @@ impl Replica {
     /// Call this before a peer sees lanes as of `snapshot`. If it built on a shift that was still open, the rest of
     /// that shift could build on the peer's, and each would wait for the other at every plant.
     pub(crate) fn end_open_shift(&self, snapshot: &Snapshot) -> Result<()> {
-        let is_open = self.tablet.is_some() && open_seal(snapshot)?.is_some();
+        let is_open = self.tablet.is_some() && open_seal(self.identity.id(), snapshot)?.is_some();
         if is_open { self.seal(Vec::new()).map(drop) } else { Ok(()) }
     }
 
@@ -95,12 +94,12 @@ impl Replica {
     /// Also says whether the last seal is one that no other node may stop at.
     fn commit_journal(&self, journal: &Journal, witnesses: &[Witness], occasion: Occasion) -> Result<(Sealed, bool)> {
         let (mut chain, snapshot, unsealed) = (self.chain.lock(), self.store().snapshot(), &journal.unsealed);
-        let open = open_seal(&snapshot)?;
+        let open = open_seal(self.identity.id(), &snapshot)?;
         let open_bytes = if open.is_some() { open_weight_bytes(&snapshot)? } else { 0 };
         let weight_bytes = open_bytes.saturating_add(unsealed.weight_bytes());
         let more = occasion == Occasion::Limit && weight_bytes < self.options.shift_bytes;
         // A branch that was left open must be the one that goes on, even if another life's is longer.
-        let previous = chain.or(open).or_else(|| self.best_own_tip(&snapshot));
+        let previous = open.or(*chain).or_else(|| self.best_own_tip(&snapshot));
         let mut items = Vec::new();
         for lane in unsealed.lanes.values() {
             items.extend(lane.runs()?.into_iter().map(|run| Item::Run(Arc::unwrap_or_clone(run))));
@@ -120,9 +119,6 @@ impl Replica {
         for (key, memo) in &unsealed.keys {
             writer.memo(&key.0, memo)?;
         }
-        if more || open.is_some() {
-            writer.memo(OPEN_SEAL, &more.then_some(tip).to_cbor())?;
-        }
         if more {
             writer.memo(OPEN_WEIGHT, &weight_bytes.to_cbor())?;
         }
@@ -132,13 +128,13 @@ impl Replica {
     }
 }
 
-pub(super) fn has_work(journal: &Journal, snapshot: &Snapshot) -> Result<bool> {
-    Ok(!journal.unsealed.is_empty() || open_seal(snapshot)?.is_some())
+pub(super) fn has_work(journal: &Journal, me: WriterId, snapshot: &Snapshot) -> Result<bool> {
+    Ok(!journal.unsealed.is_empty() || open_seal(me, snapshot)?.is_some())
 }
 
-fn open_seal(snapshot: &Snapshot) -> Result<Option<Tip>> {
-    let Some(bytes) = snapshot.memo(OPEN_SEAL)? else { return Ok(None) };
-    Codec::from_cbor(&bytes).map_err(|cause| Error::unreadable("the memo of the last seal", cause))
+/// The tip of the tablet's own chain that says that more follows, if one does.
+fn open_seal(me: WriterId, snapshot: &Snapshot) -> Result<Option<Tip>> {
+    Ok(snapshot.open_tips(me)?.pop())
 }
 
 /// Release 0.1.0 kept no weight, so a shift that it left open is ended at the next seal.

@@ -14,9 +14,16 @@ pub(crate) fn holding(list: &WorkList) -> Holding {
     if *list == WorkList::All { Holding::Whole } else { Holding::WorkList }
 }
 
-/// A new tablet follows nothing.
+/// A new tablet follows nothing, and so does one whose list is lost: it may still have patches to deliver.
 pub(crate) fn read(disk: &dyn Disk) -> Result<WorkList> {
-    let Some(bytes) = read_file(disk, FILE)? else { return Ok(WorkList::Parts(BTreeSet::new())) };
+    let bytes = match read_file(disk, FILE) {
+        Err(error @ twinlaw_store::Error::DamagedFile(_)) => {
+            tracing::error!(%error, "this tablet follows nothing until it is given its work list again");
+            None
+        }
+        read => read?,
+    };
+    let Some(bytes) = bytes else { return Ok(WorkList::Parts(BTreeSet::new())) };
     let parts = Option::<Vec<String>>::from_cbor(&bytes).map_err(|cause| Error::unreadable(FILE, cause))?;
     Ok(parts.map_or(WorkList::All, |parts| WorkList::Parts(parts.into_iter().collect())))
 }

@@ -15,3 +15,4 @@ mod site;
 mod spreading;
 mod ticks;
 mod verify;
+mod wide_damage;

@@ -367,3 +367,29 @@ fn a_plant_that_has_saved_a_shift_again_fetches_the_next_of_that_tablet_at_once(
         assert!(world.run_until(2_000, |world| world.replica(plants[1]).entries() == 90));
     });
 }
+
+#[test]
+fn a_damaged_tick_that_no_other_plant_has_does_not_hold_up_later_ones() {
+    let mut world = World::new(1);
+    let hurt = world.enrol("hurt", Role::Plant);
+    world.options(hurt).store.checkpoint_bytes = 1;
+    world.start(hurt).unwrap();
+    let other = world.add_plant("other", &[hurt]);
+    world.run_until_quiet();
+    world.kill(other);
+    let before = world.replica(hurt).store().snapshot().log_bytes() as usize;
+    let large = Vec::from_iter((0..500).map(|number| hold_step(&format!("B{number}"), "H")));
+    world.order(hurt, &order("large", &large)).unwrap();
+    let middle = before.midpoint(world.replica(hurt).store().snapshot().log_bytes() as usize);
+    world.order(hurt, &hold("A")).unwrap();
+    world.run_until_quiet();
+
+    world.kill(hurt);
+    world.disk(hurt).lose_parity();
+    world.disk(hurt).lose("log.v1.000000000000", middle..middle + 512, false);
+    [hurt, other].into_iter().for_each(|plant| world.start(plant).unwrap());
+    // A real node opens its store again by itself.
+    assert!(world.run_until(60_000, |world| world.replica(hurt).store().is_stuck()));
+    world.restart(hurt);
+    assert!(world.run_until(SETTLED_MS, |world| world.read(other, "A").is_ok_and(|read| read["status"] == "held")));
+}

@@ -133,6 +133,11 @@ impl Appender {
         }
     }
 
+    /// What is committed, and has not been dropped.
+    pub fn log_bytes(&self) -> u64 {
+        self.committed.position - self.log.start()
+    }
+
     /// Where the next record will start.
     pub fn position(&mut self) -> Result<u64> {
         // A repair whose sync failed before this batch began need not fail it. It can have lost only a mark.

@@ -4,6 +4,8 @@ use crate::{Disk, Error, Result};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
+const CANCELLED_BYTES_MAX: u64 = 32 << 10;
+
 /// A durable list of records, such as a tablet's journal. Its files' names start with its own and a dot.
 pub struct RecordFile {
     appender: Appender,
@@ -90,6 +92,16 @@ impl RecordFile {
         self.size_bytes = size_bytes;
         // The note has already cancelled the old files. Any that stay are dropped next time.
         let _ = self.appender.drop_before(start);
+        Ok(())
+    }
+
+    /// Durably drops all records. A new file costs several syncs more, so a short one goes on after a note.
+    pub fn clear(&mut self) -> Result<()> {
+        if self.appender.log_bytes() > CANCELLED_BYTES_MAX {
+            return self.replace(&[[]; 0]);
+        }
+        self.appender.batch(|appender| appender.append(Kind::Note, &[]))?;
+        self.size_bytes = 0;
         Ok(())
     }
 

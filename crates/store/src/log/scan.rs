@@ -18,7 +18,7 @@ pub(crate) struct Record {
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
 impl Record {
-    /// `None` if it has been damaged since the scan passed it.
+    /// `None` if it is damaged.
     pub fn payload(self, log: &Log) -> Result<Option<Vec<u8>>> {
         match self.payload {
             Some(payload) => Ok(Some(payload)),
@@ -146,24 +146,19 @@ impl Log {
         }
     }
 
-    /// The sound records within a damaged stretch, as far as their headers lead.
-    pub fn survivors(&self, damage: Range<u64>) -> Result<Vec<Record>> {
+    /// The records within a damaged stretch, sound or not, as far as their headers lead.
+    pub fn records_within(&self, damage: Range<u64>) -> Result<Vec<Record>> {
         let (mut position, mut records) = (damage.start, Vec::new());
         while position < damage.end {
             let header = match self.record(position)? {
-                Some((header, _)) => {
-                    records.push(Record {
-                        position,
-                        end: position + header.record_bytes(),
-                        kind: header.kind,
-                        payload: None,
-                    });
-                    Some(header)
-                }
+                Some((header, _)) => Some(header),
                 None => (self.raw(position..position + HEADER_BYTES as u64)?)
                     .and_then(|word| Header::from_word(u32::from_le_bytes(word.try_into().expect("a header's size")))),
             };
-            position = header.map_or(damage.end, |header| position + header.record_bytes());
+            let Some(header) = header else { break };
+            let end = position + header.record_bytes();
+            records.push(Record { position, end, kind: header.kind, payload: None });
+            position = end;
         }
         Ok(records)
     }

@@ -15,34 +15,41 @@ impl Snapshot {
         if let Some(damage) = self.shared.damage.lock().get(&position) {
             return Error::Damaged(*damage);
         }
-        let pack = match self.sealed_at(position) {
+        // A tablet may be offline for days, and have the only copy.
+        let named = match if self.shared.is_tablet { Ok(None) } else { self.sealed_at(position) } {
             // The index cannot be rebuilt until this pack is mended.
-            Err(Error::IndexDamaged) => self.seal_in_head(position),
-            pack => pack,
+            Err(Error::IndexDamaged) => self.seal_in_head(position).map(|pack| Some(Damage { position, pack })),
+            named => named,
         };
-        match pack {
-            Ok(pack) => {
-                let damage = Damage { position, pack };
-                tracing::error!("{damage}");
-                self.shared.damage.lock().insert(position, damage);
-                Error::Damaged(damage)
-            }
-            Err(error) => error,
-        }
+        named.map_or_else(
+            |error| error,
+            |named| Error::Damaged(self.note(named.unwrap_or(Damage { position, pack: None }))),
+        )
     }
 
-    /// Which seal is at a position, told without its bytes: the index has its number, and the next seal its id.
-    fn sealed_at(&self, position: LogPosition) -> Result<Option<(WriterId, Tip)>> {
+    fn note(&self, damage: Damage) -> Damage {
+        *self.shared.damage.lock().entry(damage.position).or_insert_with(|| {
+            tracing::error!("{damage}");
+            damage
+        })
+    }
+
+    /// Which seal is at a position, told without its bytes: the index has its number, and the next seal its id. If that
+    /// one is damaged too, it gives the last of the damaged packs in a row. Each that is mended names the one before it.
+    fn sealed_at(&self, position: LogPosition) -> Result<Option<Damage>> {
         for (&writer, chain) in &self.state.chains {
             let rows = self.rows(Topic::Seal, &writer.0, 1..=MAX_NUMBER, position)?;
             let Some(row) = rows.first().filter(|row| row.position() == position) else { continue };
-            let (branch, number) = (usize::from(row.count()), row.number());
-            if chain.branches[branch].tip.number.0 == number {
-                return Ok(Some((writer, chain.branches[branch].tip)));
+            let (branch, mut position) = (usize::from(row.count()), position);
+            let last = chain.branches[branch].tip;
+            for number in row.number()..last.number.0 {
+                let next = self.branch_positions(writer, branch, number + 1, number + 1)?[0];
+                if let Some(id) = self.shared.packs.open(next)?.and_then(|next| next.head.seal()?.previous) {
+                    return Ok(Some(Damage { position, pack: Some((writer, Tip { number: SealNumber(number), id })) }));
+                }
+                position = next;
             }
-            let next = self.shared.packs.open(self.branch_positions(writer, branch, number + 1, number + 1)?[0])?;
-            let id = next.and_then(|next| next.head.seal()?.previous);
-            return Ok(id.map(|id| (writer, Tip { number: SealNumber(number), id })));
+            return Ok(Some(Damage { position, pack: Some((writer, last)) }));
         }
         Ok(None)
     }
@@ -75,10 +82,22 @@ impl Snapshot {
             if let Some((kind, payload)) = record {
                 self.shared.packs.log.mend(position.0, kind, &payload)?;
                 damage.remove(&position);
+                drop(damage);
                 self.shared.packs.forget();
+                pack.seal.and_then(|it| it.previous).map_or(Ok(()), |tip| self.note_if_damaged(seal.0, tip))?;
             } else {
                 found.pack = None;
             }
+        }
+        Ok(())
+    }
+
+    fn note_if_damaged(&self, writer: WriterId, tip: Tip) -> Result<()> {
+        // With a damaged index, it is the rebuilding that meets the pack.
+        if let Ok(Some(row)) = self.seal_row(writer, tip)
+            && self.shared.packs.log.record(row.position().0)?.is_none()
+        {
+            self.note(Damage { position: row.position(), pack: Some((writer, tip)) });
         }
         Ok(())
     }

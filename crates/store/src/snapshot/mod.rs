@@ -29,6 +29,7 @@ use twinlaw_history::{FleetId, Frame, Position, Seal, Signers, Tip, WriterId};
 /// What all snapshots of one store have in common.
 pub(crate) struct Shared {
     pub fleet: FleetId,
+    pub is_tablet: bool,
     pub keys: Keys,
     pub packs: Packs,
     pub signers: Signers,
@@ -146,6 +147,16 @@ impl Snapshot {
     /// The seal of the pack at a position that this store gave out; none if it is unsealed.
     pub fn seal_at(&self, pack: LogPosition) -> Result<Option<Seal>> {
         Ok(self.open(pack)?.head.seal().cloned())
+    }
+
+    /// Those of a writer's tips whose seals say that more follows.
+    pub fn open_tips(&self, writer: WriterId) -> Result<Vec<Tip>> {
+        let mut open = Vec::new();
+        for tip in self.tips(writer) {
+            let row = self.watch(self.seal_row(writer, tip)?.ok_or(Error::IndexDamaged))?;
+            open.extend(self.seal_at(row.position())?.is_some_and(|seal| seal.more).then_some(tip));
+        }
+        Ok(open)
     }
 
     /// Copies the log as of this snapshot into an empty folder, while the store runs. The copy opens as a store.

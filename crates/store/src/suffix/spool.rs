@@ -140,7 +140,7 @@ impl Spool {
         self.heads(fleet).map(|head| Ok(raw_bytes_of(&head?))).sum()
     }
 
-    pub(super) fn heads(&self, fleet: FleetId) -> impl Iterator<Item = Result<PackHead>> {
+    pub fn heads(&self, fleet: FleetId) -> impl Iterator<Item = Result<PackHead>> {
         self.spans_from(0).map(move |span| {
             let (offset, len) = span?;
             let head_len = PackHead::len_from(&self.read(offset, len.min(9))?, len).map_err(Refusal::from)?;

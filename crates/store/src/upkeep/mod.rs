@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod maintainer;
+mod remains;
 mod replay;
 mod salvage;
 mod writers;

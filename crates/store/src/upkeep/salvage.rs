@@ -1,22 +1,43 @@
-//! Going on after damage that is found during recovery.
+//! Going on after damage that parity cannot undo.
 //!
 //! A log with a hole is not causally closed, so nothing past the hole may be served. The log is cut before the
 //! damaged batch, after all that is readable beyond it has been put on the shelf. The node is then like one restored
 //! from a backup: exchange brings what it lacks, and the shelved suffixes follow as their causes arrive.
 
-use crate::log::{Ending, Kind, Log, Record, Scan};
+use super::remains::Remains;
+use crate::log::{Batch, Ending, Kind, Record, Scan};
+use crate::packs::Packs;
 use crate::suffix::SuffixId;
-use crate::{Error, Outcome, Result, Shelf, Source, Spool, Store};
+use crate::{Error, Options, Outcome, Result, Shelf, Source, Spool, Store};
 use bytes::Bytes;
 use std::ops::Range;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{FleetId, Hash, PackHead};
+use twinlaw_history::{Hash, PackHead};
 
 /// Suffixes are shelved, and admitted again, with one sync for this many.
 const SUFFIXES_PER_SYNC: usize = 256;
 
 /// The key of the one memo that vouches for all the log before it, and so must not outlive damage there.
 pub const TOKENS_MEMO: &[u8] = b"tokens";
+
+/// A suffix on its way from the log to the shelf.
+pub(super) struct Salvaged {
+    id: SuffixId,
+    spool: Spool,
+    /// How it is to be admitted again, if at all.
+    source: Option<Source>,
+}
+
+impl Salvaged {
+    pub fn new(spool: Spool, source: Option<Source>) -> Salvaged {
+        Salvaged { id: SuffixId::default(), spool, source }
+    }
+
+    pub fn add(&mut self, head: &PackHead, pack: &[u8]) -> Result<()> {
+        self.id.add(head);
+        self.spool.append_pack(pack)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Salvage {
@@ -27,13 +48,13 @@ pub(crate) struct Salvage {
 impl Salvage {
     /// Shelves the log from `damage` on, a batch to a suffix. Doing so again after a crash changes nothing.
     pub fn shelve(
-        log: &Log,
+        packs: &Packs,
         damage: Range<u64>,
         shelf: &Shelf,
-        fleet: FleetId,
+        options: &Options,
         spool: impl Fn() -> Spool,
     ) -> Result<Salvage> {
-        let (mut salvage, mut waiting) = (Salvage::default(), Vec::new());
+        let (log, mut salvage, mut waiting) = (&*packs.log, Salvage::default(), Vec::new());
         let mut scan = Scan::new(log, Default::default());
         let mut next = Err(Ending::Damage(damage));
         // Batches in a row are set aside together. A lost dictionary takes thousands.
@@ -42,53 +63,56 @@ impl Salvage {
             if !matches!(next, Err(Ending::Damage(_))) {
                 unreadable.take().map(|range| log.set_aside(range)).transpose()?;
             }
-            // A whole batch was admitted once as it stands. What is left of a damaged one may be half a shift.
-            let (records, source) = match next {
-                Ok(crate::log::Batch { records, .. }) => (records, Source::Own),
+            let found = match next {
+                // A whole batch was admitted once as it stands.
+                Ok(Batch { records }) => {
+                    let mut suffix = Salvaged::new(spool(), Some(Source::Own));
+                    for record in records {
+                        let Some(pack) = salvage.pack_in(packs, record)? else { continue };
+                        PackHead::parse(&pack, options.fleet).map_or(Ok(()), |head| suffix.add(&head, &pack))?;
+                    }
+                    vec![suffix]
+                }
                 Err(Ending::Damage(range)) => {
                     unreadable.get_or_insert(range.clone()).end = range.end;
                     scan.skip(&range);
-                    (log.survivors(range)?, Source::Peer)
+                    let mut remains = Remains::new(options.fleet, &spool);
+                    for record in log.records_within(range)? {
+                        let position = record.position;
+                        match (record.kind.is_data(), salvage.pack_in(packs, record)?) {
+                            (_, Some(pack)) => remains.add_pack(pack)?,
+                            (true, None) => remains.add_frames(packs, position)?,
+                            (false, None) => {}
+                        }
+                    }
+                    remains.finish(options.is_tablet).collect()
                 }
                 Err(Ending::Tail) => break,
             };
-            waiting.extend(salvage.collect(log, records, source, fleet, spool())?);
+            for Salvaged { id, spool, source } in found.into_iter().filter(|suffix| !suffix.spool.is_empty()) {
+                let id = id.finish();
+                salvage.suffixes.extend(source.map(|source| (id, source)));
+                waiting.push((id, spool));
+            }
             if waiting.len() >= SUFFIXES_PER_SYNC {
                 shelf.put_salvaged(&std::mem::take(&mut waiting))?;
             }
             next = scan.next_batch()?;
         }
+        // Other packs will take these positions.
+        packs.forget();
         shelf.put_salvaged(&waiting)?;
         Ok(salvage)
     }
 
-    fn collect(
-        &mut self,
-        log: &Log,
-        records: Vec<Record>,
-        source: Source,
-        fleet: FleetId,
-        mut spool: Spool,
-    ) -> Result<Option<(Hash, Spool)>> {
-        let mut id = SuffixId::default();
-        for record in records {
-            match (record.kind, record.payload(log)?) {
-                (Kind::Note, Some(memo)) => self.memos.extend(Codec::from_cbor(&memo)),
-                (Kind::Data | Kind::Abridged, Some(pack)) => {
-                    // Nothing shows whether unsealed packs lack a part of their suffix, and a peer has those lanes.
-                    if let Some(head) =
-                        PackHead::parse(&pack, fleet).ok().filter(|head| source == Source::Own || head.seal().is_some())
-                    {
-                        id.add(&head);
-                        spool.append_pack(&pack)?;
-                    }
-                }
-                _ => {}
-            }
+    /// The record's pack, if it is one and is sound. A memo is kept.
+    fn pack_in(&mut self, packs: &Packs, record: Record) -> Result<Option<Bytes>> {
+        match (record.kind, record.payload(&packs.log)?) {
+            (Kind::Note, Some(memo)) => self.memos.extend(Codec::from_cbor(&memo)),
+            (Kind::Data | Kind::Abridged, pack) => return Ok(pack.map(Bytes::from)),
+            _ => {}
         }
-        let suffix = (!spool.is_empty()).then(|| (id.finish(), spool));
-        self.suffixes.extend(suffix.as_ref().map(|(id, _)| (*id, source)));
-        Ok(suffix)
+        Ok(None)
     }
 
     /// Admits again what does not descend from anything lost, so that above all the node's own chain goes on.
@@ -108,10 +132,10 @@ impl Salvage {
                     Err(Error::Refused(refusal)) => Outcome::Refused(refusal),
                     Err(error) => return Err(error),
                 };
-                // What is refused is either the rest of a damaged batch, which was set aside, or stays shelved.
+                // What is refused of a damaged batch is half a shift or tick. A tablet can end one that is its own.
                 match outcome {
                     Outcome::Ready | Outcome::Known => settled.push(id),
-                    Outcome::Refused(_) if source == Source::Peer => settled.push(id),
+                    Outcome::Refused(_) if source == Source::Peer && !store.options().is_tablet => settled.push(id),
                     _ => {}
                 }
             }

@@ -284,3 +284,51 @@ fn a_store_whose_index_cannot_be_rebuilt_asks_to_be_opened_again() {
         scene.check(&store).unwrap();
     }
 }
+
+#[test]
+fn damaged_packs_in_a_row_are_mended_from_the_last_to_the_first() {
+    let scene = scene(3000, true);
+    scene.positions[..3].iter().for_each(|position| scribble(&scene.disk, "log", position.0));
+    let store = open(&scene.disk);
+    assert!(scene.check(&store).is_err());
+    for victim in (0..3).rev() {
+        let pack = Some((tablet(1).id(), tip(&scene.packs[victim])));
+        assert_eq!(store.damage(), [Damage { position: scene.positions[victim], pack }]);
+        assert_eq!(offer(&store, [&scene.packs[victim]]), Outcome::Known);
+    }
+    scene.check(&store).unwrap();
+}
+
+#[test]
+fn a_pack_that_no_peer_has_is_cut_out_only_if_there_is_room_for_that() {
+    for has_room in [true, false] {
+        let scene = scene(3000, true);
+        scribble(&scene.disk, "log", scene.positions[1].0);
+        let store = open(&scene.disk);
+        assert!(scene.check(&store).is_err());
+        scene.disk.set_capacity((!has_room).then(|| scene.disk.used_bytes() + 10_000));
+        store.give_up_on(store.damage()[0].pack.unwrap());
+        settle(&store);
+        assert_eq!(store.is_stuck(), has_room);
+        drop(store);
+        assert_eq!(open(&scene.disk).recovery().cut_at.is_some(), has_room);
+    }
+}
+
+#[test]
+fn a_damaged_photo_does_not_keep_a_plant_with_little_room_from_starting() {
+    let scene = scene(5, true);
+    let (store, mut rng) = (open(&scene.disk), fastrand::Rng::with_seed(1));
+    let photos = [(); 5].map(|()| Vec::from_iter((0..50_000).map(|_| rng.u8(..))));
+    let start = store.snapshot().position();
+    photos.iter().for_each(|photo| admit(&store, &unsealed([Item::Photo(photo.clone().into())])));
+    settle(&store);
+    scribble(&scene.disk, "log", start.0 + 20_000);
+    drop(store);
+    let store = open(&scene.disk);
+    scene.disk.set_capacity(Some(scene.disk.used_bytes() + 100_000));
+    assert!(store.snapshot().photo(PhotoId(Domain::Photo.hash(&photos[0]))).is_err());
+    settle(&store);
+    drop(store);
+    scene.check(&open(&scene.disk)).unwrap();
+}

@@ -146,6 +146,11 @@ impl Disk for MemoryDisk {
         if folder.reserved_bytes == size_bytes { Ok(()) } else { Err(ErrorKind::StorageFull.into()) }
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        let folder = self.0.lock();
+        folder.capacity_bytes.map(|capacity| capacity.saturating_sub(folder.used_bytes()))
+    }
+
     /// A copy, so a bit that is flipped later shows only in later maps.
     fn map(&self, name: &str) -> io::Result<Bytes> {
         Ok(Bytes::copy_from_slice(&self.0.lock().inode(name)?.lock().visible))

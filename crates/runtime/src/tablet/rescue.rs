@@ -1,0 +1,136 @@
+//! Making a tablet's own history deliverable again, after damage has cut its log.
+//!
+//! The store has put all that it could read beyond the cut on the shelf. But no node takes a shift that does not end, or a
+//! run without a seal, and only the tablet's key can supply those. Every entry keeps its id, so whatever a plant has
+//! already counts once.
+
+use super::UnsealedLane;
+use super::recover::held_parents;
+use crate::Result;
+use std::collections::BTreeMap;
+use twinlaw_history::{Hash, Identity, Item, Pack, Run, Seal, Tip, seal_suffix};
+use twinlaw_store::{Disk, Missing, Outcome, Source, Spool, Store};
+
+pub(super) const NO_ROOM: &str = "the log was damaged, and some patches that were saved from it may not be sent until this \
+    tablet is started with more room on its disk";
+
+/// The shelved packs of one shift, as far as they have been found.
+struct Shift {
+    parts: Vec<Hash>,
+    spool: Spool,
+    tip: Tip,
+}
+
+struct Rescue<'a> {
+    store: &'a Store,
+    identity: &'a Identity,
+    /// The shifts that have not ended.
+    open: Vec<Shift>,
+}
+
+/// It goes by what is on the shelf, so the next start finishes whatever a crash leaves undone.
+pub(super) fn rescue(disk: &dyn Disk, store: &Store, identity: &Identity) -> Result<()> {
+    let files = disk.list().map_err(twinlaw_store::Error::from)?;
+    if !files.iter().any(|name| name.starts_with("damaged-log")) {
+        return Ok(());
+    }
+    let mut rescue = Rescue { store, identity, open: Vec::new() };
+    store.shelf().list().into_iter().try_for_each(|shelved| rescue.look_at(shelved.id))?;
+    for Shift { parts, mut spool, tip } in std::mem::take(&mut rescue.open) {
+        seal_suffix(identity, Some(tip), [], false)?.iter().try_for_each(|pack| spool.append_pack(pack.bytes()))?;
+        rescue.settle(spool, &parts)?;
+    }
+    Ok(())
+}
+
+impl Rescue<'_> {
+    fn look_at(&mut self, id: Hash) -> Result<()> {
+        let Some(spool) = self.store.shelf().load(id)? else { return Ok(()) };
+        let heads = spool.heads(self.identity.fleet()).map(|head| Ok(head?.seal().cloned()));
+        let seals: Vec<Seal> = heads.filter_map(Result::transpose).collect::<Result<_>>()?;
+        let (Some(first), Some(last)) = (seals.first(), seals.last()) else { return self.seal_again(id, &spool) };
+        if seals.iter().any(|seal| seal.writer != self.identity.id()) {
+            // Half of another writer's shift or tick is of no use to anyone.
+            return if last.more { Ok(self.store.shelf().remove(&[id])?) } else { Ok(()) };
+        }
+        let earlier = self.open.extract_if(.., |shift| Some(shift.tip.id) == first.previous).next();
+        let (mut parts, spool) = match earlier {
+            Some(Shift { parts, spool: mut joined, .. }) => {
+                spool.packs().try_for_each(|pack| joined.append_pack(&pack?))?;
+                (parts, joined)
+            }
+            None => (Vec::new(), spool),
+        };
+        parts.push(id);
+        if !last.more {
+            return self.settle(spool, &parts);
+        }
+        self.open.push(Shift { parts, spool, tip: last.tip() });
+        Ok(())
+    }
+
+    /// Puts a whole shift in place of its `parts`: in the log if its causes are there, and else on the shelf, from where
+    /// it travels like one that is carried.
+    fn settle(&self, spool: Spool, parts: &[Hash]) -> Result<()> {
+        // Only a chain's first pack tells a node whose it is.
+        let first = spool.heads(self.identity.fleet()).next().transpose()?;
+        let is_first = first.is_some_and(|head| head.seal().is_some_and(|seal| seal.previous.is_none()));
+        if !is_first && self.store.snapshot().tips(self.identity.id()).is_empty() {
+            self.seal_in_log(Vec::new())?;
+        }
+        let shift = self.store.verify(spool, Source::Own)?;
+        let is_logged = matches!(self.store.admit(&shift)?.0, Outcome::Ready | Outcome::Known);
+        if !is_logged {
+            self.store.shelf().put(&[&shift])?;
+        }
+        let replaced = parts.iter().copied().filter(|part| is_logged || *part != shift.id());
+        Ok(self.store.shelf().remove(&Vec::from_iter(replaced))?)
+    }
+
+    /// Seals the tablet's own runs that are left of a damaged pack. Those that lack a cause get a shift of their own, so
+    /// that they hold up no others.
+    fn seal_again(&self, id: Hash, spool: &Spool) -> Result<()> {
+        let (held, mut lanes) = (self.store.snapshot(), BTreeMap::<String, UnsealedLane>::new());
+        let (mut ready, mut deferred) = (Vec::new(), Vec::new());
+        for pack in spool.packs() {
+            for item in Pack::parse(pack?, held.fleet())?.items()? {
+                let Some(run) = item.run().filter(|run| run.writer() == self.identity.id()) else { return Ok(()) };
+                if held.find(run.part(), run.last())?.is_some() {
+                    continue;
+                }
+                let lane = lanes.entry(run.part().to_owned()).or_default();
+                let mut has_causes = held_parents(run, lane, &held)?.len() == run.parents().len();
+                for plan in &run.summary().plans {
+                    has_causes &= held.holds(&Missing::Plan(*plan))?;
+                }
+                has_causes.then(|| lane.add(run.clone()));
+                if has_causes { &mut ready } else { &mut deferred }.push(run.clone());
+            }
+        }
+        if !ready.is_empty() {
+            self.seal_in_log(ready)?;
+        }
+        if deferred.is_empty() {
+            return Ok(self.store.shelf().remove(&[id])?);
+        }
+        // A first pack must never be the one that waits.
+        let (tip, mut shift) = (self.seal_in_log(Vec::new())?, self.store.spool());
+        let packs = seal_suffix(self.identity, Some(tip), deferred.into_iter().map(Item::Run), false)?;
+        packs.iter().try_for_each(|pack| shift.append_pack(pack.bytes()))?;
+        self.settle(shift, &[id])
+    }
+
+    /// The runs' causes must be held.
+    fn seal_in_log(&self, runs: Vec<Run>) -> Result<Tip> {
+        let (held, me) = (self.store.snapshot(), self.identity.id());
+        let previous = held.open_tips(me)?.pop().or_else(|| held.tips(me).pop());
+        let packs = seal_suffix(self.identity, previous, runs.into_iter().map(Item::Run), false)?;
+        match self.store.admit(&self.store.verify_packs(&packs, Source::Own)?)?.0 {
+            Outcome::Ready | Outcome::Known => {
+                Ok(packs.last().and_then(Pack::tip).expect("a suffix has a sealed pack"))
+            }
+            Outcome::Deferred(missing) => Err(twinlaw_store::Error::Missing(missing).into()),
+            Outcome::Refused(refusal) => Err(refusal.into()),
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Damage that parity cannot undo costs a tablet what was in it. All else arrives once, and the tablet goes on.
+
+use crate::site::*;
+use serde_json::{Value, json};
+use twinlaw_history::{Domain, PhotoId, Role};
+use twinlaw_runtime::*;
+use twinlaw_store::Disk;
+
+const LOG: &str = "log.v1.000000000000";
+
+fn noise(seed: u64, size: usize) -> String {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    (0..size).map(|_| rng.alphanumeric()).collect()
+}
+
+fn note(part: &str, seed: u64, size: usize) -> Value {
+    json!({"kind": "note", "part": part, "text": noise(seed, size)})
+}
+
+fn photo(part: &str, seed: u64) -> Value {
+    let attachment = json!({"name": "view.jpg", "type": "image/jpeg", "base64": noise(seed, 80_000)});
+    json!({"kind": "note", "part": part, "text": "see the photo", "attachment": attachment})
+}
+
+fn log_end(node: &Replica) -> usize {
+    node.store().snapshot().log_bytes() as usize
+}
+
+fn lose_sector(site: &Site, node: Node, file: &str, at: usize) -> Node {
+    node.disk.lose_parity();
+    node.disk.lose(file, at..at + 512, false);
+    site.restart(node)
+}
+
+/// Hands over the log and then the shelf, each checked as a peer's. Returns how many suffixes lack a cause.
+fn deliver(tablet: &Replica, plant: &Replica) -> usize {
+    send(tablet, plant);
+    let shelf = tablet.store().shelf();
+    let shelved = shelf.list().into_iter().map(|it| verified(plant, shelf.load(it.id).unwrap().unwrap()));
+    let sealed = Vec::from_iter(shelved.filter(|suffix| !suffix.seals().is_empty()));
+    plant.admit(&sealed).unwrap().outcomes.iter().filter(|outcome| matches!(outcome, Admit::Deferred(_))).count()
+}
+
+/// A tablet that seals at every larger call, and whose log starts with a long lane that it has fetched. Also gives the
+/// middle of that lane.
+fn following(site: &Site) -> (Node, Node, usize) {
+    let (plant, other) = (site.plant(), site.tablet());
+    let tablet = site.node(Role::Tablet, |options| options.journal_bytes = 10_000);
+    record(&other, &[note("A", 1, 5000)]);
+    send(&other, &plant);
+    fetch(&tablet, &plant, &["A"]);
+    let middle = log_end(&tablet) / 2;
+    (plant, tablet, middle)
+}
+
+fn has(node: &Replica, part: &str, id: impl ToString) -> bool {
+    trail(node, part).iter().any(|entry| entry["id"] == id.to_string())
+}
+
+#[test]
+fn a_sound_shift_in_several_packs_arrives_under_its_ids_though_its_causes_are_lost_here() {
+    for is_ended in [true, false] {
+        let site = Site::new();
+        let (plant, tablet, middle) = following(&site);
+        let ids = [2, 3].map(|seed| record(&tablet, &[note("A", seed, 12_000)])[0]);
+        is_ended.then(|| tablet.seal(Vec::new()).unwrap());
+        let tablet = site.restart(lose_sector(&site, tablet, LOG, middle));
+        let later = record(&tablet, &[count("B")])[0];
+        assert_eq!((deliver(&tablet, &plant), plant.entries()), (0, 4));
+        assert!(ids.iter().all(|id| has(&plant, "A", id)) && has(&plant, "B", later));
+    }
+}
+
+#[test]
+fn a_rescue_that_is_interrupted_is_finished_by_the_next_start() {
+    let site = Site::new();
+    let (plant, tablet, middle) = following(&site);
+    [2, 3].into_iter().for_each(|seed| _ = record(&tablet, &[note("A", seed, 12_000)]));
+    tablet.disk.lose_parity();
+    tablet.disk.lose(LOG, middle..middle + 512, false);
+    for operations in 0.. {
+        let (disk, plant) = (tablet.disk.snapshot(), site.copy(&plant));
+        let (identity, options) = (tablet.identity().clone(), tablet.options.clone());
+        disk.fail_after(operations);
+        let has_finished =
+            Replica::open(std::sync::Arc::new(disk.clone()), identity.clone(), 1, options.clone()).is_ok();
+        disk.power_loss();
+        assert_eq!((deliver(&site.open(disk, identity, options), &plant), plant.entries()), (0, 3));
+        if has_finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_damaged_photo_costs_only_itself() {
+    let site = Site::new();
+    let (plant, tablet, _) = following(&site);
+    let before = log_end(&tablet);
+    record(&tablet, &[measure("A", "1"), photo("A", 1), photo("B", 2), photo("C", 3)]);
+    let middle = before.midpoint(log_end(&tablet));
+    let photos = |tablet: &Replica| {
+        let packs = tablet.store().snapshot().scan().map(|pack| pack.unwrap().1);
+        let items =
+            packs.flat_map(|pack| twinlaw_history::Pack::parse(pack, site.root.fleet()).unwrap().items().unwrap());
+        Vec::from_iter(items.filter_map(|item| match item {
+            twinlaw_history::Item::Photo(bytes) => Some(PhotoId(Domain::Photo.hash(&bytes))),
+            _ => None,
+        }))
+    };
+    let sound = photos(&tablet);
+    let tablet = lose_sector(&site, tablet, LOG, middle);
+    assert_eq!(photos(&tablet), [sound[0], sound[2]]);
+    record(&tablet, &[count("A")]);
+    assert_eq!((deliver(&tablet, &plant), plant.entries(), plant.store().snapshot().forks().count()), (0, 6, 0));
+}
+
+#[test]
+fn a_damaged_pack_costs_only_the_runs_in_its_damaged_frames_and_holds_up_nothing() {
+    for checkpoint_bytes in [1, 1 << 30] {
+        let site = Site::new();
+        let (plant, tablet) =
+            (site.plant(), site.node(Role::Tablet, |options| options.store.checkpoint_bytes = checkpoint_bytes));
+        let settle = |tablet: &Replica| {
+            while tablet.store().needs_maintenance() {
+                tablet.store().maintain().unwrap();
+            }
+        };
+        let parts = ["A", "B", "C", "D", "E"];
+        let ids = record(&tablet, &Vec::from_iter((0..).zip(parts).map(|(seed, part)| note(part, seed, 40_000))));
+        tablet.seal(Vec::new()).unwrap();
+        settle(&tablet);
+        let middle = log_end(&tablet) / 2;
+        let mut tablet = lose_sector(&site, tablet, LOG, middle);
+        if checkpoint_bytes == 1 {
+            // A read meets it, and the node then opens its store again.
+            assert!(tablet.reading("C", &At::Latest).is_err());
+            settle(&tablet);
+            tablet = site.restart(tablet);
+        }
+        record(&tablet, &[count("A")]);
+        assert_eq!((deliver(&tablet, &plant), plant.entries()), (0, 5));
+        assert!([0, 1, 3, 4].into_iter().all(|index| has(&plant, parts[index], ids[index])));
+    }
+}
+
+#[test]
+fn delivered_patches_do_not_come_again() {
+    for is_in_journal in [false, true] {
+        let site = Site::new();
+        let (plant, tablet, middle) = following(&site);
+        (0..40).for_each(|_| _ = record(&tablet, &[count("A")]));
+        send(&tablet, &plant);
+        let (file, at) = if is_in_journal { ("journal.v1.000000000000", 512) } else { (LOG, middle) };
+        let tablet = lose_sector(&site, tablet, file, at);
+        assert_eq!((deliver(&tablet, &plant), &read(&plant, "A")["counters"]["n"]), (0, &"40".into()));
+    }
+}
+
+#[test]
+fn a_withdrawal_an_untag_and_a_key_follow_their_patches_to_new_ids() {
+    let site = Site::new();
+    let (plant, tablet, middle) = following(&site);
+    let tag = |kind| json!({"kind": kind, "part": "A", "tag": "red"});
+    let keyed =
+        |tablet: &Replica| tablet.record(&lines(&[measure("A", "1"), tag("tag")]), Some("key"), NOW_MS).unwrap();
+    let target = keyed(&tablet).ids[0];
+    record(&tablet, &[json!({"kind": "correct", "part": "A", "target": target, "text": "wrong piece"}), tag("untag")]);
+    let tablet = lose_sector(&site, tablet, LOG, middle);
+    let again = keyed(&tablet);
+    assert!(again.repeated && again.ids[0] != target && tablet.journal_losses()[0].contains("new ids"));
+    deliver(&tablet, &plant);
+    assert!(trail(&plant, "A").iter().any(|entry| entry["target"] == again.ids[0].to_string()));
+    assert_eq!(read(&plant, "A")["tags"], json!([]));
+}
+
+#[test]
+fn a_tablet_that_has_lost_both_copies_of_its_work_list_starts() {
+    let site = Site::new();
+    let tablet = site.tablet();
+    tablet.set_work_list(WorkList::All).unwrap();
+    record(&tablet, &[count("A")]);
+    tablet.disk.lose("work-list", 0..tablet.disk.map("work-list").unwrap().len(), false);
+    let tablet = site.restart(tablet);
+    assert_eq!((tablet.entries(), &*tablet.work_list()), (1, &WorkList::Parts([].into())));
+}
