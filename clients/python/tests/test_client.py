@@ -1,8 +1,10 @@
 """The client against real nodes. `twinlaw` must be on the PATH."""
 
 import json
+import socket
 import ssl
 import subprocess
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -97,3 +99,19 @@ def test_the_api_speaks_tls_with_the_certificate_that_it_is_given(site: Path) ->
         assert Client(url, token, tls=ssl.create_default_context(cafile=site / "cert.pem")).status()["ready"]
         with pytest.raises(ssl.SSLCertVerificationError):
             Client(url, token).status()
+
+
+@pytest.mark.parametrize("rest", [b"", b"\r\n{}\n", b"Content-Length: 6\r\n\r\n{}\n"])
+def test_an_answer_that_may_be_cut_is_an_error(rest: bytes) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+
+        def answer() -> None:
+            with server.accept()[0] as connection:
+                connection.sendall(b"HTTP/1.0 200 OK\r\n" + rest)
+                connection.shutdown(socket.SHUT_WR)
+                while connection.recv(4096):
+                    pass
+
+        threading.Thread(target=answer).start()
+        with pytest.raises(ConnectionError, match="cut short"):
+            Client(f"http://127.0.0.1:{server.getsockname()[1]}", "token").trail(PART)

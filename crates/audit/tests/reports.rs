@@ -57,6 +57,15 @@ fn a_second_export_shows_the_failure_that_the_first_left_out() {
 }
 
 #[test]
+fn a_whole_lane_that_is_left_out_counts() {
+    let (lacking, whole) = (open("assembly-without-its-component"), open("assembly"));
+    let comparison = lacking.compare(&whole).unwrap();
+    let [left_out, 0] = comparison.left_out else { panic!("{}", comparison.report) };
+    assert!(left_out > 0 && comparison.report.contains("is not in the first export"), "{}", comparison.report);
+    assert_eq!(whole.compare(&lacking).unwrap().left_out, [0, left_out]);
+}
+
+#[test]
 fn a_part_or_basis_that_the_file_lacks_is_named() {
     let (dossier, other) = (open("escape"), open("restored").claim().basis.clone());
     assert_eq!(dossier.view("SN-2", None).err(), Some(NotInExport::Part("SN-2".into())));

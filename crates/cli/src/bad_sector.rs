@@ -3,6 +3,7 @@
 //! The system then sends `SIGBUS`, and the read cannot go on. Only the index and the catalogue stay mapped, and both are
 //! made from the log. So the node removes their lists of segments as it dies, and its next start does not meet that page.
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::Signal;
 use std::ffi::CString;
 use std::io;
@@ -19,9 +20,13 @@ pub fn forget_indexes_on_bus_error(store: &Path) -> io::Result<()> {
     let lists = SEGMENT_LISTS.into_iter().map(path).collect::<Result<Vec<_>, _>>()?;
     let stop = move || {
         lists.iter().for_each(|list| _ = rustix::fs::unlink(list.as_c_str()));
-        _ = rustix::io::write(rustix::stdio::stderr(), LAST_WORDS);
+        // A full pipe must not keep the node from ending.
+        let stderr = rustix::stdio::stderr();
+        if poll(&mut [PollFd::new(&stderr, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1) {
+            _ = rustix::io::write(stderr, LAST_WORDS);
+        }
         std::process::abort();
     };
-    // SAFETY: the action allocates nothing, takes no lock and cannot panic. `unlink`, `write` and `abort` are signal-safe.
+    // SAFETY: the action allocates nothing, takes no lock and cannot panic. `unlink`, `poll`, `write` and `abort` are signal-safe.
     unsafe { signal_hook_registry::register(Signal::BUS.as_raw(), stop) }.map(drop)
 }

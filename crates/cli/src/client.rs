@@ -5,10 +5,17 @@ use anyhow::{Context, Result, anyhow};
 use serde_json::Value;
 use std::io::Read;
 use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 use twinlaw_node::Running;
 use twinlaw_runtime::folder::DataFolder;
 use ureq::AsSendBody;
 use ureq::http::{Method, Request, request};
+
+/// A call may rightly take hours, so it has no limit of its own. While it lasts, the node is asked this often whether it is
+/// alive, and has this long to say so.
+const ASKING_TIME: Duration = Duration::from_secs(5);
+const SILENT_TIME: Duration = Duration::from_secs(30);
 
 /// An error that the node answered.
 #[derive(Debug, thiserror::Error, serde::Deserialize)]
@@ -21,6 +28,7 @@ pub struct Problem {
     pub text: String,
 }
 
+#[derive(Clone)]
 pub struct Client {
     agent: ureq::Agent,
     origin: String,
@@ -28,7 +36,15 @@ pub struct Client {
 }
 
 /// A successful answer whose body has not been read.
-pub struct Answer(ureq::Body);
+pub struct Answer {
+    body: ureq::BodyReader<'static>,
+    _watch: Watch,
+}
+
+/// Ends the command if the node falls silent before this is dropped. A call that is blocked cannot be ended otherwise.
+struct Watch {
+    _ended: mpsc::Sender<()>,
+}
 
 impl Client {
     /// None if no node runs on the folder.
@@ -51,9 +67,34 @@ impl Client {
         request.header("Authorization", &self.authorization)
     }
 
+    /// Whether the node says within `limit` that it is ready. An error if it says nothing.
+    pub fn is_ready(&self, limit: Duration) -> Result<bool, ureq::Error> {
+        let request = self.agent.get(format!("{}/health", self.origin));
+        Ok(request.config().timeout_global(Some(limit)).build().call()?.status().is_success())
+    }
+
+    fn watch(&self) -> Watch {
+        let (node, (ended, has_ended)) = (self.clone(), mpsc::channel());
+        std::thread::spawn(move || {
+            let lasts = |time| has_ended.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+            while lasts(ASKING_TIME) {
+                // Twice, since the first may have run out while this command was itself suspended.
+                let is_silent = |_| matches!(node.is_ready(SILENT_TIME / 2), Err(ureq::Error::Timeout(_)));
+                if (0..2).all(is_silent) && lasts(Duration::ZERO) {
+                    output::tell(&format!(
+                        "error: the node has not answered for {SILENT_TIME:?}; the request may or may not have taken effect"
+                    ));
+                    std::process::exit(1);
+                }
+            }
+        });
+        Watch { _ended: ended }
+    }
+
     pub fn run(&self, request: request::Builder, body: impl AsSendBody) -> Result<Answer> {
+        let watch = self.watch();
         let response = self.agent.run(request.body(body)?).context("the node did not answer")?;
-        let (status, answer) = (response.status(), Answer(response.into_body()));
+        let (status, answer) = (response.status(), Answer { body: response.into_body().into_reader(), _watch: watch });
         if status.is_success() {
             return Ok(answer);
         }
@@ -79,9 +120,15 @@ impl Client {
     }
 }
 
+impl Read for Answer {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        self.body.read(buffer)
+    }
+}
+
 impl Answer {
     pub fn reader(self) -> impl Read {
-        self.0.into_reader()
+        self
     }
 
     pub fn text(self) -> Result<String> {

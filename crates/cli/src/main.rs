@@ -5,6 +5,7 @@ mod allocator;
 mod bad_sector;
 mod client;
 mod commands;
+mod log;
 mod output;
 mod progress;
 

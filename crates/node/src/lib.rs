@@ -5,6 +5,7 @@ mod api;
 mod listener;
 mod node;
 mod running;
+mod tasks;
 pub mod tokens;
 pub mod transport;
 mod watched;

@@ -8,7 +8,7 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use twinlaw_history::Role;
@@ -26,6 +26,8 @@ const BLOCKING_IDLE_TIME: Duration = Duration::from_secs(2);
 /// As much as Linux lets one socket have on its way.
 const WARMING_BYTES: usize = 4 << 20;
 const DAMAGE_POLL_TIME: Duration = Duration::from_secs(1);
+/// For work that had begun, such as a verification, to let go of a store that must be opened again.
+const REOPENING_TIME: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Clone)]
 pub struct Settings {
@@ -36,7 +38,7 @@ pub struct Settings {
     pub runtime: Config,
 }
 
-/// Why a node did not start.
+/// Why a node did not start, or did not go on.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
     #[error(transparent)]
@@ -47,6 +49,8 @@ pub enum NodeError {
     Listen { address: String, cause: io::Error },
     #[error("cannot use the API's certificate: {0}")]
     Certificate(String),
+    #[error("the store must be opened again, and is still in use after {REOPENING_TIME:?}: start the node again")]
+    StillOpen,
     #[error("cannot start: {0}")]
     System(#[from] io::Error),
 }
@@ -95,8 +99,14 @@ async fn run(mut settings: Settings) -> Result<(), NodeError> {
         };
         keep_port(&mut settings.api, running.api);
         settings.listen.iter_mut().zip(running.listen).for_each(|(address, bound)| keep_port(address, bound));
+        // The operator spoke for the store as it was. Opening it again may cut its log.
+        settings.runtime.start_alone = false;
         // A long read may still have the store open.
+        let began = Instant::now();
         while replica.strong_count() > 0 {
+            if began.elapsed() > REOPENING_TIME {
+                return Err(NodeError::StillOpen);
+            }
             if tokio::time::timeout(Duration::from_millis(5), &mut signalled).await.is_ok() {
                 return Ok(());
             }
@@ -159,6 +169,8 @@ async fn run_once(
     server.run(api, ending).await;
     tokio::task::spawn_blocking(move || runtime.stop()).await.map_err(io::Error::from)?;
     links.abort();
+    // It has the peers' port until it is gone.
+    let _ = links.await;
     transport.close_all();
     let closed = async {
         while traffic.links.get() > 0 {
@@ -166,6 +178,7 @@ async fn run_once(
         }
     };
     let _ = tokio::time::timeout(CLOSING_TIME, closed).await;
+    transport.end().await;
     tracing::info!("stopped");
     Ok(reopening.then(|| (running, Arc::downgrade(&replica))))
 }

@@ -1,7 +1,8 @@
 //! Who may call the API: the owner, with `DIR/api-token`, and the holders of named tokens.
 //!
 //! A named token is a file `DIR/tokens/HASH`, which says what the token with that SHA-256 may do. So the folder never
-//! holds the token itself, and a running node sees one added or removed at its next request.
+//! holds the token itself, and a running node sees one added or removed at once. A restore renames each file to
+//! `HASH.suspended`, under which it grants nothing.
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -12,7 +13,8 @@ use std::time::SystemTime;
 use std::{fs, io};
 use subtle::ConstantTimeEq;
 use twinlaw_history::limits::NAME_BYTES;
-use twinlaw_runtime::folder::{self, DataFolder, FolderError};
+use twinlaw_runtime::folder::{self, DataFolder, FolderError, SUSPENDED, TOKENS};
+use twinlaw_runtime::{Authority, Code, Error};
 
 /// The name that receipts record for the owner's token.
 pub const OWNER: &str = "owner";
@@ -34,6 +36,37 @@ pub struct Caller {
     pub access: Access,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub may: Vec<String>,
+}
+
+/// A named token, as it is listed.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
+pub struct Listed {
+    #[serde(flatten)]
+    pub caller: Caller,
+    /// It came back with a restore, and has not been resumed.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub suspended: bool,
+}
+
+/// The token that a call began with. A call can last for minutes, so it is checked again before the call has any effect.
+#[derive(Debug, Clone)]
+pub(crate) struct Pass {
+    /// None for the owner's token, which cannot be removed.
+    file: Option<PathBuf>,
+}
+
+impl Authority for Pass {
+    fn check(&self) -> Result<(), Error> {
+        match self.file.as_deref().map_or(Ok(true), Path::try_exists) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Error::new(Code::Unauthorized, "this call's token has been removed")),
+            Err(cause) => Err(unreadable(&cause)),
+        }
+    }
+}
+
+fn unreadable(cause: &io::Error) -> Error {
+    Error::new(Code::Storage, format!("cannot read the named tokens: {cause}"))
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -66,7 +99,7 @@ fn read(path: &Path) -> io::Result<Caller> {
 impl Tokens {
     pub fn open(data: &DataFolder) -> Result<Tokens, FolderError> {
         Ok(Tokens {
-            folder: data.path().join("tokens"),
+            folder: data.path().join(TOKENS),
             owner: hash(data.api_token()?.as_bytes()),
             known: Mutex::default(),
         })
@@ -77,14 +110,20 @@ impl Tokens {
     }
 
     /// Only hashes are compared or looked up, so the time taken says nothing about any token.
-    pub(crate) async fn caller(&self, token: &[u8]) -> io::Result<Option<Caller>> {
+    pub(crate) async fn caller(&self, token: &[u8]) -> Result<(Caller, Pass), Error> {
         if hash(token).ct_eq(&self.owner).into() {
-            return Ok(Some(Caller { name: OWNER.into(), access: Access::Owner, may: Vec::new() }));
+            return Ok((Caller { name: OWNER.into(), access: Access::Owner, may: Vec::new() }, Pass { file: None }));
         }
-        match self.named_caller(self.path(token)).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            caller => caller.map(Some),
-        }
+        let file = self.path(token);
+        let detail = match self.named_caller(file.clone()).await {
+            Ok(caller) => return Ok((caller, Pass { file: Some(file) })),
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(unreadable(&cause)),
+            Err(_) if file.with_extension(SUSPENDED).exists() => {
+                "the node was restored from a backup, so this token is suspended until `twinlaw token resume`"
+            }
+            Err(_) => "this is not one of the node's tokens",
+        };
+        Err(Error::new(Code::Unauthorized, detail))
     }
 
     /// Another thread would cost as much as an order does, so a token that is in use gets only a look at its file.
@@ -107,7 +146,7 @@ impl Tokens {
         if !(1..=NAME_BYTES).contains(&name.len()) {
             return Err(TokenError::Name);
         }
-        if name == OWNER || self.list()?.iter().any(|caller| caller.name == name) {
+        if name == OWNER || self.list()?.iter().any(|listed| listed.caller.name == name) {
             return Err(TokenError::Taken(name.into()));
         }
         let token = hex::encode(folder::random_bytes());
@@ -127,20 +166,31 @@ impl Tokens {
     }
 
     pub fn remove(&self, name: &str) -> Result<(), TokenError> {
+        self.change(name, |path| fs::remove_file(path))
+    }
+
+    /// Lets a token work again that a restore has suspended.
+    pub fn resume(&self, name: &str) -> Result<(), TokenError> {
+        self.change(name, |path| fs::rename(path, path.with_extension("")))
+    }
+
+    fn change(&self, name: &str, change: impl Fn(&Path) -> io::Result<()>) -> Result<(), TokenError> {
         let mut named = self.files()?;
         named.retain(|(caller, _)| caller.name == name);
         if named.is_empty() {
             return Err(TokenError::Unknown(name.into()));
         }
-        named.iter().try_for_each(|(_, path)| fs::remove_file(path).map_err(FolderError::at(path)))?;
+        named.iter().try_for_each(|(_, path)| change(path).map_err(FolderError::at(path)))?;
         Ok(folder::sync_folder(&self.folder)?)
     }
 
     /// The named tokens, by name.
-    pub fn list(&self) -> Result<Vec<Caller>, FolderError> {
-        let mut callers: Vec<_> = self.files()?.into_iter().map(|(caller, _)| caller).collect();
-        callers.sort_by(|a, b| a.name.cmp(&b.name));
-        Ok(callers)
+    pub fn list(&self) -> Result<Vec<Listed>, FolderError> {
+        let listed =
+            |(caller, path): (_, PathBuf)| Listed { caller, suspended: path.extension() == Some(SUSPENDED.as_ref()) };
+        let mut tokens: Vec<_> = self.files()?.into_iter().map(listed).collect();
+        tokens.sort_by(|a, b| a.caller.name.cmp(&b.caller.name));
+        Ok(tokens)
     }
 
     fn files(&self) -> Result<Vec<(Caller, PathBuf)>, FolderError> {

@@ -4,7 +4,7 @@ import fcntl
 import json
 import ssl
 from collections.abc import Iterable
-from http.client import HTTPConnection, HTTPSConnection
+from http.client import HTTPConnection, HTTPSConnection, IncompleteRead
 from pathlib import Path
 from typing import Any, Self, cast
 from urllib.parse import urlencode, urlsplit
@@ -154,7 +154,11 @@ class Client:
         try:
             connection.request(method, self._url.path.rstrip("/") + target, body, usual | (headers or {}))
             response = connection.getresponse()
+            if response.length is None and not response.chunked:
+                raise ConnectionError("the answer does not say how long it is, so it may have been cut short")
             answer = response.read()
+        except IncompleteRead as cut:
+            raise ConnectionError("the answer was cut short") from cut
         finally:
             connection.close()
         if response.status == 200:

@@ -9,7 +9,7 @@ use twinlaw_laws::Archive;
 /// Two exports of a part, side by side.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Comparison {
-    /// How many patches and orders each leaves out that the other has, in the lanes that both carry.
+    /// How many patches and orders each leaves out that the other has.
     pub left_out: [u64; 2],
     pub report: String,
 }
@@ -43,16 +43,29 @@ impl Dossier {
         for part in [part].into_iter().chain(others.map(|(part, _)| part)) {
             let [first, second] = [self, other].map(|dossier| dossier.view(part, None).expect("both have the lane"));
             tell_statuses(&mut report, &first, &second);
-            left_out[0] += tell_left_out(&mut report, "The first export leaves out", &first, &second);
-            left_out[1] += tell_left_out(&mut report, "The second export leaves out", &second, &first);
+            left_out[0] += tell_left_out(&mut report, "The first export leaves out", (self, &first.lane), &second);
+            left_out[1] += tell_left_out(&mut report, "The second export leaves out", (other, &second.lane), &first);
         }
-        for (name, has, lacks) in [("first", self, other), ("second", other, self)] {
-            let only: Vec<_> = has.lanes.keys().filter(|part| !lacks.lanes.contains_key(*part)).collect();
-            let heading = format!("Lanes that only the {name} export carries");
-            report.list(heading, only.len() as u64, only.iter().map(|part| format!("{part:?}")));
+        for (side, name, has, lacks) in [(0, "first", other, self), (1, "second", self, other)] {
+            // An export of another part has lanes that are nothing to this one.
+            let inside = has.view(part, None).expect("both have the lane").deep(has.laws).parts;
+            let is_due = |lane: &String| has.claim.part == lacks.claim.part || inside.contains_key(lane);
+            let only = has.lanes.keys().filter(|lane| !lacks.lanes.contains_key(*lane));
+            let (due, unrelated): (Vec<_>, Vec<_>) = only.partition(|lane| is_due(lane));
+            for lane in due {
+                let whole = has.view(lane, None).expect("it is one of the file's lanes");
+                report.line(format_args!(
+                    "\nPart {lane:?} is not in the {name} export. It reads {} in the other.",
+                    whole.status()
+                ));
+                let heading = format!("The {name} export leaves out");
+                left_out[side] += tell_left_out(&mut report, &heading, (lacks, &Lane::default()), &whole);
+            }
+            let heading = format!("Lanes that the {name} export has no need to carry");
+            report.list(heading, unrelated.len() as u64, unrelated.iter().map(|lane| format!("{lane:?}")));
         }
         if left_out == [0; 2] {
-            report.line("\nIn the lanes that both carry, neither leaves out a patch or an order that the other has.");
+            report.line("\nNeither leaves out a patch or an order that the other has.");
         }
         Ok(Comparison { left_out, report: report.0 })
     }
@@ -68,8 +81,8 @@ fn tell_statuses(report: &mut Report, first: &View<'_>, second: &View<'_>) {
     }
 }
 
-fn tell_left_out(report: &mut Report, heading: &str, lacks: &View<'_>, has: &View<'_>) -> u64 {
-    let (left_out, exporter) = (only_in(&has.lane, &lacks.lane), &lacks.dossier.exporter);
+fn tell_left_out(report: &mut Report, heading: &str, (lacks, lane): (&Dossier, &Lane), has: &View<'_>) -> u64 {
+    let (left_out, exporter) = (only_in(&has.lane, lane), &lacks.exporter);
     let by_exporter = has.dossier.sightings.first(has.whole, |witness| witness == exporter.id());
     Narrator::new(has).tell_all_with(report, heading, &left_out, |within| {
         let name = exporter.name().escape_debug();

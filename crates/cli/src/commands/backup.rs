@@ -2,11 +2,12 @@
 
 use super::{Target, entries};
 use crate::client::Client;
-use crate::output::words;
+use crate::output::{self, words};
 use crate::progress;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::path::PathBuf;
+use twinlaw_node::tokens::Tokens;
 use twinlaw_runtime::folder::{DataFolder, Manifest};
 
 /// Copy a node, running or not, to a new folder. The copy holds the node's key
@@ -57,6 +58,14 @@ pub struct Restore {
 impl Restore {
     pub fn run(self) -> Result<()> {
         let manifest = progress::here(|report| DataFolder::restore(&self.backup, &self.target.data, report))?;
+        let tokens = Tokens::open(&DataFolder::open(&self.target.data)?)?.list()?;
+        output::warn(tokens.iter().map(|token| {
+            format!(
+                "token {:?} is suspended, since it may have been removed after the backup: if it is still wanted, run \
+                 `twinlaw token resume`",
+                token.caller.name
+            )
+        }));
         self.target.format.print(&json!(manifest), |manifest| describe("restored and verified", manifest))
     }
 }

@@ -1,5 +1,6 @@
 //! Running a node.
 
+use crate::log::Log;
 use anyhow::Result;
 use std::path::PathBuf;
 use tracing::level_filters::LevelFilter;
@@ -53,17 +54,19 @@ pub struct Serve {
 
 impl Serve {
     pub fn run(self) -> Result<()> {
-        // Reporting a failed write of the log on that same standard error would panic.
-        let log = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
-        let log = log.with_max_level(self.log).with_target(false);
+        let log = Log::start(std::io::stderr())?;
+        let lines = tracing_subscriber::fmt().with_writer(log.clone()).log_internal_errors(false);
+        let lines = lines.with_max_level(self.log).with_target(false);
         if self.json {
-            log.json().flatten_event(true).init()
+            lines.json().flatten_event(true).init()
         } else {
-            log.init()
+            lines.init()
         }
+        let last_words = log.clone();
         // A broken invariant ends the whole node. Going on without one thread could give a wrong answer, or none.
-        std::panic::set_hook(Box::new(|panic| {
+        std::panic::set_hook(Box::new(move |panic| {
             tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::capture(), "stopping at once");
+            last_words.finish();
             std::process::abort();
         }));
         let api_security = match self.api_cert.zip(self.api_key) {
@@ -80,6 +83,11 @@ impl Serve {
             crate::bad_sector::forget_indexes_on_bus_error(&folder.store_path())?;
         }
         let runtime = Config { peers, keepers, start_alone, advertise, ..Config::default() };
-        Ok(twinlaw_node::serve(Settings { data, api, api_security, listen, runtime })?)
+        let served = twinlaw_node::serve(Settings { data, api, api_security, listen, runtime });
+        if !log.finish() {
+            // Printing an error would hang too.
+            std::process::exit(served.is_err().into());
+        }
+        Ok(served?)
     }
 }

@@ -26,7 +26,9 @@ impl Status {
     pub fn run(self) -> Result<()> {
         if let Some(seconds) = self.wait {
             let deadline = Instant::now() + Duration::from_secs(seconds.into());
-            while Client::find(&self.target.data)?.is_none_or(|node| node.get("/health").is_err()) {
+            // Even `--wait 0` gives a node that runs a moment to answer.
+            let left = || deadline.saturating_duration_since(Instant::now()).max(Duration::from_secs(1));
+            while !Client::find(&self.target.data)?.is_some_and(|node| node.is_ready(left()).unwrap_or(false)) {
                 ensure!(Instant::now() < deadline, "no node was ready at {} in time", self.target.data.display());
                 std::thread::sleep(Duration::from_millis(20));
             }

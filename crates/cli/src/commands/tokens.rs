@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use twinlaw_node::tokens::{Access, Caller, Tokens};
 use twinlaw_runtime::folder::DataFolder;
 
-/// Add, list or remove named API tokens. A running node follows at once
+/// Add, list, remove or resume named API tokens. A running node follows at once
 #[derive(clap::Args)]
 pub struct Token {
     #[command(subcommand)]
@@ -43,11 +43,21 @@ enum Action {
         /// The token's name
         name: String,
     },
+    /// Let a token work again that a restore has suspended
+    Resume {
+        #[command(flatten)]
+        target: Target,
+        /// The token's name
+        name: String,
+    },
 }
 
 impl Token {
     pub fn run(self) -> Result<()> {
-        let (Action::Add { target, .. } | Action::List { target } | Action::Remove { target, .. }) = &self.action;
+        let (Action::Add { target, .. }
+        | Action::List { target }
+        | Action::Remove { target, .. }
+        | Action::Resume { target, .. }) = &self.action;
         let tokens = Tokens::open(&DataFolder::open(&target.data)?)?;
         match &self.action {
             Action::Add { name, read_only, may, .. } => {
@@ -57,12 +67,19 @@ impl Token {
                 target.format.print(&json!({ "name": name, "token": token }), |_| vec![token.clone()])
             }
             Action::List { .. } => {
-                let row = |caller: &Value| ["name", "access", "may"].map(|field| words(&caller[field]));
+                let row = |token: &Value| {
+                    let [name, access, may] = ["name", "access", "may"].map(|field| words(&token[field]));
+                    [name, access + if token["suspended"] == true { ", suspended" } else { "" }, may]
+                };
                 target.format.print(&json!(tokens.list()?), |callers| table(items(callers).iter().map(row)))
             }
             Action::Remove { name, .. } => {
                 tokens.remove(name)?;
                 target.format.print(&json!({ "name": name }), |_| vec![format!("removed token {name}")])
+            }
+            Action::Resume { name, .. } => {
+                tokens.resume(name)?;
+                target.format.print(&json!({ "name": name }), |_| vec![format!("resumed token {name}")])
             }
         }
     }

@@ -1,8 +1,10 @@
 //! Tokens, and what a terminal is shown.
 
-use crate::harness::{Site, hold, note, order};
+use crate::harness::{Node, Site, eventually, hold, json_lines, note, order, revise};
+use rustix::process::{Signal, kill_process};
 use serde_json::json;
-use std::io::Read;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 #[test]
 fn named_tokens_come_and_go_while_the_node_runs() {
@@ -26,6 +28,94 @@ fn named_tokens_come_and_go_while_the_node_runs() {
     site.run("token remove --data lyon erp").ok();
     call(&writer, "GET", "/v1/status", "").is_problem(401, "unauthorized", &[]);
     assert_eq!(site.run("token list --data lyon").ok(), "dashboard  read-only\n");
+}
+
+/// Sends a call's head, and returns once the node has taken its token and asks for the body.
+fn begin(node: &Node, token: &str, call: &str, body: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(&node.api).unwrap();
+    let fields = format!("Content-Length: {}\r\nExpect: 100-continue\r\nConnection: close", body.len());
+    write!(socket, "{call} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n{fields}\r\n\r\n").unwrap();
+    let mut go_on = [0; 25];
+    socket.read_exact(&mut go_on).unwrap();
+    assert_eq!(&go_on, b"HTTP/1.1 100 Continue\r\n\r\n");
+    socket
+}
+
+#[track_caller]
+fn assert_removed(socket: TcpStream) {
+    let answer = std::io::read_to_string(socket).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 401") && answer.contains("has been removed"), "{answer}");
+}
+
+#[test]
+fn a_call_that_began_before_its_token_was_removed_does_nothing() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]));
+    for (name, node, call, body) in [
+        ("lyon", &plant, "POST /v1/orders", order("k", hold("P", "H-1"))),
+        ("lyon", &plant, "POST /v1/receive", "a file".into()),
+        ("bay-1", &tablet, "POST /v1/patches", json_lines(&[note("P", "late")])),
+        ("bay-1", &tablet, "PUT /v1/worklist", r#"{"all":true}"#.into()),
+    ] {
+        let mut socket = begin(node, site.run(&format!("token add --data {name} erp")).ok().trim(), call, &body);
+        site.run(&format!("token remove --data {name} erp")).ok();
+        socket.write_all(body.as_bytes()).unwrap();
+        assert_removed(socket);
+        assert_eq!(node.status()["entries"], 0);
+    }
+
+    let body = r#"{"part":"P","wait_ms":30000}"#;
+    let mut socket = begin(&plant, site.run("token add --data lyon erp").ok().trim(), "POST /v1/reading", body);
+    socket.write_all(body.as_bytes()).unwrap();
+    eventually("it waited", || plant.get("/metrics").text().contains("waiting_requests 1").then_some(()));
+    site.run("token remove --data lyon erp").ok();
+    plant.accept("k", hold("P", "H-1"));
+    assert_removed(socket);
+}
+
+#[test]
+fn an_order_that_waits_gets_no_receipt_once_its_token_is_removed() {
+    let site = Site::new();
+    let lyon = site.plant("lyon", &[]);
+    let others = [site.plant("graz", &[&lyon]), site.plant("oslo", &[&lyon])];
+    lyon.accept("plan", revise("P"));
+    others.iter().for_each(|other| other.await_status("P", "in-work"));
+    others.iter().for_each(|other| kill_process(other.pid(), Signal::STOP).unwrap());
+    eventually("lyon was out of touch", || (lyon.status()["out_of_touch_with"] != json!([])).then_some(()));
+
+    let mut plan = revise("P");
+    plan["characteristics"] = json!([]);
+    let body = json!({ "key": "k", "by": "erp", "steps": [plan, { "kind": "release", "part": "P" }] }).to_string();
+    let mut socket = begin(&lyon, site.run("token add --data lyon erp").ok().trim(), "POST /v1/orders", &body);
+    socket.write_all(body.as_bytes()).unwrap();
+    eventually("the release waited", || (lyon.status()["orders_waiting"] == 1).then_some(()));
+    site.run("token remove --data lyon erp").ok();
+    others.iter().for_each(|other| kill_process(other.pid(), Signal::CONT).unwrap());
+    assert_removed(socket);
+    assert_eq!(lyon.reading("P")["entries"], 2);
+}
+
+#[test]
+fn a_restored_token_works_only_once_it_is_resumed() {
+    let site = Site::new();
+    site.run("enrol fleet --role tablet --name bay-1 --data bay-1").ok();
+    let bearer = format!("Bearer {}", site.run("token add --data bay-1 erp").ok().trim());
+    site.run("backup --data bay-1 --output monday").ok();
+    assert!(site.run("restore monday --data again").stderr.contains(r#"token "erp" is suspended"#));
+    assert_eq!(site.run("token list --data again").ok(), "erp  read-write, suspended\n");
+    let tablet = site.serve("again", "");
+    let call = || tablet.call_with("GET", "/v1/status", &[("Authorization", &bearer)], b"");
+    call().is_problem(401, "unauthorized", &["token resume"]);
+    site.run("token resume --data again erp").ok();
+    assert_eq!(call().status, 200);
+}
+
+#[test]
+fn waiting_for_a_paused_node_ends_in_time() {
+    let site = Site::new();
+    let tablet = site.tablet("bay-1", &[]);
+    kill_process(tablet.pid(), Signal::STOP).unwrap();
+    site.run("status --data bay-1 --wait 1").fails(&["in time"]);
 }
 
 #[test]

@@ -13,7 +13,9 @@ fn a_trail_in_pages_is_the_whole_trail() {
         tablet.sync(&plant).json();
     }
     let whole = plant.get("/v1/trail?part=P&limit=4500");
-    assert!(!whole.headers.contains_key("content-length"), "a long trail is sent in pieces");
+    assert!(whole.body.len() > 1 << 20, "it is sent in pieces");
+    assert_eq!(whole.headers["content-length"], whole.body.len().to_string(), "or a cut one could look whole");
+    assert_eq!(plant.get("/v1/trail?part=P&after=1&limit=4400").text().lines().count(), 4400);
     let (mut paged, mut after) = (String::new(), "0".to_owned());
     // Three entries have each height, so pages end in the middle of one.
     loop {

@@ -1,13 +1,16 @@
 //! JSON objects whose errors name the field. Unlike `serde_json::Value`, they borrow text and keep repeated keys.
 
 use super::Fault;
-use serde::de::{Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use std::borrow::Cow;
+use std::cell::Cell;
 use twinlaw_history::entry::limits::{MAX_IDS, MAX_NAME_BYTES, MAX_TEXT_BYTES};
 use twinlaw_history::entry::{BadDecimal, Decimal};
 
-/// More fields than any object has. It and [`MAX_IDS`], the longest list, bound the memory that parsing takes.
+/// More fields than any object has.
 const MAX_FIELDS: usize = 64;
+/// More values, at any depth, than the densest order of 16 MiB has. It bounds the memory that parsing takes.
+const MAX_VALUES: usize = 2_000_000;
 
 #[derive(Debug)]
 pub(super) enum Value<'a> {
@@ -25,7 +28,9 @@ pub(super) enum Value<'a> {
 
 impl<'a> Value<'a> {
     pub fn parse(json: &'a [u8]) -> Result<Self, serde_json::Error> {
-        serde_json::from_slice(json)
+        let mut text = serde_json::Deserializer::from_slice(json);
+        let value = AnyValue { count: &Cell::new(0) }.deserialize(&mut text)?;
+        text.end().map(|()| value)
     }
 
     pub fn object(&self) -> Result<Object<'_>, Fault> {
@@ -176,15 +181,32 @@ impl<'a> Object<'a> {
     }
 }
 
-impl<'de> Deserialize<'de> for Value<'de> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(AnyValue)
+#[derive(Clone, Copy)]
+struct AnyValue<'a> {
+    /// The values that have been kept so far, in the whole text.
+    count: &'a Cell<usize>,
+}
+
+impl AnyValue<'_> {
+    fn count_one<E: serde::de::Error>(self) -> Result<(), E> {
+        self.count.set(self.count.get() + 1);
+        if self.count.get() > MAX_VALUES {
+            Err(E::custom(format!("it has more than {MAX_VALUES} values")))
+        } else {
+            Ok(())
+        }
     }
 }
 
-struct AnyValue;
+impl<'de> DeserializeSeed<'de> for AnyValue<'_> {
+    type Value = Value<'de>;
 
-impl<'de> Visitor<'de> for AnyValue {
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value<'de>, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for AnyValue<'_> {
     type Value = Value<'de>;
 
     fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -221,24 +243,46 @@ impl<'de> Visitor<'de> for AnyValue {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Value<'de>, A::Error> {
         let mut values = Vec::new();
-        while let Some(value) = items.next_element()? {
+        while let Some(value) = items.next_element_seed(self)? {
+            self.count_one()?;
             if values.len() == MAX_IDS {
                 while items.next_element::<serde::de::IgnoredAny>()?.is_some() {}
                 return Ok(Value::LongList);
             }
             values.push(value);
         }
+        values.shrink_to_fit();
         Ok(Value::List(values))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Value<'de>, A::Error> {
         let mut fields = Vec::with_capacity(8);
-        while let Some((Value::Text(key), value)) = entries.next_entry()? {
+        while let Some((Value::Text(key), value)) = entries.next_entry_seed(self, self)? {
+            self.count_one()?;
             if fields.len() == MAX_FIELDS {
                 return Err(serde::de::Error::custom("an object has too many fields"));
             }
             fields.push((key, value));
         }
+        // Spare room would be most of what many small objects take.
+        if self.count.get() > MAX_FIELDS {
+            fields.shrink_to_fit();
+        }
         Ok(Value::Object(fields))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lists_of_lists_are_bounded_together_and_keep_no_spare_room() {
+        let nested = |lists| format!("[{}]", vec![format!("[{}]", [r#"{"":0}"#; 1000].join(",")); lists].join(","));
+        assert!(Value::parse(nested(1000).as_bytes()).is_err_and(|error| error.to_string().contains("2000000 values")));
+        let json = nested(1);
+        let value = Value::parse(json.as_bytes()).unwrap();
+        let last = value.list().ok().and_then(|lists| lists[0].list().ok()?.last());
+        assert!(matches!(last, Some(Value::Object(fields)) if fields.capacity() == 1));
     }
 }

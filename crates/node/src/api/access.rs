@@ -2,39 +2,42 @@
 
 use super::Api;
 use super::problem::{Answer, Problem};
-use crate::tokens::{Access, Caller};
+use crate::tokens::{Access, Caller, Pass};
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use twinlaw_runtime::{Code, WaitingOrder};
+use twinlaw_runtime::{Authority, Code, WaitingOrder};
 
 /// Reads that are posted only because what they name does not fit in a URL.
 const POSTED_READS: [&str; 6] = ["/v1/export", "/v1/graph", "/v1/known", "/v1/reading", "/v1/trail", "/v1/uses"];
 
-/// Lets a request through with its [`Caller`]. Any method but GET and HEAD counts as a write.
+/// Lets a request through with its [`Caller`] and [`Pass`]. Any method but GET and HEAD counts as a write.
 pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Next) -> Answer<Response> {
-    let caller = caller(&api, request.headers()).await?;
+    let (caller, pass) = caller(&api, request.headers()).await?;
     let is_read = request.method().is_safe() || POSTED_READS.contains(&request.uri().path());
     if !is_read {
         require(&caller, Access::ReadWrite)?;
     }
     request.extensions_mut().insert(caller);
+    request.extensions_mut().insert(pass.clone());
     let response = next.run(request).await;
     // A write has happened, so its answer is never refused.
-    if is_read { api.crowding.charge(response).await } else { Ok(response) }
+    if !is_read {
+        return Ok(response);
+    }
+    // A read may have waited, for history that came after its token went.
+    pass.check()?;
+    api.crowding.charge(response).await
 }
 
-pub(crate) async fn caller(api: &Api, headers: &HeaderMap) -> Answer<Caller> {
+pub(crate) async fn caller(api: &Api, headers: &HeaderMap) -> Answer<(Caller, Pass)> {
     let credentials = headers.get(header::AUTHORIZATION).map(|value| value.as_bytes());
     let token = match credentials.and_then(|credentials| credentials.split_at_checked("Bearer ".len())) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"Bearer ") => token.trim_ascii(),
         _ => return Err(Problem::new(Code::Unauthorized, "send `Authorization: Bearer` with the node's API token")),
     };
-    let caller = api.tokens.caller(token).await;
-    let caller =
-        caller.map_err(|cause| Problem::new(Code::Storage, format!("cannot read the named tokens: {cause}")))?;
-    caller.ok_or_else(|| Problem::new(Code::Unauthorized, "this is not one of the node's tokens"))
+    Ok(api.tokens.caller(token).await?)
 }
 
 pub(crate) fn require(caller: &Caller, access: Access) -> Answer<()> {

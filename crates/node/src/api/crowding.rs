@@ -1,6 +1,6 @@
 //! Who must make room when connections or memory for answers run short. While neither does, a client may take its time.
 
-use super::limits::{ANSWERS_BYTES, CROWDED_TIME, FREE_ANSWER_BYTES, TRAIL_PIECE_BYTES};
+use super::limits::{ANSWERS_BYTES, CROWDED_BODY_BYTES_A_SECOND, CROWDED_TIME, FREE_ANSWER_BYTES, TRAIL_PIECE_BYTES};
 use super::problem::{Answer, Problem};
 use crate::watched::Watcher;
 use axum::body::{Body, HttpBody};
@@ -62,6 +62,17 @@ impl Crowding {
             self.full.notified().await;
             let count = requests.load(Relaxed);
             if seen.replace(count) == Some(count) {
+                return;
+            }
+        }
+    }
+
+    /// Ends at a look that finds no room, if by then a body should have brought more than it has.
+    pub async fn too_slow(&self, began: Instant, size_bytes: u64) {
+        let earned = CROWDED_TIME + Duration::from_secs(size_bytes / CROWDED_BODY_BYTES_A_SECOND);
+        loop {
+            self.full.notified().await;
+            if began.elapsed() > earned {
                 return;
             }
         }
@@ -155,6 +166,18 @@ mod tests {
         assert_eq!(stall(&crowding).await, 2 * CROWDED_TIME);
         unsent.pop();
         assert!(answer(&crowding, &large).await.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_may_trickle_only_while_there_is_room() {
+        let crowding = Crowding::new(1);
+        let looker = crowding.clone();
+        tokio::spawn(async move { looker.keep_looking().await });
+        assert!(timeout(HOUR, crowding.too_slow(Instant::now(), 1)).await.is_err());
+        let _slot = crowding.slots.acquire().await;
+        for (size_bytes, goes) in [(1, true), (60 * CROWDED_BODY_BYTES_A_SECOND, false)] {
+            assert_eq!(timeout(3 * CROWDED_TIME, crowding.too_slow(Instant::now(), size_bytes)).await.is_ok(), goes);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,16 +1,21 @@
 //! Reading a request's query and body, strictly and within limits.
 
+use super::crowding::Crowding;
 use super::problem::{Answer, Problem};
 use super::{Api, limits};
+use crate::tokens::Pass;
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::Uri;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use serde::de::DeserializeOwned;
+use serde::de::{Deserialize, DeserializeOwned, Deserializer, SeqAccess, Visitor};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use tokio::sync::OwnedSemaphorePermit;
-use twinlaw_runtime::Code;
+use tokio::time::Instant;
+use twinlaw_runtime::{Authority, Code};
 
 /// A query whose type denies unknown fields.
 pub(crate) struct Query<T>(pub T);
@@ -48,17 +53,24 @@ impl<T: DeserializeOwned> Query<T> {
 /// A whole body of at most `LIMIT` bytes. It counts toward the bytes in flight until it is dropped.
 pub(crate) struct Upload<const LIMIT: usize> {
     bytes: Vec<u8>,
+    pass: Pass,
     _charge: OwnedSemaphorePermit,
 }
 
 impl<const LIMIT: usize> Upload<LIMIT> {
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Refused if the call's token has been removed while the body came, or waited for a thread.
+    pub fn bytes(&self) -> Answer<&[u8]> {
+        self.pass.check()?;
+        Ok(&self.bytes)
     }
 
     /// An empty body stands for an empty object.
     pub fn json<T: DeserializeOwned>(&self) -> Answer<T> {
-        let text = if self.bytes.is_empty() { b"{}" } else { self.bytes() };
+        let text = Some(self.bytes()?).filter(|text| !text.is_empty()).unwrap_or(b"{}");
         if !text.trim_ascii_start().starts_with(b"{") {
             return Err(Problem::bad_input("the body is not a JSON object"));
         }
@@ -75,13 +87,14 @@ impl<const LIMIT: usize> FromRequest<Api> for Upload<LIMIT> {
         let too_large = || Problem::new(Code::TooLarge, format!("the body is past the limit of {LIMIT} bytes"));
         let busy = || Problem::new(Code::Busy, "too many large bodies are being received");
         let charge = |bytes: usize| api.body_bytes.clone().try_acquire_many_owned(bytes as u32).map_err(|_| busy());
-        let mut body = request.into_body();
-        if body.size_hint().lower() > LIMIT as u64 {
+        let size = request.body().size_hint();
+        if size.lower() > LIMIT as u64 {
             return Err(too_large());
         }
-        let most = body.size_hint().exact().map_or(LIMIT, |declared| declared as usize);
+        let mut body = Arriving::from_request(request, api).await?;
+        let most = size.exact().map_or(LIMIT, |declared| declared as usize);
         let (mut bytes, mut charged) = (Vec::new(), charge(0)?);
-        while let Some(chunk) = next_chunk(&mut body).await? {
+        while let Some(chunk) = body.next_chunk().await? {
             let len = bytes.len() + chunk.len();
             if len > LIMIT {
                 return Err(too_large());
@@ -96,14 +109,84 @@ impl<const LIMIT: usize> FromRequest<Api> for Upload<LIMIT> {
             }
             bytes.extend_from_slice(&chunk);
         }
-        Ok(Upload { bytes, _charge: charged })
+        Ok(Upload { bytes, pass: body.pass, _charge: charged })
     }
 }
 
-/// The next bytes of a body; none at its end.
-pub(crate) async fn next_chunk(body: &mut Body) -> Answer<Option<Bytes>> {
-    let frame = tokio::time::timeout(limits::STALL_TIME, body.frame()).await;
-    let frame = frame.map_err(|_| Problem::new(Code::Stalled, "the rest of the body did not come"))?.transpose();
-    let frame = frame.map_err(|cause| Problem::bad_input(format!("the body is incomplete: {cause}")))?;
-    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+/// A body that is read as it comes.
+pub(crate) struct Arriving {
+    body: Body,
+    pass: Pass,
+    crowding: Arc<Crowding>,
+    began: Instant,
+    size_bytes: u64,
+}
+
+impl FromRequest<Api> for Arriving {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, api: &Api) -> Answer<Self> {
+        let (mut head, body) = request.into_parts();
+        let pass = head.extensions.remove().expect("only a call with a token has its body read");
+        Ok(Arriving { body, pass, crowding: api.crowding.clone(), began: Instant::now(), size_bytes: 0 })
+    }
+}
+
+impl Arriving {
+    /// The next bytes; none at the end.
+    pub async fn next_chunk(&mut self) -> Answer<Option<Bytes>> {
+        let stalled = |detail| Problem::new(Code::Stalled, detail);
+        let frame = tokio::select! {
+            biased;
+            frame = tokio::time::timeout(limits::STALL_TIME, self.body.frame()) => frame,
+            () = self.crowding.too_slow(self.began, self.size_bytes) => {
+                return Err(stalled("the body came too slowly while other clients waited"));
+            }
+        };
+        let frame = frame.map_err(|_| stalled("the rest of the body did not come"))?.transpose();
+        let frame = frame.map_err(|cause| Problem::bad_input(format!("the body is incomplete: {cause}")))?;
+        let chunk = frame.map(|frame| frame.into_data().unwrap_or_default());
+        self.size_bytes += chunk.as_ref().map_or(0, Bytes::len) as u64;
+        self.pass.check()?;
+        Ok(chunk)
+    }
+}
+
+/// A JSON list of names. Each takes far more memory than its JSON does, so those after the first `MAX + 1` are not kept.
+/// The caller refuses a set of that size.
+#[derive(Default)]
+pub(crate) struct Names<const MAX: usize>(pub BTreeSet<String>);
+
+impl<'de, const MAX: usize> Deserialize<'de> for Names<MAX> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self::default())
+    }
+}
+
+impl<'de, const MAX: usize> Visitor<'de> for Names<MAX> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a list of names")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut names: A) -> Result<Self, A::Error> {
+        while let Some(name) = names.next_element()? {
+            if self.0.len() <= MAX {
+                self.0.insert(name);
+            }
+        }
+        Ok(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_enough_names_are_kept_to_show_that_there_are_too_many() {
+        let kept = |json| serde_json::from_str::<Names<2>>(json).unwrap().0.len();
+        assert_eq!([r#"["a","a","a","b"]"#, r#"["a","b","c","d","e"]"#].map(kept), [2, 3]);
+    }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const CONNECTIONS: usize = 8192;
 /// While connections or memory for answers are short, a client that does nothing for once or twice this makes room.
 pub const CROWDED_TIME: Duration = Duration::from_secs(2);
+/// While connections are short, so does one whose body has come more slowly than this.
+pub const CROWDED_BODY_BYTES_A_SECOND: u64 = 4 << 10;
 /// For a connection to send its next request. Strangers on the network get far less than this machine's own clients.
 pub const LOCAL_IDLE_TIME: Duration = Duration::from_secs(3600);
 pub const REMOTE_IDLE_TIME: Duration = Duration::from_secs(60);

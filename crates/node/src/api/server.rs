@@ -7,6 +7,7 @@ use super::routes::Routes;
 use super::{Api, ApiSecurity, limits};
 use crate::NodeError;
 use crate::node::bind;
+use crate::tasks::Tasks;
 use crate::watched::Watched;
 use axum::Router;
 use hyper::service::service_fn;
@@ -76,18 +77,18 @@ impl Server {
         format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.main.1)
     }
 
-    /// Serves until `stop`, then gives the requests in progress a short time to finish.
+    /// Serves until `stop`, then gives the requests in progress a short time to finish. None outlives the call.
     pub async fn run(self, api: Api, stop: impl Future<Output = ()>) {
         let (routes, crowding) = (Routes::new(&api), api.crowding.clone());
         let shared = Arc::new(Connections { routes, tls: self.tls, crowding, stopping: SetOnce::new() });
-        let slots = &api.crowding.slots;
+        let (slots, tasks) = (&api.crowding.slots, Tasks::default());
         let all_slots = slots.available_permits() as u32;
         let accept_from = async |listener: Option<(TcpListener, SocketAddr)>| {
             let mut door = listener.as_ref().map(|(listener, _)| Door::new(listener, slots));
             while let Some(door) = &mut door {
                 let (socket, remote, slot) = door.next(|| api.runtime.is_swamped()).await;
                 let shared = shared.clone();
-                tokio::spawn(async move {
+                tasks.spawn(async move {
                     shared.serve(socket, remote).await;
                     drop(slot);
                 });
@@ -101,6 +102,7 @@ impl Server {
         let _ = shared.stopping.set(());
         api.waiting.stop();
         let _ = timeout(limits::FINISHING_TIME, slots.acquire_many(all_slots)).await;
+        tasks.end().await;
     }
 }
 

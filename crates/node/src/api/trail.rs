@@ -3,11 +3,13 @@
 use super::Api;
 use super::limits::TRAIL_PIECE_BYTES;
 use super::problem::{Answer, Problem};
+use crate::tokens::Pass;
 use axum::body::Body;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, future, stream};
-use std::iter::Take;
 use twinlaw_history::{EntryId, Height, Position};
-use twinlaw_runtime::{Error, Trail};
+use twinlaw_runtime::{Authority, Error, Trail};
 
 /// Reads `HEIGHT:ID`, or `HEIGHT` alone as the last position that has that height.
 pub(super) fn position(text: &str) -> Answer<Position> {
@@ -19,35 +21,57 @@ pub(super) fn position(text: &str) -> Answer<Position> {
     position.ok_or_else(|| Problem::bad_input("after is a height, or a height, a colon and an id"))
 }
 
-pub(super) struct Piece {
+/// A trail's first piece, and the size of the whole.
+pub(super) struct Begun {
+    first: Piece,
+    size_bytes: u64,
+}
+
+struct Piece {
     bytes: Vec<u8>,
-    rest: Option<Take<Trail>>,
+    /// The lines that follow, and how many of them are wanted.
+    rest: Option<(Trail, usize)>,
 }
 
 impl Piece {
     /// It blocks.
-    pub fn first(mut lines: Take<Trail>) -> Piece {
+    fn of(mut lines: Trail, mut limit: usize) -> Piece {
         let mut bytes = Vec::new();
         while bytes.len() < TRAIL_PIECE_BYTES {
-            let Some(line) = lines.next() else { return Piece { bytes, rest: None } };
+            let Some(line) = lines.by_ref().take(limit).next() else { return Piece { bytes, rest: None } };
             bytes.extend_from_slice(&line);
+            limit -= 1;
         }
-        Piece { bytes, rest: Some(lines) }
+        Piece { bytes, rest: Some((lines, limit)) }
+    }
+}
+
+impl Begun {
+    /// It blocks.
+    pub fn new(lines: Trail, limit: usize) -> Begun {
+        let first = Piece::of(lines, limit);
+        let size_bytes = first.rest.as_ref().map_or(first.bytes.len() as u64, |(lines, _)| lines.size_bytes(limit));
+        Begun { first, size_bytes }
     }
 
-    /// This piece and all after it. A failure on the way breaks the connection, so a cut trail never looks whole.
-    pub fn into_body(self, api: Api) -> Body {
-        if self.rest.is_none() {
-            return self.bytes.into();
+    /// It declares its length, so a cut trail never looks whole. Chunks would not do: HTTP/1.0, which proxies speak,
+    /// has none.
+    pub fn into_response(self, api: Api, pass: Pass) -> Response {
+        let Begun { first, size_bytes } = self;
+        if first.rest.is_none() {
+            return first.bytes.into_response();
         }
-        let later = stream::try_unfold(self.rest, move |rest| {
-            let api = api.clone();
+        let later = stream::try_unfold(first.rest, move |rest| {
+            let (api, pass) = (api.clone(), pass.clone());
             async move {
-                let Some(lines) = rest else { return Ok::<_, Error>(None) };
-                let piece = api.reads.run(|_| Ok(Piece::first(lines))).await.map_err(|Problem(error)| error)?;
+                let Some((lines, limit)) = rest else { return Ok::<_, Error>(None) };
+                pass.check()?;
+                let piece =
+                    api.reads.run(move |_| Ok(Piece::of(lines, limit))).await.map_err(|Problem(error)| error)?;
                 Ok(Some((piece.bytes, piece.rest)))
             }
         });
-        Body::from_stream(stream::once(future::ok(self.bytes)).chain(later))
+        let body = Body::from_stream(stream::once(future::ok(first.bytes)).chain(later));
+        ([(header::CONTENT_LENGTH, size_bytes)], body).into_response()
     }
 }

@@ -33,7 +33,7 @@ pub(super) async fn dial(context: &Context, address: &str) -> io::Result<Connect
         let spare = OptionFuture::from((context.role == Role::Plant).then(|| TcpStream::connect(address)));
         tokio::try_join!(TcpStream::connect(address), spare.map(Option::transpose))
     };
-    let addresses = tokio::net::lookup_host(address).await?.collect();
+    let addresses = context.lookups.find(address).await?;
     open(race::first(addresses, connect, |sockets| secure(context, sockets)).await?).await
 }
 
@@ -67,7 +67,7 @@ pub(super) async fn accept(context: &Arc<Context>, socket: TcpStream) -> io::Res
     let (mut stream, peer) = if context.role == Role::Plant { aside::run(securing).await } else { securing.await }?;
     let (carries, nonce) = (stream.read_u8().await?, stream.read_u128().await?);
     if let (Some(errand), Role::Plant, Role::Plant) = (Errand::of(carries), context.role, peer.role()) {
-        tokio::spawn(Switchboard::serve(context.clone(), stream, peer.id(), errand));
+        context.transport.tasks.spawn(Switchboard::serve(context.clone(), stream, peer.id(), errand));
         return Ok(None);
     }
     let allowed: &[Carries] = match (context.role, peer.role()) {

@@ -13,6 +13,12 @@ pub const HANDSHAKES: usize = 1024;
 pub const CROWDED_TIME: Duration = Duration::from_secs(3);
 /// From dialling or accepting until the link is up.
 pub const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// Names that are being looked up, each on a thread.
+pub const LOOKUPS: usize = 512;
+/// Each of two plants' sockets carries a beat when it has carried nothing for this long, so that no firewall forgets it.
+pub const BEAT_TIME: Duration = Duration::from_secs(2);
+/// Their link ends if either socket brings nothing for this long, however busy the other is.
+pub const SOCKET_SILENT_TIME: Duration = Duration::from_secs(10);
 /// For sending what is queued once a link is closed.
 pub const CLOSING_TIME: Duration = Duration::from_secs(3);
 /// Bytes queued for the links of one peer. Past it, each may have only [`LINK_QUEUED_SHARE_BYTES`], or it is closed.

@@ -8,6 +8,7 @@ mod broker;
 mod gulp;
 mod handshake;
 pub mod limits;
+mod lookup;
 mod outbox;
 mod progress;
 mod pump;
@@ -18,6 +19,7 @@ mod tests;
 mod tls;
 
 use crate::listener;
+use crate::tasks::Tasks;
 use bytes::Bytes;
 use foldhash::HashMap;
 use handshake::Connected;
@@ -84,6 +86,8 @@ pub struct Transport {
     queued_bytes: Arc<AtomicUsize>,
     /// Holds at most one entry for each link that the runtime has open.
     dials: mpsc::UnboundedSender<(LinkId, String, Arc<Outbox>)>,
+    /// One for each dial, link and errand.
+    tasks: Tasks,
 }
 
 /// The side that does the work. Dials wait until it runs, so the runtime can be started in between.
@@ -114,6 +118,7 @@ struct Context {
     shares: Shares,
     silent: Arc<Semaphore>,
     handshakes: Semaphore,
+    lookups: lookup::Lookups,
     outpost: broker::Outpost,
     switchboard: broker::Switchboard,
 }
@@ -121,7 +126,12 @@ struct Context {
 impl Transport {
     pub fn new(identity: &Identity) -> (Arc<Transport>, Driver) {
         let (sender, dials) = mpsc::unbounded_channel();
-        let transport = Arc::new(Transport { outboxes: Mutex::default(), queued_bytes: Arc::default(), dials: sender });
+        let transport = Arc::new(Transport {
+            outboxes: Mutex::default(),
+            queued_bytes: Arc::default(),
+            dials: sender,
+            tasks: Tasks::default(),
+        });
         let (tls, role) = (tls::Tls::new(identity), identity.role());
         (
             transport.clone(),
@@ -142,6 +152,11 @@ impl Transport {
     /// Closes every link, after what is queued for it.
     pub fn close_all(&self) {
         self.outboxes.lock().values().for_each(|outbox| outbox.end(Ending::ClosedHere));
+    }
+
+    /// Drops every socket that is left, also those that are joined for other plants.
+    pub async fn end(&self) {
+        self.tasks.end().await;
     }
 }
 
@@ -175,7 +190,7 @@ impl Driver {
         Driver { outpost: outpost.unwrap_or_default(), ..self }
     }
 
-    /// Dials and accepts until it is dropped. Links that are up live on as tasks of the tokio runtime.
+    /// Dials and accepts until it is dropped. Links that are up live on until [`Transport::end`].
     pub async fn run(self, events: impl Events, listener: Option<TcpListener>) {
         let Driver { transport, mut dials, tls, role, traffic, outpost } = self;
         let context = Arc::new(Context {
@@ -190,18 +205,19 @@ impl Driver {
             shares: Shares::default(),
             silent: Arc::new(Semaphore::new(limits::SILENT_CONNECTIONS)),
             handshakes: Semaphore::new(limits::HANDSHAKES),
+            lookups: Default::default(),
             outpost,
             switchboard: Default::default(),
         });
         let dialling = async {
             while let Some((link, address, outbox)) = dials.recv().await {
-                tokio::spawn(context.clone().dial(link, address, outbox));
+                context.transport.tasks.spawn(context.clone().dial(link, address, outbox));
             }
         };
         let accepting = async {
             while let Some(listener) = &listener {
                 let (socket, remote, slot) = listener::accept(listener, &context.silent).await;
-                tokio::spawn(context.clone().accept(socket, remote, slot));
+                context.transport.tasks.spawn(context.clone().accept(socket, remote, slot));
             }
         };
         tokio::join!(dialling, accepting, context.outpost.run(&context));

@@ -1,6 +1,9 @@
 //! Moving messages over the sockets of a link that is up.
+//!
+//! The exchange pings a link, and takes any message for a sign of life. With two sockets that says nothing of the other
+//! one, so each carries *beats* of its own: messages of no bytes, which are not delivered.
 
-use super::limits::CLOSING_TIME;
+use super::limits::{BEAT_TIME, CLOSING_TIME};
 use super::outbox::{Carries, Ending, Outbox};
 use super::progress::Arrival;
 use super::share::Share;
@@ -32,6 +35,9 @@ pub(super) async fn run(
     for Socket { mut stream, carries } in sockets {
         let told = context.clone();
         let arrival = stream.get_mut().0.watcher.report_to(move || told.events.receiving(link));
+        if carries != Carries::Both {
+            stream.get_mut().0.watcher.expect_beats();
+        }
         let (context, outbox, unhandled) = (context.clone(), outbox.clone(), share.unhandled[carries as usize].clone());
         pumps.spawn(async move {
             let (reader, writer) = tokio::io::split(stream);
@@ -71,12 +77,18 @@ pub(super) async fn run(
 }
 
 async fn send(context: &Context, outbox: &Outbox, carries: Carries, mut writer: WriteHalf<Stream>) -> io::Result<()> {
-    while let Some(mut batch) = outbox.next(carries).await {
-        context.traffic.sent_bytes.inc_by(batch.remaining() as u64);
-        writer.write_all_buf(&mut batch).await?;
+    loop {
+        tokio::select! {
+            biased;
+            batch = outbox.next(carries) => {
+                let Some(mut batch) = batch else { return writer.shutdown().await };
+                context.traffic.sent_bytes.inc_by(batch.remaining() as u64);
+                writer.write_all_buf(&mut batch).await?;
+            }
+            () = tokio::time::sleep(BEAT_TIME), if carries != Carries::Both => writer.write_u32(0).await?,
+        }
         writer.flush().await?;
     }
-    writer.shutdown().await
 }
 
 /// Delivers messages until the peer closes in good order.
@@ -89,6 +101,10 @@ async fn receive(
     mut reader: ReadHalf<Stream>,
 ) -> io::Result<()> {
     while let Some(len) = read_length(&mut reader).await? {
+        if len == 0 && carries != Carries::Both {
+            arrival.end();
+            continue;
+        }
         let own = charge(unhandled, len).await;
         let message = read_message(&mut reader, len).await?;
         arrival.end();

@@ -1,7 +1,7 @@
 use super::*;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use twinlaw_history::SecretKey;
 use twinlaw_runtime::MESSAGE_BYTES_MAX;
 
@@ -43,6 +43,7 @@ struct End {
     transport: Arc<Transport>,
     address: String,
     events: mpsc::UnboundedReceiver<Event>,
+    driver: tokio::task::JoinHandle<()>,
 }
 
 fn key(byte: u8) -> SecretKey {
@@ -62,8 +63,8 @@ impl End {
         let (transport, driver) = Transport::new(identity);
         let listener = listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, (sender, events)) = (listener.local_addr().unwrap().to_string(), mpsc::unbounded_channel());
-        tokio::spawn(Driver { tls, ..driver }.run(Recorder(ACCEPTED.0.into(), sender), Some(listener)));
-        End { transport, address, events }
+        let driver = tokio::spawn(Driver { tls, ..driver }.run(Recorder(ACCEPTED.0.into(), sender), Some(listener)));
+        End { transport, address, events, driver }
     }
 
     /// On a busy machine any message may be slow, so this skips the news of that.
@@ -231,4 +232,46 @@ async fn losing_either_socket_ends_a_link_between_plants() {
         sockets.remove(lost);
         assert_eq!(plant.reason().await, "the peer dropped the connection");
     }
+}
+
+#[tokio::test]
+async fn each_socket_between_plants_beats_and_has_its_own_deadline() {
+    let one_is_silent = async |beating, silent| {
+        let (mut plant, other) = (End::start(&member(0, 2, Role::Plant)), member(0, 1, Role::Plant));
+        let _silent = raw_socket(&other, &plant.address, silent).await;
+        let mut beating = raw_socket(&other, &plant.address, beating).await;
+        assert!(matches!(plant.next().await, Event::Up(_)));
+        tokio::spawn(async move {
+            while let Ok(0) = beating.read_u32().await
+                && beating.write_u32(0).await.is_ok()
+            {}
+        });
+        assert!(matches!(plant.next().await, Event::Down(reason) if reason.contains("sockets was silent")));
+    };
+    let both_are_idle = async {
+        let (a, mut b) = linked(Role::Plant, Role::Plant).await;
+        tokio::time::sleep(limits::SOCKET_SILENT_TIME + limits::BEAT_TIME).await;
+        a.transport.send(DIALLED, Channel::Bulk, "pack".into());
+        assert!(b.message().await == "pack");
+    };
+    tokio::join!(
+        one_is_silent(Carries::Urgent, Carries::Bulk),
+        one_is_silent(Carries::Bulk, Carries::Urgent),
+        both_are_idle
+    );
+}
+
+#[tokio::test]
+async fn a_broker_that_has_ended_holds_nothing() {
+    let (mut broker, other) = (End::start(&member(0, 2, Role::Plant)), member(0, 1, Role::Plant));
+    let socket = TcpStream::connect(&broker.address).await.unwrap();
+    let (mut stream, _) = tls::Tls::new(&other).connect(socket).await.unwrap();
+    // It offers the broker's own address, where the broker finds some other plant.
+    let head = [&[broker::Errand::Offer as u8][..], &[0; 17], &[broker.address.len() as u8]].concat();
+    stream.write_all(&[&head, broker.address.as_bytes()].concat()).await.unwrap();
+    stream.get_mut().0.socket.read_u8().await.unwrap();
+    broker.driver.abort();
+    broker.transport.end().await;
+    let last = tokio::time::timeout(Duration::from_secs(30), broker.events.recv()).await;
+    assert!(matches!(last, Ok(None)), "a task still has the runtime");
 }

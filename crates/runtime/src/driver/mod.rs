@@ -25,6 +25,9 @@ use workers::Workers;
 /// Inputs that are handled before the core acts on them, so that a flood cannot put off a tick.
 const BATCH_INPUTS: usize = 256;
 
+/// The core does nothing that blocks, so a turn that takes this long is stuck.
+const STUCK_TIME: Duration = Duration::from_secs(5);
+
 /// Carries messages between nodes. None of these may block.
 pub trait Network: Send + Sync {
     /// Leads to [`Runtime::link_up`] if the dial succeeds, and in the end always to [`Runtime::link_down`].
@@ -49,12 +52,16 @@ struct Orders {
     is_swamped: AtomicBool,
 }
 
+/// When the core's present turn began. None while it sleeps.
+type Turn = Mutex<Option<Instant>>;
+
 struct Shared {
     replica: Arc<Replica>,
     inputs: Sender<Input>,
     orders: Arc<Orders>,
     listeners: Arc<Listeners>,
     links: AtomicU64,
+    turn: Arc<Turn>,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
 
@@ -98,12 +105,13 @@ impl Runtime {
         let seed = RandomState::new().hash_one(replica.identity().id());
         let mut core = Core::new(replica.clone(), config, seed, Now { steady_ms: 0, wall_ms: wall_ms() });
         core.set_clock(started);
-        let orders = Arc::<Orders>::default();
+        let (orders, turn) = (Arc::<Orders>::default(), Arc::<Turn>::default());
         let driver = Driver {
             core,
             started,
             network,
             orders: orders.clone(),
+            turn: turn.clone(),
             inputs: inputs.clone(),
             listeners: listeners.clone(),
         };
@@ -119,6 +127,7 @@ impl Runtime {
             orders,
             listeners,
             links: AtomicU64::new(1),
+            turn,
             thread: Mutex::new(Some(thread)),
         }))
     }
@@ -172,6 +181,14 @@ impl Runtime {
     pub fn submit(&self, order: WaitingOrder, reply: Reply<OrderAnswer>) {
         if self.0.orders.inbox.post(order, pledged(reply)) {
             self.call(|_| {});
+        }
+    }
+
+    /// Fails while the core is stuck. Until it goes on, no order is decided and no history comes in.
+    pub fn require_running(&self) -> Result<()> {
+        match self.0.turn.lock().map(|began| began.elapsed()).filter(|taken| *taken >= STUCK_TIME) {
+            Some(taken) => Err(Error::new(Code::Busy, format!("this node has been stuck for {} s", taken.as_secs()))),
+            None => Ok(()),
         }
     }
 
@@ -247,6 +264,7 @@ struct Driver {
     started: Instant,
     network: Arc<dyn Network>,
     orders: Arc<Orders>,
+    turn: Arc<Turn>,
     inputs: Sender<Input>,
     listeners: Arc<Listeners>,
 }
@@ -256,6 +274,7 @@ impl Driver {
         let mut workers = Workers::new(self.core.replica().role() == Role::Plant);
         let mut first = None;
         loop {
+            *self.turn.lock() = Some(Instant::now());
             self.core.set_time(Now { steady_ms: self.started.elapsed().as_millis() as u64, wall_ms: wall_ms() });
             for input in first.into_iter().chain(receiver.try_iter()).take(BATCH_INPUTS) {
                 match input {
@@ -285,7 +304,43 @@ impl Driver {
             }
             let sleep = Duration::from_millis(self.core.wake_ms()).saturating_sub(self.started.elapsed());
             let may_sleep = self.orders.inbox.may_sleep(self.core.orders_that_can_wait());
+            *self.turn.lock() = None;
             first = may_sleep.then(|| receiver.recv_timeout(sleep).ok()).flatten();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Options;
+    use twinlaw_history::{Identity, SecretKey};
+    use twinlaw_store::MemoryDisk;
+
+    struct Offline;
+
+    impl Network for Offline {
+        fn dial(&self, _: LinkId, _: &str) {}
+        fn send(&self, _: LinkId, _: Channel, _: Bytes) {}
+        fn close(&self, _: LinkId) {}
+    }
+
+    #[test]
+    fn a_core_that_is_stuck_does_not_count_as_running() {
+        let root = Identity::found(SecretKey::from_seed([0; 32]));
+        let identity = root.enrol_with_secret(SecretKey::from_seed([1; 32]), "lyon", Role::Plant).unwrap();
+        let options = Options::new(&identity, 1);
+        let replica = Replica::open(Arc::new(MemoryDisk::new(1)), identity, 1, options).unwrap();
+        let runtime = Runtime::start(Arc::new(replica), Config::default(), Arc::new(Offline));
+        let ((stuck, is_stuck), (go_on, may_go_on)) = (mpsc::channel(), mpsc::channel());
+        runtime.call(move |_| _ = stuck.send(()).map(|()| may_go_on.recv()));
+        is_stuck.recv().unwrap();
+        std::thread::sleep(STUCK_TIME);
+        assert!(runtime.require_running().is_err());
+        go_on.send(()).unwrap();
+        // The first may be answered in the turn that was stuck.
+        (0..2).for_each(|_| _ = runtime.status().unwrap());
+        assert!(runtime.require_running().is_ok());
+        runtime.stop();
     }
 }

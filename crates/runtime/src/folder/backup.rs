@@ -16,8 +16,11 @@ use twinlaw_history::Hash;
 use twinlaw_store::RealDisk;
 
 const DATA: &str = "data";
+/// The folder of a node's named tokens, and the extension of a file in it that grants nothing for now.
+pub const TOKENS: &str = "tokens";
+pub const SUSPENDED: &str = "suspended";
 /// What a backup takes from the data folder as it lies. The store is copied by the replica, which can hold it still.
-const SETTINGS: [&str; 6] = [files::KEY, ENROLMENT, "api-token", "tokens", "api-cert.pem", "api-key.pem"];
+const SETTINGS: [&str; 6] = [files::KEY, ENROLMENT, "api-token", TOKENS, "api-cert.pem", "api-key.pem"];
 
 /// Told a stage, how much of it is done, and of what total (0 if that is not known).
 pub type Report<'a> = &'a dyn Fn(&str, u64, u64);
@@ -91,6 +94,7 @@ impl DataFolder {
                 return Err(FolderError::damaged(&from, "it has changed since the backup was made").into());
             }
         }
+        self.suspend_tokens()?;
         let replica = self.open_replica()?;
         let verification = replica.verify(&mut |step| report(step.stage, step.done, step.total))?;
         // A false receipt is part of the history, and no fault of the copy.
@@ -99,6 +103,16 @@ impl DataFolder {
         }
         if (replica.entries(), replica.history_hash()?) != (manifest.entries, manifest.history_hash) {
             return Err(Error::new(Code::Damaged, "the backup does not hold the history that its manifest names"));
+        }
+        Ok(())
+    }
+
+    /// Any of them may have been removed since the backup was made, and no history tells of that.
+    fn suspend_tokens(&self) -> Result<(), FolderError> {
+        let folder = self.path.join(TOKENS);
+        for token in files::list_folder(&folder)? {
+            fs::rename(&token, token.with_extension(SUSPENDED)).map_err(FolderError::at(&token))?;
+            files::sync_folder(&folder)?;
         }
         Ok(())
     }

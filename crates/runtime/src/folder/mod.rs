@@ -10,7 +10,7 @@ pub mod suffix_file;
 #[cfg(test)]
 mod tests;
 
-pub use backup::{Manifest, Report};
+pub use backup::{Manifest, Report, SUSPENDED, TOKENS};
 pub use data::{DataFolder, FolderLock};
 pub use files::{list_folder, random_bytes, sync_folder, write_new, write_over};
 pub use fleet::FleetFolder;

@@ -14,7 +14,7 @@ mod tests;
 mod tick;
 pub(crate) mod voids;
 
-pub use order::{Answer, Decision, ORDER_BYTES_MAX, WaitingOrder};
+pub use order::{Answer, Authority, Decision, ORDER_BYTES_MAX, WaitingOrder};
 pub use tick::{TickInput, TickOutput, Touch, Warmed};
 
 pub(crate) use folded::FoldedLane;

@@ -14,6 +14,12 @@ use twinlaw_store::{Missing, Snapshot};
 /// The most bytes of JSON in one order.
 pub const ORDER_BYTES_MAX: usize = 16 << 20;
 
+/// What an order was sent under, and can be withdrawn while the order waits.
+pub trait Authority: std::fmt::Debug + Send + Sync {
+    /// The tick that judges the order asks this, so it must be quick. An error is the order's answer.
+    fn check(&self) -> Result<()>;
+}
+
 /// A well-formed order that has no receipt yet. A clone is cheap.
 #[derive(Debug, Clone)]
 pub struct WaitingOrder {
@@ -24,6 +30,7 @@ pub struct WaitingOrder {
     /// Of the parts that it names, ascending.
     part_hashes: Arc<[u64]>,
     client: Option<Weak<()>>,
+    pub(super) authority: Option<Arc<dyn Authority>>,
     /// A tick loads only a little for it, and otherwise answers [`Answer::Cold`].
     pub(super) is_unwarmed: bool,
     /// When it came, by the steady clock.
@@ -54,6 +61,7 @@ impl WaitingOrder {
             is_hold,
             part_hashes,
             client: None,
+            authority: None,
             is_unwarmed: false,
             came_ms: 0,
         }
@@ -62,6 +70,11 @@ impl WaitingOrder {
     /// The order is wanted for as long as `client` is not dropped.
     pub fn for_client(self, client: &Arc<()>) -> WaitingOrder {
         WaitingOrder { client: Some(Arc::downgrade(client)), ..self }
+    }
+
+    /// The order gets no receipt once `authority` has been withdrawn.
+    pub fn under(self, authority: Arc<dyn Authority>) -> WaitingOrder {
+        WaitingOrder { authority: Some(authority), ..self }
     }
 
     pub(crate) fn came_at(self, came_ms: u64) -> WaitingOrder {

@@ -13,11 +13,20 @@ self_cell::self_cell!(
 );
 
 /// A trail's lines, each with its line feed. It holds no lock, and later entries do not change it.
-pub struct Trail(LinesOfLane);
+pub struct Trail {
+    lines: LinesOfLane,
+    after: Option<Position>,
+}
 
 impl Trail {
     pub(super) fn new(lane: Lane, after: Option<Position>) -> Trail {
-        Trail(LinesOfLane::new(lane, |lane| Box::new(twinlaw_laws::trail_after(lane, after))))
+        Trail { lines: LinesOfLane::new(lane, |lane| Box::new(twinlaw_laws::trail_after(lane, after))), after }
+    }
+
+    /// The size of its first `limit` lines, taken or not. It makes each of them to find out.
+    pub fn size_bytes(&self, limit: usize) -> u64 {
+        let lines = twinlaw_laws::trail_after(self.lines.borrow_owner(), self.after);
+        lines.take(limit).map(|line| line.len() as u64).sum()
     }
 }
 
@@ -25,6 +34,6 @@ impl Iterator for Trail {
     type Item = Vec<u8>;
 
     fn next(&mut self) -> Option<Vec<u8>> {
-        self.0.with_dependent_mut(|_, lines| lines.next())
+        self.lines.with_dependent_mut(|_, lines| lines.next())
     }
 }

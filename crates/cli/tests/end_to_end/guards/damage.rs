@@ -125,7 +125,8 @@ fn a_damaged_or_deleted_index_is_made_again() {
         (!running).then(|| scribble(&site, "lyon", "index.segment", bits));
         plant = site.serve("lyon", "");
         running.then(|| scribble(&site, "lyon", "index.segment", bits));
-        assert!(readings(&plant) == sound && rebuilds() > before);
+        assert!(readings(&plant) == sound);
+        eventually("the rebuilding was logged", || (rebuilds() > before).then_some(()));
         eventually("the index was saved", || files(&site, "lyon", "index.checkpoint").pop());
     }
     for prefix in ["index.segment", "index"] {

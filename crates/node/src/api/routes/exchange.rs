@@ -1,7 +1,7 @@
 //! Moving history: with a peer, or as a file.
 
 use super::typed;
-use crate::api::input::{self, JsonUpload, NoQuery, Query, Upload};
+use crate::api::input::{Arriving, JsonUpload, NoQuery, Query, Upload};
 use crate::api::problem::{Answer, Problem};
 use crate::api::{Api, access, limits, work};
 use crate::tokens::{Access, Caller};
@@ -86,7 +86,7 @@ async fn send(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<im
     Ok(([("content-length", size_bytes)], typed("application/octet-stream", body)))
 }
 
-async fn receive(State(api): State<Api>, _: NoQuery, body: Body) -> Answer<Json<Imported>> {
+async fn receive(State(api): State<Api>, _: NoQuery, body: Arriving) -> Answer<Json<Imported>> {
     let suffix = spooled(&api, body).await?.ok_or_else(not_a_suffix)?;
     let (reply, imported) = work::reply();
     api.runtime.import(suffix, reply);
@@ -103,7 +103,7 @@ async fn adopt(
     State(api): State<Api>,
     Query(Orphans { name }): Query<Orphans>,
     Extension(caller): Extension<Caller>,
-    body: Body,
+    body: Arriving,
 ) -> Answer<Json<Imported>> {
     access::require(&caller, Access::Owner)?;
     let lanes = spooled(&api, body).await?;
@@ -116,7 +116,7 @@ async fn adopt(
 }
 
 /// Stages a suffix file as it comes, so that it may be larger than memory. None for an empty body.
-async fn spooled(api: &Api, mut body: Body) -> Answer<Option<Spool>> {
+async fn spooled(api: &Api, mut body: Arriving) -> Answer<Option<Spool>> {
     let mut piece = next_piece(&mut body).await?;
     if piece.is_empty() {
         return Ok(None);
@@ -136,10 +136,10 @@ async fn spooled(api: &Api, mut body: Body) -> Answer<Option<Spool>> {
 }
 
 /// Empty at the body's end.
-async fn next_piece(body: &mut Body) -> Answer<Vec<u8>> {
+async fn next_piece(body: &mut Arriving) -> Answer<Vec<u8>> {
     let mut piece = Vec::new();
     while piece.len() < PIECE_BYTES {
-        let Some(chunk) = input::next_chunk(body).await? else { break };
+        let Some(chunk) = body.next_chunk().await? else { break };
         piece.extend_from_slice(&chunk);
     }
     Ok(piece)

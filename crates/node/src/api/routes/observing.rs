@@ -48,6 +48,7 @@ async fn metrics(State(api): State<Api>, query: NoQuery) -> Answer<impl IntoResp
 }
 
 async fn health(State(api): State<Api>, _: NoQuery) -> Answer<Json<Value>> {
+    api.runtime.require_running()?;
     api.runtime.replica().require_ready()?;
     Ok(Json(json!({ "ready": true })))
 }

@@ -31,22 +31,23 @@ pub(super) async fn answer(api: &Api, request: Request) -> Response {
     response
 }
 
-async fn order(api: &Api, request: Request) -> Answer<Json<OrderAnswer>> {
-    let caller = access::caller(api, request.headers()).await?;
+async fn order(api: &Api, mut request: Request) -> Answer<Json<OrderAnswer>> {
+    let (caller, pass) = access::caller(api, request.headers()).await?;
     access::require(&caller, Access::SomeSteps)?;
     if request.uri().query().is_some() {
         let _: NoQuery = Query::of(request.uri())?;
     }
+    request.extensions_mut().insert(pass.clone());
     let body = Upload::<ORDER_BYTES_MAX>::from_request(request, api).await?;
     // An ordinary order is parsed in less time than a change of threads would take.
-    let is_ordinary = body.bytes().len() <= limits::FREE_BODY_BYTES;
+    let is_ordinary = body.size_bytes() <= limits::FREE_BODY_BYTES;
     let parse = move || {
-        let order = WaitingOrder::parse(body.bytes(), &caller.name)?;
+        let order = WaitingOrder::parse(body.bytes()?, &caller.name)?;
         access::require_steps(&caller, &order).map(|()| order)
     };
     let order = if is_ordinary { parse()? } else { Box::pin(api.writes.run(move |_| parse())).await? };
     // If the client hangs up, this future is dropped and `client` with it.
     let (client, (reply, answer)) = (Arc::new(()), work::reply());
-    api.runtime.submit(order.for_client(&client), reply);
+    api.runtime.submit(order.for_client(&client).under(Arc::new(pass)), reply);
     answer.await.map(Json)
 }

@@ -4,10 +4,11 @@ use super::{at, page_limit, typed};
 use crate::api::input::{JsonUpload, NoQuery, Query};
 use crate::api::problem::{Answer, Problem};
 use crate::api::{Api, limits, trail, waiting, work};
+use crate::tokens::Pass;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use std::sync::Arc;
 use std::time::Instant;
 use twinlaw_history::PhotoId;
@@ -48,14 +49,14 @@ struct Read {
 
 /// A frontier, or a basis with thousands of heads, does not fit in a URL.
 fn by_query_or_body(view: View) -> MethodRouter<Api> {
-    let by_body = move |State(api): State<Api>, _: NoQuery, body: JsonUpload| async move {
+    let by_body = move |State(api): State<Api>, Extension(pass), _: NoQuery, body: JsonUpload| async move {
         let asked = api.reads.run(move |_| body.json()).await?;
-        read(api, view, asked).await
+        read(api, pass, view, asked).await
     };
-    get(move |State(api), Query(asked)| read(api, view, asked)).post(by_body)
+    get(move |State(api), Extension(pass), Query(asked)| read(api, pass, view, asked)).post(by_body)
 }
 
-async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
+async fn read(api: Api, pass: Pass, view: View, asked: Read) -> Answer<Response> {
     let Read { deep, skip, limit, .. } = asked;
     let misplaced = [
         (deep && view != View::Reading, "only a reading can be deep"),
@@ -88,10 +89,10 @@ async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
         View::Trail => {
             let after = asked.after.as_deref().map(trail::position).transpose()?;
             let begin = move |replica: &Replica, part: &str, at: &At| {
-                Ok(trail::Piece::first(replica.trail_after(part, at, after)?.take(limit.unwrap_or(usize::MAX))))
+                Ok(trail::Begun::new(replica.trail_after(part, at, after)?, limit.unwrap_or(usize::MAX)))
             };
-            let first = fetch_once_held(&api, asked, begin).await?;
-            Ok(typed("application/jsonl", first.into_body(api)).into_response())
+            let begun = fetch_once_held(&api, asked, begin).await?;
+            Ok(typed("application/jsonl", begun.into_response(api, pass)).into_response())
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Listing parts, where they are used, and the recalls of gauges.
 
 use super::page_limit;
-use crate::api::input::{JsonUpload, NoQuery, Query};
+use crate::api::input::{JsonUpload, Names, NoQuery, Query};
 use crate::api::problem::{Answer, Problem};
 use crate::api::{Api, limits};
 use axum::extract::State;
@@ -53,7 +53,7 @@ struct One {
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Many {
-    parts: BTreeSet<String>,
+    parts: Names<{ limits::USES_PARTS }>,
 }
 
 async fn uses_of_one(State(api): State<Api>, Query(One { part }): Query<One>) -> Answer<Json<Uses>> {
@@ -61,7 +61,7 @@ async fn uses_of_one(State(api): State<Api>, Query(One { part }): Query<One>) ->
 }
 
 fn many(body: &JsonUpload) -> Answer<BTreeSet<String>> {
-    let Many { parts } = body.json()?;
+    let Many { parts: Names(parts) } = body.json()?;
     if parts.len() > limits::USES_PARTS {
         return Err(Problem::new(Code::TooLarge, format!("ask for at most {} parts", limits::USES_PARTS)));
     }

@@ -1,14 +1,15 @@
 //! The parts that a tablet follows.
 
 use crate::api::Api;
-use crate::api::input::{JsonUpload, NoQuery};
+use crate::api::input::{JsonUpload, Names, NoQuery};
 use crate::api::problem::{Answer, Problem};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
-use twinlaw_runtime::{Runtime, WorkList};
+use twinlaw_runtime::{Code, Runtime, WORK_LIST_PARTS_MAX, WorkList};
+
+type Parts = Names<WORK_LIST_PARTS_MAX>;
 
 pub(super) fn routes() -> Router<Api> {
     Router::new().route("/v1/worklist", get(show).put(replace).patch(change))
@@ -17,7 +18,7 @@ pub(super) fn routes() -> Router<Api> {
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Replacement {
-    parts: Option<BTreeSet<String>>,
+    parts: Option<Parts>,
     #[serde(default)]
     all: bool,
 }
@@ -25,8 +26,8 @@ struct Replacement {
 #[derive(serde::Deserialize, Default)]
 #[serde(deny_unknown_fields, default)]
 struct Change {
-    add: BTreeSet<String>,
-    drop: BTreeSet<String>,
+    add: Parts,
+    drop: Parts,
 }
 
 async fn show(State(api): State<Api>, _: NoQuery) -> Answer<Json<Value>> {
@@ -39,7 +40,7 @@ async fn show(State(api): State<Api>, _: NoQuery) -> Answer<Json<Value>> {
 
 async fn replace(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<Json<Value>> {
     let replace = move |runtime: &Runtime| match body.json()? {
-        Replacement { parts: Some(parts), all: false } => follow(runtime, WorkList::Parts(parts)),
+        Replacement { parts: Some(Names(parts)), all: false } => follow(runtime, WorkList::Parts(parts)),
         Replacement { parts: None, all: true } => follow(runtime, WorkList::All),
         _ => Err(Problem::bad_input(r#"send either {"parts": [...]} or {"all": true}"#)),
     };
@@ -48,7 +49,10 @@ async fn replace(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer
 
 async fn change(State(api): State<Api>, _: NoQuery, body: JsonUpload) -> Answer<Json<Value>> {
     let change = move |runtime: &Runtime| {
-        let Change { mut add, drop } = body.json()?;
+        let Change { add: Names(mut add), drop: Names(drop) } = body.json()?;
+        if drop.len() > WORK_LIST_PARTS_MAX {
+            return Err(Problem::new(Code::TooLarge, format!("drop at most {WORK_LIST_PARTS_MAX} parts at once")));
+        }
         match &*runtime.replica().work_list() {
             WorkList::All if drop.is_empty() => follow(runtime, WorkList::All),
             WorkList::All => Err(Problem::bad_input("this node follows everything, so it has no list to drop from")),

@@ -22,7 +22,7 @@ async fn patches(
 ) -> Answer<Response> {
     let key = idempotency_key(&headers)?;
     // Megabytes of ids are written out on this thread too, not on the network's.
-    let record = move |runtime: &Runtime| Ok(Json(runtime.record(body.bytes(), key.as_deref())?).into_response());
+    let record = move |runtime: &Runtime| Ok(Json(runtime.record(body.bytes()?, key.as_deref())?).into_response());
     api.writes.run(record).await
 }
 

@@ -55,7 +55,7 @@ fn bare(stream: Stream) -> TcpStream {
 
 /// Dials the plant at `to`, and tells it the errand.
 async fn send(context: &Context, to: &str, errand: Errand, address: &str) -> io::Result<(TcpStream, Enrolment)> {
-    let addresses = tokio::net::lookup_host(to).await?.collect();
+    let addresses = context.lookups.find(to).await?;
     let (mut stream, peer) = race::first(addresses, TcpStream::connect, |socket| context.tls.connect(socket)).await?;
     if peer.role() != Role::Plant {
         return Err(io::Error::other("only a plant can be a broker"));

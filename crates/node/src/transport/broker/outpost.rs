@@ -97,7 +97,7 @@ impl Outpost {
             };
             broker.spares.fetch_sub(1, Relaxed);
             match said {
-                Ok(Ok(JOINED)) => drop(tokio::spawn(context.clone().accept_through_broker(socket))),
+                Ok(Ok(JOINED)) => context.transport.tasks.spawn(context.clone().accept_through_broker(socket)),
                 _ => sleep(UNREACHED_TIME).await,
             }
         }
