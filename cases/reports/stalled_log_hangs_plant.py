@@ -7,8 +7,6 @@ Right: within 45 s the first plant answers the order (with an error, too), or sa
 With CONTROL=1 the pipe is never filled.
 """
 
-# expect: fail
-
 import contextlib
 import http.client
 import json

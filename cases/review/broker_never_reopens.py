@@ -7,8 +7,6 @@ Right: within 60 s the broker answers again and reads every hold. If its process
 With CONTROL=1 the damage is the same, but every plant can be dialled, so none needs a broker.
 """
 
-# expect: fail
-
 import os
 import random
 import socket

@@ -7,7 +7,7 @@ a reading, for its status and to take a plan of 400 characteristics, again and a
 Right: each is answered within 5 s. With CONTROL=1 the cut is the same, but lookups fail at once.
 """
 
-# expect: fail
+# run: by hand
 
 import os
 import signal

@@ -7,8 +7,6 @@ Right: within 45 s the tablet takes a patch again, by whatever means; if its pro
 With CONTROL=1 that program is ended first.
 """
 
-# expect: fail
-
 import os
 import random
 import subprocess

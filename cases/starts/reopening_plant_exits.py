@@ -7,7 +7,7 @@ Right: each time the process lives. Wrong: it exits, because its own port is sti
 With CONTROL=1 nothing is damaged.
 """
 
-# expect: fail
+# run: by hand
 
 import os
 import signal

@@ -6,8 +6,6 @@ plant may close or refuse the slow ones as it likes.
 CONTROL=1 has those clients send nothing after their request's first line.
 """
 
-# expect: fail
-
 import contextlib
 import os
 import resource
