@@ -371,7 +371,7 @@ each of the last three came from a further run:
 3. Until the adoption had been tried, the status called the tablets' suffixes stranded.
 4. Loose lanes can rest on such a tick too.
 
-Copies of the folders of 66018, 67004 and 69000 converged with no operator once the first, the second and the fourth step were in. Only the first and third have a scripted test.
+Copies of the folders of 66018, 67004 and 69000 converged with no operator once the first, the second and the fourth step were in. Each step has a scripted test, in the simulator's `stranded.rs` or `adopting.rs`.
 
 ### Checks that were looser than they had to be
 

@@ -132,4 +132,3 @@ The first three have scripted tests, and the fourth has a unit test.
 - A suffix that has been cleared for all of its parts is still listed as `stranded`, and stays on every shelf.
 - A plant notices within 1.5 s that it is cut off. A lane that it serves in that time, and that the tablet drops before its next sync, is not stated again.
 - A writer's denial is kept in memory. If every plant restarts, the writer is awaited again.
-- An operator who adopts a tablet's file of causes also marks that tablet's own runs in it as pieces, though their pack is admitted a moment later.

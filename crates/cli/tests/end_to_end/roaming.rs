@@ -130,7 +130,8 @@ fn an_adopted_cause_reaches_every_node_and_counts_once_if_its_pack_turns_up() {
     assert_eq!(release["verdict"], "rejected");
 
     lyon.sync(&turin).json();
-    assert_eq!([&lyon, &turin].map(|plant| plant.status()["entries"].take()), [10, 10]);
+    assert_eq!([&lyon, &turin].map(|plant| plant.status()["entries"].take()), [8, 8]);
+    assert_eq!(turin.reading("Q")["pieces"], json!([]), "the shift was whole");
     assert_eq!(lyon.reading("P"), turin.reading("P"));
     for name in ["lyon", "turin", "bay-2"] {
         site.run(&format!("verify --data {name}")).ok();

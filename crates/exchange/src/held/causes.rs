@@ -128,7 +128,9 @@ impl Held {
         }
         let tuning = node.tuning();
         let is_due = |waiting: &Waiting| {
-            waiting.asked_ms(tablet).is_none_or(|ms| ms < link.opened_ms || ms + tuning.causes_again_ms < now_ms)
+            waiting
+                .asked_ms((tablet, link.peer_start))
+                .is_none_or(|ms| ms < link.opened_ms || ms + tuning.causes_again_ms < now_ms)
         };
         let handed = asking.into_iter().flat_map(|asking| &asking.writers).flat_map(|writer| held.room.of(*writer));
         let batch: BTreeMap<_, _> = handed.filter(|(_, it)| it.lacks_support() && is_due(it)).collect();
@@ -244,7 +246,7 @@ impl Held {
         problem.into_iter().for_each(|problem| self.fail_round(node, id, &problem));
         let (now_ms, asking) = (node.now_ms(), self.causes.links.get_mut(&id).expect("a round keeps it"));
         let Round { tablet, batch, heads, .. } = asking.round.take().expect("a round ends once");
-        batch.iter().for_each(|key| self.room.note_asked(key, tablet.0, now_ms));
+        batch.iter().for_each(|key| self.room.note_asked(key, tablet, now_ms));
         let has_failed = asking.failed;
         if !heads.is_empty() {
             self.causes.end_giving(tablet.0).into_iter().for_each(|other| node.stir(other));

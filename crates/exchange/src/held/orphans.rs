@@ -27,8 +27,8 @@ pub struct Orphans {
     pub sealed: Vec<Arc<Verified>>,
     /// Those of them that follow a gap in their chain. Each is adopted whole or not at all.
     pub after_gap: Vec<Arc<Verified>>,
-    /// Those that follow no gap, and have all their causes here. One is adopted, whole, only if its causes cannot be
-    /// adopted without it.
+    /// Others that have all their direct causes here. One is adopted, whole, only if its causes cannot be adopted
+    /// without it.
     pub supported: Vec<Arc<Verified>>,
     /// Those of which whatever can be read is wanted, by an operator or by a tablet's suffix that rests on them.
     pub in_pieces: Vec<Arc<Verified>>,
@@ -268,12 +268,17 @@ impl Held {
                 None if is_loose(&suffix) => &mut orphans.loose,
                 None => continue,
                 Some((key, _)) if is_bare => {
-                    if is_given_up || !may_be_freed || !self.stuck.findings()[index].bare_parts.is_empty() {
+                    let has_own_causes = self.stuck.findings()[index].bare_parts.is_empty();
+                    if is_given_up || !may_be_freed || !has_own_causes {
                         self.room.set_stage(&key, Stage::Stranded);
                     }
                     match (is_given_up, under_ticks.contains(&index)) {
                         (true, _) => &mut orphans.in_pieces,
                         (false, true) => &mut orphans.with_pieces,
+                        // What it rests on is stranded, but the runs that it needs of that may be sound, or be elsewhere too.
+                        (false, false) if has_own_causes && suffix.seals()[0].role == Role::Tablet => {
+                            &mut orphans.supported
+                        }
                         (false, false) => continue,
                     }
                 }

@@ -9,6 +9,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use twinlaw_exchange::Tuning;
+use twinlaw_history::Role;
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Adoption, Code, Contents, Result, Status, WorkList};
 
@@ -238,13 +239,17 @@ impl Run {
         self.check.tally.add("adoptions", 1);
     }
 
-    /// The tablet's cause is in a pack that survives, behind one that can never be read. Only an operator may step over that.
+    /// The tablet's cause is in another tablet's shift that can never be read whole. Only an operator may step over that.
+    /// A stranded tick is no excuse: plants adopt what can be read of that by themselves.
     fn give_up_stranded(&mut self, plant: NodeId, tablet: NodeId) {
         let stranded = if self.check.is_stranded(tablet) { self.status(plant).exchange.stranded } else { Vec::new() };
         let own = self.world.identity(tablet).enrolment().name().to_owned();
-        for name in BTreeSet::from_iter(stranded.into_iter().map(|it| it.writer).filter(|name| *name != own)) {
+        let enrolments = self.world.nodes().map(|node| self.world.identity(node).enrolment());
+        let others =
+            enrolments.filter(|it| it.role() == Role::Tablet && it.name() != own).map(|it| it.name().to_owned());
+        for name in BTreeSet::from_iter(others.filter(|name| stranded.iter().any(|it| it.writer == *name))) {
             self.check.on_operator_adopts(plant);
-            self.check.tally.add("excused: writers that an operator must give up, since they are stranded", 1);
+            self.check.tally.add("excused: tablets that an operator must give up, since they are stranded", 1);
             let adoption = Adoption { lanes: None, name: Some(name) };
             let pending = self.world.begin(plant, |core, reply| core.adopt(adoption, reply));
             self.wait(plant, pending)

@@ -4,7 +4,7 @@ use crate::regressions::{file_beyond, file_of, hold_step, order};
 use crate::split_fleet::*;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use serde_json::json;
-use twinlaw_runtime::{Code, Contents};
+use twinlaw_runtime::{Adoption, Code, Contents};
 use twinlaw_sim::{NodeId, World};
 use twinlaw_store::{MemoryDisk, Source};
 
@@ -264,4 +264,88 @@ fn a_long_stranded_chain_hides_no_other_writer_from_the_status() {
     world.run_for(ADOPTED_MS);
     let stranded = world.status(plant).unwrap().exchange.stranded;
     assert_eq!(["one", "other"].map(|name| stranded.iter().filter(|it| it.writer == name).count()), [50; 2]);
+}
+
+/// The plant takes two orders on A with a shift between them. Returns that shift, and a tablet that has fetched `parts`
+/// only after both, and so has no proof of the first.
+fn shift_between_orders(world: &mut World, plant: NodeId, parts: &[&str]) -> (Vec<u8>, NodeId) {
+    hold_as(world, plant, "A", "first");
+    let writer = tablet(world, "writer", &["A"]);
+    world.sync(writer, plant).unwrap();
+    ["A", "B"].into_iter().for_each(|part| count(world, writer, part));
+    let shift = file_of(world, writer, &Contents::Everything);
+    world.import(plant, &shift).unwrap();
+    hold_as(world, plant, "A", "second");
+    let witness = tablet(world, "witness", parts);
+    world.sync(witness, plant).unwrap();
+    (shift, witness)
+}
+
+#[test]
+fn a_sound_shift_is_not_stranded_by_another_whose_lane_came_with_its_causes() {
+    let (mut world, plant, backup) = lone_plant();
+    hold_as(&mut world, plant, "X", "lost");
+    let unlucky = tablet(&mut world, "unlucky", &["X"]);
+    world.sync(unlucky, plant).unwrap();
+    ["X", "Q"].into_iter().for_each(|part| count(&mut world, unlucky, part));
+    let stranded = file_of(&world, unlucky, &Contents::Everything);
+    world.import(plant, &stranded).unwrap();
+    lose_disk(&mut world, unlucky);
+    let (shift, witness) = shift_between_orders(&mut world, plant, &["A", "Q"]);
+
+    restore(&mut world, plant, &backup);
+    [stranded, shift].iter().for_each(|file| _ = world.import(plant, file).unwrap_err());
+    world.sync(witness, plant).unwrap();
+    world.run_for(5_000);
+    world.sync(unlucky, plant).unwrap();
+    world.run_for(ADOPTED_MS);
+    assert_eq!(["A", "B", "Q"].map(|part| cycles(&world, plant, part)), ["1", "1", ""]);
+    assert_eq!(pieces(&world, plant, "B"), 0);
+}
+
+/// The file of a tick on Q and A, whose cause in Q no other node has.
+fn tick_to_be_stranded(world: &mut World, plant: NodeId) -> Vec<u8> {
+    hold_as(world, plant, "Q", "lost");
+    let before = world.replica(plant).frontier().unwrap();
+    world.order(plant, &order("both", &[hold_step("Q", "both"), hold_step("A", "both")])).unwrap();
+    file_of(world, plant, &Contents::Beyond(before))
+}
+
+#[test]
+fn a_shift_through_which_a_lost_order_on_a_stranded_tick_is_proved_is_adopted_whole_with_no_operator() {
+    let (mut world, plant, backup) = lone_plant();
+    let tick = tick_to_be_stranded(&mut world, plant);
+    let (shift, witness) = shift_between_orders(&mut world, plant, &["A"]);
+    restore(&mut world, plant, &backup);
+    [tick, shift].iter().for_each(|file| _ = world.import(plant, file).unwrap_err());
+    world.sync(witness, plant).unwrap();
+    world.run_for(ADOPTED_MS);
+    assert_eq!(
+        (cycles(&world, plant, "A"), pieces(&world, plant, "A"), pieces(&world, plant, "B")),
+        ("1".into(), 3, 0)
+    );
+}
+
+#[test]
+fn loose_lanes_that_rest_on_a_stranded_tick_are_adopted_with_no_operator() {
+    let (mut world, plant, backup) = lone_plant();
+    let tick = tick_to_be_stranded(&mut world, plant);
+    hold_as(&mut world, plant, "A", "later");
+    let witness = tablet(&mut world, "witness", &["A"]);
+    world.sync(witness, plant).unwrap();
+    restore(&mut world, plant, &backup);
+    world.import(plant, &tick).unwrap_err();
+    world.sync(witness, plant).unwrap();
+    world.run_for(ADOPTED_MS);
+    assert_eq!(world.read(plant, "A").unwrap()["holds"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn an_operators_file_of_causes_marks_no_shift_that_the_plant_holds_whole() {
+    let Fleet { mut world, south, tablet, .. } = with_orphans();
+    world.import(south, &file_of(&world, tablet, &Contents::Everything)).unwrap_err();
+    let causes = file_of(&world, tablet, &Contents::Causes { after: None });
+    let lanes = Some(world.spool(south, &causes).unwrap());
+    world.adopt(south, Adoption { lanes, name: None }).unwrap();
+    assert_eq!(["A", "B"].map(|part| pieces(&world, south, part)), [1, 0], "only the lost hold is a piece");
 }

@@ -1,7 +1,8 @@
-//! Plants that run twice.
+//! Nodes that run twice.
 
-use crate::regressions::under_many_timers;
-use crate::split_fleet::{ADOPTED_MS, hold};
+use crate::regressions::{file_of, under_many_timers};
+use crate::split_fleet::{ADOPTED_MS, Fleet, count, hold, with_orphans};
+use twinlaw_runtime::{Contents, WorkList};
 
 #[test]
 fn empty_clones_that_have_met_each_other_still_find_the_plants_that_have_their_disks() {
@@ -82,4 +83,32 @@ fn a_connected_tablet_tells_its_plant_of_what_it_has_fetched_from_that_plants_cl
         world.run_for(ADOPTED_MS);
         assert_eq!(world.read(plant, "A").unwrap()["status"], "held");
     });
+}
+
+/// Both carry a shift whose cause is lost. Only the one that follows everything has that cause, and its turn comes later.
+#[test]
+fn each_of_two_clones_that_sync_at_once_is_asked_for_a_missing_cause() {
+    for distance_ms in [2, 4, 6, 8, 10, 13, 16, 20] {
+        let Fleet { mut world, south, tablet, .. } = with_orphans();
+        let listed = world.add_tablet("carrier", &[]);
+        let whole = world.clone_node(listed);
+        world.start(whole).unwrap();
+        world.set_work_list(whole, WorkList::All).unwrap();
+        world.sync(whole, south).unwrap();
+        world.import(listed, &file_of(&world, tablet, &Contents::Everything)).unwrap();
+        drop(world.sync(tablet, whole));
+        assert!(world.status(whole).unwrap().exchange.deferred.iter().any(|it| it.causes_held));
+
+        // So that its chains must be compared first.
+        count(&mut world, whole, "C");
+        world.order(south, &hold("D")).unwrap();
+        world.set_distance(listed, south, 5);
+        world.set_distance(whole, south, distance_ms);
+        for sync in [listed, whole].map(|clone| world.begin_sync(clone, south)) {
+            world.wait(sync).unwrap();
+        }
+        world.run_for(5_000);
+        let deferred = world.status(south).unwrap().exchange.deferred;
+        assert!(deferred.iter().any(|it| !it.loose && it.causes_held), "at {distance_ms} ms: {deferred:?}");
+    }
 }

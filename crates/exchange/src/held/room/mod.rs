@@ -13,6 +13,7 @@ pub use waiting::name_of;
 pub(crate) use waiting::{Waiting, key_of};
 
 use crate::LinkId;
+use crate::held::ahead::Start;
 use crate::intake::Origin;
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
@@ -126,7 +127,7 @@ impl Room {
         }
     }
 
-    pub fn note_asked(&mut self, key: &ChainTip, tablet: WriterId, now_ms: u64) {
+    pub fn note_asked(&mut self, key: &ChainTip, tablet: Start, now_ms: u64) {
         self.waiting.entry(*key).and_modify(|waiting| _ = waiting.asked_ms.insert(tablet, now_ms));
     }
 

@@ -1,19 +1,20 @@
 //! One suffix that waits for a cause, and the names by which it is known.
 
 use super::Stage;
+use crate::held::ahead::Start;
 use crate::intake::Origin;
 use crate::message::ChainTip;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use twinlaw_history::{Hash, Role, WriterId};
+use twinlaw_history::{Hash, Role};
 use twinlaw_store::{Missing, Verified};
 
 pub(crate) struct Waiting {
     pub(super) suffix: Arc<Verified>,
     pub(super) missing: Missing,
     pub(super) stage: Stage,
-    /// The tablets that were asked for its causes, and when.
-    pub(super) asked_ms: BTreeMap<WriterId, u64>,
+    /// The starts of tablets that were asked for its causes, and when. A clone may have what its twin lacks.
+    pub(super) asked_ms: BTreeMap<Start, u64>,
     /// The latest starts of tablets that were asked for the packs of a gap before it, and did not have them.
     pub unfilled_by: Vec<u64>,
     pub origin: Origin,
@@ -40,7 +41,7 @@ impl Waiting {
         self.stage
     }
 
-    pub fn asked_ms(&self, tablet: WriterId) -> Option<u64> {
+    pub fn asked_ms(&self, tablet: Start) -> Option<u64> {
         self.asked_ms.get(&tablet).copied()
     }
 

@@ -124,18 +124,13 @@ impl<'a> Search<'a> {
         pieces: &Suffixes,
         left_out: &mut BTreeSet<(WriterId, Tip)>,
     ) -> Result<Stock<'a>> {
+        // Nothing need be read of those that follow one which is left out.
+        keep_unbroken(&mut batch, std::iter::repeat(true), left_out);
         while !batch.is_empty() {
             let sealed = [&batch, pieces].concat();
             let (stock, is_whole) =
                 admissible(self.replica, self.orphans, &beside(&self.orphans.loose, &sealed), &sealed)?;
-            let (count, mut is_whole, mut kept) = (batch.len(), is_whole.into_iter(), BTreeSet::new());
-            batch.retain(|suffix| {
-                let before = suffix.seals().first().and_then(|seal| Some((seal.writer, seal.previous?)));
-                let stays = is_whole.next() == Some(true)
-                    && before.is_none_or(|it| kept.contains(&it) || !left_out.contains(&it));
-                kept.extend(seals(suffix).filter(|_| stays));
-                stays
-            });
+            let (count, kept) = (batch.len(), keep_unbroken(&mut batch, is_whole.into_iter(), left_out));
             if batch.len() == count {
                 kept.iter().for_each(|seal| _ = left_out.remove(seal));
                 return Ok(stock);
@@ -143,6 +138,23 @@ impl<'a> Search<'a> {
         }
         Ok(Stock::new(self.replica))
     }
+}
+
+/// Keeps those that `may_stay`, and follow no seal that is left out. Returns their seals.
+fn keep_unbroken(
+    batch: &mut Vec<Arc<Verified>>,
+    mut may_stay: impl Iterator<Item = bool>,
+    left_out: &BTreeSet<(WriterId, Tip)>,
+) -> BTreeSet<(WriterId, Tip)> {
+    let mut kept = BTreeSet::new();
+    batch.retain(|suffix| {
+        let before = suffix.seals().first().and_then(|seal| Some((seal.writer, seal.previous?)));
+        let stays =
+            may_stay.next() == Some(true) && before.is_none_or(|it| kept.contains(&it) || !left_out.contains(&it));
+        kept.extend(seals(suffix).filter(|_| stays));
+        stays
+    });
+    kept
 }
 
 fn seals(suffix: &Arc<Verified>) -> impl Iterator<Item = (WriterId, Tip)> {
@@ -188,20 +200,7 @@ fn admissible<'a>(
     let cited: BTreeSet<_> =
         stock.lanes.values().flat_map(Lane::values).flat_map(|(run, _)| &run.summary().plans).collect();
     stock.plans.retain(|id, _| cited.contains(id));
-    let is_stocked = |run: &Run| stock.lanes.get(run.part()).is_some_and(|lane| lane.contains_key(&key(run)));
-    let is_whole: Vec<_> = runs.iter().map(|runs| runs.iter().all(is_stocked)).collect();
-    let mut intact_seals = BTreeSet::new();
-    for ((suffix, runs), _) in sealed.iter().zip(runs).zip(&is_whole).filter(|(_, is_whole)| **is_whole) {
-        let Some(first) = suffix.seals().first() else { continue };
-        let follows_gap = match first.previous.filter(|tip| !intact_seals.contains(&(first.writer, *tip))) {
-            Some(tip) => !stock.snapshot.holds_seal(first.writer, tip)?,
-            None => false,
-        };
-        if !follows_gap {
-            intact_seals.extend(seals(suffix));
-            stock.intact.extend(runs.iter().filter(|run| run.writer() == first.writer).map(|run| run.last().id));
-        }
-    }
+    let is_whole = stock.find_intact(sealed.iter().map(|suffix| &**suffix).zip(runs))?;
     Ok((stock, is_whole))
 }
 

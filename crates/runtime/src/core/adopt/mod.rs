@@ -6,9 +6,9 @@ mod stock;
 
 use super::{Core, Reply};
 use crate::{Code, Error, Replica, Result, TickInput};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use stock::Goods;
-use twinlaw_exchange::{Adopted, Class, Imported};
+use twinlaw_exchange::{Adopted, Class, Deferred, Imported};
 use twinlaw_history::{Item, WriterId};
 use twinlaw_store::Spool;
 
@@ -59,9 +59,15 @@ impl Adoptions {
     }
 }
 
-fn prepare(replica: &Replica, lanes: Option<Spool>) -> Result<Goods> {
+/// The lanes may have all of a shift that waits here, which is then no piece.
+fn prepare(replica: &Replica, lanes: Option<Spool>, deferred: &Deferred) -> Result<Goods> {
     let mut stock = stock::Stock::new(replica);
     lanes.iter().try_for_each(|lanes| stock.add(lanes).map(drop))?;
+    let waiting = stock.lanes.keys().flat_map(|part| deferred.touching(part));
+    let waiting: BTreeMap<_, _> =
+        waiting.filter_map(|it| Some((it.seals().last().map(|it| (it.writer, it.tip))?, it))).collect();
+    let runs = waiting.values().map(|suffix| stock.unlogged_runs(suffix)).collect::<Result<Vec<_>>>()?;
+    stock.find_intact(waiting.values().map(|suffix| &**suffix).zip(runs))?;
     stock.into_goods()
 }
 
@@ -71,9 +77,10 @@ impl Core {
             Ok(writers) => writers,
             Err(error) => return reply(Err(error)),
         };
+        let deferred = self.exchange.deferred_by_part();
         self.job(
             Class::Heavy,
-            move |replica| prepare(replica, lanes),
+            move |replica| prepare(replica, lanes, &deferred),
             |core, goods| match goods {
                 Ok(goods) => {
                     let call = Some(Call { writers, entries: 0, reply });

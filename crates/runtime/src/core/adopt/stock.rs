@@ -94,6 +94,38 @@ impl<'a> Stock<'a> {
         Ok(None)
     }
 
+    /// Notes as intact the suffixes that it has all the given runs of, and that follow no gap. Each chain's must be in
+    /// order. Returns for each whether it has all its runs.
+    pub fn find_intact<'s>(&mut self, suffixes: impl Iterator<Item = (&'s Verified, Vec<Run>)>) -> Result<Vec<bool>> {
+        let (mut intact_seals, mut are_whole) = (BTreeSet::new(), Vec::new());
+        for (suffix, runs) in suffixes {
+            let is_whole =
+                runs.iter().all(|run| self.lanes.get(run.part()).is_some_and(|it| it.contains_key(&key(run))));
+            are_whole.push(is_whole);
+            let Some(first) = suffix.seals().first().filter(|_| is_whole) else { continue };
+            let follows_gap = match first.previous.filter(|tip| !intact_seals.contains(&(first.writer, *tip))) {
+                Some(tip) => !self.snapshot.holds_seal(first.writer, tip)?,
+                None => false,
+            };
+            if !follows_gap {
+                intact_seals.extend(suffix.seals().iter().map(|seal| (seal.writer, seal.tip)));
+                self.intact.extend(runs.iter().filter(|run| run.writer() == first.writer).map(|run| run.last().id));
+            }
+        }
+        Ok(are_whole)
+    }
+
+    /// The runs of the suffix that the log lacks. They are not added.
+    pub fn unlogged_runs(&self, suffix: &Verified) -> Result<Vec<Run>> {
+        let mut runs = Vec::new();
+        for bytes in suffix.history_packs() {
+            for run in Pack::parse(bytes?, self.snapshot.fleet())?.items()?.into_iter().filter_map(Item::into_run) {
+                runs.extend(self.snapshot.find(run.part(), run.last())?.is_none().then_some(run));
+            }
+        }
+        Ok(runs)
+    }
+
     fn grow(&mut self, size_bytes: usize) -> Result<()> {
         self.size_bytes += size_bytes;
         match self.size_bytes > ADOPTED_BYTES_MAX {
