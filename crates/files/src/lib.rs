@@ -6,6 +6,7 @@
 mod asides;
 mod callout;
 mod dfq;
+mod earlier;
 mod fits;
 mod form3;
 mod gauges;

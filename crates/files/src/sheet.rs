@@ -15,7 +15,7 @@ use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, remarks, time};
 
 /// The codes of the flags that a file can give rise to.
 pub(crate) const PART_FAILED: &str = "part-failed";
-const UNREADABLE_VALUE: &str = "unreadable-value";
+pub(crate) const UNREADABLE_VALUE: &str = "unreadable-value";
 pub(crate) const UNCLEAR_STATUS: &str = "unclear-status";
 pub(crate) const NOT_MEASURED: &str = "not-measured";
 const ADVERSE_REMARK: &str = "adverse-remark";

@@ -4,8 +4,9 @@ use super::{Format, read_input};
 use crate::client::{Client, Problem};
 use crate::output::{self, counted, items, words};
 use crate::progress;
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use serde_json::json;
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use twinlaw_files::{
     Beside, BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
@@ -132,7 +133,17 @@ impl Record {
         };
         let save_once = || {
             // An empty body saves no patch, and is refused if its key was ever used for any.
-            patches.former_keys.iter().filter(|_| once).try_for_each(|key| save(Some(key), "")?.text().map(drop))?;
+            let try_key = |key: &String| save(Some(key), "")?.text().map(drop);
+            if once {
+                patches.former_keys.iter().try_for_each(try_key)?;
+                if let Some(source) = patches.read_otherwise(|part| trail(&node, part))? {
+                    try_key(&patches.key)?;
+                    bail!(
+                        "these values seem to be already recorded, from {source}, by an earlier release or from a file \
+                         that has been edited since; nothing changed, and --again records them once more"
+                    );
+                }
+            }
             save(once.then_some(&patches.key), &patches.json_lines)
         };
         let answer = match progress::of_step("saving", save_once) {
@@ -149,6 +160,15 @@ impl Record {
         output::warn(items(&answer["warnings"]).iter().map(|warning| patches.locate(words(warning))));
         Ok(())
     }
+}
+
+/// The lines of a part's trail. A part with no history has none.
+fn trail(node: &Client, part: &str) -> Result<impl Iterator<Item = Result<String>> + use<>> {
+    let answer = match node.post_json("/v1/trail", &json!({ "part": part })) {
+        Err(error) if error.downcast_ref().is_some_and(|problem: &Problem| problem.code == "no-such-part") => None,
+        answer => Some(answer.context("cannot tell whether the file is recorded already; --again records it anyway")?),
+    };
+    Ok(answer.into_iter().flat_map(|answer| BufReader::new(answer.reader()).lines()).map(|line| Ok(line?)))
 }
 
 /// Print an order that gives parts the inspection plan in a CSV or QIF file

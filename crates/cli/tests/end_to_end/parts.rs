@@ -95,6 +95,16 @@ fn a_file_counts_once_however_it_comes_and_whichever_release_loaded_it() {
     tablet.call_with("POST", "/v1/patches", &headers, json_lines(&[measure("Q", "bore", "10.0")]).as_bytes()).json();
     assert!(site.run("record --data bay-1 b.csv --utc-offset +01:00").ok().contains("already recorded"));
     assert_eq!(tablet.reading("Q")["entries"], 1);
+
+    // The first release read no limits in words.
+    let mut first = measure("R", "bore", "10.0");
+    first["source"] = "old.csv:2".into();
+    tablet.record(&[first]);
+    site.write("c.csv", "serial,characteristic,requirement,value\nR,bore,10 ±0.1,10.0\n");
+    for _ in 0..2 {
+        site.run("record --data bay-1 c.csv").fails(&["already recorded, from old.csv:2", "--again"]);
+    }
+    assert_eq!(site.run("record --data bay-1 c.csv --again").ok(), "saved 1 patch\n");
 }
 
 #[test]

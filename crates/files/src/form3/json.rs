@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use serde::Deserialize;
 
-use crate::Error;
+use crate::{Error, number};
 
 #[derive(Deserialize)]
 pub(super) struct Reading {
@@ -78,8 +78,10 @@ pub(super) struct Entry {
     pub lower: Option<String>,
     pub upper: Option<String>,
     pub gauge: Option<String>,
+    pub verdict: Option<String>,
+    kind: String,
+    sample: Option<String>,
     target: Option<String>,
-    verdict: Option<String>,
     order: Option<String>,
     #[serde(default)]
     steps: Vec<Step>,
@@ -104,6 +106,7 @@ struct Outcome {
 pub(super) struct Trail {
     entries: Vec<Entry>,
     indexes: HashMap<String, usize>,
+    by_characteristic: HashMap<String, Vec<usize>>,
 }
 
 impl Trail {
@@ -116,7 +119,15 @@ impl Trail {
             return Err(other_basis());
         }
         let indexes = entries.iter().enumerate().map(|(index, entry)| (entry.id.clone(), index)).collect();
-        Ok(Self { entries, indexes })
+        let mut trail = Self { entries, indexes, by_characteristic: HashMap::new() };
+        let mut by_characteristic: HashMap<_, Vec<_>> = HashMap::new();
+        for (index, name) in
+            trail.entries.iter().enumerate().filter_map(|(at, it)| Some((at, trail.characteristic(it)?)))
+        {
+            by_characteristic.entry(name.to_owned()).or_default().push(index);
+        }
+        trail.by_characteristic = by_characteristic;
+        Ok(trail)
     }
 
     pub fn entry(&self, id: &str) -> Result<&Entry, Error> {
@@ -127,6 +138,33 @@ impl Trail {
     pub fn characteristic<'a>(&'a self, finding: &'a Entry) -> Option<&'a str> {
         let target = finding.target.as_ref().and_then(|id| self.entry(id).ok());
         target.unwrap_or(finding).characteristic.as_deref()
+    }
+
+    /// A characteristic's least and greatest value, without those of a sample up to its finding in `reworked`.
+    ///
+    /// `None` where the trail alone does not show which values count: if any is voided or corrected.
+    pub fn since_rework(
+        &self,
+        summary: &Summary,
+        reworked: &[&Entry],
+        reading: &Reading,
+    ) -> Option<[Option<String>; 2]> {
+        let name = reworked.first()?.characteristic.as_ref().filter(|name| !reading.voided.contains_key(*name))?;
+        let own = self.by_characteristic.get(name)?.iter().map(|&index| (index, &self.entries[index]));
+        let own: Vec<_> = own.filter(|(_, entry)| entry.kind != "flag").collect();
+        if own.len() as u64 != summary.count || own.iter().any(|(_, entry)| entry.kind != "measure") {
+            return None;
+        }
+        let mut cuts = HashMap::new();
+        for finding in reworked.iter().filter(|finding| finding.kind == "measure") {
+            let cut = cuts.entry(&finding.sample).or_default();
+            *cut = self.indexes[&finding.id].max(*cut);
+        }
+        let current = own.iter().filter(|(index, entry)| cuts.get(&entry.sample).is_none_or(|cut| index > cut));
+        let values =
+            current.filter_map(|(_, entry)| entry.value.as_ref().and_then(|text| Some((number::parse(text)?, text))));
+        let extremes = [values.clone().min_by(|a, b| a.0.compare(b.0)), values.max_by(|a, b| a.0.compare(b.0))];
+        Some(extremes.map(|extreme| extreme.map(|it| it.1.clone())))
     }
 
     /// The dispositions that no other replaced, as a finding's id and a verdict, by position.

@@ -128,15 +128,23 @@ fn cells(
             let latest = summary.value.as_ref().or(summary.verdict.as_ref()).map_or("", String::as_str);
             comments.push(format!("{} measurements, the last {latest}", summary.count));
         }
+        let needs_a_value = |line: &Requirement| line.required && (line.lower.is_some() || line.upper.is_some());
+        if summary.min.is_none() && row.requirements.iter().any(|(_, line)| needs_a_value(line)) {
+            comments.push("NOT MEASURED: the plan's limits need a value".to_owned());
+        }
     } else if !row.requirements.is_empty() {
         let required = row.requirements.iter().any(|(_, line)| line.required);
         comments.push(if required { "NOT MEASURED" } else { "not required" }.to_owned());
     }
     comments.extend(doubts(name, reading));
-    let mut numbers = Vec::new();
+    let (mut numbers, mut has_failed, mut reworked) = (Vec::new(), false, Vec::new());
     for (place, &id) in (1..).zip(&row.findings) {
         let finding = trail.entry(id)?;
         numbers.push(finding.reference.as_deref().unwrap_or(id));
+        // A rework that is still open has the state `OPEN` too.
+        let is_answered = states[id].iter().all(|state| matches!(*state, "rework" | "repair"));
+        has_failed |= !is_answered && finding.verdict.as_deref() == Some("fail");
+        reworked.extend(is_answered.then_some(finding));
         let what = finding.code.as_ref().or(finding.value.as_ref()).map_or("fail", String::as_str);
         comments.push(format!("finding {place} ({what}): {}", states[id].join(", ")));
     }
@@ -145,7 +153,9 @@ fn cells(
         String::new(),
         String::new(),
         cell::text(&requirement),
-        row.summary.map(results).unwrap_or_default(),
+        row.summary
+            .map(|summary| results(summary, has_failed, trail.since_rework(summary, &reworked, reading)))
+            .unwrap_or_default(),
         cell::text(last.and_then(|last| last.gauge.as_deref()).unwrap_or_default()),
         cell::text(&numbers.join("; ")),
         cell::text(&comments.join("; ")),
@@ -167,12 +177,17 @@ fn doubts(name: Option<&str>, reading: &Reading) -> Vec<String> {
     doubts.into_iter().flatten().collect()
 }
 
-/// One value stays a number. Several are given by their extremes, so no later value hides an earlier one.
-fn results(summary: &Summary) -> String {
-    match (&summary.min, &summary.max) {
-        (Some(min), Some(max)) if min == max && number::parse(min).is_some() => min.clone(),
-        (None, None) => cell::text(summary.verdict.as_deref().unwrap_or_default()),
-        (min, max) => limits(min, max),
+/// One value stays a number. Several are given by their extremes, so no later value hides an earlier one. Nor does a
+/// later verdict. `extremes` replace the reading's, where those include values that a rework has made obsolete.
+fn results(summary: &Summary, has_failed: bool, extremes: Option<[Option<String>; 2]>) -> String {
+    let values = match &extremes.unwrap_or_else(|| [summary.min.clone(), summary.max.clone()]) {
+        [Some(min), Some(max)] if min == max && number::parse(min).is_some() => min.clone(),
+        [min, max] => limits(min, max),
+    };
+    match (values.is_empty(), has_failed) {
+        (true, true) => "fail".to_owned(),
+        (true, false) => cell::text(summary.verdict.as_deref().unwrap_or_default()),
+        (false, _) => values,
     }
 }
 

@@ -66,8 +66,13 @@ pub(crate) fn field_of_label(label: &str) -> Option<Field> {
     let is_own = |&field: &Field| {
         heading.rank(field).is_some() && (field != Part && field != PartNumber || heading.name != "part")
     };
-    let is_harmless = || [HARMLESS, TITLES].iter().any(|list| words::listed(list, &heading.name));
-    LABELS.into_iter().find(is_own).or_else(|| is_harmless().then_some(Other))
+    LABELS.into_iter().find(is_own).or_else(|| is_only_a_label(label).then_some(Other))
+}
+
+/// Whether it is one of the harmless labels, which are no headings of columns.
+pub(super) fn is_only_a_label(label: &str) -> bool {
+    let name = Heading::of(label).name;
+    [HARMLESS, TITLES].iter().any(|list| words::listed(list, &name))
 }
 
 fn field_of(label: &str, options: &Options) -> Option<Field> {

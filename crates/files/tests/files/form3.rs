@@ -115,10 +115,7 @@ fn a_finding_stays_on_the_form_with_its_standing_disposition() {
     assert!(part.order(vec![dispose("rework")]));
     assert_eq!(part.table(&[7])[0], "finding 1 (7.5): OPEN, rework");
     part.record("char,value,unit\nC2,8.0,mm\n");
-    assert_eq!(
-        part.table(&[4, 6, 7])[0],
-        format!("min 7.5, max 8.0|{id}|2 measurements, the last 8.0; finding 1 (7.5): rework")
-    );
+    assert_eq!(part.table(&[4, 6, 7])[0], format!("8.0|{id}|2 measurements, the last 8.0; finding 1 (7.5): rework"));
 }
 
 #[test]
@@ -137,6 +134,25 @@ fn own_limits_unjudged_values_voided_samples_and_holds_are_on_the_form() {
             "|the part as a whole; HOLD H-1: audit",
         ]
     );
+}
+
+#[test]
+fn a_pass_hides_neither_a_missing_value_nor_a_failure_of_another_sample() {
+    let mut part = planned();
+    part.record("char,hole,result\nC2,,OK\nC11,A,FAIL\nC11,B,PASS\n");
+    let table = part.table(&[0, 4, 7]);
+    assert_eq!(table[0], "C2|pass|NOT MEASURED: the plan's limits need a value");
+    assert!(table[2].starts_with("C11|fail|"), "{table:?}");
+}
+
+#[test]
+fn a_rework_takes_only_its_own_sample_out_of_the_results() {
+    let mut part = planned();
+    let id = part.record("char,hole,value\nC2,A,7.95\nC2,B,7.5\n").remove(1);
+    assert!(part.order(vec![json!({"kind": "dispose", "finding": id, "verdict": "rework"})]));
+    assert_eq!(part.table(&[4])[0], "min 7.5, max 7.95");
+    part.record("char,hole,value\nC2,B,8.0\n");
+    assert_eq!(part.table(&[4])[0], "min 7.95, max 8.0");
 }
 
 #[test]

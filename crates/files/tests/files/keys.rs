@@ -52,6 +52,27 @@ fn a_file_keeps_its_key_when_more_is_read_from_it() {
 }
 
 #[test]
+fn a_history_shows_values_that_another_reader_took_from_the_same_lines() {
+    let held = [
+        r#"{"kind":"measure","part":"P","characteristic":"A","value":"1","source":"old.csv:2","at":"2026-03-02T10:00:00Z"}"#,
+        r#"{"kind":"measure","part":"P","characteristic":"B","value":"2","source":"old.csv:3","at":"2026-03-02T10:00:00Z"}"#,
+    ];
+    for (text, is_held) in [
+        ("Char,Value,Spec\nA,1,1 ±0.1\nB,2,\n", true),
+        ("Char,Value\nA,1\nB,2\nResult: FAIL\n", true),
+        ("Char,Value\nA,1\nB,2\nDate: 2026-03-01 08:00Z\n", true),
+        // Its key shows whether this is the same file.
+        ("Char,Value\nA,1\nB,2\n", false),
+        ("Char,Value,Spec\nA,1,1 ±0.1\nB,3,\n", false),
+        ("Char,Value\nA,1\nB,2\nDate: 2026-03-03 08:00Z\n", false),
+    ] {
+        let trail = |_: &str| Ok::<_, ()>(held.into_iter().map(|line| Ok(line.to_owned())));
+        let source = convert("a.csv", text, &for_part("P")).read_otherwise(trail);
+        assert_eq!(source, Ok(is_held.then(|| "old.csv:2".into())), "{text}");
+    }
+}
+
+#[test]
 fn json_lines_keep_their_text_and_their_line_numbers() {
     let (own, bare) = (r#"{"kind":"count","part":"P","counter":"c","delta":1}"#, r#"{"kind":"tag","tag":"t"}"#);
     let text = format!("\u{feff}{own}\r\n\r\n{bare}");
