@@ -2,6 +2,10 @@
 //!
 //! Each is checked for what would make it matter after all.
 
+use std::sync::LazyLock;
+
+use regex::Regex;
+
 use crate::report::{or_ignore, quoted};
 use crate::table::{self, Field};
 use crate::words::{self, Verdict, listed};
@@ -14,6 +18,39 @@ const BEARING: &str = "tol tolerance tolerances limit limits unit units inch inc
 const NUMBERED: &str = "gauge gauges gage gages instrument equipment tool cmm part piece pn date";
 const DENIALS: &str = "no not non never bad false nicht nein";
 
+/// As in `gauge G-7` and `gage no. 1042`, but not `pin gauge 0.25`.
+static GAUGE_CODE: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?i)\b(?:gauge|gage)\b[\s:#]*(?:(?:id|no|nr)\b[\s.:]*)?([a-z]+-?[0-9][a-z0-9-]*|[0-9]{3,})(?:$|[\s;)]|[.,](?:$|\s))";
+    Regex::new(pattern).expect("the pattern is fixed")
+});
+
+/// Refuses a remark that names a gauge which is not among `gauges`, since its recall would miss the part.
+pub(crate) fn check_gauge_in(text: &str, gauges: &[&str]) -> Result<(), String> {
+    match GAUGE_CODE.captures_iter(text).find(|found| !gauges.iter().any(|gauge| gauge.contains(&found[1]))) {
+        Some(found) => {
+            Err(format!("a remark names the gauge {}; state it as a gauge; {}", quoted(&found[1]), or_ignore(text)))
+        }
+        None => Ok(()),
+    }
+}
+
+/// For a remark about a whole report, which may set its unit or its general tolerance.
+pub(crate) fn check_general_remark(text: &str) -> Result<(), String> {
+    let words = words::split(text);
+    let has = |list| words.iter().any(|word| listed(list, word));
+    if text.contains('±')
+        || text.contains("+/-")
+        || has("all dimensions units values") && has("inch inches mm µm um microns thou")
+    {
+        return Err(format!(
+            "{} may set a unit or a tolerance; state it in the table; {}",
+            quoted(text),
+            or_ignore(text)
+        ));
+    }
+    check_gauge_in(text, &[])
+}
+
 /// Unlike `F`, `no go` or `rework`, such a text is never the name of a zone, a check or an operation.
 pub(crate) fn is_a_fail(text: &str) -> bool {
     words::verdict(text) == Some(Verdict::Fail) && !listed("f nogo rework", &words::split(text).concat())
@@ -21,7 +58,7 @@ pub(crate) fn is_a_fail(text: &str) -> bool {
 
 /// For a field that is known not to matter. `name` is what `--ignore` calls it.
 pub(crate) fn check_harmless(name: &str, text: &str) -> Result<(), String> {
-    if is_a_fail(text) || remarks::reports_trouble(text) {
+    if is_a_fail(text) || words::condemns(text) || remarks::reports_trouble(text) {
         return Err(format!("{name} holds {}, which may be a verdict; {}", quoted(text), or_ignore(name)));
     }
     Ok(())

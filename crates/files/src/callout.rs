@@ -96,6 +96,7 @@ static THREAD_OR_CHAMFER: LazyLock<Regex> = LazyLock::new(|| {
 /// What follows the size and pitch of `10-32 UNF`.
 static THREAD_SERIES: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\s*(?:unj?[cfers]*|nptf?|bsp[pt]?|bs[wf]|acme)\b"));
 static FIT_OF_A_DIAMETER: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\s*(?:[Ø⌀]|bore\b|shaft\b|dia)"));
+static ROUGHNESS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^r[az](?:\s+[0-9]|[0-9]+[.,][0-9])"));
 static REFERENCE: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^\s*(?:[(\[][Ø⌀r]?\s*#~[)\]]|[Ø⌀r]?\s*#~\(?(?:ref|reference|basic|bsc)\.?\)?)\s*$"));
 
@@ -262,21 +263,33 @@ pub(crate) enum Named {
 }
 
 impl Named {
-    pub fn of(text: &str, callout: Callout) -> Option<Self> {
+    /// `read` reads the text as a requirement or not. A code such as `C17-18` or `1.1/1.2` is not read at all.
+    pub fn of(text: &str, read: impl Fn(bool) -> Result<Callout, String>) -> Option<Self> {
+        let is_a_code = !text.contains([' ', '±', '≤', '≥', '<', '>', 'Ø', '⌀']) && !ROUGHNESS.is_match(text);
+        if is_a_code || !text.contains(char::is_numeric) {
+            return None;
+        }
         let (lower, has_sign) = (text.to_lowercase(), text.contains(['±', '+', '≤', '≥', '<', '>']));
-        let has_fraction = NUMBER.find_iter(text).any(|number| number.as_str().contains(['.', ',']));
-        match callout {
+        let fractions = NUMBER.find_iter(text).filter(|number| number.as_str().contains(['.', ','])).count();
+        let has_fraction = fractions > 0;
+        match read(false).unwrap_or(Callout::Unreadable) {
             Callout::Stated(it) => {
                 let is_small = it.limits.upper.is_some_and(number::is_below_one);
                 let is_plain = match it.is_zone {
-                    true => is_small || lower.starts_with("ra ") || lower.starts_with("rz "),
+                    true => is_small || ROUGHNESS.is_match(text),
                     false if it.nominal.is_some() => has_sign || FIT_OF_A_DIAMETER.is_match(text),
                     false => has_sign || has_fraction && (lower.contains("min") || lower.contains("max")),
                 };
                 Some(if is_plain { Self::Plain(it) } else { Self::Possible(it) })
             }
-            Callout::Unreadable if has_fraction && text.contains(' ') || text.contains('±') => Some(Self::Unreadable),
-            _ => None,
+            Callout::Unreadable if has_fraction || text.contains('±') => Some(Self::Unreadable),
+            Callout::Reference => None,
+            // As in `Hardness 58-62 HRC` and `Bore 9.9 bis 10.1`.
+            _ => match read(true) {
+                Ok(Callout::Stated(it)) if it.unit.is_some() => Some(Self::Possible(it)),
+                Ok(Callout::Doubtful { is_fraction: true }) if fractions > 1 => Some(Self::Unreadable),
+                _ => None,
+            },
         }
     }
 
@@ -301,10 +314,9 @@ pub(crate) fn check_names<'a>(
     options: &Options,
 ) -> Result<(), String> {
     let Some(value) = result.value.filter(|_| !result.fails()) else { return Ok(()) };
-    for text in texts.into_iter().filter(|text| text.contains([' ', '±']) && !options.ignores(text)) {
-        let callout =
-            read(text, false, &|text| Ok(number::parse(&text.replace(',', ".")))).unwrap_or(Callout::Unreadable);
-        if Named::of(text, callout).is_some_and(|named| named.may_fail(value, result.limits)) {
+    for text in texts.into_iter().filter(|text| !options.ignores(text)) {
+        let read = |is_requirement| read(text, is_requirement, &|text| Ok(number::parse(&text.replace(',', "."))));
+        if Named::of(text, read).is_some_and(|named| named.may_fail(value, result.limits)) {
             return Err(in_a_name(text));
         }
     }

@@ -210,6 +210,9 @@ impl<'a> Sheet<'a> {
 
     /// As [`Sheet::remark`], for text about one result. It may also give another value than the one that is recorded.
     pub fn remark_on(&mut self, origin: Origin, result: Measure, text: &str) -> Result<(), Error> {
+        if !self.options.ignores(text) {
+            asides::check_gauge_in(text, result.gauges).map_err(|cause| Error::at(origin.line, cause))?;
+        }
         match remarks::other_value(text, result).filter(|_| !result.fails()) {
             Some(value) => {
                 let text = format!("the file remarks {}, and {value} is not recorded", quoted(text));

@@ -112,6 +112,14 @@ pub(crate) fn tells_of_trouble(text: &str) -> bool {
     })
 }
 
+/// Whether the text condemns outright. Unlike `crack` or `repair`, its words are no part of a name.
+pub(crate) fn condemns(text: &str) -> bool {
+    let words = split(text);
+    let clause = format!(" {} ", words.join(" "));
+    words.iter().any(|word| listed("fail nok scrap reject expired overdue", word))
+        || TROUBLE_PHRASES.iter().any(|&phrase| phrase != "no go" && clause.contains(&format!(" {phrase}")))
+}
+
 /// The usual spelling of a unit that is known.
 pub(crate) fn unit(text: &str) -> Option<&'static str> {
     let text = text.to_lowercase();

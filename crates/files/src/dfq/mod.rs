@@ -53,6 +53,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             value: value.get(VALUE).and_then(decimal).filter(|_| !file.is_counted(value.characteristic)),
             unit: file.text(UNIT, value.characteristic),
             limits: characteristic.limits,
+            gauges: &trace.gauges,
             ..Measure::default()
         };
         let names = [NAME[0], SHORT_NAME].into_iter().filter_map(|key| file.text(key, value.characteristic));

@@ -204,7 +204,12 @@ impl Labels {
                 let verdict = verdicts::read(field, value).map_err(|cause| format!("{cause}; {}", or_ignore(label)))?;
                 self.fails.extend((verdict == Some(Fail)).then_some(line));
             }
-            Some(Remark) => self.remarks.push((line, value.to_owned())),
+            Some(Remark) => {
+                if !options.ignores(value) {
+                    asides::check_general_remark(value)?;
+                }
+                self.remarks.push((line, value.to_owned()));
+            }
             Some(Piece) if self.pieces.len() > MAX_PIECE_LABELS => return Err("there are too many labels".into()),
             Some(Piece) => {
                 asides::check_harmless(label, value)?;
@@ -212,6 +217,9 @@ impl Labels {
                 self.pieces.push((label.to_owned(), value.to_owned()));
             }
             Some(field) => {
+                if matches!(field, Unit | Gauge | By) {
+                    asides::check_harmless(label, value)?;
+                }
                 let label =
                     Label { field, name: label.to_owned(), value: value.to_owned(), is_fresh: true, is_repeat: false };
                 if matches!(field, Gauge | At) && (is_given || heading.is_keyed(field)) {
@@ -246,7 +254,6 @@ impl Labels {
                 self.values.retain(|other| other.is_fresh || !is_same(other));
                 self.values.push(Label { is_repeat, ..label });
             }
-            By if rival.is_some() => asides::check_harmless(&label.name, &label.value)?,
             _ => keep_first(&mut self.values, &label),
         }
         Ok(())

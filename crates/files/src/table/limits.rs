@@ -216,19 +216,18 @@ impl<'o> Numbers<'o> {
 
     /// Takes the limits that a name plainly gives. Any others in a name or a remark must not change a verdict.
     fn add_names(&self, row: &Row, required: &mut Required, judging: Judging) -> Result<(), Error> {
-        let fields = [Field::Characteristic, Field::Detail, Field::Feature, Field::Remark];
+        let fields = [Field::Characteristic, Field::Detail, Field::Feature, Field::Description, Field::Remark];
         let texts = fields.into_iter().flat_map(|field| row.all(field).map(move |(at, text)| (field, at, text)));
-        for (field, at, text) in texts.filter(|it| it.2.contains([' ', '±', '≤', '≥']) && !self.options.ignores(it.2))
-        {
+        for (field, at, text) in texts.filter(|it| !self.options.ignores(it.2)) {
             let is_a_name =
                 field == Field::Characteristic || row.headings.headings[at].rank(Field::Characteristic).is_some();
-            let callout = self.callout(text, false).unwrap_or(Callout::Unreadable);
-            let named = match Named::of(text, callout) {
+            let named = match Named::of(text, |is_requirement| self.callout(text, is_requirement)) {
                 Some(Named::Plain(it))
                     if is_a_name && !required.is_reference && required.limits.agreed(it.limits).is_some() =>
                 {
                     let is_keyed = field == Field::Characteristic
                         && required.limits.is_open()
+                        && text.contains([' ', '±'])
                         && (text.contains(['±', '+'])
                             || it.is_zone && it.limits.upper.is_some_and(number::is_below_one));
                     required.limits = required.limits.agreed(it.limits).expect("they agree");
@@ -240,7 +239,7 @@ impl<'o> Numbers<'o> {
                     }
                     continue;
                 }
-                Some(named) if is_a_name || matches!(named, Named::Plain(_)) => named,
+                Some(named) if is_a_name || field == Field::Description || matches!(named, Named::Plain(_)) => named,
                 _ => continue,
             };
             let matters = match judging {
@@ -270,8 +269,8 @@ impl<'o> Numbers<'o> {
         };
         // Beside `+Tol` alone, a column `Tol` may be the other side.
         let lacks_a_side = required.limits.lower.is_none() || required.limits.upper.is_none();
-        let is_needed =
-            (required.limits.is_open() || field == Field::ToleranceText && lacks_a_side) && judging.any(|_| true);
+        let may_give_a_side = field == Field::ToleranceText || is_requirement && matches!(callout, Callout::Unreadable);
+        let is_needed = (required.limits.is_open() || may_give_a_side && lacks_a_side) && judging.any(|_| true);
         // A plan has no values to show that a whole number, as in `Torque 12`, is about something that is measured.
         let callout = match (callout, judging) {
             (Callout::Doubtful { is_fraction: true }, _) | (Callout::Doubtful { .. }, Judging::These(_)) => {

@@ -157,8 +157,11 @@ impl<'a> Row<'a> {
                 .check_harmless(&self.headings.title(at), text)
                 .map_err(|cause| self.error(cause))?;
         }
+        for (at, text) in self.all(Field::Gauge) {
+            asides::check_harmless(&self.headings.title(at), text).map_err(|cause| self.error(cause))?;
+        }
         let names =
-            [Field::Detail, Field::Piece, Field::Gauge, Field::By, Field::Unit, Field::Sample, Field::ToleranceText];
+            [Field::Detail, Field::Piece, Field::By, Field::Unit, Field::Sample, Field::Axis, Field::ToleranceText];
         if let Some((at, text)) = names.into_iter().flat_map(|it| self.all(it)).find(|it| asides::is_a_fail(it.1)) {
             let title = self.headings.title(at);
             let fix = format!("if it is one, give --column verdict={}; {}", quoted(&title), or_ignore(&title));

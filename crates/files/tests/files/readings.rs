@@ -71,6 +71,7 @@ fn a_word_beside_a_nominal_is_read_with_it() {
         assert_twins("a.csv", &format!("Char,Nominal,{heading},Actual,Result\n1,0.030,MAX,@,Pass\n"), "0.045", "0.02");
         assert_twins("a.csv", &format!("Char,Nominal,{heading},Actual,Result\n1,1.200,Min.,@,Pass\n"), "1.05", "1.3");
     }
+    refused("Char,Requirement,Lower,Value\n1,less than 3,0,9\n", "cannot be read");
     refused("Char,Nominal,Tolerance,Actual,Result\n1,0.030,or less,0.045,Pass\n", "--ignore \"Tolerance\"");
     let lines = plan("Char,Nominal,Tolerance\n1,0.03,MAX\n2,12.0,BASIC\n3,30.0,REF\n");
     assert_eq!(lines.unwrap(), ["null 0.03 true", "null null false", "null null false"]);
@@ -123,6 +124,8 @@ fn limits_in_a_name_are_kept_or_refuse_a_value_that_they_would_fail() {
         ("Char,Lower,Value\nBurr 0.2 MAX,0,@\n", "0.9", "0.1"),
         ("Char,Value,Status\nBore 12 H7,@,OK\n", "12.3", "12.01"),
         ("Char,Value,Status\nRa 1.6,@,OK\n", "3.2", "0.8"),
+        ("Char,Value,Status\nRa1.6,@,OK\n", "3.2", "0.8"),
+        ("Char,Value,Status\nØ12H7,@,OK\n", "12.3", "12.01"),
         ("Char No,Characteristic,Value,Status\n1,Bore 10 ±0.05,@,OK\n", "10.3", "10"),
         ("Balloon,Dimension,Value,Status\n1,10.00 ±0.05,@,OK\n", "10.3", "10"),
     ] {
@@ -132,6 +135,9 @@ fn limits_in_a_name_are_kept_or_refuse_a_value_that_they_would_fail() {
         ("a.csv", "Char,Value,Status\n@,8.3,OK\n", "Bore 7.95 - 8.05"),
         ("a.csv", "Char,Value,Status\n@,3,OK\n", "Position 1.2"),
         ("a.csv", "Char,Lower,Upper,Value\n@,9,11,10.3\n", "Bore 10 ±0.05"),
+        ("a.csv", "Char,Value,Status\n@,0.3,OK\n", "Wall>1.2"),
+        ("a.csv", "Char,Value,Status\n@,12,OK\n", "Bore 9.9 bis 10.1"),
+        ("a.csv", "Char,Description,Value,Status\n1,@,40,OK\n", "Hardness 58-62 HRC"),
         ("a.csv", "Char,Upper,Value,Note\nweb,5,4.2,@\n", "max 4.1"),
         ("a.dfq", "K0100 1\nK2001/1 @\nK0001/1 0.9\n", "Wall 1.2 MIN"),
         ("a.qif", &crate::every_cell::QIF.replace("C1", "@"), "Bore 10.01 MAX"),

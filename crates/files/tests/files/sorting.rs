@@ -50,7 +50,19 @@ fn a_label_is_harmless_only_by_its_whole_name() {
         refused(&file(&format!("{label}: No")), &format!("line 1: the label {label:?} is not known"));
         assert_eq!(convert("a.csv", file(&format!("{label}: No")), &ignoring(label, for_part("S1"))).count, 1);
     }
-    for text in ["Inspection: Bad", "Shift: NOK", "Measured with G-7", "Inspected 2026-03-02", "Method: Caliper 1042"] {
+    for text in [
+        "Inspection: Bad",
+        "Approved by: not approved",
+        "Inspector: FAIL",
+        "Gauge: G-3 expired",
+        "Note: all dimensions in inches",
+        "Note: general tolerance ±0.01",
+        "Comment: measured with gauge G-7",
+        "Shift: NOK",
+        "Measured with G-7",
+        "Inspected 2026-03-02",
+        "Method: Caliper 1042",
+    ] {
         refused(&file(text), "--ignore");
     }
     for text in ["Material: Ti-6Al-4V", "Aerolux Ltd", "# Source: Lyon", "Method: per ASTM E1417", "Machine: Lathe 4"] {

@@ -36,6 +36,9 @@ fn every_gauge_of_a_sheet_is_kept() {
     assert_eq!(fields(&convert("a.csv", tables, &for_part("S1")), "gauge"), ["G-3", "CMM-1", "G-7", "CMM-1"]);
     let again = format!("Gauge: G-3\n{TABLE}Gauge: G-3\nGauge: G-7\n{TABLE}");
     assert_eq!(fields(&convert("a.csv", again, &for_part("S1")), "gauge"), ["G-3", "G-7", "G-3"]);
+    let noted = |gauge| format!("Char,Value,Gauge,Note\nC1,10,{gauge},with gauge G-7\n");
+    assert_refused("a.csv", noted("G-3"), &for_part("S1"), "line 2: a remark names the gauge \"G-7\"");
+    assert_eq!(all("a.csv", &noted("G-7"), &for_part("S1"), "gauge"), "G-7");
     assert_refused("a.csv", format!("Gauge,G-3,G-7\n{TABLE}"), &for_part("S1"), "line 1: \"G-7\" may bear");
     assert_refused("a.csv", format!("{TABLE}Gauge: G-7\n"), &for_part("S1"), "line 3: this label may be for the rows");
 }
