@@ -60,7 +60,7 @@ pub fn dfq_seeds() -> Vec<Vec<u8>> {
 pub fn qif_seeds() -> Vec<Vec<u8>> {
     let offsets = "<Tolerance><MaxValue>0.2</MaxValue><MinValue>-0.1</MinValue>\
         <DefinedAsLimit>false</DefinedAsLimit></Tolerance>";
-    let zone = "<ToleranceValue>0.5</ToleranceValue><MaterialCondition>MAXIMUM</MaterialCondition>";
+    let zone = "<ToleranceValue>10.5</ToleranceValue><MaterialCondition>MAXIMUM</MaterialCondition>";
     let document = |kind: &str, definition: &str, target: &str| {
         let c = format!("{kind}Characteristic");
         format!(
