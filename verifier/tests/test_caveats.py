@@ -20,9 +20,13 @@ def _remarks(twinlaw: Twinlaw, data: bytes) -> str:
 
 
 def _revoke(draft: Draft, revocations: list[tuple[Id, Tree | None]]) -> None:
+    _decree(draft, [[0, writer, last] for writer, last in revocations])
+
+
+def _decree(draft: Draft, decrees: list[Tree]) -> None:
     enrolment = draft.body[0][:1]
     root = enrolments.parse(cbor.decode(cbor.encode(enrolment)))
-    items: Tree = [[4, enrolment], *([7, [0, writer, last]] for writer, last in revocations)]
+    items: Tree = [[4, enrolment], *([7, decree] for decree in decrees)]
     tree = hashes.tree([hashes.leaf(item) for item in items])
     body: Tree = [1, root.fleet, root.id, 1, None, False, len(items), tree]
     seal = [1, root.id, 1, None, False, sign(root, hashes.of_value("s", body))]
@@ -55,6 +59,34 @@ def test_every_revocation_must_trust_a_seal(
         "none": None,
     }
     _revoke(sketch.draft, [(sketch.tablet, tips[last]) for last in lasts])
+    assert ("2 entries in part 'A'" not in _remarks(twinlaw, sketch.to_bytes())) == trusted
+
+
+@pytest.mark.parametrize(
+    ("named", "trusted"),
+    [
+        ((["twin", "seal"], [], []), True),
+        ((["twin"], ["seal"], []), True),
+        (([], ["later"], []), True),
+        ((["twin"], [], ["run"]), True),
+        ((["twin"], ["twin"], ["another run"]), False),
+        (([], [], []), False),
+    ],
+)
+def test_a_revocation_that_names_branches_and_runs(
+    twinlaw: Twinlaw, named: tuple[list[str], ...], trusted: bool
+) -> None:
+    sketch = Sketch()
+    sketch.write(sketch.tablet, "A", [NOTE, NOTE])
+    things: dict[str, Tree | Id] = {
+        "seal": [1, hashes.of_value("s", sketch.items[-1][3][0][0])],
+        "twin": [1, bytes(32)],
+        "later": [2, bytes(32)],
+        "run": replay(sketch.to_bytes()).export.runs[0].run.last.id,
+        "another run": bytes(32),
+    }
+    lists: Tree = [[things[name] for name in names] for names in named]
+    _decree(sketch.draft, [[2, sketch.tablet, lists]])
     assert ("2 entries in part 'A'" not in _remarks(twinlaw, sketch.to_bytes())) == trusted
 
 

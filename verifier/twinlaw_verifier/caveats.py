@@ -72,9 +72,11 @@ def _photos(export: Export, state: State) -> Iterator[str]:
 
 
 def _is_trusted(item: ForeignRun, revocation: Revocation) -> bool:
-    if item.seal is None or revocation.last is None:
+    if item.run.last.id in revocation.runs:
+        return True
+    if (seal := item.seal) is None:
         return False
-    return item.seal.number < revocation.last[0] or item.seal.id == revocation.last[1]
+    return seal.number < revocation.last_number or (seal.number, seal.id) in revocation.seals
 
 
 def _revocations(export: Export) -> Iterator[str]:

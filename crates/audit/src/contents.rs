@@ -3,13 +3,13 @@
 use crate::{Fault, Place, limits};
 use bytes::Bytes;
 use rayon::prelude::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::Plan;
 use twinlaw_history::{
-    Decree, Domain, Enrolment, FleetId, Invalid, Item, Pack, PhotoId, PlanId, Proof, Refusal, Role, Run, Seal,
-    SealNumber, Tip, WriterId, take_pack,
+    Domain, Enrolment, EntryId, FleetId, Invalid, Item, Pack, PhotoId, PlanId, Proof, Refusal, Role, Run, Seal,
+    SealNumber, Tip, Trusted, WriterId, take_pack,
 };
 
 /// All that a suffix holds apart from its runs.
@@ -18,10 +18,29 @@ pub(crate) struct Contents {
     pub writers: BTreeMap<WriterId, Enrolment>,
     pub plans: BTreeMap<PlanId, Arc<Plan>>,
     pub photos: BTreeMap<PhotoId, Bytes>,
-    /// Each revoked writer's last trusted seal, by the strictest decree.
-    pub revoked: BTreeMap<WriterId, Option<Tip>>,
+    /// Each revoked writer's revocations. Each must trust a run.
+    pub revoked: BTreeMap<WriterId, Vec<Revocation>>,
     /// The highest seal number of each root.
     pub roots: BTreeMap<WriterId, u64>,
+}
+
+/// What one decree trusts, as far as a file can show.
+#[derive(Debug)]
+pub(crate) struct Revocation {
+    seals: BTreeSet<Tip>,
+    runs: BTreeSet<EntryId>,
+}
+
+impl Revocation {
+    fn new(trusted: Trusted) -> Revocation {
+        Revocation { seals: trusted.seals().collect(), runs: trusted.loose_runs.into_iter().collect() }
+    }
+
+    /// `seal` is that of the run's own proof.
+    pub fn trusts(&self, run: &Run, seal: Option<Tip>) -> bool {
+        let is_earlier = |seal: Tip| self.seals.last().is_some_and(|last| seal.number < last.number);
+        self.runs.contains(&run.last().id) || seal.is_some_and(|seal| is_earlier(seal) || self.seals.contains(&seal))
+    }
 }
 
 /// A run whose proof and parents are still to be checked.
@@ -83,15 +102,13 @@ impl Contents {
                 self.plans.insert(plan.id(), Arc::new(plan));
             }
             Item::Photo(bytes) => _ = self.photos.insert(PhotoId(Domain::Photo.hash(&bytes)), bytes),
-            Item::Decree(Decree::Revoke { writer, last }) => {
-                let trusted = self.revoked.entry(writer).or_insert(last);
-                *trusted = match (last, *trusted) {
-                    // Two decrees trust different branches of a fork, so neither seal of that number is trusted.
-                    (Some(a), Some(b)) if a.number == b.number && a != b => Some(Tip { id: Default::default(), ..a }),
-                    (a, b) => a.min(b),
-                };
+            Item::Decree(decree) => {
+                // No replay depends on a schema's being switched on.
+                if let Some((writer, trusted)) = decree.revocation() {
+                    self.revoked.entry(writer).or_default().push(Revocation::new(trusted));
+                }
             }
-            // No replay depends on a schema's being switched on, and no other item may stand in these packs.
+            // No other item may stand in these packs.
             _ => {}
         }
     }

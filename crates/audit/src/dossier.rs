@@ -160,8 +160,8 @@ impl Dossier {
 
     /// Whether a run was sealed past its writer's last trusted seal, or has no proof of its own to show that it was not.
     fn is_past_revocation(&self, lane: &ProvenLane, run: usize) -> bool {
-        let Some(last) = self.contents.revoked.get(&lane.lane.runs()[run].run.writer()) else { return false };
-        last.zip(lane.seals[run]).is_none_or(|(last, seal)| seal.number >= last.number && seal != last)
+        let (seal, run) = (lane.seals[run], &lane.lane.runs()[run].run);
+        self.contents.revoked.get(&run.writer()).into_iter().flatten().any(|decree| !decree.trusts(run, seal))
     }
 }
 

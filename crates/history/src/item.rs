@@ -3,7 +3,9 @@
 use crate::cbor::{Codec, Reader, Writer};
 use crate::entry::{Law, Plan};
 use crate::sha_lanes::{hash_all_short, hash_short};
-use crate::{Enrolment, EntryId, Hash, Header, Invalid, Proof, Role, Run, Tip, WriterId, cbor_enum, limits, merkle};
+use crate::{
+    Decree, Enrolment, EntryId, Hash, Header, Invalid, Proof, Role, Run, Tip, WriterId, cbor_enum, limits, merkle,
+};
 use bytes::Bytes;
 
 /// The second byte of an encoded item of these kinds.
@@ -40,16 +42,6 @@ pub enum Witness {
     History { hash: Hash, tips: Vec<(WriterId, Tip)>, at_ms: i64 },
 }
 cbor_enum!(Witness, "a kind of witness" { 0 => Suffix { writer, tip, at_ms }, 1 => History { hash, tips, at_ms } });
-
-/// What a root says in its own chain.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Decree {
-    /// Only `last` and the seals before it are trusted; none, if there is no `last`.
-    Revoke { writer: WriterId, last: Option<Tip> },
-    /// Writers may use this schema from now on.
-    Schema(u64),
-}
-cbor_enum!(Decree, "a kind of decree" { 0 => Revoke { writer, last }, 1 => Schema(schema) });
 
 impl Item {
     /// The run in it, whoever wrote it.

@@ -5,6 +5,7 @@
 mod basis;
 pub mod cbor;
 pub mod compact;
+mod decree;
 mod enrolment;
 pub mod entry;
 mod frontier;
@@ -23,6 +24,7 @@ mod sha_lanes;
 mod signature;
 
 pub use basis::{Basis, NotABasis};
+pub use decree::{Decree, Trusted};
 pub use enrolment::*;
 pub use frontier::*;
 pub use id::{

@@ -1,6 +1,7 @@
 """What a pack holds: format.md, "Items"."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from typing import TypeAlias
 
 from ..refusal import Refusal, require
@@ -29,10 +30,18 @@ class Photo:
 
 @dataclass(frozen=True)
 class Revocation:
-    """`last` is the number and id of the last seal to trust. It changes no reading."""
+    """It trusts `seals` and those before them, and the runs that end with `runs`.
+
+    It changes no reading.
+    """
 
     writer: Id
-    last: tuple[int, Id] | None
+    seals: frozenset[tuple[int, Id]]
+    runs: frozenset[Id] = frozenset()
+
+    @cached_property
+    def last_number(self) -> int:
+        return max((number for number, _ in self.seals), default=0)
 
 
 @dataclass(frozen=True)
@@ -72,10 +81,14 @@ def parse(value: Value, fleet: Id, sealed: bool) -> Item:
 def _decree(value: Value) -> Revocation | SchemaDecree:
     match fields.tagged(value):
         case 0, (writer, last):
-            return Revocation(fields.b32(writer), fields.optional(tip, last))
+            return Revocation(fields.b32(writer), frozenset([] if last is None else [tip(last)]))
         case 1, (schema,):
             fields.unsigned(schema)
             return SchemaDecree()
+        case 2, (writer, trusted):
+            tips, loose_seals, loose_runs = map(fields.array, fields.array(trusted, 3))
+            named = frozenset(map(tip, [*tips, *loose_seals]))
+            return Revocation(fields.b32(writer), named, frozenset(map(fields.b32, loose_runs)))
         case _:
             raise Refusal("unknown decree")
 

@@ -234,7 +234,12 @@ pub struct Frontier {
 
 impl Frontier {
     pub fn run(self) -> Result<()> {
-        let text = self.target.format.checked(self.target.connect()?.get("/v1/frontier"))?.text()?;
+        let node = self.target.connect()?;
+        let stale = super::root::why_stale(&self.target.format.checked(node.get("/v1/status"))?.json()?);
+        let mut text = self.target.format.checked(node.get("/v1/frontier"))?.text()?;
+        if stale.is_some() {
+            text = serde_json::to_string(&twinlaw_runtime::FrontierFile { stale, ..serde_json::from_str(&text)? })?;
+        }
         output::save(&self.output, text.as_bytes())?;
         let described = |frontier: &Value| vec![format!("history hash {}", words(&frontier["history_hash"]))];
         self.target.format.print_saved(&self.output, &serde_json::from_str(&text)?, described)

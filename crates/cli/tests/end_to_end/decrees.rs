@@ -70,6 +70,124 @@ fn a_revoked_tablets_adopted_measurements_are_voided_whichever_came_first() {
 }
 
 #[test]
+fn what_was_deferred_or_adopted_before_a_revocation_stays_trusted() {
+    let adopt = "adopt --data graz causes --name bay-1";
+    let offline = [
+        "frontier --data graz --output now",
+        "revoke fleet --name bay-1 --frontier now --output decree",
+        "receive --data graz decree",
+    ];
+    let online = ["revoke fleet --name bay-1 --data graz"];
+    for (revoke, is_adopted) in [(&online[..], false), (&online, true), (&offline, false), (&offline, true)] {
+        let site = Site::new();
+        let (graz, _carrier) = crate::roaming::chain_with_a_gap(&site);
+        let lines = if is_adopted { [&[adopt], revoke] } else { [revoke, &[adopt]] };
+        lines.concat().into_iter().for_each(|line| drop(site.run(line).ok()));
+        // Once a later revocation has had its effect, so has this one.
+        let other = site.tablet("bay-3", &[]);
+        other.record(&[measure("other", "bore", "10.0")]);
+        other.sync(&graz).json();
+        site.run("revoke fleet --name bay-3 --data graz --last-seal none").ok();
+        await_counting(&graz, "other", 0);
+        assert_eq!(graz.reading("P")["measurements"]["bore"]["count"], 2, "{lines:?}");
+    }
+}
+
+#[test]
+fn an_old_copy_of_the_roots_folder_does_not_revoke_an_earlier_node_of_the_name() {
+    let site = Site::new();
+    let (lyon, _first) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]));
+    site.run("init copy --succeed fleet").ok();
+    site.run("revoke fleet --name bay-1 --data lyon").ok();
+    site.run("enrol fleet --role tablet --name bay-1 --data second").ok();
+    let lost = site.serve("second", "");
+    lost.record(&[measure("P", "bore", "10.00")]);
+    lost.sync(&lyon).json();
+    site.run("frontier --data lyon --output now").ok();
+    let id = lost.status()["writer"].as_str().unwrap().to_owned();
+    site.run("revoke copy --name bay-1 --data lyon").fails(&["--id", &id]);
+    site.run("revoke copy --name bay-1 --frontier now --output decree").fails(&["newest folder", "--id"]);
+    site.run(&format!("revoke copy --name bay-1 --data lyon --id {id}")).ok();
+    lost.sync(&lyon).is_problem(502, "unreachable", &["bay-1 is revoked"]);
+}
+
+#[test]
+fn a_second_revocation_can_trust_less_and_never_more() {
+    let site = Site::new();
+    let (lyon, stolen) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]));
+    site.run("init copy --succeed fleet").ok();
+    let seals = ["10.00", "10.01", "10.02"].map(|value| {
+        stolen.record(&[measure("P", "bore", value)]);
+        stolen.sync(&lyon).json();
+        stolen.status()["at_plant"]["id"].as_str().unwrap().to_owned()
+    });
+    site.run("frontier --data lyon --output now").ok();
+    let through = |seal: usize, how: &str| site.run(&format!("revoke {how} --name bay-1 --last-seal {}", seals[seal]));
+    through(1, "fleet --data lyon").ok();
+    let copy = format!("copy --data lyon --id {}", stolen.status()["writer"].as_str().unwrap());
+    site.run("revoke copy --data lyon --name bay-1").fails(&["newest folder"]);
+    for how in ["fleet --data lyon", &copy, "fleet --frontier now --output decree"] {
+        through(2, how).fails(&["revoked already", "through number 2"]);
+    }
+    assert_eq!(site.run(&format!("revoke {copy} --name bay-1 --json")).json()["last_seal"]["number"], 2);
+    await_counting(&lyon, "P", 2);
+    through(0, "fleet --data lyon").ok();
+    await_counting(&lyon, "P", 1);
+}
+
+#[test]
+fn a_tablets_trust_is_not_taken_from_a_node_that_may_lack_its_shifts() {
+    let site = Site::new();
+    let (lyon, _lost, own) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]), site.tablet("bay-2", &[]));
+    let others = ["graz", "turin"].map(|name| site.plant(name, &[&lyon]));
+    others[0].accept("k", revise("P"));
+    converge(&[&lyon, &others[0], &others[1]]);
+    site.run("follow --data bay-2 --all").ok();
+    own.sync(&lyon).json();
+    drop(others);
+    eventually("lyon was out of touch", || (lyon.status()["out_of_touch_with"] != json!([])).then_some(()));
+    for (node, why) in [("bay-2", "is a tablet"), ("lyon", "out of touch with graz, turin")] {
+        site.run(&format!("revoke fleet --name bay-1 --data {node}")).fails(&[why, "--allow-stale"]);
+        site.run(&format!("frontier --data {node} --output of-{node}")).ok();
+        site.run(&format!("revoke fleet --name bay-1 --frontier of-{node} --output decree")).fails(&[why]);
+    }
+    site.run("revoke fleet --name bay-1 --data lyon --allow-stale").ok();
+}
+
+#[test]
+fn a_waiting_plant_revokes_the_plant_that_it_waits_for() {
+    let site = Site::new();
+    let lyon = site.plant("lyon", &[]);
+    let graz = site.plant("graz", &[&lyon]);
+    graz.accept("k", revise("P"));
+    converge(&[&lyon, &graz]);
+    drop((graz, lyon));
+    let lyon = site.launch("lyon", "", &[]);
+    eventually("lyon waited for graz", || lyon.status()["waiting_for"].as_str()?.contains("graz").then_some(()));
+    let trusted = site.run("revoke fleet --name graz --data lyon --json").json();
+    assert!(trusted["last_seal"]["number"].as_u64() >= Some(1), "{trusted}");
+    eventually("lyon was ready", || (lyon.status()["ready"] == true).then_some(()));
+    assert_eq!(lyon.reading("P")["status"], "in-work");
+}
+
+#[test]
+fn a_plant_that_holds_its_own_revocation_passes_it_on_and_takes_no_more_orders() {
+    let site = Site::new();
+    let lyon = site.plant("lyon", &[]);
+    let graz = site.plant("graz", &[&lyon]);
+    converge(&[&lyon, &graz]);
+    site.run("revoke fleet --name graz --data graz").ok();
+    let refuses = |graz: &Node| {
+        eventually("graz said why", || graz.status()["waiting_for"].as_str()?.contains("is revoked").then_some(()));
+        graz.call("POST", "/v1/orders", order("k", hold("P", "H-1"))).is_problem(503, "catching-up", &["is revoked"]);
+    };
+    refuses(&graz);
+    eventually("lyon heard of it", || lyon.get("/v1/writers").text().contains(r#""revoked":true"#).then_some(()));
+    drop(graz);
+    refuses(&site.launch("graz", "--start-alone", &[]));
+}
+
+#[test]
 fn a_revoked_plants_later_receipts_are_held_and_no_plant_waits_for_it() {
     let site = Site::new();
     let lyon = site.plant("lyon", &[]);

@@ -3,7 +3,7 @@
 use super::{Member, Roster};
 use crate::message::Message;
 use crate::{Class, Commit, Host, LinkId, Node, note};
-use twinlaw_history::{Decree, Enrolment, Role, WriterId};
+use twinlaw_history::{Enrolment, Role, WriterId};
 
 const NOTE: &str = "roster";
 
@@ -60,11 +60,7 @@ impl Roster {
     }
 
     fn take_revocations(&mut self, node: &Node) {
-        for decree in node.view().decrees() {
-            if let Decree::Revoke { writer, .. } = decree {
-                self.on_revoked(*writer);
-            }
-        }
+        node.view().revoked().for_each(|writer| self.on_revoked(writer));
     }
 
     /// Two plants have greeted each other.

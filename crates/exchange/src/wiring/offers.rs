@@ -3,7 +3,7 @@
 use crate::fetch::Haste;
 use crate::message::{Message, Offer, OfferKind, Outcome, hand};
 use crate::{Commit, Exchange, LinkId, Notice, Problem};
-use twinlaw_history::{Decree, Role, Tip, WriterId};
+use twinlaw_history::{Role, Tip, WriterId};
 
 impl Exchange {
     /// What this node hands to the peer as soon as a link opens. No earlier outcome is trusted, because the peer's
@@ -50,7 +50,7 @@ impl Exchange {
             true => vec![self.carrier.hand(&self.node.view, (seal.writer, seal.tip))],
             false => self.root_tips().into_iter().map(|(writer, tip)| hand(writer, tip)).collect(),
         });
-        let revoked = root && self.node.view.decrees().iter().any(|decree| matches!(decree, Decree::Revoke { .. }));
+        let revoked = root && self.node.view.revoked().next().is_some();
         for id in self.node.link_ids(|link| link.spoke) {
             if self.node.links.get(&id).is_some_and(|link| !link.once) {
                 self.node.send(id, &offers);

@@ -7,6 +7,7 @@
 
 use super::Core;
 use super::keepers::{majority, quorum};
+use super::revoked::REVOKED;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_exchange::{Class, KnownPlant, Provenance, Standing, TOUCH_MS};
 use twinlaw_history::{Enrolment, Role, WriterId};
@@ -89,6 +90,9 @@ impl Core {
     }
 
     fn reason_to_wait(&self) -> Option<String> {
+        if self.is_revoked() {
+            return Some(REVOKED.to_owned());
+        }
         if !self.exchange.has_started() {
             return Some("reading the suffixes that it holds unadmitted".to_owned());
         }

@@ -28,9 +28,7 @@ impl FleetFolder {
     /// Makes a folder for a successor root of the same fleet, which knows what this one enrolled and decreed.
     pub fn create_successor(&self, path: &Path, key: SecretKey) -> Result<FleetFolder, FolderError> {
         let mut inherited = files::list_folder(&self.path.join(CHAIN))?;
-        for name in files::list_folder(&self.path.join(ENROLMENTS))? {
-            inherited.extend(files::list_folder(&name)?);
-        }
+        inherited.extend(enrolment_files(&self.path)?);
         let relative = |file: PathBuf| (path.join(file.strip_prefix(&self.path).expect("listed under it")), file);
         let copies: Vec<_> = inherited.into_iter().map(relative).collect();
         FleetFolder::create_with(path, self.root.enrol_with_secret(key, "root", Role::Root)?, &copies)
@@ -87,6 +85,11 @@ impl FleetFolder {
         files::list_folder(&self.folder_of(name))?.iter().map(|path| files::read_enrolment(path)).collect()
     }
 
+    /// Every writer that was enrolled, under any name.
+    pub fn all_enrolled(&self) -> Result<Vec<Enrolment>, FolderError> {
+        enrolment_files(&self.path)?.iter().map(|path| files::read_enrolment(path)).collect()
+    }
+
     fn folder_of(&self, name: &str) -> PathBuf {
         self.path.join(ENROLMENTS).join(hex::encode(&Domain::Key.hash(name.as_bytes())[..16]))
     }
@@ -133,4 +136,12 @@ impl FleetFolder {
         let folder = File::open(&self.path).and_then(|folder| folder.lock().map(|()| folder));
         folder.map(FolderLock).map_err(FolderError::at(&self.path))
     }
+}
+
+fn enrolment_files(fleet: &Path) -> Result<Vec<PathBuf>, FolderError> {
+    let mut all = Vec::new();
+    for name in files::list_folder(&fleet.join(ENROLMENTS))? {
+        all.extend(files::list_folder(&name)?);
+    }
+    Ok(all)
 }

@@ -4,7 +4,7 @@ use super::Reader;
 use crate::{Code, Error, Replica, Result, WorkList};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use twinlaw_history::{Basis, FleetId, Hash, PhotoId, Tip, WriterId};
+use twinlaw_history::{Basis, FleetId, Hash, PhotoId, Role, Tip, Trusted, WriterId};
 use twinlaw_store::LogPosition;
 
 /// It names the runs in the packs of `chains`, and the entries under `lanes`.
@@ -20,11 +20,22 @@ pub struct FrontierFile {
     /// The photos that the packs of `chains` cite and that the node lacked. They are no part of the history hash.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub photos_missing: Vec<PhotoId>,
+    /// What a plant had on its shelf or had adopted, by writer. Only a revocation needs it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub beyond_tips: BTreeMap<WriterId, Trusted>,
+    /// Why it may lack history that the fleet held, so that a revocation should not rest on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stale: Option<String>,
 }
 
 impl Replica {
     pub fn frontier(&self) -> Result<FrontierFile> {
         self.require_ready()?;
+        let (beyond_tips, stale) = match (self.role() == Role::Plant).then(|| self.beyond_tips(None)).transpose() {
+            Ok(beyond_tips) => (beyond_tips.unwrap_or_default(), None),
+            // A frontier is also how a plant with no link asks for what would mend it.
+            Err(error) => (BTreeMap::new(), Some(format!("could not read all that it holds ({error})"))),
+        };
         let mut reader = self.reader();
         let history_hash = self.name_frontier(&mut reader)?;
         let (chains, lanes): (BTreeMap<_, _>, _);
@@ -39,7 +50,15 @@ impl Replica {
         }
         let photos_missing =
             reader.snapshot.wanted_photos(PhotoId::default()).take_while(|_| !chains.is_empty()).collect();
-        Ok(FrontierFile { fleet: self.identity.fleet(), history_hash, chains, lanes, photos_missing })
+        Ok(FrontierFile {
+            fleet: self.identity.fleet(),
+            history_hash,
+            chains,
+            lanes,
+            photos_missing,
+            beyond_tips,
+            stale,
+        })
     }
 }
 

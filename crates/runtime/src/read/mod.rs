@@ -5,6 +5,7 @@ mod deep;
 mod frontier;
 mod reader;
 mod trail;
+mod trust;
 mod writers;
 
 pub use changes::{ChangesPage, PartStatus};

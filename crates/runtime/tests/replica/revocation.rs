@@ -1,6 +1,18 @@
 use crate::site::*;
 use serde_json::json;
+use twinlaw_history::{Decree, Tip, Trusted, WriterId};
 use twinlaw_runtime::*;
+use twinlaw_store::Disk;
+
+fn orders_beyond(plant: &Replica, writer: WriterId, trusted: &Trusted) -> Vec<WaitingOrder> {
+    let found = plant.revocation_orders(&[Decree::revoking(writer, trusted.clone())]);
+    assert!(found.trouble.is_none());
+    found.orders
+}
+
+fn orders_after(plant: &Replica, writer: WriterId, last: Option<Tip>) -> Vec<WaitingOrder> {
+    orders_beyond(plant, writer, &Trusted::through(last))
+}
 
 fn ids(orders: &[WaitingOrder]) -> Vec<twinlaw_history::OrderId> {
     orders.iter().map(WaitingOrder::id).collect()
@@ -22,14 +34,14 @@ fn every_plant_voids_the_same_measurements_once() {
         send(&restored, node);
     }
 
-    let [here, there] = [&plant, &other].map(|node| node.revocation_orders(writer, last).unwrap());
-    assert_eq!((here.len(), ids(&here)), (3, ids(&there)));
-    assert_eq!(gists(&[tick(&plant, here), tick(&other, there)].concat()), ["accepted"; 6]);
+    let [here, there] = [&plant, &other].map(|node| orders_after(node, writer, last));
+    assert_eq!((here.len(), ids(&here)), (4, ids(&there)));
+    assert_eq!(gists(&[tick(&plant, here), tick(&other, there)].concat()), ["accepted"; 8]);
     send(&other, &plant);
     let measured = &read(&plant, "A")["measurements"]["C1"];
     assert_eq!((&measured["count"], &measured["value"]), (&json!(1), &json!("1.1")));
-    assert_eq!(read(&plant, "C")["holds"].as_array().unwrap().len(), 1);
-    assert_eq!(ids(&plant.revocation_orders(writer, last).unwrap()), []);
+    assert_eq!(["B", "C"].map(|part| read(&plant, part)["holds"].as_array().unwrap().len()), [1, 1]);
+    assert_eq!(ids(&orders_after(&plant, writer, last)), []);
 }
 
 #[test]
@@ -39,13 +51,110 @@ fn parts_on_which_a_revoked_plant_accepted_orders_are_held() {
     site.accept(&revoked, &[revise("earlier")]);
     send(&revoked, &plant);
     let (writer, last) = (revoked.identity().id(), Some(site.accept(&revoked, &[revise("trusted")]).tip));
-    assert_eq!(ids(&plant.revocation_orders(writer, last).unwrap()), [], "the last trusted seal is still to come");
+    assert_eq!(ids(&orders_after(&plant, writer, last)), [], "the last trusted seal is still to come");
     tick(&revoked, vec![site.order(&[revise("accepted")]), site.order(&[release("rejected")])]);
     send(&revoked, &plant);
 
-    tick(&plant, plant.revocation_orders(writer, last).unwrap());
+    tick(&plant, orders_after(&plant, writer, last));
     let statuses =
         ["earlier", "trusted", "accepted", "rejected"].map(|part| plant.part_status(part).unwrap().status.name());
     assert_eq!(statuses, ["in-work", "in-work", "held", "in-work"]);
-    assert_eq!(plant.revocation_orders(writer, None).unwrap().len(), 2);
+    assert_eq!(orders_after(&plant, writer, None).len(), 2);
+}
+
+fn counted(plant: &Replica, part: &str) -> bool {
+    !read(plant, part)["measurements"]["C1"].is_null()
+}
+
+fn holds(plant: &Replica, part: &str) -> usize {
+    read(plant, part)["holds"].as_array().unwrap().len()
+}
+
+#[test]
+fn every_branch_and_the_shelf_stay_trusted_and_what_comes_later_does_not() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    let (writer, restored) = (tablet.identity().id(), site.copy(&tablet));
+    for (life, part) in [(&tablet, "one branch"), (&restored, "another")] {
+        record(life, &[measure(part, "1.1")]);
+        send(life, &plant);
+    }
+    record(&tablet, &[measure("shelved", "1.1")]);
+    plant.store().shelf().put(&[&offer(&tablet, &plant)]).unwrap();
+    let trusted = plant.all_held_of(writer).unwrap();
+    let frontier = plant.frontier().unwrap();
+    assert_eq!(Trusted { tips: frontier.chains[&writer].clone(), ..frontier.beyond_tips[&writer].clone() }, trusted);
+
+    for (life, part) in [(&tablet, "later"), (&restored, "later too")] {
+        record(life, &[measure(part, "1.1")]);
+        send(life, &plant);
+    }
+    tick(&plant, orders_beyond(&plant, writer, &trusted));
+    let parts = ["one branch", "another", "shelved", "later", "later too"];
+    assert_eq!(parts.map(|part| counted(&plant, part)), [true, true, true, false, false]);
+}
+
+#[test]
+fn what_may_lead_up_to_a_trusted_seal_that_never_comes_is_held_and_not_voided() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    let (writer, wiped) = (tablet.identity().id(), site.copy(&tablet));
+    let lost = ["A", "B"].map(|part| {
+        record(&tablet, &[measure(part, "1.1")]);
+        tablet.seal(Vec::new()).unwrap().unwrap().tip
+    });
+    for part in ["lower", "level"] {
+        record(&wiped, &[measure(part, "1.1")]);
+        send(&wiped, &plant);
+    }
+    let trusted = Trusted { loose_seals: vec![lost[1]], ..Trusted::default() };
+    tick(&plant, orders_beyond(&plant, writer, &trusted));
+    assert_eq!(["lower", "level"].map(|part| (counted(&plant, part), holds(&plant, part))), [(true, 1), (false, 0)]);
+
+    send(&tablet, &plant);
+    tick(&plant, orders_beyond(&plant, writer, &trusted));
+    assert_eq!(["A", "B", "lower"].map(|part| counted(&plant, part)), [true, true, false]);
+}
+
+#[test]
+fn a_run_that_is_named_by_its_last_entry_is_trusted_in_any_pack() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    let ids = record(&tablet, &[measure("named", "1.1"), measure("other", "1.1")]);
+    send(&tablet, &plant);
+    let trusted = Trusted { loose_runs: vec![ids[0]], ..Trusted::default() };
+    tick(&plant, orders_beyond(&plant, tablet.identity().id(), &trusted));
+    assert_eq!(["named", "other"].map(|part| counted(&plant, part)), [true, false]);
+}
+
+#[test]
+fn a_part_whose_tags_or_counters_a_revoked_tablet_changed_is_held() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    let tag = |kind: &str, part: &str| json!({ "kind": kind, "part": part, "tag": "suspect" });
+    record(&tablet, &[tag("tag", "untagged")]);
+    let last = tablet.seal(Vec::new()).unwrap().unwrap().tip;
+    let note = json!({ "kind": "note", "part": "noted", "text": "seen" });
+    record(&tablet, &[tag("untag", "untagged"), tag("tag", "tagged"), count("counted"), note]);
+    send(&tablet, &plant);
+    tick(&plant, orders_after(&plant, tablet.identity().id(), Some(last)));
+    assert_eq!(["untagged", "tagged", "counted", "noted"].map(|part| holds(&plant, part)), [1, 1, 1, 0]);
+}
+
+#[test]
+fn a_damaged_pack_stops_the_voids_of_no_other() {
+    let site = Site::new();
+    let (plant, first, second) = (site.plant(), site.tablet(), site.tablet());
+    let packs = [(&first, "damaged"), (&first, "after it"), (&second, "of another")].map(|(tablet, part)| {
+        record(tablet, &[measure(part, "1.1")]);
+        send(tablet, &plant)
+    });
+    let log = plant.disk.list().unwrap().into_iter().find(|name| name.starts_with("log")).unwrap();
+    plant.disk.lose_parity();
+    (0..16).for_each(|bit| plant.disk.flip_bit(&log, 8 * (packs[0].start.0 + 200) + bit));
+    let decrees = [&first, &second].map(|tablet| Decree::Revoke { writer: tablet.identity().id(), last: None });
+    let found = plant.revocation_orders(&decrees);
+    assert_eq!(found.trouble.map(|error| error.kind()), Some(Code::Damaged));
+    assert_eq!(gists(&tick(&plant, found.orders)), ["accepted"; 2]);
+    assert_eq!(["after it", "of another"].map(|part| counted(&plant, part)), [false; 2]);
 }

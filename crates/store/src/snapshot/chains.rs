@@ -147,16 +147,19 @@ impl Snapshot {
     /// The packs of these chains that are neither among a peer's given seals nor ancestors of them, in log order.
     /// Seals that are not held here say nothing. The iterator is lazy, owns its snapshot, and ends after an error.
     pub fn missing(&self, chains: &[(WriterId, Vec<Tip>)]) -> impl Iterator<Item = Result<LoggedPack>> + Send + use<> {
+        let (mut packs, mut has_failed) = (self.missing_past_errors(chains), false);
+        std::iter::from_fn(move || (!has_failed).then(|| packs.next())?.inspect(|next| has_failed = next.is_err()))
+    }
+
+    /// The same, but it goes on after a pack that cannot be read.
+    pub fn missing_past_errors(
+        &self,
+        chains: &[(WriterId, Vec<Tip>)],
+    ) -> impl Iterator<Item = Result<LoggedPack>> + Send + use<> {
         let mut walk = Walk::start(self.clone(), chains).map_err(Some);
-        std::iter::from_fn(move || {
-            let next = match &mut walk {
-                Ok(walk) => walk.next().transpose()?,
-                Err(error) => Err(error.take()?),
-            };
-            if next.is_err() {
-                walk = Err(None);
-            }
-            Some(next)
+        std::iter::from_fn(move || match &mut walk {
+            Ok(walk) => walk.next().transpose(),
+            Err(error) => error.take().map(Err),
         })
     }
 }

@@ -111,10 +111,7 @@ impl Snapshot {
 
     /// The writers that they have revoked. One that was revoked twice comes twice.
     pub fn revoked(&self) -> impl Iterator<Item = WriterId> {
-        self.decrees().iter().filter_map(|decree| match decree {
-            Decree::Revoke { writer, .. } => Some(*writer),
-            Decree::Schema(_) => None,
-        })
+        self.decrees().iter().filter_map(Decree::revoked)
     }
 
     pub fn is_revoked(&self, id: WriterId) -> bool {

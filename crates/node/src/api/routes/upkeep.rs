@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use std::path::PathBuf;
-use twinlaw_history::{SealId, SealNumber, Tip, WriterId};
+use twinlaw_history::{Decree, SealId, Trusted, WriterId};
 use twinlaw_runtime::folder::Manifest;
 use twinlaw_runtime::{Code, Runtime, Verification, WorkList};
 
@@ -73,34 +73,37 @@ async fn retire(
 struct ChainOf {
     writer: WriterId,
     seal: Option<SealId>,
+    before: Option<SealId>,
+    #[serde(default)]
+    allow_stale: bool,
 }
 
 #[derive(serde::Serialize)]
 struct Chain {
-    tips: Vec<Tip>,
+    #[serde(flatten)]
+    held: Trusted,
+    revocations: Vec<Trusted>,
 }
 
 /// A revocation rests on the answer, so only a node that would hold the chain gives one.
-async fn chain(State(api): State<Api>, Query(ChainOf { writer, seal }): Query<ChainOf>) -> Answer<Json<Chain>> {
+async fn chain(State(api): State<Api>, Query(query): Query<ChainOf>) -> Answer<Json<Chain>> {
+    let ChainOf { writer, seal, before, allow_stale } = query;
     let find = move |runtime: &Runtime| {
         let replica = runtime.replica();
         if *replica.work_list() != WorkList::All {
             return Err(Problem::new(Code::WrongRole, "this tablet does not hold the whole history: ask a plant"));
         }
-        replica.require_ready()?;
-        let snapshot = replica.store().snapshot();
-        let mut tips = snapshot.tips(writer);
-        if let Some(id) = seal {
-            // Seals are indexed by number, and the one that is asked for is nearly always a late one.
-            let last = std::mem::take(&mut tips).iter().map(|tip| tip.number.0).max().unwrap_or(0);
-            for tip in (1..=last).rev().map(|number| Tip { number: SealNumber(number), id }) {
-                if snapshot.holds_seal(writer, tip)? {
-                    tips.push(tip);
-                    break;
-                }
-            }
+        if !allow_stale {
+            replica.require_ready()?;
         }
-        Ok(Json(Chain { tips }))
+        let held = match (seal, before) {
+            (None, None) => replica.all_held_of(writer)?,
+            (Some(seal), _) => replica.held_seal(writer, seal, before)?,
+            (None, Some(_)) => return Err(Problem::bad_input("`before` goes with `seal`")),
+        };
+        let snapshot = replica.store().snapshot();
+        let revocations = snapshot.decrees().iter().filter_map(Decree::revocation).filter(|it| it.0 == writer);
+        Ok(Json(Chain { held, revocations: revocations.map(|it| it.1).collect() }))
     };
     api.reads.run(find).await
 }

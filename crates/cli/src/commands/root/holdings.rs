@@ -1,0 +1,105 @@
+//! What a plant holds of the writer that is to be revoked, by its own word or by its frontier.
+
+use crate::client::Client;
+use crate::output::{items, words};
+use anyhow::{Result, bail};
+use serde::Deserialize;
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+use twinlaw_history::{SealId, Tip, Trusted, WriterId};
+use twinlaw_runtime::FrontierFile;
+
+/// How long a plant is given to fetch what the others have.
+const LEVEL_WAIT: Duration = Duration::from_secs(5);
+const LEVEL_POLL: Duration = Duration::from_millis(50);
+
+pub(super) enum Holdings<'a> {
+    Node(&'a Client),
+    Frontier(Box<FrontierFile>),
+    /// Neither was given.
+    Unknown,
+}
+
+#[derive(Deserialize)]
+struct Chain {
+    tips: Vec<Tip>,
+    loose_seals: Vec<Tip>,
+    loose_runs: Vec<twinlaw_history::EntryId>,
+    revocations: Vec<Trusted>,
+}
+
+fn chain(node: &Client, writer: WriterId, query: &str) -> Result<Chain> {
+    Ok(serde_json::from_value(node.get(&format!("/v1/chain?writer={writer}&allow_stale=true{query}"))?.json()?)?)
+}
+
+impl Holdings<'_> {
+    /// All of it, or only one seal.
+    pub fn of(&self, writer: WriterId, seal: Option<SealId>) -> Result<Trusted> {
+        match self {
+            Holdings::Node(node) => {
+                let query = seal.map(|seal| format!("&seal={seal}")).unwrap_or_default();
+                let Chain { tips, loose_seals, loose_runs, .. } = chain(node, writer, &query)?;
+                Ok(Trusted { tips, loose_seals, loose_runs })
+            }
+            Holdings::Frontier(frontier) => {
+                let tips = frontier.chains.get(&writer).cloned().unwrap_or_default();
+                let all = Trusted { tips, ..frontier.beyond_tips.get(&writer).cloned().unwrap_or_default() };
+                Ok(seal.map_or_else(|| all.clone(), |seal| all.only(seal)))
+            }
+            Holdings::Unknown => bail!("give --frontier, to say which of its seals are trusted"),
+        }
+    }
+
+    /// The revocations of a writer that the node has heard of.
+    pub fn revocations(&self, writer: WriterId) -> Result<Vec<Trusted>> {
+        let Holdings::Node(node) = self else { return Ok(Vec::new()) };
+        let is_revoked = |known: &Value| known["writer"] == writer.to_string() && known["revoked"] == true;
+        let any = items(&node.get("/v1/writers")?.json()?["writers"]).iter().any(is_revoked);
+        Ok(if any { chain(node, writer, "")?.revocations } else { Vec::new() })
+    }
+
+    /// Whether it shows that `seal` comes before `last`.
+    pub fn shows_before(&self, writer: WriterId, seal: Tip, last: Tip) -> Result<bool> {
+        Ok(seal.number < last.number
+            && match self {
+                Holdings::Node(node) => {
+                    !chain(node, writer, &format!("&seal={}&before={}", seal.id, last.id))?.tips.is_empty()
+                }
+                // An earlier frontier names an earlier seal, unless the chain has forked since. It cannot show that.
+                Holdings::Frontier(frontier) => frontier.chains.get(&writer).is_some_and(|tips| *tips == [seal]),
+                Holdings::Unknown => false,
+            })
+    }
+}
+
+/// Why the node with this status may lack much of what tablets have delivered.
+pub(in crate::commands) fn why_stale(status: &Value) -> Option<String> {
+    let unheard: Vec<_> = items(&status["out_of_touch_with"]).iter().map(words).collect();
+    if status["role"] != "plant" {
+        Some("is a tablet, which need not have the whole history".to_owned())
+    } else if status["ready"] != true {
+        Some(format!("is not ready ({})", words(&status["waiting_for"])))
+    } else {
+        (!unheard.is_empty()).then(|| format!("is out of touch with {}", unheard.join(", ")))
+    }
+}
+
+/// Waits a moment for a node to fetch what the plants in reach have. Gives its status, and the plants that may have
+/// more, other than those to `ignore`.
+pub(super) fn await_level(node: &Client, ignore: &BTreeSet<String>) -> Result<(Value, Vec<String>)> {
+    let (deadline, mut level) = (Instant::now() + LEVEL_WAIT, ignore.clone());
+    loop {
+        let status = node.get("/v1/status")?.json()?;
+        let plants = items(&status["peers"]).iter().filter(|peer| peer["role"] == "plant");
+        // Under load they are seldom all level at once.
+        let is_level = |peer: &&Value| peer["level"] == true && status["queued"] == 0;
+        level.extend(plants.clone().filter(is_level).map(|peer| words(&peer["name"])));
+        let others: Vec<_> = plants.filter(|peer| !level.contains(&words(&peer["name"]))).collect();
+        if !others.iter().any(|peer| peer["connected"] == true) || Instant::now() >= deadline {
+            let names = others.iter().map(|peer| words(&peer["name"])).collect();
+            return Ok((status, names));
+        }
+        std::thread::sleep(LEVEL_POLL);
+    }
+}
