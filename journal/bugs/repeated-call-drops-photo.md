@@ -13,5 +13,5 @@ on no node.
 
 **Cost.** None.
 
-**Also tried, or left.** Once it is sealed, no pack in a work-list tablet's chain cites such a photo. So `unsent` no longer counts it, and only a
-plant asks for it, not a carrier.
+**Also tried, or left.** Once it is sealed, no pack in a work-list tablet's chain cites such a photo. So only a plant asks for it, not a carrier.
+`unsent` counts it then only if it was sealed with no patches.

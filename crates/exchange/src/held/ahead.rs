@@ -5,7 +5,6 @@
 //! unless its tablet is made to state all its lanes again.
 
 use super::survey::Lanes;
-use crate::LinkId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use twinlaw_history::{Position, WriterId};
 
@@ -33,7 +32,7 @@ struct Stated {
 pub(super) struct Ahead {
     tablets: BTreeMap<Start, Stated>,
     weight: usize,
-    alarms: BTreeSet<(u64, LinkId)>,
+    alarms: BTreeSet<(u64, WriterId)>,
 }
 
 fn weight(part: &str, heads: &[Position]) -> usize {
@@ -41,7 +40,7 @@ fn weight(part: &str, heads: &[Position]) -> usize {
 }
 
 impl Ahead {
-    pub fn add(&mut self, tablet: Start, link: LinkId, lanes: Lanes, due_ms: u64) {
+    pub fn add(&mut self, tablet: Start, lanes: Lanes, due_ms: u64) {
         let stated = self.tablets.entry(tablet).or_insert_with(|| Stated { due_ms, ..Stated::default() });
         self.weight -= stated.weight;
         for (part, mut heads) in lanes {
@@ -56,14 +55,14 @@ impl Ahead {
             stated.lanes.insert(part, heads);
         }
         self.weight += stated.weight;
-        self.alarms.insert((stated.due_ms, link));
+        self.alarms.insert((stated.due_ms, tablet.0));
     }
 
-    /// The lanes could not be had over this link. It is tried again at `due_ms`.
-    pub fn put_back(&mut self, tablet: Start, link: LinkId, mut lanes: Lanes, due_ms: u64) {
+    /// The lanes could not be had just now. The tablet is asked again at `due_ms`, on any link.
+    pub fn put_back(&mut self, tablet: Start, mut lanes: Lanes, due_ms: u64) {
         if !lanes.is_empty() {
             lanes.extend(self.remove(tablet));
-            self.add(tablet, link, lanes, due_ms);
+            self.add(tablet, lanes, due_ms);
         }
     }
 
@@ -106,9 +105,9 @@ impl Ahead {
         stated.lanes.into_iter().collect()
     }
 
-    /// The links whose wait has just ended.
-    pub fn due_links(&mut self, now_ms: u64) -> impl Iterator<Item = LinkId> {
-        self.alarms.extract_if(..=(now_ms, LinkId(u64::MAX)), |_| true).map(|(_, link)| link)
+    /// The tablets whose wait has just ended.
+    pub fn due_tablets(&mut self, now_ms: u64) -> BTreeSet<WriterId> {
+        self.alarms.extract_if(..=(now_ms, WriterId([0xff; 32])), |_| true).map(|(_, tablet)| tablet).collect()
     }
 }
 
@@ -120,11 +119,11 @@ mod tests {
     #[test]
     fn lanes_are_asked_for_until_one_link_has_brought_them() {
         let (mut ahead, tablet, lanes) = (Ahead::default(), (WriterId([1; 32]), 7), vec![("A".to_owned(), Vec::new())]);
-        ahead.add(tablet, LinkId(1), lanes.clone(), 100);
+        ahead.add(tablet, lanes.clone(), 100);
         assert_eq!(ahead.take(tablet, false, 99), [], "a connected tablet's packs get a moment");
-        assert_eq!(Vec::from_iter(ahead.due_links(100)), [LinkId(1)]);
+        assert_eq!(ahead.due_tablets(100), [tablet.0].into());
         assert_eq!(ahead.take(tablet, true, 0), lanes);
-        ahead.put_back(tablet, LinkId(1), lanes.clone(), 500);
+        ahead.put_back(tablet, lanes.clone(), 500);
         assert_eq!(ahead.take(tablet, false, 499), []);
         assert_eq!(ahead.take(tablet, false, 500), lanes);
         assert_eq!((ahead.take(tablet, true, 900), ahead.weight), (Vec::new(), 0));
@@ -136,7 +135,7 @@ mod tests {
         for heights in [[1, 2], [2, 1]] {
             let (mut ahead, tablet) = (Ahead::default(), (WriterId([1; 32]), 7));
             for height in heights {
-                ahead.put_back(tablet, LinkId(height), vec![("A".to_owned(), vec![head(height)])], 0);
+                ahead.put_back(tablet, vec![("A".to_owned(), vec![head(height)])], 0);
             }
             assert_eq!(ahead.take(tablet, true, 0), [("A".to_owned(), vec![head(1), head(2)])]);
         }
@@ -149,8 +148,8 @@ mod tests {
             vec![("A".to_owned(), Vec::from_iter(heights.iter().map(head)))]
         };
         let (mut ahead, tablet) = (Ahead::default(), (WriterId([1; 32]), 7));
-        ahead.put_back(tablet, LinkId(1), lane(&[1, 2]), 0);
-        ahead.add(tablet, LinkId(2), lane(&[1]), 0);
+        ahead.put_back(tablet, lane(&[1, 2]), 0);
+        ahead.add(tablet, lane(&[1]), 0);
         assert_eq!((ahead.take(tablet, true, 0), ahead.weight), (lane(&[1, 2]), 0));
     }
 
@@ -158,9 +157,9 @@ mod tests {
     fn past_the_limit_no_lane_goes_unless_its_tablet_is_away_and_is_named() {
         let (mut ahead, [away, linked]) = (Ahead::default(), [1, 2].map(|id| WriterId([id; 32])));
         let lanes = |count| Vec::from_iter((0..count).map(|lane| (format!("{lane:01000}"), Vec::new())));
-        ahead.add((away, 7), LinkId(1), lanes(1), 0);
+        ahead.add((away, 7), lanes(1), 0);
         assert_eq!(ahead.trim(BTreeSet::new), BTreeSet::new());
-        ahead.add((linked, 7), LinkId(2), lanes(WEIGHT_MAX / 32), 0);
+        ahead.add((linked, 7), lanes(WEIGHT_MAX / 32), 0);
         assert_eq!(ahead.trim(|| [linked].into()), [away].into());
         assert_eq!(ahead.take((linked, 7), true, 0).len(), WEIGHT_MAX / 32);
     }
@@ -168,7 +167,7 @@ mod tests {
     #[test]
     fn clones_that_take_turns_are_each_asked_once_for_what_an_earlier_start_stated() {
         let (mut ahead, tablet) = (Ahead::default(), WriterId([1; 32]));
-        ahead.add((tablet, 7), LinkId(1), vec![("A".to_owned(), Vec::new())], 0);
+        ahead.add((tablet, 7), vec![("A".to_owned(), Vec::new())], 0);
         assert_eq!([8, 9, 8, 9, 7].map(|start| ahead.take((tablet, start), true, 0).len()), [1, 1, 0, 0, 1]);
     }
 }

@@ -252,7 +252,7 @@ impl Held {
             self.causes.end_giving(tablet.0).into_iter().for_each(|other| node.stir(other));
         }
         if has_failed {
-            self.ahead.put_back(tablet, id, heads, now_ms + node.tuning().causes_again_ms);
+            self.ahead.put_back(tablet, heads, now_ms + node.tuning().causes_again_ms);
         }
         node.stir(id);
     }
@@ -260,7 +260,10 @@ impl Held {
     /// Lets links go on that were held up by a grace, or whose suffixes have been admitted meanwhile.
     pub fn sweep_askings(&mut self, node: &mut Node, owed: &Owed) {
         self.log_at_hello.retain(|id, _| node.links().contains_key(id));
-        self.ahead.due_links(node.now_ms()).for_each(|id| node.stir(id));
+        let due = self.ahead.due_tablets(node.now_ms());
+        if !due.is_empty() {
+            node.link_ids(|link| due.contains(&link.peer.id())).into_iter().for_each(|id| node.stir(id));
+        }
         self.causes.links.retain(|id, asking| {
             let waits = |writer: &WriterId| self.room.of(*writer).next().is_some();
             if asking.writers.iter().any(waits) {

@@ -31,7 +31,7 @@ impl Held {
             return;
         };
         let due_ms = node.now_ms() + node.tuning().stuck_ms;
-        self.ahead.add((tablet, node.links()[&id].peer_start), id, heads, due_ms);
+        self.ahead.add((tablet, node.links()[&id].peer_start), heads, due_ms);
         // A sync states nothing that the tablet has just stated on another link.
         for id in node.link_ids(|link| link.once && link.peer.id() == tablet) {
             if node.opening_mut(id).is_some_and(|opening| std::mem::take(&mut opening.level_sent)) {

@@ -141,9 +141,8 @@ pub(crate) fn shelf(host: Arc<dyn Host>, ids: Vec<Hash>) -> Pieces {
     Box::new(loaded.flat_map(|loaded| fallible(loaded.map(|loaded| spool(Arc::new(loaded))))))
 }
 
-/// Writes, as one suffix, the packs of `chains` beyond their locators, and then those that a work-list tablet carries.
-/// What a whole-history node has on its shelf lacks a cause, and would hold up the rest. With them go their photos, and
-/// those that the receiver has `lacked` for packs that it has. Returns its size in bytes.
+/// Writes, as one suffix, the packs of `chains` beyond their locators, and those on a tablet's shelf. With them go their
+/// photos, and those that the receiver has `lacked` for packs that it has. Returns its size in bytes.
 pub fn write_suffix(
     host: Arc<dyn Host>,
     wanted: &[(WriterId, Vec<Tip>)],
@@ -158,9 +157,10 @@ pub fn write_suffix(
     }
     let mut unordered = host.store().outgoing_spool();
     logged.into_iter().try_for_each(|piece| unordered.append(&piece?.0))?;
-    let carried = if *host.work_list() == crate::WorkList::All { Vec::new() } else { host.store().shelf().list() };
-    for spool in carried.iter().filter_map(|shelved| host.store().shelf().load(shelved.id).transpose()) {
-        // A tablet that has just stopped following everything may still hold causes, which no node takes from a file.
+    for spool in
+        host.store().shelf().list().iter().filter_map(|shelved| host.store().shelf().load(shelved.id).transpose())
+    {
+        // A tablet that follows everything, or did until now, may hold causes, which no node takes from a file.
         let Some(spool) = Some(spool?).filter(|spool| !is_causes(&*host, spool)) else { continue };
         for pack in spool.packs() {
             let pack = pack?;

@@ -4,7 +4,7 @@ use crate::{Replica, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_exchange::{Delivered, Reached};
 use twinlaw_history::{Domain, Hash, Item, Pack, PhotoId, Role, Tip, WriterId};
-use twinlaw_store::{Snapshot, Spool, Store};
+use twinlaw_store::{LogPosition, Snapshot, Spool, Store};
 
 /// The sealed entries and photos that no plant is known to have saved. It is kept, so that a status reads only the packs
 /// that are new since the last.
@@ -46,6 +46,25 @@ fn cited_in(items: &[Item]) -> impl Iterator<Item = PhotoId> {
     items.iter().filter_map(Item::run).flat_map(|run| &run.summary().photos).map(|(id, _)| *id)
 }
 
+fn brought_in(items: &[Item]) -> impl Iterator<Item = PhotoId> {
+    items
+        .iter()
+        .filter_map(|item| if let Item::Photo(bytes) = item { Some(PhotoId(Domain::Photo.hash(bytes))) } else { None })
+}
+
+/// The photos that were committed with a pack that has no runs. They are from repeated calls, and an earlier life's packs cite them.
+fn photos_after(pack: LogPosition, snapshot: &Snapshot) -> Result<Vec<PhotoId>> {
+    let mut photos = Vec::new();
+    for next in snapshot.packs_between(pack..snapshot.position()).skip(1) {
+        let next = Pack::parse(next?.1, snapshot.fleet())?;
+        if !matches!(next.first_item()?, Some(Item::Photo(_))) {
+            break;
+        }
+        photos.extend(brought_in(&next.items()?));
+    }
+    Ok(photos)
+}
+
 impl Chain {
     fn follow(mut self, writer: WriterId, snapshot: &Snapshot) -> Result<Chain> {
         // A plant gets photos after their packs, so what is beyond their marks includes the packs that it lacks.
@@ -55,6 +74,9 @@ impl Chain {
                 is_saved |= snapshot.descends(writer, *saved, pack.tip()?)?;
             }
             let items = Pack::parse(pack.bytes, snapshot.fleet())?.items()?;
+            if entries_in(&items) == 0 {
+                self.photos.extend(photos_after(pack.position, snapshot)?);
+            }
             self.entries += if is_saved { 0 } else { entries_in(&items) };
             self.photos.extend(cited_in(&items));
         }
@@ -68,11 +90,10 @@ impl Suffix {
         for pack in spool.packs() {
             let pack = Pack::parse(pack?, snapshot.fleet())?;
             let items = pack.items()?;
+            suffix.photos.extend(brought_in(&items));
             for item in &items {
-                match item {
-                    Item::Photo(bytes) => _ = suffix.photos.insert(PhotoId(Domain::Photo.hash(bytes))),
-                    Item::Enrolment(enrolment) => _ = roles.insert(enrolment.id(), enrolment.role()),
-                    _ => {}
+                if let Item::Enrolment(enrolment) = item {
+                    roles.insert(enrolment.id(), enrolment.role());
                 }
             }
             let role = |writer| roles.get(&writer).copied().or(snapshot.enrolment(writer).map(|it| it.role()));

@@ -195,6 +195,8 @@ fn a_repeated_call_saves_the_photo_that_was_lost_with_a_restore() {
     assert!(world.record_with_key(tablet, &patch, Some("crack")).unwrap().repeated);
     world.restart(tablet);
     assert_eq!(unsent(&mut world, tablet), 1);
+    world.replica(tablet).seal(Vec::new()).unwrap();
+    assert_eq!(unsent(&mut world, tablet), 1);
     world.sync(tablet, plant).unwrap();
     assert!(has_photo(&world, plant, photo));
     assert_eq!(world.read(plant, "A").unwrap()["entries"], 1);
@@ -236,4 +238,22 @@ fn a_restored_tablets_file_has_all_of_its_shorter_branch() {
     world.restore(tablet, &backup);
     world.start(tablet).unwrap();
     assert_eq!(seal_shifts(&mut world, 2), 2);
+}
+
+#[test]
+fn a_connected_tablet_is_asked_again_for_lanes_that_a_failed_sync_did_not_save() {
+    let (mut world, [north, south]) = fleet();
+    world.cut(north, south);
+    let tablet = world.add_tablet("tablet", &[south]);
+    world.follow(tablet, &["A"]).unwrap();
+    world.order(north, HOLD).unwrap();
+    world.run_until_quiet();
+    world.sync(tablet, north).unwrap();
+    world.kill(north);
+    world.run_for(500);
+    world.disk(south).fail_after(0);
+    assert!(world.sync(tablet, south).is_err());
+    world.heal_disk(south);
+    world.run_for(60_000);
+    assert_eq!(carried(&world, south), 1);
 }

@@ -69,3 +69,103 @@ fn own_and_carried_shifts_pass_between_any_lists() {
     world.sync(carrier, reader).unwrap();
     assert_eq!([carrier, reader].map(|tablet| cycles(&world, tablet, "A")), ["40"; 2]);
 }
+
+const PARTS: [&str; 5] = ["A", "B", "C", "D", "E"];
+
+/// Tablets with fixed lists, which meet each other and the plant at random.
+struct Bay {
+    world: World,
+    rng: fastrand::Rng,
+    plant: NodeId,
+    tablets: Vec<(NodeId, Vec<&'static str>)>,
+    /// The parts of each order and shift. Each leaves its index as a mark on them.
+    writes: Vec<Vec<&'static str>>,
+}
+
+impl Bay {
+    fn new(seed: u64) -> Bay {
+        let mut world = World::new(seed);
+        let plant = world.add_plant("plant", &[]);
+        let mut bay =
+            Bay { world, rng: fastrand::Rng::with_seed(seed), plant, tablets: Vec::new(), writes: Vec::new() };
+        for index in 0..5 {
+            let parts = if index == 0 { PARTS.to_vec() } else { bay.some_parts() };
+            let tablet = following(&mut bay.world, &parts);
+            if index == 0 && bay.rng.bool() {
+                bay.world.set_work_list(tablet, WorkList::All).unwrap();
+            } else if bay.rng.u8(..4) == 0 {
+                let neighbour = bay.tablets.last().map_or(plant, |(neighbour, _)| *neighbour);
+                bay.world.set_peers(tablet, &[neighbour]);
+                bay.world.restart(tablet);
+            }
+            bay.tablets.push((tablet, parts));
+        }
+        bay.world.run_until_quiet();
+        bay
+    }
+
+    fn some_parts(&mut self) -> Vec<&'static str> {
+        let count = self.rng.usize(1..=4);
+        self.rng.choose_multiple(PARTS, count)
+    }
+
+    fn step(&mut self) {
+        let ([tablet, other], mark) =
+            ([(); 2].map(|()| self.tablets[self.rng.usize(..5)].0), format!("write {}.", self.writes.len()));
+        match self.rng.u8(..12) {
+            0 | 1 => {
+                let parts = self.some_parts();
+                let steps = Vec::from_iter(
+                    parts.iter().map(|part| json!({"kind": "hold", "part": part, "ref": mark, "text": "check"})),
+                );
+                self.world
+                    .order(self.plant, &json!({"key": mark, "by": "quality", "steps": steps}).to_string())
+                    .unwrap();
+                self.writes.push(parts);
+            }
+            2 | 3 => {
+                let parts = self.some_parts();
+                let tags = Vec::from_iter(
+                    parts.iter().map(|part| json!({"kind": "tag", "part": part, "tag": mark}).to_string()),
+                );
+                self.world.record(tablet, &tags.join("\n")).unwrap();
+                self.writes.push(parts);
+            }
+            4 => self.world.restart(tablet),
+            5 | 6 => _ = self.world.begin_sync(tablet, self.plant),
+            _ if tablet != other => _ = self.world.begin_sync(tablet, other),
+            _ => {}
+        }
+        self.world.run_for(self.rng.u64(..400));
+    }
+
+    /// Returns how many orders and shifts tablets show on more than one part.
+    fn check(&self, seed: u64) -> usize {
+        let mut whole = 0;
+        for (tablet, list) in &self.tablets {
+            let read =
+                |part: &&str| self.world.read(*tablet, part).map_or(String::new(), |reading| reading.to_string());
+            let readings = Vec::from_iter(list.iter().zip(list.iter().map(read)));
+            for (index, parts) in self.writes.iter().enumerate() {
+                let listed = readings.iter().filter(|(part, _)| parts.contains(part));
+                let shown = Vec::from_iter(listed.map(|(_, reading)| reading.contains(&format!("write {index}."))));
+                assert!(shown.iter().all(|it| *it == shown[0]), "seed {seed}: {tablet} shows half of write {index}");
+                whole += usize::from(shown.len() > 1 && shown[0]);
+            }
+        }
+        whole
+    }
+}
+
+#[test]
+fn tablets_that_meet_at_random_never_show_half_of_anything() {
+    let mut whole = 0;
+    for seed in 0..30 {
+        let mut bay = Bay::new(seed);
+        for _ in 0..60 {
+            bay.step();
+            whole += bay.check(seed);
+        }
+    }
+    assert!(whole > 1_000, "too little was shown to tell");
+}

@@ -165,3 +165,17 @@ fn what_is_carried_is_unsent_until_a_plant_has_it() {
         }
     }
 }
+
+#[test]
+fn a_whole_history_tablets_file_has_the_shifts_that_it_has_deferred() {
+    let (mut world, [plant]) = fleet();
+    let [writer, whole] = tablets(&mut world);
+    world.set_work_list(whole, WorkList::All).unwrap();
+    world.order(plant, HOLD).unwrap();
+    world.follow(writer, &["A"]).unwrap();
+    world.sync(writer, plant).unwrap();
+    count(&mut world, writer, "A");
+    assert!(world.sync(writer, whole).is_err(), "it lacks the hold's tick");
+    world.import(plant, &file_for(&world, whole, plant)).unwrap();
+    assert_eq!(cycles(&world, plant, "A"), "1");
+}
