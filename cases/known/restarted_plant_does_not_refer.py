@@ -8,7 +8,7 @@ Right: a sync succeeds within 15 s, at that plant or at a mate.
 With CONTROL=1 the tablet has never met the first plant.
 """
 
-# expect: fail
+# expect: fail at times
 
 import base64
 import os

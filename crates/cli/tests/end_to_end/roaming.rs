@@ -102,15 +102,13 @@ fn a_deferred_failure_stops_the_release_at_another_plant_until_it_is_cleared() {
     let deferred = eventually("turin had copied the shift and its cause", || {
         turin.status()["deferred"].as_array().filter(|deferred| deferred.len() == 2).cloned()
     });
-    std::thread::scope(|scope| {
-        let release = scope.spawn(|| turin.accept("release", json!({ "kind": "release", "part": "P" })));
-        eventually("the release was waiting", || (turin.status()["orders_waiting"] == 1).then_some(()));
-        for (key, suffix) in ["first", "second"].into_iter().zip(&deferred) {
-            turin
-                .accept(key, json!({ "kind": "clear", "part": "P", "suffix": suffix["id"], "text": "measured again" }));
-        }
-        assert_eq!(release.join().unwrap()["waited"], true);
-    });
+    let release = json!({ "kind": "release", "part": "P" });
+    let refusal = turin.call("POST", "/v1/orders", crate::harness::order("release", release.clone()));
+    refusal.is_problem(503, "deferred", &Vec::from_iter(deferred.iter().map(|suffix| suffix["id"].as_str().unwrap())));
+    for (key, suffix) in ["first", "second"].into_iter().zip(&deferred) {
+        turin.accept(key, json!({ "kind": "clear", "part": "P", "suffix": suffix["id"], "text": "measured again" }));
+    }
+    turin.accept("release", release);
 }
 
 #[test]

@@ -48,7 +48,10 @@ impl Exchange {
                 role: Some(link.peer.role()),
                 address: link.address.clone().or_else(|| link.remote_ip.clone()),
                 connected: true,
-                level: link.opening.level_sent && link.is_responsive(now_ms) && peer.behind_since_ms.is_none(),
+                level: link.opening.level_sent
+                    && link.is_responsive(now_ms)
+                    && (link.mesh || link.peer_ready)
+                    && peer.behind_since_ms.is_none(),
                 round_trip_ms: link.pulse.round_trip_ms(),
                 silent_ms: Some(now_ms - link.pulse.heard_ms()),
                 problem: link.opening.problem.as_ref().map(ToString::to_string),

@@ -1,10 +1,11 @@
-//! Orders whose verdict depends on history that a tick cannot build on yet, and when to judge each again.
+//! When to wake each order that is parked because its verdict depends on history that a tick cannot build on yet.
 //!
 //! In a storm thousands wait for many seconds. So each is judged again when a suffix that it waits for has settled,
 //! and otherwise ever less often.
 
-use super::queue::Submitted;
+use super::queue::Ticket;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use twinlaw_store::LogPosition;
 
 /// The least time between two judgements of one order.
@@ -12,10 +13,7 @@ const REJUDGE_MS: u64 = 20;
 /// An order is woken by this many of the suffixes that it waits for.
 const WATCHED_MAX: usize = 16;
 
-type Ticket = u64;
-
 struct Entry {
-    submitted: Submitted,
     judged_ms: u64,
     due_ms: u64,
     watched: Vec<LogPosition>,
@@ -27,35 +25,31 @@ pub(super) struct Blocked {
     due: BTreeSet<(u64, Ticket)>,
     /// By the start of a suffix's place in the log.
     watchers: BTreeSet<(LogPosition, Ticket)>,
-    tickets: Ticket,
-    size_bytes: usize,
 }
 
 impl Blocked {
-    pub fn len(&self) -> usize {
-        self.entries.len()
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.size_bytes
-    }
-
     pub fn due_ms(&self) -> Option<u64> {
         self.due.first().map(|(due_ms, _)| *due_ms)
     }
 
     /// `spreading` are the suffixes that it waits for and that [`Blocked::settled`] will be told of. With `others`, it
-    /// also waits for something that nothing tells of.
-    pub fn add(&mut self, submitted: Submitted, mut spreading: Vec<LogPosition>, others: bool, now_ms: u64) {
-        let waited_ms = now_ms - submitted.since_ms;
+    /// also waits for something that nothing tells of. It is due at the end of `wait` at the latest.
+    pub fn add(
+        &mut self,
+        ticket: Ticket,
+        wait: Range<u64>,
+        mut spreading: Vec<LogPosition>,
+        others: bool,
+        now_ms: u64,
+    ) {
+        let waited_ms = now_ms - wait.start;
         let is_polled = others || spreading.len() > WATCHED_MAX;
         let due_ms = now_ms + REJUDGE_MS + if is_polled { waited_ms / 4 } else { waited_ms + 200 };
+        let due_ms = due_ms.min(wait.end);
         spreading.truncate(WATCHED_MAX);
-        self.tickets += 1;
-        self.size_bytes += submitted.order.size_bytes();
-        self.due.insert((due_ms, self.tickets));
-        self.watchers.extend(spreading.iter().map(|start| (*start, self.tickets)));
-        self.entries.insert(self.tickets, Entry { submitted, judged_ms: now_ms, due_ms, watched: spreading });
+        self.due.insert((due_ms, ticket));
+        self.watchers.extend(spreading.iter().map(|start| (*start, ticket)));
+        self.entries.insert(ticket, Entry { judged_ms: now_ms, due_ms, watched: spreading });
     }
 
     pub fn settled(&mut self, start: LogPosition) {
@@ -68,12 +62,11 @@ impl Blocked {
     }
 
     /// The order that has been due for longest, if any is.
-    pub fn take_due(&mut self, now_ms: u64) -> Option<Submitted> {
+    pub fn take_due(&mut self, now_ms: u64) -> Option<Ticket> {
         self.due_ms().filter(|due_ms| *due_ms <= now_ms)?;
         let (_, ticket) = self.due.pop_first()?;
         let entry = self.entries.remove(&ticket).expect("an order's time goes with it");
         entry.watched.iter().for_each(|start| _ = self.watchers.remove(&(*start, ticket)));
-        self.size_bytes -= entry.submitted.order.size_bytes();
-        Some(entry.submitted)
+        Some(ticket)
     }
 }

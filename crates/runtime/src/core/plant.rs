@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_exchange::{Class, Notice, Now};
-use twinlaw_history::{Decree, Item, Role, SCHEMA, Witness, WriterId};
+use twinlaw_history::{Decree, Hash, Item, Role, SCHEMA, Witness, WriterId};
 use twinlaw_store::LogPosition;
 
 /// Imports wait for a tick.
@@ -88,7 +88,7 @@ impl Plant {
     }
 
     pub fn unanswered(&self) -> usize {
-        self.queue.len() + self.blocked.len() + self.releases.len() + self.keepers.uncopied()
+        self.queue.len() + self.keepers.uncopied()
     }
 }
 
@@ -107,10 +107,15 @@ impl Given {
     }
 }
 
+/// From when the order came until it is given up. So an order's waits do not add up, and nor do those of a line.
+fn longest_wait(submitted: &Submitted, deferred: &[Hash]) -> Range<u64> {
+    let wait_ms = if deferred.is_empty() { SPREADING_WAIT_MS_MAX } else { DEFERRED_WAIT_MS_MAX };
+    submitted.since_ms..submitted.since_ms + wait_ms
+}
+
 impl Core {
     pub(super) fn check_room(&mut self, order: &WaitingOrder) -> Result<()> {
-        let size_bytes =
-            self.plant.queue.size_bytes() + self.plant.blocked.size_bytes() + self.plant.releases.size_bytes();
+        let size_bytes = self.plant.queue.size_bytes();
         // Other orders leave room for ordinary holds.
         let share = if order.is_hold() && order.size_bytes() < LARGE_ORDER_BYTES { 2 } else { 1 };
         if self.plant.unanswered() >= share * ORDERS_MAX || size_bytes > share * QUEUED_BYTES_MAX {
@@ -119,10 +124,10 @@ impl Core {
         let (plant, now_ms) = (&mut self.plant, self.now.steady_ms);
         plant.pressure.observe(plant.queue.asked(), 0, now_ms);
         if let Some(wait_ms) = (!order.is_hold()).then(|| plant.pressure.refuse(now_ms)).flatten() {
-            let detail = "this plant gets more orders than it can decide, and has not taken this one";
+            let detail = "this plant gets more orders than it can decide: send this one again under its key";
             return Err(Error::new(Code::Busy, detail).lasting(wait_ms));
         }
-        self.check_copies_in_reach(order)
+        Ok(())
     }
 
     /// How many orders can come before the core would do anything sooner than [`Core::wake_ms`] or a job's end.
@@ -132,7 +137,7 @@ impl Core {
         match (plant.ticking || plant.gathering.is_loading(), is_gathering) {
             _ if plant.queue.warms_all(self.now.steady_ms) => 0,
             (true, _) => TICK_ORDERS_MAX,
-            (false, true) => TICK_WORTHY_ORDERS.saturating_sub(plant.queue.len() + 1),
+            (false, true) => TICK_WORTHY_ORDERS.saturating_sub(plant.queue.moving() + 1),
             (false, false) => 0,
         }
     }
@@ -175,6 +180,7 @@ impl Core {
         }
         self.look_for_revoked_entries();
         self.sweep_for_recalls();
+        self.plant.queue.drop_abandoned(now_ms);
         self.resume_releases();
         self.warm_queue();
         self.sift_joins();
@@ -196,7 +202,7 @@ impl Core {
             plant.ticking = true;
             return self.commit_adoption(adoption);
         }
-        if wanted && !(has_orders && plant.queue.len() >= TICK_WORTHY_ORDERS) {
+        if wanted && !(has_orders && plant.queue.moving() >= TICK_WORTHY_ORDERS) {
             match plant.gathering.next(now_ms, plant.queue.has_due()) {
                 Next::WaitUntil(wake_ms) => return plant.wake_ms = Some(wake_ms),
                 Next::Load => return self.load_ahead(),
@@ -219,9 +225,8 @@ impl Core {
         let plant = &mut self.plant;
         plant.ticking = true;
         plant.gathering.end();
-        let due: Vec<_> =
-            std::iter::from_fn(|| plant.blocked.take_due(self.now.steady_ms)).take(TICK_REJUDGED_MAX).collect();
-        due.into_iter().for_each(|blocked| plant.queue.resubmit(blocked, self.now.steady_ms));
+        let due = std::iter::from_fn(|| plant.blocked.take_due(self.now.steady_ms)).take(TICK_REJUDGED_MAX);
+        due.for_each(|ticket| _ = plant.queue.wake(ticket, self.now.steady_ms));
         let (orders, joins) = (plant.queue.take(TICK_ORDERS_MAX), plant.joins.take(TICK_JOINS_MAX, self.now.steady_ms));
         plant.pressure.observe(plant.queue.asked(), orders.len(), self.now.steady_ms);
         let given = Given { orders, unsettled: self.exchange.unsettled(), keepers };
@@ -231,6 +236,7 @@ impl Core {
             deferred: self.exchange.deferred_by_part(),
             warmed: given.warmed(),
             touch: given.orders.iter().any(|it| it.order.releases()).then(|| self.touch_for_tick()).flatten(),
+            possible_copies: self.copies_in_reach(&given.orders),
             joins,
             extras,
             releases_stopped: self.releases_stopped(),
@@ -312,14 +318,13 @@ impl Core {
                     self.plant.gathering.cut_short();
                     self.plant.queue.put_back(submitted, true);
                 }
-                Answer::Waiting { deferred, .. }
-                    if now_ms - submitted.since_ms
-                        > if deferred.is_empty() { SPREADING_WAIT_MS_MAX } else { DEFERRED_WAIT_MS_MAX } =>
-                {
+                Answer::Waiting { deferred, .. } if now_ms >= longest_wait(&submitted, &deferred).end => {
                     let what = if deferred.is_empty() { "still spreading" } else { "deferred (see the status)" };
                     let ids: String = deferred.iter().take(NAMED_SUFFIXES_MAX).map(|id| format!(", {id}")).collect();
                     let what = format!("{what}{}", ids.replacen(", ", ", in suffix ", 1));
-                    let detail = format!("this order's verdict depends on patches that are {what}; it has no receipt");
+                    let detail = format!(
+                        "this order's verdict depends on patches that are {what}, so this plant has not decided it"
+                    );
                     submitted.answer(Err(Error::new(Code::Deferred, detail)));
                 }
                 Answer::Waiting { unsettled, deferred } => {
@@ -335,9 +340,9 @@ impl Core {
                     }
                     self.exchange.hurry_deferred(&deferred);
                     submitted.waited = true;
-                    submitted.warmed = submitted.warmed.take().filter(|_| !submitted.is_large());
                     let watched = submitted.hurried.iter().copied().filter(|start| spreading.contains(start)).collect();
-                    self.plant.blocked.add(submitted, watched, others, now_ms);
+                    let wait = longest_wait(&submitted, &deferred);
+                    self.plant.blocked.add(self.plant.queue.park(submitted), wait, watched, others, now_ms);
                 }
             }
         }

@@ -1,16 +1,16 @@
 //! Releases that wait until this plant has heard from enough others since they came.
 
 use super::Core;
-use super::queue::Submitted;
+use super::queue::{Submitted, Ticket};
 use super::start::listed;
 use crate::plant::Touch;
 use crate::{Code, Error};
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use twinlaw_store::Verified;
 
-/// How long a release waits before it is refused.
+/// How long after it came a release is refused.
 const WAIT_MS_MAX: u64 = 30_000;
 
 /// Reads the steady clock from inside a job, which may run long after the core has started it.
@@ -36,26 +36,17 @@ impl Clock {
     }
 }
 
-/// With when each is given up, the earliest first.
+/// Their places in the queue, by when each came.
 #[derive(Default)]
 pub(super) struct Releases {
-    waiting: VecDeque<(u64, Submitted)>,
-    size_bytes: usize,
+    waiting: BTreeSet<(u64, Ticket)>,
     /// When the plant was last out of touch while one waited.
     out_of_touch_ms: Option<u64>,
 }
 
 impl Releases {
-    pub fn len(&self) -> usize {
-        self.waiting.len()
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.size_bytes
-    }
-
     pub fn wake_ms(&self) -> Option<u64> {
-        self.waiting.front().map(|(due_ms, _)| *due_ms)
+        self.waiting.first().map(|(since_ms, _)| since_ms + WAIT_MS_MAX)
     }
 }
 
@@ -80,25 +71,21 @@ impl Core {
     }
 
     pub(super) fn await_touch(&mut self, mut submitted: Submitted) {
-        let now_ms = self.now.steady_ms;
-        let due_ms = *submitted.unheard_ms.get_or_insert(now_ms) + WAIT_MS_MAX;
-        if now_ms >= due_ms
+        let since_ms = submitted.since_ms;
+        if self.now.steady_ms >= since_ms + WAIT_MS_MAX
             && let unheard @ [_, ..] = &self.out_of_touch_with()[..]
         {
             let detail = format!(
-                "this plant has not heard from {} in the last 5 s, so it may lack a hold, and nothing was written: send \
-                 the order again later, to another plant, or with \"allow_stale\": true",
+                "this plant has not heard from {} in the last 5 s, so it may lack a hold, and has not decided the order: \
+                 send it again under its key later, to another plant, or with \"allow_stale\": true",
                 listed(unheard)
             );
             let detail = self.exchange.with_dial_trouble(detail);
             return submitted.answer(Err(Error::new(Code::OutOfTouch, detail)));
         }
-        self.exchange.hear_plants_after(submitted.since_ms);
-        submitted.warmed = submitted.warmed.take().filter(|_| !submitted.is_large() && self.is_in_touch());
-        let releases = &mut self.plant.releases;
-        releases.size_bytes += submitted.order.size_bytes();
-        let place = releases.waiting.partition_point(|(earlier_ms, _)| *earlier_ms <= due_ms);
-        releases.waiting.insert(place, (due_ms, submitted));
+        self.exchange.hear_plants_after(since_ms);
+        submitted.warmed = submitted.warmed.take().filter(|_| self.is_in_touch());
+        self.plant.releases.waiting.insert((since_ms, self.plant.queue.park(submitted)));
     }
 
     /// One whose time is up goes to a tick too, since it may have got a receipt meanwhile under the same key.
@@ -106,16 +93,18 @@ impl Core {
         if self.plant.releases.waiting.is_empty() {
             return;
         }
-        let now_ms = self.now.steady_ms;
-        let (is_in_touch, lease, plant) = (self.is_in_touch(), self.exchange.touch_lease(), &mut self.plant);
-        plant.releases.out_of_touch_ms = plant.releases.out_of_touch_ms.max((!is_in_touch).then_some(now_ms));
-        let is_heard =
-            |it: &Submitted| is_in_touch && lease.as_ref().is_none_or(|lease| lease.is_newer_than(it.since_ms));
-        while let Some((_, mut submitted)) = plant.releases.waiting.pop_front_if(|it| is_heard(&it.1) || it.0 <= now_ms)
-        {
-            submitted.was_out_of_touch |= plant.releases.out_of_touch_ms >= submitted.unheard_ms;
-            plant.releases.size_bytes -= submitted.order.size_bytes();
-            plant.queue.resubmit(submitted, now_ms);
+        let (now_ms, is_in_touch, lease) = (self.now.steady_ms, self.is_in_touch(), self.exchange.touch_lease());
+        let (releases, queue) = (&mut self.plant.releases, &mut self.plant.queue);
+        releases.out_of_touch_ms = releases.out_of_touch_ms.max((!is_in_touch).then_some(now_ms));
+        let is_due = |(since_ms, _): &(u64, Ticket)| {
+            let is_heard = is_in_touch && lease.as_ref().is_none_or(|lease| lease.is_newer_than(*since_ms));
+            is_heard || since_ms + WAIT_MS_MAX <= now_ms
+        };
+        while let Some(first) = releases.waiting.first().copied().filter(is_due) {
+            releases.waiting.remove(&first);
+            if let Some(submitted) = queue.wake(first.1, now_ms) {
+                submitted.was_out_of_touch |= releases.out_of_touch_ms >= Some(submitted.since_ms);
+            }
         }
     }
 }

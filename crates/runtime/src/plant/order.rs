@@ -35,6 +35,8 @@ pub struct WaitingOrder {
     pub(super) is_unwarmed: bool,
     /// When it came, by the steady clock.
     pub(super) came_ms: u64,
+    /// The plant made it itself.
+    is_own: bool,
 }
 
 impl WaitingOrder {
@@ -47,7 +49,7 @@ impl WaitingOrder {
         if !(1..=MAX_NAME_BYTES).contains(&token_name.len()) {
             return Err(Error::new(Code::BadInput, format!("a token's name has 1 to {MAX_NAME_BYTES} bytes")));
         }
-        Ok(WaitingOrder::new(Order::parse(json)?, token_name, json.len()))
+        Ok(WaitingOrder { is_own: false, ..WaitingOrder::new(Order::parse(json)?, token_name, json.len()) })
     }
 
     pub(super) fn new(order: Order, token_name: &str, size_bytes: usize) -> WaitingOrder {
@@ -64,6 +66,7 @@ impl WaitingOrder {
             authority: None,
             is_unwarmed: false,
             came_ms: 0,
+            is_own: true,
         }
     }
 
@@ -92,6 +95,11 @@ impl WaitingOrder {
 
     pub(crate) fn part_hashes(&self) -> &[u64] {
         &self.part_hashes
+    }
+
+    /// The parts on which it takes its turn. A plant's own voids and holds neither wait for another order nor hold one up.
+    pub(crate) fn lines(&self) -> &[u64] {
+        if self.is_own { &[] } else { &self.part_hashes }
     }
 
     pub fn key(&self) -> &str {
@@ -147,7 +155,7 @@ pub enum Answer {
     OutOfTouch,
     /// Its lanes would take long to load, so it must be [warmed](crate::Replica::warm) first.
     Cold,
-    /// The tick was full, or an earlier order on one of its parts is cold.
+    /// The tick was full, or has not decided an earlier order on one of its parts.
     Later,
 }
 

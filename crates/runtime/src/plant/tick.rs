@@ -34,6 +34,8 @@ pub struct TickInput {
     pub releases_stopped: bool,
     /// If there is none, releases need not be in touch.
     pub touch: Option<Touch>,
+    /// How many copies of the tick can be made now. If there is no number, no order is refused for that.
+    pub possible_copies: Option<u32>,
     pub now_ms: i64,
     /// From [`Replica::warm`]. Any other lane that the tick reads is loaded while imports wait.
     pub warmed: Vec<Arc<Warmed>>,
@@ -77,6 +79,7 @@ struct Batch<'a> {
     snapshot: &'a Snapshot,
     unused_keys: BTreeMap<KeyId, LogPosition>,
     releases_stopped: bool,
+    possible_copies: Option<u32>,
     deferred: &'a Deferred,
     /// With the time by the steady clock.
     lease: Option<(&'a Lease, u64)>,
@@ -89,15 +92,16 @@ struct Batch<'a> {
 
 impl Batch<'_> {
     fn answer(&mut self, waiting: &WaitingOrder) -> Pending {
-        let answer = match waiting.part_hashes().iter().any(|part| self.put_off.contains(part)) {
+        let answer = match waiting.lines().iter().any(|part| self.put_off.contains(part)) {
             true => Answer::Later,
             false => match self.decide(waiting) {
+                Ok(Pending::Final(answer @ (Answer::Later | Answer::OutOfTouch | Answer::Waiting { .. }))) => answer,
                 Ok(pending) => return pending,
                 Err(error) if is_cold(&error) => Answer::Cold,
                 Err(error) => return Pending::Final(Answer::Failed(error)),
             },
         };
-        self.put_off.extend(waiting.part_hashes());
+        self.put_off.extend(waiting.lines());
         Pending::Final(answer)
     }
 
@@ -113,6 +117,12 @@ impl Batch<'_> {
             && let Some(decision) = Decision::stored(self.snapshot, order)?
         {
             return Ok(Pending::Final(Answer::Decided(decision)));
+        }
+        if let Some((wanted, possible)) = waiting.min_copies().zip(self.possible_copies).filter(|it| it.0 > it.1) {
+            let detail = format!(
+                "{wanted} copies were asked for, and only {possible} can be made now, so this plant has not decided the order"
+            );
+            return Err(Error::new(Code::TooFewCopies, detail));
         }
         if self.releases_stopped && waiting.releases() {
             let detail = "the fleet has switched on a schema that this plant cannot read: upgrade it to release parts";
@@ -190,6 +200,7 @@ impl Replica {
             snapshot: &snapshot,
             unused_keys: input.warmed.iter().flat_map(|warmed| &warmed.unused_keys).copied().collect(),
             releases_stopped: input.releases_stopped,
+            possible_copies: input.possible_copies,
             deferred: &input.deferred,
             lease: input.touch.as_ref().map(|touch| (&touch.lease, (touch.steady_ms)())),
             put_off: BTreeSet::new(),

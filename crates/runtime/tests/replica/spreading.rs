@@ -84,7 +84,8 @@ fn a_release_waits_for_a_spreading_failure_and_a_hold_does_not() {
         (site.order(&[release("A")]), site.order(&[hold("A", "H")]), site.order(&[revise("B")]));
     let answers = tick_while(&plant, &[&failure, &unrelated], &[&release, &other, &hold]);
     assert_eq!(answers[0], Answer::Waiting { unsettled: vec![0], deferred: Vec::new() });
-    assert_eq!(gists(&answers[1..]), ["accepted"; 2]);
+    assert_eq!(gists(&answers[1..]), ["accepted", "later"], "no order passes one about its part");
+    assert_eq!(gists(&tick_while(&plant, &[&failure, &unrelated], &[&hold])), ["accepted"]);
     admit(&far, own_ticks(&plant, &far));
     site.accept(&plant, &[lift("A", "H")]);
     assert_eq!(gists(&tick(&plant, vec![release])), ["open-finding"]);
@@ -142,7 +143,7 @@ fn an_order_that_needs_a_spreading_run_waits_and_is_not_rejected() {
         expecting(read(&plant, "A")["basis"].clone()),
         site.order(&[json!({ "kind": "dispose", "part": "A", "finding": finding, "verdict": "use-as-is" })]),
     ];
-    assert_eq!(gists(&tick_while(&plant, &[&spreading], &orders.each_ref())), ["waiting"; 3]);
+    orders.iter().for_each(|order| assert_eq!(gists(&tick_while(&plant, &[&spreading], &[order])), ["waiting"]));
     assert_eq!(gists(&tick(&plant, orders.into())), ["changed", "accepted", "accepted"]);
 }
 
@@ -173,13 +174,13 @@ fn a_release_waits_for_a_failure_that_is_deferred() {
         vec![verified(&plant, tablet.seal(Vec::new()).unwrap().unwrap().suffix.spool().clone())]
     });
     assert!(matches!(plant.admit(&shifts[1]).unwrap().outcomes[0], Admit::Deferred(_)));
-    let orders = vec![site.order(&[release("A")]), site.order(&[hold("A", "H"), lift("A", "H")])];
+    let orders = vec![site.order(&[hold("A", "H"), lift("A", "H")]), site.order(&[release("A")])];
     let answers = plant
         .tick(TickInput { deferred: shifts[1].iter().cloned().collect(), ..input(orders.clone()) })
         .unwrap()
         .answers;
     assert_eq!(
-        (&answers[0], gist(&answers[1])),
+        (&answers[1], gist(&answers[0])),
         (
             &Answer::Waiting { unsettled: Vec::new(), deferred: vec![twinlaw_exchange::name_of(&shifts[1][0])] },
             "accepted"
@@ -189,7 +190,7 @@ fn a_release_waits_for_a_failure_that_is_deferred() {
 
     // A suffix that goes without being admitted is no longer a reason to wait.
     let output = plant.tick(TickInput { deferred: shifts[0].drain(..).collect(), ..input(orders) }).unwrap();
-    assert_eq!(gist(&output.answers[0]), "accepted");
+    assert_eq!(gist(&output.answers[1]), "accepted");
 }
 
 #[test]
@@ -205,9 +206,9 @@ fn on_a_part_with_many_deferred_suffixes_only_a_hold_goes_ahead() {
         let deferred = deferred.iter().cloned().collect();
         plant.tick(TickInput { deferred, ..input(orders) }).unwrap().answers
     };
-    let orders = vec![site.order(&[lift("A", "none")]), site.order(&[hold("A", "H")])];
-    assert_eq!(gists(&answers(&shifts, orders.clone())), ["waiting", "accepted"]);
-    assert_eq!(gists(&answers(&shifts[1..], orders)), ["no-such-hold", "accepted"]);
+    let orders = vec![site.order(&[hold("A", "H")]), site.order(&[lift("A", "none")])];
+    assert_eq!(gists(&answers(&shifts, orders.clone())), ["accepted", "waiting"]);
+    assert_eq!(gists(&answers(&shifts[1..], orders)), ["accepted", "no-such-hold"]);
 }
 
 #[test]

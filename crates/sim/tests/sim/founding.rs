@@ -139,6 +139,7 @@ fn a_plant_serves_no_tablet_from_an_old_log_but_saves_what_it_brings() {
         let refusal = world.sync(tablet, first).unwrap_err();
         assert!(refusal.kind() == Code::Deferred && refusal.detail().contains("has not caught up"), "{refusal}");
         assert_eq!(world.status(tablet).unwrap().unsent, 0);
+        assert!(!world.status(connected).unwrap().exchange.peers.iter().any(|peer| peer.level));
 
         let pending = world.begin_sync(tablet, first);
         world.run_for(1_000);

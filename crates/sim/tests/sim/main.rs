@@ -12,6 +12,7 @@ mod hard_cases;
 mod in_touch;
 mod keepers;
 mod leaving;
+mod lines;
 mod overlapping;
 mod overload;
 mod recalls;

@@ -8,7 +8,7 @@ use super::reach::Neighbour;
 use super::{Holders, Tick};
 use crate::core::queue::Submitted;
 use crate::core::{Core, OrderAnswer};
-use crate::{Code, Decision, Error, Result, WaitingOrder};
+use crate::{Code, Decision, Error};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The longest that an answer waits for copies.
@@ -65,18 +65,13 @@ fn wanted(submitted: &Submitted) -> usize {
 }
 
 impl Core {
-    pub(in crate::core) fn check_copies_in_reach(&mut self, order: &WaitingOrder) -> Result<()> {
-        let Some(wanted) = order.min_copies().filter(|wanted| *wanted > 1) else { return Ok(()) };
-        if wanted as usize > self.possible_copies(|_| true) {
+    /// How many copies can be made now, if any of these orders asks for more than one.
+    pub(in crate::core) fn copies_in_reach(&mut self, orders: &[Submitted]) -> Option<u32> {
+        let wanted = orders.iter().map(wanted).max().filter(|wanted| *wanted > 1)?;
+        if wanted > self.possible_copies(|_| true) {
             self.look_at_plants();
         }
-        let possible = self.possible_copies(|_| true);
-        if wanted as usize <= possible {
-            return Ok(());
-        }
-        let detail =
-            format!("{wanted} copies were asked for, and only {possible} can be made now; the order was not taken");
-        Err(Error::new(Code::TooFewCopies, detail))
+        Some(self.possible_copies(|_| true) as u32)
     }
 
     /// How many copies could count, with only the plants that pass `test`.

@@ -3,6 +3,8 @@
 //! Holds go first and the rest in turn, but no order passes an earlier one that names the same part. Most orders go
 //! straight to a tick, which loads their lanes. One that needs much loading is *cold*: a job of its own warms it first,
 //! by a trial run, so that it holds up no other.
+//!
+//! An order that a tick cannot decide yet is *parked*. It stays first in its parts' lines until something wakes it.
 
 mod gathering;
 mod joins;
@@ -33,8 +35,11 @@ pub(super) const LARGE_ORDER_BYTES: usize = 32 << 10;
 /// orders are warm at once, or else one such order.
 const WARM_LARGE_BYTES_MAX: usize = 4 << 20;
 
+/// How often parked orders are searched for those whose clients have gone.
+const PARKED_LOOK_MS: u64 = 1_000;
+
 /// Numbers orders as they come.
-type Ticket = u64;
+pub(super) type Ticket = u64;
 
 pub(super) struct Submitted {
     pub order: WaitingOrder,
@@ -43,9 +48,7 @@ pub(super) struct Submitted {
     pub warmed: Option<Arc<Warmed>>,
     pub waited: bool,
     pub since_ms: u64,
-    /// When it first had to wait for other plants to be heard.
-    pub unheard_ms: Option<u64>,
-    /// The plant was out of touch during that wait.
+    /// It is a release, and the plant was out of touch while it waited.
     pub was_out_of_touch: bool,
     /// The spreading suffixes that were last hurried for it.
     pub hurried: Vec<LogPosition>,
@@ -59,6 +62,10 @@ impl Submitted {
         }
     }
 
+    fn first_stage(&self, warms_all: bool) -> Stage {
+        if self.warmed.is_none() && (self.is_large() || warms_all) { Stage::Cold } else { Stage::Ready }
+    }
+
     pub fn is_large(&self) -> bool {
         self.order.size_bytes() >= LARGE_ORDER_BYTES
     }
@@ -69,6 +76,7 @@ enum Stage {
     Cold,
     Warming,
     Ready,
+    Parked,
 }
 
 struct Entry {
@@ -76,6 +84,22 @@ struct Entry {
     stage: Stage,
     /// On how many of its parts an earlier order is queued.
     behind: usize,
+    /// It came in behind a parked order, so its wait says nothing of the plant's load.
+    is_stuck: bool,
+}
+
+impl Entry {
+    fn is_held_up(&self) -> bool {
+        self.stage == Stage::Parked || self.is_stuck
+    }
+
+    /// A large order is warm only at the front. Behind another, it could take up the room that the other needs.
+    fn settle(&mut self) {
+        self.is_stuck &= self.behind > 0;
+        if self.stage == Stage::Ready && self.behind > 0 && self.submitted.is_large() {
+            (self.stage, self.submitted.warmed) = (Stage::Cold, None);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -88,10 +112,12 @@ pub(super) struct Queue {
     due_holds: BTreeSet<Ticket>,
     /// The small orders that are cold, and the large ones.
     cold: [BTreeSet<Ticket>; 2],
+    held_up: BTreeSet<Ticket>,
+    look_ms: u64,
     warm_large_bytes: usize,
     tickets: Ticket,
     size_bytes: usize,
-    /// How many have a client.
+    /// How many have a client, and are not held up.
     asked: usize,
     /// Until then loading is slow, so it is done side by side and not by the tick.
     all_cold_until_ms: u64,
@@ -103,11 +129,16 @@ impl Queue {
         self.entries.len()
     }
 
+    /// How many orders are not held up.
+    pub fn moving(&self) -> usize {
+        self.entries.len() - self.held_up.len()
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
     }
 
-    /// How many of the orders came from clients.
+    /// How many orders from clients wait only for ticks to get to them.
     pub fn asked(&self) -> usize {
         self.asked
     }
@@ -121,31 +152,60 @@ impl Queue {
     }
 
     pub fn submit(&mut self, order: WaitingOrder, reply: Option<Reply<OrderAnswer>>, now_ms: u64) {
+        self.tickets += 1;
         let submitted = Submitted {
             order: order.came_at(now_ms),
             reply,
             warmed: None,
             waited: false,
             since_ms: now_ms,
-            unheard_ms: None,
             was_out_of_touch: false,
             hurried: Vec::new(),
-            ticket: 0,
+            ticket: self.tickets,
         };
-        self.resubmit(submitted, now_ms);
+        let stage = submitted.first_stage(self.warms_all(now_ms));
+        self.insert(submitted, stage);
     }
 
-    /// For an order that has waited elsewhere. It goes last.
-    pub fn resubmit(&mut self, submitted: Submitted, now_ms: u64) {
-        self.tickets += 1;
-        let is_cold = submitted.warmed.is_none() && (submitted.is_large() || self.warms_all(now_ms));
-        self.put_back(Submitted { ticket: self.tickets, ..submitted }, is_cold);
+    /// For an order that must wait. It gets its old place, and no tick takes it before [`Queue::wake`].
+    pub fn park(&mut self, mut submitted: Submitted) -> Ticket {
+        submitted.warmed = submitted.warmed.take().filter(|_| !submitted.is_large());
+        let ticket = submitted.ticket;
+        self.insert(submitted, Stage::Parked);
+        ticket
+    }
+
+    /// Gives the order, unless it has been dropped meanwhile.
+    pub fn wake(&mut self, ticket: Ticket, now_ms: u64) -> Option<&mut Submitted> {
+        let stage = self.entries.get(&ticket)?.submitted.first_stage(self.warms_all(now_ms));
+        self.change(ticket, |entry| entry.stage = stage);
+        self.entries.get_mut(&ticket).map(|entry| &mut entry.submitted)
+    }
+
+    /// Makes room for others, and lets those behind them go on. A hold is kept.
+    pub fn drop_abandoned(&mut self, now_ms: u64) {
+        if now_ms >= self.look_ms {
+            self.look_ms = now_ms + PARKED_LOOK_MS;
+            let is_abandoned = |ticket: &&Ticket| {
+                let Entry { submitted: Submitted { order, .. }, stage, .. } = &self.entries[*ticket];
+                order.is_abandoned() && !order.is_hold() && *stage != Stage::Warming
+            };
+            Vec::from_iter(self.held_up.iter().filter(is_abandoned).copied())
+                .into_iter()
+                .for_each(|it| drop(self.remove(it)));
+        }
     }
 
     /// For an order that a tick did not decide. It gets its old place.
     pub fn put_back(&mut self, submitted: Submitted, is_cold: bool) {
-        let (ticket, mut behind) = (submitted.ticket, 0);
-        for part in submitted.order.part_hashes().iter().copied() {
+        self.insert(submitted, if is_cold { Stage::Cold } else { Stage::Ready });
+    }
+
+    fn insert(&mut self, submitted: Submitted, stage: Stage) {
+        let (ticket, mut behind, mut is_stuck) = (submitted.ticket, 0, false);
+        for part in submitted.order.lines().iter().copied() {
+            let before = self.lines.range((part, 0)..(part, ticket)).next_back();
+            is_stuck |= before.is_some_and(|(_, before)| self.held_up.contains(before));
             match self.first_in_line(part) {
                 Some(first) if first < ticket => behind += 1,
                 Some(first) => self.change(first, |entry| entry.behind += 1),
@@ -154,8 +214,8 @@ impl Queue {
             self.lines.insert((part, ticket));
         }
         self.size_bytes += submitted.order.size_bytes();
-        self.asked += usize::from(submitted.reply.is_some());
-        let entry = Entry { submitted, stage: if is_cold { Stage::Cold } else { Stage::Ready }, behind };
+        let mut entry = Entry { submitted, stage, behind, is_stuck };
+        entry.settle();
         self.list(ticket, &entry, true);
         self.entries.insert(ticket, entry);
     }
@@ -168,8 +228,15 @@ impl Queue {
     fn list(&mut self, ticket: Ticket, entry: &Entry, is_added: bool) {
         let mark = |set: &mut BTreeSet<Ticket>| _ = if is_added { set.insert(ticket) } else { set.remove(&ticket) };
         let (order, is_large) = (&entry.submitted.order, entry.submitted.is_large());
-        if entry.stage == Stage::Cold {
-            return mark(&mut self.cold[usize::from(is_large)]);
+        if entry.is_held_up() {
+            mark(&mut self.held_up);
+        } else if entry.submitted.reply.is_some() {
+            self.asked = if is_added { self.asked + 1 } else { self.asked - 1 };
+        }
+        match entry.stage {
+            Stage::Cold if entry.behind == 0 || !is_large => return mark(&mut self.cold[usize::from(is_large)]),
+            Stage::Cold | Stage::Parked => return,
+            Stage::Warming | Stage::Ready => {}
         }
         if is_large && is_added {
             self.warm_large_bytes += order.size_bytes();
@@ -188,6 +255,7 @@ impl Queue {
         let mut entry = self.entries.remove(&ticket).expect("the sets follow the map");
         self.list(ticket, &entry, false);
         change(&mut entry);
+        entry.settle();
         self.list(ticket, &entry, true);
         self.entries.insert(ticket, entry);
     }
@@ -195,14 +263,14 @@ impl Queue {
     fn remove(&mut self, ticket: Ticket) -> Submitted {
         let entry = self.entries.remove(&ticket).expect("the sets follow the map");
         self.list(ticket, &entry, false);
-        for part in entry.submitted.order.part_hashes().iter().copied() {
+        for part in entry.submitted.order.lines().iter().copied() {
+            let was_first = self.first_in_line(part) == Some(ticket);
             self.lines.remove(&(part, ticket));
-            if let Some(next) = self.first_in_line(part).filter(|next| *next > ticket) {
+            if let Some(next) = self.first_in_line(part).filter(|_| was_first) {
                 self.change(next, |entry| entry.behind -= 1);
             }
         }
         self.size_bytes -= entry.submitted.order.size_bytes();
-        self.asked -= usize::from(entry.submitted.reply.is_some());
         entry.submitted
     }
 

@@ -55,23 +55,27 @@ fn one_very_large_order_is_warm_at_a_time_and_holds_up_no_small_one() {
 }
 
 #[test]
-fn each_parts_orders_are_decided_in_turn_however_they_are_warmed_and_put_back() {
+fn each_parts_orders_are_decided_in_turn_however_they_are_warmed_parked_and_put_back() {
     for seed in 0..50 {
         let (mut rng, mut queue) = (fastrand::Rng::with_seed(seed), Queue::default());
-        let (mut warming, mut last, mut decided) = (Vec::new(), BTreeMap::new(), 0);
-        for step in 0..2_000 {
+        let (mut warming, mut parked, mut last, mut decided) = (Vec::new(), Vec::new(), BTreeMap::new(), 0);
+        for step in 0..4_000 {
+            parked.extract_if(.., |_| rng.u8(..4) == 0).for_each(|ticket| _ = queue.wake(ticket, 0));
             if step < 300 {
                 let parts = [0, 1].map(|_| rng.u8(..12).to_string());
                 let (kind, padding) =
                     (["hold", "release"][rng.usize(..2)], LARGE_ORDER_BYTES * usize::from(rng.u8(..9) == 0));
-                queue.submit(order("key", kind, &[&parts[0], &parts[1]], padding), None, 0);
+                queue.submit(order("key", kind, &[&parts[0], &parts[1]], padding), Some(Box::new(drop)), 0);
             }
             warming.extend(queue.take_cold().into_iter().map(|(ticket, _)| ticket));
             queue.on_warmed(&Vec::from_iter(warming.extract_if(.., |_| rng.bool())), &Arc::default());
             let mut taken = queue.take(rng.usize(..8));
             for submitted in taken.split_off(rng.usize(..=taken.len())) {
                 let is_cold = submitted.warmed.is_none() && rng.bool();
-                queue.put_back(submitted, is_cold);
+                match rng.u8(..4) {
+                    0 => parked.push(queue.park(submitted)),
+                    _ => queue.put_back(submitted, is_cold),
+                }
             }
             for submitted in taken {
                 for part in submitted.order.part_hashes() {
@@ -80,6 +84,42 @@ fn each_parts_orders_are_decided_in_turn_however_they_are_warmed_and_put_back() 
                 decided += 1;
             }
         }
-        assert_eq!((decided, queue.lines.len(), queue.warm_large_bytes), (300, 0, 0), "seed {seed}");
+        assert_eq!((decided, queue.lines.len(), queue.warm_large_bytes, queue.asked), (300, 0, 0, 0), "seed {seed}");
     }
+}
+
+#[test]
+fn a_large_order_behind_a_parked_one_takes_no_room_from_it() {
+    let mut queue = Queue::default();
+    queue.submit(order("first", "release", &["A"], 3 << 20), None, 0);
+    let warm = |queue: &mut Queue| {
+        let tickets = Vec::from_iter(queue.take_cold().into_iter().map(|(ticket, _)| ticket));
+        queue.on_warmed(&tickets, &Arc::default());
+    };
+    warm(&mut queue);
+    let first = queue.take(8).remove(0);
+    queue.submit(order("second", "hold", &["A"], 3 << 20), None, 0);
+    warm(&mut queue);
+    let ticket = queue.park(first);
+    queue.submit(order("third", "hold", &["A"], 0), Some(Box::new(drop)), 0);
+    assert!(queue.take_cold().is_empty() && queue.take(8).is_empty());
+    queue.wake(ticket, 0);
+    for expected in [&["first"][..], &["second", "third"]] {
+        warm(&mut queue);
+        assert_eq!(keys(&queue.take(8)), expected);
+    }
+}
+
+#[test]
+fn a_parked_order_whose_client_has_gone_gives_up_its_place() {
+    let (mut queue, client) = (Queue::default(), Arc::new(()));
+    queue.submit(order("gone", "release", &["A"], 0).for_client(&client), Some(Box::new(drop)), 0);
+    let gone = queue.take(8).remove(0);
+    let ticket = queue.park(gone);
+    queue.submit(order("hold", "hold", &["A"], 0), Some(Box::new(drop)), 0);
+    assert_eq!((queue.asked(), queue.moving()), (0, 0));
+    drop(client);
+    queue.drop_abandoned(0);
+    assert_eq!(keys(&queue.take(8)), ["hold"]);
+    assert!(queue.wake(ticket, 0).is_none());
 }

@@ -1,0 +1,13 @@
+# A release missed plants that had joined
+
+The tester `known`, a model, showed this listed limit on real processes. In a split of two and two, a fifth plant joined one side and made a majority there. The other side still released.
+
+**Cause.** Half of the plants were enough both to release and to take in a plant.
+
+**Fix.** A plant that may be joining needs over half. Any half that releases then has a plant that knows of it.
+
+**Test.** `in_touch::no_plant_joins_one_half_of_a_split_fleet`. The test of joining a fleet of two beside a dead plant demanded this very fault. It now joins a fleet of three, and a second test keeps its check of copies.
+
+**Cost.** No plant joins during an even split, or joins a fleet of two while one is down.
+
+**What else was tried.** A strict majority for releases would not have been enough, since each side could take in plants of its own.
