@@ -46,7 +46,7 @@ class _Share:
 
 def _parsed(order: Id, index: int, part: str, stored: Tree) -> Step:
     fields = cbor.decode(cbor.encode(["", "", [stored], order, [index]]))
-    return submissions.parse(Record(fields), part, schema=2).steps[0]
+    return submissions.parse(Record(fields), part, schema=3).steps[0]
 
 
 def shares(
@@ -82,7 +82,7 @@ def shares(
             if isinstance(judged, Rejection):
                 rejection = judged
             elif judged is not None:
-                written[lane].copies.append(Copy(step, judged, at))
+                written[lane].copies.append(Copy(step, judged, at, states[lane].laws))
             if lane in (part, assembly) or not isinstance(judged, Rejection | None):
                 written[lane].indexes.append(index)
                 written[lane].reads |= reads
@@ -98,7 +98,7 @@ def shares(
         named = [
             [part, states[part].cursor.basis, part in written] for part in sorted(others - {lane})
         ]
-        outcomes = [[_OUTCOMES.index(type(out)), *astuple(out)] for _, out, _ in share.copies]
+        outcomes = [[_OUTCOMES.index(type(out)), *astuple(out)] for _, out, *_ in share.copies]
         verdict = rejection and astuple(rejection)
         receipt = record(8, at, "test", outcomes, None, named or None, verdict, allow_stale or None)
         found[lane] = [[7, key, "quality", stored, *several], receipt]

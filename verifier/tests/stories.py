@@ -16,12 +16,13 @@ from twinlaw_verifier.format.runs import Run
 from twinlaw_verifier.format.submissions import Submission
 from twinlaw_verifier.laws.cursors import Cursor
 from twinlaw_verifier.laws.evidence import patches_of
+from twinlaw_verifier.laws.gauges import RECALLS
 from twinlaw_verifier.laws.states import State
 
 from .drafts import Draft, Pack, Tree
 from .plant import record, shares
 
-PARTS = ["A", "B", "C", "D", "E", "F"]
+PARTS = ["A", "B", "C", "D", "E", "F", RECALLS]
 GAUGES = ["G", "G", "G", "H"]
 # Few, so that the times of values, voids and the ends of recalls often tie.
 TIMES = [0, 1, 1000, 1001]
@@ -74,7 +75,7 @@ def _promise(state: State, parts: list[str]) -> list[float]:
     return [
         1 if revised else 30,
         0.5,
-        10 if effects.open_holds() else 0.1,
+        10 if effects.open_holds(state.laws) else 0.1,
         15 if evidence.open_findings else 1 if evidence.findings else 0.1,
         0.5,
         5 if revised else 0.2,
@@ -99,6 +100,7 @@ class Story:
         self.laws = random.choice([[1], [2], [3], [3], [1, 2], [2, 3], [1, 2, 3]])
         self.values = random.choice([[*VALUES[:4], *VALUES], VALUES[:4]])
         self.verdicts = random.choice([[None] * 5 + [0, 0, 1], [None, 0], [None, 0, 0, 0]])
+        self.keyed_chance = random.choice([0, 0.3, 0.9])
         self.shared_id_chance = random.choice([0, 0, 0.2, 0.6])
         self.orders: list[tuple[Id | None, str, list[tuple[str, Tree, Basis | None]]]] = []
 
@@ -106,6 +108,8 @@ class Story:
         random = self.random
         theme = random.choice(THEMES)
         parts = PARTS[: theme.lanes]
+        if theme.lanes == 1 and random.random() < 0.3:
+            parts = [RECALLS]
         patch_weights = theme.patches or [6, *(random.choice([0, 0, 1]) for _ in range(6))]
         sync_chance = theme.sync_chance or random.choice([0.15, 0.4, 0.8])
         patch_chance = theme.patch_chance
@@ -167,11 +171,16 @@ class Story:
             *effects.ended_releases(),
             *self._some([*effects.changes]),
         ]
-        seen += filter(None, (voiding.mark for voiding in state.evidence.voidings.values()))
+        for gauge in effects.gauges.voids:
+            for voiding in (effects.gauges.voiding(gauge, laws) for laws in (2, 3)):
+                seen += filter(None, [voiding.mark, *sorted(voiding.ends_to_see)])
         pick = self.random.choice
+        nonce = pick(self.lives)
+        if self.random.random() < self.keyed_chance:
+            seen.append(nonce + bytes([pick([0, 0, 0, 1])]) + bytes(22) + bytes([pick([0, 0, 1])]))
         kinds = self.random.choices(range(7), weights, k=self.random.randint(1, 3))
         patches = [record(kind, pick(TIMES), None, *self._patch(kind, state)) for kind in kinds]
-        self._write(writer, state, pick(self.lives), self._some(seen), patches)
+        self._write(writer, state, nonce, self._some(seen), patches)
 
     def _patch(self, kind: int, state: State) -> Tree:
         pick = self.random.choice
@@ -206,7 +215,7 @@ class Story:
         own_fields: list[Tree] = [
             [pick("12"), pick(list(self.plans))],
             [pick(["H1", "H2"]), pick("xy")],
-            [pick(["H1", *(id.hex() for id in state.effects.open_holds())])],
+            [pick(["H1", *(id.hex() for id in state.effects.open_holds(state.laws))])],
             [finding, pick([0, 0, 1, 1, 2, 4, 4, 3]), None],
             pick([["", [measurement], None], [text, None, gauge]]),
             [pick([None, "CoC-1", "CoC-2"])],
@@ -218,6 +227,8 @@ class Story:
             [gauge, text],
             [text, gauge, some_id, pick([None, None, *TIMES])],
         ]
+        if kind == 12 and state.laws >= 3 and self.random.random() < 0.4:
+            return [13, text, gauge, some_id, pick(TIMES)]
         return [kind, *own_fields[kind]]
 
     def _order(self, writer: Id, parts: list[str], weights: list[int]) -> None:
@@ -226,7 +237,9 @@ class Story:
         kinds = range(KINDS_IN_SCHEMA[laws])
         states = {part: self._state(writer, part, laws) for part in parts}
         retries = [
-            each for each in self.orders[-3:] if all(own[0] in kinds for _, own, _ in each[2])
+            each
+            for each in self.orders[-3:]
+            if laws >= 3 or all(own[0] in kinds for _, own, _ in each[2])
         ]
         if retries and random.random() < 0.25:
             order = random.choice(retries)

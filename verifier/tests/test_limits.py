@@ -96,7 +96,9 @@ SCHEMAS: dict[str, tuple[Tree, Tree, list[int]]] = {
     "void-for-a-recall": ([12, "", "G", ORDER, 253_370_764_799_999], [[[4]]], [2, 3]),
     "void-before-the-year-9999": ([12, "", "G", ORDER, 253_370_764_800_000], [[[4]]], []),
     "void-for-no-recall": ([12, "", "G"], [[[4]]], []),
-    "unknown-step": ([13, "G", ""], [[[7]]], []),
+    "void-for-an-end-to-be-seen": ([13, "", "G", ORDER, 0], [[[4]]], [3]),
+    "void-for-no-end-to-be-seen": ([13, "", "G", ORDER], [[[4]]], []),
+    "unknown-step": ([14, "G", ""], [[[7]]], []),
 }
 
 

@@ -105,15 +105,15 @@ impl Item {
     pub(crate) fn skim(
         r: &mut Reader<'_>,
         sealer: Option<WriterId>,
-        visit: impl FnOnce(WriterId, &str, &[u8]),
+        visit: impl FnOnce(WriterId, &Header, &[u8]),
     ) -> Result<(), Invalid> {
         let mut own = r.clone();
         if let (2, 0, Some(writer)) = (own.array()?, own.uint()?, sealer) {
             let mut run = Reader::new(own.bytes()?);
-            visit(writer, &Header::decode(&mut run)?.part, run.rest());
+            visit(writer, &Header::decode(&mut run)?, run.rest());
             *r = own;
         } else if let Some(run) = Item::decode(r, None)?.run() {
-            visit(run.writer(), run.part(), run.entry_bytes());
+            visit(run.writer(), run.header(), run.entry_bytes());
         }
         Ok(())
     }

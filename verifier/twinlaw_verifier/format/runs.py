@@ -29,7 +29,7 @@ Body: TypeAlias = Patch | Submission | Receipt | Join
 
 @dataclass(frozen=True)
 class Entry:
-    """`nonce` and `seen` are from its run's header. `first` says whether it starts that run."""
+    """`nonce`, `seen` and `call_mark` are from its run's header. `index` is its place there."""
 
     id: Id
     height: int
@@ -37,7 +37,8 @@ class Entry:
     writer: Id
     nonce: bytes
     seen: frozenset[Id]
-    first: bool
+    call_mark: Id | None
+    index: int
     body: Body
 
     @property
@@ -83,6 +84,7 @@ def parse(writer: Id, data: bytes) -> Run:
         parents = fields.basis(parents_value)
         require(len(parents) <= PARENTS_MAX, "too many parents")
         seen = frozenset(fields.ids(seen_value))
+        mark = min((id for id in seen if id[:8] == nonce and id[16:28] == bytes(12)), default=None)
 
     hasher = hashlib.sha256(hashes.prefix("e") + writer + cbor.encode(header))
     found: list[Entry] = []
@@ -94,7 +96,8 @@ def parse(writer: Id, data: bytes) -> Run:
             hasher.update(data[start : reader.offset])
             height = 1 + max((parent.height for parent in parents), default=0)
             require(height <= HEIGHT_MAX, "its height is past the limit")
-        found.append(Entry(hasher.digest(), height, parents, writer, nonce, seen, not found, body))
+        id = hasher.digest()
+        found.append(Entry(id, height, parents, writer, nonce, seen, mark, len(found), body))
         parents = (found[-1].position,)
     role = _role([entry.body for entry in found])
     require(schema == 1 or isinstance(found[0].body, Submission), "only orders have later schemas")

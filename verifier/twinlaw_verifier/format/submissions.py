@@ -41,6 +41,7 @@ class Void:
     gauge: str | None
     recall: Id | None = None
     before: int | None = None
+    must_be_seen: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -206,5 +207,7 @@ def _action(record: Record, schema: int) -> Action:
             return EndRecall(take(name), take(prose))
         case 12 if schema >= 2:
             return Void(take(prose), None, take(name), take(fields.b32), maybe(time))
+        case 13 if schema >= 3:
+            return Void(take(prose), None, take(name), take(fields.b32), take(time), True)
         case kind:
             raise Refusal(f"schema {schema} has no step of kind {kind}")

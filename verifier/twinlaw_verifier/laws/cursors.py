@@ -9,6 +9,7 @@ from ..format.plans import Plan
 from ..format.receipts import Receipt
 from ..format.runs import Entry
 from .bags import Bags
+from .calls import Calls
 from .effects import Copy, Effects, copies
 from .thinning import Thinning
 
@@ -28,6 +29,7 @@ class Cursor:
         self.basis: Basis = ()
         self.patches: dict[Id, Entry] = {}
         self.effects = Effects(part)
+        self.calls = Calls()
         self.thinning = Thinning(self.patches)
         self._cut = Cut(lane)
         self._flags = Bags[str, Id]()
@@ -63,7 +65,8 @@ class Cursor:
                 self.patches[entry.id] = entry
             else:
                 del self.patches[entry.id]
-            self.thinning.patch_changed(entry, sign)
+            self.calls.change(entry, sign)
+            self.thinning.patch_changed(entry, sign, is_copy=len(self.calls.copies(entry)) > 1)
             content = entry.body.content
             if isinstance(content, Flag) and content.ref is not None:
                 self._flags.change(content.ref, entry.id, sign)

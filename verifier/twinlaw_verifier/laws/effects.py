@@ -32,24 +32,25 @@ from ..format.submissions import (
     Void,
 )
 from .bags import Bag, Bags, keep_if
-from .gauges import Gauges
+from .gauges import RECALLS, End, Gauges
 from .registers import Register
 
 NEEDS_ANSWER = {Disposition.REWORK, Disposition.REPAIR}
 
 
 class Copy(NamedTuple):
-    """`at` is its receipt's."""
+    """`at` and `laws` are its receipt's."""
 
     step: Step
     outcome: Outcome
     at: int
+    laws: int
 
 
 def copies(receipt: Receipt) -> list[Copy]:
     """The steps that have outcomes. In a rejected order, those are the first few."""
     passed = zip(receipt.submission.steps, receipt.outcomes, strict=False)
-    return [Copy(step, outcome, receipt.at) for step, outcome in passed]
+    return [Copy(step, outcome, receipt.at, receipt.laws) for step, outcome in passed]
 
 
 @dataclass(frozen=True)
@@ -80,6 +81,7 @@ class Effects:
         self.placement = Register[str | None]()
         self.moves = defaultdict[str, Register[bool]](Register)
         self.components: set[str] = set()
+        self.doubtful_components: set[str] = set()
         self.scrapped = Bag[Id]()
         self.voided = Bag[Id]()
         self.gauges = Gauges()
@@ -89,7 +91,10 @@ class Effects:
         self.cleared = Bag[Id]()
         self._dispositions = defaultdict[Id, Register[Disposition]](Register)
         self._holds = Bags[Id, tuple[Hold, Held]]()
-        self._lifted = Bag[Id]()
+        self._lifts = Bags[Id, Id]()
+        self._lifted = Bags[Id, Id]()
+        self._split_lifts: set[Id] = set()
+        self._disposed = Bags[Id, Id]()
         self._open_holds: dict[Id, tuple[str, str]] = {}
         self._open_by_ref = Bags[str, Id]()
         self._ended = Bag[Id]()
@@ -105,11 +110,14 @@ class Effects:
             self._holds.change(step.id, (action, outcome), sign)
             self._settle_hold(step.id)
         elif isinstance(outcome, Lifted):
-            self._lifted.change([outcome.hold], sign)
+            self._lifts.change(outcome.hold, step.id, sign)
+            self._lifted.change(step.id, outcome.hold, sign)
+            keep_if(self._split_lifts, step.id, len(self._lifted[step.id]) > 1)
             self._settle_hold(outcome.hold)
         elif isinstance(action, Dispose) and isinstance(outcome, Disposed):
             register = self._dispositions[outcome.finding]
             register.change(step.id, action.verdict, outcome.replaces, sign)
+            self._disposed.change(step.id, outcome.finding, sign)
             if action.verdict is Disposition.SCRAP:
                 self.scrapped.change([outcome.finding], sign)
             if action.verdict in NEEDS_ANSWER:
@@ -118,7 +126,9 @@ class Effects:
         elif isinstance(action, Void):
             self.voided.change(action.measurements or (), sign)
             if action.gauge is not None:
-                self.gauges.voids.change(action.gauge, (step.id, action, copy.at), sign)
+                self.gauges.voids.change(action.gauge, (step.id, action, copy.at, copy.laws), sign)
+            if self.part == RECALLS and copy.laws >= 3:
+                self.gauges.put_back(action, sign)
         elif isinstance(action, Release) and isinstance(outcome, Released):
             self.releases.change(step.id, (action, outcome), outcome.replaces, sign)
             self._covered.change(outcome.covers, sign)
@@ -130,7 +140,7 @@ class Effects:
         elif isinstance(action, Recall):
             self.gauges.begin_recall(step.id, action, sign)
         elif isinstance(outcome, RecallsEnded):
-            self.gauges.end_recalls(outcome.recalls, copy.at, sign)
+            self.gauges.end_recalls(outcome.recalls, End(copy.at, copy.laws >= 3), sign)
         else:
             assert isinstance(action, Install | Remove) and isinstance(outcome, Moved)
             self._move(
@@ -143,7 +153,9 @@ class Effects:
             return
         moves = self.moves[step.part]
         moves.change(step.id, assembly == self.part, outcome.replaces, sign)
-        keep_if(self.components, step.part, any(all(moves.copies[id]) for id in moves.standing))
+        installs = [id for id in moves.standing if all(moves.copies[id])]
+        keep_if(self.components, step.part, bool(installs))
+        keep_if(self.doubtful_components, step.part, any(map(moves.is_replaced, installs)))
         self._count_as_change(step.id, outcome.ends, sign)
 
     def _count_as_change(self, effect: Id, ends: Iterable[Id], sign: int) -> None:
@@ -158,9 +170,21 @@ class Effects:
     def _settle_hold(self, id: Id) -> None:
         if id in self._open_holds:
             self._open_by_ref.change(self._open_holds.pop(id)[0], id, -1)
-        if id in self._holds and id not in self._lifted:
-            self._open_holds[id] = min((hold.ref, hold.text) for hold, _ in self._holds[id])
+        if id in self._holds and id not in self._lifts:
+            self._open_holds[id] = self._hold(id)
             self._open_by_ref.change(self._open_holds[id][0], id, 1)
+
+    def _hold(self, id: Id) -> tuple[str, str]:
+        return min((hold.ref, hold.text) for hold, _ in self._holds[id])
+
+    def _reopened(self, laws: int) -> dict[Id, tuple[str, str]]:
+        """The holds whose lifts are all split."""
+        lifted = (id for lift in self._split_lifts for id in self._lifted[lift] if laws >= 3)
+        return {
+            id: self._hold(id)
+            for id in lifted
+            if id in self._holds and self._split_lifts.issuperset(self._lifts[id])
+        }
 
     def revision(self, effect: Id) -> tuple[str, Id]:
         """Its name and its plan's id."""
@@ -189,13 +213,14 @@ class Effects:
     def uncovered_changes(self) -> tuple[Id, ...]:
         return tuple(sorted(self._uncovered))
 
-    def disputed(self) -> list[Id]:
-        """The ids whose standing dispositions differ, whether or not they are findings."""
-        return sorted(filter(self.is_disputed, self._dispositions))
+    def disputed(self, laws: int) -> list[Id]:
+        """The ids whose standing dispositions differ or are split, findings or not."""
+        return sorted(id for id in self._dispositions if self.is_disputed(id, laws))
 
-    def is_disputed(self, finding: Id) -> bool:
-        verdicts = set(self.standing_dispositions(finding).values())
-        return finding not in self.scrapped and len(verdicts) > 1
+    def is_disputed(self, finding: Id, laws: int) -> bool:
+        standing = self.standing_dispositions(finding)
+        is_split = laws >= 3 and any(len(self._disposed[id]) > 1 for id in standing)
+        return finding not in self.scrapped and (len(set(standing.values())) > 1 or is_split)
 
     def standing_dispositions(self, finding: Id) -> dict[Id, Disposition]:
         if (register := self._dispositions.get(finding)) is None:
@@ -210,19 +235,26 @@ class Effects:
         assemblies = map(self.assembly, self.placement.standing)
         return {assembly for assembly in assemblies if assembly is not None}
 
+    def installs(self, *, replaced: bool) -> set[str]:
+        """The assemblies of the standing installs that some move lists, or of the others."""
+        placement = self.placement
+        chosen = (id for id in placement.standing if placement.is_replaced(id) == replaced)
+        return {assembly for assembly in map(self.assembly, chosen) if assembly is not None}
+
     def pieces(self) -> list[tuple[Id, Id]]:
         """Each pair of a run and a writer."""
         return sorted({(run, piece.writer) for piece in self._pieces for run in piece.runs})
 
-    def is_open_hold(self, id: Id) -> bool:
-        return id in self._open_holds
+    def is_open_hold(self, id: Id, laws: int) -> bool:
+        return id in self._open_holds or id in self._reopened(laws)
 
-    def open_holds(self) -> dict[Id, HoldValue]:
+    def open_holds(self, laws: int) -> dict[Id, HoldValue]:
         holds = {}
-        for id, (ref, text) in sorted(self._open_holds.items()):
+        for id, (ref, text) in sorted((self._open_holds | self._reopened(laws)).items()):
             saw = frozenset.intersection(*(frozenset(held.ended) for _, held in self._holds[id]))
             holds[id] = HoldValue(ref, text, saw)
         return holds
 
-    def open_holds_with_ref(self, ref: str) -> list[Id]:
-        return list(self._open_by_ref[ref])
+    def open_holds_with_ref(self, ref: str, laws: int) -> list[Id]:
+        reopened = (id for id, (its_ref, _) in self._reopened(laws).items() if its_ref == ref)
+        return [*self._open_by_ref[ref], *reopened]

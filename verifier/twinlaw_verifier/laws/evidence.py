@@ -52,6 +52,7 @@ class Evidence:
 
     def __init__(self, cursor: Cursor, laws: int, patches: Mapping[Id, Entry]) -> None:
         self._patches = patches
+        self._cursor = cursor
         self._effects = cursor.effects
         self._plans = cursor.plans
         self._laws = laws
@@ -60,6 +61,11 @@ class Evidence:
     @cached_property
     def _entries(self) -> list[Entry]:
         return sorted(self._patches.values(), key=lambda entry: entry.position)
+
+    def copies(self, entry: Entry) -> list[Entry]:
+        """With the patch itself. Laws 1 and 2 know of no others."""
+        ids = self._cursor.calls.copies(entry) if self._laws >= 3 else [entry.id]
+        return [self._cursor.patches[id] for id in ids]
 
     def measure(self, id: Id) -> Measure | None:
         found = patches_of(filter(None, [self._patches.get(id)]), Measure)
@@ -71,26 +77,43 @@ class Evidence:
         return {gauge: gauges.voiding(gauge, self._laws) for gauge in gauges.voids}
 
     @cached_property
-    def measurements(self) -> list[Measurement]:
-        corrections = defaultdict[Id, list[Correct]](list)
-        for _, correct in patches_of(self._entries, Correct):
-            corrections[correct.target].append(correct)
-        return [
-            self._corrected(entry, measure, corrections[entry.id])
-            for entry, measure in patches_of(self._entries, Measure)
-        ]
+    def _corrections(self) -> defaultdict[Id, list[tuple[Entry, Correct]]]:
+        """By target."""
+        corrections = defaultdict[Id, list[tuple[Entry, Correct]]](list)
+        for entry, correct in patches_of(self._entries, Correct):
+            corrections[correct.target].append((entry, correct))
+        return corrections
 
-    def _corrected(self, entry: Entry, own: Measure, corrections: list[Correct]) -> Measurement:
+    @cached_property
+    def measurements(self) -> list[Measurement]:
+        return [self._corrected(entry, own) for entry, own in patches_of(self._entries, Measure)]
+
+    def _corrected(self, entry: Entry, own: Measure) -> Measurement:
         value, verdict = own.value, own.verdict
-        for fix in filter(is_fix, corrections):
+        fixes = [fix for _, fix in self._corrections[entry.id] if is_fix(fix)]
+        for fix in fixes:
             value = value if fix.value is None else fix.value
             verdict = fix.verdict
-        fate = self._fate(entry, own, corrections)
-        return Measurement(entry, own, value, verdict, fate, any(map(is_fix, corrections)))
+        return Measurement(entry, own, value, verdict, self._shared_fate(entry, own), bool(fixes))
 
-    def _fate(self, entry: Entry, own: Measure, corrections: list[Correct]) -> Fate:
+    def _shared_fate(self, entry: Entry, own: Measure) -> Fate:
+        if len(copies := self.copies(entry)) == 1:
+            return self._fate(entry, own)
+        fixed = [
+            (fix.position, copy.id)
+            for copy in copies
+            for fix, correct in self._corrections[copy.id]
+            if is_fix(correct)
+        ]
+        first = min(copies, key=lambda copy: copy.position)
+        if entry.id != (max(fixed)[1] if fixed else first.id):
+            return Fate.REPEAT
+        fates = (self._fate(copy, measure) for copy, measure in patches_of(copies, Measure))
+        return min(fates, key=lambda fate: fate.value)
+
+    def _fate(self, entry: Entry, own: Measure) -> Fate:
         assert isinstance(entry.body, Patch)
-        if not all(map(is_fix, corrections)):
+        if not all(is_fix(correct) for _, correct in self._corrections[entry.id]):
             return Fate.WITHDRAWN
         if entry.id in self._effects.voided:
             return Fate.VOIDED_BY_ID
@@ -203,7 +226,7 @@ class Evidence:
         entry, own, effects = measurement.entry, measurement.own, self._effects
         may_answer = any(map(effects.needs_answer.__contains__, entry.seen))
         special = measurement.is_fixed or entry.id in self.findings or may_answer
-        if special or measurement.fate is not Fate.COUNTS:
+        if special or len(self.copies(entry)) > 1 or measurement.fate is not Fate.COUNTS:
             return None
         plans = (self._plans[id] for id in effects.plans_named(entry.seen))
         named = filter(None, (plan.lines.get(own.characteristic) for plan in plans))
@@ -214,11 +237,18 @@ class Evidence:
     def open_findings(self) -> dict[Id, Finding]:
         return {id: finding for id, finding in self.findings.items() if self._is_open(finding)}
 
+    def is_left_to_a_copy(self, id: Id) -> bool:
+        entry, disposed = self._cursor.patches[id], self._effects.standing_dispositions
+        return not disposed(id) and any(
+            disposed(copy.id) or (copy.position < entry.position and self._finding(copy))
+            for copy in self.copies(entry)
+        )
+
     def _is_open(self, finding: Finding) -> bool:
-        if finding.entry.id in self._effects.scrapped:
+        if finding.entry.id in self._effects.scrapped or self.is_left_to_a_copy(finding.entry.id):
             return False
         standing = self._effects.standing_dispositions(finding.entry.id)
-        if not standing or self._effects.is_disputed(finding.entry.id):
+        if not standing or self._effects.is_disputed(finding.entry.id, self._laws):
             return True
         return any(
             verdict in NEEDS_ANSWER and not self._is_answered(finding, effect)
@@ -238,7 +268,8 @@ class Evidence:
         """For each id, the measurements that saw it and can answer, in a group for each `seen`."""
         by_sight = defaultdict[frozenset[Id], list[Measurement]](list)
         for measurement in filter(self._can_answer, self.measurements):
-            by_sight[measurement.entry.seen].append(measurement)
+            sights = (copy.seen for copy in self.copies(measurement.entry))
+            by_sight[frozenset.intersection(*sights)].append(measurement)
         found: dict[Id, list[dict[str, list[Measurement]]]] = {}
         for seen, measurements in by_sight.items():
             group = _by_characteristic(measurements)

@@ -1,26 +1,46 @@
 """A lane's voids of gauges, and its recalls: laws.md, "Measurements" and "Recalling a gauge"."""
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Collection, Iterable
 from functools import reduce
 from operator import xor
 from typing import NamedTuple
 
+from ..format import hashes
 from ..format.fields import Id
 from ..format.runs import Entry
 from ..format.submissions import Recall, Void
 from .bags import Bags, keep_if
+
+RECALLS = "twinlaw/recalls"
+
+
+class End(NamedTuple):
+    at: int
+    must_be_seen: bool
+
+
+def _ends(void: Void) -> list[End]:
+    return [] if void.before is None else [End(void.before, bool(void.must_be_seen))]
+
+
+def _end(ends: Collection[End]) -> End:
+    """The one that holds among several of one recall."""
+    return min((end for end in ends if end.must_be_seen), default=max(ends))
 
 
 class Voiding(NamedTuple):
     """What all the voids of one gauge come to. `mark` is None if none of them is plain."""
 
     mark: Id | None
+    ends_to_see: frozenset[Id]
     recalled: bool
     cut_off: int | None
     text: str
 
     def strikes(self, measurement: Entry, at: int) -> bool:
         unseen = self.mark is not None and self.mark not in measurement.seen
+        unseen = unseen or not self.ends_to_see <= measurement.seen
         return unseen or self.recalled or (self.cut_off is not None and at < self.cut_off)
 
 
@@ -31,38 +51,56 @@ class RecallValue(NamedTuple):
 
 
 class Gauges:
-    """`voids` has each copy's effect id, step and time, by gauge."""
+    """`voids` has each copy's effect id, step, time and laws, by gauge."""
 
     def __init__(self) -> None:
-        self.voids = Bags[str, tuple[Id, Void, int]]()
+        self.voids = Bags[str, tuple[Id, Void, int, int]]()
         self._recalls = Bags[Id, Recall]()
-        self._ends = Bags[Id, int]()
+        self._ends = Bags[Id, End]()
         self._open: set[Id] = set()
 
     def voiding(self, gauge: str, laws: int) -> Voiding:
         """The gauge must have a void."""
         voids = self.voids[gauge]
-        plain = [(id, at) for id, void, at in voids if void.recall is None]
-        mark = reduce(xor, {int.from_bytes(id, "big") for id, _ in plain}, 0)
-        named = {void.recall for _, void, _ in voids if void.recall is not None}
-        ended = {void.recall for _, void, _ in voids if void.before is not None}
-        times = [void.before for _, void, _ in voids if void.before is not None]
+        plain = defaultdict[Id, list[tuple[int, int]]](list)
+        ends = defaultdict[Id, list[End]](list)
+        for id, void, at, made_by in voids:
+            if void.recall is None:
+                plain[id].append((at, made_by))
+            else:
+                ends[void.recall] += _ends(void)
+        mark = reduce(xor, (int.from_bytes(id, "big") for id in plain), 0).to_bytes(32, "big")
+        is_new = (all(made_by >= 3 for _, made_by in copies) for copies in plain.values())
+        if laws >= 3 and len(plain) > 1 and any(is_new):
+            mark = hashes.of_bytes("x", mark + len(plain).to_bytes(8, "big"))
+        ended = {id: _end(found) for id, found in ends.items() if found}
+        times = [end.at for end in ended.values()]
         if laws >= 2:
-            times += [at for _, at in plain]
+            times += [(min if laws >= 3 else max)(copies)[0] for copies in plain.values()]
         return Voiding(
-            mark=mark.to_bytes(32, "big") if plain else None,
-            recalled=bool(named - ended),
+            mark=mark if plain else None,
+            ends_to_see=frozenset(
+                id for id, end in ended.items() if end.must_be_seen and laws >= 3
+            ),
+            recalled=len(ended) < len(ends),
             cut_off=max(times, default=None),
-            text=max((at, void.text) for _, void, at in voids)[1],
+            text=max((at, void.text) for _, void, at, _ in voids)[1],
         )
+
+    def put_back(self, void: Void, sign: int) -> None:
+        """What a void that was made under laws 3 does in the lane of the recalls."""
+        if void.recall is not None and void.gauge is not None:
+            self.begin_recall(void.recall, Recall(void.gauge, void.text), sign)
+            for end in _ends(void):
+                self.end_recalls([void.recall], end, sign)
 
     def begin_recall(self, id: Id, recall: Recall, sign: int) -> None:
         self._recalls.change(id, recall, sign)
         self._settle(id)
 
-    def end_recalls(self, ids: Iterable[Id], at: int, sign: int) -> None:
+    def end_recalls(self, ids: Iterable[Id], end: End, sign: int) -> None:
         for id in ids:
-            self._ends.change(id, at, sign)
+            self._ends.change(id, end, sign)
             self._settle(id)
 
     def _settle(self, id: Id) -> None:
@@ -70,7 +108,7 @@ class Gauges:
 
     def _recall(self, id: Id) -> RecallValue:
         gauge, text = min((recall.gauge, recall.text) for recall in self._recalls[id])
-        return RecallValue(gauge, text, max(self._ends[id], default=None))
+        return RecallValue(gauge, text, _end(self._ends[id]).at if id in self._ends else None)
 
     def recalls(self) -> dict[Id, RecallValue]:
         return {id: self._recall(id) for id in sorted(self._recalls)}

@@ -11,6 +11,9 @@ from ..format.runs import Entry
 
 
 class Fate(Enum):
+    """The first that applies."""
+
+    REPEAT = auto()
     WITHDRAWN = auto()
     VOIDED_BY_ID = auto()
     VOIDED_BY_GAUGE = auto()

@@ -3,6 +3,7 @@
 import re
 from collections import deque
 from collections.abc import Callable, Collection, Iterable
+from functools import partial
 from typing import TypeAlias, assert_never
 
 from ..format.fields import Basis, Id
@@ -88,8 +89,9 @@ def _outcome(step: Step, state: State, lane: str, read: Read) -> Outcome | None:
         case Hold():
             return Held(effects.ended_releases())
         case Lift():
-            by_ref = effects.open_holds_with_ref
-            return Lifted(_resolve(action.hold, effects.is_open_hold, by_ref, Reason.NO_SUCH_HOLD))
+            is_open = partial(effects.is_open_hold, laws=state.laws)
+            by_ref = partial(effects.open_holds_with_ref, laws=state.laws)
+            return Lifted(_resolve(action.hold, is_open, by_ref, Reason.NO_SUCH_HOLD))
         case Dispose():
             return _dispose(action, state)
         case Void():
@@ -101,7 +103,7 @@ def _outcome(step: Step, state: State, lane: str, read: Read) -> Outcome | None:
         case Install():
             return _moved(state, action.assembly, _install(action, state, read), lane, read)
         case Remove():
-            return _moved(state, action.assembly, _remove(action, state), lane, read)
+            return _moved(state, action.assembly, _remove(action, state, read), lane, read)
         case Piece() | Clear() | Recall():
             return Noted()
         case EndRecall():
@@ -127,7 +129,10 @@ def _resolve(
 
 
 def _dispose(action: Dispose, state: State) -> Disposed:
-    by_ref = state.cursor.flags_with_ref
+    def by_ref(ref: str) -> list[Id]:
+        flags = state.cursor.flags_with_ref(ref)
+        return [id for id in flags if not state.evidence.is_left_to_a_copy(id)]
+
     finding = _resolve(action.finding, state.evidence.is_finding, by_ref, Reason.NO_SUCH_FINDING)
     if finding in state.effects.scrapped:
         raise _Fails(Reason.SCRAPPED, [finding])
@@ -139,7 +144,7 @@ def _release(state: State, read: Read) -> Released:
     effects, evidence = state.effects, state.thin_evidence
     _fail_if_any(Reason.SCRAPPED, effects.scrapped)
     _fail_if_any(Reason.CONTESTED, [id for contest in state.contests for id in contest.sides])
-    _fail_if_any(Reason.OPEN_HOLD, effects.open_holds())
+    _fail_if_any(Reason.OPEN_HOLD, effects.open_holds(state.laws))
     if evidence.open_findings:
         raise _Fails(Reason.OPEN_FINDING, state.evidence.open_findings)
     if not effects.revisions.standing:
@@ -205,10 +210,12 @@ def _cycle_from_both_ends(state: State, assembly: State, read: Read) -> bool:
     return False
 
 
-def _remove(action: Remove, state: State) -> tuple[Id, ...]:
+def _remove(action: Remove, state: State, read: Read) -> tuple[Id, ...]:
     """What it replaces in the part's placement."""
     effects = state.effects
-    if action.assembly not in effects.installed_in():
+    if action.assembly not in effects.installed_in() and (
+        state.laws < 3 or state.part not in read(action.assembly).effects.components
+    ):
         raise _Fails(Reason.NOT_INSTALLED, effects.installed_in())
     groups = [
         group

@@ -14,7 +14,7 @@ from .states import State
 def reading(state: State) -> bytes:
     effects, evidence = state.effects, state.evidence
     heads = lanes.heads(state.entries)
-    holds = effects.open_holds().items()
+    holds = effects.open_holds(state.laws).items()
     return canonical.dumps(
         {
             **(_added_by_laws_2(state) if state.laws >= 2 else {}),
@@ -35,7 +35,9 @@ def reading(state: State) -> bytes:
             "contests": [contest._asdict() for contest in state.contests],
             "tags": _tags(state),
             "counters": _counters(state),
-            "installed_in": sorted(effects.installed_in()),
+            "installed_in": sorted(
+                effects.installs(replaced=False) if state.laws >= 3 else effects.installed_in()
+            ),
             "components": sorted(effects.components),
         }
     )
@@ -155,7 +157,10 @@ def _tags(state: State) -> list[str]:
     present = {
         tag
         for tag, entry in adds
-        if (tag, entry.id) not in listed
+        if not any(
+            (patch.tag, copy.id) in listed
+            for copy, patch in patches_of(state.evidence.copies(entry), Tag)
+        )
         and entry.height >= highest_listed.get((tag, entry.writer, entry.nonce), 0)
     }
     return sorted(present)
@@ -163,6 +168,8 @@ def _tags(state: State) -> list[str]:
 
 def _counters(state: State) -> dict[str, str]:
     totals = defaultdict[str, int](int)
-    for _, patch in patches_of(state.entries, Count):
-        totals[patch.counter] += patch.delta
+    for entry, patch in patches_of(state.entries, Count):
+        copies = patches_of(state.evidence.copies(entry), Count)
+        *_, least = min((count.counter, count.delta, copy.id) for copy, count in copies)
+        totals[patch.counter] += patch.delta if entry.id == least else 0
     return {counter: str(total) for counter, total in totals.items()}

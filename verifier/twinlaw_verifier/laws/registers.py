@@ -45,6 +45,9 @@ class Register(Generic[T]):
         if sign > 0 and effect in self._replaced_by:
             self._circled |= self._cycle_through(effect, lambda _: True)
 
+    def is_replaced(self, effect: Id) -> bool:
+        return effect in self._replaced_by
+
     def _cycle_through(self, effect: Id, may_pass: Callable[[Id], bool]) -> set[Id]:
         """The effects that both reach `effect` and are reached from it."""
         above = reached(effect, lambda id: filter(may_pass, self._replaced_by[id]))

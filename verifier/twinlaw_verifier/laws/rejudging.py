@@ -120,7 +120,7 @@ class _Share:
 
     def checks(self) -> Iterator[tuple[int, Callable[[], None]]]:
         """With their steps' indexes. All are run, since a false one outranks an unchecked one."""
-        for step, outcome, _ in self.copies:
+        for step, outcome, *_ in self.copies:
             yield step.index, partial(self._check_step, step, outcome)
         if (rejection := self.receipt.rejection) is not None:
             yield rejection.step, partial(self._check_rejection, rejection)

@@ -73,7 +73,7 @@ class State:
         if self.laws >= 2 and self.unjudged_at(release):
             return True
         sights = [finding.entry.seen for finding in self.evidence.open_findings.values()]
-        sights += [hold.saw for hold in self.effects.open_holds().values()]
+        sights += [hold.saw for hold in self.effects.open_holds(self.laws).values()]
         if release in self.effects.live_releases():
             return len(sights) > 0
         return any(release not in seen for seen in sights)
@@ -83,7 +83,8 @@ class State:
         mixed = any(
             len(set(map(effects.assembly, group))) > 1 for group in effects.placement.groups
         )
-        return len(effects.installed_in()) > 1 or mixed
+        undone = self.laws >= 3 and bool(effects.installs(replaced=True))
+        return len(effects.installed_in()) > 1 or mixed or undone
 
     def _has_release_contest(self) -> bool:
         def saw_every_change(release: Id) -> bool:
@@ -100,13 +101,16 @@ class State:
             found.append(Contest("revision", None, effects.revisions.standing))
         if self.has_installation_contest():
             found.append(Contest("installation", None, effects.placement.standing))
+        if self.laws >= 3 and (doubtful := effects.doubtful_components):
+            sides = {id for part in doubtful for id in effects.moves[part].standing}
+            found.append(Contest("component", None, sorted(sides)))
         if self.laws >= 2 and (both := effects.installed_in() & effects.components):
             moves = [id for part in both for id in effects.moves[part].standing]
             found.append(Contest("cycle", None, sorted({*effects.placement.standing, *moves})))
         if self._has_release_contest():
             sides = {*effects.releases.standing, *effects.uncovered_changes()}
             found.append(Contest("release", None, sorted(sides)))
-        for id in filter(self.evidence.is_finding, effects.disputed()):
+        for id in filter(self.evidence.is_finding, effects.disputed(self.laws)):
             found.append(Contest("disposition", id, sorted(effects.standing_dispositions(id))))
         return found
 
@@ -118,7 +122,7 @@ class State:
             return "scrapped"
         if self.contests:
             return "contested"
-        if self.effects.open_holds():
+        if self.effects.open_holds(self.laws):
             return "held"
         if self.evidence.open_findings:
             return "nonconforming"

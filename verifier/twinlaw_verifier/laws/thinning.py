@@ -1,9 +1,9 @@
 """Keeps a part that is released again and again from costing its whole lane each time.
 
 This is no rule of laws.md, and no reading uses it. Take measurements that count, are no finding,
-have no correction, can answer no rework, and are alike in all but their values. Whatever plan comes
-into force, one of them fails it only if the least or the greatest does. So those two can stand for
-the rest when a release is judged, until something arrives that could tell them apart.
+have no correction or copy, can answer no rework, and are alike in all but their values. Whatever
+plan comes into force, one of them fails it only if the least or the greatest does. So those two can
+stand for the rest when a release is judged, until something arrives that could tell them apart.
 """
 
 from collections.abc import Hashable, Iterable, Mapping
@@ -24,9 +24,9 @@ class Thinning:
         self._laws: int | None = None
         self._seen: set[Id] = set()
 
-    def patch_changed(self, entry: Entry, sign: int) -> None:
+    def patch_changed(self, entry: Entry, sign: int, *, is_copy: bool) -> None:
         assert isinstance(entry.body, Patch)
-        if sign < 0 or isinstance(entry.body.content, Correct):
+        if sign < 0 or is_copy or isinstance(entry.body.content, Correct):
             self._laws = None
         elif self._laws is not None:
             self._kept[entry.id] = entry

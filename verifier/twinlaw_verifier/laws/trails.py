@@ -22,7 +22,7 @@ def _line(part: str, entry: Entry) -> dict[str, object]:
         "part": part,
         "kind": kind(body.content if isinstance(body, Patch) else body),
         "parents": [parent.id for parent in entry.parents],
-        "seen": sorted(entry.seen) if entry.first and entry.seen else None,
+        "seen": sorted(entry.seen) if entry.index == 0 and entry.seen else None,
     }
     if isinstance(body, Patch):
         line.update(own_fields(body.content), at=time(body.at), by=body.by, source=body.source)

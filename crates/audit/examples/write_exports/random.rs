@@ -102,12 +102,12 @@ impl Story {
     fn use_schema_2(&mut self, plant: &str, part: &str) {
         let (key, lane) = (format!("new-{}", self.world.now_ms), self.world.lane(plant, part));
         let (recalls, state) = (self.world.state(&self.world.lane(plant, RECALLS)), self.world.state(&lane));
-        let owed = recalls.recalls().find_map(|recall| recall.void_owed(&state));
+        let owed = recalls.voids_owed(part, &state).into_iter().next();
         let piece = lane.runs().last().filter(|_| self.one_in(8)).map(|held| &held.run);
         let piece =
             piece.map(|run| Action::Piece { writer: run.writer(), runs: vec![run.last().id], text: "lost".into() });
-        let order = match owed.or(piece) {
-            Some(action) => Order::of_a_plant(key, part, action),
+        let order = match owed.or(piece.map(|piece| (part, piece))) {
+            Some((lane, action)) => Order::of_a_plant(key, lane, action),
             None => {
                 let step = self.pick(&[
                     json!({"kind": "clear", "part": part, "suffix": "0".repeat(64), "text": "unreadable"}),

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use twinlaw_audit::Sighting;
 use twinlaw_history::entry::{Entry, Plan, Time};
 use twinlaw_history::*;
-use twinlaw_laws::{Judgement, Lanes, Laws, Order, Since, Stamp, State, judge_by, parse_patches, seen_for};
+use twinlaw_laws::{
+    Judgement, Lanes, Laws, Order, RECALLS, Since, Stamp, State, judge_by, meet_recalls, parse_patches, seen_for,
+};
 
 pub const NORTH: &str = "plant-north";
 pub const SOUTH: &str = "plant-south";
@@ -115,7 +117,10 @@ impl World {
             patch["part"] = part.into();
             parse_patches(patch.to_string().as_bytes()).unwrap().remove(0)
         };
-        let drafts: Vec<_> = patches.iter().map(draft).collect();
+        let mut drafts: Vec<_> = patches.iter().map(draft).collect();
+        if self.laws >= Laws::Three {
+            meet_recalls(&mut drafts, &self.state(&self.lane(name, RECALLS)), |_| Time::default(), now);
+        }
         let seen = seen_for(&state, &drafts);
         let header = Header { part: part.into(), nonce: node.nonce, parents: lane.heads(), seen };
         let mut run = RunBuilder::new(node.identity.id(), &header);

@@ -28,7 +28,7 @@ pub struct Recall {
     /// The reason, which each part will show
     #[arg(long, value_name = "WHY")]
     text: String,
-    /// End the gauge's recall. Values that are dated before now stay void
+    /// End the gauge's recall. A tablet's values count again once it has synced, and earlier ones stay void
     #[arg(long)]
     end: bool,
     /// Return with the receipt, while the plants are still writing the voids

@@ -35,6 +35,7 @@ fn a_recall_reaches_released_parts_offline_values_and_old_files_and_can_be_ended
 
     site.run("recall --data lyon --gauge M-1 --key R-2 --by ana --text calibrated --end").ok();
     assert!(lyon.get("/v1/recalls").json()["recalls"][0]["ended"].is_string());
+    tablet.sync(&lyon).json();
     site.run("record --data bay reloaded.csv").ok();
     let mut again = measure("offline", "bore", "10.0");
     (again["gauge"], again["sample"]) = ("M-1".into(), 1.into());
@@ -53,9 +54,13 @@ fn a_recall_that_could_not_do_what_was_meant_says_so() {
     assert!(site.run("recall --data lyon --gauge typo --key a --by ana --text t").stderr.contains("check its name"));
     assert_eq!(site.run("recall --data lyon --gauge other --key b --by ana --text t --end").code, Some(3));
     site.run(&format!("recall --data lyon --gauge G --key c --by ana --text {}", "x".repeat(1025))).fails(&["1024"]);
-    let steps = json!([{ "kind": "recall", "gauge": "G", "text": "t" }, { "kind": "release", "part": "P" }]);
-    let both = json!({ "key": "d", "by": "ana", "steps": steps }).to_string();
-    plant.call("POST", "/v1/orders", both).is_problem(400, "bad-input", &["recall first"]);
+    site.run(&format!("recall --data lyon --gauge typo --key c --by ana --end --text {}", "x".repeat(1025)))
+        .fails(&["1024"]);
+    for kind in ["recall", "end-recall"] {
+        let steps = json!([{ "kind": kind, "gauge": "typo", "text": "t" }, { "kind": "release", "part": "P" }]);
+        let both = json!({ "key": "d", "by": "ana", "steps": steps }).to_string();
+        plant.call("POST", "/v1/orders", both).is_problem(400, "bad-input", &["recall first"]);
+    }
     plant.call("POST", "/v1/orders", order("twinlaw/recall/sweep/1", hold("P", "H"))).is_problem(400, "bad-input", &[]);
     site.run("recalls --data bay").fails(&["ask a plant"]);
     drop(tablet);

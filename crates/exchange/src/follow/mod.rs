@@ -211,10 +211,11 @@ impl Follower {
         self.peers.get(&peer).is_some_and(|memory| memory.fetch.is_none() && memory.has_fetched_news)
     }
 
-    /// Whether the peer has yet to be told this list.
+    /// Whether the peer has yet to be told this list, and it has more than the lane of recalls.
     pub fn is_new_to(&self, peer: WriterId, list: &Arc<WorkList>) -> bool {
         let known = self.peers.get(&peer).and_then(|memory| memory.token.as_ref());
-        known.is_none_or(|(_, known)| !Arc::ptr_eq(known, list)) && !parts(list).is_empty()
+        known.is_none_or(|(_, known)| !Arc::ptr_eq(known, list))
+            && parts(list).iter().any(|part| part != twinlaw_laws::RECALLS)
     }
 
     fn memory_for(&mut self, peer: WriterId) -> &mut Memory {

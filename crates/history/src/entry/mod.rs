@@ -19,7 +19,7 @@ mod tests;
 mod words;
 
 pub use decimal::{BadDecimal, Decimal};
-pub use order::{Action, Share, Step, Submission, Voided, effect_id, key_id, order_id};
+pub use order::{Action, RecallEnd, Share, Step, Submission, Voided, effect_id, key_id, order_id};
 pub use patch::{Attachment, Body, Correction, Flag, Measure, Patch, Time};
 pub use plan::{BadPlan, Characteristic, Plan};
 pub use receipt::{Blocker, Named, Outcome, Receipt, Rejection};

@@ -93,12 +93,21 @@ pub enum Voided {
     /// At least one, ascending.
     Measurements(Vec<EntryId>),
     Gauge(String),
-    /// Carries a recall into one lane. `before` is when the recall ended, if it has. Only a plant's own orders have it.
+    /// Carries a recall into one lane, with its end if it has ended. Only a plant's own orders have it.
     Recalled {
         gauge: String,
         recall: EffectId,
-        before: Option<Time>,
+        end: Option<RecallEnd>,
     },
+}
+
+/// How a recall ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RecallEnd {
+    /// Values that are dated before this stay void.
+    pub at: Time,
+    /// So do those whose writers had not seen the end. A recall that was ended under laws 2 goes by dates alone.
+    pub must_be_seen: bool,
 }
 
 /// The hash of an order's key and content. Each step comes with its part.
@@ -170,7 +179,7 @@ impl Submission {
 impl Action {
     /// The `kind` that users type.
     pub fn kind(&self) -> &'static str {
-        const KINDS: [&str; 13] = [
+        const KINDS: [&str; 14] = [
             "revise",
             "hold",
             "lift",
@@ -184,13 +193,18 @@ impl Action {
             "recall",
             "end-recall",
             "void",
+            "void",
         ];
         KINDS[self.number() as usize]
     }
 
     /// The first schema that has it.
     pub fn schema(&self) -> u64 {
-        if self.number() < 8 { 1 } else { 2 }
+        match self.number() {
+            ..8 => 1,
+            8..13 => 2,
+            _ => 3,
+        }
     }
 
     /// The assembly of an `install` or a `remove`.
@@ -207,7 +221,9 @@ impl Action {
             Action::Hold { .. } => 1,
             Action::Lift { .. } => 2,
             Action::Dispose { .. } => 3,
-            Action::Void { what: Voided::Recalled { .. }, .. } => 12,
+            Action::Void { what: Voided::Recalled { end, .. }, .. } => {
+                12 + u64::from(end.is_some_and(|end| end.must_be_seen))
+            }
             Action::Void { .. } => 4,
             Action::Release { .. } => 5,
             Action::Install { .. } => 6,
@@ -242,8 +258,8 @@ impl Step {
             Action::Piece { writer, runs, text } => write(&[writer, runs, text]),
             Action::Clear { suffix, text } => write(&[suffix, text]),
             Action::Recall { gauge, text } | Action::EndRecall { gauge, text } => write(&[gauge, text]),
-            Action::Void { what: Voided::Recalled { gauge, recall, before }, text } => {
-                write(&[text, gauge, recall, &maybe(before)]);
+            Action::Void { what: Voided::Recalled { gauge, recall, end }, text } => {
+                write(&[text, gauge, recall, &maybe(&end.map(|end| end.at))]);
             }
         }
     }
@@ -287,12 +303,15 @@ impl Codec for Step {
             9 => Action::Clear { suffix: f.required(Hash::decode)?, text: f.required(owned_text)? },
             10 => Action::Recall { gauge: f.required(owned_name)?, text: f.required(owned_text)? },
             11 => Action::EndRecall { gauge: f.required(owned_name)?, text: f.required(owned_text)? },
-            12 => Action::Void {
+            kind @ (12 | 13) => Action::Void {
                 text: f.required(owned_text)?,
                 what: Voided::Recalled {
                     gauge: f.required(owned_name)?,
                     recall: f.required(EffectId::decode)?,
-                    before: f.optional(Time::decode)?,
+                    end: match kind {
+                        12 => f.optional(Time::decode)?.map(|at| RecallEnd { at, must_be_seen: false }),
+                        _ => Some(RecallEnd { at: f.required(Time::decode)?, must_be_seen: true }),
+                    },
                 },
             },
             _ => return Err(f.expected("a known kind of step")),

@@ -108,6 +108,11 @@ impl Pack {
 
     /// The writer, part and entries' bytes of each run in a pack that was verified earlier. It checks no hash.
     pub fn skim(&self, mut visit: impl FnMut(WriterId, &str, &[u8])) -> Result<(), Refusal> {
+        self.skim_with_headers(|writer, header, entries| visit(writer, &header.part, entries))
+    }
+
+    /// The same with each run's whole header.
+    pub fn skim_with_headers(&self, mut visit: impl FnMut(WriterId, &crate::Header, &[u8])) -> Result<(), Refusal> {
         for span in self.head.spans() {
             let raw = compression::decompress(&self.bytes[span.bytes.clone()], span.raw_len)?;
             let mut r = Reader::new(&raw);

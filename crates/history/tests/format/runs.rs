@@ -91,7 +91,7 @@ fn a_basis_has_one_encoding_and_one_text() {
 
 #[test]
 fn schema_2_is_for_orders_and_only_it_has_the_new_steps_and_fields() {
-    use twinlaw_history::entry::{Action, Outcome, Reason, Receipt, Rejection, Step, Submission, Voided};
+    use twinlaw_history::entry::{Action, Outcome, Reason, RecallEnd, Receipt, Rejection, Step, Submission, Voided};
     let run = |schema, entries: &[Entry<'_>]| {
         let mut run = RunBuilder::in_schema(schema, WRITER, &header(&[]));
         entries.iter().for_each(|entry| _ = run.push(entry));
@@ -101,7 +101,8 @@ fn schema_2_is_for_orders_and_only_it_has_the_new_steps_and_fields() {
         assert_eq!(run(2, &[entry]).unwrap_err(), Invalid::Unknown { what: "schema", version: 2 });
     }
     let (gauge, text, recall) = (|| "G".to_owned(), || "why".to_owned(), EffectId([1; 32]));
-    let recalled = |before| Action::Void { what: Voided::Recalled { gauge: gauge(), recall, before }, text: text() };
+    let recalled = |end| Action::Void { what: Voided::Recalled { gauge: gauge(), recall, end }, text: text() };
+    let ended = |must_be_seen| recalled(Some(RecallEnd { at: Default::default(), must_be_seen }));
     let order = |action, outcomes, allow_stale, rejection| {
         let steps = vec![Step { action, part: None, expect: None }];
         let (at, token) = (Default::default(), "api".into());
@@ -126,12 +127,15 @@ fn schema_2_is_for_orders_and_only_it_has_the_new_steps_and_fields() {
         accepted(Action::Recall { gauge: gauge(), text: text() }, Outcome::Noted),
         accepted(Action::EndRecall { gauge: gauge(), text: text() }, Outcome::RecallEnded { recalls: vec![recall] }),
         accepted(recalled(None), Outcome::Voided),
-        accepted(recalled(Some(Default::default())), Outcome::Voided),
+        accepted(ended(false), Outcome::Voided),
         order(Action::Lift { hold: text() }, vec![Outcome::Lifted { hold: recall }], true, None),
         order(Action::Lift { hold: text() }, vec![], false, Some(no_recall)),
     ] {
         assert!(run(1, &entries).unwrap_err().to_string().contains("of the run's schema"));
         assert!(run(2, &entries).unwrap().decoded().map(|(entry, _)| entry).eq(entries.clone()));
     }
+    let entries = accepted(ended(true), Outcome::Voided);
+    assert!(run(2, &entries).unwrap_err().to_string().contains("of the run's schema"));
+    assert!(run(3, &entries).unwrap().decoded().map(|(entry, _)| entry).eq(entries.clone()));
     assert!(run(2, &accepted(Action::Piece { writer: WRITER, runs: vec![], text: text() }, Outcome::Noted)).is_err());
 }

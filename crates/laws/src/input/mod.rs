@@ -5,10 +5,12 @@ mod object;
 mod order;
 mod patch;
 mod seen;
+mod timing;
 
 pub use order::Order;
 pub use patch::{Draft, Warning, parse_patches};
-pub use seen::seen_for;
+pub use seen::{mark_as_keyed, seen_for};
+pub use timing::meet_recalls;
 
 /// Why input was refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

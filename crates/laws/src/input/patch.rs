@@ -1,12 +1,14 @@
 use super::object::{Object, Value, quoted};
+use super::timing::{Recalled, Taken};
 use super::{BadInput, Fault, Place, failure, without_byte_order_mark};
 use crate::State;
 use crate::state::Subject;
 use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
+use std::sync::Arc;
 use twinlaw_history::cbor::{Reader, Writer};
 use twinlaw_history::entry::limits::{MAX_DELTA, MAX_IDS, MAX_PHOTO_BYTES};
 use twinlaw_history::entry::{Attachment, Body, Correction, Entry, Flag, Measure, Patch, Time, Verdict};
-use twinlaw_history::{Domain, EntryId, PhotoId};
+use twinlaw_history::{Domain, EntryId, Nonce, PhotoId};
 
 const COMMON: &[&str] = &["kind", "part", "by", "at", "source"];
 const KINDS: &[(&str, &[&str])] = &[
@@ -28,8 +30,13 @@ pub struct Draft {
     /// Its attachment's bytes, to be saved as a blob with it.
     pub photo: Option<(PhotoId, Vec<u8>)>,
     /// As an entry, but for a default time and an `untag`'s adds.
-    encoded: Vec<u8>,
-    pub(super) has_time: bool,
+    pub(super) encoded: Vec<u8>,
+    pub(super) taken: Taken,
+    /// Its date has not come. [`meet_recalls`](crate::meet_recalls) finds this and the next.
+    pub(super) is_ahead: bool,
+    pub(super) recalled: Option<Arc<Recalled>>,
+    /// Its keyed call's nonce and digest, and its place among that call's drafts for its part.
+    pub(super) call: Option<(Nonce, [u8; 8], u32)>,
     reads_state: bool,
 }
 
@@ -48,10 +55,8 @@ pub enum Warning {
     UnknownTarget { part: String, target: EntryId },
     #[error("measurement {target} of part {part:?} was withdrawn, and no correction brings it back")]
     WithdrawnTarget { part: String, target: EntryId },
-    #[error(
-        "gauge {gauge:?} is recalled, or was voided in part {part:?} after this value's date, so the value is void"
-    )]
-    VoidedGauge { part: String, gauge: String },
+    #[error("part {part:?}: gauge {gauge:?} {why}, so the value is void")]
+    VoidedGauge { part: String, gauge: String, why: &'static str },
     #[error("nothing judges {characteristic:?} of part {part:?}: its line has no limits, so give the value a verdict")]
     Unjudged { part: String, characteristic: String },
     #[error("tag {tag:?} of part {part:?} was added by more tablets than one untag can list: untag it again")]
@@ -97,13 +102,14 @@ impl Draft {
                 verdict: o.optional("verdict", verdict)?,
             }),
         };
-        let at = o.optional("at", |value| value.parsed("time", time))?.flatten();
+        let taken = o.optional("at", |value| value.parsed("time", time))?.unwrap_or(Taken::Now);
+        let at = if let Taken::At(at) = taken { at } else { Time::default() };
         let (by, source) = (o.optional("by", Value::label)?, o.optional("source", Value::label)?);
         let reads_state = matches!(body, Body::Untag { .. } | Body::Correct(_));
         let mut encoded = Vec::with_capacity(64);
-        Patch { at: at.unwrap_or_default(), by, source, body }.encode(&mut Writer::new(&mut encoded));
+        Patch { at, by, source, body }.encode(&mut Writer::new(&mut encoded));
         let photo = attachment.map(|attachment| attachment.photo).zip(bytes);
-        Ok(Draft { line, part, photo, encoded, has_time: at.is_some(), reads_state })
+        Ok(Draft { line, part, photo, encoded, taken, is_ahead: false, recalled: None, call: None, reads_state })
     }
 
     /// Whether the lane's earlier patches, those of the same request too, must be folded before [`Draft::patch`].
@@ -119,11 +125,16 @@ impl Draft {
     /// Refuses a `correct` whose target `state` shows to be no measurement. Anything else gets at most a warning.
     pub fn check(&self, state: &State) -> Result<Option<Warning>, BadInput> {
         let part = || self.part.clone();
-        let Patch { at, body, .. } = self.decoded();
+        let Patch { body, .. } = self.decoded();
         if let Body::Measure(measure) = &body
             && let Some(failure) = failure::describe(measure, state)
         {
             return Ok(Some(Warning::Fails { part: part(), failure }));
+        }
+        if let Body::Measure(measure @ Measure { gauge: Some(gauge), .. }) = &body
+            && let Some(why) = self.why_void(measure, state)
+        {
+            return Ok(Some(Warning::VoidedGauge { part: part(), gauge: (*gauge).to_owned(), why }));
         }
         let characteristic = match body {
             Body::Correct(Correction { target, .. }) => {
@@ -143,11 +154,6 @@ impl Draft {
             _ if state.entries() == 0 => return Ok(Some(Warning::UnknownPart(part()))),
             Body::Untag { tag, .. } if state.evidence.tags.to_list(tag).len() > MAX_IDS => {
                 return Ok(Some(Warning::TagStays { part: part(), tag: tag.to_owned() }));
-            }
-            Body::Measure(ref measure @ Measure { gauge: Some(gauge), .. })
-                if state.would_void(measure, self.has_time.then_some(at)) =>
-            {
-                return Ok(Some(Warning::VoidedGauge { part: part(), gauge: gauge.to_owned() }));
             }
             Body::Measure(Measure { characteristic, .. })
             | Body::Flag(Flag { characteristic: Some(characteristic), .. }) => characteristic,
@@ -169,16 +175,27 @@ impl Draft {
     /// The patch as a writer whose lane is in `state` makes it at `now`.
     pub fn patch(&self, state: &State, now: Time) -> Patch<'_> {
         let mut patch = self.decoded();
-        if !self.has_time {
-            // It is recorded after each void that its writer has seen, so a slow clock must not make it void.
-            let gauge = if let Body::Measure(measure) = &patch.body { measure.gauge } else { None };
-            let voids = gauge.and_then(|gauge| state.decisions.voided_gauges.get(gauge));
-            patch.at = voids.and_then(|voids| voids.before(state.laws())).map_or(now, |before| before.max(now));
-        }
+        patch.at = match (&patch.body, self.taken) {
+            (Body::Measure(measure), _) => self.date(measure, state, now),
+            (_, Taken::At(at)) => at,
+            _ => now,
+        };
         if let Body::Untag { tag, adds } = &mut patch.body {
             adds.extend(state.evidence.tags.to_list(tag).into_iter().take(MAX_IDS));
         }
         patch
+    }
+
+    /// Whether a tablet could have saved it as this patch, at any time and on any state.
+    pub fn gave(&self, saved: &Patch<'_>) -> bool {
+        let mut saved = saved.clone();
+        if !matches!(self.taken, Taken::At(_)) {
+            saved.at = Time::default();
+        }
+        if let Body::Untag { adds, .. } = &mut saved.body {
+            adds.clear();
+        }
+        self.decoded() == saved
     }
 
     /// [`Draft::patch`], as an entry.
@@ -225,14 +242,14 @@ fn delta(value: &Value<'_>) -> Result<i64, Fault> {
     }
 }
 
-/// Keeps the instant, to the millisecond below. `None` if it is said to be unknown.
-fn time(text: &str) -> Result<Option<Time>, &'static str> {
+/// Keeps the instant, to the millisecond below.
+fn time(text: &str) -> Result<Taken, &'static str> {
     if text == "unknown" {
-        return Ok(None);
+        return Ok(Taken::Unknown);
     }
     let instant: jiff::Timestamp = text.parse().map_err(|_| "expected RFC 3339, such as \"2027-01-05T14:30:00Z\"")?;
     let ms = instant.as_nanosecond().div_euclid(1_000_000).try_into().ok();
-    ms.and_then(Time::from_unix_ms).map(Some).ok_or("expected a year from 1 to 9998")
+    ms.and_then(Time::from_unix_ms).map(Taken::At).ok_or("expected a year from 1 to 9998")
 }
 
 fn attachment<'a>(value: &'a Value<'a>) -> Result<(Attachment<'a>, Vec<u8>), Fault> {

@@ -136,7 +136,7 @@ pub fn judge_by<L: Lanes>(
                 let plan = if let Action::Revise { plan, .. } = &step.action { order.plan(plan) } else { None };
                 progress.effects.push_back((
                     index,
-                    Effect { id: effect_id(&order.id(), index), step: step.clone(), outcome, plan, at: stamp.at },
+                    Effect { id: effect_id(&order.id(), index), step: step.clone(), outcome, plan, at: stamp.at, laws },
                 ));
             }
             let share = shares.entry(lane).or_default();

@@ -195,12 +195,12 @@ impl<'a, A: Archive> Retrial<'a, A> {
                 // No step follows that could see its effect, and it cites no plan that could be missing.
                 Vec::new()
             } else if part == self.run.part() {
-                effects_of(part, self.submission, self.receipt, &plans, 0..self.receipt.outcomes.len())?
+                effects_of((part, laws), self.submission, self.receipt, &plans, 0..self.receipt.outcomes.len())?
             } else if written {
                 let Sibling { submission, receipt, own_steps, .. } = &*self.sibling(part, basis)?;
                 match need > Need::Placement {
-                    true => effects_of(part, submission, receipt, &plans, 0..receipt.outcomes.len())?,
-                    false => effects_of(part, submission, receipt, &plans, own_steps.iter().copied())?,
+                    true => effects_of((part, laws), submission, receipt, &plans, 0..receipt.outcomes.len())?,
+                    false => effects_of((part, laws), submission, receipt, &plans, own_steps.iter().copied())?,
                 }
             } else {
                 Vec::new()

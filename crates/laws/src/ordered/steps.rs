@@ -3,7 +3,7 @@
 use super::cycle::would_make_cycle;
 use crate::deep::walk;
 use crate::state::ascending;
-use crate::{Order, State, Status};
+use crate::{Laws, Order, State, Status};
 use twinlaw_history::entry::limits::{MAX_BLOCKERS, MAX_IDS};
 use twinlaw_history::entry::{Action, Blocker, Disposition, Outcome, Reason, Rejection, Step, Voided};
 use twinlaw_history::{Basis, EffectId, EntryId};
@@ -116,7 +116,7 @@ pub(super) fn decide<W: World>(world: &mut W, part: &str, step: &Step) -> Result
         Action::Void { what, .. } => void(&state, what),
         Action::Release { .. } => release(world, part, &state)?,
         Action::Install { assembly } => return install(world, part, &state, assembly),
-        Action::Remove { assembly } => return Ok(remove(&state, assembly)),
+        Action::Remove { assembly } => return remove(world, part, &state, assembly),
         Action::Piece { .. } | Action::Clear { .. } | Action::Recall { .. } => Ok(Outcome::Noted),
         Action::EndRecall { gauge, .. } => end_recall(&state, gauge),
     };
@@ -147,10 +147,15 @@ fn dispose(state: &State, typed: &str, verdict: Disposition) -> Result<Outcome, 
     let finding = match (typed.parse().ok().filter(is_finding), evidence.flags_by_reference.get(typed)) {
         (Some(finding), _) => finding,
         (None, None) => return Err(blocked(Reason::NoSuchFinding, names([typed]))),
-        (None, Some(flags)) => match flags.first() {
-            Some(flag) if flags.len() == 1 => *flag,
-            _ => return Err(blocked(Reason::AmbiguousRef, flags.iter().map(entry))),
-        },
+        (None, Some(flags)) => {
+            let mut examiner = state.examiner();
+            let stands = |id: &&EntryId| !examiner.is_left_to_a_copy(evidence.flags[*id].position);
+            match Vec::from_iter(flags.iter().filter(stands))[..] {
+                [] => return Err(blocked(Reason::NoSuchFinding, names([typed]))),
+                [flag] => *flag,
+                ref several => return Err(blocked(Reason::AmbiguousRef, several.iter().copied().map(entry))),
+            }
+        }
     };
     if decisions.scrapped.contains(&finding) {
         return Err(blocked(Reason::Scrapped, [entry(&finding)].into_iter()));
@@ -171,7 +176,7 @@ fn void(state: &State, what: &Voided) -> Result<Outcome, Blocked> {
 }
 
 fn end_recall(state: &State, gauge: &str) -> Result<Outcome, Blocked> {
-    let open = state.recalls().filter(|recall| recall.gauge == gauge && recall.ended.is_none());
+    let open = state.recalls_of(gauge).filter(|recall| recall.end.is_none());
     match Vec::from_iter(open.map(|recall| recall.id)) {
         recalls if recalls.is_empty() => Err(blocked(Reason::NoSuchRecall, names([gauge]))),
         recalls => Ok(Outcome::RecallEnded { recalls }),
@@ -232,14 +237,22 @@ fn install<W: World>(
     Ok(Ok(moved(state.decisions.placement.standing(), assembly)))
 }
 
-fn remove(state: &State, assembly: &str) -> Result<Passed, Blocked> {
-    if !state.installed_in().any(|name| name == assembly) {
-        return Err(blocked(Reason::NotInstalled, names(state.installed_in())));
+fn remove<W: World>(
+    world: &mut W,
+    part: &str,
+    state: &State,
+    assembly: &str,
+) -> Result<Result<Passed, Blocked>, W::Error> {
+    // After retried moves, an assembly may list a part that has itself gone elsewhere.
+    let is_installed = state.installed_in().any(|name| name == assembly)
+        || (state.laws() >= Laws::Three && world.structure(assembly)?.decisions.components.contains(part));
+    if !is_installed {
+        return Ok(Err(blocked(Reason::NotInstalled, names(state.installed_in()))));
     }
     // A rival install into another assembly stays in force, and so wins the contest.
     let is_no_rival = |(_, into): (EffectId, &Option<String>)| into.as_ref().is_none_or(|into| into == assembly);
     let replaced = state.decisions.placement.groups().filter(|group| group.clone().any(is_no_rival));
-    Ok(moved(replaced.flatten().collect(), assembly))
+    Ok(Ok(moved(replaced.flatten().collect(), assembly)))
 }
 
 fn moved(replaced: Vec<(EffectId, &Option<String>)>, assembly: &str) -> Passed {

@@ -12,8 +12,9 @@ pub(super) fn of_the_part(state: &State) -> Fields<'_> {
         let before = voids.before(state.laws());
         fields! { "before": before, "gauge": gauge, "recalled": voids.is_recalled(), "text": voids.text() }
     });
-    let recalls =
-        state.recalls().map(|it| fields! { "ended": it.ended, "gauge": it.gauge, "id": it.id, "text": it.text });
+    let recalls = state
+        .recalls()
+        .map(|it| fields! { "ended": it.end.map(|end| end.at), "gauge": it.gauge, "id": it.id, "text": it.text });
     fields! {
         "cleared": list(state.cleared()),
         "pieces": list(state.pieces().map(|(run, writer)| fields! { "run": run, "writer": writer })),

@@ -31,7 +31,7 @@ pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
     let contests = state
         .contests()
         .map(|contest| fields! { "kind": contest.kind, "finding": contest.finding, "sides": list(contest.sides) });
-    let counters = state.evidence.counters.iter().map(|(name, total)| (&**name, Json::from(total.to_string())));
+    let counters = state.counters().into_iter().map(|(name, total)| (name, Json::from(total.to_string())));
     let mut reading = fields! {
         "laws": state.laws().number(),
         "part": part,
@@ -48,7 +48,7 @@ pub fn reading(state: &State, part: &str, basis: &Basis) -> Vec<u8> {
         "contests": list(contests),
         "tags": list(state.tags()),
         "counters": counters.collect::<Fields<'_>>(),
-        "installed_in": list(state.installed_in()),
+        "installed_in": list(state.surely_installed_in()),
         "components": list(state.components()),
     };
     reading.extend(added_by_laws_2(state, || {

@@ -140,9 +140,13 @@ fn step_fields(step: &Step) -> Fields<'_> {
         Action::Piece { writer, runs, text } => fields! { "runs": runs, "text": text, "writer": *writer },
         Action::Clear { suffix, text } => fields! { "suffix": *suffix, "text": text },
         Action::Recall { gauge, text } | Action::EndRecall { gauge, text } => fields! { "gauge": gauge, "text": text },
-        Action::Void { what: Voided::Recalled { gauge, recall, before }, text } => {
-            fields! { "before": *before, "gauge": gauge, "recall": *recall, "text": text }
-        }
+        Action::Void { what: Voided::Recalled { gauge, recall, end }, text } => fields! {
+            "before": end.map(|end| end.at),
+            "gauge": gauge,
+            "must_be_seen": end.and_then(|end| end.must_be_seen.then_some(true)),
+            "recall": *recall,
+            "text": text,
+        },
     }
 }
 

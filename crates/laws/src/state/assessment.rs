@@ -32,7 +32,7 @@ pub(crate) struct Assessment {
     /// The open findings whose reworks a measurement could answer, by its characteristic and sample. Any sample
     /// answers a flag's, which has `None`.
     awaiting: SortedSet<(u32, Option<u32>, EntryId)>,
-    /// The open findings with differing verdicts.
+    /// The open findings with differing verdicts, or with a disposition that may have been meant for another.
     pub disputed: SortedSet<EntryId>,
 }
 
@@ -158,10 +158,11 @@ impl Assessment {
             let (position, view) = evidence.origin(subject);
             let (id, mut disputed, mut unanswered) = (position.id, false, false);
             let open = match decisions.dispositions.get(&id) {
-                None => examiner.is_finding(subject),
+                None => examiner.is_finding(subject) && !examiner.is_left_to_a_copy(position),
                 Some(_) if decisions.scrapped.contains(&id) => false,
                 Some(dispositions) => {
-                    disputed = dispositions.differs_in(|verdict| *verdict);
+                    disputed = dispositions.differs_in(|verdict| *verdict)
+                        || dispositions.groups().flatten().any(|(effect, _)| decisions.is_split(&effect));
                     let mut standing = dispositions.groups().flatten();
                     unanswered = standing
                         .any(|(effect, verdict)| verdict.is_rework() && !self.answers.contains_key(&(effect, id)));

@@ -4,13 +4,13 @@
 
 use super::collections::{Large, SharedMap};
 use super::notices::Notices;
-use super::recalls::Recalls;
+use super::recalls::{RECALLS, Recalls};
 use super::register::{Merge, Register, differ, unite};
 use super::voids::GaugeVoids;
 use super::{Key, Map, Set, SortedMap, SortedSet, adjust};
 use crate::Laws;
 use std::sync::Arc;
-use twinlaw_history::entry::{Action, Disposition, Outcome, Plan, Step, Time, Voided};
+use twinlaw_history::entry::{Action, Disposition, Outcome, Plan, RecallEnd, Step, Time, Voided};
 use twinlaw_history::{EffectId, EntryId, PlanId};
 
 /// One step that passed, as one lane holds it.
@@ -24,6 +24,8 @@ pub(crate) struct Effect {
     pub plan: Option<Arc<Plan>>,
     /// Its receipt's time.
     pub at: Time,
+    /// What it was judged by.
+    pub laws: Laws,
 }
 
 impl Effect {
@@ -57,7 +59,7 @@ pub(crate) struct Release {
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Decisions {
-    /// What the lane is read by. Nothing else here depends on it.
+    /// What the lane is read by. Nothing else here depends on it, but which holds are open.
     pub laws: Laws,
     pub revisions: Register<Revision>,
     pub releases: Register<Release>,
@@ -72,9 +74,17 @@ pub(crate) struct Decisions {
     pub holds_by_reference: SortedMap<String, SortedSet<EffectId>>,
     /// How many open holds have each `saw_ended`.
     pub holds_by_sight: SortedMap<Vec<EffectId>, u32>,
-    lifted: Set<EffectId>,
+    /// Open or not.
+    holds: Map<EffectId, Hold>,
+    /// The lifts of each hold.
+    lifts: Map<EffectId, Vec<EffectId>>,
+    /// The holds of each lift, and the lifts that have several.
+    lifted: Map<EffectId, Vec<EffectId>>,
+    split_lifts: SortedSet<EffectId>,
 
     pub dispositions: Map<EntryId, Register<Disposition>>,
+    /// The findings of each disposition.
+    disposed: Map<EffectId, Vec<EntryId>>,
     /// The findings of each rework or repair. Copies that resolved a `ref` differently make it more than one.
     pub reworks: Map<EffectId, Vec<EntryId>>,
     /// The findings with a `scrap`, replaced or not.
@@ -88,6 +98,8 @@ pub(crate) struct Decisions {
     /// The moves of each part that was ever a component: into this part, or not.
     pub moves: Map<String, Register<bool>>,
     pub components: SortedSet<String>,
+    /// The components with a standing install that some move has replaced.
+    doubtful: SortedSet<String>,
 
     pub notices: Notices,
     pub recalls: Recalls,
@@ -106,11 +118,15 @@ impl Decisions {
                 self.hold(id, Hold { reference: reference.clone(), text: text.clone(), saw_ended: ended.clone() });
             }
             (_, Outcome::Lifted { hold }) => {
-                self.lifted.insert(*hold);
-                self.take_hold(hold);
+                update(&mut self.lifts, hold, |lifts| unite(lifts, &[id]));
+                if update(&mut self.lifted, &id, |holds| unite(holds, &[*hold]) && holds.len() > 1) {
+                    self.split_lifts.insert(id);
+                }
+                self.review_lifted_by(&id);
             }
             (Action::Dispose { verdict, .. }, Outcome::Disposed { finding, replaces, ends }) => {
                 update(&mut self.dispositions, finding, |register| register.insert(id, *verdict, replaces));
+                update(&mut self.disposed, &id, |findings| unite(findings, &[*finding]));
                 if verdict.is_rework() {
                     update(&mut self.reworks, &id, |findings| unite(findings, &[*finding]));
                     self.change(id, ends);
@@ -122,13 +138,20 @@ impl Decisions {
                 ids.iter().for_each(|measurement| self.voided.insert(*measurement));
             }
             (Action::Void { what: Voided::Gauge(gauge), text }, _) => {
-                update(&mut self.voided_gauges, gauge, |voids| voids.void(id, effect.at, text));
+                update(&mut self.voided_gauges, gauge, |voids| voids.void(effect, text));
             }
-            (Action::Void { what: Voided::Recalled { gauge, recall, before }, text }, _) => {
-                update(&mut self.voided_gauges, gauge, |voids| voids.recall(*recall, *before, effect.at, text));
+            (Action::Void { what: Voided::Recalled { gauge, recall, end }, text }, _) => {
+                update(&mut self.voided_gauges, gauge, |voids| voids.recall(*recall, *end, effect.at, text));
+                if lane == RECALLS && effect.laws >= Laws::Three {
+                    self.recalls.begin(*recall, gauge, text);
+                    end.iter().for_each(|end| self.recalls.end(*recall, *end));
+                }
             }
             (Action::Recall { gauge, text }, _) => self.recalls.begin(id, gauge, text),
-            (_, Outcome::RecallEnded { recalls }) => recalls.iter().for_each(|id| self.recalls.end(*id, effect.at)),
+            (_, Outcome::RecallEnded { recalls }) => {
+                let end = RecallEnd { at: effect.at, must_be_seen: effect.laws >= Laws::Three };
+                recalls.iter().for_each(|id| self.recalls.end(*id, end));
+            }
             (action, Outcome::Noted) => self.notices.apply(action),
             (Action::Release { certificate }, Outcome::Released { replaces, revisions, covers, changes }) => {
                 let release =
@@ -161,37 +184,55 @@ impl Decisions {
         ends.iter().for_each(|release| self.ended.insert(*release));
     }
 
+    pub fn read_by(&mut self, laws: Laws) {
+        self.laws = laws;
+        self.split_lifts.clone().iter().for_each(|lift| self.review_lifted_by(lift));
+    }
+
+    fn review_lifted_by(&mut self, lift: &EffectId) {
+        self.lifted[lift].clone().into_iter().for_each(|hold| self.review_hold(hold));
+    }
+
+    /// Whether the copies of a disposition resolved to different findings, because a `ref` meant another at the plant that
+    /// took a retry. Nothing shows which was meant, so it closes none. Laws 1 and 2 let it close all, and so with a lift.
+    pub fn is_split(&self, disposition: &EffectId) -> bool {
+        self.laws >= Laws::Three && self.disposed.get(disposition).is_some_and(|findings| findings.len() > 1)
+    }
+
     fn hold(&mut self, id: EffectId, mut hold: Hold) {
-        if self.lifted.contains(&id) {
-            return;
-        }
-        if let Some(copy) = self.take_hold(&id) {
-            hold.merge(copy);
-        }
+        self.holds.get(&id).into_iter().for_each(|copy| hold.merge(copy.clone()));
+        self.holds.insert(id, hold);
+        self.review_hold(id);
+    }
+
+    /// Works out afresh whether a hold is open.
+    fn review_hold(&mut self, id: EffectId) {
+        self.take_hold(&id);
+        let counts = |lift| self.laws < Laws::Three || !self.split_lifts.contains(lift);
+        let is_lifted = self.lifts.get(&id).is_some_and(|lifts| lifts.iter().any(counts));
+        let Some(hold) = self.holds.get(&id).filter(|_| !is_lifted).cloned() else { return };
         update(&mut self.holds_by_reference, &hold.reference, |holds| holds.insert(id));
         adjust(&mut self.holds_by_sight, hold.saw_ended.clone(), 1);
         self.open_holds.insert(id, hold);
     }
 
-    fn take_hold(&mut self, id: &EffectId) -> Option<Hold> {
-        let hold = self.open_holds.get(id)?.clone();
+    fn take_hold(&mut self, id: &EffectId) {
+        let Some(hold) = self.open_holds.get(id).cloned() else { return };
         self.open_holds.remove(id);
         adjust(&mut self.holds_by_sight, hold.saw_ended.clone(), -1);
         if update(&mut self.holds_by_reference, &hold.reference, |holds| holds.remove(id) && holds.is_empty()) {
             self.holds_by_reference.remove(&hold.reference);
         }
-        Some(hold)
     }
 
     fn move_component(&mut self, component: &String, id: EffectId, is_in: bool, replaces: &[EffectId]) {
-        let is_component = update(&mut self.moves, component, |moves| {
+        let (is_component, is_doubtful) = update(&mut self.moves, component, |moves| {
             moves.insert(id, is_in, replaces);
-            moves.groups().flatten().any(|(_, is_in)| *is_in)
+            let installs = || moves.groups().flatten().filter(|(_, is_in)| **is_in);
+            (installs().next().is_some(), installs().any(|(id, _)| moves.is_replaced(&id)))
         });
-        if is_component {
-            self.components.insert(component.clone());
-        } else {
-            self.components.remove(component);
+        for (parts, is_among) in [(&mut self.components, is_component), (&mut self.doubtful, is_doubtful)] {
+            if is_among { parts.insert(component.clone()) } else { _ = parts.remove(component) }
         }
     }
 
@@ -236,6 +277,18 @@ impl Decisions {
     pub fn placement_is_contested(&self) -> bool {
         differ(self.placement.groups().flatten().filter_map(|(_, assembly)| assembly.as_ref()))
             || self.placement.groups().any(|group| differ(group.map(|(_, assembly)| assembly)))
+            || self.placement.groups().flatten().any(|(id, assembly)| assembly.is_some() && self.is_undone(&id))
+    }
+
+    /// Whether a standing install of this part stands only because retried moves replace each other. Its assembly's lane
+    /// has only some of those moves, and may have it as undone. Laws 1 and 2 do not look for that.
+    pub fn is_undone(&self, install: &EffectId) -> bool {
+        self.laws >= Laws::Three && self.placement.is_replaced(install)
+    }
+
+    /// The components that are in it only by such an install. Their own lanes may have them elsewhere.
+    pub fn doubtful_components(&self) -> impl Iterator<Item = &String> {
+        self.doubtful.iter().filter(|_| self.laws >= Laws::Three)
     }
 
     /// The parts that are both its assembly and its component. Laws 1 do not look for them.
@@ -253,7 +306,7 @@ fn one_for_each_plan<'a>(revisions: impl IntoIterator<Item = &'a Revision>) -> i
 }
 
 /// Changes the value at `key`, which starts as the default.
-fn update<K: Key + Clone + 'static, V: Clone + Default + 'static, T>(
+pub(super) fn update<K: Key + Clone + 'static, V: Clone + Default + 'static, T>(
     map: &mut SharedMap<K, V, impl Large<K, V>>,
     key: &K,
     change: impl FnOnce(&mut V) -> T,

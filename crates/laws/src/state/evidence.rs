@@ -1,5 +1,6 @@
 //! What a lane's patches say, before any order or plan is applied to it.
 
+use super::calls::{Calls, Marked, Placed, Saved};
 use super::sieve::Passed;
 use super::tags::{Life, Tags};
 use foldhash::fast::FixedState;
@@ -7,7 +8,7 @@ use hashbrown::HashTable;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use twinlaw_history::entry::{Body, Correction, Decimal, Flag, Measure, Patch, Time, Verdict};
-use twinlaw_history::{EffectId, EntryId, Position};
+use twinlaw_history::{EffectId, EntryId, Height, Position};
 
 pub(crate) type IndexMap<K, V> = indexmap::IndexMap<K, V, FixedState>;
 pub(crate) type IndexSet<T> = indexmap::IndexSet<T, FixedState>;
@@ -99,14 +100,34 @@ pub(crate) struct Evidence {
 
     pub tags: Tags,
     pub counters: BTreeMap<Box<str>, i128>,
+    pub calls: Calls,
     /// Only in a sifted state.
     pub passed: Passed,
     /// About how much memory all but the rows hold.
     other_bytes: usize,
 }
 
+/// What a run's header says of its patches.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Origin {
+    life: Life,
+    view: u32,
+    placed: Option<Placed>,
+}
+
 impl Evidence {
-    pub fn view(&mut self, seen: &[EffectId]) -> u32 {
+    /// For a run by `life` that has `seen`, and whose first patch is at `height`.
+    pub(super) fn begin(&mut self, life: &Life, seen: &[EffectId], height: Height) -> Origin {
+        let marked = Marked::find(life, seen);
+        // With its mark, each keyed run would have a view of its own.
+        let view = match marked {
+            Some(Marked { index, .. }) => self.view(&[&seen[..index], &seen[index + 1..]].concat()),
+            None => self.view(seen),
+        };
+        Origin { life: *life, view, placed: marked.map(|marked| self.calls.begin(marked, height)) }
+    }
+
+    fn view(&mut self, seen: &[EffectId]) -> u32 {
         let known = self.views.get_index_of(seen);
         known.unwrap_or_else(|| {
             self.other_bytes += 64 + size_of_val(seen);
@@ -117,23 +138,38 @@ impl Evidence {
 
     /// Returns the patch as a subject, if it is one.
     #[inline]
-    pub fn add(&mut self, position: Position, patch: &Patch<'_>, life: &Life, view: u32) -> Option<Subject> {
-        match &patch.body {
-            Body::Measure(measure) => return Some(self.measure(position, patch.at, measure, view)),
-            Body::Flag(flag) => return Some(self.flag(position, flag, view)),
-            Body::Correct(correction) => return self.correct(position, correction, view),
-            Body::Note { .. } => {}
-            Body::Tag { tag } => self.tags.add(tag, life, position),
-            Body::Untag { tag, adds } => self.tags.remove(tag, adds),
-            Body::Count { counter, delta } => match self.counters.get_mut(*counter) {
-                Some(total) => *total += i128::from(*delta),
-                None => {
-                    self.other_bytes += 64 + counter.len();
-                    self.counters.insert(Box::from(*counter), i128::from(*delta));
-                }
-            },
+    pub(super) fn add(&mut self, position: Position, patch: &Patch<'_>, origin: &Origin) -> Option<Subject> {
+        let view = origin.view;
+        let saved = match &patch.body {
+            Body::Measure(measure) => Saved::Subject(self.measure(position, patch.at, measure, view)),
+            Body::Flag(flag) => Saved::Subject(self.flag(position, flag, view)),
+            Body::Correct(correction) => Saved::Subject(self.correct(position, correction, view)?),
+            Body::Note { .. } => return None,
+            Body::Tag { tag } => Saved::Tag(self.tags.add(tag, &origin.life, position), position.id),
+            Body::Untag { tag, adds } => {
+                self.tags.remove(tag, adds);
+                return None;
+            }
+            Body::Count { counter, delta } => {
+                self.count(counter, *delta);
+                origin.placed.map(|_| self.calls.count(counter, *delta))?
+            }
+        };
+        if let Some((index, first)) = origin.placed.and_then(|placed| self.calls.add(placed, position.height, saved)) {
+            let first_id = first.subject().map(|subject| self.origin(subject).0.id).or(first.tag_id());
+            first_id.into_iter().flat_map(|id| [id, position.id]).for_each(|id| self.calls.name(id, index));
         }
-        None
+        saved.subject()
+    }
+
+    fn count(&mut self, counter: &str, delta: i64) {
+        match self.counters.get_mut(counter) {
+            Some(total) => *total += i128::from(delta),
+            None => {
+                self.other_bytes += 64 + counter.len();
+                self.counters.insert(counter.into(), delta.into());
+            }
+        }
     }
 
     #[inline]
@@ -292,6 +328,7 @@ impl Evidence {
             + self.mentioned.len() * 48
             + self.limits.len() * 56
             + self.tags.size_bytes()
+            + self.calls.size_bytes()
             + self.other_bytes
     }
 }

@@ -1,10 +1,12 @@
 //! Holds evidence against decisions: which measurements count, and what fails.
 
+use super::calls::Saved;
 use super::decisions::Decisions;
 use super::evidence::{Evidence, IndexMap, NONE, Row, Subject};
 use super::trial::Trial;
+use std::cmp::Reverse;
 use twinlaw_history::entry::{Characteristic, Decimal, Plan, Verdict};
-use twinlaw_history::{EffectId, EntryId};
+use twinlaw_history::{EffectId, EntryId, Position};
 
 /// It remembers what it looked up, so that a pass over many rows looks each thing up once.
 pub(crate) struct Examiner<'a> {
@@ -34,12 +36,14 @@ pub(crate) struct Rework {
 }
 
 /// Whether a measurement counts, or else the first reason why not.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fate {
-    Counts,
+    /// Another copy stands for it.
+    Repeat,
     Withdrawn,
     VoidedById,
     VoidedByGauge,
+    Counts,
 }
 
 impl<'a> Examiner<'a> {
@@ -54,6 +58,37 @@ impl<'a> Examiner<'a> {
 
     #[inline]
     pub fn fate(&self, row: &Row) -> Fate {
+        if self.evidence.calls.repeats() == 0 { self.own_fate(row) } else { self.shared_fate(row) }
+    }
+
+    /// Of a measurement's copies, the one that was fixed last stands for all, or else the first. What strikes any strikes it.
+    #[cold]
+    fn shared_fate(&self, row: &Row) -> Fate {
+        let last_fix = |copy: &Row| Some(self.evidence.amendments.get(&copy.position.id)?.verdict?.0);
+        let copies = || self.copies(&row.position.id).filter_map(|copy| self.evidence.measurement(copy));
+        match copies().max_by_key(|copy| (last_fix(copy), Reverse(copy.position))) {
+            Some(standing) if standing.position != row.position => Fate::Repeat,
+            _ => copies().map(|copy| self.own_fate(copy)).fold(self.own_fate(row), Fate::min),
+        }
+    }
+
+    /// None unless the patch was saved more than once.
+    fn copies(&self, id: &EntryId) -> impl Iterator<Item = Subject> + Clone + use<'a> {
+        self.evidence.calls.copies_of(self.decisions.laws, id).iter().filter_map(Saved::subject)
+    }
+
+    /// Whether a finding is left to another of its copies: to one that was disposed of, or else to an earlier one.
+    pub fn is_left_to_a_copy(&mut self, position: Position) -> bool {
+        let Examiner { evidence, decisions, .. } = *self;
+        let is_disposed = |position: Position| decisions.dispositions.contains_key(&position.id);
+        self.copies(&position.id).any(|copy| {
+            let other = evidence.origin(copy).0;
+            !is_disposed(position) && (is_disposed(other) || (other < position && self.is_finding(copy)))
+        })
+    }
+
+    #[inline]
+    fn own_fate(&self, row: &Row) -> Fate {
         let (Examiner { evidence, decisions, .. }, id) = (self, &row.position.id);
         if evidence.amendments.get(id).is_some_and(|amendment| amendment.withdrawn) {
             Fate::Withdrawn
@@ -113,8 +148,13 @@ impl<'a> Examiner<'a> {
     #[inline]
     pub fn reworks_seen_by(&mut self, row: &Row) -> impl Iterator<Item = &Rework> {
         let (sight, sample) = (self.sight(row.view), row.sample);
-        let reworks = self.sights[sight].reworks.get(&row.characteristic);
-        reworks.into_iter().flatten().filter(move |rework| rework.sample.is_none_or(|wanted| wanted == sample))
+        let (evidence, copies) = (self.evidence, self.copies(&row.position.id));
+        // A copy that was saved after a rework was measured before it, if another copy was.
+        let all_saw = move |effect| {
+            copies.clone().all(|copy| evidence.views[evidence.origin(copy).1 as usize].binary_search(effect).is_ok())
+        };
+        let reworks = self.sights[sight].reworks.get(&row.characteristic).into_iter().flatten();
+        reworks.filter(move |rework| rework.sample.is_none_or(|wanted| wanted == sample) && all_saw(&rework.effect))
     }
 
     #[inline]

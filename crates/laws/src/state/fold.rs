@@ -9,12 +9,13 @@ use super::examiner::Examiner;
 use super::patches::{Patches, life_of, patches_of};
 use super::sieve::{Derived, Sifted};
 use super::{Life, State, Subject, ascending};
+use crate::Laws;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{
     Action, Body, Characteristic, Entry, Law, Outcome, Patch, Plan, Receipt, Step, Submission, Time, Voided, effect_id,
 };
-use twinlaw_history::{Basis, EffectId, Lane, LaneRun, PlanId, Position, Run};
+use twinlaw_history::{Basis, EffectId, Height, Lane, LaneRun, PlanId, Position, Run};
 
 /// Finds a plan by its id.
 pub trait Plans: Fn(&PlanId) -> Option<Arc<Plan>> {}
@@ -60,7 +61,7 @@ pub fn order_of(run: &Run) -> Option<(Box<Submission>, Box<Receipt>)> {
 
 /// The steps at `places`, which passed, each with its index in the order, whether or not the order was accepted.
 pub(crate) fn effects_of(
-    lane: &str,
+    (lane, laws): (&str, Laws),
     submission: &Submission,
     receipt: &Receipt,
     plans: &impl Plans,
@@ -69,7 +70,7 @@ pub(crate) fn effects_of(
     let order = submission.order_id(lane);
     let effect = |place| {
         let (index, step, outcome) = (submission.index(place), &submission.steps[place], &receipt.outcomes[place]);
-        Ok((index, effect(lane, effect_id(&order, index), step.clone(), outcome.clone(), receipt.at, plans)?))
+        Ok((index, effect(lane, effect_id(&order, index), step.clone(), outcome.clone(), (receipt.at, laws), plans)?))
     };
     places.map(effect).collect()
 }
@@ -79,7 +80,7 @@ fn effect(
     id: EffectId,
     mut step: Step,
     outcome: Outcome,
-    at: Time,
+    (at, laws): (Time, Laws),
     plans: &impl Plans,
 ) -> Result<Effect, MissingPlan> {
     let plan = match &step.action {
@@ -87,7 +88,7 @@ fn effect(
         _ => None,
     };
     step.part.take_if(|part| part == lane);
-    Ok(Effect { id, step, outcome, plan, at })
+    Ok(Effect { id, step, outcome, plan, at, laws })
 }
 
 impl State {
@@ -118,7 +119,7 @@ impl State {
         }
         if run.law() == Law::Merge {
             Patches::to_mut(&mut self.evidence).rows.reserve(range.len());
-            self.fold_patches(&life_of(run), &run.header().seen, patches_of(run, range));
+            self.fold_patches(&life_of(run), &run.header().seen, run.first_height(), patches_of(run, range));
             return Ok(());
         }
         if let Some((mut submission, receipt)) = order_of(run)
@@ -128,7 +129,14 @@ impl State {
             let (lane, order) = (run.part(), submission.order_id(run.part()));
             let steps = std::mem::take(&mut submission.steps).into_iter().zip(receipt.outcomes).enumerate();
             let effects = steps.map(|(place, (step, outcome))| {
-                effect(lane, effect_id(&order, submission.index(place)), step, outcome, receipt.at, plans)
+                effect(
+                    lane,
+                    effect_id(&order, submission.index(place)),
+                    step,
+                    outcome,
+                    (receipt.at, Laws::of(run)),
+                    plans,
+                )
             });
             let effects = effects.collect::<Result<Vec<_>, _>>()?;
             effects.iter().for_each(|effect| self.apply(lane, effect));
@@ -138,16 +146,18 @@ impl State {
         Ok(())
     }
 
-    /// Folds patches of a run by `life` whose header has `seen`. A tablet uses this for a run that is still open.
+    /// Folds patches of a run by `life` whose header has `seen`, and which starts at `first_height`. A tablet uses this
+    /// for a run that is still open.
     pub fn fold_patches<'a>(
         &mut self,
         life: &Life,
         seen: &[EffectId],
+        first_height: Height,
         patches: impl IntoIterator<Item = (Position, Patch<'a>)>,
     ) {
         let mut assessment = self.take_derived().assessment.into_inner();
         let (evidence, decisions) = (Patches::to_mut(&mut self.evidence), &*self.decisions);
-        let view = evidence.view(seen);
+        let (origin, repeats) = (evidence.begin(life, seen, first_height), evidence.calls.repeats());
         // Rows from here on are weighed at the end, with the earlier ones that a correction took out.
         let first_new = evidence.rows.len() as u32;
         let (mut corrected, mut touched) = (std::collections::BTreeSet::new(), Vec::new());
@@ -155,6 +165,9 @@ impl State {
             self.entries += 1;
             let id = &position.id;
             assessment.take_if(|_| evidence.amendments.contains_key(id) || decisions.dispositions.contains_key(id));
+            if let Body::Correct(correction) = &patch.body {
+                assessment.take_if(|_| !evidence.calls.copies_of(decisions.laws, &correction.target).is_empty());
+            }
             if let (Some(assessment), Body::Correct(correction)) = (&mut assessment, &patch.body)
                 && let Some(row) = evidence.row_of(&correction.target)
                 && row < first_new
@@ -163,7 +176,9 @@ impl State {
                 let examiner = &mut Examiner::new(evidence, decisions);
                 assessment.weigh(examiner, [row].into_iter(), Share::Remove, &mut touched);
             }
-            let subject = evidence.add(position, &patch, life, view);
+            let subject = evidence.add(position, &patch, &origin);
+            // A copy changes what the earlier ones mean.
+            assessment.take_if(|_| evidence.calls.repeats() > repeats);
             if assessment.is_some() && !matches!(patch.body, Body::Measure(_)) {
                 touched.extend(subject);
             }
@@ -212,12 +227,19 @@ impl State {
         self.keep_assessment(assessment);
     }
 
-    /// The rows whose meaning an effect just changed, or `None` if runs that saw it were folded before it.
+    /// The rows whose meaning an effect just changed, or `None` if any may have, as when runs that saw it came before it.
     fn rows_affected(&self, effect: &Effect, before: &Decisions, assessment: &mut Assessment) -> Option<Vec<u32>> {
         let (evidence, after, id) = (&*self.evidence, &*self.decisions, &effect.id);
         let plan_of = |decisions: &Decisions| decisions.revisions.get(id).map(|revision| revision.plan_id);
         let is_news = plan_of(before) != plan_of(after) || before.reworks.get(id) != after.reworks.get(id);
-        if is_news && evidence.mentioned.contains(id) {
+        // What bears on one copy of a patch bears on the others, and one copy of a disposition on another's finding.
+        let may_reach_copies = match &effect.outcome {
+            Outcome::Disposed { finding, .. } => {
+                after.is_split(id) || !evidence.calls.copies_of(after.laws, finding).is_empty()
+            }
+            _ => evidence.calls.repeats() > 0,
+        };
+        if may_reach_copies || (is_news && evidence.mentioned.contains(id)) {
             return None;
         }
         Some(match &effect.step.action {
@@ -239,11 +261,12 @@ impl State {
                 return None;
             }
             Action::Void { what: Voided::Gauge(name), .. } => {
-                let mark = |decisions: &Decisions| decisions.voided_gauges.get(name)?.mark();
+                let mark = |decisions: &Decisions| decisions.voided_gauges.get(name)?.mark(decisions.laws);
                 let gauge = evidence.gauges.get_index_of(name.as_str());
                 let Some(gauge) = gauge.filter(|_| mark(before) != mark(after)) else {
                     return Some(Vec::new());
                 };
+                // An earlier copy of a void can make measurements count again, if they saw the mark.
                 if mark(after).is_some_and(|(mark, _)| evidence.mentioned.contains(&mark)) {
                     return None;
                 }
@@ -301,7 +324,8 @@ mod tests {
         let before = site.state("P");
         site.order(&revise("996.5"));
         let (submission, receipt) = order_of(site.log.last().unwrap()).unwrap();
-        let (_, effect) = effects_of("P", &submission, &receipt, &|id: &_| site.plan(id), 0..1).unwrap().remove(0);
+        let (_, effect) =
+            effects_of(("P", Laws::NEWEST), &submission, &receipt, &|id: &_| site.plan(id), 0..1).unwrap().remove(0);
         let rows = site.state("P").rows_affected(&effect, &before.decisions, &mut before.assessment().clone());
         assert_eq!(rows, Some(vec![997, 998, 999]));
     }

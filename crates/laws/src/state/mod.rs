@@ -5,6 +5,7 @@
 //! with each fold. `patches` puts off making the evidence, and `sieve` answers some questions without it.
 
 mod assessment;
+mod calls;
 mod collections;
 mod decisions;
 mod evidence;
@@ -25,6 +26,7 @@ mod trial;
 mod values;
 mod voids;
 
+pub(crate) use calls::call_mark;
 pub(crate) use decisions::{Effect, Release};
 pub(crate) use evidence::{Evidence, Limits, Subject};
 pub(crate) use fold::effects_of;
@@ -34,6 +36,7 @@ pub(crate) use sight::SEEN_MAX;
 pub use status::Status;
 pub use tags::Life;
 pub(crate) use trial::has_other_unit;
+pub(crate) use voids::GaugeVoids;
 
 use crate::Laws;
 use assessment::Assessment;
@@ -68,7 +71,7 @@ impl State {
     /// The same entries, read by `laws`. Nothing is folded again.
     pub fn under(mut self, laws: Laws) -> State {
         if laws != self.laws() {
-            Arc::make_mut(&mut self.decisions).laws = laws;
+            Arc::make_mut(&mut self.decisions).read_by(laws);
             self.derived = Arc::default();
         }
         self
@@ -98,7 +101,19 @@ impl State {
 
     /// Its tags, ascending.
     pub fn tags(&self) -> impl Iterator<Item = &str> {
-        ascending(self.evidence.tags.present(self.laws()))
+        let Evidence { tags, calls, .. } = &**self.evidence;
+        let is_untagged = |id: &_| calls.copies_of(self.laws(), id).iter().any(|copy| copy.is_listed_in(tags));
+        ascending(tags.present(self.laws(), is_untagged))
+    }
+
+    /// Each counter's total, by name.
+    pub(crate) fn counters(&self) -> std::collections::BTreeMap<&str, i128> {
+        let mut totals: std::collections::BTreeMap<_, _> =
+            self.evidence.counters.iter().map(|(name, total)| (&**name, *total)).collect();
+        for (counter, delta) in self.evidence.calls.repeated_counts(self.laws()) {
+            totals.entry(counter).and_modify(|total| *total -= i128::from(delta));
+        }
+        totals
     }
 
     /// Both, for less than asking for each.
@@ -112,7 +127,13 @@ impl State {
         ascending(self.evidence.gauges.iter().map(|gauge| &**gauge))
     }
 
-    /// The assemblies that it is in, ascending. More than one is a contest.
+    /// The assemblies that it is in, ascending. Each lists it among its components.
+    pub(crate) fn surely_installed_in(&self) -> impl Iterator<Item = &str> {
+        let installs = self.decisions.placement.groups().flatten().filter(|(id, _)| !self.decisions.is_undone(id));
+        ascending(installs.filter_map(|(_, assembly)| assembly.as_deref()))
+    }
+
+    /// The assemblies that it is in or, on some side of a contest, may be in, ascending.
     pub fn installed_in(&self) -> impl Iterator<Item = &str> {
         ascending(self.decisions.placement.groups().flatten().filter_map(|(_, assembly)| assembly.as_deref()))
     }

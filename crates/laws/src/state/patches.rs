@@ -90,8 +90,8 @@ impl Deref for Patches {
             let mut evidence = Box::<Evidence>::default();
             evidence.rows.reserve(self.waiting_patches);
             for (run, range) in &self.waiting {
-                let (life, view) = (life_of(run), evidence.view(&run.header().seen));
-                patches_of(run, range.clone()).for_each(|(at, patch)| _ = evidence.add(at, &patch, &life, view));
+                let origin = evidence.begin(&life_of(run), &run.header().seen, run.first_height());
+                patches_of(run, range.clone()).for_each(|(at, patch)| _ = evidence.add(at, &patch, &origin));
             }
             evidence
         })

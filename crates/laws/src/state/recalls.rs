@@ -1,8 +1,14 @@
 //! The recalls of gauges that one lane's orders began and ended. Plants keep them all in the lane [`RECALLS`].
+//!
+//! A part is read by its own lane, so plants copy each recall into the lanes that it covers, as a void. What is known of
+//! a recall only grows, and it is copied both ways: a void that has outlived its recall, or that recall's end, puts it back.
 
-use super::{SortedMap, State};
+use super::decisions::update;
+use super::evidence::NONE;
+use super::{SortedMap, SortedSet, State};
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::EffectId;
-use twinlaw_history::entry::{Action, Time, Voided};
+use twinlaw_history::entry::{Action, RecallEnd, Time, Voided};
 
 /// The name of the lane that holds the fleet's recalls.
 pub const RECALLS: &str = "twinlaw/recalls";
@@ -12,57 +18,124 @@ pub struct Recall<'a> {
     pub id: EffectId,
     pub gauge: &'a str,
     pub text: &'a str,
-    /// The latest time at which an order ended it. `None` while it is open.
-    pub ended: Option<Time>,
+    /// `None` while it is open.
+    pub end: Option<RecallEnd>,
+}
+
+/// All that two say of one recall's end. One that must be seen needs no date to keep old values void, so there the
+/// earliest holds, and a retry does not make it later.
+pub(super) fn join(a: Option<RecallEnd>, b: Option<RecallEnd>) -> Option<RecallEnd> {
+    let rank =
+        |end: &RecallEnd| (end.must_be_seen, if end.must_be_seen { -end.at.unix_ms() } else { end.at.unix_ms() });
+    a.into_iter().chain(b).max_by_key(rank)
+}
+
+/// Whether `said` of a recall's end adds to `known`, which is `None` where the recall itself is unknown.
+fn is_news(said: Option<RecallEnd>, known: Option<Option<RecallEnd>>) -> bool {
+    known.is_none_or(|known| join(said, known) != known)
 }
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Recalls {
     /// With the gauge and the text. Where copies differ, the least wins.
     begun: SortedMap<EffectId, (String, String)>,
-    ended: SortedMap<EffectId, Time>,
+    /// By the gauge of any copy.
+    by_gauge: SortedMap<String, SortedSet<EffectId>>,
+    ends: SortedMap<EffectId, RecallEnd>,
 }
 
 impl Recalls {
     pub fn begin(&mut self, id: EffectId, gauge: &str, text: &str) {
         let new = (gauge.to_owned(), text.to_owned());
+        update(&mut self.by_gauge, &new.0, |ids| ids.insert(id));
         if self.begun.get(&id).is_none_or(|known| new < *known) {
             self.begun.insert(id, new);
         }
     }
 
-    pub fn end(&mut self, id: EffectId, at: Time) {
-        if self.ended.get(&id) < Some(&at) {
-            self.ended.insert(id, at);
-        }
+    pub fn end(&mut self, id: EffectId, end: RecallEnd) {
+        self.ends.insert(id, join(Some(end), self.ends.get(&id).copied()).unwrap_or(end));
+    }
+
+    fn get(&self, id: &EffectId) -> Option<Recall<'_>> {
+        self.begun.get(id).map(|(gauge, text)| Recall { id: *id, gauge, text, end: self.ends.get(id).copied() })
     }
 }
 
 impl State {
     /// The recalls that this lane began, open or ended, by id.
     pub fn recalls(&self) -> impl Iterator<Item = Recall<'_>> {
-        let Recalls { begun, ended } = &self.decisions.recalls;
-        begun.iter().map(|(id, (gauge, text))| Recall { id: *id, gauge, text, ended: ended.get(id).copied() })
+        self.decisions.recalls.begun.keys().filter_map(|id| self.recall(id))
+    }
+
+    pub fn recall(&self, id: &EffectId) -> Option<Recall<'_>> {
+        self.decisions.recalls.get(id)
+    }
+
+    /// Those of one gauge, by id.
+    pub fn recalls_of<'a>(&'a self, gauge: &'a str) -> impl Iterator<Item = Recall<'a>> {
+        let ids = self.decisions.recalls.by_gauge.get(gauge).into_iter().flat_map(SortedSet::iter);
+        ids.filter_map(|id| self.recall(id)).filter(move |recall| recall.gauge == gauge)
+    }
+
+    /// For the state of [`RECALLS`]: the voids that it and `part`, whose state is `lane`, owe each other, each with the
+    /// lane that must get it.
+    ///
+    /// A lane with no value that a recall covers needs no void for it yet, so ask again when it gets more patches.
+    pub fn voids_owed<'a>(&self, part: &'a str, lane: &State) -> Vec<(&'a str, Action)> {
+        let mut owed = Vec::new();
+        for (gauge, voids) in lane.decisions.voided_gauges.iter() {
+            for (id, end, text) in voids.recalls() {
+                let listed = self.recall(&id);
+                if is_news(end, listed.map(|listed| listed.end)) {
+                    owed.push((RECALLS, Recall { id, gauge, text, end }.void()));
+                }
+                let behind = listed.filter(|listed| listed.gauge == gauge && is_news(listed.end, Some(end)));
+                owed.extend(behind.map(|listed| (part, listed.void())));
+            }
+        }
+        if !self.decisions.recalls.begun.is_empty() {
+            owed.extend(self.recalls_that_reach(lane).into_iter().map(|recall| (part, recall.void())));
+        }
+        owed
+    }
+
+    /// The recalls that cover a value in `lane`, and that no void there names.
+    fn recalls_that_reach<'a>(&'a self, lane: &'a State) -> Vec<Recall<'a>> {
+        let evidence = &*lane.evidence;
+        let unnamed = |gauge: &'a str| {
+            let voids = lane.decisions.voided_gauges.get(gauge);
+            self.recalls_of(gauge).filter(move |it| voids.and_then(|voids| voids.of_recall(&it.id)).is_none())
+        };
+        let gauges = evidence.gauges.iter().zip(0..).filter(|(gauge, _)| unnamed(gauge).next().is_some());
+        // The earliest date and the views of each such gauge's values.
+        let mut values: BTreeMap<u32, (Option<Time>, BTreeSet<u32>)> =
+            gauges.map(|(_, index)| (index, Default::default())).collect();
+        let rows = if values.is_empty() { &[][..] } else { &evidence.rows };
+        for row in rows.iter().filter(|row| row.gauge != NONE) {
+            if let Some((earliest, views)) = values.get_mut(&row.gauge) {
+                *earliest = Some(earliest.map_or(row.at, |at| at.min(row.at)));
+                views.insert(row.view);
+            }
+        }
+        let reached = values.into_iter().flat_map(|(gauge, (earliest, views))| {
+            let covers = move |recall: &Recall<'_>| {
+                earliest.is_some_and(|at| views.iter().any(|view| recall.covers(at, &evidence.views[*view as usize])))
+            };
+            unnamed(&evidence.gauges[gauge as usize]).filter(covers)
+        });
+        reached.collect()
     }
 }
 
 impl Recall<'_> {
-    /// Whether it voids a value of its gauge that has this date.
-    pub fn covers(&self, at: Time) -> bool {
-        self.ended.is_none_or(|ended| at < ended)
+    /// Whether it voids a value of its gauge that has this date, in a run with `seen`.
+    pub fn covers(&self, at: Time, seen: &[EffectId]) -> bool {
+        self.end.is_none_or(|end| at < end.at || (end.must_be_seen && seen.binary_search(&self.id).is_err()))
     }
 
-    /// The step that a lane in `state` still needs for this recall, if any.
-    ///
-    /// A lane with no value that it covers needs none yet, so ask again when it gets more patches.
-    pub fn void_owed(&self, state: &State) -> Option<Action> {
-        let known = state.decisions.voided_gauges.get(self.gauge).and_then(|voids| voids.of_recall(&self.id));
-        let gauge = state.evidence.gauges.get_index_of(self.gauge)? as u32;
-        let has_value = || state.evidence.rows.iter().any(|row| row.gauge == gauge && self.covers(row.at));
-        let is_owed = known < Some(self.ended) && (known.is_some() || has_value());
-        is_owed.then(|| Action::Void {
-            what: Voided::Recalled { gauge: self.gauge.to_owned(), recall: self.id, before: self.ended },
-            text: self.text.to_owned(),
-        })
+    fn void(&self) -> Action {
+        let what = Voided::Recalled { gauge: self.gauge.to_owned(), recall: self.id, end: self.end };
+        Action::Void { what, text: self.text.to_owned() }
     }
 }

@@ -85,6 +85,11 @@ impl<V: Merge> Register<V> {
         self.effects.get(effect).map(|node| &node.value)
     }
 
+    /// Whether any effect lists it in `replaces`. It may stand all the same.
+    pub fn is_replaced(&self, effect: &EffectId) -> bool {
+        self.replaced.contains(effect)
+    }
+
     /// How many effects it has, standing or not.
     pub fn count(&self) -> usize {
         self.effects.size()

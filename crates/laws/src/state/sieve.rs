@@ -7,7 +7,9 @@
 //! It is kept up through new runs and dispositions. After a revision or a void, the runs are sifted again.
 
 use super::assessment::Assessment;
+use super::calls::{Call, Marked};
 use super::decisions::{Decisions, Effect};
+use super::evidence::IndexMap;
 use super::patches::{Patches, life_of, patch};
 use super::trial::{breaks, has_limits};
 use super::{State, ascending};
@@ -48,17 +50,21 @@ impl Mesh<'_> {
 
 /// Which lines of some plans were met by measurements that were sifted out.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct Passed(Vec<(Arc<Plan>, Vec<bool>)>);
+pub(crate) struct Passed {
+    lines: Vec<(Arc<Plan>, Vec<bool>)>,
+    /// How far the patches of each keyed call have come.
+    calls: IndexMap<Call, u64>,
+}
 
 impl Passed {
     pub fn contains(&self, characteristic: &str) -> bool {
-        self.0.iter().any(|(plan, met)| plan.index_of(characteristic.as_bytes()).is_some_and(|line| met[line]))
+        self.lines.iter().any(|(plan, met)| plan.index_of(characteristic.as_bytes()).is_some_and(|line| met[line]))
     }
 
     fn place_of(&mut self, plan: &Arc<Plan>) -> usize {
-        self.0.iter().position(|(known, _)| Arc::ptr_eq(known, plan)).unwrap_or_else(|| {
-            self.0.push((plan.clone(), vec![false; plan.characteristics().len()]));
-            self.0.len() - 1
+        self.lines.iter().position(|(known, _)| Arc::ptr_eq(known, plan)).unwrap_or_else(|| {
+            self.lines.push((plan.clone(), vec![false; plan.characteristics().len()]));
+            self.lines.len() - 1
         })
     }
 
@@ -75,7 +81,7 @@ impl Passed {
         }
         let mut met = None;
         for &place in places {
-            let plan = &self.0[place].0;
+            let plan = &self.lines[place].0;
             let Some(line) = plan.index_of(measure.characteristic) else { continue };
             let demands = &plan.characteristics()[line];
             let may_be_unjudged = !has_limits(demands) && demands.required && !measure.judges_itself;
@@ -85,7 +91,7 @@ impl Passed {
             met = Some((place, line));
         }
         let Some((place, line)) = met.filter(|_| !mesh.bears_on_a_void(measure)) else { return false };
-        let mark = &mut self.0[place].1[line];
+        let mark = &mut self.lines[place].1[line];
         *mark = *mark || mesh.counts(measure);
         true
     }
@@ -108,7 +114,9 @@ pub(super) struct Sifted {
 
 impl Sifted {
     pub fn size_bytes(&self) -> usize {
-        1024 + self.evidence.size_bytes() + self.derived.assessment.get().map_or(0, Assessment::size_bytes)
+        1024 + self.evidence.size_bytes()
+            + self.evidence.passed.calls.len() * 80
+            + self.derived.assessment.get().map_or(0, Assessment::size_bytes)
     }
 
     fn with(self, decisions: &Arc<Decisions>) -> State {
@@ -132,11 +140,16 @@ impl Sifted {
         Some(Sifted::of(state))
     }
 
-    /// Takes in the patches of a run at `range`, unless one is a correction or the run saw a rework of something that
-    /// is not here.
+    /// Takes in the patches of a run at `range`, unless one is a correction or may be a copy, or the run saw a rework of
+    /// something that is not here.
     pub fn add(mut self, decisions: &Arc<Decisions>, run: &Run, range: Range<usize>) -> Option<Sifted> {
         let (evidence, seen) = (Patches::to_mut(&mut self.evidence), &run.header().seen);
         let mut passed = std::mem::take(&mut evidence.passed);
+        if let Some(Marked { call, place, .. }) = Marked::find(&life_of(run), seen)
+            && passed.calls.insert(call, place + range.end as u64) > Some(place + range.start as u64)
+        {
+            return None;
+        }
         let mut reworked = Vec::new();
         for finding in seen.iter().filter_map(|effect| decisions.reworks.get(effect)).flatten() {
             let characteristic = evidence.characteristic_of(evidence.subject(finding)?);
@@ -166,7 +179,7 @@ impl Sifted {
         }
         evidence.passed = passed;
         let mut state = self.with(decisions);
-        state.fold_patches(&life_of(run), seen, kept);
+        state.fold_patches(&life_of(run), seen, run.first_height(), kept);
         Some(Sifted::of(state))
     }
 }

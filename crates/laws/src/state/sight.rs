@@ -4,9 +4,10 @@
 //! what is written grows with the work and not with its square.
 
 use super::trial::Trial;
+use super::voids::GaugeVoids;
 use super::{State, ascending};
 use twinlaw_history::EffectId;
-use twinlaw_history::entry::{Measure, Time};
+use twinlaw_history::entry::Measure;
 
 /// The most ids in a run's `seen`.
 pub(crate) const SEEN_MAX: usize = 65_536;
@@ -23,7 +24,7 @@ impl State {
         let mut seen = decisions.revisions.standing_ids();
         seen.extend(decisions.standing_releases(true));
         if decisions.voided_gauges.size() <= SHORT_LIST_MAX {
-            seen.extend(decisions.voided_gauges.values().filter_map(|voids| Some(voids.mark()?.0)));
+            seen.extend(decisions.voided_gauges.values().flat_map(GaugeVoids::marks));
         }
         if decisions.reworks.size() <= SHORT_LIST_MAX {
             seen.extend(decisions.reworks.keys());
@@ -37,17 +38,21 @@ impl State {
         self.decisions.voided_gauges.size().max(self.decisions.reworks.size()) > SHORT_LIST_MAX
     }
 
-    /// The mark of a new measurement's gauge, and the waiting reworks that it may answer. `at` is its own date.
-    pub(crate) fn bearing_on(&self, measure: &Measure<'_>, at: Option<Time>) -> Vec<EffectId> {
+    /// The voids of a new measurement's gauge.
+    pub(crate) fn voids_of(&self, measure: &Measure<'_>) -> Option<&GaugeVoids> {
+        measure.gauge.and_then(|gauge| self.decisions.voided_gauges.get(gauge))
+    }
+
+    /// The marks of a new measurement's gauge, and the waiting reworks that it may answer.
+    pub(crate) fn bearing_on(&self, measure: &Measure<'_>, is_void: bool) -> Vec<EffectId> {
         let (evidence, decisions) = (&*self.evidence, &self.decisions);
-        let voids = measure.gauge.and_then(|gauge| decisions.voided_gauges.get(gauge));
-        let mut ids = Vec::from_iter(voids.and_then(|voids| Some(voids.mark()?.0)));
+        let mut ids = Vec::from_iter(self.voids_of(measure).into_iter().flat_map(GaugeVoids::marks));
         let Some(characteristic) = evidence.characteristics.get_index_of(measure.characteristic) else { return ids };
         let samples = evidence.sample(measure.sample).map(Some).into_iter().chain([None]);
         let findings = samples.flat_map(|sample| self.assessment().awaiting(characteristic as u32, sample));
         let standing = findings.flat_map(|finding| decisions.dispositions[finding].groups().flatten());
         // One that cannot answer them would list them again and again. It gets a few, since a fix may make it pass.
-        let can_answer = self.trial_of(measure).can_answer(self.laws()) && !self.would_void(measure, at);
+        let can_answer = self.trial_of(measure).can_answer(self.laws()) && !is_void;
         let reworks = standing.filter(|(_, verdict)| verdict.is_rework()).map(|(effect, _)| effect);
         ids.extend(reworks.take(if can_answer { SEEN_MAX / 2 } else { SHORT_LIST_MAX }));
         ids
@@ -60,12 +65,5 @@ impl State {
         let lines = revisions.filter_map(|(_, revision)| revision.plan.get(measure.characteristic));
         lines.for_each(|line| trial.put(line, measure.unit.map(str::as_bytes)));
         trial
-    }
-
-    /// Whether a new measurement is void from the start, though its writer sees all that is here. With no date of its
-    /// own, it gets one that is late enough.
-    pub(crate) fn would_void(&self, measure: &Measure<'_>, at: Option<Time>) -> bool {
-        let voids = measure.gauge.and_then(|gauge| self.decisions.voided_gauges.get(gauge));
-        voids.is_some_and(|voids| voids.is_recalled() || (at.is_some() && at < voids.before(self.laws())))
     }
 }

@@ -94,6 +94,7 @@ impl State {
         let decisions = &self.decisions;
         decisions.revision_is_contested()
             || decisions.placement_is_contested()
+            || decisions.doubtful_components().next().is_some()
             || decisions.cycle().next().is_some()
             || decisions.release_is_contested()
             || !self.assessment().disputed.is_empty()
@@ -109,9 +110,12 @@ impl State {
             let moves = decisions.cycle().flat_map(|part| decisions.moves[part].standing_ids());
             ascending(moves.chain(decisions.placement.standing_ids()))
         };
+        let component =
+            || ascending(decisions.doubtful_components().flat_map(|part| decisions.moves[part].standing_ids()));
         let of_the_part = [
             decisions.revision_is_contested().then(|| contest("revision", decisions.revisions.standing_ids())),
             decisions.placement_is_contested().then(|| contest("installation", decisions.placement.standing_ids())),
+            decisions.doubtful_components().next().map(|_| contest("component", component().collect())),
             decisions.cycle().next().map(|_| contest("cycle", cycle().collect())),
             decisions.release_is_contested().then(|| contest("release", release().collect())),
         ];

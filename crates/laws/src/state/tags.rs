@@ -37,16 +37,24 @@ pub(crate) struct Tags {
 const LOWEST: Position = Position { height: Height(0), id: EntryId([0; 32]) };
 
 impl Tags {
-    pub fn add(&mut self, name: &str, life: &Life, position: Position) {
+    /// Returns the tag's index.
+    pub fn add(&mut self, name: &str, life: &Life, position: Position) -> u32 {
         let (tag, life) = (self.intern(name), self.lives.insert_full(*life).0 as u32);
         if self.listed_early.remove(&(tag, position.id)) {
-            return self.raise_floor(tag, life, position.height);
+            self.raise_floor(tag, life, position.height);
+            return tag;
         }
         self.unlisted.insert((tag, position.id), (life, position.height));
         *self.unlisted_counts.entry(tag).or_default() += 1;
         if self.floors.get(&(tag, life)) <= Some(&position.height) {
             self.live.insert((tag, life, position));
         }
+        tag
+    }
+
+    /// Whether an `untag` lists an add that is here.
+    pub fn is_listed(&self, tag: u32, add: EntryId) -> bool {
+        !self.unlisted.contains_key(&(tag, add))
     }
 
     pub fn remove(&mut self, name: &str, adds: &[EntryId]) {
@@ -81,9 +89,10 @@ impl Tags {
         self.live.range((tag, 0, LOWEST)..(tag + 1, 0, LOWEST))
     }
 
-    /// In no fixed order.
-    pub fn present(&self, laws: Laws) -> impl Iterator<Item = &str> {
-        let is_present = move |tag: &&u32| laws == Laws::One || self.live_adds(**tag).next().is_some();
+    /// In no fixed order. `is_untagged` says whether an add is removed under another id.
+    pub fn present(&self, laws: Laws, is_untagged: impl Fn(&EntryId) -> bool) -> impl Iterator<Item = &str> {
+        let is_present =
+            move |tag: &&u32| laws == Laws::One || self.live_adds(**tag).any(|(.., add)| !is_untagged(&add.id));
         self.unlisted_counts.keys().filter(is_present).map(|tag| &*self.names[*tag as usize])
     }
 

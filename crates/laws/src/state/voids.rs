@@ -1,43 +1,70 @@
 //! The voids of one gauge in one lane.
 
-use super::{Set, SortedMap};
+use super::recalls::join;
+use super::{Effect, Map, SortedMap, SortedSet};
 use crate::Laws;
-use twinlaw_history::EffectId;
-use twinlaw_history::entry::Time;
+use twinlaw_history::entry::{RecallEnd, Time};
+use twinlaw_history::{Domain, EffectId};
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct GaugeVoids {
-    /// The voids that name no recall.
-    plain: Set<EffectId>,
-    /// The exclusive or of their ids, which is one id that says a tablet saw them all, and the time of the latest.
+    /// The voids that name no recall, each with its earliest copy's time, and the least laws that a copy was made under.
+    plain: Map<EffectId, (Time, Laws)>,
+    /// The exclusive or of their ids, which is one id that says a tablet saw them all, and the time of the latest copy.
     mark: Option<(EffectId, Time)>,
-    /// Each recall that a void names, with the latest `before` that any gives it.
-    recalls: SortedMap<EffectId, Option<Time>>,
-    /// How many of those have none.
+    /// The same by laws 3. A retry does not make a void later. And keys can be chosen so that more voids give any
+    /// exclusive or, so once one of several was made under those laws, they go by a hash of it and their number.
+    firm_mark: Option<(EffectId, Time)>,
+    /// How many of them have only copies that were made under laws 3.
+    plain_of_laws_3: usize,
+    /// Each recall that a void names, with all that they say of its end, and the least of their texts.
+    recalls: SortedMap<EffectId, (Option<RecallEnd>, String)>,
+    /// How many of those have no end.
     open_recalls: usize,
-    /// The latest that any has.
+    /// The latest end of any.
     recalled_before: Option<Time>,
+    /// Those whose ends a value must have seen.
+    ends_to_see: SortedSet<EffectId>,
     /// The time and text of the latest void of either kind.
     latest: Option<(Time, String)>,
 }
 
 impl GaugeVoids {
-    pub fn void(&mut self, id: EffectId, at: Time, text: &str) {
-        let (mark, latest) = self.mark.get_or_insert((EffectId::default(), at));
-        *latest = at.max(*latest);
-        if !self.plain.contains(&id) {
-            self.plain.insert(id);
-            mark.0.iter_mut().zip(id.0).for_each(|(a, b)| *a ^= b);
+    pub fn void(&mut self, effect: &Effect, text: &str) {
+        let (mark, latest) = self.mark.get_or_insert((EffectId::default(), effect.at));
+        *latest = effect.at.max(*latest);
+        let known = self.plain.get(&effect.id).copied();
+        let (at, laws) =
+            known.map_or((effect.at, effect.laws), |(at, laws)| (at.min(effect.at), laws.min(effect.laws)));
+        self.plain.insert(effect.id, (at, laws));
+        self.plain_of_laws_3 += usize::from(laws >= Laws::Three);
+        self.plain_of_laws_3 -= usize::from(known.is_some_and(|(_, laws)| laws >= Laws::Three));
+        let mut firm_at = self.firm_mark.map_or(at, |(_, latest)| latest.max(at));
+        match known {
+            None => mark.0.iter_mut().zip(effect.id.0).for_each(|(a, b)| *a ^= b),
+            Some((was, _)) if was > at => firm_at = self.plain.values().map(|(at, _)| *at).fold(at, Time::max),
+            Some(_) => {}
         }
-        self.note(at, text);
+        let count = self.plain.size() as u64;
+        let counted = || EffectId(Domain::Effect.hash(&[&mark.0[..], &count.to_be_bytes()].concat()));
+        self.firm_mark = Some((if self.plain_of_laws_3 > 0 && count > 1 { counted() } else { *mark }, firm_at));
+        self.note(effect.at, text);
     }
 
-    pub fn recall(&mut self, recall: EffectId, before: Option<Time>, at: Time, text: &str) {
-        let known = self.recalls.get(&recall).copied();
-        let bound = before.max(known.flatten());
-        self.open_recalls = self.open_recalls + usize::from(bound.is_none()) - usize::from(known == Some(None));
-        self.recalls.insert(recall, bound);
-        self.recalled_before = self.recalled_before.max(before);
+    pub fn recall(&mut self, recall: EffectId, end: Option<RecallEnd>, at: Time, text: &str) {
+        let known = self.recalls.get(&recall);
+        let (was_open, end) = (known.is_some_and(|(end, _)| end.is_none()), join(end, known.and_then(|it| it.0)));
+        let least_text = known.map_or(text, |(_, known)| text.min(known)).to_owned();
+        self.open_recalls = self.open_recalls + usize::from(end.is_none()) - usize::from(was_open);
+        let is_earlier = known.and_then(|it| it.0).zip(end).is_some_and(|(known, end)| end.at < known.at);
+        self.recalls.insert(recall, (end, least_text));
+        self.recalled_before = match is_earlier {
+            true => self.recalls.values().filter_map(|(end, _)| Some((*end)?.at)).max(),
+            false => self.recalled_before.max(end.map(|end| end.at)),
+        };
+        if end.is_some_and(|end| end.must_be_seen) {
+            self.ends_to_see.insert(recall);
+        }
         self.note(at, text);
     }
 
@@ -48,16 +75,30 @@ impl GaugeVoids {
     }
 
     /// The mark of the voids that name no recall, and the time of the latest.
-    pub fn mark(&self) -> Option<(EffectId, Time)> {
-        self.mark
+    #[inline]
+    pub fn mark(&self, laws: Laws) -> Option<(EffectId, Time)> {
+        if laws >= Laws::Three { self.firm_mark } else { self.mark }
+    }
+
+    /// The marks by every number of the laws.
+    pub fn marks(&self) -> impl Iterator<Item = EffectId> + use<> {
+        let [mark, firm] = [self.mark, self.firm_mark].map(|mark| Some(mark?.0));
+        mark.into_iter().chain(firm.filter(|_| firm != mark))
+    }
+
+    /// The recalls whose ends a value must have seen, ascending.
+    pub fn ends_to_see(&self) -> impl Iterator<Item = EffectId> {
+        self.ends_to_see.iter().copied()
     }
 
     /// Whether they void a measurement that is dated `at`, by a writer that saw `seen`.
     #[inline]
     pub fn strike(&self, laws: Laws, seen: &[EffectId], at: Time) -> bool {
+        let missed = |id: EffectId| seen.binary_search(&id).is_err();
         self.is_recalled()
             || Some(at) < self.before(laws)
-            || self.mark.is_some_and(|(mark, _)| seen.binary_search(&mark).is_err())
+            || self.mark(laws).is_some_and(|(mark, _)| missed(mark))
+            || (laws >= Laws::Three && !self.ends_to_see.is_empty() && self.ends_to_see().any(missed))
     }
 
     /// Whether a recall that has not ended voids the gauge's measurements, whatever their dates.
@@ -68,12 +109,17 @@ impl GaugeVoids {
     /// Measurements that are dated before this are void, whatever their writers saw.
     #[inline]
     pub fn before(&self, laws: Laws) -> Option<Time> {
-        self.recalled_before.max(self.mark.filter(|_| laws > Laws::One).map(|(_, at)| at))
+        self.recalled_before.max(self.mark(laws).filter(|_| laws > Laws::One).map(|(_, at)| at))
     }
 
-    /// What the lane's voids say of one recall: nothing, that it is open, or when it ended.
-    pub fn of_recall(&self, recall: &EffectId) -> Option<Option<Time>> {
-        self.recalls.get(recall).copied()
+    /// What the lane's voids say of one recall: nothing, that it is open, or how it ended.
+    pub fn of_recall(&self, recall: &EffectId) -> Option<Option<RecallEnd>> {
+        self.recalls.get(recall).map(|(end, _)| *end)
+    }
+
+    /// Each recall that they name, with its end and its text.
+    pub fn recalls(&self) -> impl Iterator<Item = (EffectId, Option<RecallEnd>, &str)> {
+        self.recalls.iter().map(|(id, (end, text))| (*id, *end, &**text))
     }
 
     /// The text of the latest void.

@@ -117,11 +117,13 @@ impl History {
         let (key, site) = (format!("new-{}", self.whole.log.len()), &self.sites[plant]);
         let (recalls, state, head) =
             (site.state(RECALLS), site.state(part), site.heads(part).positions().last().copied());
-        let owed = recalls.recalls().find_map(|recall| recall.void_owed(&state));
+        // A plant of laws 2 knows neither an end that must be seen, nor that a void puts its recall back.
+        let is_known = |(lane, void): &(&str, Action)| site.laws >= Laws::Three || (*lane == part && void.schema() < 3);
+        let owed = recalls.voids_owed(part, &state).into_iter().find(is_known);
         let piece = head.map(|head| Action::Piece { writer: site.writer, runs: vec![head.id], text: "lost".into() });
         let choice = self.rng.u8(..8);
-        let order = match owed.or(piece.filter(|_| choice == 0)) {
-            Some(action) => Order::of_a_plant(key, part, action),
+        let order = match owed.or(piece.filter(|_| choice == 0).map(|piece| (part, piece))) {
+            Some((lane, action)) => Order::of_a_plant(key, lane, action),
             None => {
                 let step = match choice {
                     0 | 1 => json!({"kind": "clear", "part": part, "suffix": OrderId::default(), "text": "unreadable"}),

@@ -1,6 +1,6 @@
 use crate::{
-    Answer, Archive, Draft, Lanes, Laws, Order, Since, Stamp, State, Status, judge_by, parse_patches, reading,
-    seen_for, since,
+    Answer, Archive, Draft, Lanes, Laws, Order, RECALLS, Since, Stamp, State, Status, judge_by, mark_as_keyed,
+    meet_recalls, parse_patches, reading, seen_for, since,
 };
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -50,7 +50,15 @@ impl Site {
 
     /// Writes patches as a tablet does, one run for each stretch of lines about one part, and returns their ids.
     pub fn record(&mut self, json_lines: &str) -> Vec<EntryId> {
-        let (drafts, mut ids) = (parse_patches(json_lines.as_bytes()).expect("well-formed patches"), Vec::new());
+        self.record_call(json_lines, None)
+    }
+
+    /// The same, in runs with the nonce of a key if there is one. Unlike a tablet, it does not look for the key first.
+    pub fn record_call(&mut self, json_lines: &str, key: Option<Nonce>) -> Vec<EntryId> {
+        let (mut drafts, mut ids) = (parse_patches(json_lines.as_bytes()).expect("well-formed patches"), Vec::new());
+        // It takes itself to have heard of each recall's end at once.
+        meet_recalls(&mut drafts, &self.state(RECALLS), |_| Time::default(), self.now());
+        key.into_iter().for_each(|nonce| mark_as_keyed(&mut drafts, nonce));
         self.photos.extend(drafts.iter().filter_map(|draft| draft.photo.clone()));
         let mut rest = &drafts[..];
         while let Some(first) = rest.first() {
@@ -60,7 +68,8 @@ impl Site {
             let drafts;
             (drafts, rest) =
                 rest.split_at(1 + rest[1..].iter().take(limits::RUN_ENTRIES - 1).take_while(goes_on).count());
-            let mut run = RunBuilder::new(self.writer, &Header { seen, ..self.header(part) });
+            let mut run =
+                RunBuilder::new(self.writer, &Header { seen, nonce: key.unwrap_or(self.nonce), ..self.header(part) });
             ids.extend(drafts.iter().map(|draft| run.push(&draft.entry(&state, self.now())).id));
             drop(state);
             self.admit(Arc::new(run.finish().expect("a run within the limits")));

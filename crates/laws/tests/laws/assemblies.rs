@@ -205,3 +205,50 @@ fn a_part_is_not_folded_again_for_each_assembly_that_it_was_released_in() {
     runs.iter().for_each(|run| assert_eq!(rejudge.check(run, &archive), Check::True));
     assert!(archive.1.get() < 300 * 24, "{}", archive.1.get());
 }
+
+/// Takes orders such as "X in A" under keys of the same words at two plants, which then meet.
+fn after_retries(lists: [&[&str]; 2]) -> Site {
+    let [mut first, second] = [1, 2].map(|id| {
+        let mut plant = site(id);
+        for key in lists[usize::from(id) - 1] {
+            let [part, way, assembly, ..] = key.split(' ').collect::<Vec<_>>()[..] else { panic!("{key}") };
+            let kind = if way == "in" { "install" } else { "remove" };
+            plant.order(&order_json(key, [json!({"kind": kind, "part": part, "assembly": assembly})]));
+        }
+        plant
+    });
+    first.learn(&second);
+    first
+}
+
+#[test]
+fn after_retries_in_any_order_a_part_and_its_assemblies_agree_or_the_assembly_is_contested() {
+    let keys = ["X in A", "X out A", "X in B", "X out B", "X in A again", "X out A again", "X in C"];
+    let (mut rng, mut doubted) = (fastrand::Rng::with_seed(1), 0);
+    for _ in 0..3000 {
+        let lists = [(); 2].map(|()| {
+            let mut list = keys.to_vec();
+            rng.shuffle(&mut list);
+            list
+        });
+        let site = after_retries([&lists[0], &lists[1]]);
+        for assembly in ["A", "B", "C"] {
+            let is_in = site.reading("X")["installed_in"].as_array().unwrap().contains(&json!(assembly));
+            let is_listed = site.state(assembly).components().next().is_some();
+            assert!(is_in == is_listed || (is_listed && site.status(assembly) == Status::Contested), "{lists:?}");
+            doubted += usize::from(is_in != is_listed);
+        }
+    }
+    assert!(doubted > 0);
+}
+
+#[test]
+fn a_remove_settles_an_assembly_that_lists_a_part_which_has_gone_elsewhere() {
+    let mut site = after_retries([&["Y in C", "Y out C", "Y in D"], &["Y in C before", "Y out C", "Y in C"]]);
+    assert_eq!((&site.reading("Y")["installed_in"], site.status("Y")), (&json!(["D"]), Status::InWork));
+    assert_eq!(site.reading("C")["contests"][0]["kind"], "component");
+    assert_eq!(by_laws(Laws::Two, &site).status("C"), Status::InWork);
+    site.accept(json!({"kind": "remove", "part": "Y", "assembly": "C"}));
+    assert_eq!((&site.reading("C")["components"], site.status("C")), (&json!([]), Status::InWork));
+    assert_eq!((&site.reading("Y")["installed_in"], site.status("Y")), (&json!(["D"]), Status::InWork));
+}

@@ -1,6 +1,7 @@
 //! The laws, from outside: an example of each rule, and properties of seeded random histories.
 
 mod assemblies;
+mod calls;
 mod corrections;
 mod findings;
 mod graphs;
@@ -37,8 +38,12 @@ fn peer(site: &Site, id: u8) -> Site {
 
 /// A site that holds what `site` does, and has not been upgraded.
 fn by_laws_1(site: &Site) -> Site {
+    by_laws(Laws::One, site)
+}
+
+fn by_laws(laws: Laws, site: &Site) -> Site {
     let mut old = Site::new(site.writer);
-    old.laws = Laws::One;
+    old.laws = laws;
     old.learn(site);
     old
 }

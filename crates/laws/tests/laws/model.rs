@@ -18,6 +18,8 @@ struct Event<'a> {
     /// Of a receipt.
     at: Time,
     patch: Option<Patch<'a>>,
+    /// Only for the ends of recalls, which its writer saw in another lane.
+    seen: &'a [EffectId],
     step: Option<(EffectId, Step, Outcome)>,
     /// The indexes of all the events before it.
     past: View,
@@ -58,7 +60,14 @@ impl<'a> Model<'a> {
                     continue;
                 }
                 for step in steps {
-                    model.events.push(Event { position, at, patch: patch.clone(), step, past: past.clone() });
+                    model.events.push(Event {
+                        position,
+                        at,
+                        patch: patch.clone(),
+                        seen: &run.header().seen,
+                        step,
+                        past: past.clone(),
+                    });
                     past.insert(model.events.len() - 1);
                 }
             }
@@ -190,18 +199,33 @@ impl<'a> Model<'a> {
         self.measurements(view).into_iter().filter(|it| it.2 == [false; 2]).map(|(event, m, _)| (event, m)).collect()
     }
 
-    /// Whether a void or a recall of a measurement's gauge strikes it by its date.
-    fn is_too_early(&self, view: &View, gauge: Option<&str>, at: Time) -> bool {
+    /// Whether a void or a recall of a measurement's gauge strikes it by its date, or by an end that it had not seen.
+    fn is_too_early(&self, view: &View, gauge: Option<&str>, event: &Event<'_>) -> bool {
+        let at = event.patch.as_ref().unwrap().at;
         let events = view.iter().map(|index| &self.events[*index]);
-        let voids = events.filter_map(|event| match &event.step.as_ref()?.1.action {
-            Action::Void { what, .. } => Some((what, event.at)),
+        let first_at = |id: EffectId| {
+            let copies = events.clone().filter(|copy| copy.step.as_ref().is_some_and(|step| step.0 == id));
+            copies.map(|copy| copy.at).min().filter(|_| self.laws >= Laws::Three)
+        };
+        let voids = events.clone().filter_map(|event| match event.step.as_ref()? {
+            (id, Step { action: Action::Void { what, .. }, .. }, _) => Some((what, first_at(*id).unwrap_or(event.at))),
             _ => None,
         });
         voids.clone().any(|(what, voided_at)| match what {
             Voided::Gauge(name) => self.laws > Laws::One && Some(&**name) == gauge && at < voided_at,
-            Voided::Recalled { gauge: name, before: Some(before), .. } => Some(&**name) == gauge && at < *before,
+            Voided::Recalled { gauge: name, recall, end: Some(end) } => {
+                let missed_it = self.laws >= Laws::Three && end.must_be_seen && !event.seen.contains(recall);
+                let gives_way = |other: &Voided| match other {
+                    Voided::Recalled { recall: it, end: Some(other), .. } if it == recall && other.must_be_seen => {
+                        !end.must_be_seen || other.at < end.at
+                    }
+                    _ => false,
+                };
+                Some(&**name) == gauge && (missed_it || (at < end.at && !voids.clone().any(|it| gives_way(it.0))))
+            }
             Voided::Recalled { gauge: name, recall, .. } => {
-                let ends_it = |other: &Voided| matches!(other, Voided::Recalled { recall: it, before: Some(_), .. } if it == recall);
+                let ends_it =
+                    |other: &Voided| matches!(other, Voided::Recalled { recall: it, end: Some(_), .. } if it == recall);
                 Some(&**name) == gauge && !voids.clone().any(|(other, _)| ends_it(other))
             }
             Voided::Measurements(_) => false,
@@ -225,7 +249,7 @@ impl<'a> Model<'a> {
             let by_id = |step: &Step, _: &Outcome| matches!(&step.action, Action::Void { what: Voided::Measurements(ids), .. } if ids.contains(&event.position.id));
             let by_gauge = |step: &Step, _: &Outcome| matches!(&step.action, Action::Void { what: Voided::Gauge(gauge), .. } if Some(&**gauge) == m.gauge);
             let missed_a_void = self.ids(view, &by_gauge) != self.ids(&event.past, &by_gauge);
-            let is_too_early = self.is_too_early(view, m.gauge, event.patch.as_ref()?.at);
+            let is_too_early = self.is_too_early(view, m.gauge, event);
             Some((*event, m, [!self.ids(view, &by_id).is_empty(), missed_a_void || is_too_early]))
         });
         counting.collect()
@@ -285,16 +309,28 @@ impl<'a> Model<'a> {
                     })
                 };
                 let verdicts = self.verdicts(view, event.position.id);
-                let differ = verdicts.values().collect::<BTreeSet<_>>().len() > 1;
+                let differ = verdicts.values().collect::<BTreeSet<_>>().len() > 1
+                    || verdicts.keys().any(|id| self.is_split(view, *id));
                 let waits = verdicts.iter().any(|(id, verdict)| verdict.is_rework() && !is_answered(id));
                 (differ || waits || (fails && verdicts.is_empty())).then_some((*event, differ))
             });
         open.collect()
     }
 
+    /// Whether the copies of a lift or a disposition were about different things, by laws that look for that.
+    fn is_split(&self, view: &View, id: EffectId) -> bool {
+        let targets = self.copies(view, &|_, _| true).into_iter().filter_map(|copy| match copy.2 {
+            Outcome::Lifted { hold } if copy.0 == id => Some(hold.0),
+            Outcome::Disposed { finding, .. } if copy.0 == id => Some(finding.0),
+            _ => None,
+        });
+        self.laws >= Laws::Three && targets.collect::<BTreeSet<_>>().len() > 1
+    }
+
     /// Each copy of each open hold.
     fn holds(&self, view: &View) -> Vec<(EffectId, &Step, &Outcome, &View)> {
-        let is_lifted = |hold| !self.ids(view, &|_, outcome| *outcome == Outcome::Lifted { hold }).is_empty();
+        let lifts = |hold| self.ids(view, &|_, outcome| *outcome == Outcome::Lifted { hold });
+        let is_lifted = |hold| lifts(hold).into_iter().any(|lift| !self.is_split(view, lift));
         self.copies(view, &is_kind("hold")).into_iter().filter(|copy| !is_lifted(copy.0)).collect()
     }
 
@@ -329,11 +365,23 @@ impl<'a> Model<'a> {
     }
 
     fn installed_in(&self, view: &View, part: Option<&str>) -> (BTreeSet<&str>, bool) {
-        let moves = self.in_force(view, |step, _| step.action.assembly().is_some() && step.part.as_deref() == part);
+        let moves = self.in_force(view, is_move_of(part));
         let installs = moves.values().filter(|(action, _)| action.kind() == "install");
         let assemblies: BTreeSet<_> = installs.map(|(action, _)| action.assembly().unwrap()).collect();
         let contested = assemblies.len() > 1 || moves.values().any(|(_, clashes)| *clashes);
-        (assemblies, contested)
+        (assemblies, contested || !self.installs(view, part, true).is_empty())
+    }
+
+    /// The assemblies of the installs in force that some move has replaced, or of the others. Only laws 3 tell them apart.
+    fn installs(&self, view: &View, part: Option<&str>, replaced: bool) -> BTreeSet<&str> {
+        let replaces = |id| {
+            let lists_it =
+                |copy: &(_, _, &Outcome, _)| matches!(copy.2, Outcome::Moved { replaces, .. } if replaces.contains(id));
+            self.laws >= Laws::Three && self.copies(view, &is_move_of(part)).iter().any(lists_it)
+        };
+        let moves = self.in_force(view, is_move_of(part));
+        let installs = moves.iter().filter(|(id, (action, _))| action.kind() == "install" && replaces(id) == replaced);
+        installs.map(|(_, (action, _))| action.assembly().unwrap()).collect()
     }
 
     fn contests(&self, view: &View) -> BTreeSet<&'static str> {
@@ -343,6 +391,11 @@ impl<'a> Model<'a> {
         let kinds = [
             ("revision", self.revisions(view).values().map(|plan| plan.id()).collect::<BTreeSet<_>>().len() > 1),
             ("installation", self.installed_in(view, None).1),
+            (
+                "component",
+                (self.copies(view, &|step, _| step.part.is_some()).iter())
+                    .any(|copy| self.installs(view, copy.1.part.as_deref(), true).contains(self.part)),
+            ),
             (
                 "cycle",
                 self.laws > Laws::One
@@ -443,7 +496,7 @@ impl<'a> Model<'a> {
             "contests": self.contests(view),
             "tags": tags,
             "counters": counters.into_iter().map(|(name, total)| (name, total.to_string())).collect::<BTreeMap<_, _>>(),
-            "installed_in": self.installed_in(view, None).0,
+            "installed_in": self.installs(view, None, false),
             "components": moved.filter(|part| self.installed_in(view, Some(part)).0.contains(self.part)).collect::<BTreeSet<_>>(),
         })
     }
@@ -475,6 +528,10 @@ fn judges_itself(m: &Measure<'_>) -> bool {
 
 fn is_kind(kind: &str) -> impl Fn(&Step, &Outcome) -> bool {
     move |step, _| step.action.kind() == kind
+}
+
+fn is_move_of(part: Option<&str>) -> impl Fn(&Step, &Outcome) -> bool {
+    move |step, _| step.action.assembly().is_some() && step.part.as_deref() == part
 }
 
 fn is_change(step: &Step, _: &Outcome) -> bool {

@@ -124,3 +124,34 @@ fn judgements_agree_unless_the_verdict_or_a_resolved_id_differs() {
     assert!(!agrees(&|site| _ = site.patch(measure("3"))));
     assert!(!agrees(&|site| site.accept(revise("2"))));
 }
+
+#[test]
+fn a_retried_order_whose_ref_meant_two_things_closes_neither() {
+    let flag = |code| json!({"kind": "flag", "code": code, "text": "t", "ref": "N1"});
+    for is_hold in [false, true] {
+        let mut north = revised();
+        north.patch(measure("1.5"));
+        let mut south = peer(&north, 2);
+        for (plant, code) in [(&mut north, "scratch"), (&mut south, "crack")] {
+            if is_hold {
+                plant.accept(hold("N1"))
+            } else {
+                _ = plant.patch(flag(code))
+            }
+            let step = if is_hold { json!({"kind": "lift", "hold": "N1"}) } else { dispose("N1", "use-as-is") };
+            assert!(plant.order(&order_json("retried", [step])).is_accepted());
+            assert_eq!(plant.status(P), Status::InWork);
+        }
+        north.learn(&south);
+        assert_eq!(by_laws(Laws::Two, &north).status(P), Status::InWork);
+        assert_eq!(north.state(P).under(Laws::Two).status(), Status::InWork);
+        assert_eq!(north.status(P), if is_hold { Status::Held } else { Status::Contested });
+
+        let open = north.reading(P)[if is_hold { "holds" } else { "open_findings" }].take();
+        assert_eq!(open.as_array().unwrap().len(), 2);
+        for id in [0, 1].map(|index| open[index]["id"].as_str().unwrap()) {
+            north.accept(if is_hold { json!({"kind": "lift", "hold": id}) } else { dispose(id, "use-as-is") });
+        }
+        north.accept(release());
+    }
+}

@@ -316,7 +316,13 @@ fn lie(run: &Run, orders: &[OrderId], lane: &Lane, rng: &mut Rng) -> Option<Run>
         (0..4).map(any).collect::<BTreeSet<_>>().into_iter().collect()
     };
     if run.summary().law == Law::Merge {
-        let mut lie = RunBuilder::new(run.writer(), &Header { seen: effects(rng), ..run.header().clone() });
+        // Most claim to be of one keyed call, so that patches of every kind are taken for copies.
+        let mut mark = EffectId::default();
+        mark.0[..8].copy_from_slice(&run.header().nonce);
+        mark.0[31] = rng.u8(..3);
+        let seen = if rng.bool() { effects(rng) } else { run.header().seen.clone() };
+        let seen = BTreeSet::from_iter(seen.into_iter().chain((rng.u8(..4) > 0).then_some(mark))).into_iter().collect();
+        let mut lie = RunBuilder::new(run.writer(), &Header { seen, ..run.header().clone() });
         run.decoded().for_each(|(entry, _)| _ = lie.push(&entry));
         return lie.finish().ok();
     }

@@ -7,14 +7,26 @@ fn recall(kind: &str) -> Value {
     json!({"kind": kind, "part": null, "gauge": "G", "text": "out of calibration"})
 }
 
-/// Writes the voids that P is owed, and says how many there were.
+/// Writes the voids that P is owed or owes, and says how many there were.
 fn settle(site: &mut Site) -> usize {
-    let (recalls, state) = (site.state(RECALLS), site.state(P));
-    let owed: Vec<_> = recalls.recalls().filter_map(|recall| recall.void_owed(&state)).collect();
-    for action in &owed {
-        assert!(site.decide(&Order::of_a_plant(format!("void-{}", site.log.len()), P, action.clone())).is_accepted());
+    let owed = site.state(RECALLS).voids_owed(P, &site.state(P));
+    for (lane, void) in &owed {
+        assert!(site.decide(&Order::of_a_plant(format!("void-{}", site.log.len()), lane, void.clone())).is_accepted());
     }
     owed.len()
+}
+
+fn by_gauge() -> Value {
+    with(measure("1.5"), "gauge", "G")
+}
+
+fn counting(site: &Site) -> u64 {
+    site.reading(P)["measurements"]["C1"]["count"].as_u64().unwrap_or(0)
+}
+
+/// Takes in only P's lane.
+fn learn_p(site: &mut Site, other: &Site) {
+    other.log.iter().filter(|run| run.part() == P).for_each(|run| site.admit(run.clone()));
 }
 
 #[test]
@@ -51,10 +63,138 @@ fn an_ended_recall_leaves_a_lane_alone_until_it_gets_a_value_dated_before_the_en
     let mut site = revised();
     site.accept(recall("recall"));
     site.accept(recall("end-recall"));
-    site.patch(with(with(measure("1.5"), "gauge", "G"), "at", "2999-01-01T08:00:00Z"));
+    site.patch(by_gauge());
     assert_eq!(settle(&mut site), 0);
     site.patch(with(with(measure("1.5"), "gauge", "G"), "at", "2020-12-01T08:00:00Z"));
     assert_eq!(settle(&mut site), 1);
+}
+
+/// No clock shows that such a value is old, as when the plant's was slow.
+#[test]
+fn a_value_whose_writer_had_not_seen_the_end_stays_void_whatever_its_date() {
+    for (laws, counts) in [(Laws::Two, 1), (Laws::Three, 0)] {
+        let mut plant = by_laws(laws, &revised());
+        let mut offline = peer(&plant, 2);
+        offline.patch(with(by_gauge(), "at", "2028-01-01T00:00:00Z"));
+        plant.accept(recall("recall"));
+        plant.accept(recall("end-recall"));
+        let mut plant = by_laws(Laws::Three, &plant);
+        plant.learn(&offline);
+        settle(&mut plant);
+        assert_eq!(counting(&plant), counts, "ended under laws {laws}");
+        assert_eq!(counting(&by_laws(Laws::Two, &plant)), 1);
+    }
+}
+
+#[test]
+fn a_value_must_have_seen_the_end_of_each_recall() {
+    let mut site = revised();
+    for _ in 0..2 {
+        site.accept(recall("recall"));
+        site.accept(recall("end-recall"));
+        site.patch(with(by_gauge(), "at", "2027-01-15T08:01:00Z"));
+        settle(&mut site);
+        assert_eq!(counting(&site), 1);
+    }
+}
+
+#[test]
+fn a_value_with_an_unknown_or_a_future_date_follows_no_void_and_no_end() {
+    let void = json!({"kind": "void", "gauge": "G", "text": "worn"});
+    for at in ["unknown", "2999-01-01T00:00:00Z"] {
+        for steps in [vec![], vec![void.clone()], vec![recall("recall"), recall("end-recall")]] {
+            let mut site = revised();
+            steps.iter().for_each(|step| site.accept(step.clone()));
+            let (old, new) = (with(by_gauge(), "at", at), with(by_gauge(), "value", "1.25"));
+            site.record(&[&old, &new, &old, &new].map(|patch| about_p(patch.clone()).to_string()).join("\n"));
+            settle(&mut site);
+            let shown = &site.reading(P)["measurements"]["C1"];
+            let (count, max) = if steps.is_empty() { (4, "1.5") } else { (2, "1.25") };
+            assert_eq!((&shown["count"], &shown["max"]), (&json!(count), &json!(max)), "{at}, {steps:?}");
+        }
+    }
+}
+
+#[test]
+fn a_value_with_no_date_does_not_follow_an_end_of_laws_2_either() {
+    let mut old = by_laws(Laws::Two, &revised());
+    old.accept(recall("recall"));
+    old.accept(recall("end-recall"));
+    let mut site = by_laws(Laws::Three, &old);
+    site.patch(with(by_gauge(), "at", "unknown"));
+    assert_eq!((settle(&mut site), counting(&site)), (1, 0));
+}
+
+#[test]
+fn a_void_that_has_outlived_its_recall_puts_it_back_so_that_it_can_be_ended() {
+    let mut restored = released();
+    let mut lost = peer(&restored, 2);
+    lost.accept(recall("recall"));
+    settle(&mut lost);
+    learn_p(&mut restored, &lost);
+    assert_eq!([settle(&mut restored), settle(&mut restored)], [1, 0]);
+    assert_eq!(restored.reading(RECALLS)["recalls"], lost.reading(RECALLS)["recalls"]);
+
+    restored.accept(recall("end-recall"));
+    restored.patch(by_gauge());
+    assert_eq!((settle(&mut restored), restored.status(P)), (1, Status::Released));
+}
+
+#[test]
+fn a_void_that_has_outlived_the_end_of_its_recall_puts_that_back() {
+    let mut restored = released();
+    restored.accept(recall("recall"));
+    let mut lost = peer(&restored, 2);
+    lost.accept(recall("end-recall"));
+    settle(&mut lost);
+    learn_p(&mut restored, &lost);
+    assert_eq!([settle(&mut restored), settle(&mut restored)], [1, 0]);
+    assert_eq!(restored.reading(RECALLS)["recalls"], lost.reading(RECALLS)["recalls"]);
+}
+
+#[test]
+fn a_retry_of_a_void_or_of_an_end_strikes_no_value_that_followed_its_first_receipt() {
+    for step in [json!({"kind": "void", "gauge": "G", "text": "worn"}), recall("end-recall")] {
+        let mut north = released();
+        if step["kind"] == "end-recall" {
+            north.accept(recall("recall"));
+        }
+        let (mut south, retried) = (peer(&north, 2), order_json("retried", [step]));
+        north.order(&retried);
+        north.patch(by_gauge());
+        (0..20).for_each(|_| south.join("the time goes by"));
+        south.order(&retried);
+        settle(&mut south);
+        north.learn(&south);
+        settle(&mut north);
+        assert_eq!((north.status(P), counting(&north)), (Status::Released, 1), "{retried}");
+    }
+}
+
+#[test]
+fn no_choice_of_keys_makes_more_voids_cancel_a_gauges_mark() {
+    let (mut plant, void) = (revised(), json!({"kind": "void", "gauge": "G", "text": "worn"}));
+    plant.accept(void.clone());
+    let mut offline = peer(&plant, 2);
+    offline.patch(with(by_gauge(), "at", "2027-01-15T08:04:00Z"));
+
+    // Any 257 ids have some whose exclusive or is 0. Each row is a sum of ids, with their keys.
+    let order = |key: &usize| order_json(&key.to_string(), [void.clone()]);
+    let mut rows = std::collections::BTreeMap::<usize, ([u8; 32], std::collections::BTreeSet<usize>)>::new();
+    let cancelling = (0..).find_map(|key| {
+        let id = twinlaw_history::entry::effect_id(&Order::parse(order(&key).as_bytes()).unwrap().id(), 0);
+        let (mut sum, mut keys) = (id.0, std::collections::BTreeSet::from([key]));
+        while let Some(bit) = (0..256).find(|bit| sum[bit / 8] >> (bit % 8) & 1 == 1) {
+            let Some((other, its_keys)) = rows.get(&bit) else { return rows.insert(bit, (sum, keys)).and(None) };
+            (sum, keys) = (std::array::from_fn(|byte| sum[byte] ^ other[byte]), &keys ^ its_keys);
+        }
+        Some(keys)
+    });
+    cancelling.unwrap().iter().for_each(|key| assert!(plant.order(&order(key)).is_accepted()));
+    plant.learn(&offline);
+    assert_eq!([counting(&by_laws(Laws::Two, &plant)), counting(&plant)], [1, 0]);
+    plant.patch(by_gauge());
+    assert_eq!([counting(&by_laws(Laws::Two, &plant)), counting(&plant)], [2, 1]);
 }
 
 #[test]

@@ -75,7 +75,7 @@ impl twinlaw_exchange::Host for Host {
     }
 
     fn work_list(&self) -> Arc<WorkList> {
-        self.0.work_list()
+        self.0.followed()
     }
 
     fn with_chains(&self, visit: &mut dyn FnMut(&mut ChainFrontier)) {

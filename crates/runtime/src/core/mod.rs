@@ -206,6 +206,7 @@ impl Core {
         }
         self.advance_upkeep();
         self.advance_rest();
+        self.listen_for_recalls();
     }
 
     /// When to call [`Core::advance`] if nothing else happens.

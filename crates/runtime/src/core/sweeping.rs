@@ -7,6 +7,7 @@ use super::Core;
 use super::plant::FAILURE_REST_MS;
 use crate::{Commit, Result, Sweep, Swept};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use twinlaw_exchange::Class;
 use twinlaw_history::OrderId;
 use twinlaw_laws::RECALLS;
@@ -22,8 +23,9 @@ pub(super) struct Sweeping {
     is_due: bool,
     has_recalls: bool,
     next_ms: u64,
-    /// Its order's reply holds a clone. Only one is ever in the queue, so a recall of any size holds up no other.
-    in_flight: Arc<()>,
+    /// Its order's reply holds a clone. Only one is ever in the queue, so a recall of any size holds up no other. The
+    /// reply sets it if the order failed.
+    in_flight: Arc<AtomicBool>,
     /// Since when voids have been owed, and no other plant was seen to write any.
     neglected_ms: Option<u64>,
     is_writer: bool,
@@ -60,10 +62,24 @@ impl Sweeping {
 }
 
 impl Core {
+    /// A tablet writes no voids. It only notes when it hears of a recall's end.
+    pub(super) fn listen_for_recalls(&mut self) {
+        if self.replica.take_news_of_recalls() {
+            let wall_ms = self.now.wall_ms;
+            // After an error, recording tries again and reports it.
+            self.job(Class::Heavy, move |replica| _ = replica.hear_recalls(wall_ms), |_, ()| {});
+        }
+    }
+
     pub(super) fn sweep_for_recalls(&mut self) {
         let sweeping = &mut self.plant.sweeping;
         let is_due = sweeping.wake_ms().is_some_and(|due_ms| due_ms <= self.now.steady_ms);
         let Some(mut sweep) = sweeping.sweep.take_if(|_| is_due) else { return };
+        if sweeping.in_flight.swap(false, Ordering::AcqRel) {
+            sweep.on_order_failed();
+            (sweeping.sweep, sweeping.next_ms) = (Some(sweep), self.now.steady_ms + FAILURE_REST_MS);
+            return;
+        }
         sweeping.is_due = false;
         self.job(
             Class::Bulk,
@@ -90,7 +106,9 @@ impl Core {
         sweeping.has_recalls |= swept.has_recalls;
         let Some(order) = swept.order else {
             (sweeping.neglected_ms, sweeping.is_writer) = (None, sweeping.is_writer && swept.more);
-            sweeping.next_ms = now_ms + if swept.more { 0 } else { PAUSE_MS };
+            sweeping.is_due |= swept.is_stalled;
+            let pause_ms = if swept.is_stalled { FAILURE_REST_MS } else { PAUSE_MS };
+            sweeping.next_ms = now_ms + if swept.more { 0 } else { pause_ms };
             return;
         };
         if let Some(other) = swept.other_writer {
@@ -98,13 +116,14 @@ impl Core {
         }
         let ahead = self.exchange.plants().filter(|it| it.responsive && it.ready && it.enrolment.id() < me).count();
         sweeping.is_writer |= now_ms >= *sweeping.neglected_ms.get_or_insert(now_ms) + ahead as u64 * TURN_MS;
-        // An order that failed leaves the same voids owed, and is not sent again at once.
+        // An order that left the same voids owed is not sent again at once.
         let is_repeat = sweeping.is_writer && sweeping.last_order.replace(order.id()) == Some(order.id());
         let pause_ms = if !sweeping.is_writer { PAUSE_MS } else { u64::from(is_repeat) * FAILURE_REST_MS };
         (sweeping.is_due, sweeping.next_ms) = (true, now_ms + pause_ms);
         if sweeping.is_writer {
             let in_flight = sweeping.in_flight.clone();
-            self.plant.queue.submit(order, Some(Box::new(move |_| drop(in_flight))), now_ms);
+            let reply = move |answer: Result<_>| in_flight.store(answer.is_err(), Ordering::Release);
+            self.plant.queue.submit(order, Some(Box::new(reply)), now_ms);
         }
     }
 }

@@ -189,7 +189,7 @@ impl<'a> Bench<'a> {
         let settled = judge(&waiting.order, &stamp, &mut source);
         // A hold only makes a part safer, so nothing that is still spreading is a reason to delay it.
         let is_plain_hold = waiting.is_hold() && waiting.order.steps().all(|(_, step)| step.expect.is_none());
-        if !is_plain_hold && source.lanes().any(|lane| lane.widest.is_some()) {
+        if !is_plain_hold && !waiting.is_voiding() && source.lanes().any(|lane| lane.widest.is_some()) {
             source.widest = true;
             let is_unknown = |source: &Source<'_, '_>| source.lanes().any(|lane| lane.is_unknown);
             let widest = judge(&waiting.order, &stamp, &mut source);

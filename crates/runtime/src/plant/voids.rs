@@ -3,8 +3,8 @@
 use super::WaitingOrder;
 use crate::{Code, Error, Replica, Result};
 use twinlaw_history::cbor::Reader;
-use twinlaw_history::entry::{Action, Entry, Step, order_id};
-use twinlaw_laws::Order;
+use twinlaw_history::entry::{Action, Entry, Step, Voided, order_id};
+use twinlaw_laws::{Order, State};
 
 /// Stands for the person and the token in these orders.
 const AUTHORITY: &str = "twinlaw";
@@ -45,6 +45,11 @@ impl Replica {
     }
 }
 
+/// The voids that a part, whose state is `lane`, and the lane of the recalls owe each other.
+pub(crate) fn voids_owed(recalls: &State, part: &str, lane: &State) -> Vec<Void> {
+    recalls.voids_owed(part, lane).into_iter().map(|(to, void)| (to.to_owned(), void)).collect()
+}
+
 /// Whether a run with these entries is one of a sweep's orders.
 pub(crate) fn is_of_a_sweep(entries: &[u8]) -> bool {
     let first = Entry::decode(&mut Reader::new(entries));
@@ -52,6 +57,12 @@ pub(crate) fn is_of_a_sweep(entries: &[u8]) -> bool {
 }
 
 impl WaitingOrder {
+    /// Whether a plant made it to carry recalls into lanes. Nothing that a lane holds or lacks changes its receipt, and
+    /// it is about many parts, so it waits for no history and no other order.
+    pub(crate) fn is_voiding(&self) -> bool {
+        self.order.steps().all(|(_, step)| matches!(step.action, Action::Void { what: Voided::Recalled { .. }, .. }))
+    }
+
     /// For a client's order.
     pub(super) fn check_recalls(&self) -> Result<()> {
         let refuse = |code, detail: &str| Err(Error::new(code, detail));
@@ -59,18 +70,17 @@ impl WaitingOrder {
             return refuse(Code::BadInput, "this key is of a form that is kept for the orders that plants write");
         }
         let text_bytes = self.order.steps().filter_map(|(_, step)| match &step.action {
-            Action::Recall { text, .. } => Some(text.len()),
+            Action::Recall { text, .. } | Action::EndRecall { text, .. } => Some(text.len()),
             _ => None,
         });
         match text_bytes.max() {
-            Some(_) if self.releases() => {
-                refuse(Code::BadInput, "an order that recalls a gauge cannot release a part: send the recall first")
-            }
+            Some(_) if self.releases() => refuse(
+                Code::BadInput,
+                "an order that begins or ends a recall cannot release a part: send the recall first",
+            ),
             Some(bytes) if bytes > TEXT_BYTES_MAX => refuse(
                 Code::TooLarge,
-                &format!(
-                    "a recall's text is copied to each part, so it has at most {TEXT_BYTES_MAX} bytes, not {bytes}"
-                ),
+                &format!("the text of a recall or of its end has at most {TEXT_BYTES_MAX} bytes, not {bytes}"),
             ),
             _ => Ok(()),
         }

@@ -7,6 +7,7 @@
 
 mod catalogue;
 mod components;
+mod hearing;
 mod layers;
 mod list;
 mod row;
@@ -17,6 +18,7 @@ mod uses;
 
 pub(crate) use catalogue::Catalogue;
 pub use components::Component;
+pub(crate) use hearing::Hearing;
 pub use list::{Filter, Listed, PartsPage};
 pub use sweep::{GaugeRecall, Sweep, Swept};
 pub use upkeep::Upkeep;

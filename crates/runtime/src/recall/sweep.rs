@@ -1,17 +1,18 @@
 //! Finding the lanes that are owed a void for a recalled gauge.
 //!
-//! The catalogue names the lanes that had the gauge when a recall began or ended, and the log those that get a value
-//! later. A sweep passes a lane only once it has seen that it is owed nothing, whichever plant wrote the void.
+//! The catalogue names the lanes that had the gauge when a recall began or ended, and the log those that get a value or
+//! a void later. A sweep passes a lane only once it has seen that it is owed nothing, whichever plant wrote the void. A
+//! lane or a pack that cannot be read or written is set aside and tried again, so that it holds up no other.
 
 use super::layers::{Clue, after};
 use super::row::Kind;
 use super::{Moment, Upkeep};
-use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, is_of_a_sweep};
+use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, is_of_a_sweep, voids_owed};
 use crate::{Code, Error, Replica, Result, WaitingOrder};
 use serde::Serialize;
 use std::collections::{BTreeSet, VecDeque};
 use twinlaw_history::cbor::{Codec, Reader};
-use twinlaw_history::entry::{Entry, Sketch, Time};
+use twinlaw_history::entry::{Action, Entry, Sketch, Step, Voided};
 use twinlaw_history::{EffectId, Pack, Role, WriterId, cbor_struct};
 use twinlaw_laws::{RECALLS, Recall, State};
 use twinlaw_store::{Cursor, LogPosition, Snapshot};
@@ -23,12 +24,24 @@ const STEP_BYTES: u64 = 1 << 20;
 /// A restart looks again at up to this many of the catalogue's lanes, and about this much log.
 const LISTED_LANES: usize = 4096;
 const UNSAVED_BYTES_MAX: u64 = 8 << 20;
+/// For recalls of more gauges than this, it is cheaper to look at every lane than to search the catalogue.
+const SEARCHED_GAUGES_MAX: usize = 64;
+/// The most voids in the order of a lane that was set aside. Fewer would cost a lane that is owed thousands their square.
+const OWN_ORDER_VOIDS_MAX: usize = 1024;
+/// With this many lanes set aside, the trouble is the plant's own, and the sweep waits for it to pass.
+const STALLED_LANES_MAX: usize = 1024;
 
-/// A recall as it stands. When it ends, each of its lanes is owed a second void.
-type Stage = (EffectId, Option<Time>);
+/// A recall as it stands, in few bytes. When it ends, each of its lanes is owed a second void.
+type Stage = u64;
 
 fn stage(recall: &Recall<'_>) -> Stage {
-    (recall.id, recall.ended)
+    let end = recall.end.map_or(0, |end| end.at.unix_ms() << 2 | i64::from(end.must_be_seen) << 1 | 1);
+    u64::from_be_bytes(*recall.id.0.first_chunk().expect("8 of 32 bytes")) ^ end.cast_unsigned()
+}
+
+/// Ascending.
+fn stages_of<'a>(recalls: impl Iterator<Item = Recall<'a>>) -> Vec<Stage> {
+    BTreeSet::from_iter(recalls.map(|recall| stage(&recall))).into_iter().collect()
 }
 
 /// What needs no second look.
@@ -38,11 +51,18 @@ struct Passed {
     log: String,
     /// Where the search for later values goes on.
     skimmed: String,
+    /// Ascending.
     listed: Vec<Stage>,
-    /// The recall whose lanes are being listed, and where that goes on.
-    listing: Option<(Stage, String)>,
+    /// The recalls whose lanes are being listed, ascending, and where that goes on.
+    listing: Option<(Vec<Stage>, String)>,
+    /// But for these lanes, which were set aside.
+    stalled: Vec<String>,
+    /// And for the packs at these positions, which were damaged.
+    unread: Vec<u64>,
+    /// The search has gone back, and until it is here again some lanes of the listed recalls may be owed a void.
+    again_until: u64,
 }
-cbor_struct!(Passed { log, skimmed, listed, listing });
+cbor_struct!(Passed { log, skimmed, listed, listing, stalled, unread, again_until });
 
 impl Passed {
     /// With its `skimmed`. A note that is not of this log counts for nothing.
@@ -53,6 +73,14 @@ impl Passed {
             snapshot.continues(&passed.log.parse().ok()?).ok()?.then_some((passed, skimmed))
         };
         saved().unwrap_or_else(|| (Passed::default(), snapshot.cursor()))
+    }
+
+    fn is_stalled(&self) -> bool {
+        !self.stalled.is_empty() || !self.unread.is_empty()
+    }
+
+    fn has_listed(&self, recall: &Recall<'_>) -> bool {
+        self.listed.binary_search(&stage(recall)).is_ok()
     }
 }
 
@@ -65,6 +93,8 @@ pub struct Swept {
     pub other_writer: Option<WriterId>,
     /// Another step has work to do at once.
     pub more: bool,
+    /// Some lanes or packs have been set aside, and a later step tries them again.
+    pub is_stalled: bool,
     /// The fleet has had a recall, so any new history may need a step.
     pub has_recalls: bool,
 }
@@ -78,9 +108,14 @@ pub struct Sweep {
     late: VecDeque<String>,
     skimmed: Cursor,
     saved_position: u64,
-    /// Lanes from the catalogue, with their recall and where its listing goes on after them.
+    /// Lanes from the catalogue, with their recalls and where the listing goes on after them.
     early: VecDeque<String>,
-    page: Option<(Stage, Option<String>)>,
+    page: Option<(Vec<Stage>, Option<String>)>,
+    /// Lanes that could not be read, were in an order that failed, or are owed more than fits in one. Each gets its voids
+    /// in orders of its own, when no other lane is owed any.
+    stalled: VecDeque<String>,
+    /// The lanes that the last order was for.
+    ordered: Vec<String>,
     /// The end of the log at the last step.
     watched: LogPosition,
 }
@@ -89,49 +124,144 @@ impl Sweep {
     /// Does a bounded share of the search. After an error it can go on.
     pub fn step(&mut self, replica: &Replica) -> Result<Swept> {
         let moment = replica.plants_moment();
-        let state = moment.recalls()?;
-        let recalls: Vec<_> = state.recalls().collect();
-        if recalls.is_empty() {
+        let recalls = moment.recalls()?;
+        if recalls.recalls().next().is_none() {
             return Ok(Swept::default());
         }
         if !std::mem::replace(&mut self.is_open, true) {
             (self.passed, self.skimmed) = Passed::read(replica, &moment.snapshot);
             (self.passed.skimmed, self.watched) = (self.skimmed.to_string(), moment.end);
+            self.stalled = self.passed.stalled.iter().cloned().collect();
         }
         if self.late.is_empty() {
             self.skim(&moment, &recalls)?;
         }
-        if self.page.is_none() {
-            self.list(&moment, &recalls)?;
+        match if self.page.is_none() { self.list(&moment, &recalls) } else { Ok(()) } {
+            // The catalogue cannot pass a damaged pack, so the whole log is searched instead.
+            Err(error) if error.kind() == Code::Damaged => {
+                tracing::warn!(%error, "looking through all of the log for values of recalled gauges");
+                self.page = Some((stages_of(recalls.recalls()), None));
+                self.go_back(&moment, LogPosition(0));
+            }
+            listed => listed?,
         }
-        let mut owed = Vec::new();
-        for lanes in [&mut self.late, &mut self.early] {
-            moment.look_at(lanes, &recalls, &mut owed)?;
-        }
-        self.pass(&moment)?;
+        let mut owed = self.look(&moment, &recalls)?;
+        self.pass(&moment, &recalls)?;
 
+        let is_listed = recalls.recalls().all(|recall| self.passed.has_listed(&recall));
+        let mut more = !is_listed || !self.late.is_empty() || self.skimmed.position() < moment.end;
+        if owed.is_empty() && !more {
+            (owed, more) = self.try_stalled(&moment, &recalls);
+            more |= self.try_unread(&moment);
+            self.pass(&moment, &recalls)?;
+        }
         let since = std::mem::replace(&mut self.watched, moment.end);
-        let is_listed = recalls.iter().all(|recall| self.passed.listed.contains(&stage(recall)));
         Ok(Swept {
             order: (!owed.is_empty()).then(|| replica.voiding_order(Occasion::Sweep, &owed)),
             other_writer: if owed.is_empty() { None } else { moment.other_writer(since)? },
-            more: !is_listed || !self.late.is_empty() || self.skimmed.position() < moment.end,
+            more,
+            is_stalled: self.passed.is_stalled(),
             has_recalls: true,
         })
     }
 
-    fn skim(&mut self, moment: &Moment<'_>, recalls: &[Recall<'_>]) -> Result<()> {
+    /// Says that the last step's order got an error. Any of its lanes may be the cause.
+    pub fn on_order_failed(&mut self) {
+        for part in std::mem::take(&mut self.ordered) {
+            self.set_aside(part);
+        }
+    }
+
+    /// False if there is no room.
+    fn set_aside(&mut self, part: String) -> bool {
+        let is_known = self.stalled.contains(&part);
+        if !is_known && self.stalled.len() >= STALLED_LANES_MAX {
+            return false;
+        }
+        [&mut self.late, &mut self.early].into_iter().for_each(|lanes| lanes.retain(|other| *other != part));
+        self.stalled.extend((!is_known).then_some(part));
+        true
+    }
+
+    /// Drops the first lanes that are owed nothing, and gives what the others are owed until that fills an order.
+    fn look(&mut self, moment: &Moment<'_>, recalls: &State) -> Result<Vec<Void>> {
+        let (mut owed, mut unread, mut large) = (Vec::new(), Vec::new(), Vec::new());
+        self.ordered.clear();
+        let has_room = self.stalled.len() + 2 * STEP_LANES <= STALLED_LANES_MAX;
+        for lanes in [&mut self.late, &mut self.early] {
+            let mut kept = 0;
+            for _ in 0..STEP_LANES {
+                let Some(part) = lanes.get(kept).filter(|_| owed.len() < ORDER_VOIDS_MAX) else { break };
+                match moment.owed(recalls, part) {
+                    Ok(voids) if voids.is_empty() => {
+                        lanes.remove(kept);
+                        continue;
+                    }
+                    Ok(voids) if voids.len() > ORDER_VOIDS_MAX && has_room => large.push(part.clone()),
+                    Ok(voids) => {
+                        let new = Vec::from_iter(voids.into_iter().filter(|void| !owed.contains(void)));
+                        owed.extend(new.into_iter().take(ORDER_VOIDS_MAX - owed.len()));
+                        self.ordered.push(part.clone());
+                    }
+                    Err(error) => unread.push((part.clone(), error)),
+                }
+                kept += 1;
+            }
+        }
+        large.into_iter().for_each(|part| _ = self.set_aside(part));
+        for (part, error) in unread {
+            tracing::warn!(%error, part, "cannot look for values of recalled gauges in this part, and will try again");
+            if !self.set_aside(part) {
+                return Err(error);
+            }
+        }
+        Ok(owed)
+    }
+
+    /// What the next lane that was set aside is owed, and whether it turned out to be owed nothing.
+    fn try_stalled(&mut self, moment: &Moment<'_>, recalls: &State) -> (Vec<Void>, bool) {
+        let Some(part) = self.stalled.pop_front() else { return (Vec::new(), false) };
+        let owed = moment.owed(recalls, &part);
+        let is_done = owed.as_ref().is_ok_and(Vec::is_empty);
+        let owed = Vec::from_iter(owed.into_iter().flatten().take(OWN_ORDER_VOIDS_MAX));
+        self.stalled.extend((!is_done).then_some(part));
+        (owed, is_done)
+    }
+
+    /// Goes back to the first pack that was damaged and has been mended, and says whether there is one.
+    fn try_unread(&mut self, moment: &Moment<'_>) -> bool {
+        let is_mended = |at: &&u64| moment.snapshot.pack_at(LogPosition(**at)).is_ok();
+        let mended = self.passed.unread.iter().find(is_mended).copied();
+        mended.inspect(|at| self.go_back(moment, LogPosition(*at))).is_some()
+    }
+
+    fn go_back(&mut self, moment: &Moment<'_>, to: LogPosition) {
+        self.passed.unread.retain(|at| *at < to.0);
+        self.skimmed = moment.snapshot.cursor_at(to);
+        (self.passed.skimmed, self.passed.again_until) = (self.skimmed.to_string(), moment.end.0);
+        self.saved_position = 0;
+    }
+
+    fn skim(&mut self, moment: &Moment<'_>, recalls: &State) -> Result<()> {
         let (start, snapshot) = (self.skimmed.position(), &moment.snapshot);
         let (mut parts, mut end) = (BTreeSet::new(), snapshot.cursor());
         for pack in snapshot.packs_between(start..moment.end) {
-            let (position, bytes) = pack?;
+            let (position, bytes) = match pack {
+                Err(twinlaw_store::Error::Damaged(damage)) => {
+                    end = snapshot.cursor_at(snapshot.next_sealed_after(damage.position)?);
+                    self.passed.unread.push(damage.position.0);
+                    self.saved_position = 0;
+                    break;
+                }
+                pack => pack?,
+            };
             if position.0 - start.0 >= STEP_BYTES {
                 end = snapshot.cursor_at(position);
                 break;
             }
-            Pack::parse(bytes, snapshot.fleet())?.skim(|_, part, entries| {
-                if has_recalled_value(entries, recalls) {
-                    parts.insert(part.to_owned());
+            Pack::parse(bytes, snapshot.fleet())?.skim_with_headers(|_, header, entries| {
+                if may_be_owed(entries, &header.seen, recalls) {
+                    parts.insert(header.part.clone());
                 }
             })?;
         }
@@ -139,39 +269,52 @@ impl Sweep {
         Ok(())
     }
 
-    /// Takes the next lanes of a recall from the catalogue, once that has caught up.
-    fn list(&mut self, moment: &Moment<'_>, recalls: &[Recall<'_>]) -> Result<()> {
-        let begun = |recall: &Recall<'_>| self.passed.listing.as_ref().filter(|(it, _)| *it == stage(recall));
-        let unlisted = recalls.iter().filter(|recall| !self.passed.listed.contains(&stage(recall)));
-        let Some(recall) = unlisted.min_by_key(|recall| (recall.ended.is_some(), begun(recall).is_none())) else {
-            return Ok(());
-        };
-        if moment.replica.skim_for_catalogue()? == Upkeep::More {
+    /// Takes the next lanes of some recalls from the catalogue, once that has caught up. Open recalls go first.
+    fn list(&mut self, moment: &Moment<'_>, recalls: &State) -> Result<()> {
+        let mut unlisted: Vec<_> = recalls.recalls().filter(|recall| !self.passed.has_listed(recall)).collect();
+        let has_open = unlisted.iter().any(|recall| recall.end.is_none());
+        unlisted.retain(|recall| recall.end.is_none() == has_open);
+        if unlisted.is_empty() || moment.replica.skim_for_catalogue()? == Upkeep::More {
             return Ok(());
         }
-        let from = begun(recall).map_or("", |(_, from)| from);
-        let clue = Clue { keys: vec![Kind::Gauge.term(recall.gauge)], since: u64::MAX };
+        let is_among = |stages: &[Stage], recall: &Recall<'_>| stages.binary_search(&stage(recall)).is_ok();
+        let begun = self.passed.listing.as_ref().filter(|(stages, _)| unlisted.iter().any(|it| is_among(stages, it)));
+        unlisted.retain(|recall| begun.is_none_or(|(stages, _)| is_among(stages, recall)));
+        let gauges = BTreeSet::from_iter(unlisted.iter().map(|recall| recall.gauge));
+        let clue = match gauges.len() {
+            ..=SEARCHED_GAUGES_MAX => {
+                Clue { keys: gauges.iter().map(|gauge| Kind::Gauge.term(gauge)).collect(), since: u64::MAX }
+            }
+            _ => Clue::default(),
+        };
+        let from = begun.map_or("", |(_, from)| from);
         let parts: Vec<_> = moment.replica.mending_catalogue(|| {
             moment.layers()?.0.search(from, &clue).take(LISTED_LANES).map(|found| Ok(found?.0)).collect()
         })?;
-        self.page = Some((stage(recall), parts.get(LISTED_LANES - 1).map(|last| after(last))));
+        self.page = Some((stages_of(unlisted.into_iter()), parts.get(LISTED_LANES - 1).map(|last| after(last))));
         self.early = parts.into();
         Ok(())
     }
 
     /// Notes what has been passed, if that is worth a write.
-    fn pass(&mut self, moment: &Moment<'_>) -> Result<()> {
-        let mut is_due = self.saved_position == 0;
+    fn pass(&mut self, moment: &Moment<'_>, recalls: &State) -> Result<()> {
+        let stalled = Vec::from_iter(BTreeSet::from_iter(self.stalled.iter().cloned()));
+        let mut is_due = self.saved_position == 0 || stalled != self.passed.stalled;
+        self.passed.stalled = stalled;
         if self.late.is_empty() {
             self.passed.skimmed = self.skimmed.to_string();
             is_due |= self.skimmed.position().0.saturating_sub(self.saved_position) > UNSAVED_BYTES_MAX;
-        }
-        if let Some((stage, next)) = self.page.take_if(|_| self.early.is_empty()) {
-            if next.is_none() {
-                self.passed.listed.retain(|(recall, _)| *recall != stage.0);
-                self.passed.listed.push(stage);
+            if (1..=self.skimmed.position().0).contains(&self.passed.again_until) {
+                (self.passed.again_until, is_due) = (0, true);
             }
-            (self.passed.listing, is_due) = (next.map(|next| (stage, next)), true);
+        }
+        if let Some((stages, next)) = self.page.take_if(|_| self.early.is_empty()) {
+            if next.is_none() {
+                let is_listed =
+                    |it: &Recall<'_>| self.passed.has_listed(it) || stages.binary_search(&stage(it)).is_ok();
+                self.passed.listed = stages_of(recalls.recalls().filter(is_listed));
+            }
+            (self.passed.listing, is_due) = (next.map(|next| (stages, next)), true);
         }
         if is_due {
             (self.passed.log, self.saved_position) = (moment.snapshot.cursor().to_string(), 0);
@@ -182,18 +325,29 @@ impl Sweep {
     }
 }
 
-/// For a run whose entries were checked when it was admitted.
-fn has_recalled_value(entries: &[u8], recalls: &[Recall<'_>]) -> bool {
-    let is_recalled =
-        |value: Sketch<'_>| recalls.iter().any(|it| value.gauge == Some(it.gauge.as_bytes()) && it.covers(value.at()));
+/// Whether a run, whose entries were checked when it was admitted, has a value that a recall covers, or a void that says
+/// more or less of a recall than this plant knows.
+fn may_be_owed(entries: &[u8], seen: &[EffectId], recalls: &State) -> bool {
+    let is_recalled = |value: Sketch<'_>| {
+        let gauge = value.gauge.map(String::from_utf8_lossy);
+        gauge.is_some_and(|gauge| recalls.recalls_of(&gauge).any(|recall| recall.covers(value.at(), seen)))
+    };
+    let differs = |step: &Step| match &step.action {
+        Action::Void { what: Voided::Recalled { recall, end, .. }, .. } => {
+            recalls.recall(recall).is_none_or(|known| known.end != *end)
+        }
+        _ => false,
+    };
     let mut r = Reader::new(entries);
     while !r.is_done() {
         match Sketch::take(&mut r) {
             Some(value) if is_recalled(value) => return true,
             Some(_) => {}
-            // A run that does not start with a patch has none.
-            None if !matches!(Entry::decode(&mut r), Ok(Entry::Patch(_))) => break,
-            None => {}
+            None => match Entry::decode(&mut r) {
+                Ok(Entry::Patch(_)) => {}
+                Ok(Entry::Submission(order)) => return order.steps.iter().any(differs),
+                _ => break,
+            },
         }
     }
     false
@@ -212,29 +366,15 @@ impl Moment<'_> {
         Ok(self.state_or_later(RECALLS, State::clone)?.unwrap_or_default())
     }
 
-    /// Drops the first lanes that are owed nothing, and adds what the others are owed until that fills an order.
-    fn look_at(&self, lanes: &mut VecDeque<String>, recalls: &[Recall<'_>], owed: &mut Vec<Void>) -> Result<()> {
-        let mut kept = 0;
-        for _ in 0..STEP_LANES {
-            let Some(part) = lanes.get(kept).filter(|_| owed.len() < ORDER_VOIDS_MAX) else { break };
-            let voids = |state: &State| recalls.iter().filter_map(|it| it.void_owed(state)).collect::<Vec<_>>();
-            let voids = self.state_or_later(part, voids)?.unwrap_or_default();
-            if voids.is_empty() {
-                lanes.remove(kept);
-                continue;
-            }
-            if !owed.iter().any(|(other, _)| other == part) {
-                owed.extend(voids.into_iter().map(|void| (part.clone(), void)));
-            }
-            kept += 1;
-        }
-        Ok(())
+    fn owed(&self, recalls: &State, part: &str) -> Result<Vec<Void>> {
+        Ok(self.state_or_later(part, |lane| voids_owed(recalls, part, lane))?.unwrap_or_default())
     }
 
     fn other_writer(&self, since: LogPosition) -> Result<Option<WriterId>> {
         let mut writers = BTreeSet::new();
-        for pack in self.snapshot.packs_between(since..self.end) {
-            Pack::parse(pack?.1, self.snapshot.fleet())?.skim(|writer, _, entries| {
+        // What is missed after damage only makes two plants write the same voids.
+        for (_, pack) in self.snapshot.packs_between(since..self.end).flatten() {
+            Pack::parse(pack, self.snapshot.fleet())?.skim(|writer, _, entries| {
                 if writer != self.replica.identity.id() && is_of_a_sweep(entries) {
                     writers.insert(writer);
                 }
@@ -270,13 +410,13 @@ impl Replica {
         let moment = self.plants_moment();
         let (state, (passed, _)) = (moment.recalls()?, Passed::read(self, &moment.snapshot));
         let mut recalls: Vec<_> = state.recalls().collect();
-        recalls.sort_by_key(|recall| (recall.gauge, recall.ended.is_none(), recall.ended));
+        recalls.sort_by_key(|recall| (recall.gauge, recall.end.is_none(), recall.end.map(|end| end.at)));
         let shown = |recall: &Recall<'_>| GaugeRecall {
             id: recall.id,
             gauge: recall.gauge.to_owned(),
             text: recall.text.to_owned(),
-            ended: recall.ended.map(twinlaw_laws::time_text),
-            applied: passed.listed.contains(&stage(recall)),
+            ended: recall.end.map(|end| twinlaw_laws::time_text(end.at)),
+            applied: passed.has_listed(recall) && passed.again_until == 0 && !passed.is_stalled(),
         };
         Ok(recalls.iter().map(shown).collect())
     }

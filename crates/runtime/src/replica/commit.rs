@@ -1,6 +1,7 @@
 //! The one way by which history becomes durable and visible.
 
 use super::Replica;
+use crate::recall::Hearing;
 use crate::{Admit, Code, Commit, Error, Result};
 use foldhash::HashSet;
 use std::collections::BTreeMap;
@@ -39,12 +40,14 @@ pub(super) struct Ledger {
     /// Those since the last [`Replica::take_commits`], if anyone wants them.
     commits: Option<Vec<Commit>>,
     snapshot: Snapshot,
+    hearing: Arc<Hearing>,
 }
 
 impl Ledger {
     pub fn new(snapshot: Snapshot) -> Ledger {
         let moved = snapshot.all_tips().map(|(writer, _)| writer).collect();
-        Ledger { chains: ChainFrontier::default(), roots: BTreeMap::new(), moved, commits: None, snapshot }
+        let (chains, roots, hearing) = Default::default();
+        Ledger { chains, roots, moved, commits: None, snapshot, hearing }
     }
 
     fn caught_up(&mut self) -> &mut Ledger {
@@ -94,6 +97,7 @@ impl Replica {
             .map(|(suffix, admitted)| Commit { suffix, range: admitted.range, new_entries: admitted.new_entries })
             .collect();
         let mut ledger = self.ledger.lock();
+        commits.iter().filter(|_| self.tablet.is_some()).for_each(|commit| ledger.hearing.on_commit(commit));
         ledger.snapshot = done.snapshot;
         ledger.moved.extend(&done.moved);
         if let Some(kept) = &mut ledger.commits {
@@ -137,6 +141,10 @@ impl Replica {
     /// The tip that this node's first seal of a life extends: its highest, where its chain has forked.
     pub(crate) fn best_own_tip(&self, snapshot: &Snapshot) -> Option<Tip> {
         snapshot.tips(self.identity.id()).pop()
+    }
+
+    pub(crate) fn hearing(&self) -> Arc<Hearing> {
+        self.ledger.lock().hearing.clone()
     }
 
     pub(crate) fn root_seal(&self) -> Option<SealNumber> {

@@ -6,7 +6,7 @@ use crate::tablet::UnsealedLane;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use twinlaw_history::entry::Patch;
-use twinlaw_history::{EffectId, Lane, Position, Run};
+use twinlaw_history::{EffectId, Height, Lane, Position, Run};
 use twinlaw_laws::{Life, Past, State};
 
 #[derive(Clone, Default)]
@@ -17,6 +17,8 @@ pub(crate) struct View {
     folded: usize,
     /// The ends of a tablet's own runs that are in the state and not yet in the lane, oldest first.
     unsealed: VecDeque<Position>,
+    /// Where the last run that [`View::push`] began starts.
+    pushed_from: Height,
     /// For reads at earlier bases.
     pub past: Past,
 }
@@ -89,13 +91,16 @@ impl View {
         &self.state
     }
 
-    /// Folds a tablet's next patch, which either begins a run or extends the last one.
+    /// Folds a tablet's next patch, which either begins a run or extends the last one. A keyed call's runs are pushed from
+    /// their starts.
     pub fn push(&mut self, life: &Life, seen: &[EffectId], position: Position, patch: Patch<'_>, begins_run: bool) {
-        if !begins_run {
+        if begins_run {
+            self.pushed_from = position.height;
+        } else {
             self.unsealed.pop_back();
         }
         self.unsealed.push_back(position);
-        self.state.fold_patches(life, seen, [(position, patch)]);
+        self.state.fold_patches(life, seen, self.pushed_from, [(position, patch)]);
     }
 
     fn forget(&mut self) {

@@ -89,7 +89,7 @@ impl Cached for Brief {
 
 impl Replica {
     /// Calls `work` on a lane's brief as of `snapshot`. Callers hold the journal's lock, so no brief is further.
-    pub(super) fn with_brief<T>(
+    pub(crate) fn with_brief<T>(
         &self,
         part: &str,
         snapshot: &Snapshot,

@@ -9,9 +9,9 @@ use crate::{Code, Error, Replica, Result};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::entry::{Body, Entry, Time};
+use twinlaw_history::entry::{Entry, Time};
 use twinlaw_history::{Basis, EntryId, Header, Nonce, limits};
-use twinlaw_laws::{Draft, State, Warning, seen_for};
+use twinlaw_laws::{Draft, Warning, seen_for};
 use twinlaw_store::Snapshot;
 
 /// The most different warnings that one answer lists.
@@ -231,11 +231,7 @@ fn key_reused() -> Error {
 
 /// Whether a tablet could have saved the draft as this entry.
 fn gave(draft: &Draft, entry: &Entry<'_>) -> bool {
-    let Entry::Patch(mut saved) = entry.clone() else { return false };
-    if let Body::Untag { adds, .. } = &mut saved.body {
-        adds.clear();
-    }
-    draft.patch(&State::default(), saved.at) == saved
+    matches!(entry, Entry::Patch(saved) if draft.gave(saved))
 }
 
 /// A tablet cannot join. Past the limit it builds on its own last patch and the highest other heads.

@@ -2,7 +2,11 @@
 
 use crate::site::*;
 use serde_json::{Value, json};
+use std::sync::Arc;
+use twinlaw_history::{Tip, WriterId};
+use twinlaw_laws::RECALLS;
 use twinlaw_runtime::*;
+use twinlaw_store::{Disk, Verified};
 
 fn recall(kind: &str) -> Value {
     json!({ "kind": kind, "gauge": "G", "text": "dropped" })
@@ -13,7 +17,36 @@ fn by_gauge(part: &str, at: &str) -> Value {
 }
 
 const BEFORE: &str = "2020-01-01T00:00:00Z";
-const AFTER: &str = "2030-01-01T00:00:00Z";
+
+/// A value with no date, which is taken as it is recorded.
+fn live(part: &str) -> Value {
+    let mut value = by_gauge(part, "");
+    value["at"].take();
+    value
+}
+
+fn counting(node: &Replica, part: &str) -> u64 {
+    read(node, part)["measurements"]["C1"]["count"].as_u64().unwrap_or(0)
+}
+
+/// Takes a step at a plant whose clock is off by this many minutes.
+fn accept_at(site: &Site, plant: &Replica, step: Value, minutes: i64) {
+    let input = TickInput { now_ms: NOW_MS + minutes * 60_000, ..input(vec![site.order(&[step])]) };
+    assert_eq!(gists(&plant.tick(input).unwrap().answers), ["accepted"]);
+}
+
+/// What `from` has committed since `tips`, which `to` cannot admit.
+fn deferred(from: &Replica, to: &Replica, tips: &[(WriterId, Vec<Tip>)]) -> Arc<Verified> {
+    let mut spool = to.store().spool();
+    from.store().snapshot().missing(tips).for_each(|pack| spool.append_pack(&pack.unwrap().bytes).unwrap());
+    let suffix = verified(to, spool);
+    assert!(matches!(to.admit(std::slice::from_ref(&suffix)).unwrap().outcomes[0], Admit::Deferred(_)));
+    suffix
+}
+
+fn tips(node: &Replica) -> Vec<(WriterId, Vec<Tip>)> {
+    node.store().snapshot().all_tips().collect()
+}
 
 fn deliver(site: &Site, plant: &Replica, patches: &[Value]) -> std::ops::Range<twinlaw_store::LogPosition> {
     let tablet = site.tablet();
@@ -46,9 +79,13 @@ fn a_release_meets_a_recall_of_its_own_tick_also_in_a_component() {
     assert_eq!(gists(&tick(&plant, orders.into())), ["accepted", "missing-measurement", "component-not-released"]);
     assert_eq!(read(&plant, "B")["status"], "escape");
 
-    deliver(&site, &plant, &[by_gauge("A", AFTER)]);
+    deliver(&site, &plant, &[live("A")]);
     assert_eq!(gists(&tick(&plant, vec![site.order(&[release("A")])])), ["missing-measurement"]);
     site.accept(&plant, &[recall("end-recall")]);
+    let tablet = site.tablet();
+    fetch(&tablet, &plant, &[RECALLS]);
+    record(&tablet, &[live("A")]);
+    send(&tablet, &plant);
     site.accept(&plant, &[release("A")]);
     assert_eq!(read(&plant, "A")["measurements"]["C1"]["count"], 1);
     assert_sound(&plant);
@@ -110,4 +147,186 @@ fn a_release_waits_for_a_deferred_recall_only_if_the_part_rests_on_that_gauge() 
 
     send(&other, &plant);
     assert_eq!(gists(&tick(&plant, orders[..1].to_vec())), ["missing-measurement"]);
+}
+
+#[test]
+fn a_slow_clock_at_the_plant_brings_back_no_value_that_was_delivered_or_offline_or_in_a_file() {
+    let site = Site::new();
+    let (plant, offline, loader) = (site.plant(), site.tablet(), site.tablet());
+    deliver(&site, &plant, &[live("delivered")]);
+    record(&offline, &[live("offline")]);
+    ["recall", "end-recall"].into_iter().for_each(|kind| accept_at(&site, &plant, recall(kind), -60));
+
+    fetch(&loader, &plant, &[RECALLS]);
+    loader.hear_recalls(NOW_MS).unwrap();
+    let loader = site.restart(loader);
+    let dated =
+        |part, ms| by_gauge(part, &twinlaw_laws::time_text(twinlaw_history::entry::Time::saturating_from_unix_ms(ms)));
+    let values = [dated("old file", NOW_MS - 1), dated("new file", NOW_MS), live("live")];
+    let warnings = loader.record(&lines(&values), None, NOW_MS + 60_000).unwrap().warnings;
+    assert_eq!(warnings.iter().filter(|it| it.contains("so the value is void")).count(), 1, "{warnings:?}");
+
+    [&offline, &loader].into_iter().for_each(|tablet| _ = send(tablet, &plant));
+    sweep(&plant, usize::MAX);
+    let counts = ["delivered", "offline", "old file", "new file", "live"].map(|part| counting(&plant, part));
+    assert_eq!(counts, [0, 0, 0, 1, 1]);
+}
+
+#[test]
+fn a_recall_that_a_fast_clock_ended_does_not_defeat_the_next() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    deliver(&site, &plant, &[live("A")]);
+    for minutes in [24 * 60, 0] {
+        accept_at(&site, &plant, recall("recall"), 0);
+        accept_at(&site, &plant, recall("end-recall"), minutes);
+        sweep(&plant, usize::MAX);
+        assert_eq!(counting(&plant, "A"), 0);
+        fetch(&tablet, &plant, &["A", RECALLS]);
+        record(&tablet, &[live("A")]);
+        send(&tablet, &plant);
+        assert_eq!(counting(&plant, "A"), 1);
+    }
+}
+
+#[test]
+fn a_void_that_is_only_deferred_does_not_count_as_written() {
+    let site = Site::new();
+    let (plant, other) = (site.plant(), site.plant());
+    site.accept(&other, &[revise("A"), recall("recall")]);
+    deliver(&site, &other, &[live("A")]);
+    send(&other, &plant);
+    site.accept(&other, &[hold("B", "H")]);
+    let (tablet, mut before) = (site.tablet(), tips(&other));
+    before.insert(0, (tablet.identity().id(), Vec::new()));
+    record(&tablet, &[measure("A", "1.5")]);
+    send(&tablet, &other);
+    assert_eq!(sweep(&other, usize::MAX), 1);
+
+    let deferred = [deferred(&other, &plant, &before)].into_iter().collect();
+    let input = TickInput { deferred, ..input(vec![site.order(&[release("A")])]) };
+    assert_eq!(gists(&plant.tick(input).unwrap().answers), ["waiting"]);
+    assert_eq!(counting(&plant, "A"), 0);
+}
+
+#[test]
+fn a_lane_with_much_deferred_history_holds_up_no_voids() {
+    let site = Site::new();
+    let (plant, other) = (site.plant(), site.plant());
+    deliver(&site, &plant, &[live("A"), live("B")]);
+    site.accept(&other, &[hold("A", "first")]);
+    send(&other, &plant);
+    site.accept(&other, &[hold("A", "missing")]);
+    let next = |_| {
+        let before = tips(&other);
+        site.accept(&other, &[hold("A", "H")]);
+        deferred(&other, &plant, &before)
+    };
+    let deferred = (0..20).map(next).collect();
+    site.accept(&plant, &[recall("recall")]);
+    let mut sweep = Sweep::default();
+    let order = std::iter::repeat_with(|| sweep.step(&plant).unwrap()).take(10).find_map(|swept| swept.order).unwrap();
+    assert_eq!(gists(&plant.tick(TickInput { deferred, ..input(vec![order]) }).unwrap().answers), ["accepted"]);
+    assert_eq!(["A", "B"].map(|part| counting(&plant, part)), [0, 0]);
+}
+
+#[test]
+fn a_lane_whose_voids_cannot_be_written_holds_up_no_other_and_is_not_forgotten() {
+    let site = Site::new();
+    let plant = site.plant();
+    deliver(&site, &plant, &[live("bad"), live("good")]);
+    site.accept(&plant, &[recall("recall")]);
+    let mut failing = Sweep::default();
+    for order in 0..10 {
+        let Some(voids) = failing.step(&plant).unwrap().order else { continue };
+        // As if each order with that part had got an error.
+        if format!("{voids:?}").contains("bad") {
+            failing.on_order_failed()
+        } else {
+            _ = tick(&plant, vec![voids])
+        }
+        assert!(!plant.recalls().unwrap()[0].applied, "after {order} orders");
+    }
+    assert_eq!(["bad", "good"].map(|part| counting(&plant, part)), [1, 0]);
+
+    let plant = site.restart(plant);
+    assert_eq!((sweep(&plant, usize::MAX), counting(&plant, "bad")), (1, 0));
+    assert!(plant.recalls().unwrap()[0].applied);
+}
+
+#[test]
+fn a_damaged_pack_holds_up_no_other_lanes_voids_and_gets_its_own_once_it_is_mended() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    deliver(&site, &plant, &[live("A")]);
+    record(&tablet, &[live("B")]);
+    let pack = offer(&tablet, &plant);
+    let damaged = admit(&plant, pack.clone()).start.0;
+    deliver(&site, &plant, &[live("C")]);
+    site.accept(&plant, &[recall("recall")]);
+    let log = plant.disk.list().unwrap().into_iter().find(|name| name.starts_with("log")).unwrap();
+    plant.disk.lose_parity();
+    (0..16).for_each(|bit| plant.disk.flip_bit(&log, 8 * (damaged + 200) + bit));
+
+    sweep(&plant, usize::MAX);
+    deliver(&site, &plant, &[live("D")]);
+    sweep(&plant, usize::MAX);
+    assert_eq!(["A", "C", "D"].map(|part| counting(&plant, part)), [0; 3]);
+    assert!(!plant.recalls().unwrap()[0].applied);
+
+    plant.admit(&[pack]).unwrap();
+    sweep(&plant, usize::MAX);
+    assert!(counting(&plant, "B") == 0 && plant.recalls().unwrap()[0].applied);
+}
+
+#[test]
+fn a_lane_that_is_owed_many_voids_gets_them_in_several_orders_after_other_lanes() {
+    let site = Site::new();
+    let plant = site.plant();
+    let of = |mut step: Value, gauge: usize| {
+        step["gauge"] = format!("G{gauge}").into();
+        step
+    };
+    deliver(&site, &plant, &Vec::from_iter((0..1100).map(|gauge| of(live("A"), gauge)).chain([of(live("B"), 0)])));
+    site.accept(&plant, &Vec::from_iter((0..1100).map(|gauge| of(recall("recall"), gauge))));
+    assert_eq!((sweep(&plant, 1), counting(&plant, "A"), counting(&plant, "B")), (1, 1100, 0));
+    assert_eq!(sweep(&plant, usize::MAX), 2);
+    assert!(counting(&plant, "A") == 0 && plant.recalls().unwrap().iter().all(|recall| recall.applied));
+}
+
+#[test]
+fn a_void_from_a_plant_that_had_not_heard_of_the_end_is_closed_by_another() {
+    let site = Site::new();
+    let (north, south, tablet) = (site.plant(), site.plant(), site.tablet());
+    site.accept(&north, &[recall("recall")]);
+    send(&north, &south);
+    site.accept(&north, &[recall("end-recall")]);
+    sweep(&north, usize::MAX);
+    fetch(&tablet, &north, &[RECALLS]);
+    record(&tablet, &[live("A")]);
+    send(&tablet, &south);
+    assert_eq!((sweep(&south, usize::MAX), counting(&south, "A")), (1, 0));
+    send(&south, &north);
+    assert_eq!((sweep(&north, usize::MAX), counting(&north, "A")), (1, 1));
+}
+
+#[test]
+fn a_keyed_call_that_is_repeated_offline_after_a_restore_counts_once() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    let restored = site.copy(&tablet);
+    record(&restored, &[count("A")]);
+    read(&restored, "A");
+    site.accept(&plant, &[revise("A")]);
+    let call = lines(&[count("A"), measure("A", "3"), count("B"), count("A")]);
+    for (life, now_ms) in [(&tablet, NOW_MS), (&restored, NOW_MS + 1)] {
+        assert!(!life.record(&call, Some("key"), now_ms).unwrap().repeated);
+        send(life, &plant);
+    }
+    fetch(&restored, &plant, &["A", "B"]);
+    for node in [&plant, &restored] {
+        let (a, b) = (read(node, "A"), read(node, "B"));
+        assert_eq!([&a["counters"]["n"], &b["counters"]["n"]], ["3", "1"]);
+        assert_eq!((counting(node, "A"), a["open_findings"].as_array().unwrap().len()), (1, 1));
+    }
 }

@@ -12,10 +12,14 @@ fn recall(kind: &str) -> String {
 /// A new tablet that has measured the parts with these numbers, and has not delivered them.
 fn measured(world: &mut World, parts: std::ops::Range<usize>) -> NodeId {
     let tablet = world.add_tablet(&format!("tablet-{}", parts.start), &[]);
+    measure(world, tablet, parts);
+    tablet
+}
+
+fn measure(world: &mut World, tablet: NodeId, parts: std::ops::Range<usize>) {
     let patch =
         |n| json!({"kind": "measure", "part": format!("P{n}"), "characteristic": "C", "verdict": "pass", "gauge": "G"});
     world.record(tablet, &parts.map(|n| format!("{}\n", patch(n))).collect::<String>()).unwrap();
-    tablet
 }
 
 /// Asserts that no value counts on the first parts, and says how many voids they have in all.
@@ -80,7 +84,9 @@ fn a_value_that_was_offline_until_after_the_end_is_voided_too() {
         world.order(plants[2], &recall(kind)).unwrap();
     }
     world.run_until_quiet();
-    let later = measured(&mut world, 20..21);
+    let later = world.add_tablet("later", &[]);
+    world.sync(later, plants[4]).unwrap();
+    measure(&mut world, later, 20..21);
     for tablet in [offline, later] {
         world.sync(tablet, plants[4]).unwrap();
     }

@@ -1,5 +1,6 @@
 //! Reading the log itself, in order and with no cache.
 
+use crate::index::{MAX_NUMBER, Topic};
 use crate::log::{End, Header, ReadAhead};
 use crate::{LogPosition, Result, Snapshot};
 use bytes::Bytes;
@@ -95,6 +96,16 @@ impl Snapshot {
             }
             None
         })
+    }
+
+    /// Where the first sealed pack after `position` is, or else the log's end. The index tells, so it leads past damage.
+    pub fn next_sealed_after(&self, position: LogPosition) -> Result<LogPosition> {
+        let mut next = self.position();
+        for writer in self.state.chains.keys() {
+            let rows = self.rows(Topic::Seal, &writer.0, 1..=MAX_NUMBER, position)?;
+            next = rows.iter().map(|row| row.position()).find(|at| *at > position).map_or(next, |at| at.min(next));
+        }
+        Ok(next)
     }
 
     /// Collects parts until there are `limit` and a pack ends, and returns them with the position to go on from.

@@ -1,7 +1,7 @@
 //! Looking at the recalls of gauges before a release, so that none slips in ahead of the sweep.
 
 use super::{Bench, Judged, OpenLane};
-use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void};
+use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, voids_owed};
 use crate::{Result, WaitingOrder};
 use twinlaw_laws::{RECALLS, State};
 
@@ -23,7 +23,7 @@ impl Bench<'_> {
             let (is_unknown, deferred) = (lane.is_unknown, lane.deferred.clone());
             let owed = self.owed(&admitted, &judgement.read);
             if owed.is_empty() {
-                // A void must not name a recall that is only deferred: if that never came, nothing could end it.
+                // A tick builds on nothing that is only deferred, so no void names such a recall or its end.
                 let may_be_owed = is_unknown || !deferred.is_empty() && !self.owed(&held, &judgement.read).is_empty();
                 let waits = may_be_owed && judgement.answer.is_accepted();
                 return Ok(if waits { Judged::Waits { unsettled: Vec::new(), deferred } } else { judged });
@@ -40,11 +40,23 @@ impl Bench<'_> {
 
     /// What these lanes, which have just been read, are owed for the recalls in `recalls`.
     fn owed(&self, recalls: &State, parts: &[String]) -> Vec<Void> {
-        let mut owed = Vec::new();
-        for recall in recalls.recalls() {
-            let void = |part: &String| Some((part.clone(), recall.void_owed(self.lanes[part].fullest())?));
-            owed.extend(parts.iter().filter_map(void));
+        let owed = |part: &String| {
+            let OpenLane { settled, widest, .. } = &self.lanes[part];
+            // The release is judged on the settled lane, so a void that is only deferred does not count as written.
+            let mut owed = voids_owed(recalls, part, &settled.state);
+            if let Some(widest) = widest.as_ref().filter(|_| owed.is_empty()) {
+                owed = voids_owed(recalls, part, &widest.state);
+                owed.retain(|(lane, _)| lane == part);
+            }
+            owed
+        };
+        let mut all = Vec::new();
+        for void in parts.iter().flat_map(owed) {
+            // Many parts may put the same recall back.
+            if void.0 != RECALLS || !all.contains(&void) {
+                all.push(void);
+            }
         }
-        owed
+        all
     }
 }

@@ -1,0 +1,148 @@
+//! Whether a new measurement is known to follow the voids and the recalls of its gauge.
+//!
+//! A value counts after a void, or after a recall's end, only if its run says that its writer saw that. A tablet says so
+//! only for a value that it knows to have been taken later, and judges that by its own clock alone. So no wrong clock at
+//! a plant makes a value count.
+
+use super::Draft;
+use crate::State;
+use crate::state::GaugeVoids;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use twinlaw_history::EffectId;
+use twinlaw_history::entry::{Body, Measure, Time};
+
+/// How far the clock of an instrument may be ahead of the tablet's. A later date is false.
+const AHEAD_MS_MAX: i64 = 5 * 60_000;
+
+/// What a patch says of when it was taken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Taken {
+    /// It gives no time.
+    Now,
+    At(Time),
+    /// It says that its time is unknown.
+    Unknown,
+}
+
+/// What a tablet knows of one gauge's recalls from the lane [`RECALLS`](crate::RECALLS).
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Recalled {
+    is_open: bool,
+    /// The latest end.
+    cut_off: Option<Time>,
+    /// The latest end that goes by dates alone.
+    cut_off_by_date: Option<Time>,
+    /// The other ends, by their recalls' ids, each with when the tablet heard of it.
+    heard: BTreeMap<EffectId, Time>,
+}
+
+impl Recalled {
+    fn of(gauge: &str, recalls: &State, heard: impl Fn(&EffectId) -> Time) -> Option<Recalled> {
+        let mut found = None;
+        for recall in recalls.recalls_of(gauge) {
+            let found = found.get_or_insert_with(Recalled::default);
+            found.cut_off = found.cut_off.max(recall.end.map(|end| end.at));
+            match recall.end {
+                None => found.is_open = true,
+                Some(end) if end.must_be_seen => _ = found.heard.insert(recall.id, heard(&recall.id)),
+                Some(end) => found.cut_off_by_date = found.cut_off_by_date.max(Some(end.at)),
+            }
+        }
+        found
+    }
+}
+
+/// Holds the drafts that a tablet is about to save at `now` against the fleet's recalls, whose lane is in the state
+/// `recalls`. `heard` gives the time, by the same clock, at which the tablet first held a recall's end.
+pub fn meet_recalls(drafts: &mut [Draft], recalls: &State, heard: impl Fn(&EffectId) -> Time, now: Time) {
+    let (mut gauges, has_recalls) = (BTreeMap::<String, _>::new(), recalls.recalls().next().is_some());
+    for draft in drafts {
+        draft.is_ahead = matches!(draft.taken, Taken::At(at) if at.unix_ms() - now.unix_ms() > AHEAD_MS_MAX);
+        if has_recalls && let Body::Measure(Measure { gauge: Some(gauge), .. }) = draft.decoded().body {
+            let of_gauge = || Recalled::of(gauge, recalls, &heard).map(Arc::new);
+            draft.recalled = gauges.entry(gauge.to_owned()).or_insert_with(of_gauge).clone();
+        }
+    }
+}
+
+/// What a measurement's run must have in its `seen` for the voids and recalls of its gauge, and must not have.
+#[derive(Default)]
+pub(super) struct Sight {
+    /// What it is known to follow.
+    pub follows: Vec<EffectId>,
+    /// The marks and the recalls that it is not known to follow.
+    pub barred: Vec<EffectId>,
+}
+
+impl Draft {
+    /// A date that has not come says no more than none.
+    fn when(&self) -> Taken {
+        if self.is_ahead { Taken::Unknown } else { self.taken }
+    }
+
+    /// Whether [`Draft::sight`] could have anything.
+    pub(super) fn may_meet_a_void(&self, state: &State) -> bool {
+        self.recalled.is_some() || !state.decisions.voided_gauges.is_empty()
+    }
+
+    pub(super) fn sight(&self, measure: &Measure<'_>, state: &State) -> Sight {
+        let (voids, heard) = (state.voids_of(measure), self.recalled.as_ref().map(|recalled| &recalled.heard));
+        let mut sight = Sight::default();
+        let in_lane = voids.into_iter().flat_map(|voids| voids.ends_to_see());
+        for recall in heard.into_iter().flat_map(BTreeMap::keys).copied().chain(in_lane) {
+            let follows = match self.when() {
+                Taken::Now => true,
+                Taken::At(at) => heard.and_then(|heard| heard.get(&recall)).is_some_and(|heard| at >= *heard),
+                Taken::Unknown => false,
+            };
+            if follows { sight.follows.push(recall) } else { sight.barred.push(recall) }
+        }
+        sight.barred.extend(voids.filter(|_| self.when() == Taken::Unknown).into_iter().flat_map(|it| it.marks()));
+        sight
+    }
+
+    /// Values of its gauge that are dated before this are void.
+    fn cut_off(&self, measure: &Measure<'_>, state: &State) -> Option<Time> {
+        let in_lane = state.voids_of(measure).and_then(|voids| voids.before(state.laws()));
+        in_lane.max(self.recalled.as_ref().and_then(|recalled| recalled.cut_off))
+    }
+
+    /// The date of a measurement that is saved at `now`.
+    pub(super) fn date(&self, measure: &Measure<'_>, state: &State, now: Time) -> Time {
+        match self.taken {
+            Taken::At(at) => at,
+            // It is taken after each void that its writer has seen, so a slow clock must not make it void.
+            Taken::Now => self.cut_off(measure, state).map_or(now, |cut_off| cut_off.max(now)),
+            // Only a date can keep it under an end that goes by dates alone.
+            Taken::Unknown => match self.recalled.as_ref().and_then(|recalled| recalled.cut_off_by_date) {
+                Some(end) => now.min(Time::saturating_from_unix_ms(end.unix_ms() - 1)),
+                None => now,
+            },
+        }
+    }
+
+    /// Why a new measurement is void from the start, or will be once a plant has it.
+    pub(super) fn why_void(&self, measure: &Measure<'_>, state: &State) -> Option<&'static str> {
+        let recalled = self.recalled.as_deref();
+        // The lane's own void may not have been told of the end yet.
+        let is_open_in_lane =
+            |voids: &GaugeVoids| voids.is_recalled() && recalled.is_none_or(|recalled| recalled.cut_off.is_none());
+        let is_barred = || !self.sight(measure, state).barred.is_empty();
+        if recalled.is_some_and(|it| it.is_open) || state.voids_of(measure).is_some_and(is_open_in_lane) {
+            return Some("is recalled");
+        }
+        match self.taken {
+            Taken::Now => None,
+            Taken::Unknown => {
+                self.cut_off(measure, state).map(|_| "was voided or recalled, and this value has no date")
+            }
+            Taken::At(at) if Some(at) < self.cut_off(measure, state) => {
+                Some("was voided or recalled after this value's date")
+            }
+            Taken::At(_) if !is_barred() => None,
+            Taken::At(_) if self.is_ahead => Some("was voided or recalled, and this value's date has not come yet"),
+            Taken::At(_) => Some("was recalled, and this tablet heard of the recall's end after this value's date"),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! A keyed call that two lives of a tablet have both saved.
+
+use crate::*;
+
+const KEY: [u8; 8] = *b"some key";
+
+fn call(site: &mut Site, patches: &[Value]) -> Vec<EntryId> {
+    let lines: Vec<_> = patches.iter().map(|patch| about_p(patch.clone()).to_string()).collect();
+    site.record_call(&lines.join("\n"), Some(KEY))
+}
+
+/// Saves the call at `site`, and again at a clone from before that, whose copies are later by position.
+fn twice(site: &mut Site, patches: &[Value]) -> (Site, [Vec<EntryId>; 2]) {
+    let mut clone = site.clone();
+    clone.patch(json!({"kind": "note", "text": "restored"}));
+    let ids = [call(site, patches), call(&mut clone, patches)];
+    (clone, ids)
+}
+
+fn count(delta: i64) -> Value {
+    json!({"kind": "count", "counter": "cycles", "delta": delta})
+}
+
+#[test]
+fn its_patches_count_once_however_its_runs_were_cut() {
+    let mut site = revised();
+    let untag = json!({"kind": "untag", "tag": "none"});
+    let (clone, _) = twice(&mut site, &[count(10), measure("1.5"), untag, count(10), measure("1.5")]);
+    site.learn(&clone);
+    let totals =
+        |site: &Site| json!([site.reading(P)["counters"]["cycles"], site.reading(P)["measurements"]["C1"]["count"]]);
+    assert_eq!([totals(&site), totals(&by_laws(Laws::Two, &site))], [json!(["20", 2]), json!(["40", 4])]);
+}
+
+#[test]
+fn other_patches_under_its_key_and_another_tablets_call_are_no_copies() {
+    let mut site = revised();
+    let (mut clone, mut other) = (site.clone(), peer(&site, 2));
+    call(&mut site, &[count(1)]);
+    call(&mut clone, &[count(1), count(10)]);
+    call(&mut other, &[count(1)]);
+    [clone, other].iter().for_each(|it| site.learn(it));
+    assert_eq!(site.reading(P)["counters"]["cycles"], "13");
+}
+
+#[test]
+fn what_is_done_to_either_copy_of_a_value_is_done_to_it() {
+    for which in 0..2 {
+        let mut site = revised();
+        let (clone, ids) = twice(&mut site, &[measure("1.5")]);
+        site.learn(&clone);
+        let correct = json!({"kind": "correct", "target": ids[which][0], "text": "misread"});
+        let (mut fixed, mut withdrawn, mut voided) = (site.clone(), site.clone(), site);
+        fixed.patch(with(correct.clone(), "value", "1.25"));
+        let shown = &fixed.reading(P)["measurements"]["C1"];
+        assert_eq!([&shown["count"], &shown["max"]], [&json!(1), &json!("1.25")]);
+        withdrawn.patch(correct);
+        voided.accept(json!({"kind": "void", "measurements": [ids[which][0]], "text": "bad"}));
+        [withdrawn, voided].iter_mut().for_each(|site| _ = site.reject(release(), Reason::MissingMeasurement));
+    }
+}
+
+#[test]
+fn a_finding_is_open_once_and_either_copy_closes_it() {
+    let flag = json!({"kind": "flag", "code": "burr", "text": "edge", "ref": "N1"});
+    for which in 0..2 {
+        let mut site = revised();
+        let (clone, ids) = twice(&mut site, &[measure("3"), flag.clone()]);
+        site.learn(&clone);
+        assert_eq!(site.open_findings(), ids[0]);
+        site.accept(dispose(ids[which][0], "use-as-is"));
+        site.accept(dispose("N1", "use-as-is"));
+        site.accept(release());
+    }
+}
+
+#[test]
+fn a_copy_that_is_saved_later_brings_back_neither_a_voided_value_nor_a_tag_and_answers_no_rework() {
+    let mut site = revised();
+    let failure = site.patch(measure("3"));
+    let mut restored = site.clone();
+    let patches = [with(measure("1.5"), "gauge", "G"), json!({"kind": "tag", "tag": "wip"})];
+    (0..5).for_each(|_| _ = site.patch(count(1)));
+    call(&mut site, &patches);
+    site.patch(json!({"kind": "untag", "tag": "wip"}));
+
+    let (mut voided, mut reworked) = (restored.clone(), site.clone());
+    voided.accept(json!({"kind": "void", "gauge": "G", "text": "worn"}));
+    call(&mut voided, &patches);
+    site.learn(&voided);
+    assert_eq!([&site.reading(P)["measurements"]["C1"]["max"], &site.reading(P)["tags"]], [&json!("3"), &json!([])]);
+    assert_eq!(site.reading(P)["measurements"]["C1"]["count"], 1);
+
+    restored.accept(dispose(failure, "rework"));
+    call(&mut restored, &patches);
+    reworked.learn(&restored);
+    assert_eq!(reworked.open_findings(), [failure]);
+}
