@@ -1,6 +1,7 @@
 """The client against real nodes. `twinlaw` must be on the PATH."""
 
 import json
+import pickle
 import socket
 import ssl
 import subprocess
@@ -115,3 +116,8 @@ def test_an_answer_that_may_be_cut_is_an_error(rest: bytes) -> None:
         threading.Thread(target=answer).start()
         with pytest.raises(ConnectionError, match="cut short"):
             Client(f"http://127.0.0.1:{server.getsockname()[1]}", "token").trail(PART)
+
+
+def test_a_problem_can_pass_between_processes() -> None:
+    problem = Problem(503, "busy", "try again", 2)
+    assert vars(pickle.loads(pickle.dumps(problem))) == vars(problem)

@@ -15,6 +15,15 @@ pub struct Deep {
     pub cycle: Vec<String>,
 }
 
+impl Deep {
+    /// The parts that can be reached from a cycle, and can reach one. Each edge is an assembly and one of its components.
+    pub fn on_cycles(edges: Vec<(&str, &str)>) -> Vec<String> {
+        let reversed = below_cycles(edges).into_iter().map(|(above, below)| (below, above));
+        let parts: BTreeSet<_> = below_cycles(reversed.collect()).into_iter().map(|(part, _)| part).collect();
+        parts.into_iter().map(str::to_owned).collect()
+    }
+}
+
 /// Reads `part` and its components. `lookup` gives a part's state, if it is held, and is asked once for each.
 pub fn deep<E>(part: &str, mut lookup: impl FnMut(&str) -> Result<Option<State>, E>) -> Result<Deep, E> {
     let mut edges = Vec::new();
@@ -27,19 +36,12 @@ pub fn deep<E>(part: &str, mut lookup: impl FnMut(&str) -> Result<Option<State>,
         Ok((state.map(|state| state.status()), components))
     })?;
     let edges = edges.iter().flat_map(|(above, below)| below.iter().map(move |below| (&**above, &**below)));
-    let cycle = on_cycles(edges.collect());
+    let cycle = Deep::on_cycles(edges.collect());
     for part in &cycle {
         parts.entry(part.clone()).and_modify(|status| *status = (*status).min(Some(Status::Contested)));
     }
     let status = parts.values().map(|status| status.unwrap_or(Status::InWork)).min().unwrap_or(Status::InWork);
     Ok(Deep { status, parts, cycle })
-}
-
-/// The parts that can be reached from a cycle, and can reach one.
-fn on_cycles(edges: Vec<(&str, &str)>) -> Vec<String> {
-    let reversed = below_cycles(edges).into_iter().map(|(above, below)| (below, above));
-    let parts: BTreeSet<_> = below_cycles(reversed.collect()).into_iter().map(|(part, _)| part).collect();
-    parts.into_iter().map(str::to_owned).collect()
 }
 
 /// The edges that are left after taking away, again and again, those of each part that no edge enters.

@@ -175,12 +175,18 @@ impl Tokens {
     }
 
     fn change(&self, name: &str, change: impl Fn(&Path) -> io::Result<()>) -> Result<(), TokenError> {
-        let mut named = self.files()?;
-        named.retain(|(caller, _)| caller.name == name);
-        if named.is_empty() {
-            return Err(TokenError::Unknown(name.into()));
+        // Another token's damaged file must not keep this one alive.
+        let (mut named, mut unread) = (Vec::new(), None);
+        for path in folder::list_folder(&self.folder)? {
+            match read(&path) {
+                Ok(caller) => named.extend((caller.name == name).then_some(path)),
+                Err(cause) => unread = Some(FolderError::at(&path)(cause)),
+            }
         }
-        named.iter().try_for_each(|(_, path)| change(path).map_err(FolderError::at(path)))?;
+        if named.is_empty() {
+            return Err(unread.map_or_else(|| TokenError::Unknown(name.into()), TokenError::Folder));
+        }
+        named.iter().try_for_each(|path| change(path).map_err(FolderError::at(path)))?;
         Ok(folder::sync_folder(&self.folder)?)
     }
 
@@ -202,6 +208,16 @@ impl Tokens {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_token_can_be_removed_beside_a_damaged_one() {
+        let scratch = tempfile::tempdir().unwrap();
+        let tokens = Tokens { folder: scratch.path().join("tokens"), owner: [0; 32], known: Mutex::default() };
+        let token = tokens.add(&Caller { name: "erp".into(), access: Access::ReadWrite, may: Vec::new() }).unwrap();
+        fs::write(tokens.path(b"another"), [0; 40]).unwrap();
+        tokens.remove("erp").unwrap();
+        assert!(!tokens.path(token.as_bytes()).exists());
+    }
 
     #[test]
     fn a_new_token_belongs_to_the_folders_owner() {

@@ -38,6 +38,9 @@ export const status = (signal) => json("status", signal);
 /** @type {(signal: AbortSignal) => Promise<Writers>} */
 export const writers = (signal) => json("writers", signal);
 
+/** @type {(signal: AbortSignal) => Promise<{parts?: string[]}>} */
+export const workList = (signal) => json("worklist", signal);
+
 /** @type {(signal: AbortSignal, prefix: string, limit: number) => Promise<Parts>} */
 export const parts = (signal, prefix, limit) =>
   json(`parts?${new URLSearchParams({ prefix, limit: `${limit}` })}`, signal);
@@ -57,7 +60,7 @@ export async function reading(signal, part, basis) {
   });
   if (!deep) return { ...own, inside: own.components.map((part) => ({ part, status: null })) };
   const all = Object.entries(deep.parts).map(([part, held]) => ({ part, status: held?.status ?? null }));
-  return { ...deep.reading, inside: all.filter((it) => it.part !== part) };
+  return { ...deep.reading, cycle: deep.cycle, inside: all.filter((it) => it.part !== part) };
 }
 
 /** @type {(signal: AbortSignal, of: Reading, skip: number, limit: number) => Promise<Graph>} */

@@ -11,6 +11,16 @@ export function fill(parent, ...children) {
 }
 
 /**
+ * As `fill`, but it leaves alone what would look the same, so that a refresh costs no click and no focus.
+ * @type {(parent: Element, ...children: Child[]) => void}
+ */
+export function refill(parent, ...children) {
+  const draft = /** @type {Element} */ (parent.cloneNode());
+  fill(draft, ...children);
+  if (!draft.isEqualNode(parent)) parent.replaceChildren(...draft.childNodes);
+}
+
+/**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
  * @param {string | Partial<HTMLElementTagNameMap[Tag]>} properties Or just its classes.
@@ -50,10 +60,11 @@ export function failure(error) {
 
 /** How long a call may take before the page says so. */
 export const PATIENCE_MS = 5000;
-export const UNANSWERED = `this page is out of date: the node has not answered for ${PATIENCE_MS / 1000} s`;
+const UNANSWERED = "this page is out of date: the node has not answered yet";
 
 /**
  * Fills `box` with what a load makes, or with why it failed. A later load, or the `page` signal, cancels an earlier one.
+ * A load returns whether it failed.
  * @param {HTMLElement} box
  * @param {AbortSignal} page
  */
@@ -66,12 +77,17 @@ export function loader(box, page) {
     box.ariaBusy = "true";
     const notice = failure(UNANSWERED);
     const late = setTimeout(() => box.prepend(notice), PATIENCE_MS);
-    const children = await load(signal).catch((error) => [failure(error)]);
+    let hasFailed = false;
+    const children = await load(signal).catch((error) => {
+      hasFailed = true;
+      return [failure(error)];
+    });
     clearTimeout(late);
     notice.remove();
-    if (signal.aborted) return;
+    if (signal.aborted) return false;
     box.ariaBusy = null;
     fill(box, ...children);
+    return hasFailed;
   };
 }
 

@@ -1,6 +1,6 @@
 // Entries and runs in words.
 
-import { clipped, counted, joined, shortId } from "./words.js";
+import { clipped, counted, joined, shortId, signed } from "./words.js";
 
 /** @import { Entry, Run, Step } from "./shapes.js" */
 
@@ -18,7 +18,7 @@ const NOUNS = new Map([
 ]);
 
 /** @type {(step: Step, part: string) => string} */
-function describeStep(step, part) {
+export function describeStep(step, part) {
   const other = step.part === part ? undefined : step.part;
   switch (step.kind) {
     case "revise":
@@ -48,7 +48,7 @@ function describeStep(step, part) {
 
 /** @type {(entry: Entry, part: string) => string} */
 export function describe(entry, part) {
-  const result = joined(", ", entry.value && joined(" ", entry.value, entry.unit), entry.verdict);
+  const result = joined(", ", entry.value && joined(" ", signed(entry.value), entry.unit), entry.verdict);
   switch (entry.kind) {
     case "measure":
       return `${joined(", sample ", entry.characteristic, entry.sample)}: ${result}`;
@@ -69,7 +69,9 @@ export function describe(entry, part) {
     case "submission": {
       const steps = entry.steps ?? [];
       const told = steps.slice(0, STEPS_TOLD).map((step) => describeStep(step, part));
-      return joined("; ", ...told, steps.length > STEPS_TOLD && counted(steps.length - STEPS_TOLD, "more step"));
+      const rest = steps.slice(STEPS_TOLD);
+      const kinds = [...new Set(rest.map(({ kind }) => kind))].join(", ");
+      return joined("; ", ...told, rest.length > 0 && `${counted(rest.length, "more step")}: ${kinds}`);
     }
     case "receipt":
       return `Receipt for order ${entry.key}`;

@@ -29,6 +29,7 @@ const SETTLED_BY = new Map([
 ]);
 
 const LISTED_MAX = 20;
+const UNKNOWN = "not held here, or not followed";
 
 const rank = (/** @type {string | null} */ status) => [...STATUSES.keys()].indexOf(status ?? "in-work");
 
@@ -40,19 +41,20 @@ export const worseComponent = (/** @type {Reading} */ reading) =>
   worstFirst(reading).find(({ status }) => rank(status) < rank(reading.status));
 
 /** @type {(component: Component) => string} */
-const but = ({ part, status }) => `but component ${clipped(part, 80)} is ${status ?? "not held here"}`;
+const but = ({ part, status }) => `but component ${clipped(part, 80)} is ${status ?? UNKNOWN}`;
 
 /** @type {(status: string | null) => Tone} */
 const tone = (status) => (status === "in-work" ? "warn" : (STATUSES.get(status ?? "")?.[0] ?? "warn"));
 
 /**
- * With a component that is worse, it names that and takes its colour.
- * @type {(status: string, component?: Component) => HTMLElement}
+ * With a component that is worse, it names that and takes its colour. A part that is not followed is never green.
+ * @type {(status: string, component?: Component, isFollowed?: boolean) => HTMLElement}
  */
-export const statusPill = (status, component) =>
-  component
-    ? pill(tone(component.status), `${status}, ${but(component)}`)
-    : pill(STATUSES.get(status)?.[0] ?? "plain", status);
+export function statusPill(status, component, isFollowed = true) {
+  const own = component ? tone(component.status) : (STATUSES.get(status)?.[0] ?? "plain");
+  const words = joined(", ", status, component && but(component), !isFollowed && "as last known: not followed here");
+  return pill(isFollowed || own === "bad" ? own : "warn", words);
+}
 
 /** @param {Reading} reading */
 export function meaning(reading) {
@@ -136,16 +138,24 @@ export function openMatters(reading) {
   ];
 }
 
-/** @param {Reading} reading */
-export function componentsCard(reading) {
+/**
+ * @param {Reading} reading
+ * @param {boolean} isPast
+ */
+export function componentsCard(reading, isPast) {
   const direct = new Set(reading.components);
   const shown = worstFirst(reading).filter(({ part, status }) => direct.has(part) || status !== "released");
   /** @type {(component: Component) => Child[]} */
   const cells = ({ part, status }) => [
     el("div", "", link(part), !direct.has(part) && el("small", "", "inside another component")),
-    status ? statusPill(status) : pill("warn", "not held here"),
+    status && !isPast ? statusPill(status) : pill(status ? "plain" : "warn", status ? `was ${status}` : UNKNOWN),
   ];
-  const shape = { title: "Components", columns: ["Part", "Status"], size: 15, cells };
+  const shape = {
+    title: "Components",
+    columns: ["Part", isPast ? "Status at the last install or release" : "Status"],
+    size: 15,
+    cells,
+  };
   return shown.length > 0 && table({ ...shape, text: ({ part }) => part }, shown).element;
 }
 

@@ -2,13 +2,13 @@
 
 import * as api from "./api.js";
 import { el, fill, pill, table } from "./dom.js";
-import { polling } from "./refresh.js";
+import { isolation, warning } from "./reach.js";
+import { banner, CHECK_EVERY_MS, polling } from "./refresh.js";
 import { counted, duration, joined, number, shortId, size, time } from "./words.js";
 
 /** @import { Deferred, Fork, Peer, Refusal, Status, Writer, Writers } from "./shapes.js" */
 /** @import { Child, Tone } from "./dom.js" */
 
-const STATUS_EVERY_MS = 3000;
 /** The node looks up a witness for each tablet, so this is asked for less often. */
 const WRITERS_EVERY_MS = 30_000;
 /** While history flows, even a sound plant's word that it has it comes a few seconds late. */
@@ -89,18 +89,23 @@ const tile = (label, value, about, tone) =>
 function overview(status) {
   const level = status.peers.filter(keepsUp).length;
   const { count, median_ms, p99_ms } = status.catch_up;
+  const { cut_at, repaired_bits, journal } = status.recovery;
   const notices = [
+    isolation(status),
     !status.ready && joined(": ", "This node is catching up", status.waiting_for),
     status.releases_stopped && "Releases are stopped: this build cannot read the fleet's schema",
     status.start_alone && "This plant started without waiting for its keepers",
     status.problem && `The latest suffix was not admitted: ${status.problem}`,
     status.damage.length > 0 && `The log is damaged: ${status.damage.join("; ")}`,
+    cut_at !== null && `The log was damaged, and was cut at byte ${number(cut_at)}. Peers must send what was lost`,
+    repaired_bits > 0 && `Damage was repaired, in ${counted(repaired_bits, "bit")}. Check the disk`,
+    ...journal.map((loss) => `The journal was damaged: ${loss}`),
   ];
   const keepers = status.keepers.length > 0 && `Its keepers: ${status.keepers.join(", ")}.`;
   return [
     el("h1", "", `The fleet, as ${status.role} ${status.name} sees it`),
     el("p", "quiet", joined(" ", `Version ${status.version}. History hash ${shortId(status.history_hash)}.`, keepers)),
-    ...notices.map((notice) => notice && el("p", "notice warn", `${notice}.`)),
+    ...notices.map((notice) => warning(notice || false)),
     el(
       "div",
       "tiles",
@@ -211,7 +216,7 @@ export function fleetPage(main, page) {
     column(refusals, deferred, stranded, forks),
   );
   tablets.element.hidden = true;
-  const statusTrouble = polling(page, STATUS_EVERY_MS, async (signal) => {
+  const statusTrouble = polling(page, CHECK_EVERY_MS, async (signal) => {
     const status = await api.status(signal);
     const health = (/** @type {Peer} */ peer) => Number(peer.connected) + Number(keepsUp(peer));
     fill(top, ...overview(status));
@@ -228,5 +233,5 @@ export function fleetPage(main, page) {
     tablets.element.hidden = false;
   });
   tablets.element.before(writersTrouble);
-  fill(main, el("div", "fleet", statusTrouble, top, columns));
+  fill(main, banner(statusTrouble), el("div", "fleet", top, columns));
 }

@@ -28,11 +28,12 @@ export function broken({ breaks = [] }, { revisions }) {
  * @param {Reading} reading
  */
 export function groundsCard(reading) {
-  const { part, releases, scrapped_findings, unjudged, voided, voided_gauges, pieces } = reading;
+  const { part, releases, scrapped_findings, unjudged, voided, voided_gauges, pieces, cycle = [] } = reading;
   const ofReleases = (/** @type {"unmeasured" | "unjudged"} */ list) => [
     ...new Set(releases.flatMap((it) => it[list])),
   ];
   const grounds = [
+    ...(cycle.length > 0 ? [["Cycle", `These parts are installed inside themselves: ${cycle.join(", ")}`]] : []),
     ...scrapped_findings.map((it) => ["Scrapped for", joined(", ", describe(it, part), broken(it, reading))]),
     ...ofReleases("unmeasured").map((name) => ["Release", `It now lacks a value for ${name}`]),
     ...ofReleases("unjudged").map((name) => ["Release", `Its plan does not accept a value for ${name}`]),

@@ -25,7 +25,14 @@ export function historyCard(latest, page) {
   const { part } = latest;
   const failing = new Set(latest.open_findings.map(({ id }) => id));
   const [scroller, foot, trouble] = [el("div", "scroller"), el("div", ""), el("div", "")];
-  const load = loader(trouble, page);
+  const loadOnce = loader(trouble, page);
+  /** @type {Parameters<typeof loadOnce>[0] | null} */
+  let failed = null;
+  /** @param {Parameters<typeof loadOnce>[0]} what */
+  const load = async (what) => {
+    failed = null;
+    if (await loadOnce(what)) failed = what;
+  };
   /** @type {Graph} */
   let graph = { rows: 0, runs: [] };
   /** @type {Map<number, {skip: number, entries: Entry[]}>} The open runs, by row. */
@@ -153,7 +160,7 @@ export function historyCard(latest, page) {
     chosen = entry;
     draw();
   };
-  return { element, choose };
+  return { element, choose, retry: () => failed && load(failed) };
 }
 
 function legend() {

@@ -1,21 +1,25 @@
 // A part's page: its reading, now or at one entry, beside its history.
 
 import * as api from "./api.js";
-import { card, download, el, facts, fill, loader } from "./dom.js";
-import { describe } from "./entries.js";
+import { card, download, el, facts, fill, loader, refill, table } from "./dom.js";
+import { describe, describeStep } from "./entries.js";
 import { componentsCard, identity, meaning, openMatters, statusPill, tally, worseComponent } from "./facts.js";
 import { groundsCard } from "./grounds.js";
 import { historyCard } from "./history.js";
 import { measurementsCard } from "./measurements.js";
 import { partLink, place, position } from "./place.js";
-import { polling } from "./refresh.js";
+import { reach, UNFOLLOWED, warning } from "./reach.js";
+import { banner, CHECK_EVERY_MS, polling } from "./refresh.js";
 import { joined, number, shortId, time } from "./words.js";
 
-/** @import { Entry, Position, Reading } from "./shapes.js" */
+/** @import { Entry, Position, Reading, Step } from "./shapes.js" */
 
-const CHECK_EVERY_MS = 3000;
+/** @typedef {Reading & {isUnfollowed?: boolean}} Shown */
 
-const standing = (/** @type {Reading} */ reading) => statusPill(reading.status, worseComponent(reading));
+const standing = (/** @type {Shown} */ reading) =>
+  statusPill(reading.status, worseComponent(reading), !reading.isUnfollowed);
+
+const gist = (/** @type {Shown} */ { basis, inside, isUnfollowed }) => JSON.stringify([basis, inside, isUnfollowed]);
 
 /**
  * The entry at a position, after its submission if it is a receipt.
@@ -36,6 +40,8 @@ function pastCard(latest, entries, page) {
     "As it stood at this entry",
     back,
     el("p", "prose", describe(entries[0] ?? entry, part)),
+    latest.components.length > 0 &&
+      el("p", "notice warn", "Components are shown as the last install or release before this entry saw them."),
     facts([
       ["Receipt", entry.kind === "receipt" && joined(": ", entry.verdict, entry.reason)],
       ["Blocked by", entry.blocked_by?.map(shortId).join(", ")],
@@ -58,7 +64,14 @@ function pastCard(latest, entries, page) {
   return element;
 }
 
-/** @type {(reading: Reading, page: AbortSignal) => HTMLElement} */
+/** @type {(entries: Entry[], part: string) => HTMLElement | false} */
+function stepsCard([entry], part) {
+  const cells = (/** @type {Step} */ step) => [el("div", "prose", describeStep(step, part))];
+  const steps = entry?.steps ?? [];
+  return steps.length > 1 && table({ title: "Steps of this order", columns: ["Step"], size: 10, cells }, steps).element;
+}
+
+/** @type {(reading: Shown, page: AbortSignal) => HTMLElement} */
 function heading(reading, page) {
   const { part } = reading;
   const photos = el("input", { type: "checkbox" });
@@ -71,7 +84,7 @@ function heading(reading, page) {
     { className: "card heading", ariaLabel: "Part" },
     el("div", "name", el("h1", "", part), standing(reading)),
     el("div", "actions", save, el("label", "quiet", photos, "with photos")),
-    el("p", "", joined(" ", open && `It has ${open}.`, meaning(reading))),
+    el("p", "", joined(" ", open && `It has ${open}.`, !reading.isUnfollowed && meaning(reading))),
     identity(reading),
   );
 }
@@ -82,53 +95,72 @@ function heading(reading, page) {
  * @param {AbortSignal} page
  */
 export function partPage(main, part, page) {
-  const [state, side, news] = [el("div", "state"), el("div", "side"), el("div", "trouble")];
+  const [state, side, news, doubts] = [el("div", "state"), el("div", "side"), el("div", "outdated"), el("div", "")];
   const load = loader(state, page);
-  /** @type {Reading | null} The latest reading when the page was last drawn. */
+  /** @type {Shown | null} The latest reading when the page was last drawn. */
   let latest = null;
   /** @type {(ReturnType<typeof historyCard> & {basis: string}) | null} */
   let history = null;
+  let hasFailed = false;
+
+  /** @type {(signal: AbortSignal) => Promise<Shown>} */
+  const readLatest = async (signal) => {
+    const [reading, node] = await Promise.all([api.reading(signal, part), reach(signal)]);
+    const isUnfollowed = !node.follows(part);
+    refill(doubts, warning(isUnfollowed ? UNFOLLOWED : node.isolation));
+    return { ...reading, isUnfollowed };
+  };
+
+  /** @type {(signal: AbortSignal, at: string | null) => Promise<import("./dom.js").Child[]>} */
+  const draw = async (signal, at) => {
+    const now = await readLatest(signal);
+    // Unless the part has changed, the graph stays as it is while the reader goes from entry to entry.
+    if (history?.basis !== now.basis) {
+      history = { ...historyCard(now, page), basis: now.basis };
+      fill(side, history.element);
+    }
+    const entry = at === null ? null : position(at);
+    history.choose(entry);
+    const [reading, entries] = entry
+      ? await Promise.all([api.reading(signal, part, api.basisOf(entry)), entryAt(signal, part, entry)])
+      : [now, null];
+    if (state.getBoundingClientRect().top < 0) scrollTo({ top: 0 });
+    latest = now;
+    fill(news);
+    const [components, isWorse] = [componentsCard(reading, entry !== null), worseComponent(reading) !== undefined];
+    return [
+      entries && pastCard(now, entries, page),
+      entries && stepsCard(entries, part),
+      heading(reading, page),
+      isWorse && components,
+      ...openMatters(reading),
+      groundsCard(reading),
+      measurementsCard(reading),
+      !isWorse && components,
+    ];
+  };
 
   /** @param {string | null} at */
-  const show = (at) =>
-    load(async (signal) => {
-      const now = await api.reading(signal, part);
-      // The graph stays as it is while the reader goes from entry to entry.
-      if (!history || (at === null && history.basis !== now.basis)) {
-        history = { ...historyCard(now, page), basis: now.basis };
-        fill(side, history.element);
-      }
-      const entry = at === null ? null : position(at);
-      history.choose(entry);
-      const [reading, entries] = entry
-        ? await Promise.all([api.reading(signal, part, api.basisOf(entry)), entryAt(signal, part, entry)])
-        : [now, null];
-      if (state.getBoundingClientRect().top < 0) scrollTo({ top: 0 });
-      latest = now;
-      fill(news);
-      const [components, isWorse] = [componentsCard(reading), worseComponent(reading) !== undefined];
-      return [
-        entries && pastCard(now, entries, page),
-        heading(reading, page),
-        isWorse && components,
-        ...openMatters(reading),
-        groundsCard(reading),
-        measurementsCard(reading),
-        !isWorse && components,
-      ];
-    });
+  const show = async (at) => {
+    hasFailed = false;
+    hasFailed = await load((signal) => draw(signal, at));
+  };
 
   /** Drawing the page again would take the reader's place and filters away, so it only offers to. */
   const check = async (/** @type {AbortSignal} */ signal) => {
+    if (hasFailed) await show(place().at);
+    history?.retry();
     const shown = latest;
-    const now = shown && (await api.reading(signal, part));
-    const gist = (/** @type {Reading} */ { basis, inside }) => JSON.stringify([basis, inside]);
-    if (!shown || !now || shown !== latest || gist(now) === gist(shown)) return;
+    // With nothing drawn yet, the page says for itself what it waits for.
+    if (!shown) return;
+    const now = await readLatest(signal);
+    if (shown !== latest) return;
     const onclick = () => (place().at === null ? show(null) : location.assign(partLink(part)));
     const button = el("button", { onclick }, "Show the latest");
     const words = "This page is out of date: the part has changed, and is now ";
-    fill(news, el("p", { className: "notice warn", role: "status" }, words, standing(now), " ", button));
+    const notice = el("p", { className: "notice warn", role: "status" }, words, standing(now), " ", button);
+    refill(news, gist(now) !== gist(shown) && notice);
   };
-  fill(main, polling(page, CHECK_EVERY_MS, check, CHECK_EVERY_MS), news, el("div", "part", state, side));
+  fill(main, banner(polling(page, CHECK_EVERY_MS, check), news, doubts), el("div", "part", state, side));
   return { part, show };
 }

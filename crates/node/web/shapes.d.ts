@@ -32,7 +32,7 @@ export type Finding = Entry & {
 
 export type Component = { part: string; status: string | null };
 
-export type Deep = { reading: Reading; parts: Record<string, { status: string } | null> };
+export type Deep = { reading: Reading; cycle: string[]; parts: Record<string, { status: string } | null> };
 
 export type Reading = {
   part: string;
@@ -57,6 +57,7 @@ export type Reading = {
   pieces: { writer: string }[];
   /** The pages add this, from a deep reading. */
   inside: Component[];
+  cycle?: string[];
 };
 
 type Texts<Name extends string> = { [name in Name]?: string };
@@ -131,6 +132,8 @@ export type Status = {
   releases_stopped: boolean;
   problem: string | null;
   damage: string[];
+  recovery: { cut_at: number | null; repaired_bits: number; journal: string[] };
+  out_of_touch_with: string[];
   entries: number;
   history_hash: string;
   unsent: number;

@@ -12,6 +12,9 @@ export const shortId = (/** @type {string} */ id) => (/^[0-9a-f]{64}$/.test(id) 
 /** @type {(text: string, length: number) => string} */
 export const clipped = (text, length) => (text.length > length ? `${text.slice(0, length)}…` : text);
 
+/** Keeps the sign before a number that follows right-to-left text. */
+export const signed = (/** @type {string} */ value) => (value.startsWith("-") ? `\u200e${value}` : value);
+
 /** @type {(separator: string, ...pieces: (string | null | undefined | false)[]) => string} */
 export const joined = (separator, ...pieces) => pieces.filter(Boolean).join(separator);
 

@@ -35,6 +35,10 @@ class Problem(Exception):
         self.detail = detail
         self.retry_after_s = retry_after_s
 
+    def __reduce__(self) -> tuple[type[Self], tuple[int, str, str, int | None]]:
+        """So that it can pass from one process to another, as in a `multiprocessing.Pool`."""
+        return type(self), (self.status, self.code, self.detail, self.retry_after_s)
+
 
 class Client:
     """One node. Each call has a connection of its own, so threads may share a client."""

@@ -33,7 +33,8 @@ pub struct Export {
 impl Export {
     pub fn run(self) -> Result<()> {
         let answer = progress::here(|_| self.at.post("/v1/export", json!({ "photos": self.photos })))?;
-        self.at.target.format.save(&self.output, answer)
+        self.at.target.format.save(&self.output, answer)?;
+        self.at.warn_if_unfollowed()
     }
 }
 
@@ -154,7 +155,8 @@ pub struct Why {
 impl Why {
     pub fn run(self) -> Result<()> {
         let dossier = progress::here(|_| dossier_in(self.at.post("/v1/export", json!({}))))?;
-        output::lines(dossier.as_exported().why().lines())
+        output::lines(dossier.as_exported().why().lines())?;
+        self.at.warn_if_unfollowed()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Reading a part.
 
 use super::short_ids::{self, Kind, Names};
-use super::{Target, entries, grounds, number, read_input};
+use super::{Target, entries, grounds, number, read_input, recalls};
 use crate::client::Answer;
 use crate::output::{self, fields, items, section, short, table, words};
 use anyhow::{Context, Result};
@@ -52,6 +52,18 @@ impl PartAt {
         })
     }
 
+    /// For every command that shows a part. At a basis or a frontier, what it showed does not claim to be current.
+    pub fn warn_if_unfollowed(&self) -> Result<()> {
+        let PartAt { target, part, basis: None, frontier: None } = self else { return Ok(()) };
+        let node = target.connect()?;
+        recalls::warn_of_unfollowed(&node, || {
+            // Where the components cannot be read, no view has shown them as sound.
+            let deep = node.post_json("/v1/reading", &json!({ "part": part, "deep": true })).and_then(Answer::json);
+            let deep = deep.unwrap_or_default();
+            Ok(deep["parts"].as_object().into_iter().flat_map(|parts| parts.keys()).chain([part]).cloned().collect())
+        })
+    }
+
     /// Posts the part and its basis or frontier, with the other fields in `asked`.
     pub fn post(&self, path: &str, mut asked: Value) -> Result<Answer> {
         let frontier = self.frontier.as_deref().map(read_frontier).transpose()?;
@@ -83,7 +95,8 @@ impl Read {
     pub fn run(self) -> Result<()> {
         let asked = json!({ "deep": self.deep, "laws": self.laws.map(Laws::number) });
         if self.at.target.format.json {
-            return output::exact(&self.at.post("/v1/reading", asked)?.text()?);
+            output::exact(&self.at.post("/v1/reading", asked)?.text()?)?;
+            return self.at.warn_if_unfollowed();
         }
         output::lines(if self.deep {
             describe_deep(&self.at.post("/v1/reading", asked)?.json()?)
@@ -91,12 +104,7 @@ impl Read {
             let (reading, deep) = self.at.read_with_components(self.laws)?;
             describe_reading(&reading, &deep)
         })?;
-        let PartAt { target, part, basis: None, frontier: None } = &self.at else { return Ok(()) };
-        let list = target.connect()?.get("/v1/worklist")?.json()?;
-        if list["all"] != true && !items(&list["parts"]).iter().any(|followed| followed == part) {
-            output::warn(["this tablet does not follow the part, so no sync brings what others have written"]);
-        }
-        Ok(())
+        self.at.warn_if_unfollowed()
     }
 }
 
@@ -199,7 +207,7 @@ impl Trail {
                 output::lines(entries.collect::<Result<Vec<_>, _>>()?)?;
             }
         }
-        Ok(())
+        self.at.warn_if_unfollowed()
     }
 }
 
@@ -291,6 +299,7 @@ impl Form3 {
         let status = grounds::status(&reading, &components);
         let components: Vec<_> =
             components.iter().map(|(status, part)| (&**part, grounds::standing(*status))).collect();
+        self.at.warn_if_unfollowed()?;
         let trail = PartAt { basis, frontier: None, ..self.at }.post("/v1/trail", json!({}))?.text()?;
         output::exact(&twinlaw_files::form3(
             &reading.to_string(),

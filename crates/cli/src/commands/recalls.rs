@@ -1,6 +1,7 @@
 //! Finding parts, and files of parts.
 
 use super::{Target, read_input};
+use crate::client::Client;
 use crate::output::{self, counted, items, table, words};
 use crate::progress;
 use anyhow::{Context, Result, ensure};
@@ -34,10 +35,26 @@ impl Destination {
             let total = format!("{} at frontier {frontier}", counted(parts.len() as u64, "part", "parts"));
             table(parts.iter().map(row)).into_iter().chain([total]).collect()
         };
+        let listed =
+            || Ok(items(&answer["parts"]).iter().filter_map(|it| it["part"].as_str().map(String::from)).collect());
+        warn_of_unfollowed(&self.target.connect()?, listed)?;
         let Some(path) = &self.output else { return self.target.format.print(answer, describe) };
         output::save(path, format!("{answer}\n").as_bytes())?;
         self.target.format.print_saved(path, answer, describe)
     }
+}
+
+/// What a tablet holds of a part that it does not follow may be of any age. `parts` is called only at such a tablet.
+pub fn warn_of_unfollowed(node: &Client, parts: impl FnOnce() -> Result<BTreeSet<String>>) -> Result<()> {
+    let list = node.get("/v1/worklist")?.json()?;
+    let Some(followed) = list["parts"].as_array() else { return Ok(()) };
+    let mut parts = parts()?;
+    followed.iter().filter_map(Value::as_str).for_each(|part| _ = parts.remove(part));
+    let others = if parts.len() > 1 { format!(" and {} more of these parts", parts.len() - 1) } else { String::new() };
+    output::warn(parts.first().map(|first| {
+        format!("this tablet does not follow {first:?}{others}, so no sync brings what others have written")
+    }));
+    Ok(())
 }
 
 /// List the parts that meet every filter given

@@ -96,3 +96,57 @@ fn a_name_that_the_json_library_keeps_for_itself_is_a_name_like_any_other() {
     }
     says(&site, "replay --why pin.export", &[name]);
 }
+
+#[test]
+fn a_tablet_does_not_vouch_for_a_part_that_it_has_dropped() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    let plan = |part| json!({ "kind": "revise", "part": part, "revision": "A", "characteristics": [] });
+    let install = json!({ "kind": "install", "part": "pin", "assembly": "door" });
+    for (key, step) in [plan("pin"), release("pin"), plan("door"), install, release("door")].into_iter().enumerate() {
+        plant.accept(&key.to_string(), step);
+    }
+    site.run("follow --data bay door pin").ok();
+    tablet.sync(&plant).json();
+    let deep = || tablet.get("/v1/reading?part=door&deep=true").json();
+    assert_eq!(deep()["status"], "released");
+    assert_eq!(site.run("why --data bay door").stderr, "");
+
+    site.run("follow --data bay --drop pin").ok();
+    assert_eq!([&deep()["status"], &deep()["parts"]["pin"]], [&json!("in-work"), &Value::Null]);
+    let listed = tablet.get("/v1/parts?prefix=door").json();
+    assert_eq!(listed["parts"][0]["unreleased_component"], json!({ "part": "pin", "status": null }));
+    for command in ["read", "read --json", "read --deep", "trail", "form3", "why", "export --output PART.export"] {
+        for part in ["door", "pin"] {
+            let ran = site.run(&format!("{} --data bay {part}", command.replace("PART", part)));
+            assert!(
+                ran.code == Some(0) && ran.stderr.contains(r#"does not follow "pin""#),
+                "{command} {part}: {ran:?}"
+            );
+        }
+    }
+    for command in ["parts --data bay", "uses --data bay pin"] {
+        assert!(site.run(command).stderr.contains(r#"does not follow "pin""#), "{command}");
+    }
+}
+
+#[test]
+fn a_listing_shows_a_cycle_that_no_single_lane_does() {
+    let site = Site::new();
+    let (lyon, graz) = (site.plant("lyon", &[]), site.plant("graz", &[]));
+    let order = |plant: &Node, key: &str, steps: Vec<Value>| {
+        let body = json!({ "key": key, "by": "quality", "steps": steps, "allow_stale": true });
+        assert_eq!(plant.call("POST", "/v1/orders", body.to_string()).json()["verdict"], "accepted");
+    };
+    let carry =
+        |from: &Node, to: &Node| to.call("POST", "/v1/receive", from.call("POST", "/v1/send", "{}").body).json();
+    let plan = |part| json!({ "kind": "revise", "part": part, "revision": "A", "characteristics": [] });
+    let fit = |part, assembly| [json!({ "kind": "install", "part": part, "assembly": assembly }), release(assembly)];
+    order(&lyon, "make", ["A", "B", "C"].map(|part| [plan(part), release(part)]).concat());
+    carry(&lyon, &graz);
+    order(&lyon, "one", [fit("A", "B"), fit("B", "C")].concat());
+    order(&graz, "two", fit("C", "A").to_vec());
+    carry(&graz, &lyon);
+    let listed = lyon.get("/v1/parts?prefix=C").json();
+    assert_eq!(listed["parts"][0]["unreleased_component"], json!({ "part": "A", "status": "contested" }));
+}

@@ -1,6 +1,6 @@
 //! Who must make room when connections or memory for answers run short. While neither does, a client may take its time.
 
-use super::limits::{ANSWERS_BYTES, CROWDED_BODY_BYTES_A_SECOND, CROWDED_TIME, FREE_ANSWER_BYTES, TRAIL_PIECE_BYTES};
+use super::limits::{ANSWERS_BYTES, CROWDED_BODY_BYTES_A_SECOND, CROWDED_TIME, FREE_ANSWER_BYTES};
 use super::problem::{Answer, Problem};
 use crate::watched::Watcher;
 use axum::body::{Body, HttpBody};
@@ -23,6 +23,10 @@ pub(crate) struct Crowding {
     /// Sounds at each look that finds no free slot.
     full: Notify,
 }
+
+/// The most bytes that an answer in pieces has in memory at once. It goes in the answer's extensions.
+#[derive(Clone, Copy)]
+pub(crate) struct Holds(pub usize);
 
 /// Bytes that count as held until the socket has taken the last of them.
 struct Charged {
@@ -81,8 +85,9 @@ impl Crowding {
     /// Counts the answer to a read as held until it has been sent, or refuses it if there is no room.
     pub async fn charge(&self, response: Response) -> Answer<Response> {
         let size = response.body().size_hint().exact().map(|size| size as usize);
-        // An answer in pieces holds the one that is being sent, and the next. Any one answer fits beside a few others.
-        let bytes = size.unwrap_or(2 * TRAIL_PIECE_BYTES).min(ANSWERS_BYTES / 2);
+        let held = response.extensions().get().map(|Holds(bytes)| *bytes);
+        // Any one answer fits beside a few others.
+        let bytes = size.or(held).unwrap_or(0).min(ANSWERS_BYTES / 2);
         if bytes <= FREE_ANSWER_BYTES {
             return Ok(response);
         }
@@ -166,6 +171,15 @@ mod tests {
         assert_eq!(stall(&crowding).await, 2 * CROWDED_TIME);
         unsent.pop();
         assert!(answer(&crowding, &large).await.is_some());
+    }
+
+    #[tokio::test]
+    async fn an_answer_in_pieces_is_charged_what_it_holds() {
+        let crowding = Crowding::new(1);
+        let mut response = Response::new(Body::from_stream(futures_util::stream::pending::<io::Result<Bytes>>()));
+        response.extensions_mut().insert(Holds(50 << 20));
+        let _unsent = crowding.charge(response).await.unwrap();
+        assert_eq!(crowding.answer_bytes.available_permits(), ANSWERS_BYTES - (50 << 20));
     }
 
     #[tokio::test(start_paused = true)]

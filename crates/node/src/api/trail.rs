@@ -1,9 +1,11 @@
 //! Sends a trail in pieces. A slow client then holds one piece of it, and no thread.
 
 use super::Api;
+use super::crowding::Holds;
 use super::limits::TRAIL_PIECE_BYTES;
 use super::problem::{Answer, Problem};
 use crate::tokens::Pass;
+use axum::Extension;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
@@ -21,10 +23,11 @@ pub(super) fn position(text: &str) -> Answer<Position> {
     position.ok_or_else(|| Problem::bad_input("after is a height, or a height, a colon and an id"))
 }
 
-/// A trail's first piece, and the size of the whole.
+/// A trail's first piece. If there are more, it has the size of the whole, and of its longest line.
 pub(super) struct Begun {
     first: Piece,
     size_bytes: u64,
+    longest_bytes: usize,
 }
 
 struct Piece {
@@ -50,14 +53,15 @@ impl Begun {
     /// It blocks.
     pub fn new(lines: Trail, limit: usize) -> Begun {
         let first = Piece::of(lines, limit);
-        let size_bytes = first.rest.as_ref().map_or(first.bytes.len() as u64, |(lines, _)| lines.size_bytes(limit));
-        Begun { first, size_bytes }
+        let sizes = first.rest.iter().flat_map(|(lines, _)| lines.line_sizes().take(limit));
+        let (size_bytes, longest_bytes) = sizes.fold((0, 0), |(sum, most), size| (sum + size as u64, size.max(most)));
+        Begun { first, size_bytes, longest_bytes }
     }
 
     /// It declares its length, so a cut trail never looks whole. Chunks would not do: HTTP/1.0, which proxies speak,
     /// has none.
     pub fn into_response(self, api: Api, pass: Pass) -> Response {
-        let Begun { first, size_bytes } = self;
+        let Begun { first, size_bytes, longest_bytes } = self;
         if first.rest.is_none() {
             return first.bytes.into_response();
         }
@@ -72,6 +76,8 @@ impl Begun {
             }
         });
         let body = Body::from_stream(stream::once(future::ok(first.bytes)).chain(later));
-        ([(header::CONTENT_LENGTH, size_bytes)], body).into_response()
+        // The piece that is being sent, and the next. One line can be tens of megabytes.
+        let holds = Extension(Holds(2 * (TRAIL_PIECE_BYTES + longest_bytes)));
+        ([(header::CONTENT_LENGTH, size_bytes)], holds, body).into_response()
     }
 }

@@ -1,7 +1,7 @@
 // The pages in a real browser, against real nodes, with a read-only token.
 
 import assert from "node:assert/strict";
-import { cpSync, readFileSync } from "node:fs";
+import { cpSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { FLEET, findLink, partLink } from "../place.js";
@@ -340,4 +340,236 @@ test("the fleet's page shows trouble as it comes", async (/** @type {TestContext
     await page.getByRole("alert").getByText("out of date").first().waitFor();
   };
   await visit(FLEET, use, porto, porto.token);
+});
+
+/**
+ * A fleet for one test.
+ * @param {TestContext} context
+ */
+async function ownFleet(context) {
+  const other = new Site();
+  context.after(() => {
+    for (const node of other.nodes) node.child.kill("SIGCONT");
+    return other.close();
+  });
+  return { other, porto: await other.enrol("plant", "porto") };
+}
+
+const RELEASED = [{ kind: "revise", revision: "A", characteristics: [] }, { kind: "release" }];
+
+/** @type {(assembly: string, component: string) => Promise<void>} */
+async function assemble(assembly, component) {
+  await lyon.order(component, ...RELEASED, { kind: "install", assembly });
+  await lyon.order(assembly, ...RELEASED);
+}
+
+/** @type {(part: string) => Promise<string | undefined>} */
+async function crack(part) {
+  await cmm.sync(lyon, part);
+  const [id] = await cmm.record(part, [{ kind: "flag", code: "CRACK", text: "at the root" }]);
+  await cmm.sync(lyon);
+  return id;
+}
+
+/** @type {(page: Page, shown: import("playwright-core").Locator) => Promise<void>} */
+async function assertInView(page, shown) {
+  const [box, view] = [await shown.boundingBox(), page.viewportSize()];
+  assert.ok(box && view && box.x >= 0 && box.y >= 0, JSON.stringify(box));
+  assert.ok(box.x + box.width <= view.width && box.y + box.height <= view.height, JSON.stringify(box));
+}
+
+test("the search follows its parts, and says when it cannot", async (context) => {
+  const { porto } = await ownFleet(context);
+  await porto.order("P", ...RELEASED);
+  const use = async (/** @type {Page} */ page) => {
+    await page.getByRole("link", { name: "P released" }).waitFor();
+    await porto.order("P", { kind: "hold", ref: "H-1", text: "cracked" });
+    await page.getByRole("link", { name: "P escape" }).waitFor();
+    porto.child.kill("SIGSTOP");
+    await page.getByRole("alert").getByText("out of date").waitFor();
+  };
+  await visit(findLink("P"), use, porto, porto.token);
+});
+
+test("the notice of a change is in view, and gives the present status", async () => {
+  await assemble("wing", "rib");
+  const finding = await crack("rib");
+  await visit(partLink("wing"), async (page) => {
+    await page.setViewportSize({ width: 800, height: 300 });
+    await hasRow(page, "Components", "rib", "escape");
+    await settled(page);
+    await page.locator(".history li").last().scrollIntoViewIfNeeded();
+    await lyon.order("rib", { kind: "dispose", finding, verdict: "no-defect" });
+    const notice = page.getByRole("status");
+    await notice.getByText("released", { exact: true }).waitFor();
+    assert.ok(await page.evaluate(() => scrollY > 100));
+    await assertInView(page, notice);
+    await crack("rib");
+    await notice.waitFor({ state: "detached" });
+    await hasStatus(page, "released, but component rib is escape");
+  });
+});
+
+test("a tablet never shows green for a part that it does not follow", async () => {
+  await assemble("flap", "flap-pin");
+  await bay.sync(lyon, "flap", "flap-pin");
+  await bay.call("PATCH", "worklist", JSON.stringify({ drop: ["flap-pin"] }));
+  await lyon.order("flap-pin", { kind: "hold", ref: "H-1", text: "cracked" });
+  await bay.sync(lyon);
+  const use = async (/** @type {Page} */ page) => {
+    await page.getByText("does not follow the part").waitFor();
+    await hasStatus(page, "released, as last known: not followed here");
+    assert.doesNotMatch(await card(page, "Part").innerText(), /nothing is open/i);
+    await page.goto(bay.url + partLink("flap"));
+    await hasRow(page, "Components", "flap-pin", "not followed");
+    await page.getByText("not linked to a plant").waitFor();
+    await page.goto(bay.url + findLink("flap"));
+    await page.getByRole("link", { name: /^flap-pin .*not followed/ }).waitFor();
+    assert.equal(await page.locator(".good").count(), 0);
+  };
+  await visit(partLink("flap-pin"), use, bay, bay.token);
+});
+
+test("a past view says how old its components are, beside a graph that is current", async () => {
+  await assemble("tail", "spar");
+  await visit(partLink("tail"), async (page) => {
+    await settled(page);
+    await crack("spar");
+    await crack("tail");
+    await page.getByRole("link", { name: "Revision A; Release" }).click();
+    await page.getByText("Components are shown as the last install or release").waitFor();
+    await hasRow(page, "Components", "spar", "was released");
+    await card(page, "History").getByText("at the root").waitFor();
+  });
+});
+
+test("an answer that a pause has made old does not pass for a new one", async (context) => {
+  const { porto } = await ownFleet(context);
+  await porto.order("P", ...RELEASED);
+  const use = async (/** @type {Page} */ page) => {
+    await hasStatus(page, "released");
+    /** @type {import("playwright-core").Route[]} */
+    const held = [];
+    await page.route("**/v1/reading", (route) => void held.push(route));
+    await eventually("the page asked", () => held.length > 0);
+    const response = await held[0]?.fetch();
+    await porto.order("P", { kind: "hold", ref: "H-1", text: "cracked" });
+    await page
+      .getByRole("alert")
+      .getByText(/checked \d\d s ago/)
+      .waitFor();
+    await page.waitForTimeout(3000);
+    await held[0]?.fulfill({ response });
+    await page.waitForTimeout(1000);
+    assert.equal(await page.getByRole("alert").count(), 1);
+    await eventually("the page asked again", () => held.length > 1);
+    await held[1]?.continue();
+    await page.getByRole("status").getByText("escape").waitFor();
+  };
+  await visit(partLink("P"), use, porto, porto.token);
+});
+
+test("a long status and every step can be read on a phone", async () => {
+  const long = "PN-48213-HOUSING-BEARING-FORWARD-LEFT/SN-0000000000012345";
+  const tagged = [1, 2, 3].map((n) => ({ kind: "revise", revision: `R${n}`, characteristics: [] }));
+  await lyon.order(long, ...RELEASED, { kind: "install", assembly: "nose" });
+  await lyon.order("nose", ...tagged, { kind: "release", certificate: "CoC-4" });
+  await crack(long);
+  await visit(findLink("nose"), async (page) => {
+    await page.setViewportSize({ width: 360, height: 740 });
+    await assertInView(page, page.getByText("is escape"));
+    await page.getByText("is escape").click();
+    await assertInView(page, card(page, "Part").locator(".pill"));
+    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-phone.png` });
+    await page.getByRole("link", { name: "1 more step: release" }).click();
+    await hasRow(page, "Steps of this order", "Release, certificate CoC-4");
+  });
+});
+
+test("an error goes when its cause does", () =>
+  visit(partLink("to-come"), async (page) => {
+    await page.getByRole("alert").getByText("has no history here").waitFor();
+    await lyon.order("to-come", revise("A"));
+    await hasStatus(page, "in-work");
+    await page.getByRole("alert").waitFor({ state: "detached" });
+  }));
+
+test("every page of a plant that is out of touch says so", async (context) => {
+  const { other, porto } = await ownFleet(context);
+  const others = [await other.enrol("plant", "oslo", porto), await other.enrol("plant", "bern", porto)];
+  await porto.order("P", ...RELEASED);
+  for (const plant of others) plant.child.kill("SIGSTOP");
+  const use = (/** @type {Page} */ page) => page.getByText(/out of touch with .*oslo/).waitFor();
+  await Promise.all([partLink("P"), FLEET, findLink("")].map((place) => visit(place, use, porto, porto.token)));
+});
+
+test("the fleet's page tells what a tablet lost of its journal", async (context) => {
+  const { other } = await ownFleet(context);
+  const tablet = await other.enrol("tablet", "dropped");
+  for (const text of ["first", "second", "third"]) await tablet.record("P", [{ kind: "note", text }]);
+  tablet.child.kill("SIGKILL");
+  await tablet.ended;
+  const store = join(other.folder, "dropped", "store");
+  for (const name of readdirSync(store).filter((name) => name.includes("journal"))) {
+    const [path, bytes] = [join(store, name), readFileSync(join(store, name))];
+    if (name.startsWith("parity")) rmSync(path);
+    else if (bytes.includes("second"))
+      writeFileSync(path, bytes.toString("latin1").replace("second", "??????"), "latin1");
+  }
+  const again = await other.serve("dropped");
+  await visit(FLEET, (page) => page.getByText("The journal was damaged").first().waitFor(), again, again.token);
+});
+
+test("the fleet's page shows history whose cause is gone for good", async (context) => {
+  const { other, porto } = await ownFleet(context);
+  const tablet = await other.enrol("tablet", "bereft");
+  await porto.order("Y", revise("A"));
+  await tablet.sync(porto, "X", "Y");
+  other.run("backup", "--data", "porto", "--output", "backup");
+  await porto.order("X", revise("A"));
+  await tablet.sync(porto);
+  await tablet.record("X", [{ kind: "note", text: "seen" }]);
+  other.run("send", "--data", "bereft", "--output", "shift");
+  await Promise.all([porto.stop(), tablet.stop()]);
+  rmSync(join(other.folder, "bereft", "store"), { recursive: true });
+  other.run("restore", "backup", "--data", "again");
+  const [again, wiped] = [await other.serve("again", "--start-alone"), await other.serve("bereft")];
+  assert.throws(() => other.run("receive", "--data", "again", "shift"), /deferred/);
+  await eventually("the shift was stranded", async () => {
+    await wiped.sync(again).catch(() => {});
+    return (await again.call("GET", "status")).stranded.length > 0;
+  });
+  await visit(FLEET, (page) => hasRow(page, "Stranded suffixes", "bereft", '"X"'), again, again.token);
+});
+
+test("a cycle of three is given as the reason for a contest", async (context) => {
+  const { other, porto } = await ownFleet(context);
+  const oslo = await other.enrol("plant", "oslo");
+  for (const part of ["A", "B", "C"]) await porto.order(part, ...RELEASED);
+  other.run("send", "--data", "porto", "--output", "made");
+  other.run("receive", "--data", "oslo", "made");
+  await porto.order("A", { kind: "install", assembly: "B" }, { kind: "release", part: "B" });
+  await porto.order("B", { kind: "install", assembly: "C" });
+  await oslo.order("C", { kind: "install", assembly: "A" });
+  other.run("send", "--data", "oslo", "--output", "closed");
+  other.run("receive", "--data", "porto", "closed");
+  await visit(partLink("B"), (page) => hasRow(page, "Why", "Cycle", "A, B, C"), porto, porto.token);
+});
+
+test("a minus sign stays before its number beside right-to-left text", async () => {
+  await bay.record("hebrew", [{ kind: "measure", characteristic: "קוטר", value: "-0.05", verdict: "fail" }]);
+  const use = async (/** @type {Page} */ page) => {
+    const lefts = await card(page, "Open findings")
+      .locator(".prose")
+      .evaluate(({ firstChild }) =>
+        ["-", "5"].map((sign) => {
+          const [text, range] = [/** @type {Text} */ (firstChild), new Range()];
+          range.setStart(text, text.data.indexOf(sign));
+          range.setEnd(text, text.data.indexOf(sign) + 1);
+          return range.getBoundingClientRect().left;
+        }),
+      );
+    assert.ok(Number(lefts[0]) < Number(lefts[1]), `${lefts}`);
+  };
+  await visit(partLink("hebrew"), use, bay, bay.token);
 });

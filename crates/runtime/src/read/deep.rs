@@ -19,7 +19,7 @@ struct DeepReading<'a> {
     /// Orders that wrote to two of these parts, and are held in only one. The other may be stale.
     one_sided: Vec<OneSided>,
     part: &'a str,
-    /// The assembly and each component, with `null` where its lane is not held.
+    /// The assembly and each component, with `null` where its lane is not held or its release may be stale.
     parts: BTreeMap<String, Option<Standing>>,
 }
 
@@ -81,6 +81,12 @@ impl Links {
 }
 
 impl Replica {
+    /// No sync brings a later hold on a part that is not followed. So as a component it counts as not held, unless what
+    /// is held of it already counts against it.
+    pub(crate) fn is_stale_release(&self, part: &str, status: Status) -> bool {
+        status == Status::Released && !self.work_list().follows(part)
+    }
+
     /// The worst status among a part and its components, with the basis of each, as JSON.
     ///
     /// A basis is of the assembly's lane alone. Components are then read as the receipts under it saw them.
@@ -127,9 +133,19 @@ impl Replica {
         for (standing, status) in parts.values_mut().flatten().zip(deep.parts.values().flatten()) {
             standing.status = *status;
         }
+        let mut status = deep.status;
+        if *at == At::Latest {
+            let is_stale =
+                |name: &str, standing: &mut Standing| name != part && self.is_stale_release(name, standing.status);
+            for (name, standing) in &mut parts {
+                if standing.take_if(|standing| is_stale(name, standing)).is_some() {
+                    status = status.min(Status::InWork);
+                }
+            }
+        }
         let cycle = (laws > Laws::One).then_some(deep.cycle);
         let answer = DeepReading { cycle, frontier, one_sided: one_sided(&links, &parts), part, parts };
-        Ok(answer.with(&reading, deep.status))
+        Ok(answer.with(&reading, status))
     }
 }
 

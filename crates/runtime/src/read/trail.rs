@@ -23,10 +23,9 @@ impl Trail {
         Trail { lines: LinesOfLane::new(lane, |lane| Box::new(twinlaw_laws::trail_after(lane, after))), after }
     }
 
-    /// The size of its first `limit` lines, taken or not. It makes each of them to find out.
-    pub fn size_bytes(&self, limit: usize) -> u64 {
-        let lines = twinlaw_laws::trail_after(self.lines.borrow_owner(), self.after);
-        lines.take(limit).map(|line| line.len() as u64).sum()
+    /// The size of each of its lines, taken or not. It makes them again to find out.
+    pub fn line_sizes(&self) -> impl Iterator<Item = usize> {
+        twinlaw_laws::trail_after(self.lines.borrow_owner(), self.after).map(|line| line.len())
     }
 }
 

@@ -4,13 +4,13 @@ use super::Moment;
 use crate::{Replica, Result};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_laws::{State, Status};
+use twinlaw_laws::{Deep, State, Status};
 
 /// The worst of an assembly's components that are not released, at any depth.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Component {
     pub part: String,
-    /// None if its lane is not held here.
+    /// None if its lane is not held here, or shows a release and is no longer followed.
     pub status: Option<Status>,
 }
 
@@ -33,8 +33,12 @@ impl Moment<'_> {
                 waiting.extend(met.insert(component.clone()).then(|| component.clone()));
                 above.entry(component).or_default().push(part.clone());
             }
+            let status = status.filter(|status| !self.replica.is_stale_release(&part, *status));
             unreleased.extend((status != Some(Status::Released)).then_some(Component { part, status }));
         }
+        let edges = above.iter().flat_map(|(below, above)| above.iter().map(move |above| (&**above, &**below)));
+        let cycle = Deep::on_cycles(edges.collect());
+        unreleased.extend(cycle.into_iter().map(|part| Component { part, status: Some(Status::Contested) }));
         unreleased.sort_by_cached_key(|it| (it.status.unwrap_or(Status::InWork), it.part.clone()));
         let mut worst = BTreeMap::new();
         for component in unreleased {

@@ -19,9 +19,10 @@ use tokio::time::{sleep, timeout};
 const BROKERS_MAX: usize = 3;
 /// How long a dial has before brokers are tried too, and between such tries.
 const DIRECT_TIME: Duration = Duration::from_secs(1);
-/// The waits before a broker is asked again that could not be reached, or that could dial this plant.
+/// The waits before a broker is asked again that could not be reached, or that could dial this plant. It is
+/// asked only after another dial has failed, which may be the first sign that the network has changed.
 const UNREACHED_TIME: Duration = Duration::from_secs(1);
-const DECLINED_TIME: Duration = Duration::from_secs(600);
+const DECLINED_TIME: Duration = Duration::from_secs(10);
 
 struct Broker {
     address: String,

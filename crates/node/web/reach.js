@@ -1,0 +1,33 @@
+// What the node itself may lack. A page can be no more current than its node.
+
+import * as api from "./api.js";
+import { el } from "./dom.js";
+import { clipped } from "./words.js";
+
+/** @import { Status } from "./shapes.js" */
+
+export const UNFOLLOWED = "This tablet does not follow the part, so no sync brings what others have written";
+
+/** @param {string | false} words */
+export const warning = (words) => words && el("p", "notice warn", `${words}.`);
+
+/**
+ * Why what others have written may not be reaching the node.
+ * @param {Status} status
+ */
+export function isolation({ role, peers, out_of_touch_with }) {
+  if (role === "tablet") {
+    const isLinked = peers.some((peer) => peer.connected && peer.role === "plant");
+    return !isLinked && "This tablet is not linked to a plant, so it shows only what it had at its last sync";
+  }
+  const unheard = clipped(out_of_touch_with.join(", "), 200);
+  return unheard !== "" && `This plant is out of touch with ${unheard}, so it may lack a hold, and releases wait`;
+}
+
+/** @param {AbortSignal} signal */
+export async function reach(signal) {
+  const status = await api.status(signal);
+  const list = status.role === "tablet" ? await api.workList(signal) : {};
+  const followed = list.parts && new Set(list.parts);
+  return { isolation: isolation(status), follows: (/** @type {string} */ part) => followed?.has(part) ?? true };
+}
