@@ -7,8 +7,6 @@ Right: the plant runs, and the hold reaches the others, as it does if the plant 
 With CONTROL=1 the disk is as full, and the plant is not restarted.
 """
 
-# expect: fail
-
 import time
 
 import _faults

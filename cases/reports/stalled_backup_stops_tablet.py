@@ -6,8 +6,6 @@ copy's store returns. The tablet's own disk is sound. An inspector records a val
 Right: the value is saved within 30 s. The backup may wait or fail. With CONTROL=1 the other disk does not stall.
 """
 
-# expect: fail
-
 import contextlib
 import http.client
 import json

@@ -62,6 +62,9 @@ pub fn is_stream(path: &Path) -> bool {
 /// Writes a file that appears whole and durable, or leaves what was there. Returns its size.
 pub fn save(path: &Path, mut content: impl Read) -> Result<u64> {
     let mut saving = || {
+        // What a link leads to is replaced like any other file, unless it is one that this process has open.
+        let linked = path.canonicalize().ok().filter(|_| !path.starts_with("/dev") && !path.starts_with("/proc"));
+        let path = linked.as_deref().unwrap_or(path);
         if is_stream(path) {
             return Ok(io::copy(&mut content, &mut std::fs::File::create(path)?)?);
         }

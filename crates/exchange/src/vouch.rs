@@ -1,7 +1,8 @@
 //! What a plant's word is worth to another that is starting.
 //!
 //! A plant whose disk was wiped lacks what it kept for others, and its history does not show that. So each plant has a
-//! note that only its present disk has. Its hello repeats the note, as a [`Standing`].
+//! note that only its present disk has. Its hello repeats the note, as a [`Standing`]. A disk that has lost anything, from
+//! its log or its shelf, begins again with an empty note.
 
 use crate::message::Message;
 use crate::{Class, Host, LinkId, Node, note};
@@ -68,6 +69,8 @@ pub(crate) struct Vouching {
     saved: Option<Note>,
     /// None while the note is being saved.
     save_ms: Option<u64>,
+    /// The store's count of losses when the note was last emptied.
+    losses: u64,
     /// The links on which something is still to be said.
     open: BTreeMap<LinkId, Said>,
 }
@@ -95,9 +98,20 @@ impl Vouching {
     pub fn new(host: &dyn Host) -> Self {
         let read = note::read::<(bool, Vec<String>)>(host, STANDING_NOTE);
         let read = read.map_or_else(Note::default, |(established, names)| (established, BTreeSet::from_iter(names)));
-        // A log that was cut at a damaged place has forgotten something.
-        let saved = host.store().recovery().cut_at.is_none().then_some(read);
-        Vouching { note: saved.clone().unwrap_or_default(), saved, save_ms: Some(0), open: BTreeMap::new() }
+        let losses = host.store().losses_found();
+        let saved = (losses == 0).then_some(read);
+        Vouching { note: saved.clone().unwrap_or_default(), saved, save_ms: Some(0), losses, open: BTreeMap::new() }
+    }
+
+    /// Empties the note if the store has lost something since the last call. The links to other plants must then be
+    /// closed, since what was said on them is no longer true.
+    pub fn forgets(&mut self, node: &Node) -> bool {
+        let losses = node.host().store().losses_found();
+        let has_lost = std::mem::replace(&mut self.losses, losses) != losses;
+        if has_lost {
+            (self.note, self.saved) = Default::default();
+        }
+        has_lost
     }
 
     /// Only once that is durable, so that a peer can count on it after this plant's restart.
@@ -180,10 +194,12 @@ impl Vouching {
             return;
         }
         let (value, new) = ((self.note.0, Vec::from_iter(self.note.1.clone())), self.note.clone());
-        note::save(node, Class::Urgent, STANDING_NOTE, &value, |vouching: &mut Self, node, worked| {
+        let losses = self.losses;
+        note::save(node, Class::Urgent, STANDING_NOTE, &value, move |vouching: &mut Self, node, worked| {
             vouching.save_ms = Some(node.now_ms() + if worked { 0 } else { SAVE_RETRY_MS });
-            if worked {
-                vouching.saved = Some(new);
+            if worked && vouching.losses == losses && vouching.saved.replace(new).is_none() {
+                // If this fails, the next start only empties the note again.
+                node.job(Class::Urgent, move |host| drop(host.store().heed_losses(losses)), |_: &mut Self, _, ()| {});
             }
         });
     }
@@ -219,5 +235,26 @@ mod tests {
         bench.pass(SAVE_RETRY_MS);
         assert_eq!([(); 3].map(|()| says_vouches(&mut bench, link)), [false, true, false]);
         assert!(Vouching::new(&*bench.host).standing_for(bench.node(), link).vouches);
+    }
+
+    #[test]
+    fn a_plant_that_finds_its_shelf_damaged_takes_its_word_back() {
+        let mut bench = Bench::new(Role::Plant);
+        let link = bench.link(Role::Plant);
+        bench.with(|vouching: &mut Vouching, node| vouching.on_greeted(node, link));
+        bench.with(|it: &mut Vouching, _| it.on_peer_ready(link, Vec::new())).unwrap();
+        assert_eq!([(); 2].map(|()| says_vouches(&mut bench, link)), [false, true]);
+
+        let (host, disk) = (bench.host.clone(), bench.host.disk());
+        let packs = twinlaw_history::seal_suffix(host.identity(), None, [], false).unwrap();
+        let suffix = host.store().verify_packs(&packs, twinlaw_store::Source::Own).unwrap();
+        host.store().shelf().put(&[&suffix]).unwrap();
+        for name in disk.list().unwrap().iter().filter(|name| name.contains("shelf.")) {
+            disk.open(name).unwrap().write_at(20, &[0xa5; 100]).unwrap();
+        }
+        assert!(host.store().shelf().load(suffix.id()).is_err());
+        assert!(!Vouching::new(&*host).vouches_for("peer-2"), "nor would it at a start");
+        let says = |it: &mut Vouching, node: &mut Node| (it.forgets(node), it.standing_for(node, link).vouches);
+        assert_eq!([(); 2].map(|()| bench.with(says)), [(true, false), (false, false)]);
     }
 }

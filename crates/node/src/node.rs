@@ -126,6 +126,10 @@ async fn needs_reopening(replica: &Replica) {
     }
 }
 
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge)
+}
+
 /// Serves until a signal, or until the data must be opened again. In that case it returns what it had open.
 async fn run_once(
     settings: &Settings,
@@ -146,7 +150,21 @@ async fn run_once(
     let running = Running { api: server.local_address(), listen, pid: std::process::id() };
 
     let replica = Arc::new(folder.open_replica()?);
-    let _published = replica.with_reserve(|| running.publish(folder.path()))?;
+    let mut published = match replica.with_reserve(|| running.publish(&settings.data)) {
+        // A node that cannot start cannot hand over what only it has.
+        Err(FolderError::Io { cause, path }) if is_full(&cause) => {
+            tracing::error!(%cause, path = %path.display(), "commands cannot find this node until its disk has room");
+            None
+        }
+        published => Some(published?),
+    };
+    let publish_later = async {
+        while published.is_none() {
+            tokio::time::sleep(DAMAGE_POLL_TIME).await;
+            published = running.publish(&settings.data).ok();
+        }
+        std::future::pending().await
+    };
     let mut config = settings.runtime.clone();
     config.warming_bytes = WARMING_BYTES;
     config.advertise = config.advertise.or(listen.map(|listen| listen.to_string()));
@@ -162,12 +180,16 @@ async fn run_once(
 
     let mut reopening = false;
     let ending = async {
-        tokio::select! { () = signalled => {}, () = needs_reopening(&replica) => reopening = true }
+        tokio::select! { () = signalled => {}, () = needs_reopening(&replica) => reopening = true, () = publish_later => {} }
         tracing::info!(reopening, "stopping");
     };
     // Requests in progress finish first, while the links that their answers may wait on are still up.
     server.run(api, ending).await;
-    tokio::task::spawn_blocking(move || runtime.stop()).await.map_err(io::Error::from)?;
+    let stop = move || {
+        runtime.stop();
+        runtime.replica().undo_refused();
+    };
+    tokio::task::spawn_blocking(stop).await.map_err(io::Error::from)?;
     links.abort();
     // It has the peers' port until it is gone.
     let _ = links.await;

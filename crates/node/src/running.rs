@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use twinlaw_runtime::folder::FolderError;
 
 const FILE: &str = "node.json";
+/// The same file while no node runs. It keeps its room, so that a start on a full disk needs none.
+const DRAFT: &str = ".node.json";
 
 /// The content of `DIR/node.json`.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -17,9 +19,9 @@ pub struct Running {
     pub pid: u32,
 }
 
-/// Removes the file when dropped.
+/// Withdraws the file when dropped.
 pub(crate) struct Published {
-    path: PathBuf,
+    folder: PathBuf,
     _locked: File,
 }
 
@@ -41,23 +43,25 @@ impl Running {
 
     /// The caller holds the folder's lock. The file is whole and locked before it has its name.
     pub(crate) fn publish(&self, folder: &Path) -> Result<Published, FolderError> {
-        let (draft, path) = (folder.join(".node.json"), folder.join(FILE));
-        let locked = File::create(&draft).and_then(|mut file| {
+        let (draft, path) = (folder.join(DRAFT), folder.join(FILE));
+        let locked = File::options().write(true).create(true).truncate(false).open(&draft).and_then(|mut file| {
+            let text = serde_json::to_vec(self)?;
             file.lock()?;
-            file.write_all(&serde_json::to_vec(self)?)?;
+            file.write_all(&text)?;
+            file.set_len(text.len() as u64)?;
             fs::rename(&draft, &path).map(|()| file)
         });
-        Ok(Published { _locked: locked.map_err(FolderError::at(&path))?, path })
+        Ok(Published { _locked: locked.map_err(FolderError::at(&path))?, folder: folder.to_owned() })
     }
 
     /// Clears what a crash left, for those who wait for the file to appear. The caller holds the folder's lock.
     pub(crate) fn clear(folder: &Path) {
-        let _ = fs::remove_file(folder.join(FILE));
+        let _ = fs::rename(folder.join(FILE), folder.join(DRAFT)).or_else(|_| fs::remove_file(folder.join(FILE)));
     }
 }
 
 impl Drop for Published {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.path);
+        Running::clear(&self.folder);
     }
 }

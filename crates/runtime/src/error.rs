@@ -149,6 +149,7 @@ impl From<twinlaw_store::Error> for Error {
             Store::Full(_) => Code::DiskFull,
             Store::Io(_) => Code::Storage,
             Store::Damaged(_)
+            | Store::Lost(_)
             | Store::Unreadable(_)
             | Store::IndexDamaged
             | Store::DamagedFile(_)

@@ -1,4 +1,4 @@
-use crate::{LogPosition, Missing};
+use crate::{LogPosition, Loss, Missing};
 use std::path::PathBuf;
 use std::{fmt, io};
 use twinlaw_history::{FleetId, Invalid, Refusal, Tip, WriterId};
@@ -23,6 +23,12 @@ pub enum Error {
     IndexDamaged,
     #[error("the file {0} is damaged")]
     DamagedFile(String),
+    /// Only under an [`Overlay`](crate::Overlay).
+    #[error(
+        "the {} is missing or damaged past repair, from byte {} on. Nothing was changed: a start of the node keeps what can \
+         be read, and reports the rest as lost", .0.place(), .0.position()
+    )]
+    Lost(Loss),
     #[error("past the limit of {limit} {what}")]
     Limit { what: &'static str, limit: u64 },
     #[error("another process is using the folder {}", .0.display())]

@@ -88,6 +88,7 @@ impl Shelf {
         let log = Log::open(disk, NAME)?;
         let mut scan = Scan::new(&log, End { position: log.start(), digest: 0 });
         let (mut notes, mut damaged) = (Vec::new(), false);
+        log.lost_start()?.map(|range| log.set_aside(range)).transpose()?;
         loop {
             match scan.next_batch()? {
                 Ok(batch) => {
@@ -172,6 +173,19 @@ impl Shelf {
             .batch(|appender| suffixes.iter().map(|(id, spool)| append(appender, *id, spool.packs())).collect())?;
         self.contents.lock().extend(placed);
         Ok(())
+    }
+
+    /// Durably shelves a suffix as another shelf has it. False if that has it no more.
+    pub fn copy_from(&self, other: &Shelf, id: Hash) -> Result<bool> {
+        other.load(id)?.map_or(Ok(false), |spool| self.put_salvaged(&[(id, spool)]).map(|()| true))
+    }
+
+    pub(crate) fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub(crate) fn undo_refused(&self) -> Result<()> {
+        self.appender.lock().undo_refused()
     }
 
     pub fn contains(&self, id: Hash) -> bool {

@@ -9,7 +9,7 @@ use crate::upkeep::{self, Checkpoint, Maintainer, Salvage, Writers};
 use crate::*;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use twinlaw_history::{Tip, WriterId};
 
@@ -26,6 +26,8 @@ pub struct Store {
     pub(crate) temporaries: Arc<Temporaries>,
     shelf: Shelf,
     recovery: Recovery,
+    /// The losses that were on record, and not heeded, once it had been opened.
+    unheeded_losses: u64,
     /// Locks are taken in this order.
     long_step: Mutex<()>,
     maintainer: Mutex<Maintainer>,
@@ -96,6 +98,7 @@ impl Store {
         let committer = Mutex::new(Committer::new(Appender::recover(log.clone(), &scan)?, &options));
         let (maintainer, latest) = (Mutex::new(maintainer), RwLock::new(held));
         let store = Store {
+            unheeded_losses: Loss::unheeded(&*disk)?.len() as u64,
             disk,
             options,
             temporaries,
@@ -121,6 +124,30 @@ impl Store {
 
     pub fn recovery(&self) -> Recovery {
         self.recovery
+    }
+
+    /// It is 0 if the log and the shelf have lost nothing since [`Store::heed_losses`] in an earlier life, and it grows
+    /// with each further loss.
+    pub fn losses_found(&self) -> u64 {
+        self.unheeded_losses + self.shelf.log().losses.load(SeqCst)
+    }
+
+    /// Says that the node has durably withdrawn all that it claimed before there were `found` losses.
+    pub fn heed_losses(&self, found: u64) -> Result<()> {
+        // A loss is counted before it is on record, so none of these is a later one.
+        let losses = Loss::unheeded(&*self.disk)?;
+        losses.iter().filter(|_| self.losses_found() == found).try_for_each(|loss| loss.heed(&*self.disk))
+    }
+
+    /// Whether the disk may still have a batch that was refused, which the next start would take for committed.
+    pub fn has_refused_batch(&self) -> bool {
+        [&self.latest.read().shared.packs.log, self.shelf.log()].iter().any(|log| log.has_refused_batch.load(Relaxed))
+    }
+
+    /// Tries again to take any such batch off the disk. Never call it while holding a [`Writer`].
+    pub fn undo_refused(&self) -> Result<()> {
+        let undone = self.committer.lock().appender.undo_refused();
+        self.shelf.undo_refused().and(undone)
     }
 
     pub fn disk_free_bytes(&self) -> Option<u64> {
@@ -200,9 +227,9 @@ impl Store {
         self.latest.read().shared.damage.lock().values().copied().collect()
     }
 
-    /// How many flipped bits have been repaired in the log since the store was opened.
+    /// How many flipped bits have been repaired in the log and on the shelf since the store was opened.
     pub fn repaired_bits(&self) -> u64 {
-        self.latest.read().shared.packs.log.repaired_bits.load(Relaxed)
+        self.latest.read().shared.packs.log.repaired_bits.load(Relaxed) + self.shelf.log().repaired_bits.load(Relaxed)
     }
 
     /// No peer has a copy of this damaged pack. If there is room to cut it out, the store will soon [say so](Store::is_stuck).

@@ -38,8 +38,10 @@ impl Backup {
             }
             None => {
                 let folder = DataFolder::open(&data)?;
-                let (_lock, replica) = (folder.lock()?, folder.open_replica()?);
-                json!(progress::here(|report| folder.back_up(&replica, &path, report))?)
+                let (manifest, damaged) = progress::here(|report| folder.back_up_stopped(&path, report))?;
+                let warning = |file| format!("store/{file} is damaged, so check the disk. The backup has it mended");
+                output::warn(damaged.iter().map(warning));
+                json!(manifest)
             }
         };
         format.print(&manifest, |manifest| describe("backed up", manifest))
@@ -58,6 +60,9 @@ pub struct Restore {
 impl Restore {
     pub fn run(self) -> Result<()> {
         let manifest = progress::here(|report| DataFolder::restore(&self.backup, &self.target.data, report))?;
+        output::warn(
+            manifest.losses().map(|loss| format!("this backup may lack what its node had acknowledged: {loss}")),
+        );
         let tokens = Tokens::open(&DataFolder::open(&self.target.data)?)?.list()?;
         output::warn(tokens.iter().map(|token| {
             format!(

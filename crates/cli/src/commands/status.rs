@@ -117,13 +117,12 @@ fn describe_status(status: &Value) -> Vec<String> {
 
 fn describe_recovery(recovery: &Value) -> Vec<String> {
     let count = |name: &str| recovery[name].as_u64().filter(|count| *count > 0);
-    let cut = |at| format!("the log was damaged at byte {at}, and what was lost there comes from peers");
     let found = [
         count("torn_bytes").map(|bytes| format!("{bytes} bytes at the end of the log were never acknowledged")),
-        recovery["cut_at"].as_u64().map(cut),
         count("repaired_bits").map(|bits| output::counted(bits, "flipped bit", "flipped bits")),
     ];
-    found.into_iter().flatten().chain(items(&recovery["journal"]).iter().map(words)).collect()
+    let lines = ["losses", "journal"].into_iter().flat_map(|name| items(&recovery[name])).map(words);
+    found.into_iter().flatten().chain(lines).collect()
 }
 
 fn describe_peer(peer: &Value) -> [String; 6] {
@@ -177,9 +176,7 @@ impl Verify {
             }
             None => {
                 let folder = DataFolder::open(&self.target.data)?;
-                let (_lock, replica) = (folder.lock()?, folder.open_replica()?);
-                let report = progress::here(|report| replica.verify(&mut |at| report(at.stage, at.done, at.total)))?;
-                serde_json::to_value(report)?
+                serde_json::to_value(progress::here(|report| folder.verify_stopped(report))?)?
             }
         };
         self.target.format.print(&report, describe_verification)?;
@@ -203,6 +200,7 @@ fn describe_verification(report: &Value) -> Vec<String> {
         list("faults", "fault"),
         list("false receipts", "false_receipt"),
         list("receipts that name a lane not held here", "unchecked_receipt"),
+        section("lost before", items(&report["losses"]).iter().map(words)),
     ]
     .concat()
 }

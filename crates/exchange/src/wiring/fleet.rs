@@ -58,6 +58,11 @@ impl Exchange {
     }
 
     pub(super) fn advance_vouching(&mut self) {
+        if self.vouching.forgets(&self.node) {
+            for id in self.node.mesh().to_vec() {
+                self.close(id, "this plant has lost something from its disk, and must catch up again");
+            }
+        }
         let links = self.vouching.open_links();
         // An empty plant cannot name a peer that has not answered, and those that hear it must not take it to know none.
         // It learns who is at an address as the link opens, but passes that on only after the hello.

@@ -46,6 +46,7 @@ impl Metrics {
     /// In the OpenMetrics text format.
     pub fn render(&self, status: &Status, writers: &[WriterStatus], waiting_requests: usize) -> String {
         let mut registry = Registry::with_prefix("twinlaw");
+        let losses = status.recovery.losses.len() + status.recovery.journal.len();
         for (name, help, value) in [
             ("ready", "1 once the node has caught up and answers", u64::from(status.ready)),
             ("entries", "Entries held", status.entries),
@@ -57,6 +58,7 @@ impl Metrics {
             ("stranded", "Suffixes with a cause that no node has given", status.exchange.stranded.len() as u64),
             ("forks", "Writers whose chain has forked", status.forks.len() as u64),
             ("damaged", "Stretches of the log that are damaged and not yet mended", status.damage.len() as u64),
+            ("losses", "Losses from the disk that no operator has accepted", losses as u64),
             ("out_of_touch", "1 if releases wait for other plants", (!status.out_of_touch_with.is_empty()).into()),
             ("releases_stopped", "1 if this build cannot read the fleet's schema", status.releases_stopped.into()),
             ("orders_waiting", "Orders that have no answer yet", status.orders_waiting as u64),

@@ -1,11 +1,12 @@
 //! What a node says of itself.
 
 use super::{Core, Reply};
-use crate::Replica;
+use crate::replica::describe_loss;
+use crate::{Replica, Result};
 use serde::Serialize;
 use twinlaw_exchange::{self as exchange, Class};
 use twinlaw_history::{FleetId, Hash, Role, Tip, WriterId};
-use twinlaw_store::Snapshot;
+use twinlaw_store::{Loss, Snapshot};
 
 #[derive(Debug, Clone, Serialize)]
 pub struct Status {
@@ -44,8 +45,8 @@ pub struct Status {
     pub exchange: exchange::Status,
 }
 
-/// What this start has found wrong on the disk, and dealt with.
-#[derive(Debug, Clone, Serialize)]
+/// What has been found wrong on the disk, and dealt with. Losses stay across restarts, and the counts are this start's.
+#[derive(Debug, Clone, Default, Serialize)]
 pub struct Recovery {
     /// Bytes at the end of the log that were never acknowledged, and were dropped.
     pub torn_bytes: u64,
@@ -54,13 +55,20 @@ pub struct Recovery {
     pub repaired_bits: u64,
     /// What a tablet could not read of its journal, or had to change in it.
     pub journal: Vec<String>,
+    /// What the log, the shelf and the notes have lost.
+    pub losses: Vec<String>,
 }
 
 impl Recovery {
-    fn of(replica: &Replica) -> Recovery {
-        let (found, repaired_bits) = (replica.store().recovery(), replica.store().repaired_bits());
-        let journal = replica.journal_losses().to_vec();
-        Recovery { torn_bytes: found.torn_bytes, cut_at: found.cut_at.map(|at| at.0), repaired_bits, journal }
+    pub fn of(replica: &Replica) -> Result<Recovery> {
+        let others = Vec::from_iter(replica.losses()?.into_iter().filter(|loss| loss.place() != "journal"));
+        Ok(Recovery {
+            torn_bytes: replica.store().recovery().torn_bytes,
+            cut_at: others.iter().find(|loss| loss.place() == "log").map(Loss::position),
+            repaired_bits: replica.store().repaired_bits(),
+            journal: replica.journal_losses()?,
+            losses: others.iter().map(describe_loss).collect(),
+        })
     }
 }
 
@@ -103,12 +111,13 @@ impl Core {
             forks: Vec::new(),
             photos_missing: 0,
             damage: self.replica.store().damage().iter().map(ToString::to_string).collect(),
-            recovery: Recovery::of(&self.replica),
+            recovery: Recovery::default(),
             exchange: self.exchange.status(),
         };
         let (now_ms, started_ms) = self.exchange.wall_times_ms();
         let complete = move |replica: &Replica| {
             (status.entries, status.history_hash) = (replica.entries(), replica.history_hash()?);
+            status.recovery = Recovery::of(replica)?;
             status.disk_free_bytes = replica.store().disk_free_bytes();
             status.unsent = replica.unsent(&status.exchange.delivered)?;
             if !is_plant {

@@ -4,6 +4,7 @@
 
 use super::files::{self, ENROLMENT};
 use super::{DataFolder, FolderError};
+use crate::replica::describe_loss;
 use crate::{Code, Error, Replica, Result};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use twinlaw_history::Hash;
-use twinlaw_store::RealDisk;
+use twinlaw_store::{Loss, RealDisk};
 
 const DATA: &str = "data";
 /// The folder of a node's named tokens, and the extension of a file in it that grants nothing for now.
@@ -37,15 +38,29 @@ pub struct Manifest {
 
 impl Manifest {
     pub const FILE: &str = "backup.json";
+
+    /// Earlier releases went on past damage when they made a backup, and left its record there.
+    pub fn losses(&self) -> impl Iterator<Item = String> {
+        self.files.keys().filter_map(|file| Loss::of_file(file.file_name()?.to_str()?)).map(|loss| describe_loss(&loss))
+    }
 }
 
 impl DataFolder {
-    /// Copies this folder, whose replica is open, with all that was acknowledged before the call.
+    /// Copies this folder, whose replica runs, with all that was acknowledged before the call. If it cannot, it fails.
     pub fn back_up(&self, replica: &Replica, backup: &Path, report: Report<'_>) -> Result<Manifest> {
+        if replica.is_unproven_copy() {
+            replica.require_ready()?;
+        }
+        self.write_backup(replica, backup, report)
+    }
+
+    pub(super) fn write_backup(&self, replica: &Replica, backup: &Path, report: Report<'_>) -> Result<Manifest> {
+        replica.require_whole()?;
         // A folder with a key is another node's, or a fleet's.
         files::require_absent(backup, &[Manifest::FILE, DATA, files::KEY])?;
         let copy = DataFolder { path: backup.join(DATA) };
-        files::make_folder(&copy.path)?;
+        // Of two backups into one folder, only one gets past this.
+        files::make_new_folder(&copy.path)?;
         let written = self.copy_to(&copy, replica, report).and_then(|manifest| {
             let text = serde_json::to_vec_pretty(&manifest).expect("the node names its files in ASCII");
             Ok(files::write_new(&backup.join(Manifest::FILE), &text).map(|()| manifest)?)
@@ -56,6 +71,8 @@ impl DataFolder {
     fn copy_to(&self, copy: &DataFolder, replica: &Replica, report: Report<'_>) -> Result<Manifest> {
         report("copying", 0, 0);
         let held = replica.backup(Arc::new(RealDisk::open(&copy.store_path())?))?;
+        // Another reader may have found damage meanwhile.
+        replica.require_whole()?;
         for setting in SETTINGS {
             for name in walk(&self.path, Path::new(setting))? {
                 copy_hashing(&self.path.join(&name), Some(&copy.path.join(&name)))?;
@@ -77,6 +94,9 @@ impl DataFolder {
         let manifest: Manifest = serde_json::from_slice(&text).map_err(|cause| FolderError::damaged(&listed, cause))?;
         DataFolder::require_vacant(path)?;
         files::require_absent(path, &SETTINGS)?;
+        files::make_folder(path)?;
+        let _lock = DataFolder { path: path.to_owned() }.lock()?;
+        files::remove_draft_folders(path)?;
         let draft = DataFolder { path: files::draft_in(path) };
         let restored = draft.fill(&backup.join(DATA), &manifest, report).and_then(|()| Ok(draft.move_to(path)?));
         let _ = fs::remove_dir_all(&draft.path);
@@ -84,18 +104,24 @@ impl DataFolder {
     }
 
     fn fill(&self, source: &Path, manifest: &Manifest, report: Report<'_>) -> Result<()> {
-        for (index, (name, hash)) in manifest.files.iter().enumerate() {
-            report("copying", index as u64, manifest.files.len() as u64);
+        let take = |(name, hash): (&PathBuf, &Hash), is_copied: bool| -> Result<()> {
             let from = source.join(name);
             if !name.components().all(|part| matches!(part, Component::Normal(_))) {
                 return Err(FolderError::damaged(&from, "the manifest names a file outside the backup").into());
             }
-            if copy_hashing(&from, Some(&self.path.join(name)))? != *hash {
+            if copy_hashing(&from, is_copied.then_some(&self.path.join(name)))? != *hash {
                 return Err(FolderError::damaged(&from, "it has changed since the backup was made").into());
             }
+            Ok(())
+        };
+        // Secrets are copied last, so that a restore which is killed in its long checks leaves none behind.
+        let is_history = |name: &PathBuf| self.path.join(name).starts_with(self.store_path());
+        for (index, file) in manifest.files.iter().enumerate() {
+            report("copying", index as u64, manifest.files.len() as u64);
+            take(file, is_history(file.0))?;
         }
-        self.suspend_tokens()?;
-        let replica = self.open_replica()?;
+        let disk = Arc::new(RealDisk::open(&self.store_path())?);
+        let replica = DataFolder { path: source.to_owned() }.replica_on(disk)?;
         let verification = replica.verify(&mut |step| report(step.stage, step.done, step.total))?;
         // A false receipt is part of the history, and no fault of the copy.
         if let Some(fault) = verification.faults.first() {
@@ -104,7 +130,10 @@ impl DataFolder {
         if (replica.entries(), replica.history_hash()?) != (manifest.entries, manifest.history_hash) {
             return Err(Error::new(Code::Damaged, "the backup does not hold the history that its manifest names"));
         }
-        Ok(())
+        manifest.files.iter().filter(|(name, _)| !is_history(name)).try_for_each(|file| take(file, true))?;
+        // The manifest may have left out the key.
+        self.identity()?;
+        Ok(self.suspend_tokens()?)
     }
 
     /// Any of them may have been removed since the backup was made, and no history tells of that.

@@ -5,7 +5,7 @@
 
 use super::files::list_folder;
 use crate::replica::UNCOPIED_NOTES;
-use crate::{Replica, Result};
+use crate::{Code, Replica, Result};
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 use twinlaw_history::cbor::Codec;
@@ -38,9 +38,14 @@ impl Births {
     pub fn distrust_if_new(self, replica: &Replica, first_start: bool) -> Result<()> {
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
         if noted.is_none_or(|(folder_ns, file_ns)| folder_ns != self.folder_ns || file_ns < self.copied_file_ns) {
-            let doubted = UNCOPIED_NOTES.iter().filter(|_| !first_start || noted.is_some());
-            doubted.into_iter().try_for_each(|note| replica.set_note(note, None))?;
-            replica.set_note(NOTE, Some(&(self.folder_ns, self.copied_file_ns).to_cbor()))?;
+            if !first_start || noted.is_some() {
+                replica.forget_notes(&UNCOPIED_NOTES);
+            }
+            match replica.set_note(NOTE, Some(&(self.folder_ns, self.copied_file_ns).to_cbor())) {
+                // A full disk must not keep the plant from starting. The next start has the same doubt.
+                Err(error) if error.kind() == Code::DiskFull => {}
+                saved => saved?,
+            }
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use twinlaw_exchange::Provenance;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Enrolment, Identity, Invalid, PublicKey, Role, SecretKey};
-use twinlaw_store::RealDisk;
+use twinlaw_store::{Disk, RealDisk};
 
 /// A killed process keeps its lock until its memory has been freed, so a restart waits up to two seconds for it.
 const LOCK_TRIES: u32 = 200;
@@ -106,14 +106,20 @@ impl DataFolder {
         files::read_identity(&self.path)
     }
 
-    /// Opens the node's history, and recovers it if the last life ended in a crash.
-    pub fn open_replica(&self) -> crate::Result<Replica> {
+    pub(super) fn replica_on(&self, disk: Arc<dyn Disk>) -> crate::Result<Replica> {
         let identity = self.identity()?;
         let seed = u64::from_le_bytes(*files::random_bytes().first_chunk().expect("8 of 32 bytes"));
         let options = Options::new(&identity, seed);
+        Replica::open(disk, identity, seed, options)
+    }
+
+    /// Opens the node's history to run it. This alone recovers from a crash and repairs damage, and it puts on record
+    /// whatever it has to give up.
+    pub fn open_replica(&self) -> crate::Result<Replica> {
+        let is_plant = self.identity()?.role() == Role::Plant;
         let disk = Arc::new(RealDisk::open(&self.store_path())?);
-        let births = Births::of(&self.store_path()).filter(|_| identity.role() == Role::Plant);
-        let replica = Replica::open(disk, identity, seed, options)?;
+        let births = Births::of(&self.store_path()).filter(|_| is_plant);
+        let replica = self.replica_on(disk)?;
         let mark = mark::read(&self.path)?;
         replica.settle_provenance(mark)?;
         births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark == Some(Provenance::New)))?;

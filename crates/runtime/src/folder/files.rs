@@ -10,6 +10,7 @@ use twinlaw_history::{Enrolment, Identity, SecretKey};
 
 pub(super) const KEY: &str = "key";
 pub(super) const ENROLMENT: &str = "enrolment";
+const DRAFT_PREFIX: &str = ".draft-";
 
 /// Bytes from the operating system's secure source, for keys and tokens.
 pub fn random_bytes() -> [u8; 32] {
@@ -37,6 +38,13 @@ pub(super) fn make_folder(path: &Path) -> Result<(), FolderError> {
     sync_folder(parent(path))
 }
 
+/// The same for a folder that must not exist yet. In a race for its name, only one wins.
+pub(super) fn make_new_folder(path: &Path) -> Result<(), FolderError> {
+    make_folder(parent(path))?;
+    DirBuilder::new().mode(0o700).create(path).map_err(FolderError::at(path))?;
+    sync_folder(parent(path))
+}
+
 /// Writes a file that only its owner can read, unless it exists.
 pub fn write_new(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
     // Unlike a rename, a link fails if the name is taken, also in a race.
@@ -50,7 +58,18 @@ pub fn write_over(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
 
 /// A new name in `folder` that listings leave out.
 pub(super) fn draft_in(folder: &Path) -> PathBuf {
-    folder.join(format!(".draft-{}", hex::encode(&random_bytes()[..8])))
+    folder.join(format!("{DRAFT_PREFIX}{}", hex::encode(&random_bytes()[..8])))
+}
+
+/// Removes those that a killed restore left. The caller holds the lock of `folder`.
+pub(super) fn remove_draft_folders(folder: &Path) -> Result<(), FolderError> {
+    for entry in fs::read_dir(folder).map_err(FolderError::at(folder))? {
+        let entry = entry.map_err(FolderError::at(folder))?;
+        if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) && entry.path().is_dir() {
+            fs::remove_dir_all(entry.path()).map_err(FolderError::at(&entry.path()))?;
+        }
+    }
+    Ok(())
 }
 
 fn publish(path: &Path, bytes: &[u8], name: impl FnOnce(&Path) -> io::Result<()>) -> Result<(), FolderError> {

@@ -1,11 +1,11 @@
 //! Copying a node's data while it runs.
 
 use super::{Options, Replica};
-use crate::Result;
+use crate::{Code, Error, Result};
 use serde::Serialize;
 use std::sync::Arc;
 use twinlaw_history::Hash;
-use twinlaw_store::{Disk, Source};
+use twinlaw_store::{Disk, Snapshot, Source, Store};
 
 /// What a copy holds, by its own account.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -15,13 +15,16 @@ pub struct BackedUp {
 }
 
 impl Replica {
-    /// Copies all that was acknowledged before the call into an empty folder, which then opens as this node.
+    /// Copies all that it held before the call into an empty folder, which then opens as this node. It fails if any of
+    /// that cannot be read.
     pub fn backup(&self, target: Arc<dyn Disk>) -> Result<BackedUp> {
         let (shelved, reader) = (self.store.shelf().list(), self.reader());
-        reader.journal().map_or(Ok(()), |journal| journal.copy_to(target.clone()))?;
-        let snapshot = reader.snapshot.clone();
+        let (journal, snapshot) =
+            (reader.journal().map(|journal| journal.copy()).transpose()?, reader.snapshot.clone());
+        // The target may stall, and the reader keeps a tablet from recording.
         drop(reader);
-        snapshot.copy_to(&*target)?;
+        journal.map_or(Ok(()), |write| write(target.clone()))?;
+        self.copy_log(&snapshot, target.clone())?;
 
         // The copy writes no entries, so it needs no nonce of its own.
         let copy = Replica::open(
@@ -36,10 +39,7 @@ impl Replica {
         notes.iter().try_for_each(|(key, value)| copy.set_note(key, Some(value)))?;
         let mut has_moved = false;
         for suffix in shelved {
-            match self.store.shelf().load(suffix.id)? {
-                Some(spool) => copy.store.shelf().put(&[&copy.store.verify(spool, Source::Own)?])?,
-                None => has_moved = true,
-            }
+            has_moved |= !copy.store.shelf().copy_from(self.store.shelf(), suffix.id)?;
         }
         // What left the shelf meanwhile is in the log, after the snapshot.
         if has_moved {
@@ -51,5 +51,21 @@ impl Replica {
         }
         target.reserve(0).map_err(twinlaw_store::Error::from)?;
         Ok(BackedUp { entries: copy.entries(), history_hash: copy.history_hash()? })
+    }
+
+    /// The copy has no index, so opening it reads every record.
+    fn copy_log(&self, snapshot: &Snapshot, target: Arc<dyn Disk>) -> Result<()> {
+        snapshot.copy_to(&*target)?;
+        let copy = Store::open(target, self.options.store.clone());
+        if copy
+            .as_ref()
+            .is_ok_and(|it| it.recovery().cut_at.is_none() && it.snapshot().position() == snapshot.position())
+        {
+            return Ok(());
+        }
+        // This names the damage, and has a running node ask its peers for a copy.
+        snapshot.scan().try_for_each(|pack| pack.map(drop))?;
+        copy?;
+        Err(Error::new(Code::Damaged, "the copy of the log does not read back whole"))
     }
 }

@@ -11,6 +11,7 @@ mod heads_file;
 mod history_hash;
 mod lane_heads;
 mod loose;
+mod losses;
 mod notes;
 mod plans;
 mod provenance;
@@ -20,10 +21,12 @@ mod view;
 pub use backup::BackedUp;
 pub use commit::{Admission, Sealed};
 pub use excerpt::{Excerpt, IncomingLanes, LaneAnswer};
+
 pub use verify::{Verification, VerifyProgress};
 
 pub(crate) use cache::{Cached, Handle};
 pub(crate) use cached_lane::{BUSY_RUNS, CachedLane, load_in_batches, possible_twins};
+pub(crate) use losses::describe_loss;
 pub(crate) use provenance::UNCOPIED_NOTES;
 pub(crate) use view::View;
 
@@ -36,7 +39,7 @@ use sha2::Digest;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use twinlaw_history::{Domain, Identity, Nonce, Role, Tip};
-use twinlaw_store::{Disk, Store};
+use twinlaw_store::{Disk, Loss, Store};
 
 #[derive(Debug, Clone)]
 pub struct Options {
@@ -80,6 +83,8 @@ pub struct Replica {
     pub(crate) options: Options,
     pub(crate) disk: Arc<dyn Disk>,
     store: Store,
+    /// Some loss was on record once it had been opened.
+    had_losses: bool,
     ready: AtomicBool,
     reason_to_wait: Mutex<String>,
     pub(crate) lanes: cache::LaneCache<CachedLane>,
@@ -109,6 +114,7 @@ impl Replica {
                 return Err(Error::new(Code::WrongRole, "a root key runs no node: enrol a plant or a tablet"));
             }
         };
+        losses::record_missing_logs(&*disk, identity.role())?;
         let store = Store::open(disk.clone(), options.store.clone())?;
         store.set_holding(work_list::holding(&work_list));
         let is_tablet = identity.role() == Role::Tablet;
@@ -117,6 +123,8 @@ impl Replica {
         let open_tablet =
             || open_tablet().or_else(|_| store.maintain().map_err(Error::from).and_then(|()| open_tablet()));
         let (tablet, snapshot) = (is_tablet.then(open_tablet).transpose()?, store.snapshot());
+        let (notes, losses) = (notes::read(&*disk)?, Loss::all(&*disk)?);
+        losses.iter().for_each(|loss| tracing::error!("{}", describe_loss(loss)));
         let busy_bytes = if is_tablet { options.cache_bytes * BUSY_CACHE_FACTOR } else { 0 };
         Ok(Replica {
             tablet,
@@ -133,7 +141,8 @@ impl Replica {
             chain: Mutex::default(),
             lane_heads: Mutex::default(),
             loose: Mutex::default(),
-            notes: Mutex::new(notes::read(&*disk)?),
+            notes: Mutex::new(notes),
+            had_losses: !losses.is_empty(),
             work_list: Mutex::new(Arc::new(work_list)),
             identity,
             options,
@@ -178,14 +187,28 @@ impl Replica {
         self.waiting_for().map_or(Ok(()), refuse)
     }
 
-    /// Whether a tablet holds more in memory than it should while it is idle, or may have a journal to seal early.
+    /// Takes off the disk any write that was refused and could not be undone at once. Call it last before a stop.
+    pub fn undo_refused(&self) {
+        let of_store = if self.store.has_refused_batch() { self.store.undo_refused() } else { Ok(()) };
+        if let Err(error) = self.tablet.as_ref().map_or(Ok(()), Tablet::undo_refused).and(of_store) {
+            tracing::warn!(%error, "a refused write is not undone yet, and may take effect if the node ends now");
+        }
+    }
+
+    /// Whether there is such a write, or a tablet holds more in memory than it should while it is idle, or may have a
+    /// journal to seal early.
     pub fn can_rest(&self) -> bool {
         let has_spare = || self.lanes.can_rest() || self.briefs.can_rest() || self.blocks.can_rest();
-        self.may_seal_at_rest() || (self.tablet.is_some() && has_spare())
+        let tablet_can = |tablet: &Tablet| tablet.has_refused_batch() || has_spare();
+        self.store.has_refused_batch() || self.may_seal_at_rest() || self.tablet.as_ref().is_some_and(tablet_can)
     }
 
     /// Deals with those, unless they have been used since the last call.
     pub fn rest(&self) {
+        self.undo_refused();
+        if self.tablet.is_none() {
+            return;
+        }
         self.seal_at_rest();
         self.lanes.rest();
         self.briefs.rest();

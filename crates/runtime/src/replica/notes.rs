@@ -5,7 +5,7 @@ use crate::{Code, Error, Result};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
-use twinlaw_store::{Disk, read_file, replace_file};
+use twinlaw_store::{Disk, Loss, read_file, replace_file};
 
 const FILE: &str = "notes";
 const NOTES_BYTES_MAX: usize = 4 << 20;
@@ -16,6 +16,7 @@ pub(super) fn read(disk: &dyn Disk) -> Result<Notes> {
     let bytes = match read_file(disk, FILE) {
         // A node can do without the others, as it does after a wipe. But its log may still have loose heads.
         Err(error @ twinlaw_store::Error::DamagedFile(_)) => {
+            Loss::at(FILE, 0).record(disk)?;
             tracing::warn!(%error, "starting without the notes");
             return Ok(Notes::from([(super::loose::NOTE.to_owned(), Bytes::new())]));
         }
@@ -28,6 +29,11 @@ pub(super) fn read(disk: &dyn Disk) -> Result<Notes> {
 impl Replica {
     pub fn note(&self, key: &str) -> Option<Bytes> {
         self.notes.lock().get(key).cloned()
+    }
+
+    /// Drops notes from memory. The disk has them until the next change to any note.
+    pub(crate) fn forget_notes(&self, keys: &[&str]) {
+        self.notes.lock().retain(|key, _| !keys.contains(&key.as_str()));
     }
 
     /// Durably sets a note, or removes it. All notes are written again, so this is for rare changes.

@@ -34,7 +34,7 @@ impl Replica {
     pub(crate) fn provenance(&self) -> Provenance {
         match [LOST_NOTE, NEW_NOTE].map(|note| self.note(note).is_some()) {
             [true, _] => Provenance::Lost,
-            [_, true] => Provenance::New,
+            [_, true] if !self.had_losses => Provenance::New,
             _ => Provenance::Copied,
         }
     }

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Nonce, WriterId};
-use twinlaw_store::{Disk, LogPosition, RecordFile, Snapshot};
+use twinlaw_store::{Disk, LogPosition, Overlay, RecordFile, Snapshot};
 
 const FILE: &str = "journal";
 /// With this, no shift can pass the limits of a suffix. One call of the greatest size fits in an empty journal.
@@ -18,7 +18,7 @@ const SIZE_BYTES_MAX: u64 = 384 << 20;
 const EARLY_RUN_BYTES: u64 = 4 << 10;
 
 pub(crate) struct Journal {
-    file: RecordFile,
+    pub(super) file: RecordFile,
     pub(super) reserve: Reserve,
     pub unsealed: Unsealed,
     entries: u64,
@@ -68,9 +68,7 @@ impl Journal {
             }
             read => read?,
         };
-        let mut losses = super::recover::unreadable_patches(&RecordFile::damaged_copies(&*disk, FILE)?);
-        losses.extend(moved);
-        losses.iter().for_each(|loss| tracing::error!("{loss}"));
+        moved.iter().for_each(|moved| tracing::error!("{moved}"));
         let entries = unsealed.lanes.values().map(|lane| lane.entries()).sum();
         let size_bytes = if unsealed.is_empty() { 0 } else { file.size_bytes() };
         reserve.fit(size_bytes);
@@ -85,7 +83,7 @@ impl Journal {
                 rested_writes: 0,
                 no_twins_at: Cell::default(),
             },
-            losses,
+            Vec::from_iter(moved),
         ))
     }
 
@@ -165,8 +163,19 @@ impl Journal {
         warn_if_kept(emptied);
     }
 
-    /// Writes what is unsealed as a new journal on another disk.
-    pub fn copy_to(&self, disk: Arc<dyn Disk>) -> Result<()> {
-        Ok(RecordFile::open(disk, FILE)?.0.replace(&encoded(&self.unsealed.records()?))?)
+    /// Returns what writes all that is unsealed now as a new journal on another disk.
+    pub fn copy(&self) -> Result<impl FnOnce(Arc<dyn Disk>) -> Result<()> + use<>> {
+        let records = encoded(&self.unsealed.records()?);
+        Ok(move |disk| Ok(RecordFile::open(disk, FILE)?.0.replace(&records)?))
+    }
+
+    /// Reads its file as the next start would, and changes nothing.
+    pub fn check(&self, disk: &Arc<dyn Disk>) -> Result<()> {
+        match RecordFile::open(Arc::new(Overlay::new(disk.clone())), FILE) {
+            Err(twinlaw_store::Error::Lost(_)) => {
+                Err(Error::new(Code::Damaged, "its file is damaged past repair: sync this tablet before it stops"))
+            }
+            opened => Ok(opened.map(drop)?),
+        }
     }
 }

@@ -33,8 +33,10 @@ use twinlaw_store::{Disk, Store};
 /// What a tablet has and a plant does not.
 pub(crate) struct Tablet {
     pub journal: Mutex<Journal>,
-    /// What this start could not read of the journal, or had to change in it.
-    losses: Vec<String>,
+    /// What this start had to change in the journal, or could not rescue.
+    changes: Vec<String>,
+    /// Whether the journal's file may have a batch that was refused. It is read without the journal's lock.
+    has_refused_batch: Arc<AtomicBool>,
     calls: group::Group<record::Call, Result<Recorded>>,
     /// Its lock is taken before the journal's.
     backlog: Mutex<unsent::Backlog>,
@@ -56,20 +58,29 @@ impl Tablet {
             rescued => rescued.map(|()| None)?,
         };
         let snapshot = store.snapshot();
-        let (journal, mut losses) = Journal::open(disk, (identity.id(), nonce), &snapshot)?;
-        losses.extend(unrescued);
+        let (journal, mut changes) = Journal::open(disk, (identity.id(), nonce), &snapshot)?;
+        changes.extend(unrescued);
         Ok(Tablet {
             // If the store cannot tell, sealing will report why.
             needs_seal: AtomicBool::new(seal::has_work(&journal, identity.id(), &snapshot).unwrap_or(true)),
             is_unrested: AtomicBool::new(!journal.unsealed.is_empty()),
+            has_refused_batch: journal.file.has_refused_batch(),
             journal: Mutex::new(journal),
-            losses,
+            changes,
             calls: group::Group::new(),
             backlog: Mutex::default(),
             ages: Mutex::default(),
             connected: AtomicBool::new(false),
             following: Mutex::default(),
         })
+    }
+
+    pub fn has_refused_batch(&self) -> bool {
+        self.has_refused_batch.load(Ordering::Relaxed)
+    }
+
+    pub fn undo_refused(&self) -> twinlaw_store::Result<()> {
+        if self.has_refused_batch() { self.journal.lock().file.undo_refused() } else { Ok(()) }
     }
 }
 
@@ -98,9 +109,11 @@ impl Replica {
         })
     }
 
-    /// What a tablet could not read of its journal, or had to change in it at this start.
-    pub fn journal_losses(&self) -> &[String] {
-        self.tablet.as_ref().map_or(&[], |tablet| &tablet.losses)
+    /// What a tablet could not read of its journal at any start, or had to change in it at this one.
+    pub fn journal_losses(&self) -> Result<Vec<String>> {
+        let lost = self.losses()?.into_iter().filter(|loss| loss.place() == "journal");
+        let changes = self.tablet.iter().flat_map(|tablet| tablet.changes.clone());
+        Ok(lost.map(|loss| crate::replica::describe_loss(&loss)).chain(changes).collect())
     }
 
     pub fn unsealed_entries(&self) -> u64 {

@@ -122,18 +122,6 @@ fn with_parents(run: &Run, parents: Basis, moves: &mut Moves) -> Result<Run> {
     Ok(moved.finish()?)
 }
 
-/// A line for each copy of damaged bytes. It is given at every start until someone removes the copy, or a restart could
-/// hide the loss.
-pub(super) fn unreadable_patches(copies: &[String]) -> Vec<String> {
-    let line = |copy| {
-        format!(
-            "some saved patches cannot be read, so record them again: what is left of them is in store/{copy}, and later \
-             patches about the same parts have new ids. Remove that file to clear this report at the next start"
-        )
-    };
-    copies.iter().map(line).collect()
-}
-
 fn new_ids(moved: &[String]) -> String {
     let named = &moved[..moved.len().min(NAMED_MAX)];
     format!("unsent patches built on entries that are lost here, and have new ids, in {} parts: {named:?}", moved.len())

@@ -103,12 +103,12 @@ fn a_patch_that_damage_took_from_the_end_of_the_journal_is_reported_until_someon
     tablet.disk.create(&name).unwrap().write_at(0, &before).unwrap();
 
     let tablet = site.copy(&tablet);
-    assert_eq!((tablet.entries(), tablet.journal_losses().len()), (1, 1));
+    assert_eq!((tablet.entries(), tablet.journal_losses().unwrap().len()), (1, 1));
     let tablet = site.restart(tablet);
-    assert_eq!(tablet.journal_losses().len(), 1);
+    assert_eq!(tablet.journal_losses().unwrap().len(), 1);
     let copy = tablet.disk.list().unwrap().into_iter().find(|name| name.starts_with("damaged-")).unwrap();
     tablet.disk.remove(&copy).unwrap();
-    assert_eq!(site.copy(&tablet).journal_losses().len(), 0);
+    assert_eq!(site.copy(&tablet).journal_losses().unwrap().len(), 0);
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod delivering;
 mod excerpts;
 mod gauges;
 mod journal;
+mod losses;
 mod random;
 mod reads;
 mod recalls;

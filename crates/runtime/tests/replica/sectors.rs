@@ -55,7 +55,7 @@ fn lose_each_sector(site: &Site, sound: &Node, go_on: impl Fn(&Replica)) {
                 let node = running.unwrap_or_else(|| open(&disk));
                 assert!(holdings(&node) == expected);
                 assert_eq!((node.store().recovery().cut_at, node.store().damage()), (None, Vec::new()));
-                assert_eq!(node.journal_losses(), [""; 0]);
+                assert_eq!(node.journal_losses().unwrap(), [""; 0]);
                 go_on(&node);
             }
         }

@@ -168,7 +168,7 @@ fn a_withdrawal_an_untag_and_a_key_follow_their_patches_to_new_ids() {
     record(&tablet, &[json!({"kind": "correct", "part": "A", "target": target, "text": "wrong piece"}), tag("untag")]);
     let tablet = lose_sector(&site, tablet, LOG, middle);
     let again = keyed(&tablet);
-    assert!(again.repeated && again.ids[0] != target && tablet.journal_losses()[0].contains("new ids"));
+    assert!(again.repeated && again.ids[0] != target && tablet.journal_losses().unwrap()[0].contains("new ids"));
     deliver(&tablet, &plant);
     assert!(trail(&plant, "A").iter().any(|entry| entry["target"] == again.ids[0].to_string()));
     assert_eq!(read(&plant, "A")["tags"], json!([]));

@@ -1,8 +1,9 @@
 //! How a plant's keepers change, and what a start without its disk then waits for.
 
 use twinlaw_history::Role;
-use twinlaw_runtime::{Code, Contents};
+use twinlaw_runtime::{Code, Contents, Replica};
 use twinlaw_sim::{NodeId, World};
+use twinlaw_store::Disk;
 
 pub fn hold(key: &str) -> String {
     format!(r#"{{"key":"{key}","by":"quality","steps":[{{"kind":"hold","part":"{key}","ref":"H","text":"check"}}]}}"#)
@@ -118,6 +119,33 @@ fn a_keeper_that_lost_its_disk_does_not_count_as_heard() {
         world.heal();
         start_and_settle(&mut world, &[emptied, plant]);
         assert_waits_for(&mut world, plant, holder, "second");
+    }
+}
+
+#[test]
+fn a_keeper_that_lost_part_of_its_disk_does_not_count_as_heard_though_another_process_found_that() {
+    for place in ["log", "shelf"] {
+        let (mut world, plant, [damaged, holder, behind]) = fleet();
+        let (image, earlier) = (world.backup(plant), world.backup(damaged));
+        world.isolate(&[behind]);
+        assert_eq!(world.order(plant, &hold("second")).unwrap().copies, 3);
+        world.kill(holder);
+        world.restore(plant, &image);
+        // All that shows of the tick is that a file is gone, as if the tick had been in that one.
+        world.restore(damaged, &earlier);
+        let disk = world.disk(damaged).clone();
+        disk.list().unwrap().iter().filter(|name| name.contains(place)).for_each(|name| disk.remove(name).unwrap());
+        let (identity, options) = (world.identity(damaged).clone(), world.options(damaged).clone());
+        drop(Replica::open(std::sync::Arc::new(disk), identity, 7, options).unwrap());
+        world.heal();
+        start_and_settle(&mut world, &[damaged, plant]);
+        assert_waits_for(&mut world, plant, holder, "second");
+
+        // Once it has caught up, the loss is still on record and no longer counts against it.
+        world.run_until_quiet();
+        world.restart(damaged);
+        let replica = world.replica(damaged);
+        assert_eq!((replica.losses().unwrap().len(), replica.store().losses_found()), (1, 0));
     }
 }
 

@@ -16,7 +16,7 @@ use twinlaw_history::cbor::Codec;
 
 /// What the commit lock guards.
 pub(crate) struct Committer {
-    appender: Appender,
+    pub appender: Appender,
     /// Where the last suffix with a seal or run by each writer ends. Only such a suffix can hold part of another by
     /// that writer, so a plan stays exact until one comes.
     touched: HashMap<WriterId, u64>,

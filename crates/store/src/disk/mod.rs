@@ -1,12 +1,14 @@
 //! The seam between the store and a disk: one flat folder of files.
 
 mod memory;
+mod overlay;
 mod real;
 mod small;
 mod temporary;
 mod unreadable;
 
 pub use memory::MemoryDisk;
+pub use overlay::Overlay;
 pub use real::RealDisk;
 pub use small::{read_file, replace_file};
 pub(crate) use temporary::{Temporaries, Temporary};
@@ -49,6 +51,14 @@ pub trait Disk: Send + Sync {
 
     /// The bytes of a file that will never be written again, without reading them in advance where the disk can.
     fn map(&self, name: &str) -> io::Result<Bytes>;
+
+    /// Whether it is an [`Overlay`], so that nothing which is written lasts.
+    fn is_overlay(&self) -> bool {
+        false
+    }
+
+    /// Says that damage to this file has been undone.
+    fn note_mended(&self, _name: &str) {}
 }
 
 /// An open file. Until [`File::sync`] returns, a power loss may keep any of the sectors written since the last one.

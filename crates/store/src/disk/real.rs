@@ -17,7 +17,8 @@ const UNMAPPED_IN_PLACE_BYTES_MAX: usize = 4 << 20;
 pub struct RealDisk {
     path: PathBuf,
     folder: fs::File,
-    _lock: fs::File,
+    is_writable: bool,
+    _lock: Option<fs::File>,
 }
 
 impl RealDisk {
@@ -32,8 +33,21 @@ impl RealDisk {
             fs::File::open(parent)?.sync_all()?;
         }
         let lock = writable().create(true).open(path.join(LOCK_FILE))?;
-        match lock.try_lock() {
-            Ok(()) => Ok(RealDisk { folder: fs::File::open(&path)?, path, _lock: lock }),
+        RealDisk::locked(path, Some(lock), true)
+    }
+
+    /// Opens the folder, if it exists, to lie under an [`Overlay`](super::Overlay). That needs no right to write.
+    pub fn open_to_read(path: &Path) -> Result<Option<RealDisk>> {
+        let lock = match fs::File::open(path.join(LOCK_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            lock => Some(lock?),
+        };
+        path.try_exists()?.then(|| RealDisk::locked(std::path::absolute(path)?, lock, false)).transpose()
+    }
+
+    fn locked(path: PathBuf, lock: Option<fs::File>, is_writable: bool) -> Result<RealDisk> {
+        match lock.as_ref().map_or(Ok(()), fs::File::try_lock) {
+            Ok(()) => Ok(RealDisk { folder: fs::File::open(&path)?, path, is_writable, _lock: lock }),
             Err(TryLockError::WouldBlock) => Err(Error::Locked(path)),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
@@ -53,7 +67,7 @@ fn writable() -> OpenOptions {
 
 impl Disk for RealDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(self.at(name, |path| writable().open(path))?))
+        Ok(Arc::new(self.at(name, |path| writable().write(self.is_writable).open(path))?))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {

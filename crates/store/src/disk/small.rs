@@ -1,7 +1,7 @@
 //! Small files that are replaced whole: their bytes and a checksum, twice over and in different pages, so that damage to
 //! one copy does not keep a node from starting.
 
-use super::{Disk, PAGE_BYTES, read_or_zeros};
+use super::{Disk, File, PAGE_BYTES, read_or_zeros};
 use crate::checksum::checksum;
 use crate::{Error, Result};
 use std::io;
@@ -31,13 +31,26 @@ fn decode_unpadded(copy: &[u8]) -> Option<&[u8]> {
 
 /// Durably replaces a file. After a crash it holds either the old bytes or the new. One name has one writer at a time.
 pub fn replace_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
+    let old = disk.open(name);
+    put(disk, name, |file| file.write_at(0, &encode(bytes).repeat(2)))?;
+    let Err(error) = disk.sync_folder() else { return Ok(()) };
+    // The caller is told that nothing has changed, so the next start should not find the new bytes.
+    let undone = match old {
+        Ok(old) => put(disk, name, |file| super::copy(&*old, file, 0..old.size_bytes()?)),
+        Err(absent) if absent.kind() == io::ErrorKind::NotFound => disk.remove(name),
+        Err(error) => Err(error),
+    };
+    let _ = undone.and_then(|()| disk.sync_folder());
+    Err(error.into())
+}
+
+fn put(disk: &dyn Disk, name: &str, fill: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
     let draft = format!("{name}.new");
     let file = disk.create(&draft)?;
-    file.write_at(0, &encode(bytes).repeat(2))?;
+    fill(&*file)?;
     // The name must never reach the disk before the bytes do.
     file.sync()?;
-    disk.rename(&draft, name)?;
-    Ok(disk.sync_folder()?)
+    disk.rename(&draft, name)
 }
 
 /// Reads what [`replace_file`] wrote, if it ever did. Fails with [`Error::DamagedFile`] if both copies have changed.
@@ -53,11 +66,15 @@ pub fn read_file(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
     let Some(sound) = [first, second].into_iter().find_map(decode) else {
         let sound = [first, second].into_iter().find_map(decode_unpadded);
         let sound = sound.ok_or_else(|| Error::DamagedFile(name.to_owned()))?;
+        if first != second {
+            disk.note_mended(name);
+        }
         // Its copies may share a sector. If there is no room to part them now, the next read tries again.
         let _ = replace_file(disk, name, sound);
         return Ok(Some(sound.to_vec()));
     };
     if first != second {
+        disk.note_mended(name);
         // The sound copy gets the bytes that it has, so a torn write cannot harm it.
         let mended = file.write_at(0, &encode(sound).repeat(2)).and_then(|()| file.sync());
         tracing::warn!(name, mended = mended.is_ok(), "one copy in a small file was damaged");

@@ -6,6 +6,7 @@ use super::{End, Log, Scan};
 use crate::disk::{self, COPY_BYTES, File, Temporary};
 use crate::{Error, Result};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The most zeros that are written ahead of a log's end. A short log gets a quarter of its length.
 pub(super) const ROOM_BYTES_MAX: u64 = 128 << 10;
@@ -127,6 +128,9 @@ impl Appender {
 
     /// Covers this many more of the committed bytes with parity. They stand without it, and the next commit tries again.
     fn protect(&mut self, size_bytes: u64) {
+        if self.log.disk.is_overlay() {
+            return;
+        }
         let end = self.committed.position.min(self.protected.max(self.log.start()).saturating_add(size_bytes));
         if let Err(error) = self.log.protect(&mut self.protected, end) {
             tracing::debug!(%error, log = self.log.name, "the parity is behind its log");
@@ -162,10 +166,12 @@ impl Appender {
         if log.file_at(end)?.is_none() {
             log.remember(end, log.disk.create(&log.file_name(end))?);
         }
-        log.disk.sync_folder()?;
+        // The cut comes before any sync, since it hides a refused batch from the next process even if those fail.
         let (start, file) = self.last_file()?;
         file.truncate(end - start)?;
+        log.disk.sync_folder()?;
         file.sync()?;
+        log.has_refused_batch.store(false, Relaxed);
         (self.end, self.room_end) = (self.committed, 0);
         if end == 0 {
             // A later recovery counts on this one: see `Log::check_readable`.
@@ -259,10 +265,15 @@ impl Appender {
     /// Removes the files before the one that holds `position`: oldest first, so that a crash leaves no gap.
     pub fn drop_before(&mut self, position: u64) -> Result<()> {
         let starts = self.log.starts();
-        for start in starts.windows(2).filter(|pair| pair[1] <= position).map(|pair| pair[0]) {
+        let dropped = Vec::from_iter(starts.windows(2).filter(|pair| pair[1] <= position).map(|pair| pair[0]));
+        if !dropped.is_empty() {
+            // Parity that has no file would mean that the file was lost.
+            dropped.iter().try_for_each(|start| self.log.drop_parity(*start))?;
+            self.log.disk.sync_folder()?;
+        }
+        for start in dropped {
             self.log.disk.remove(&self.log.file_name(start))?;
             self.log.files.write().remove(&start);
-            self.log.drop_parity(start)?;
             self.log.disk.sync_folder()?;
         }
         Ok(())
@@ -300,10 +311,20 @@ impl Appender {
         Ok(self.committed)
     }
 
-    /// Drops the open batch. If the disk will not let go of it now, the next batch tries again before it writes.
+    /// Drops the open batch. If the disk will not let go of it now, [`Appender::undo_refused`] or the next batch does that.
     pub fn abort(&mut self) {
         (self.littered, self.has_begun) = (true, false);
+        self.log.has_refused_batch.store(true, Relaxed);
         let _ = self.clear_litter();
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    /// Finishes an abort that the disk has held up.
+    pub fn undo_refused(&mut self) -> Result<()> {
+        if self.log.has_refused_batch.load(Relaxed) { self.clear_litter() } else { Ok(()) }
     }
 
     /// Runs `fill` and commits what it appended, or drops it.

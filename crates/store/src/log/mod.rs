@@ -23,12 +23,12 @@ pub use record_file::{Gap, RecordFile};
 pub(crate) use scan::{Batch, Ending, Record, Scan};
 
 use crate::disk::{self, Disk, File};
-use crate::{Error, Result};
+use crate::{Error, Loss, Result};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 /// Stands in each file's name, where no damage to the bytes can change it.
 const FORMAT: &str = "v1";
@@ -62,6 +62,10 @@ pub(crate) struct Log {
     /// Held while parity is written or used. It is taken before `lost_writes`.
     protecting: Mutex<()>,
     pub repaired_bits: AtomicU64,
+    /// How many stretches it has had to set aside.
+    pub losses: AtomicU64,
+    /// A batch has failed, and the disk may still have it whole. A start would take it for committed.
+    pub has_refused_batch: Arc<AtomicBool>,
     /// How far an earlier process had acknowledged it, at least.
     acknowledged: u64,
     /// By position; none for one that is lost. Readers share the lock, so that none waits for one of low priority.
@@ -91,6 +95,8 @@ impl Log {
             lost_writes: Mutex::new(false),
             protecting: Mutex::default(),
             repaired_bits: AtomicU64::new(0),
+            losses: AtomicU64::new(0),
+            has_refused_batch: Arc::default(),
             dictionaries: RwLock::default(),
         };
         log.acknowledged = log.acknowledged.max(log.protected_end(u64::MAX)?);
@@ -172,9 +178,12 @@ impl Log {
         Ok(pieces)
     }
 
-    /// Durably copies a stretch that could not be read into a file of its own, for a person to look at, and names it.
+    /// Puts a stretch that could not be read on record as lost, with a copy for a person to look at, and names that file.
     pub fn set_aside(&self, range: Range<u64>) -> Result<String> {
-        let name = format!("damaged-{}-{:012x}", self.name, range.start);
+        let loss = Loss::at(&self.name, range.start);
+        self.losses.fetch_add(1, Ordering::SeqCst);
+        loss.record(&*self.disk)?;
+        let name = loss.file;
         self.copy_out(&name, range).map(|()| name)
     }
 

@@ -10,7 +10,6 @@ use crate::{Error, Result};
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 
 const PREFIX: &str = "parity-";
 const STRETCH_BYTES: u64 = 64 << 20;
@@ -33,6 +32,14 @@ impl Log {
     pub(super) fn protected_end(&self, position: u64) -> Result<u64> {
         let Some((start, parity)) = self.parity_at(position)? else { return Ok(0) };
         Ok(Some(parity.end()?).filter(|end| *end > 0).map_or(0, |end| start + end))
+    }
+
+    /// The positions before the first file, if a file that held them has gone and has left its parity.
+    pub fn lost_start(&self) -> Result<Option<Range<u64>>> {
+        let prefix = format!("{PREFIX}{}.{}.", self.name, super::FORMAT);
+        let start_of = |name: &String| u64::from_str_radix(name.strip_prefix(&prefix)?, 16).ok();
+        let first = self.disk.list()?.iter().filter_map(start_of).min();
+        Ok(first.map(|first| first..self.start()).filter(|lost| !lost.is_empty()))
     }
 
     /// Tries a read again if it fails, once those of these bytes that can be have been restored.
@@ -70,7 +77,7 @@ impl Log {
             }
             written => written?,
         }
-        self.repaired_bits.fetch_add(changed_bits.max(1), Ordering::Relaxed);
+        self.count_repair(position, changed_bits.max(1));
         tracing::warn!(log = self.name, position, "restored a damaged sector from its parity");
         Ok(())
     }

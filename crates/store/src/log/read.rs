@@ -31,6 +31,12 @@ impl Log {
         Ok(file.sync().inspect_err(|_| *lost_writes = true)?)
     }
 
+    pub(super) fn count_repair(&self, position: u64, changed_bits: u64) {
+        self.repaired_bits.fetch_add(changed_bits, Ordering::Relaxed);
+        let start = self.files.read().range(..=position).next_back().map_or(0, |(start, _)| *start);
+        self.disk.note_mended(&self.file_name(start));
+    }
+
     pub(super) fn note_repair(&self, position: u64, bytes: &[u8]) {
         // The reader has its answer even if a write here fails, and the next read would repair it again.
         let _ = self.correct_parity(position, bytes);
@@ -39,7 +45,7 @@ impl Log {
         if self.raw(position..position + bytes.len() as u64).is_ok_and(|stored| stored.as_deref() == Some(bytes)) {
             return;
         }
-        self.repaired_bits.fetch_add(1, Ordering::Relaxed);
+        self.count_repair(position, 1);
         tracing::warn!(log = self.name, position, "repaired damaged bits");
         let _ = self.overwrite(position, bytes, &mut lost_writes);
     }

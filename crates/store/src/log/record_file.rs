@@ -1,7 +1,8 @@
 use super::frame::MAX_PAYLOAD_BYTES;
 use super::{Appender, End, Ending, Kind, Log, Scan};
-use crate::{Disk, Error, Result};
+use crate::{Disk, Error, Loss, Result};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use xxhash_rust::xxh3::xxh3_64;
 
 const CANCELLED_BYTES_MAX: u64 = 32 << 10;
@@ -31,7 +32,8 @@ impl RecordFile {
         let log = loop {
             match Log::open(disk.clone(), name) {
                 Err(Error::Unreadable(file)) => {
-                    let copy = format!("damaged-{}-{:016x}", file, xxh3_64(&disk.map(&file)?));
+                    let loss = Loss::named(&format!("{file}-{:016x}", xxh3_64(&disk.map(&file)?)));
+                    let copy = loss.record(&*disk).map(|()| loss.file)?;
                     disk.rename(&file, &copy).and_then(|()| disk.sync_folder())?;
                     gaps.push(Gap { after_records: 0, copy });
                 }
@@ -68,9 +70,13 @@ impl RecordFile {
         &self.gaps
     }
 
-    /// The files that keep what this or an earlier start could not read.
-    pub fn damaged_copies(disk: &dyn Disk, name: &str) -> Result<Vec<String>> {
-        Ok(disk.list()?.into_iter().filter(|file| file.starts_with(&format!("damaged-{name}"))).collect())
+    /// It is set while the disk may still have records that were refused.
+    pub fn has_refused_batch(&self) -> Arc<AtomicBool> {
+        self.appender.log().has_refused_batch.clone()
+    }
+
+    pub fn undo_refused(&mut self) -> Result<()> {
+        self.appender.undo_refused()
     }
 
     /// Durably adds all of the records, or none. After an error it can be called again.

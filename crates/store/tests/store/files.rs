@@ -156,3 +156,46 @@ fn small_batches_mostly_overwrite_zeros_that_are_no_torn_tail() {
     assert_eq!(journal(&disk).unwrap().1, vec![[7; 500]; 1_000]);
     assert!(names(&disk, "torn").is_empty());
 }
+
+/// The sync that follows each rename fails.
+struct Unsure(MemoryDisk);
+
+impl Disk for Unsure {
+    fn open(&self, name: &str) -> std::io::Result<Arc<dyn File>> {
+        self.0.open(name)
+    }
+
+    fn create(&self, name: &str) -> std::io::Result<Arc<dyn File>> {
+        self.0.create(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> std::io::Result<()> {
+        self.0.rename(from, to).map(|()| self.0.fail_next_sync())
+    }
+
+    fn remove(&self, name: &str) -> std::io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn list(&self) -> std::io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn sync_folder(&self) -> std::io::Result<()> {
+        self.0.sync_folder()
+    }
+
+    fn map(&self, name: &str) -> std::io::Result<bytes::Bytes> {
+        self.0.map(name)
+    }
+}
+
+#[test]
+fn a_small_file_whose_replacement_was_refused_reads_as_before() {
+    let disk = MemoryDisk::new(1);
+    for before in [None, Some(b"old".to_vec())] {
+        before.iter().for_each(|bytes| replace_file(&disk, "list", bytes).unwrap());
+        assert!(replace_file(&Unsure(disk.clone()), "list", b"new").is_err());
+        assert_eq!(read_file(&disk, "list").unwrap(), before);
+    }
+}

@@ -187,6 +187,22 @@ fn a_tablet_with_no_room_or_a_failing_disk() {
 }
 
 #[test]
+fn a_write_that_a_failed_sync_refused_is_not_found_after_a_kill() {
+    for role in ["plant", "tablet"] {
+        let site = Site::new();
+        let patient = Patient::start(&site, role, "", Trouble::Syncs);
+        let write = |key: &str| match role {
+            "plant" => patient.node.call("POST", "/v1/orders", order(key, hold("P", key))),
+            _ => patient.node.call("POST", "/v1/patches", json_lines(&noise("P", 1))),
+        };
+        write("before").json();
+        patient.set_failing(true);
+        patient.is_the_error(write("during"));
+        patient.survives_a_crash("");
+    }
+}
+
+#[test]
 #[ignore = "it mounts a file system, so it must run as root"]
 fn a_file_system_that_is_really_full() {
     a_plant(Trouble::Full);

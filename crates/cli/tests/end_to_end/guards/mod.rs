@@ -8,6 +8,7 @@ mod greedy_peers;
 mod overload;
 mod peer;
 mod secrets;
+mod stopped;
 
 use crate::harness::{Node, note};
 use serde_json::Value;

@@ -39,6 +39,8 @@ pub struct Verification {
     /// Receipts that rest on a lane that this node does not hold.
     pub unchecked_receipt_count: u64,
     pub unchecked_receipts: Vec<String>,
+    /// What the node has lost before. That is no fault of the history which is left.
+    pub losses: Vec<String>,
 }
 
 fn list(count: &mut u64, listed: &mut Vec<String>, finding: impl Display) {
@@ -54,7 +56,7 @@ impl Verification {
         self.fault_count == 0 && self.false_receipt_count == 0
     }
 
-    fn fault(&mut self, finding: impl Display) {
+    pub(crate) fn fault(&mut self, finding: impl Display) {
         list(&mut self.fault_count, &mut self.faults, finding);
     }
 
@@ -80,7 +82,7 @@ impl Tally {
 
 impl Replica {
     /// Checks each hash, signature and cause in the log, that the index agrees with it, and each receipt by the
-    /// ordered law. History that arrives meanwhile, and a tablet's unsealed runs, are left out.
+    /// ordered law. Of the shelf and the journal it checks that they can be read. History that arrives meanwhile is left out.
     pub fn verify(&self, progress: &mut dyn FnMut(VerifyProgress)) -> Result<Verification> {
         let snapshot = self.store.snapshot();
         let mut report = Verification::default();
@@ -119,6 +121,12 @@ impl Replica {
                 ));
             }
         }
+        for shelved in self.store.shelf().list() {
+            report.unless_fault("the shelf", self.store.shelf().load(shelved.id).map_err(Into::into))?;
+        }
+        report
+            .unless_fault("the journal", self.reader().journal().map_or(Ok(()), |journal| journal.check(&self.disk)))?;
+        report.losses = self.losses()?.iter().map(super::describe_loss).collect();
         progress(snapshot.position());
         Ok(report)
     }

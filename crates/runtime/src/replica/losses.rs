@@ -1,0 +1,65 @@
+//! What a node has lost from its disk, and what follows from that.
+
+use super::Replica;
+use crate::{Code, Error, Result};
+use twinlaw_exchange::{Provenance, STANDING_NOTE};
+use twinlaw_history::Role;
+use twinlaw_store::{Disk, Loss};
+
+/// A folder has a file that starts with one of these only if a start has made all of its logs.
+const SIGNS_OF_USE: [&str; 4] = ["notes", "work-list", "index.checkpoint", "parity-"];
+
+/// Opening a log that has no file left makes an empty one, so this must come first.
+pub(super) fn record_missing_logs(disk: &dyn Disk, role: Role) -> Result<()> {
+    let files = disk.list().map_err(twinlaw_store::Error::from)?;
+    let has = |prefix: &str| files.iter().any(|file| file.starts_with(prefix));
+    let logs = ["log", "shelf"].into_iter().chain((role == Role::Tablet).then_some("journal"));
+    let mut missing = logs.filter(|log| SIGNS_OF_USE.into_iter().any(has) && !has(&format!("{log}.")));
+    Ok(missing.try_for_each(|log| Loss::at(log, 0).record(disk))?)
+}
+
+/// A line for an operator.
+pub(crate) fn describe_loss(loss: &Loss) -> String {
+    let what = match loss.place() {
+        "journal" => {
+            "some saved patches cannot be read, so record them again. Later patches about the same parts have new ids"
+        }
+        "log" => {
+            &format!("the log was damaged at byte {}. What it lost comes back only from another node", loss.position())
+        }
+        "shelf" => "suffixes on the shelf were lost, and come back only if another node sends them again",
+        _ => "what this node remembered of the others was lost, and it learns that again",
+    };
+    format!(
+        "{what}. What is left is in store/{}: remove that file to accept the loss, and to clear this report",
+        loss.file
+    )
+}
+
+impl Replica {
+    /// What this or an earlier start has lost, and no operator has accepted.
+    pub fn losses(&self) -> Result<Vec<Loss>> {
+        let may_have = self.had_losses || self.store.losses_found() > 0;
+        Ok(if may_have { Loss::all(&*self.disk)? } else { Vec::new() })
+    }
+
+    /// Fails if it knows that it may lack some of what it has acknowledged.
+    pub(crate) fn require_whole(&self) -> Result<()> {
+        let lacks = |code, cause| Err(Error::new(code, format!("this node may lack what it acknowledged: {cause}")));
+        if let Some(loss) = self.losses()?.iter().find(|loss| loss.place() != "notes") {
+            return lacks(Code::Damaged, describe_loss(loss));
+        }
+        if self.provenance() == Provenance::Lost && !self.is_ready() {
+            return lacks(
+                Code::CatchingUp,
+                "it has an empty store in place of a lost one, and has not caught up".into(),
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether this is a plant that has never been ready with a disk that may be an old copy.
+    pub(crate) fn is_unproven_copy(&self) -> bool {
+        self.provenance() == Provenance::Copied && !self.is_ready() && self.note(STANDING_NOTE).is_none()
+    }
+}

@@ -1,0 +1,163 @@
+//! Damage past repair, and writes that the disk refused: what is put on record, and what a look or a backup makes of them.
+
+use crate::site::*;
+use serde_json::json;
+use std::sync::Arc;
+use twinlaw_runtime::{Code, Recovery, Replica};
+use twinlaw_store::{Disk, Loss, MemoryDisk, Overlay};
+
+fn names(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
+}
+
+fn noise(part: &str) -> serde_json::Value {
+    let mut rng = fastrand::Rng::with_seed(1);
+    json!({ "kind": "note", "part": part, "text": String::from_iter((0..3000).map(|_| rng.alphanumeric())) })
+}
+
+/// It has something in each of its logs.
+fn used_tablet(site: &Site) -> Node {
+    let (tablet, other) = (site.tablet(), site.tablet());
+    record(&tablet, &[noise("sealed")]);
+    tablet.seal(Vec::new()).unwrap();
+    record(&tablet, &[noise("unsealed")]);
+    record(&other, &[noise("carried")]);
+    tablet.store().shelf().put(&[&offer(&other, &tablet)]).unwrap();
+    tablet.set_note("a note", Some(&[])).unwrap();
+    tablet
+}
+
+/// With no parity, as in a folder of an earlier release.
+fn scribble(disk: &MemoryDisk, place: &str) {
+    names(disk, "parity-").iter().for_each(|name| disk.remove(name).unwrap());
+    let name = names(disk, &format!("{place}.")).pop().unwrap();
+    let end = disk.map(&name).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
+    disk.lose(&name, end - 1000..end - 500, false);
+}
+
+fn remove_every_trace(disk: &MemoryDisk, place: &str) {
+    names(disk, "").iter().filter(|name| name.contains(place)).for_each(|name| disk.remove(name).unwrap());
+}
+
+fn open(node: &Node, disk: Arc<dyn Disk>) -> twinlaw_runtime::Result<Replica> {
+    Replica::open(disk, node.identity().clone(), 99, node.options.clone())
+}
+
+fn places(replica: &Replica) -> Vec<String> {
+    replica.losses().unwrap().iter().map(|loss| loss.place().to_owned()).collect()
+}
+
+#[test]
+fn a_look_fails_on_a_loss_and_a_start_puts_it_on_record_wherever_it_crashes() {
+    let tablet = used_tablet(&Site::new());
+    assert_sound(&open(&tablet, Arc::new(Overlay::new(Arc::new(tablet.disk.snapshot())))).unwrap());
+    for place in ["log", "shelf", "journal"] {
+        for damage in [scribble, remove_every_trace] {
+            let damaged = tablet.disk.snapshot();
+            damage(&damaged, place);
+            names(&damaged, "").iter().for_each(|name| damaged.open(name).unwrap().sync().unwrap());
+            damaged.sync_folder().unwrap();
+            let before = damaged.operations();
+            let error = open(&tablet, Arc::new(Overlay::new(Arc::new(damaged.clone())))).err().unwrap();
+            assert!(error.kind() == Code::Damaged && error.to_string().contains(place), "{error}");
+            assert_eq!(damaged.operations(), before);
+
+            for operations in 0.. {
+                let disk = damaged.snapshot();
+                disk.fail_after(operations);
+                let has_finished = open(&tablet, Arc::new(disk.clone())).is_ok();
+                disk.power_loss();
+                let replica = open(&tablet, Arc::new(disk)).unwrap();
+                assert_eq!(places(&replica), [place], "after {operations} operations");
+                let Recovery { cut_at, journal, losses, .. } = Recovery::of(&replica).unwrap();
+                assert_eq!((cut_at.is_some(), losses.is_empty()), (place == "log", place == "journal"));
+                assert!([journal, losses].concat()[0].contains(&format!("store/damaged-{place}")));
+                if has_finished {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_shelf_that_has_lost_the_first_of_its_files_says_so() {
+    let site = Site::new();
+    let plant = site.node(twinlaw_history::Role::Plant, |options| options.store.large_suffix_bytes = 1000);
+    for patch in [count("small"), noise("large")] {
+        let tablet = site.tablet();
+        record(&tablet, &[patch]);
+        plant.store().shelf().put(&[&offer(&tablet, &plant)]).unwrap();
+    }
+    plant.disk.remove(&names(&plant.disk, "shelf.")[0]).unwrap();
+    let plant = site.copy(&plant);
+    assert_eq!((plant.store().shelf().list().len(), plant.losses().unwrap()), (1, vec![Loss::at("shelf", 0)]));
+}
+
+#[test]
+fn notes_that_cannot_be_read_are_a_loss() {
+    let site = Site::new();
+    let tablet = used_tablet(&site);
+    tablet.disk.lose("notes", 0..usize::MAX, false);
+    let tablet = site.copy(&tablet);
+    tablet.set_note("another", Some(&[])).unwrap();
+    assert_eq!(places(&site.restart(tablet)), ["notes"]);
+}
+
+#[test]
+fn a_running_node_finds_damage_to_each_of_its_logs_when_it_verifies() {
+    for place in ["log", "shelf", "journal"] {
+        let tablet = used_tablet(&Site::new());
+        scribble(&tablet.disk, place);
+        let faults = tablet.verify(&mut |_| {}).unwrap().faults;
+        assert!(faults.iter().any(|fault| fault.starts_with(&format!("the {place}"))), "{faults:?}");
+    }
+}
+
+#[test]
+fn a_backup_of_a_running_node_has_everything_or_fails() {
+    let site = Site::new();
+    let size_bytes = used_tablet(&site).store().snapshot().log_bytes() as usize;
+    for start in (0..size_bytes - 40).step_by(97) {
+        let tablet = used_tablet(&site);
+        tablet.disk.lose_parity();
+        tablet.disk.lose(&names(&tablet.disk, "log.")[0], start..start + 512, false);
+        let error = tablet.backup(Arc::new(MemoryDisk::new(1))).unwrap_err();
+        assert_eq!(error.kind(), Code::Damaged, "from byte {start}: {error}");
+    }
+    let tablet = used_tablet(&site);
+    scribble(&tablet.disk, "shelf");
+    assert_eq!(tablet.backup(Arc::new(MemoryDisk::new(1))).unwrap_err().kind(), Code::Damaged);
+    assert_eq!(places(&tablet), ["shelf"]);
+
+    let (tablet, disk) = (used_tablet(&site), MemoryDisk::new(1));
+    tablet.backup(Arc::new(disk.clone())).unwrap();
+    let copy = open(&tablet, Arc::new(disk)).unwrap();
+    assert_eq!((copy.entries(), copy.store().shelf().list().len(), places(&copy).len()), (2, 1, 0));
+}
+
+#[test]
+fn a_refused_write_is_undone_once_the_disk_works_with_no_other_write() {
+    for operations in 0.. {
+        let site = Site::new();
+        let (plant, tablet) = (site.plant(), site.tablet());
+        site.accept(&plant, &[hold("P", "H")]);
+        record(&tablet, &[count("P")]);
+        let entries = [plant.entries(), tablet.entries()];
+        [&plant, &tablet].iter().for_each(|node| node.disk.fail_after(operations));
+        let lifted =
+            plant.tick(input(vec![site.order(&[lift("P", "H")])])).is_ok_and(|it| gist(&it.answers[0]) == "accepted");
+        let counted = tablet.record(&lines(&[count("P")]), None, NOW_MS).is_ok();
+        for (node, is_acknowledged, before) in [(plant, lifted, entries[0]), (tablet, counted, entries[1])] {
+            node.disk.heal();
+            if node.can_rest() {
+                node.rest();
+            }
+            assert_eq!(site.copy(&node).entries() > before, is_acknowledged, "after {operations} operations");
+            assert_eq!(site.restart(node).entries() > before, is_acknowledged, "after {operations} operations");
+        }
+        if lifted && counted {
+            break;
+        }
+    }
+}

@@ -1,0 +1,11 @@
+# A plant that has lost its store makes an empty backup
+
+The tester `operator`, a model, found it. A wiped plant that waited for its peers made a backup with no history, and exited 0.
+
+**Cause.** `backup` never asked whether the node knew that it lacked anything.
+
+**Fix.** It fails on a plant whose store stands in for a lost one, and on a running one that was restored, until that plant has been ready.
+
+**Test.** `stopped::a_plant_that_has_lost_its_store_makes_no_backup_until_it_has_caught_up`.
+
+**Cost and notes.** A stopped copy that has never caught up can still be backed up, and gives what it was made from.
