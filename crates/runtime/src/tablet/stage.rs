@@ -178,7 +178,7 @@ impl<'a> Stage<'a> {
                 let (lane, mut found) = (extended(cached.all.lane(), self.lane(part))?, Vec::new());
                 while found.len() < drafts.len() {
                     let span = spans.next().and_then(|span| span.ids(&lane));
-                    found.extend(span.ok_or_else(|| Error::unreadable("a key's patches", "they are not held"))?);
+                    found.extend(span.ok_or_else(|| taken_by_damage(part))?);
                 }
                 drafts.iter().zip(found).for_each(|((index, _), id)| ids[*index] = id);
                 Ok(())
@@ -223,6 +223,15 @@ impl<'a> Stage<'a> {
         }
         Ok(Recorded { ids, warnings: Vec::new(), repeated: true })
     }
+}
+
+/// They may still arrive, from the shelf or from a plant, so saving them again here could count them twice.
+fn taken_by_damage(part: &str) -> Error {
+    let detail = format!(
+        "this tablet saved these patches, and damage has taken some from its log. Follow part {part:?}, sync, and repeat \
+         the call. If it still gets this answer, record under a new key the patches that the plant does not show"
+    );
+    Error::new(Code::BasisNotHeld, detail)
 }
 
 fn key_reused() -> Error {

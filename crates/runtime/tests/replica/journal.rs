@@ -196,3 +196,18 @@ fn a_backup_has_all_that_was_acknowledged() {
     assert!(copy.store().shelf().contains(carried.id()));
     check(&site, copy, acknowledged);
 }
+
+#[test]
+fn a_repeat_of_a_call_whose_patches_damage_took_is_told_what_to_do() {
+    let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
+    let (tablet, text) = (site.tablet(), String::from_iter((0..5000).map(|_| rng.alphanumeric())));
+    let body = lines(&[serde_json::json!({"kind": "note", "part": "A", "text": text})]);
+    tablet.record(&body, Some("key"), NOW_MS).unwrap();
+    tablet.seal(Vec::new()).unwrap();
+    tablet.disk.lose_parity();
+    tablet.disk.lose("log.v1.000000000000", 2048..2560, false);
+    let tablet = site.restart(tablet);
+    let error = tablet.record(&body, Some("key"), NOW_MS).unwrap_err();
+    assert!(error.kind() == Code::BasisNotHeld && error.to_string().contains("under a new key"), "{error}");
+    assert!(!tablet.record(&body, Some("new key"), NOW_MS).unwrap().repeated);
+}
