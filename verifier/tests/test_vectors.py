@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from twinlaw_verifier.__main__ import main
+from twinlaw_verifier.format.exports import VERSIONS
 
 VECTORS = Path(__file__).parents[2] / "vectors"
 VALID = sorted(VECTORS.glob("**/valid/*.export"))
@@ -36,10 +37,12 @@ def test_valid(path: Path, capsysbinary: Capture) -> None:
 
 @pytest.mark.parametrize("path", VALID, ids=lambda path: path.stem)
 def test_valid_by_the_other_laws(path: Path, capsysbinary: Capture) -> None:
-    laws = 2 if path.read_bytes().startswith(b"twinlaw export 1") else 1
+    own = int(path.read_bytes().split()[2])
     folder = VECTORS / "laws-2/of-version-1" if path.parent == VECTORS / "valid" else path.parent
-    assert main([str(path), "--laws", str(laws)]) == 0
-    assert capsysbinary.readouterr().out == (folder / f"{path.stem}.laws-{laws}.json").read_bytes()
+    for laws in set(VERSIONS) - {own}:
+        assert main([str(path), "--laws", str(laws)]) == 0
+        published = folder / f"{path.stem}.laws-{laws}.json"
+        assert capsysbinary.readouterr().out == published.read_bytes()
 
 
 @pytest.mark.parametrize("path", RELEASED, ids=lambda path: path.stem)

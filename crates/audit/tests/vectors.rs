@@ -10,6 +10,8 @@ static VALID: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/valid");
 static INVALID: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/invalid");
 static VALID_2: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-2/valid");
 static INVALID_2: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-2/invalid");
+static VALID_3: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-3/valid");
+static INVALID_3: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-3/invalid");
 static OF_VERSION_1: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../vectors/laws-2/of-version-1");
 
 fn names(folder: &'static Dir<'_>) -> Vec<&'static str> {
@@ -23,7 +25,9 @@ fn contents(folder: &'static Dir<'_>, name: &str, extension: &str) -> Bytes {
 
 #[test]
 fn each_valid_export_gives_its_published_bytes() {
-    for (folder, other_readings, least) in [(&VALID, &OF_VERSION_1, 16), (&VALID_2, &VALID_2, 13)] {
+    for (folder, other_readings, least) in
+        [(&VALID, &OF_VERSION_1, 16), (&VALID_2, &VALID_2, 13), (&VALID_3, &VALID_3, 6)]
+    {
         assert!(names(folder).len() >= least);
         for name in names(folder) {
             let dossier =
@@ -33,9 +37,11 @@ fn each_valid_export_gives_its_published_bytes() {
             assert_eq!(Bytes::from(view.reading()), contents(folder, name, "reading.json"), "{name}");
             assert_eq!(Bytes::from_iter(view.trail().flatten()), contents(folder, name, "trail.jsonl"), "{name}");
             assert_eq!(Bytes::from(unchecked), contents(folder, name, "unchecked.txt"), "{name}");
-            let other = if dossier.claim().laws == Laws::One { Laws::Two } else { Laws::One };
-            let reading = dossier.read_by(Some(other)).as_exported().reading();
-            assert_eq!(Bytes::from(reading), contents(other_readings, name, &format!("laws-{other}.json")), "{name}");
+            for other in Laws::ALL.into_iter().filter(|laws| *laws != dossier.claim().laws) {
+                let dossier = Dossier::open(contents(folder, name, "export"), None).unwrap().read_by(Some(other));
+                let published = contents(other_readings, name, &format!("laws-{other}.json"));
+                assert_eq!(Bytes::from(dossier.as_exported().reading()), published, "{name}");
+            }
         }
     }
 }
@@ -59,7 +65,7 @@ fn a_replay_remarks_on_what_the_newest_laws_read_worse_and_on_a_piece() {
 
 #[test]
 fn each_invalid_export_is_refused_for_its_published_reason() {
-    for (folder, least) in [(&INVALID, 50), (&INVALID_2, 5)] {
+    for (folder, least) in [(&INVALID, 50), (&INVALID_2, 5), (&INVALID_3, 4)] {
         assert!(names(folder).len() >= least);
         for name in names(folder) {
             let Err(fault) = Dossier::open(contents(folder, name, "export"), None) else { panic!("{name} passed") };

@@ -1,5 +1,6 @@
-//! The stories behind the vectors of laws 2 and schema 2.
+//! The stories behind the vectors of laws 2 and schema 2, and what those of laws 3 share with them.
 
+use crate::draft::Draft;
 use crate::valid::{PART, measure, release};
 use crate::world::*;
 use serde_json::{Value, json};
@@ -11,11 +12,11 @@ fn revise(part: &str, lines: Value) -> Value {
     json!({"kind": "revise", "part": part, "revision": "A", "characteristics": lines})
 }
 
-fn install(part: &str, assembly: &str) -> Value {
+pub fn install(part: &str, assembly: &str) -> Value {
     json!({"kind": "install", "part": part, "assembly": assembly})
 }
 
-fn with(mut patch: Value, more: Value) -> Value {
+pub fn with(mut patch: Value, more: Value) -> Value {
     patch.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
     patch
 }
@@ -25,7 +26,7 @@ fn upgraded() -> World {
 }
 
 impl World {
-    fn deliver(&mut self, patches: &[Value]) -> String {
+    pub fn deliver(&mut self, patches: &[Value]) -> String {
         self.pass(NORTH, ANA);
         let id = self.record(ANA, PART, patches);
         self.pass(ANA, NORTH);
@@ -38,12 +39,12 @@ impl World {
         self.commit(NORTH, judgement);
     }
 
-    fn try_step(&mut self, key: &str, step: Value) {
+    pub fn try_step(&mut self, key: &str, step: Value) {
         let order = json!({"key": key, "by": "quality-4", "steps": [step], "allow_stale": true});
         self.try_order(Order::parse(order.to_string().as_bytes()).unwrap());
     }
 
-    fn carry_recalls(&mut self, key: &str) {
+    pub fn carry_recalls(&mut self, key: &str) {
         let [recalls, state] = [RECALLS, PART].map(|part| self.state(&self.lane(NORTH, part)));
         let void = recalls.voids_owed(PART, &state).remove(0).1;
         self.try_order(Order::of_a_plant(key.into(), PART, void));
@@ -51,7 +52,7 @@ impl World {
 }
 
 /// Three samples of a bore, two of them by one gauge, and a value for reference.
-fn released(mut world: World) -> World {
+pub fn released(mut world: World) -> World {
     let bore = json!({"characteristic": "bore", "lower": "12.690", "upper": "12.710", "unit": "mm"});
     world.order(NORTH, "plan", &[revise(PART, json!([bore, {"characteristic": "mass", "required": false}]))]);
     let sample = |sample, gauge| with(measure("bore", "12.700"), json!({"sample": sample, "gauge": gauge}));
@@ -167,6 +168,16 @@ pub fn valid() -> Vec<(&'static str, Vec<u8>)> {
     ]
 }
 
+/// With a copy of its last run that claims another schema.
+pub fn in_schema(draft: &Draft, schema: u8) -> Vec<u8> {
+    let (run, _) = draft.runs.last().unwrap();
+    let mut changed = run.bytes().to_vec();
+    changed[1] = schema;
+    let mut item = Vec::new();
+    cbor::Writer::new(&mut item).array(4).uint(1).put(&run.writer()).bytes(&changed).null();
+    crate::invalid::with_item(draft, &item)
+}
+
 pub fn invalid() -> Vec<(&'static str, Vec<u8>)> {
     let mut downgraded = late_value().draft(NORTH, &[PART]).sign();
     downgraded["twinlaw export ".len()] = b'1';
@@ -180,19 +191,11 @@ pub fn invalid() -> Vec<(&'static str, Vec<u8>)> {
     world.commit(NORTH, judgement);
 
     let grounds = grounds().draft(NORTH, &[PART]);
-    let in_schema = |schema: u8| {
-        let (run, _) = grounds.runs.last().unwrap();
-        let mut changed = run.bytes().to_vec();
-        changed[1] = schema;
-        let mut item = Vec::new();
-        cbor::Writer::new(&mut item).array(4).uint(1).put(&run.writer()).bytes(&changed).null();
-        crate::invalid::with_item(&grounds, &item)
-    };
     vec![
         ("first-line-changed", downgraded),
         ("unknown-version", later),
         ("release-on-a-bare-value", world.draft(NORTH, &[PART]).sign()),
-        ("new-step-in-schema-1", in_schema(1)),
-        ("unknown-schema", in_schema(3)),
+        ("new-step-in-schema-1", in_schema(&grounds, 1)),
+        ("unknown-schema", in_schema(&grounds, 3)),
     ]
 }

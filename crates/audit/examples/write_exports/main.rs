@@ -8,6 +8,7 @@ mod corrected;
 mod draft;
 mod invalid;
 mod random;
+mod retried;
 mod valid;
 mod world;
 
@@ -35,7 +36,9 @@ type Files = Vec<(&'static str, Vec<u8>)>;
 fn write_vectors(folder: &Path) -> io::Result<()> {
     write_set(folder, valid::all(), invalid::all())?;
     write_set(&folder.join("laws-2"), corrected::valid(), corrected::invalid())?;
+    write_set(&folder.join("laws-3"), retried::valid(), retried::invalid())?;
     write_other_readings(&folder.join("valid"), &folder.join("laws-2/of-version-1"))?;
+    write_other_readings(&folder.join("laws-3/valid"), &folder.join("laws-3/valid"))?;
     write_other_readings(&folder.join("laws-2/valid"), &folder.join("laws-2/valid"))
 }
 
@@ -45,12 +48,14 @@ fn write_other_readings(exports: &Path, readings: &Path) -> io::Result<()> {
     for entry in fs::read_dir(exports)? {
         let path = entry?.path();
         if path.extension().is_some_and(|extension| extension == "export") {
-            let dossier = Dossier::open(fs::read(&path)?.into(), None).map_err(io::Error::other)?;
-            let other = if dossier.claim().laws == Laws::One { Laws::Two } else { Laws::One };
-            let path =
-                readings.join(path.file_name().expect("it is a file")).with_extension(format!("laws-{other}.json"));
-            if !path.exists() {
-                fs::write(path, dossier.read_by(Some(other)).as_exported().reading())?;
+            let open = || Dossier::open(fs::read(&path)?.into(), None).map_err(io::Error::other);
+            let own = open()?.claim().laws;
+            for other in Laws::ALL.into_iter().filter(|laws| *laws != own) {
+                let name = path.file_name().expect("it is a file");
+                let reading = readings.join(name).with_extension(format!("laws-{other}.json"));
+                if !reading.exists() {
+                    fs::write(reading, open()?.read_by(Some(other)).as_exported().reading())?;
+                }
             }
         }
     }

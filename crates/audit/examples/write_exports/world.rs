@@ -8,7 +8,8 @@ use twinlaw_audit::Sighting;
 use twinlaw_history::entry::{Entry, Plan, Time};
 use twinlaw_history::*;
 use twinlaw_laws::{
-    Judgement, Lanes, Laws, Order, RECALLS, Since, Stamp, State, judge_by, meet_recalls, parse_patches, seen_for,
+    Judgement, Lanes, Laws, Order, RECALLS, Since, Stamp, State, judge_by, mark_as_keyed, meet_recalls, parse_patches,
+    seen_for,
 };
 
 pub const NORTH: &str = "plant-north";
@@ -110,6 +111,11 @@ impl World {
 
     /// A run of patches on the node's heads, not yet sealed. The patches need no `part`.
     pub fn run(&mut self, name: &str, part: &str, patches: &[Value]) -> Run {
+        self.run_of_call(name, part, patches, None)
+    }
+
+    /// The same, with the nonce of a key if the call has one.
+    pub fn run_of_call(&mut self, name: &str, part: &str, patches: &[Value], key: Option<Nonce>) -> Run {
         let (lane, now, node) = (self.lane(name, part), self.tick(), &self.nodes[name]);
         let state = self.state(&lane);
         let draft = |patch: &Value| {
@@ -121,8 +127,9 @@ impl World {
         if self.laws >= Laws::Three {
             meet_recalls(&mut drafts, &self.state(&self.lane(name, RECALLS)), |_| Time::default(), now);
         }
+        key.into_iter().for_each(|nonce| mark_as_keyed(&mut drafts, nonce));
         let seen = seen_for(&state, &drafts);
-        let header = Header { part: part.into(), nonce: node.nonce, parents: lane.heads(), seen };
+        let header = Header { part: part.into(), nonce: key.unwrap_or(node.nonce), parents: lane.heads(), seen };
         let mut run = RunBuilder::new(node.identity.id(), &header);
         for draft in drafts {
             self.photos.extend(draft.photo.iter().map(|(_, bytes)| bytes.clone()));
