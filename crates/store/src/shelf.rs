@@ -2,7 +2,7 @@
 
 use crate::disk::Temporaries;
 use crate::log::{Appender, End, Ending, Header, Kind, Log, Scan, Staged};
-use crate::{Disk, Error, Options, Result, Spool, Verified, limits};
+use crate::{Disk, Error, Loss, Options, Result, Spool, Verified, limits};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -85,7 +85,7 @@ fn packs_of(suffix: &Verified) -> impl Iterator<Item = Result<Bytes>> {
 
 impl Shelf {
     pub(crate) fn open(disk: Arc<dyn Disk>, temporaries: Arc<Temporaries>, options: &Options) -> Result<Shelf> {
-        let log = Log::open(disk, NAME)?;
+        let log = Log::open(disk.clone(), NAME)?;
         let mut scan = Scan::new(&log, End { position: log.start(), digest: 0 });
         let (mut notes, mut damaged) = (Vec::new(), false);
         log.lost_start()?.map(|range| log.set_aside(range)).transpose()?;
@@ -109,7 +109,11 @@ impl Shelf {
                 Err(Ending::Tail) => break,
                 Err(Ending::Damage(range)) => {
                     tracing::error!(?range, "suffixes on the shelf are damaged, and must come from a peer again");
-                    log.set_aside(range.clone())?;
+                    match log.set_aside(range.clone()) {
+                        // The copy is only for a person, and a full disk must not keep the node from starting.
+                        Err(Error::Full(_)) => Loss::at(NAME, range.start).record(&*disk)?,
+                        copied => drop(copied?),
+                    }
                     scan.skip(&range);
                     damaged = true;
                 }

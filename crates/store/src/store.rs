@@ -45,6 +45,7 @@ impl Store {
         match Store::recover(disk.clone(), options.clone()) {
             // Indexing the tail may need a damaged pack from before the checkpoint. Reading the whole log salvages the rest.
             Err(Error::IndexDamaged | Error::Damaged(_)) => {
+                disk.note_mended("index.*");
                 Checkpoint::remove(&*disk).and_then(|()| Store::recover(disk, options))
             }
             store => store,

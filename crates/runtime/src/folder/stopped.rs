@@ -18,11 +18,14 @@ impl DataFolder {
     /// Fails if a start would have to give anything up.
     fn open_stopped(&self) -> Result<Stopped> {
         let (_lock, store, mark) = (self.lock()?, self.store_path(), mark::read(&self.path)?);
-        let disk: Arc<dyn Disk> = match RealDisk::open_to_read(&store)? {
+        let has_files = |disk: &RealDisk| !disk.list().is_ok_and(|files| files.is_empty());
+        let disk: Arc<dyn Disk> = match RealDisk::open_to_read(&store)?.filter(has_files) {
             Some(disk) => Arc::new(disk),
             None if mark.is_none() && self.identity()?.role() == Role::Plant => {
-                let detail =
-                    format!("{} is missing: this plant has lost its history, or has none yet", store.display());
+                let detail = format!(
+                    "{} is missing or empty: this plant has lost its history, or has none yet",
+                    store.display()
+                );
                 return Err(Error::new(Code::Damaged, detail));
             }
             None => Arc::new(MemoryDisk::new(0)),

@@ -28,6 +28,7 @@ pub(crate) fn describe_loss(loss: &Loss) -> String {
             &format!("the log was damaged at byte {}. What it lost comes back only from another node", loss.position())
         }
         "shelf" => "suffixes on the shelf were lost, and come back only if another node sends them again",
+        "worklist" => "the work list was lost, so give it to this tablet again",
         _ => "what this node remembered of the others was lost, and it learns that again",
     };
     format!(

@@ -18,7 +18,10 @@ pub(super) fn read(disk: &dyn Disk) -> Result<Notes> {
         Err(error @ twinlaw_store::Error::DamagedFile(_)) => {
             Loss::at(FILE, 0).record(disk)?;
             tracing::warn!(%error, "starting without the notes");
-            return Ok(Notes::from([(super::loose::NOTE.to_owned(), Bytes::new())]));
+            let notes = vec![(super::loose::NOTE.to_owned(), Bytes::new())];
+            // If this fails, the next start records the loss again.
+            let _ = replace_file(disk, FILE, &notes.to_cbor());
+            return Ok(Notes::from_iter(notes));
         }
         read => read?,
     };

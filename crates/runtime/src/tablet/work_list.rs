@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Role, limits};
-use twinlaw_store::{Disk, Holding, read_file, replace_file};
+use twinlaw_store::{Disk, Holding, Loss, read_file, replace_file};
 
 const FILE: &str = "work-list";
 pub const WORK_LIST_PARTS_MAX: usize = 1_000_000;
@@ -18,7 +18,10 @@ pub(crate) fn holding(list: &WorkList) -> Holding {
 pub(crate) fn read(disk: &dyn Disk) -> Result<WorkList> {
     let bytes = match read_file(disk, FILE) {
         Err(error @ twinlaw_store::Error::DamagedFile(_)) => {
+            Loss::at("worklist", 0).record(disk)?;
             tracing::error!(%error, "this tablet follows nothing until it is given its work list again");
+            // If this fails, the next start records the loss again.
+            let _ = disk.remove(FILE);
             None
         }
         read => read?,

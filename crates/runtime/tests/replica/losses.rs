@@ -95,13 +95,43 @@ fn a_shelf_that_has_lost_the_first_of_its_files_says_so() {
 }
 
 #[test]
-fn notes_that_cannot_be_read_are_a_loss() {
+fn a_small_file_that_cannot_be_read_is_a_loss_until_that_is_accepted() {
+    for (file, place) in [("notes", "notes"), ("work-list", "worklist")] {
+        let site = Site::new();
+        let tablet = used_tablet(&site);
+        tablet.set_work_list(twinlaw_runtime::WorkList::All).unwrap();
+        tablet.disk.lose(file, 0..usize::MAX, false);
+        let tablet = site.restart(site.copy(&tablet));
+        assert_eq!(places(&tablet), [place]);
+        tablet.disk.remove(&Loss::at(place, 0).file).unwrap();
+        assert_eq!(places(&site.copy(&tablet)), [""; 0]);
+    }
+}
+
+#[test]
+fn a_look_names_an_index_that_it_had_to_make_again() {
     let site = Site::new();
-    let tablet = used_tablet(&site);
-    tablet.disk.lose("notes", 0..usize::MAX, false);
-    let tablet = site.copy(&tablet);
-    tablet.set_note("another", Some(&[])).unwrap();
-    assert_eq!(places(&site.restart(tablet)), ["notes"]);
+    let plant = site.node(twinlaw_history::Role::Plant, |options| options.store.checkpoint_bytes = 1);
+    site.accept(&plant, &[hold("P", "H")]);
+    while plant.store().needs_maintenance() {
+        plant.store().maintain().unwrap();
+    }
+    for (prefix, named) in [("index.checkpoint", "index.checkpoint"), ("index.segment", "index.*")] {
+        let disk = plant.disk.snapshot();
+        disk.open(&names(&disk, prefix)[0]).unwrap().truncate(9).unwrap();
+        let overlay = Arc::new(Overlay::new(Arc::new(disk)));
+        assert_eq!(open(&plant, overlay.clone()).unwrap().entries(), plant.entries());
+        assert_eq!(Vec::from_iter(overlay.mended()), [named]);
+    }
+}
+
+#[test]
+fn a_full_disk_has_room_for_the_record_of_a_loss_from_the_shelf() {
+    let tablet = used_tablet(&Site::new());
+    let disk = tablet.disk.snapshot();
+    scribble(&disk, "shelf");
+    disk.set_capacity(Some(0));
+    assert_eq!(places(&open(&tablet, Arc::new(disk)).unwrap()), ["shelf"]);
 }
 
 #[test]

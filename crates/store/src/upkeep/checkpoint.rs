@@ -77,7 +77,10 @@ impl Checkpoint {
     /// None if there is none that can be read. It comes with the number of its file of writers, if it has one.
     pub fn read(disk: &dyn Disk) -> Result<Option<(Checkpoint, Option<u64>)>> {
         let bytes = match read_file(disk, NAME) {
-            Err(Error::DamagedFile(_)) => None,
+            Err(Error::DamagedFile(_)) => {
+                disk.note_mended(NAME);
+                None
+            }
             bytes => bytes?,
         };
         let decode = |bytes: Vec<u8>| {

@@ -118,6 +118,8 @@ fn a_plant_that_has_lost_its_store_makes_no_backup_until_it_has_caught_up() {
     fs::remove_dir_all(site.path("lyon/store")).unwrap();
     let backup = || site.run("backup --data lyon --output backup");
     backup().fails(&["missing"]);
+    fs::create_dir(site.path("lyon/store")).unwrap();
+    assert_eq!(site.run("verify --data lyon").code, Some(3));
     let waiting = site.launch("lyon", "", &[]);
     backup().fails(&["has not caught up"]);
     drop(waiting);
