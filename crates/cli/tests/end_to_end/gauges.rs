@@ -61,7 +61,9 @@ fn a_recall_that_could_not_do_what_was_meant_says_so() {
         let both = json!({ "key": "d", "by": "ana", "steps": steps }).to_string();
         plant.call("POST", "/v1/orders", both).is_problem(400, "bad-input", &["recall first"]);
     }
-    plant.call("POST", "/v1/orders", order("twinlaw/recall/sweep/1", hold("P", "H"))).is_problem(400, "bad-input", &[]);
+    for key in ["twinlaw/recall/sweep/1", "twinlaw/recall/1"] {
+        plant.call("POST", "/v1/orders", order(key, hold("P", "H"))).is_problem(400, "bad-input", &[]);
+    }
     site.run("recalls --data bay").fails(&["ask a plant"]);
     drop(tablet);
 }

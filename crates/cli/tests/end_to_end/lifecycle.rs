@@ -103,3 +103,13 @@ fn a_replacement_founds_no_fleet_even_with_a_new_plant_whose_folder_was_copied()
         });
     }
 }
+
+#[test]
+fn an_enrolment_that_failed_makes_no_replacement_of_the_next() {
+    let site = Site::new();
+    site.write("file", "");
+    site.run("enrol fleet --role plant --name lyon --data file/lyon").fails(&["file"]);
+    let again = site.run("enrol fleet --role plant --name lyon --data lyon");
+    assert_eq!((again.code, &*again.stderr), (Some(0), ""));
+    site.serve("lyon", "");
+}

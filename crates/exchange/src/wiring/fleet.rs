@@ -22,6 +22,11 @@ impl Exchange {
         self.roster.name(id)
     }
 
+    /// Whether a plant of this name has been linked to the fleet, as far as this one has heard.
+    pub fn knows_plant_named(&self, name: &str) -> bool {
+        self.roster.members().iter().any(|member| member.name == name)
+    }
+
     /// Whether the list of plants that count would be the same after a restart.
     pub fn is_roster_durable(&self) -> bool {
         self.roster.is_durable()

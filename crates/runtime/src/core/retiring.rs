@@ -3,6 +3,7 @@
 use super::{Core, Reply};
 use crate::{Code, Error};
 use std::collections::BTreeSet;
+use twinlaw_history::Role;
 
 /// How long the answer waits for the list of plants to be saved.
 const SAVE_MS_MAX: u64 = 10_000;
@@ -13,6 +14,9 @@ pub(super) type Retirements = Vec<(u64, Reply<BTreeSet<String>>)>;
 impl Core {
     /// Stops counting the plants of these names, until one is linked again. It answers with those that still count.
     pub fn retire(&mut self, names: &[String], reply: Reply<BTreeSet<String>>) {
+        if self.replica.role() != Role::Plant {
+            return reply(Err(Error::new(Code::WrongRole, "a tablet counts no plants: retire one at another plant")));
+        }
         // A plant that is not ready may be waiting for the very plant that is retired.
         match self.exchange.retire(names) {
             Ok(()) => {

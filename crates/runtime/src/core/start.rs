@@ -109,7 +109,7 @@ impl Core {
             return Some("saving the list of plants".to_owned());
         }
         let unheard = self.unheard_plants().map(|reason| format!("{reason}. {REMEDY}"));
-        let absent = unheard.or_else(|| self.unknown_fleet());
+        let absent = unheard.or_else(|| self.unheard_named_keepers()).or_else(|| self.unknown_fleet());
         let absent = absent.map(|reason| self.exchange.with_dial_trouble(reason));
         absent.or_else(|| self.plants_in_reach()).or_else(|| self.recent_majority())
     }
@@ -230,6 +230,22 @@ impl Core {
         let enough = all_known && established >= needed;
         (!enough)
             .then(|| format!("waiting for {}, since too few plants can say what it may have lost", listed(unheard)))
+    }
+
+    /// A lost store has no list of keepers, and the plants that it hears may be from before its first.
+    fn unheard_named_keepers(&self) -> Option<String> {
+        if self.replica.provenance() != Provenance::Lost || !self.own_lists().is_empty() {
+            return None;
+        }
+        let own = self.replica.identity().enrolment().name();
+        let is_unknown = |name: &&String| *name != own && !self.exchange.knows_plant_named(name);
+        let unknown = Vec::from_iter(self.config.keepers.iter().filter(is_unknown));
+        (!unknown.is_empty()).then(|| {
+            format!(
+                "waiting for {}, which --keeper names. If there is no such plant, take that name out",
+                listed(unknown)
+            )
+        })
     }
 
     /// Others may have history that no keeper does.

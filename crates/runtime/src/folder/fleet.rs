@@ -19,6 +19,10 @@ pub struct FleetFolder {
     root: Identity,
 }
 
+fn check_name(name: &str) -> Result<(), FolderError> {
+    (1..=limits::NAME_BYTES).contains(&name.len()).then_some(()).ok_or(FolderError::Name)
+}
+
 impl FleetFolder {
     /// Founds a fleet. Its id follows from `key` alone.
     pub fn create(path: &Path, key: SecretKey) -> Result<FleetFolder, FolderError> {
@@ -56,9 +60,7 @@ impl FleetFolder {
 
     /// Enrols a public key, and remembers it under its name.
     pub fn enrol(&self, key: PublicKey, name: &str, role: Role) -> Result<Enrolment, FolderError> {
-        if !(1..=limits::NAME_BYTES).contains(&name.len()) {
-            return Err(FolderError::Name);
-        }
+        check_name(name)?;
         let enrolment = self.root.enrol(key, name, role)?;
         match files::write_hex(&self.folder_of(name).join(enrolment.id().to_string()), &enrolment.to_cbor()) {
             // The file's name is the hash of the enrolment, so this very one is there already.
@@ -69,9 +71,10 @@ impl FleetFolder {
 
     /// Enrols `key`, and makes a data folder for it.
     pub fn enrol_node(&self, data: &Path, key: SecretKey, name: &str, role: Role) -> Result<DataFolder, FolderError> {
-        DataFolder::require_vacant(data)?;
-        let enrolment = self.enrol(key.public(), name, role)?;
+        check_name(name)?;
+        // Before the name is taken, or the next try after a failure would count as a replacement.
         DataFolder::begin(data, &key)?;
+        let enrolment = self.enrol(key.public(), name, role)?;
         DataFolder::finish(data, &enrolment, self.is_first(name)?)
     }
 

@@ -66,7 +66,7 @@ impl WaitingOrder {
     /// For a client's order.
     pub(super) fn check_recalls(&self) -> Result<()> {
         let refuse = |code, detail: &str| Err(Error::new(code, detail));
-        if [Occasion::Sweep, Occasion::Release].iter().any(|it| self.order.key().starts_with(it.key_prefix())) {
+        if self.order.key().starts_with("twinlaw/recall/") {
             return refuse(Code::BadInput, "this key is of a form that is kept for the orders that plants write");
         }
         let text_bytes = self.order.steps().filter_map(|(_, step)| match &step.action {

@@ -161,3 +161,26 @@ fn a_sync_goes_on_to_the_next_peer_if_the_first_cannot_serve_it() {
     let pending = world.begin(tablet, |core, reply| core.sync(None, reply));
     assert_eq!(world.wait(pending).unwrap().peer, "p1");
 }
+
+#[test]
+fn a_wiped_plant_waits_for_the_keepers_that_it_is_given_though_a_straggler_knows_of_none() {
+    let mut world = World::new(1);
+    let first = world.enrol("p0", Role::Plant);
+    world.config(first).keepers = vec!["p2".to_owned(), "p3".to_owned()];
+    world.start(first).unwrap();
+    let straggler = world.add_plant("p1", &[first]);
+    world.run_until_quiet();
+    let image = world.backup(straggler);
+    ["p2", "p3"].into_iter().for_each(|name| _ = world.add_plant(name, &[first]));
+    world.run_until_quiet();
+    assert!(world.order(first, &hold("A")).unwrap().copies >= 2);
+    world.wipe(first);
+    world.restore(straggler, &image);
+    world.isolate(&[first, straggler]);
+    [first, straggler].into_iter().for_each(|plant| world.start(plant).unwrap());
+    world.run_for(60_000);
+    assert!(world.status(first).unwrap().waiting_for.is_some_and(|reason| reason.contains("p2, p3")));
+    world.heal();
+    assert!(world.run_until(20_000, |world| is_ready(world, first)));
+    assert_eq!(world.read(first, "A").unwrap()["status"], "held");
+}

@@ -71,3 +71,13 @@ fn a_retired_plants_order_is_not_shown_in_pieces_until_its_file_comes_or_an_oper
         assert_eq!((cycles(&world, west, "A"), world.read(west, "C").is_ok()), ("1".into(), has_file));
     }
 }
+
+#[test]
+fn a_tablet_refuses_to_retire_a_plant() {
+    let mut world = World::new(1);
+    let plant = world.add_plant("plant", &[]);
+    let tablet = world.add_tablet("tablet", &[plant]);
+    world.run_until_quiet();
+    let pending = world.begin(tablet, |core, reply| core.retire(&[], reply));
+    assert_eq!(world.wait(pending).unwrap_err().kind(), twinlaw_runtime::Code::WrongRole);
+}
