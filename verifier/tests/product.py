@@ -26,6 +26,8 @@ _CAVEATS = [
     r"piece of a lost shift or order, in (\d+) run",
     r"cites (\d+) photos?, and the file has (\d+)",
     r"exporter has been revoked",
+    r"(?s)\A.*(after) a revoked writer's last trusted seal",
+    r"(?s)\A.*(cannot show) when they were sealed",
     r"(\d+) entr\w+ in part \W(.*)\W, by '?([\w-]+)",
 ]
 

@@ -90,6 +90,19 @@ def test_a_revocation_that_names_branches_and_runs(
     assert ("2 entries in part 'A'" not in _remarks(twinlaw, sketch.to_bytes())) == trusted
 
 
+@pytest.mark.parametrize(("last", "says"), [([2, bytes(32)], "cannot show"), (None, "after")])
+def test_a_run_with_no_proof_is_called_later_only_if_no_seal_is_trusted(
+    twinlaw: Twinlaw, last: Tree | None, says: str
+) -> None:
+    sketch = Sketch()
+    for _ in range(2):
+        sketch.write(sketch.tablet, "A", [NOTE])
+    sketch.items[-2][3] = None
+    _revoke(sketch.draft, [(sketch.tablet, last)])
+    (remark,) = _remarks(twinlaw, sketch.to_bytes()).splitlines()
+    assert says in remark
+
+
 def test_an_entry_in_two_runs_counts_once(twinlaw: Twinlaw) -> None:
     sketch = Sketch()
     for tag in ("before the restore", "after it"):

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from enum import IntEnum
 
 from .format.exports import VERSIONS, Export
 from .format.fields import Id
@@ -71,12 +72,25 @@ def _photos(export: Export, state: State) -> Iterator[str]:
         yield f"it cites {photos}, and the file has {len(cited & export.photos)}"
 
 
-def _is_trusted(item: ForeignRun, revocation: Revocation) -> bool:
+class _Doubt(IntEnum):
+    NONE = 0
+    UNPROVEN = 1
+    LATER = 2
+
+
+_DOUBTS = {
+    _Doubt.LATER: "sealed after a revoked writer's last trusted seal",
+    _Doubt.UNPROVEN: "by a revoked writer, and the file cannot show when they were sealed",
+}
+
+
+def _doubt(item: ForeignRun, revocation: Revocation) -> _Doubt:
     if item.run.last.id in revocation.runs:
-        return True
+        return _Doubt.NONE
     if (seal := item.seal) is None:
-        return False
-    return seal.number < revocation.last_number or (seal.number, seal.id) in revocation.seals
+        return _Doubt.UNPROVEN if revocation.seals else _Doubt.LATER
+    is_named = (seal.number, seal.id) in revocation.seals
+    return _Doubt.NONE if is_named or seal.number < revocation.last_number else _Doubt.LATER
 
 
 def _revocations(export: Export) -> Iterator[str]:
@@ -85,17 +99,15 @@ def _revocations(export: Export) -> Iterator[str]:
         revoked.setdefault(revocation.writer, []).append(revocation)
     if export.statement.exporter.id in revoked:
         yield "the exporter has been revoked; ask another node for the export"
-    trusted, doubted = set[tuple[str, Id, Id]](), set[tuple[str, Id, Id]]()
+    doubts: dict[tuple[str, Id, Id], _Doubt] = {}
     for item in (item for item in export.runs if item.run.writer in revoked):
         run = item.run
-        is_trusted = all(_is_trusted(item, each) for each in revoked[run.writer])
-        (trusted if is_trusted else doubted).update(
-            (run.part, run.writer, e.id) for e in run.entries
-        )
-    # After a restore, an entry can be in two runs. One trusted seal over it is enough.
-    entries = doubted - trusted
-    counts = Counter((part, writer) for part, writer, _ in entries)
-    for (part, writer), count in sorted(counts.items()):
-        which = f"{_count(count, 'entry', 'entries')} in part {part!r}"
-        name = export.writers[writer].name
-        yield f"sealed after a revoked writer's last trusted seal: {which}, by {name!r}"
+        doubt = max(_doubt(item, each) for each in revoked[run.writer])
+        # After a restore, an entry can be in two runs. The better one counts.
+        for key in ((run.part, run.writer, entry.id) for entry in run.entries):
+            doubts[key] = min(doubt, doubts.get(key, doubt))
+    for doubt, words in _DOUBTS.items():
+        counts = Counter((part, writer) for (part, writer, _), it in doubts.items() if it == doubt)
+        for (part, writer), count in sorted(counts.items()):
+            which = f"{_count(count, 'entry', 'entries')} in part {part!r}"
+            yield f"{words}: {which}, by {export.writers[writer].name!r}"

@@ -31,15 +31,28 @@ pub(crate) struct Revocation {
     runs: BTreeSet<EntryId>,
 }
 
+/// Why a revoked writer's run is not known to be trusted. The greater is the worse.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Doubt {
+    /// It has no proof of its own, so the file cannot show when it was sealed.
+    Unproven,
+    /// It was sealed after the last trusted seal.
+    Later,
+}
+
 impl Revocation {
     fn new(trusted: Trusted) -> Revocation {
         Revocation { seals: trusted.seals().collect(), runs: trusted.loose_runs.into_iter().collect() }
     }
 
     /// `seal` is that of the run's own proof.
-    pub fn trusts(&self, run: &Run, seal: Option<Tip>) -> bool {
-        let is_earlier = |seal: Tip| self.seals.last().is_some_and(|last| seal.number < last.number);
-        self.runs.contains(&run.last().id) || seal.is_some_and(|seal| is_earlier(seal) || self.seals.contains(&seal))
+    pub fn doubt(&self, run: &Run, seal: Option<Tip>) -> Option<Doubt> {
+        match (seal, self.seals.last()) {
+            _ if self.runs.contains(&run.last().id) => None,
+            (Some(seal), Some(last)) if seal.number < last.number || self.seals.contains(&seal) => None,
+            (None, Some(_)) => Some(Doubt::Unproven),
+            _ => Some(Doubt::Later),
+        }
     }
 }
 

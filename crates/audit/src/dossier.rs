@@ -1,4 +1,4 @@
-use crate::contents::Contents;
+use crate::contents::{Contents, Doubt};
 use crate::file::Sections;
 use crate::lanes::{self, ProvenLane};
 use crate::sighting::Sightings;
@@ -140,28 +140,25 @@ impl Dossier {
         self.contents.writers[&writer].name()
     }
 
-    /// The entries that are only in runs past a revocation, each with its writer. After a restore, an entry can be in
-    /// two runs, and one trusted seal over it is enough.
-    pub(crate) fn untrusted_entries(&self, lane: &ProvenLane) -> BTreeMap<EntryId, WriterId> {
-        let runs = lane.lane.runs().iter().map(|held| &held.run).enumerate();
-        let of_revoked = runs.filter(|(_, run)| self.contents.revoked.contains_key(&run.writer()));
-        let (past, trusted): (Vec<_>, Vec<_>) =
-            of_revoked.partition(|(index, _)| self.is_past_revocation(lane, *index));
-        let entries = past.iter().flat_map(|(_, run)| run.entries().map(|(position, _)| (position.id, run.writer())));
-        let mut entries: BTreeMap<_, _> = entries.collect();
-        if !entries.is_empty() {
-            trusted
-                .iter()
-                .flat_map(|(_, run)| run.entries())
-                .for_each(|(position, _)| _ = entries.remove(&position.id));
+    /// The entries of revoked writers that are in no trusted run, each with its writer. After a restore, an entry can be
+    /// in two runs, and the better one counts.
+    pub(crate) fn untrusted_entries(&self, lane: &ProvenLane) -> BTreeMap<EntryId, (Doubt, WriterId)> {
+        let doubts = lane.lane.runs().iter().zip(&lane.seals).filter_map(|(held, seal)| {
+            let decrees = self.contents.revoked.get(&held.run.writer())?;
+            Some((decrees.iter().filter_map(|decree| decree.doubt(&held.run, *seal)).max(), &held.run))
+        });
+        let mut worst_first: Vec<_> = doubts.collect();
+        worst_first.sort_by_key(|(doubt, _)| std::cmp::Reverse(*doubt));
+        let mut entries = BTreeMap::new();
+        for (doubt, run) in worst_first {
+            let ids = run.entries().map(|(position, _)| position.id);
+            match doubt {
+                Some(doubt) => entries.extend(ids.map(|id| (id, (doubt, run.writer())))),
+                None if entries.is_empty() => break,
+                None => ids.for_each(|id| _ = entries.remove(&id)),
+            }
         }
         entries
-    }
-
-    /// Whether a run was sealed past its writer's last trusted seal, or has no proof of its own to show that it was not.
-    fn is_past_revocation(&self, lane: &ProvenLane, run: usize) -> bool {
-        let (seal, run) = (lane.seals[run], &lane.lane.runs()[run].run);
-        self.contents.revoked.get(&run.writer()).into_iter().flatten().any(|decree| !decree.trusts(run, seal))
     }
 }
 

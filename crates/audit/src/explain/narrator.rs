@@ -2,6 +2,7 @@
 
 use super::{LISTED_MAX, Report, entries, optional, time};
 use crate::View;
+use crate::contents::Doubt;
 use crate::sighting::Witnessed;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +13,7 @@ pub(super) struct Narrator<'a> {
     pub view: &'a View<'a>,
     pub reading: Value,
     first: Vec<Option<Witnessed>>,
-    untrusted: BTreeMap<EntryId, WriterId>,
+    untrusted: BTreeMap<EntryId, (Doubt, WriterId)>,
 }
 
 impl<'a> Narrator<'a> {
@@ -59,9 +60,11 @@ impl<'a> Narrator<'a> {
                 }
             });
         }
-        if self.untrusted.contains_key(&position.id) {
-            told += "\nsealed after its writer's last trusted seal";
-        }
+        told += match self.untrusted.get(&position.id) {
+            Some((Doubt::Later, _)) => "\nsealed after its writer's last trusted seal",
+            Some((Doubt::Unproven, _)) => "\nits writer is revoked, and the file cannot show when it was sealed",
+            None => "",
+        };
         told
     }
 

@@ -1,6 +1,7 @@
 //! What a replay trusted, what it checked, and what it cannot show.
 
 use super::{Report, counted, entry_count, time};
+use crate::contents::Doubt;
 use crate::{Dossier, View};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -112,15 +113,21 @@ impl Dossier {
                 "A receipt knew of {known} of the roots' seals, and the file has {carried}. It may lack a revocation."
             ));
         }
-        let mut untrusted = BTreeMap::<_, u64>::new();
+        let mut untrusted = BTreeMap::<_, BTreeMap<_, u64>>::new();
         for (part, lane) in &self.lanes {
-            for writer in self.untrusted_entries(lane).into_values() {
-                *untrusted.entry((self.name_of(writer), part)).or_default() += 1;
+            for (doubt, writer) in self.untrusted_entries(lane).into_values() {
+                *untrusted.entry(doubt).or_default().entry((self.name_of(writer), part)).or_default() += 1;
             }
         }
-        let told = untrusted.iter().map(|((writer, part), count)| {
-            format!("{} in part {part:?}, by {}", entry_count(*count), writer.escape_debug())
-        });
-        report.list("Sealed after a revoked writer's last trusted seal", untrusted.len() as u64, told);
+        for (doubt, counts) in untrusted.into_iter().rev() {
+            let told = counts.iter().map(|((writer, part), count)| {
+                format!("{} in part {part:?}, by {}", entry_count(*count), writer.escape_debug())
+            });
+            let title = match doubt {
+                Doubt::Later => "Sealed after a revoked writer's last trusted seal",
+                Doubt::Unproven => "By a revoked writer, and the file cannot show when they were sealed",
+            };
+            report.list(title, counts.len() as u64, told);
+        }
     }
 }
