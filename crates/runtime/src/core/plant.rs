@@ -175,6 +175,7 @@ impl Core {
         let now_ms = self.now.steady_ms;
         self.plant.wake_ms = None;
         self.advance_keepers();
+        self.stop_if_revoked();
         if !self.replica.is_ready() {
             return;
         }

@@ -15,12 +15,20 @@ impl Core {
         self.replica.store().snapshot().is_revoked(self.replica.identity().id())
     }
 
-    /// Voids what a revoked tablet measured after its last trusted seal, and holds what a revoked plant decided.
-    pub(super) fn look_for_revoked_entries(&mut self) {
+    /// A plant that holds its own revocation answers the orders that still wait, and decides none of them.
+    pub(super) fn stop_if_revoked(&mut self) {
         if self.plant.revocations_due && self.is_revoked() {
             self.replica.set_reason_to_wait(REVOKED.to_owned());
-            return self.replica.set_ready(false);
+            self.replica.set_ready(false);
+            (self.plant.releases, self.plant.joins) = Default::default();
+            for submitted in self.plant.queue.take_all() {
+                submitted.answer(Err(self.replica.require_ready().expect_err("it has just stopped being ready")));
+            }
         }
+    }
+
+    /// Voids what a revoked tablet measured after its last trusted seal, and holds what a revoked plant decided.
+    pub(super) fn look_for_revoked_entries(&mut self) {
         if self.plant.revoking
             || self.now.steady_ms < self.plant.rest_until_ms
             || !std::mem::take(&mut self.plant.revocations_due)

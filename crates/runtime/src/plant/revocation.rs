@@ -9,8 +9,9 @@ use crate::replica::possible_twins;
 use crate::{Code, Error, Replica, Result};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::entry::{Body, Entry, Patch};
+use twinlaw_history::entry::{Action, Body, Entry, Patch};
 use twinlaw_history::{Decree, EntryId, Item, Pack, Run, SealNumber, Tip, Trusted, WriterId};
+use twinlaw_laws::RECALLS;
 use twinlaw_store::{LoggedPack, Snapshot};
 
 /// Stands for the person and the token in these orders.
@@ -164,7 +165,7 @@ impl<'a> Trust<'a> {
 /// A run that is only `doubted` may have been sealed before a trusted seal. Its part is held, and nothing is voided.
 fn orders_about(run: &Run, trusted: u32, doubted: bool) -> Result<Vec<WaitingOrder>> {
     let (part, end) = (run.part(), run.last().id);
-    let (mut measurements, mut needs_hold) = (Vec::new(), false);
+    let (mut measurements, mut needs_hold, mut ended) = (Vec::new(), false, BTreeSet::new());
     for (position, entry) in run.entries().skip(trusted as usize) {
         match entry {
             Entry::Patch(Patch { body, .. }) => match body {
@@ -174,6 +175,10 @@ fn orders_about(run: &Run, trusted: u32, doubted: bool) -> Result<Vec<WaitingOrd
                 // A flag stops a release by itself, and nothing rests on a note.
                 Body::Flag(_) | Body::Note { .. } => {}
             },
+            Entry::Submission(order) => ended.extend(order.steps.iter().filter_map(|step| match &step.action {
+                Action::EndRecall { gauge, .. } => Some(gauge.clone()),
+                _ => None,
+            })),
             Entry::Receipt(receipt) => needs_hold |= receipt.rejection.is_none(),
             _ => {}
         }
@@ -182,12 +187,15 @@ fn orders_about(run: &Run, trusted: u32, doubted: bool) -> Result<Vec<WaitingOrd
     let text = format!("writer {} {sealed} entry {end} after its last trusted seal", run.writer());
     let void = json!({ "kind": "void", "part": part, "measurements": measurements, "text": text });
     let hold = json!({ "kind": "hold", "part": part, "ref": format!("revoked-{end:.12}"), "text": text });
-    let steps = match doubted {
-        true => vec![(needs_hold || !measurements.is_empty(), "doubt", hold)],
-        false => vec![(!measurements.is_empty(), "void", void), (needs_hold, "hold", hold)],
+    let recalls = ended.iter().map(|gauge| json!({ "kind": "recall", "gauge": gauge, "text": text }));
+    let orders = match doubted {
+        // A hold on that lane would stop nothing. An end cannot be taken back either, so its gauge is recalled anew.
+        _ if part == RECALLS && !ended.is_empty() => vec![(needs_hold, "recall", recalls.collect())],
+        true => vec![(needs_hold || !measurements.is_empty(), "doubt", vec![hold])],
+        false => vec![(!measurements.is_empty(), "void", vec![void]), (needs_hold, "hold", vec![hold])],
     };
-    let orders = steps.into_iter().filter(|(is_needed, ..)| *is_needed).map(|(_, kind, step)| {
-        let order = json!({ "key": format!("{AUTHORITY}/{kind}/{end}/{trusted}"), "by": AUTHORITY, "steps": [step] });
+    let orders = orders.into_iter().filter(|(is_needed, ..)| *is_needed).map(|(_, kind, steps)| {
+        let order = json!({ "key": format!("{AUTHORITY}/{kind}/{end}/{trusted}"), "by": AUTHORITY, "steps": steps });
         WaitingOrder::parse(order.to_string().as_bytes(), AUTHORITY)
     });
     orders.collect()

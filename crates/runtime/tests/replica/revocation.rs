@@ -158,3 +158,26 @@ fn a_damaged_pack_stops_the_voids_of_no_other() {
     assert_eq!(gists(&tick(&plant, found.orders)), ["accepted"; 2]);
     assert_eq!(["after it", "of another"].map(|part| counted(&plant, part)), [false; 2]);
 }
+
+#[test]
+fn a_gauge_whose_recall_a_revoked_plant_ended_is_recalled_anew() {
+    let site = Site::new();
+    let (plant, revoked, tablet) = (site.plant(), site.plant(), site.tablet());
+    let step = |kind: &str, gauge: &str| json!({ "kind": kind, "gauge": gauge, "text": "drift" });
+    site.accept(&plant, &[step("recall", "G"), revise("A"), revise("B")]);
+    send(&plant, &revoked);
+    site.accept(&revoked, &[step("end-recall", "G")]);
+    assert_eq!(gists(&tick(&revoked, vec![site.order(&[step("end-recall", "sound")])])), ["no-such-recall"]);
+    send(&revoked, &plant);
+    let writer = revoked.identity().id();
+    assert_eq!(gists(&tick(&plant, orders_after(&plant, writer, None))), ["accepted"]);
+    assert_eq!(ids(&orders_after(&plant, writer, None)), []);
+
+    tablet.set_work_list(WorkList::All).unwrap();
+    send(&plant, &tablet);
+    let by = |part: &str, gauge: &str| json!({ "kind": "measure", "part": part, "characteristic": "C1", "value": "1.5", "gauge": gauge });
+    record(&tablet, &[by("A", "G"), by("B", "sound")]);
+    send(&tablet, &plant);
+    let releases = tick(&plant, vec![site.order(&[release("A")]), site.order(&[release("B")])]);
+    assert_eq!(releases.iter().map(|it| gist(it) == "accepted").collect::<Vec<_>>(), [false, true]);
+}

@@ -281,6 +281,26 @@ fn a_tablet_that_knows_of_a_revocation_can_use_a_plant_that_does_not() {
 }
 
 #[test]
+fn an_order_that_waits_at_a_plant_is_refused_when_that_plant_learns_that_it_is_revoked() {
+    let mut world = World::new(1);
+    let plant = world.add_plant("revoked", &[]);
+    ["a", "b", "c"].into_iter().for_each(|name| _ = world.add_plant(name, &[plant]));
+    world.run_until_quiet();
+    let plan = json!({ "kind": "revise", "part": "A", "revision": "1", "characteristics": [] });
+    accept(&mut world, plant, "plan", &[plan]);
+    world.isolate(&[plant]);
+    let waiting = world.begin_order(plant, &order("release", &[json!({ "kind": "release", "part": "A" })]));
+    world.run_for(1_000);
+    assert!(waiting.poll().is_none());
+    let revoke = decree(world.root(), Decree::Revoke { writer: world.identity(plant).id(), last: None });
+    world.import(plant, &revoke).unwrap();
+    let entries = world.replica(plant).entries();
+    world.run_for(60_000);
+    assert!(waiting.poll().unwrap().unwrap_err().detail().contains("it is revoked"));
+    assert_eq!(world.replica(plant).entries(), entries);
+}
+
+#[test]
 fn a_client_cannot_take_the_key_of_a_revocations_order() {
     let (mut world, [plant, _]) = apart();
     let hold =

@@ -292,6 +292,12 @@ impl Queue {
         orders
     }
 
+    /// Every order but those that a job is warming.
+    pub fn take_all(&mut self) -> Vec<Submitted> {
+        let idle = self.entries.iter().filter(|(_, entry)| entry.stage != Stage::Warming);
+        Vec::from_iter(idle.map(|(ticket, _)| *ticket)).into_iter().map(|ticket| self.remove(ticket)).collect()
+    }
+
     /// The orders for one job to warm. [`Queue::on_warmed`] must follow, unless there are none.
     fn take_cold(&mut self) -> Vec<(Ticket, WaitingOrder)> {
         let mut orders = Vec::new();
