@@ -78,6 +78,8 @@ impl DataFolder {
                 copy_hashing(&self.path.join(&name), Some(&copy.path.join(&name)))?;
             }
         }
+        // This folder may be running on spare copies, which a backup does not take.
+        copy.identity().and(copy.api_token())?;
         let (names, mut files) = (walk(&copy.path, Path::new(""))?, BTreeMap::new());
         for name in &names {
             report("reading the copy", files.len() as u64, names.len() as u64);

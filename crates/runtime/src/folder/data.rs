@@ -1,9 +1,9 @@
 use super::FolderError;
 use super::copied::Births;
-use super::files::{self, ENROLMENT, KEY};
-use super::mark;
+use super::files::{self, API_TOKEN, ENROLMENT, KEY};
+use super::{mark, spare};
 use crate::{Options, Replica};
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,10 +16,9 @@ use twinlaw_store::{Disk, RealDisk};
 const LOCK_TRIES: u32 = 200;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
-const API_TOKEN: &str = "api-token";
 const STORE: &str = "store";
 
-/// One node's folder: `key`, `enrolment`, `api-token`, and its history under `store/`.
+/// One node's folder: `key`, `enrolment`, `api-token`, their copies under `spare/`, and its history under `store/`.
 #[derive(Debug, Clone)]
 pub struct DataFolder {
     pub(super) path: PathBuf,
@@ -120,6 +119,7 @@ impl DataFolder {
         let disk = Arc::new(RealDisk::open(&self.store_path())?);
         let births = Births::of(&self.store_path()).filter(|_| is_plant);
         let replica = self.replica_on(disk)?;
+        spare::keep(&self.path);
         let mark = mark::read(&self.path)?;
         replica.settle_provenance(mark)?;
         births.map_or(Ok(()), |births| births.distrust_if_new(&replica, mark == Some(Provenance::New)))?;
@@ -130,7 +130,7 @@ impl DataFolder {
     /// The owner's token, which may do everything.
     pub fn api_token(&self) -> Result<String, FolderError> {
         let path = self.path.join(API_TOKEN);
-        let token = fs::read_to_string(&path).map_err(FolderError::at(&path))?.trim().to_owned();
+        let token = String::from_utf8_lossy(&spare::read(&path)?).trim().to_owned();
         if token.len() < 16 { Err(FolderError::damaged(&path, "a token has at least 16 bytes")) } else { Ok(token) }
     }
 }

@@ -1,6 +1,6 @@
 //! Small private files that appear whole and durable, or not at all.
 
-use super::FolderError;
+use super::{FolderError, spare};
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -10,6 +10,7 @@ use twinlaw_history::{Enrolment, Identity, SecretKey};
 
 pub(super) const KEY: &str = "key";
 pub(super) const ENROLMENT: &str = "enrolment";
+pub(super) const API_TOKEN: &str = "api-token";
 const DRAFT_PREFIX: &str = ".draft-";
 
 /// Bytes from the operating system's secure source, for keys and tokens.
@@ -91,7 +92,7 @@ pub(super) fn write_hex(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
 }
 
 fn read_hex(path: &Path) -> Result<Vec<u8>, FolderError> {
-    let text = fs::read(path).map_err(FolderError::at(path))?;
+    let text = spare::read(path)?;
     // The decoder's own error would quote a byte of the file, which may be a key.
     hex::decode(text.trim_ascii()).map_err(|_| FolderError::damaged(path, "it is not hexadecimal"))
 }

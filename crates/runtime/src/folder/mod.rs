@@ -6,6 +6,7 @@ mod data;
 mod files;
 mod fleet;
 mod mark;
+mod spare;
 mod stopped;
 pub mod suffix_file;
 #[cfg(test)]

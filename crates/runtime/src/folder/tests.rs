@@ -141,3 +141,25 @@ fn a_successor_knows_the_past_and_starts_a_chain_of_its_own() {
     assert_eq!(next.enrolled("t").unwrap(), [lost]);
     next.enrol(key(2).public(), "t", Role::Tablet).unwrap().check(fleet.id()).unwrap();
 }
+
+#[test]
+fn a_node_starts_though_the_sector_of_its_key_enrolment_or_token_is_lost() {
+    for name in ["key", "enrolment", "api-token"] {
+        let (scratch, fleet) = founded();
+        let data = fleet.enrol_node(&scratch.path().join("data"), key(1), "bay-1", Role::Tablet).unwrap();
+        let (file, token) = (data.path().join(name), data.api_token().unwrap());
+        let (sound, replica) = (std::fs::read(&file).unwrap(), data.open_replica().unwrap());
+        assert_eq!(data.path().join("spare").join(name).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        std::fs::write(&file, vec![0; sound.len()]).unwrap();
+        let backup = data.back_up(&replica, &scratch.path().join("backup"), &|_, _, _| {});
+        assert_eq!(backup.unwrap_err().kind(), Code::Damaged, "it could not be restored");
+        drop(replica);
+
+        let data = DataFolder::open(data.path()).unwrap();
+        assert_eq!(data.api_token().unwrap(), token);
+        data.open_replica().unwrap();
+        assert_eq!(std::fs::read(&file).unwrap(), sound);
+        std::fs::remove_file(&file).unwrap();
+        assert!(data.identity().and(data.api_token()).is_err(), "a file that was removed stays so");
+    }
+}

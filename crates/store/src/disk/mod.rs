@@ -12,7 +12,8 @@ pub use overlay::Overlay;
 pub use real::RealDisk;
 pub use small::{read_file, replace_file};
 pub(crate) use temporary::{Temporaries, Temporary};
-pub(crate) use unreadable::{PAGE_BYTES, is_unreadable, read_or_zeros};
+pub use unreadable::is_unreadable;
+pub(crate) use unreadable::{PAGE_BYTES, read_or_zeros};
 
 use bytes::Bytes;
 use std::io;

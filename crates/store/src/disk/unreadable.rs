@@ -8,7 +8,8 @@ const SECTOR_BYTES: u64 = 512;
 /// The most that one bad sector makes unreadable, since the system reads whole pages.
 pub(crate) const PAGE_BYTES: u64 = 4 << 10;
 
-pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+/// Whether this is how a disk reports a lost sector.
+pub fn is_unreadable(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
 }
 

@@ -1,0 +1,50 @@
+//! Second copies of the files without which a node cannot start. Each of those is one sector, and a tablet that lost its
+//! key could never deliver what it holds.
+
+use super::FolderError;
+use super::files::{self, API_TOKEN, ENROLMENT, KEY, parent};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+const SPARE: &str = "spare";
+
+fn spare_of(path: &Path) -> PathBuf {
+    parent(path).join(SPARE).join(path.file_name().unwrap_or_default())
+}
+
+/// These files are text. One that is missing or has been edited is somebody's doing, and no copy overrules that.
+fn is_lost(read: &io::Result<Vec<u8>>) -> bool {
+    read.as_ref()
+        .map_or_else(twinlaw_store::is_unreadable, |bytes| bytes.contains(&0) || str::from_utf8(bytes).is_err())
+}
+
+/// The file's bytes, or those of its copy if the disk has lost them.
+pub(super) fn read(path: &Path) -> Result<Vec<u8>, FolderError> {
+    let read = fs::read(path);
+    if !is_lost(&read) {
+        return read.map_err(FolderError::at(path));
+    }
+    sound_copy(path).ok_or_else(|| FolderError::damaged(path, "the disk has lost it, and it has no spare copy"))
+}
+
+fn sound_copy(path: &Path) -> Option<Vec<u8>> {
+    Some(fs::read(spare_of(path))).filter(|read| !is_lost(read))?.ok()
+}
+
+/// Brings each copy up to date, or the file back from its copy. If that fails, the next start tries again.
+pub(super) fn keep(folder: &Path) {
+    for path in [KEY, ENROLMENT, API_TOKEN].map(|name| folder.join(name)) {
+        let read = fs::read(&path);
+        let kept = match (is_lost(&read), read, sound_copy(&path)) {
+            (true, _, Some(copy)) => {
+                tracing::warn!(file = %path.display(), "restoring a damaged file from its spare copy");
+                files::write_over(&path, &copy)
+            }
+            (false, Ok(bytes), copy) if copy.as_ref() != Some(&bytes) => files::write_over(&spare_of(&path), &bytes),
+            _ => Ok(()),
+        };
+        if let Err(error) = kept {
+            tracing::warn!(%error, "a file of this folder has no sound second copy");
+        }
+    }
+}
