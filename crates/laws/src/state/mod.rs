@@ -8,6 +8,7 @@ mod assessment;
 mod calls;
 mod collections;
 mod decisions;
+mod early;
 mod evidence;
 mod examiner;
 mod fold;

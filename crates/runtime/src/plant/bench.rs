@@ -58,6 +58,8 @@ struct OpenLane {
     deferred: Vec<Hash>,
     /// The deferred runs were not folded.
     is_unknown: bool,
+    /// They were, but only their missing causes could judge one of their values.
+    may_hide_a_failure: bool,
     /// Runs that the standings lack, since no order that opened the lane has looked at patches.
     unread: Vec<RunPlace>,
     /// The settled heads before this tick.
@@ -155,6 +157,7 @@ impl<'a> Bench<'a> {
                 let settled = lane.settled().clone();
                 Ok(OpenLane {
                     is_unknown: widest.is_none(),
+                    may_hide_a_failure: lane.may_hide_a_failure(),
                     widest: widest.unwrap_or_else(|| differs.then(|| settled.clone())),
                     unread: lane.unread().to_vec(),
                     heads: settled.heads(),
@@ -197,6 +200,13 @@ impl<'a> Bench<'a> {
             let agrees = match (&settled, widest) {
                 (Err(JudgeError::Lanes(_)), _) => true,
                 (_, Err(JudgeError::Lanes(error))) => return Err(error),
+                (Ok(ours), _)
+                    if ours.answer.is_accepted()
+                        && waiting.releases()
+                        && source.lanes().any(|lane| lane.may_hide_a_failure) =>
+                {
+                    false
+                }
                 // What may never be read stops only a release, and only if it may speak against it.
                 (ours, widest) if source.lanes().all(|lane| lane.is_stuck) => {
                     let releases = ours.as_ref().is_ok_and(|it| it.answer.is_accepted() && waiting.releases());

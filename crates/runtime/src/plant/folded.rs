@@ -90,6 +90,8 @@ pub(crate) struct FoldedLane {
     deferred: BTreeMap<Hash, Vec<Arc<Run>>>,
     /// With the deferred runs too, until either they or the lane change.
     widest: Option<Standing>,
+    /// One of those runs has a value that only its missing causes could judge.
+    may_hide_a_failure: bool,
     tablets_bytes: usize,
     /// Settled runs of tablets that are in neither standing yet. Only a caller that looks at no patch finds any.
     unread: Vec<RunPlace>,
@@ -262,6 +264,11 @@ impl FoldedLane {
         &self.settled
     }
 
+    /// Whether the last [`FoldedLane::widest`] may pass a deferred value that its missing causes would fail.
+    pub(super) fn may_hide_a_failure(&self) -> bool {
+        self.may_hide_a_failure && self.widest.is_some()
+    }
+
     /// The standing with the pending runs and those of `deferred`. It is none if they are too many, or one cites a plan
     /// that is not held, so that what they would change is not known.
     pub(super) fn widest(
@@ -305,6 +312,7 @@ impl FoldedLane {
                     widest.add(moment.replica, &LaneRun { run, held: logged.max(held), parents: Box::default() })?;
                 }
             }
+            self.may_hide_a_failure = self.deferred.values().flatten().any(|run| widest.state.may_hide_a_failure(run));
             self.widest = Some(widest);
         }
         Ok(self.widest.as_ref())

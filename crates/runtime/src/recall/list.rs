@@ -189,7 +189,9 @@ impl Moment<'_> {
             }
             let status = folded.status();
             let has_status = filter.statuses.is_empty() || filter.statuses.contains(&status);
-            if has_status && tag.is_none_or(|tag| folded.tags.contains(&tag)) {
+            // Every tablet holds the lane of recalls. It is no part, and is listed only if something is amiss there.
+            let is_part = part != twinlaw_laws::RECALLS || status != Status::InWork;
+            if is_part && has_status && tag.is_none_or(|tag| folded.tags.contains(&tag)) {
                 if status == Status::Released && folded.components > 0 {
                     fold_count += 1 + folded.components as usize;
                     assemblies.insert(part.clone());

@@ -250,3 +250,12 @@ fn uses_follow_both_sides_of_a_contest_and_end_in_a_cycle() {
     assert_eq!(above(&tablet), [at_plant[0], "left None ", "right None "]);
     assert_eq!(lyon.uses(&["blad".into()].into()).unwrap_err().code(), "no-such-part");
 }
+
+#[test]
+fn the_lane_of_recalls_is_not_listed_as_a_part() {
+    let site = Site::new();
+    let plant = site.plant();
+    site.accept(&plant, &[revise("A"), serde_json::json!({ "kind": "recall", "gauge": "G", "text": "dropped" })]);
+    let page = plant.parts(&Filter::default(), None, 10).unwrap();
+    assert_eq!(Vec::from_iter(page.parts.iter().map(|listed| &*listed.part)), ["A"]);
+}

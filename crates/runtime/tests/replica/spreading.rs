@@ -194,6 +194,30 @@ fn a_release_waits_for_a_failure_that_is_deferred() {
 }
 
 #[test]
+fn a_release_waits_for_a_deferred_value_that_only_its_missing_cause_could_judge() {
+    for (missing, verdict) in [("revision", "waiting"), ("target", "waiting"), ("count", "accepted")] {
+        let site = Site::new();
+        let (plant, _, tablet) = releasable(&site);
+        let other = site.plant();
+        send(&plant, &other);
+        if missing == "revision" {
+            site.accept(&other, &[revise("A")]);
+        }
+        fetch(&tablet, &other, &["A"]);
+        let first = record(&tablet, &[if missing == "target" { measure("A", "1.5") } else { count("A") }]);
+        tablet.seal(Vec::new()).unwrap();
+        let fix = serde_json::json!({ "kind": "correct", "part": "A", "target": first[0], "value": "9", "text": "t" });
+        record(&tablet, &[if missing == "target" { fix } else { measure("A", "1.9") }]);
+        let shift = verified(&plant, tablet.seal(Vec::new()).unwrap().unwrap().suffix.spool().clone());
+
+        let orders = vec![site.order(&[hold("A", "H"), lift("A", "H")]), site.order(&[release("A")])];
+        let answers =
+            plant.tick(TickInput { deferred: [shift].into_iter().collect(), ..input(orders) }).unwrap().answers;
+        assert_eq!(gists(&answers), ["accepted", verdict], "{missing}");
+    }
+}
+
+#[test]
 fn on_a_part_with_many_deferred_suffixes_only_a_hold_goes_ahead() {
     let site = Site::new();
     let (plant, _, tablet) = releasable(&site);
