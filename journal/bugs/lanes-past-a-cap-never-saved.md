@@ -16,3 +16,6 @@ tokens.
 
 **Also tried, or left.** Failing the sync at the old cap was considered. The next statement would have filled the cap with the same lanes, so the rest
 would never have come.
+
+The case later ran out of time, because adoption had come to take 8 MiB before compression at a time, and surveys all that is left after each
+batch. A batch is now up to 8 MiB after compression and 128 MiB before it.

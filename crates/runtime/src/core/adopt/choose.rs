@@ -8,8 +8,10 @@ use twinlaw_exchange::Orphans;
 use twinlaw_history::{EntryId, Item, Outline, Pack, Position, Run, Tip, WriterId, vouch};
 use twinlaw_store::{Missing, Outcome, Verified};
 
-/// One adoption takes no more bytes than this before compression, unless they cannot be adopted apart.
+/// One adoption takes no more bytes than these, after compression and before it, unless they cannot be adopted apart. All
+/// that is left is surveyed again after each, so they must not be small.
 const BATCH_BYTES: u64 = 8 << 20;
+const BATCH_RAW_BYTES: u64 = 128 << 20;
 
 type Suffixes = [Arc<Verified>];
 
@@ -86,16 +88,17 @@ impl<'a> Search<'a> {
     fn batches(&self, suffixes: &Suffixes) -> Result<Vec<Vec<Arc<Verified>>>> {
         let (knot, fleet) =
             (|suffix: &Arc<Verified>| self.orphans.knots[&suffix.id()], self.replica.identity().fleet());
-        let (mut sorted, mut batches, mut batch_bytes) = (suffixes.to_vec(), Vec::<Vec<_>>::new(), 0);
+        let (mut sorted, mut batches, mut batch_bytes) = (suffixes.to_vec(), Vec::<Vec<_>>::new(), (0, 0));
         sorted.sort_by_key(knot);
         for knot in sorted.chunk_by(|a, b| knot(a) == knot(b)) {
-            let size_bytes = knot.iter().map(|it| it.spool().raw_bytes(fleet)).sum::<Result<u64, _>>()?;
-            batch_bytes += size_bytes;
-            match batches.last_mut().filter(|_| batch_bytes <= BATCH_BYTES) {
+            let size_bytes = knot.iter().map(|it| it.size_bytes()).sum::<u64>();
+            let raw_bytes = knot.iter().map(|it| it.spool().raw_bytes(fleet)).sum::<Result<u64, _>>()?;
+            batch_bytes = (batch_bytes.0 + size_bytes, batch_bytes.1 + raw_bytes);
+            match batches.last_mut().filter(|_| batch_bytes.0 <= BATCH_BYTES && batch_bytes.1 <= BATCH_RAW_BYTES) {
                 Some(batch) => batch.extend_from_slice(knot),
                 None => {
                     batches.push(knot.to_vec());
-                    batch_bytes = size_bytes;
+                    batch_bytes = (size_bytes, raw_bytes);
                 }
             }
         }
