@@ -1,7 +1,8 @@
 """A plant that has lost two disks in turn must not answer without a hold that it acknowledged with copies.
 
 No --keeper is given, and no snapshot is used. A plant and its neighbour are a fleet, and the plant is backed up.
-1. While the neighbour is down, the plant is started with --start-alone. It takes 40 orders, and a third plant joins as its keeper.
+1. While the neighbour is down, the plant is started with --start-alone. It takes 40 orders, and a third plant joins in the
+   same way, as its keeper.
 2. The plant is restored from the backup while the third is down, so its chain forks. A fourth plant joins and becomes a keeper.
 3. While the neighbour is down again, the plant holds a part, with two copies. Nobody uses --start-alone from step 2 on.
 4. The plant loses its store. The fourth is down, and the neighbour and the third are back.
@@ -39,7 +40,7 @@ with _faults.fleet() as fleet:
     plant.start(options=["--start-alone"])
     if not CONTROL:
         take_orders()
-    third = fleet.enrol("plant").start(plant)
+    third = fleet.enrol("plant").start(plant, options=["--start-alone"])
     time.sleep(4)
     twin.converge([plant, third])
     third.kill()
