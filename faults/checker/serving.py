@@ -3,7 +3,7 @@
 import math
 
 from .evidence import Evidence, Verdict
-from .record import Call, Record
+from .record import Call, Json, Record
 
 IDLE_SYNC_BYTES = 4096
 IDLE_SYNC_ROUND_TRIPS = 6
@@ -91,10 +91,20 @@ def verified(evidence: Evidence, verdict: Verdict) -> None:
         verdict.broken(f"{call}: {call.lines[0][:500]}" if call else f"{name} was not verified")
 
 
+def may_lack_its_history(evidence: Evidence, backup: Json) -> bool:
+    """Whether the node is a plant that has been wiped or restored, and had answered nothing since."""
+    node, life = backup["node"], evidence.record.life_at(backup["node"], backup["began"])
+    if node not in evidence.record.plants or life == 0:
+        return False
+    return not any(each == life and answered < backup["began"] for _, answered, each in evidence.trouble.served[node])
+
+
 def backups(evidence: Evidence, verdict: Verdict) -> None:
-    """P8: a running node can always be backed up, and each backup restores."""
+    """P8: a running node can be backed up unless it has lost a disk and is still catching up. Each backup restores."""
     for event in evidence.record.events["command"]:
-        if event["verb"] in BACKUP_VERBS and not verdict.holds(event["code"] == 0):
+        is_early = event["verb"] == "backup" and "(catching-up)" in event["output"]
+        is_right = event["code"] == 0 or (is_early and may_lack_its_history(evidence, event))
+        if event["verb"] in BACKUP_VERBS and not verdict.holds(is_right):
             verdict.broken(f"`twinlaw {event['verb']}` failed at {event['node']}, {event['t']:.3f}: {event['output']}")
 
 

@@ -11,6 +11,7 @@ from .host import Host
 from .node import Node
 from .proxies import Cut
 
+BACKUP_TRIES = 20
 CUTS = ("reset", "silent", "one-way", "slow")
 KINDS = ("kill", "pause", "wipe", "restore", "unindex", "flip", "blackout", "neighbour", *CUTS)
 STOP_SHARE = 0.2
@@ -123,8 +124,13 @@ class Injector:
     def _restore(self, node: Node, age_s: float) -> None:
         backup = self._host.places.data / f"{node.name}.backup"
         shutil.rmtree(backup, ignore_errors=True)
-        began = time.time()
-        if not node.command("backup", "--output", str(backup)):
+        # A plant that has just lost its disk makes no backup until it has caught up.
+        for _ in range(BACKUP_TRIES):
+            began = time.time()
+            if node.command("backup", "--output", str(backup)):
+                break
+            time.sleep(0.5)
+        else:
             return
         time.sleep(age_s)
         node.kill()

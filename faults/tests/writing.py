@@ -123,6 +123,35 @@ def a_backup_does_not_restore(story: Story, wrong: bool) -> None:
     story.event("command", node="t0", verb="restore", code=int(wrong), output="")
 
 
+def refuse_backup(story: Story, cause: str) -> None:
+    story.event("command", node="p1", verb="backup", began=story.now, code=1, output=f"error: ({cause})")
+
+
+@breaks("backups")
+def a_plant_that_has_kept_its_disk_refuses_a_backup(story: Story, wrong: bool) -> None:
+    story.settle()
+    if not wrong:
+        story.destroy("p1")
+    refuse_backup(story, "catching-up")
+
+
+@breaks("backups")
+def a_wiped_plant_that_has_caught_up_refuses_a_backup(story: Story, wrong: bool) -> None:
+    story.settle()
+    story.destroy("p1")
+    if wrong:
+        story.settle()
+        story.read("p1")
+    refuse_backup(story, "catching-up")
+
+
+@breaks("backups")
+def a_wiped_plant_fails_a_backup_for_another_cause(story: Story, wrong: bool) -> None:
+    story.settle()
+    story.destroy("p1")
+    refuse_backup(story, "storage" if wrong else "catching-up")
+
+
 @breaks("keepers")
 def slow_keepers_cost_a_copy(story: Story, wrong: bool) -> None:
     story.settle()

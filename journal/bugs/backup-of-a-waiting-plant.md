@@ -9,3 +9,6 @@ The tester `operator`, a model, found it. A wiped plant that waited for its peer
 **Test.** `stopped::a_plant_that_has_lost_its_store_makes_no_backup_until_it_has_caught_up`.
 
 **Cost and notes.** A stopped copy that has never caught up can still be backed up, and gives what it was made from.
+
+The fault runs then failed, since they demanded that every backup of a running node succeed, which is this bug. Their check now allows that one refusal, at a plant that was wiped or
+restored and has answered nothing since. The runner tries the backup again, so that its restore still happens.
