@@ -9,7 +9,7 @@ use regex::Regex;
 use crate::report::{or_ignore, quoted};
 use crate::table::{self, Field};
 use crate::words::{self, Verdict, listed};
-use crate::{callout, number, remarks};
+use crate::{callout, number, remarks, trouble};
 
 /// Unless its label is understood, text with one of these words may bear on the results.
 const BEARING: &str = "tol tolerance tolerances limit limits unit units inch inches mm µm um microns thou metric \
@@ -18,17 +18,36 @@ const BEARING: &str = "tol tolerance tolerances limit limits unit units inch inc
 const NUMBERED: &str = "gauge gauges gage gages instrument equipment tool cmm part piece pn date";
 const DENIALS: &str = "no not non never bad false nicht nein";
 
-/// As in `gauge G-7` and `gage no. 1042`, but not `pin gauge 0.25`.
+/// As in `gauge G-7`, `gage no. 12` and `measured with G-7`, but not `pin gauge 0.25`.
 static GAUGE_CODE: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?i)\b(?:gauge|gage)\b[\s:#]*(?:(?:id|no|nr)\b[\s.:]*)?([a-z]+-?[0-9][a-z0-9-]*|[0-9]{3,})(?:$|[\s;)]|[.,](?:$|\s))";
-    Regex::new(pattern).expect("the pattern is fixed")
+    let kind =
+        r"\b(?:gauges?|gages?|mic|micrometer|call?ipers?|instrument|indicator|tester|equipment|prüfmittel|messmittel)";
+    let verb =
+        r"(?:measured|checked|inspected|gauged|gaged|tested|verified)\s+(?:with|using|on\s+cmm)(?:\s+\p{L}+){0,2}?";
+    let code = r"[a-z]+(?:[-_][a-z]+)*[-_]?[0-9][a-z0-9-]*|[0-9]{3,}[a-z0-9-]*";
+    let numbered = r"\s*(?:#|(?:id|no|nr|sn|s/n)\b)[\s.:=#]*([0-9]+)";
+    let gap = r#"[\s:=#("'-]*(?:(?:id|no|nr|sn|s/n|used|is|was)\b[\s.:=]*)?"#;
+    let end = r#"(?:$|[;)/"']|\s+(?<after>[\p{L}]*)|[.,](?:$|\s))"#;
+    Regex::new(&format!(r"(?i)(?:{kind}|{verb})\b(?:{gap}({code})|{numbered}){end}")).expect("the pattern is fixed")
+});
+/// A thread, a fit or a length, as in `plug gauge M8-6H`.
+static SIZE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^(?:M[0-9]{1,2}(?:x[0-9]+)?(?:-[0-9][GHgh])?|[Hh][0-9]{1,2}|[0-9-]+mm)$")
+        .expect("the pattern is fixed")
 });
 
-/// Refuses a remark that names a gauge which is not among `gauges`, since its recall would miss the part.
-pub(crate) fn check_gauge_in(text: &str, gauges: &[&str]) -> Result<(), String> {
-    match GAUGE_CODE.captures_iter(text).find(|found| !gauges.iter().any(|gauge| gauge.contains(&found[1]))) {
-        Some(found) => {
-            Err(format!("a remark names the gauge {}; state it as a gauge; {}", quoted(&found[1]), or_ignore(text)))
+/// Refuses a text that names a gauge which is not among `gauges`, since its recall would miss the part.
+/// `name` is what `--ignore` calls it.
+pub(crate) fn check_gauge_in(name: &str, text: &str, gauges: &[&str]) -> Result<(), String> {
+    let codes = GAUGE_CODE.captures_iter(text).filter_map(|found| {
+        let code = found.get(1).or(found.get(2))?.as_str();
+        let unit = found.name("after").map(|after| after.as_str()).filter(|&after| after != "in").and_then(words::unit);
+        let is_of_a_method = words::split(&found[0]).iter().any(|word| listed("program routine procedure plan", word));
+        (unit.is_none() && !is_of_a_method && !SIZE.is_match(code)).then_some(code)
+    });
+    match { codes }.find(|code| !gauges.iter().any(|gauge| words::has_name(gauge, code))) {
+        Some(code) => {
+            Err(format!("a remark names the gauge {}; state it as a gauge; {}", quoted(code), or_ignore(name)))
         }
         None => Ok(()),
     }
@@ -48,7 +67,7 @@ pub(crate) fn check_general_remark(text: &str) -> Result<(), String> {
             or_ignore(text)
         ));
     }
-    check_gauge_in(text, &[])
+    Ok(())
 }
 
 /// Unlike `F`, `no go` or `rework`, such a text is never the name of a zone, a check or an operation.
@@ -56,32 +75,54 @@ pub(crate) fn is_a_fail(text: &str) -> bool {
     words::verdict(text) == Some(Verdict::Fail) && !listed("f nogo rework", &words::split(text).concat())
 }
 
-/// For a field that is known not to matter. `name` is what `--ignore` calls it.
-pub(crate) fn check_harmless(name: &str, text: &str) -> Result<(), String> {
-    if is_a_fail(text) || words::condemns(text) || remarks::reports_trouble(text) {
+/// For a field that holds a name, such as a gauge's. `name` is what `--ignore` calls it.
+pub(crate) fn check_name(name: &str, text: &str) -> Result<(), String> {
+    if trouble::condemns(text) {
         return Err(format!("{name} holds {}, which may be a verdict; {}", quoted(text), or_ignore(name)));
     }
     Ok(())
 }
 
-/// Whether the text has a code or a number that is not that of a document, as `Micrometer 1042` has.
+/// For a field that is known not to matter.
+pub(crate) fn check_harmless(name: &str, text: &str) -> Result<(), String> {
+    check_name(name, text)?;
+    check_gauge_in(name, text, &[])?;
+    match remarks::any_value(text) {
+        Some(value) => Err(format!("{name} gives the value {value}, which is not recorded; {}", or_ignore(name))),
+        None => Ok(()),
+    }
+}
+
+/// Whether the text has a code or a number that is not that of a document, as `per WI-12 with Micrometer 1042` has.
 pub(crate) fn has_a_code(text: &str) -> bool {
-    let words = words::split(text);
-    let mut uncited = words.iter().take_while(|word| !listed(callout::CITATIONS, word));
-    uncited.any(|word| word.contains(char::is_numeric))
+    text.split([',', ';']).any(|clause| {
+        let (mut is_cited, mut has_number) = (false, false);
+        clause.split_whitespace().any(|token| {
+            let word = words::split(token).into_iter().next().unwrap_or_default();
+            if word != "no" && listed(callout::CITATIONS, &word) {
+                (is_cited, has_number) = (true, false);
+            } else if token.contains(char::is_numeric) {
+                has_number = true;
+                return !is_cited;
+            } else if has_number && word.len() > 1 || listed("with using", &word) {
+                is_cited = false;
+            }
+            false
+        })
+    })
 }
 
 /// For a field whose label the shop has chosen, as a QIF attribute's. Its text must be searched as a remark too.
 pub(crate) fn check_own(name: &str, label: &str, text: &str) -> Result<(), String> {
     let may_matter = match table::field_of_label(label) {
-        _ if words::is_nothing(text) || words::tells_of_trouble(text) => false,
+        _ if words::is_nothing(text) || trouble::is_adverse(text) => false,
         Some(Field::Other | Field::By | Field::Piece | Field::Remark) => is_a_fail(text),
         Some(field) if table::VERDICTS.contains(&field) => {
             !table::read_verdict(field, text).is_ok_and(|verdict| verdict != Some(Verdict::Fail))
         }
         Some(_) => true,
         None => {
-            let is_about_trouble = words::tells_of_trouble(label) && words::verdict(text).is_none();
+            let is_about_trouble = trouble::is_adverse(label) && words::verdict(text).is_none();
             text.contains(char::is_numeric) || is_about_trouble || is_a_fail(text) || table::yes_or_no(text).is_some()
         }
     };
@@ -117,7 +158,7 @@ pub(crate) fn check_title(text: &str, may_be_a_name: bool) -> Result<(), String>
         && table::yes_or_no(text).is_none();
     let is_mute = !text.contains(char::is_alphanumeric);
     let may_bear = text.contains('±') || has(BEARING) || has(NUMBERED) && text.contains(char::is_numeric);
-    if !words::tells_of_trouble(text) && (may_bear || !(is_title || is_mute || may_be_a_name)) {
+    if !words::is_keyed_trouble(text) && (may_bear || !(is_title || is_mute || may_be_a_name)) {
         let fix = "write it as a label and a value, such as Serial:, Gauge:, Date: or Unit:";
         return Err(format!("{} may bear on the results; {fix}; {}", quoted(text), or_ignore(text)));
     }

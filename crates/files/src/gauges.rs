@@ -5,7 +5,6 @@ use crate::{GaugeList, Options, words};
 
 /// The most gauges that one value may rest on.
 pub(crate) const GAUGES_MAX: usize = 32;
-const DITTOS: &str = "\" '' “ ” „ 〃 ″ ditto do. same dito dto.";
 
 fn pieces(text: &str) -> impl Iterator<Item = &str> {
     let pieces = text.split([',', ';', '&', '+']).flat_map(|piece| piece.split(" / "));
@@ -28,8 +27,15 @@ fn as_list(text: &str) -> Vec<&str> {
         |piece: &str| words::unit(piece.trim_start_matches(|c: char| !c.is_alphabetic() && c != '"')).is_some();
     let pieces = pieces(text).flat_map(|piece| piece.split(['\n', '|'])).map(str::trim);
     let names = pieces.filter(|piece| !piece.is_empty() && !is_size(piece)).flat_map(|piece| {
-        let tokens: Vec<_> = piece.split([' ', '\t', '/']).filter(|token| !token.is_empty()).collect();
-        let codes = tokens.iter().filter(|token| token.starts_with(char::is_alphabetic) && has_digit(token));
+        let tokens: Vec<_> = piece.split([' ', '\t', '/', '\\', '(', ')']).filter(|token| !token.is_empty()).collect();
+        let is_code = |&(at, token): &(usize, &&str)| {
+            let token = token.trim_matches(|c: char| !c.is_alphanumeric() && c != '"');
+            let is_a_measure =
+                token.contains('.') || is_size(token) || tokens.get(at + 1).is_some_and(|it| words::unit(it).is_some());
+            let is_a_number = token.chars().take_while(char::is_ascii_digit).count() >= token.len().clamp(2, 3);
+            token.starts_with(char::is_alphabetic) && has_digit(token) || is_a_number && !is_a_measure
+        };
+        let codes = tokens.iter().enumerate().filter(is_code);
         let is_list = codes.count() > 1 || tokens.iter().all(|token| has_digit(token));
         if is_list { tokens.into_iter().filter(|token| has_digit(token)).collect() } else { vec![piece] }
     });
@@ -40,7 +46,7 @@ fn as_list(text: &str) -> Vec<&str> {
 pub(crate) fn all<'a>(texts: &[&'a str], options: &Options) -> Result<Vec<&'a str>, String> {
     let mut gauges = Vec::new();
     for &text in texts {
-        if words::listed(DITTOS, &text.to_lowercase()) {
+        if words::is_ditto(text) || text.to_lowercase().starts_with("see ") {
             return Err(format!("the gauge {} stands for another one; write its name", quoted(text)));
         }
         let listed = if options.gauge_list == Some(GaugeList::One) { vec![text] } else { plain_list(text) };

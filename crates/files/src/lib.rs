@@ -23,8 +23,10 @@ mod sheet;
 mod table;
 mod text;
 mod time;
+mod trouble;
 mod words;
 
+pub use earlier::Comparison;
 pub use form3::{Assembly, form3};
 pub use options::{
     BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,

@@ -43,7 +43,13 @@ pub struct Options {
 
 impl Options {
     pub(crate) fn ignores(&self, name: &str) -> bool {
-        self.ignore.iter().any(|ignored| ignored.trim().to_lowercase() == name.trim().to_lowercase())
+        // A refusal shows only the start of a long text, with its control characters escaped.
+        let is_shown_as = |ignored: &str| quoted(name.trim()).trim_end_matches('.') == format!("\"{ignored}\"");
+        self.ignore.iter().any(|ignored| {
+            ignored.trim().to_lowercase() == name.trim().to_lowercase()
+                || is_shown_as(ignored)
+                || is_shown_as(&ignored.replace('"', "\\\""))
+        })
     }
 
     /// The gauge of a value that names none, below a value that names `above`.

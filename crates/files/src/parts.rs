@@ -40,11 +40,28 @@ fn before_serial<'a>(name: &'a str, serial: &str) -> Option<&'a str> {
         .filter(|rest| !runs_on(rest, char::is_numeric) && !runs_on(rest, char::is_alphabetic) && !is_within(rest))
 }
 
+/// The `PN-4821-` of `PN-4821-SN-7`.
+fn before_serial_mark(name: &str) -> Option<&str> {
+    let stem = &name[..name.to_ascii_lowercase().rfind("sn")?];
+    (stem.contains(char::is_numeric) && !stem.ends_with(char::is_alphabetic)).then_some(stem)
+}
+
+/// Whether the number stands in the name, and not within a longer one.
+fn holds_number(name: &str, number: &str) -> bool {
+    name.match_indices(number).any(|(at, _)| {
+        !name[..at].ends_with(char::is_numeric) && !name[at + number.len()..].starts_with(char::is_alphanumeric)
+    })
+}
+
 /// Whether the name has a part number, and not this one. `PN-4821/7` has `4821`, and `4821-12/7` has not.
 pub(crate) fn has_other_number(name: &str, serial: Option<&str>, number: &str) -> bool {
     let stem = match (serial.and_then(|serial| before_serial(name, serial)), name.rsplit_once('/')) {
         (Some(stem), _) if stem.contains(|c: char| c == '/' || c.is_numeric()) => stem,
         (None, Some(_)) => name,
+        (None, None) if number.contains(char::is_numeric) => match before_serial_mark(name) {
+            Some(stem) => stem,
+            None => return name.to_lowercase().starts_with("pn") && !holds_number(name, number),
+        },
         _ => return false,
     };
     let is_only = |text: &str, list| words::split(text).iter().all(|word| words::listed(list, word));

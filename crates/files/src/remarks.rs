@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use regex::Regex;
+use regex::{Captures, Regex};
 
 use crate::number::{self, Decimal, Limits};
 use crate::sheet::Measure;
@@ -71,7 +71,12 @@ pub(crate) fn demands_none(text: &str) -> bool {
 /// A measured value in a remark that the limits fail. With no limits, any but the recorded one, since a plan may fail it.
 pub(crate) fn other_value(text: &str, beside: Measure) -> Option<Decimal> {
     let text = text.to_lowercase().replace("re-", "re");
-    NUMBER.captures_iter(&text).find_map(|found| {
+    // The word after one number may be the word before the next, as in `hole 3 actual 2.5`.
+    let next = |last: &Captures| {
+        let word = last.name("after").filter(|after| listed(MEASURED, after.as_str().trim_start()));
+        NUMBER.captures_at(&text, word.map_or(last.get_match().end(), |word| word.start()))
+    };
+    std::iter::successors(NUMBER.captures(&text), next).find_map(|found| {
         let part = |name| found.name(name).map_or("", |it| it.as_str());
         let (word, digits, after) = (part("word"), part("number"), part("after").trim_start());
         let number = number::parse(&digits.replace(',', "."))?;
@@ -98,6 +103,12 @@ pub(crate) fn other_value(text: &str, beside: Measure) -> Option<Decimal> {
         };
         is_other.then_some(number)
     })
+}
+
+/// A measured value in a text that is about no one result, as in `C1 actual 10.5`.
+pub(crate) fn any_value(text: &str) -> Option<Decimal> {
+    let may_have = text.contains(['.', ',']) && text.contains(char::is_alphabetic);
+    may_have.then(|| other_value(text, Measure::default()))?.filter(|value| value.scale() > 0)
 }
 
 /// Whether a number is of the size of a limit, and so is likely about the same quantity.

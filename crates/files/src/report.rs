@@ -47,7 +47,7 @@ pub(crate) fn quoted(text: &str) -> String {
 
 /// The end of a refusal that `--ignore` settles.
 pub(crate) fn or_ignore(name: &str) -> String {
-    format!("if it does not matter, give --ignore {}", quoted(name.trim()))
+    format!("if it does not matter, give --ignore {}", quoted(name.trim()).trim_end_matches('.'))
 }
 
 #[derive(Default)]

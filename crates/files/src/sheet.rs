@@ -11,7 +11,7 @@ use crate::parts::Parts;
 use crate::report::{Warnings, quoted};
 use crate::time::{Times, When};
 use crate::words::{self, Verdict};
-use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, remarks, time};
+use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, remarks, time, trouble};
 
 /// The codes of the flags that a file can give rise to.
 pub(crate) const PART_FAILED: &str = "part-failed";
@@ -129,16 +129,17 @@ pub(crate) struct Sheet<'a> {
 
 impl<'a> Sheet<'a> {
     pub fn new(options: &'a Options, warnings: &'a mut Warnings) -> Self {
-        let (times, rows, keyed, latest, parts, repeats, measured, blanks) = Default::default();
-        let (is_keying, size_bytes) = (true, 0);
+        let (rows, keyed, latest, parts, repeats, measured, blanks) = Default::default();
+        let (times, is_keying, size_bytes) = (Times::in_order(options.date_order), true, 0);
         Self { options, warnings, times, rows, keyed, is_keying, latest, parts, repeats, measured, blanks, size_bytes }
     }
 
     /// Adds patches that the [key](crate::key) may not cover.
     pub fn keyed_if<T>(&mut self, is_keyed: bool, add: impl FnOnce(&mut Self) -> T) -> T {
-        self.is_keying = is_keyed;
+        let was_keying = self.is_keying;
+        self.is_keying &= is_keyed;
         let added = add(self);
-        self.is_keying = true;
+        self.is_keying = was_keying;
         added
     }
 
@@ -200,26 +201,35 @@ impl<'a> Sheet<'a> {
         self.measure(origin, Some(text), measure).map(drop)
     }
 
-    /// Flags free text that tells of trouble, which no value or verdict may show.
-    pub fn remark(&mut self, origin: Origin, characteristic: Option<&str>, text: &str) -> Result<(), Error> {
-        if !words::tells_of_trouble(text) {
-            return Ok(());
-        }
-        self.flag(origin, ADVERSE_REMARK, characteristic, &format!("the file remarks {}", quoted(text)))
+    /// Flags free text about a whole part that tells of trouble or gives a value. `gauges` are those that it may name.
+    pub fn remark(&mut self, origin: Origin, gauges: &[&str], text: &str) -> Result<(), Error> {
+        self.check_gauge_in(origin, text, gauges)?;
+        self.flag_remark(origin, None, text, remarks::any_value(text).is_some())
     }
 
     /// As [`Sheet::remark`], for text about one result. It may also give another value than the one that is recorded.
     pub fn remark_on(&mut self, origin: Origin, result: Measure, text: &str) -> Result<(), Error> {
-        if !self.options.ignores(text) {
-            asides::check_gauge_in(text, result.gauges).map_err(|cause| Error::at(origin.line, cause))?;
-        }
+        self.check_gauge_in(origin, text, result.gauges)?;
         match remarks::other_value(text, result).filter(|_| !result.fails()) {
             Some(value) => {
                 let text = format!("the file remarks {}, and {value} is not recorded", quoted(text));
                 self.flag(origin, ADVERSE_REMARK, Some(result.characteristic), &text)
             }
-            None => self.remark(origin, Some(result.characteristic), text),
+            None => self.flag_remark(origin, Some(result.characteristic), text, false),
         }
+    }
+
+    fn flag_remark(&mut self, origin: Origin, about: Option<&str>, text: &str, has_value: bool) -> Result<(), Error> {
+        if !has_value && !trouble::is_adverse(text) {
+            return Ok(());
+        }
+        let flagged = format!("the file remarks {}", quoted(text));
+        self.keyed_if(words::is_keyed_trouble(text), |sheet| sheet.flag(origin, ADVERSE_REMARK, about, &flagged))
+    }
+
+    fn check_gauge_in(&self, origin: Origin, text: &str, gauges: &[&str]) -> Result<(), Error> {
+        let checked = asides::check_gauge_in(text, text, gauges);
+        checked.or_else(|cause| if self.options.ignores(text) { Ok(()) } else { Err(Error::at(origin.line, cause)) })
     }
 
     /// Flags a result that its own description contradicts. One that fails is a finding already.
@@ -229,10 +239,21 @@ impl<'a> Sheet<'a> {
         result: Measure,
         descriptions: impl IntoIterator<Item = &'t str>,
     ) -> Result<(), Error> {
+        let descriptions = Vec::from_iter(descriptions);
+        for text in descriptions.iter().chain([&result.characteristic]) {
+            self.check_gauge_in(origin, text, result.gauges)?;
+        }
         // In `Missing teeth`, 0, the description names what was counted.
         let is_none = |value: Decimal| value.scale() == 0 && number::sign(value).is_eq();
         if result.fails() || result.value.is_some_and(is_none) {
             return Ok(());
+        }
+        let is_condemning = |text: &&&str| {
+            trouble::is_condemning_description(text) && !remarks::reports_trouble(text) && !asides::is_a_fail(text)
+        };
+        if let Some(text) = descriptions.iter().find(is_condemning) {
+            let text = format!("the file describes it as {}", quoted(text));
+            self.keyed_if(false, |sheet| sheet.flag(origin, ADVERSE_REMARK, Some(result.characteristic), &text))?;
         }
         let amount = result.value.filter(|&value| result.limits.is_open() && number::sign(value).is_ne());
         // In `Bore`, `no burrs`, 10.02, the value is of the bore. A bare whole number is a count.

@@ -12,7 +12,7 @@ use jiff::{SignedDuration, Timestamp};
 use regex::{Captures, Regex};
 
 use crate::report::{or_ignore, quoted};
-use crate::{DateOrder, Error, Options, UtcOffset};
+use crate::{DateOrder, Error, Options, UtcOffset, words};
 
 /// How far a measuring machine's clock may be ahead of this one.
 const CLOCK_LEAD_MAX: SignedDuration = SignedDuration::from_secs(60);
@@ -61,24 +61,27 @@ struct Written {
     /// Each day that it can mean, with the order of fields that gives it. `None` is the only order of its form.
     days: Vec<(Option<DateOrder>, Date)>,
     clock: Option<(Time, Option<Offset>)>,
+    /// With dots the day comes first, unless another date or `--date-order` says otherwise.
+    has_dots: bool,
 }
 
 impl Written {
-    fn parse(text: &str) -> Option<Self> {
+    fn parse(text: &str, given: Option<DateOrder>) -> Option<Self> {
         if let Some(found) = PACKED.captures(text) {
             let form = match (found.get(4), found.get(6)) {
                 (None, _) => "$1-$2-$3",
                 (_, None) => "$1-$2-$3 $4:$5$7",
                 _ => "$1-$2-$3 $4:$5:$6$7",
             };
-            return Self::parse(&PACKED.replace(text, form));
+            return Self::parse(&PACKED.replace(text, form), given);
         }
         let found = CLOCK.captures(text);
         let clock = found.as_ref().map_or(Some(None), |found| clock(found).map(Some))?;
         let rest = CLOCK.replace(text, " ");
         let rest = rest.trim();
-        let days = if rest.is_empty() { Vec::new() } else { Some(days(rest)?).filter(|days| !days.is_empty())? };
-        Some(Self { days, clock })
+        let days =
+            if rest.is_empty() { Vec::new() } else { Some(days(rest, given)?).filter(|days| !days.is_empty())? };
+        Some(Self { days, clock, has_dots: rest.contains('.') })
     }
 }
 
@@ -99,7 +102,7 @@ fn clock(found: &Captures) -> Option<(Time, Option<Offset>)> {
     Some((Time::new(hour, number("m")?, number("s")?, nanoseconds).ok()?, offset))
 }
 
-fn days(text: &str) -> Option<Vec<(Option<DateOrder>, Date)>> {
+fn days(text: &str, given: Option<DateOrder>) -> Option<Vec<(Option<DateOrder>, Date)>> {
     let is_weekday = |field: &str| {
         let names = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
         field.len() >= 3 && names.iter().any(|name| name.starts_with(&field.to_lowercase()))
@@ -120,10 +123,10 @@ fn days(text: &str) -> Option<Vec<(Option<DateOrder>, Date)>> {
     let is_name = |at: usize| fields[at].starts_with(char::is_alphabetic);
     let only = if is_name(0) {
         Some(DateOrder::MonthFirst)
-    } else if fields[0].len() == 4 {
+    } else if fields[0].len() == 4 || is_name(1) && fields[2].len() <= 2 && given == Some(DateOrder::YearFirst) {
         Some(DateOrder::YearFirst)
     } else {
-        (is_name(1) || text.contains('.')).then_some(DateOrder::DayFirst)
+        is_name(1).then_some(DateOrder::DayFirst)
     };
     let orders = [DateOrder::DayFirst, DateOrder::MonthFirst, DateOrder::YearFirst];
     Some(match only {
@@ -134,6 +137,10 @@ fn days(text: &str) -> Option<Vec<(Option<DateOrder>, Date)>> {
 
 /// A time's text, after the name by which `--ignore` leaves it out.
 pub(crate) type Stated<'a> = (&'a str, &'a str);
+
+fn is_an_end(name: &str) -> bool {
+    words::listed("k1205 k2412 k2437 inspectionend endtime enddate", &words::split(name).concat())
+}
 
 /// The place in [`Times`] of what a file says of one value's time.
 #[derive(Clone, Copy)]
@@ -155,6 +162,7 @@ pub(crate) struct Dated {
 /// All the times of one file. They are worked out together, since one date may show the order of another's fields.
 #[derive(Default)]
 pub(crate) struct Times {
+    given: Option<DateOrder>,
     claims: Vec<Claim>,
     by_text: HashMap<String, usize>,
     /// For each [`When`], its indexes into `claims`.
@@ -162,18 +170,25 @@ pub(crate) struct Times {
 }
 
 impl Times {
-    /// Takes the times that hold for a value, from its own to those of the whole file. The first that give a day stand.
+    pub fn in_order(given: Option<DateOrder>) -> Self {
+        Self { given, ..Self::default() }
+    }
+
+    /// Takes the times that hold for a value, from its own to those of the whole file. The first that give a day stand,
+    /// unless they say only when the inspection ended.
     pub fn add(&mut self, line: usize, levels: &[&[Stated]]) -> Result<Option<When>, Error> {
         let mut when = Vec::new();
         for level in levels {
             let has_clock = when.iter().any(|&at: &usize| self.claims[at].written.clock.is_some());
+            let mut has_start = false;
             for &stated in *level {
                 let at = self.claim(line, stated)?;
+                has_start |= !self.claims[at].written.days.is_empty() && !is_an_end(stated.0);
                 if !(when.contains(&at) || has_clock && self.claims[at].written.days.is_empty()) {
                     when.push(at);
                 }
             }
-            if when.iter().any(|&at| !self.claims[at].written.days.is_empty()) {
+            if has_start {
                 break;
             }
         }
@@ -190,7 +205,7 @@ impl Times {
         if let Some(&at) = self.by_text.get(text) {
             return Ok(at);
         }
-        let written = Written::parse(text).ok_or_else(|| {
+        let written = Written::parse(text, self.given).ok_or_else(|| {
             let fix = "write it as 2026-03-02 07:05, and not as a spreadsheet's count of days";
             Error::at(line, format_args!("{} is not a date or a time; {fix}; {}", quoted(text), or_ignore(name)))
         })?;
@@ -213,7 +228,8 @@ impl Times {
         let days = self.claims.iter().map(|Claim { line, text, written, .. }| {
             let mut days = written.days.iter().filter(|day| day.0.is_none_or(|own| orders.contains(&own)));
             let first = days.next().map(|day| day.1);
-            if days.any(|other| Some(other.1) != first) {
+            let is_usual = written.has_dots && orders.contains(&DateOrder::DayFirst);
+            if !is_usual && days.any(|other| Some(other.1) != first) {
                 let fix = "give --date-order day-first, month-first or year-first";
                 return Err(Error::at(*line, format_args!("{} may be one of two days; {fix}", quoted(text))));
             }

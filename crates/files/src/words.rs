@@ -14,7 +14,7 @@ pub(crate) const TROUBLE: &str = "fail fails failed failure reject rejected rej 
     estimated skipped waiver concession unacceptable exceed exceeds exceeded leaks leaking leaked bent chipped pitted \
     rust rusty corroded fractured gouged warped deformed ausschuss nacharbeit gesperrt riss risse fehlerhaft beschädigt fissure fissuré rebut rebuté refusé bavure \
     défaut rechazado grieta scarto";
-const TROUBLE_PHRASES: [&str; 27] = [
+pub(crate) const TROUBLE_PHRASES: [&str; 27] = [
     "out of tol",
     "out of spec",
     "out of cal",
@@ -102,8 +102,8 @@ fn is_excused(words: &[String], at: usize) -> bool {
         || words.get(at + 1).is_some_and(|word| word == "free")
 }
 
-/// Whether a remark says that something is wrong with the part or with its inspection.
-pub(crate) fn tells_of_trouble(text: &str) -> bool {
+/// Whether the [key](crate::key) covers a remark's flag. [`is_adverse`](crate::trouble::is_adverse) finds more.
+pub(crate) fn is_keyed_trouble(text: &str) -> bool {
     let text = text.to_lowercase().replace("go/no", "").replace("n.i.o", "nio").replace("i.o.", "io");
     text.split([',', ';', '.', '\n']).map(split).any(|words| {
         let clause = format!(" {} ", words.join(" "));
@@ -112,12 +112,26 @@ pub(crate) fn tells_of_trouble(text: &str) -> bool {
     })
 }
 
-/// Whether the text condemns outright. Unlike `crack` or `repair`, its words are no part of a name.
-pub(crate) fn condemns(text: &str) -> bool {
+/// Whether `name` stands in the text, and not within a longer name. `G-7` is in `Mic G-7`, and not in `G-71`.
+pub(crate) fn has_name(text: &str, name: &str) -> bool {
+    let (text, name) = (text.to_lowercase(), name.to_lowercase());
+    let runs_on = |c: char| c.is_alphanumeric() || c == '-';
+    text.match_indices(&name)
+        .any(|(at, _)| !text[..at].ends_with(runs_on) && !text[at + name.len()..].starts_with(runs_on))
+}
+
+/// Whether the text stands for another cell's, as `"`, `-do-` and `same as above` do.
+pub(crate) fn is_ditto(text: &str) -> bool {
     let words = split(text);
-    let clause = format!(" {} ", words.join(" "));
-    words.iter().any(|word| listed("fail nok scrap reject expired overdue", word))
-        || TROUBLE_PHRASES.iter().any(|&phrase| phrase != "no go" && clause.contains(&format!(" {phrase}")))
+    let is_pointer = |word: &String| listed("above same ditto dito dto do idem previous prev before oben", word);
+    match &words[..] {
+        [] => text.contains(['"', '\'', '“', '”', '„', '〃', '″', '^', '↑', ',']),
+        [first, second, ..] if first == "same" && second == "as" => true,
+        _ => {
+            let is_filler = |word: &String| listed("as see like the row line gauge gage wie siehe", word);
+            words.iter().any(is_pointer) && words.iter().all(|word| is_pointer(word) || is_filler(word))
+        }
+    }
 }
 
 /// The usual spelling of a unit that is known.

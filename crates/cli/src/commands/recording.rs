@@ -9,7 +9,8 @@ use serde_json::json;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use twinlaw_files::{
-    Beside, BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
+    Beside, BlankGauge, BlankTolerance, Column, Comparison, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options,
+    UtcOffset,
 };
 use twinlaw_laws::{State, Warning};
 use ureq::http::Method;
@@ -131,24 +132,38 @@ impl Record {
             let request = node.request(Method::POST, "/v1/patches").header("Content-Type", "application/jsonl");
             node.run(key.into_iter().fold(request, |request, key| request.header("Idempotency-Key", key)), json_lines)
         };
+        let is_reused =
+            |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &Problem| it.code == "key-reused");
+        // An empty body saves no patch, and is refused if its key was ever used for any.
+        let try_key = |key: &String| save(Some(key), "")?.text().map(drop);
+        let mut compared = Comparison::default();
         let save_once = || {
-            // An empty body saves no patch, and is refused if its key was ever used for any.
-            let try_key = |key: &String| save(Some(key), "")?.text().map(drop);
             if once {
+                compared = patches.compare(|part| trail(&node, part))?;
                 patches.former_keys.iter().try_for_each(try_key)?;
-                if let Some(source) = patches.read_otherwise(|part| trail(&node, part))? {
-                    try_key(&patches.key)?;
-                    bail!(
-                        "these values seem to be already recorded, from {source}, by an earlier release or from a file \
-                         that has been edited since; nothing changed, and --again records them once more"
-                    );
+                if let Some(source) = &compared.earlier {
+                    match try_key(&patches.key) {
+                        Ok(()) => bail!(
+                            "these values seem to be already recorded, from {source}, by an earlier release or from a \
+                             file that has been edited since; nothing changed, and --again records them once more"
+                        ),
+                        Err(error) if is_reused(&error) => {}
+                        Err(error) => return Err(error),
+                    }
                 }
             }
             save(once.then_some(&patches.key), &patches.json_lines)
         };
         let answer = match progress::of_step("saving", save_once) {
-            // The key covers all but the file's name and how its times are read, so this is the same file.
-            Err(error) if error.downcast_ref().is_some_and(|problem: &Problem| problem.code == "key-reused") => {
+            // This is the same file, but another release or other options may have read it in another way.
+            Err(error) if is_reused(&error) => {
+                if let Some(source) = compared.missing {
+                    bail!(
+                        "this file is already recorded, but its part does not have {source} as it is read now; nothing \
+                         changed; --dry-run shows what is read, and --again records it beside what is there"
+                    );
+                }
+                output::warn(compared.redated.map(|source| format!("{source} is recorded with another time")));
                 let nothing_new = json!({ "ids": [], "warnings": [], "repeated": true });
                 return self.format.print(&nothing_new, |_| vec![ALREADY_RECORDED.into()]);
             }

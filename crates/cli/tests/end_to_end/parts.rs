@@ -92,7 +92,8 @@ fn a_file_counts_once_however_it_comes_and_whichever_release_loaded_it() {
     site.write("b.csv", file("Q").replace('\n', "\r\n"));
     let key = "file-0bf58c37ba0fcf398bca659d0f37b1b6bc8d2ca9d6925209b349d2dc5e990bfa";
     let headers = [("Authorization", &*format!("Bearer {}", tablet.token)), ("Idempotency-Key", key)];
-    tablet.call_with("POST", "/v1/patches", &headers, json_lines(&[measure("Q", "bore", "10.0")]).as_bytes()).json();
+    let saved = r#"{"kind":"measure","part":"Q","characteristic":"bore","value":"10.0","at":"2026-03-02T06:05:09Z","source":"b.csv:2"}"#;
+    tablet.call_with("POST", "/v1/patches", &headers, saved.as_bytes()).json();
     assert!(site.run("record --data bay-1 b.csv --utc-offset +01:00").ok().contains("already recorded"));
     assert_eq!(tablet.reading("Q")["entries"], 1);
 
@@ -105,6 +106,11 @@ fn a_file_counts_once_however_it_comes_and_whichever_release_loaded_it() {
         site.run("record --data bay-1 c.csv").fails(&["already recorded, from old.csv:2", "--again"]);
     }
     assert_eq!(site.run("record --data bay-1 c.csv --again").ok(), "saved 1 patch\n");
+
+    site.write("d.csv", "serial,characteristic,value,gauge\nS,bore,10.0,G-7\nT,bore,10.0,\n");
+    site.run("record --data bay-1 d.csv --blank-gauge none").ok();
+    site.run("record --data bay-1 d.csv --blank-gauge above").fails(&["does not have d.csv:3", "--again"]);
+    assert_eq!(tablet.reading("T")["entries"], 1);
 }
 
 #[test]

@@ -72,8 +72,7 @@ pub(super) struct File<'a> {
 /// Whether a field that is read holds free text which is not searched for trouble.
 fn is_no_remark(key: u16) -> bool {
     [
-        &PIECE[..],
-        &PART_GAUGE,
+        &PART_GAUGE[..],
         &CHARACTERISTIC_GAUGE,
         &[PART_SERIAL, INSPECTOR, SHORT_NAME, TOLERANCE_TEXT, TOLERANCE_WIDTH, SUBGROUP_SIZE, UNIT_NUMBER, GROUP_TYPE],
     ]
@@ -179,7 +178,8 @@ impl<'a> File<'a> {
                 return Err(format!("{} is not a known field; {}", keys::name(key), or_ignore(&keys::name(key))));
             }
             Some(Use::Harmless) => asides::check_harmless(&keys::name(key), field.text)?,
-            Some(Use::Read) if is_no_remark(key) => asides::check_harmless(&keys::name(key), field.text)?,
+            Some(Use::Read) if PIECE.contains(&key) => asides::check_harmless(&keys::name(key), field.text)?,
+            Some(Use::Read) if is_no_remark(key) => asides::check_name(&keys::name(key), field.text)?,
             _ => {}
         }
         match key {

@@ -18,7 +18,7 @@ use crate::report::{or_ignore, quoted};
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::text::filled;
 use crate::words::{self, Verdict};
-use crate::{Error, Options, asides, callout};
+use crate::{Error, Options, asides, callout, trouble};
 
 /// DFQ has no thousands separators, so a comma is a decimal mark.
 fn decimal(text: &str) -> Option<Decimal> {
@@ -64,11 +64,14 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         }
         let remarks = CHARACTERISTIC_REMARKS.into_iter().filter_map(|key| file.field(key, value.characteristic));
         for remark in remarks.filter(|remark| remarked.insert((value.characteristic, serial, remark.line))) {
-            sheet.remark(Origin { line: remark.line, ..origin }, Some(&characteristic.name), remark.text)?;
+            let add = |sheet: &mut Sheet| sheet.remark_on(Origin { line: remark.line, ..origin }, result, remark.text);
+            sheet.keyed_if(words::is_keyed_trouble(remark.text), add)?;
         }
         if pieces.insert((part, serial)) {
             for (place, remark) in (0..).zip(PART_REMARKS).filter_map(|(at, key)| Some((at, file.field(key, part)?))) {
-                let add = |sheet: &mut Sheet| sheet.remark(Origin { line: remark.line, ..origin }, None, remark.text);
+                let add = |sheet: &mut Sheet| {
+                    sheet.remark(Origin { line: remark.line, ..origin }, &trace.gauges, remark.text)
+                };
                 sheet.keyed_if(place < KEYED_PART_REMARKS, add)?;
             }
         }
@@ -87,7 +90,7 @@ fn check_remarks(file: &File) -> Result<(), Error> {
     for (key, index, Field { line, text }) in remarks {
         let name = keys::name(key);
         let is_taken_up = index == 0 || if key < 2000 { &parts } else { &measured }.contains(&index);
-        if words::tells_of_trouble(text) && !is_taken_up {
+        if trouble::is_adverse(text) && !is_taken_up {
             let cause = format!("{name} remarks {}, but there is no value to show of which piece", quoted(text));
             return Err(Error::at(line, format_args!("{cause}; {}", or_ignore(&name))));
         }
@@ -97,7 +100,7 @@ fn check_remarks(file: &File) -> Result<(), Error> {
         }
     }
     for value in file.values.iter().filter(|value| is_filler(value)) {
-        if let Some(text) = value.get(TEXT).filter(|text| words::tells_of_trouble(text)) {
+        if let Some(text) = value.get(TEXT).filter(|text| trouble::is_adverse(text)) {
             let cause = format!("a value that is marked as empty has the remark {}", quoted(text));
             return Err(Error::at(value.line, format_args!("{cause}; {}", or_ignore(&keys::name(TEXT)))));
         }

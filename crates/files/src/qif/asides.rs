@@ -3,7 +3,7 @@
 use super::document::Element;
 use super::schema;
 use crate::report::{or_ignore, quoted};
-use crate::{Error, Options, asides, words};
+use crate::{Error, Options, asides, trouble, words};
 
 /// The elements whose attributes are remarks, by the end of their tags.
 const REMARKED: [&str; 5] =
@@ -43,6 +43,10 @@ pub(super) fn check(root: Element, options: &Options) -> Result<(), Error> {
         let checked = match (tag, parent) {
             (_, "Attributes") if options.ignores(parent) => Ok(()),
             (_, "Attributes") => attribute(element, options),
+            (_, "Header") if tag != "Description" => harmless(element, options),
+            _ if parent.ends_with("Traceability") && schema::TRACEABILITY.is_harmless(tag) => {
+                harmless(element, options)
+            }
             ("Description", "Header") => unread(tag, element.text()),
             ("NotableEventId", "NotedEvent") => unread(tag, element.target()?.text_at("Description")),
             // Those of an inspection are remarks. These may have come from another file.
@@ -53,6 +57,43 @@ pub(super) fn check(root: Element, options: &Options) -> Result<(), Error> {
             _ => Ok(()),
         };
         checked.map_err(|cause| element.error(cause))?;
+    }
+    let others = ["PreInspectionTraceability", "MeasurementResources", "Product", "Features"];
+    for section in others.into_iter().filter(|tag| !options.ignores(tag)).flat_map(|tag| root.at(tag)) {
+        let is_searched =
+            |it: &Element| it.tag() == "Attributes" || it.parent().is_some_and(|it| it.tag() == others[0]);
+        for element in section.descendants().filter(is_searched).filter(|it| !options.ignores(it.tag())) {
+            harmless(element, options).map_err(|cause| element.error(cause))?;
+        }
+    }
+    Ok(())
+}
+
+/// Checks the attributes of a measured item, its nominal and its definition, which may stand in another file.
+pub(super) fn check_item(item: Element, options: &Options) -> Result<(), Error> {
+    let nominal = item.at("CharacteristicNominalId").map(Element::target).transpose()?;
+    let definition = nominal.and_then(|it| it.at("CharacteristicDefinitionId")).map(Element::target).transpose()?;
+    let owners = [Some(item), nominal, definition].into_iter().flatten().filter(|_| !options.ignores("Attributes"));
+    for element in owners.flat_map(|owner| owner.list("Attributes")) {
+        attribute(element, options).map_err(|cause| element.error(cause))?;
+    }
+    Ok(())
+}
+
+/// Searches each text in an element that is known not to matter.
+fn harmless(element: Element, options: &Options) -> Result<(), String> {
+    // This lists what may happen, and says nothing of what did.
+    if element.tag() == "NotableEvents" {
+        return Ok(());
+    }
+    for inner in [element].into_iter().chain(element.descendants()) {
+        let name = inner.attribute("name").unwrap_or(inner.tag());
+        let text = inner.text().or(inner.attribute("value")).filter(|_| !options.ignores(name));
+        match (name, text) {
+            ("ReasonForPartialInspection", _) => unread(name, text)?,
+            (_, Some(text)) => asides::check_harmless(name, text)?,
+            (_, None) => {}
+        }
     }
     Ok(())
 }
@@ -74,8 +115,11 @@ fn attribute(element: Element, options: &Options) -> Result<(), String> {
 
 /// For free text that is about no one part.
 fn unread(name: &str, text: Option<&str>) -> Result<(), String> {
-    match text.filter(|text| words::tells_of_trouble(text)) {
-        Some(text) => Err(format!("{} tells of trouble, but not of which part; {}", quoted(text), or_ignore(name))),
+    match text {
+        Some(text) if trouble::is_adverse(text) => {
+            Err(format!("{} tells of trouble, but not of which part; {}", quoted(text), or_ignore(name)))
+        }
+        Some(text) => asides::check_harmless(name, text),
         None => Ok(()),
     }
 }

@@ -153,7 +153,10 @@ impl<'a> Reader<'a, '_, '_> {
         let item = element.follow("CharacteristicItemId", "CharacteristicItem")?;
         let required = match self.requirements.entry(item.identity()) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(Requirement::of(item, self.options)?),
+            Entry::Vacant(new) => {
+                asides::check_item(item, self.options)?;
+                new.insert(Requirement::of(item, self.options)?)
+            }
         };
         Measurement { element, required, origin, trace, options: self.options }.record(self.sheet)?;
         self.coverage.add(item, required, element, origin)?;
@@ -186,5 +189,5 @@ fn flag_remarks(Remarks { origin, error, texts }: Remarks, sheet: &mut Sheet) ->
     if let Some(error) = error {
         sheet.flag(origin, UNCLEAR_STATUS, None, &format!("the inspection had the error {}", quoted(error)))?;
     }
-    texts.into_iter().try_for_each(|text| sheet.remark(origin, None, text))
+    texts.into_iter().try_for_each(|text| sheet.remark(origin, &[], text))
 }

@@ -118,11 +118,11 @@ pub(super) const COMPONENT: Children = Children {
 
 /// Of an inspection or of a component.
 pub(super) const TRACEABILITY: Children = Children {
-    read: "Attributes Errors NotedEvents NotedEventIds InspectionStart InspectionEnd ReportPreparationDate \
+    read: "Attributes Errors NotedEvents NotedEventIds InspectionStart InspectionEnd \
         InspectionOperator MeasurementDeviceIds",
     harmless: "InspectingOrganization CustomerOrganization SupplierCode PurchaseOrderNumber OrderNumber ReportNumber \
         InspectionScope InspectionMode PartialInspection NotableEvents NotableEventIds InspectionSoftwareItems \
-        InspectionProgram ReportPreparer ReportType SecurityClassification PlantLocation ReferencedQIFPlanInstance \
+        InspectionProgram ReportPreparer ReportPreparationDate ReportType SecurityClassification PlantLocation ReferencedQIFPlanInstance \
         ReferencedQIFPlan SampleNumber LotNumber ManufacturingProcessId FixtureId ProductEnvironments",
     for_the_machine: "",
 };
@@ -142,6 +142,10 @@ pub(super) const FEATURE: Children = Children {
 pub(super) const GROUP_STATUS: Children = Children { read: "Status GroupId", harmless: "", for_the_machine: "" };
 
 impl Children {
+    pub fn is_harmless(&self, tag: &str) -> bool {
+        words::listed(self.harmless, tag)
+    }
+
     /// Refuses a child that is unknown or repeated, and returns the first that only the machine can judge.
     pub fn check<'a>(&self, parent: Element<'a>, options: &Options) -> Result<Option<&'a str>, Error> {
         let (mut seen, mut for_the_machine) = (HashSet::new(), None);

@@ -78,7 +78,6 @@ impl<'a, 'o> Inspection<'a, 'o> {
             of(&Vec::from_iter(stamped.iter().copied().map(Some)), &["TimeStamp"]),
             of(&[self.traces[0], of_component], &span),
             of(&self.traces[1..], &span),
-            of(&[self.traces[0], self.traces[1], of_component], &["ReportPreparationDate"]),
         ];
         sheet.times.add(line, &levels.each_ref().map(Vec::as_slice))
     }

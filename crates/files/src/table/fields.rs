@@ -116,7 +116,7 @@ pub(super) const FIELDS: [(Field, &str, &str); 33] = [
         "at",
         "at timestamp datetime date/time > date > time \
         > inspectiondate inspectiontime dateinspected dateofinspection measurementdate measurementtime datemeasured \
-        measuredat testdate reportdate starttime endtime startdate enddate",
+        measuredat testdate starttime endtime startdate enddate",
     ),
     (
         Verdict,
@@ -163,7 +163,7 @@ pub(super) const FIELDS: [(Field, &str, &str); 33] = [
     (
         Other,
         "other",
-        "no row line index shift machine program plant site customer supplier po report \
+        "no row line index shift machine program plant site customer supplier po report reportdate \
         fair method inspectionmethod inspector operator signature temperature temp \
         humidity frequency decimals decimalplaces graphic cp cpk pp ppk lcl ucl stddev sigma featuresigma \
         warninglimitcf link linkmode mmc useruppertol userlowertol fftphi fftphiunit zoneroundnessangle \

@@ -21,7 +21,11 @@ const HARMLESS: &str = "sep page sheet form form1 form2 form3 file filename sour
     qty operation exported exportdate generated created printed printdate preparedby approvedby reviewedby signedby \
     checkedby verifiedby createdby generatedby exportedby";
 /// The values of these are titles.
-const TITLES: &str = "title description name inspection inspectionreport partdescription";
+const TITLES: &str = "title inspection inspectionreport";
+/// The values of these name a design, and so may have its codes.
+const DESIGNS: &str = "description name partdescription";
+/// A bare date after one of these is the report's, which may be much later than its values.
+const SIGNED: &str = "signature signedby approvedby reviewedby preparedby createdby generatedby exportedby";
 /// A label, and also a value of others, as in `Equipment,CMM`.
 const CMM: &str = "cmm";
 const MAX_PIECE_LABELS: usize = 100;
@@ -52,6 +56,8 @@ pub(super) struct Labels {
     /// A time has been given between rows of results.
     has_time_within: bool,
     pub has_rows: bool,
+    /// The last label was one of [`SIGNED`], or its date.
+    is_signing: bool,
     /// The labels that `--column` names, as they have come.
     named: Vec<String>,
     /// The lines that give the part a fail.
@@ -72,7 +78,7 @@ pub(crate) fn field_of_label(label: &str) -> Option<Field> {
 /// Whether it is one of the harmless labels, which are no headings of columns.
 pub(super) fn is_only_a_label(label: &str) -> bool {
     let name = Heading::of(label).name;
-    [HARMLESS, TITLES].iter().any(|list| words::listed(list, &name))
+    [HARMLESS, TITLES, DESIGNS].iter().any(|list| words::listed(list, &name))
 }
 
 fn field_of(label: &str, options: &Options) -> Option<Field> {
@@ -107,6 +113,21 @@ pub(super) fn is_row_of_labels(cells: &StringRecord, options: &Options) -> bool 
     labels.clone().filter(|cell| !cell.eq_ignore_ascii_case(CMM)).count() > 1
         && labels.clone().any(|cell| field_of(cell, options).is_some_and(|field| !matches!(field, Other | Ignored)))
         && labels.all(|cell| !cell.contains(':') && words::verdict(cell).is_none() && field_of(cell, options).is_some())
+}
+
+/// A title such as `Final inspection, line 4`, which the comma has split into cells that are no labels or answers.
+fn title_with_a_comma(cells: &StringRecord, options: &Options) -> Option<String> {
+    let pieces: Vec<_> = cells.iter().filter(|cell| filled(cell).is_some()).collect();
+    let is_prose = |piece: &&str| {
+        words::split(piece).len() > 1
+            && !piece.contains([':', '='])
+            && field_of(piece.trim(), options).is_none()
+            && asides::check_title(piece.trim(), false).is_ok()
+    };
+    let is_split = pieces.len() > 1 && pieces[1..].iter().all(|piece| piece.starts_with(' '));
+    (is_split && pieces.iter().all(is_prose))
+        .then(|| pieces.join(","))
+        .filter(|title| asides::check_title(title, false).is_ok())
 }
 
 impl Labels {
@@ -145,7 +166,7 @@ impl Labels {
 
     pub fn a_row_follows(&mut self) {
         self.has_time_within |= self.has_rows && self.all(At).any(|label| label.is_fresh);
-        self.has_rows = true;
+        (self.has_rows, self.is_signing) = (true, false);
         self.values.iter_mut().chain(&mut self.keyed).for_each(|label| label.is_fresh = false);
     }
 
@@ -157,6 +178,9 @@ impl Labels {
         may_be_a_name: bool,
         options: &Options,
     ) -> Result<(), String> {
+        if let Some(title) = title_with_a_comma(cells, options) {
+            return self.title(line, &title, false);
+        }
         let last = (0..cells.len()).rfind(|&at| filled(&cells[at]).is_some());
         let mut cells = cells.iter().enumerate().filter_map(|(at, cell)| Some((at, filled(cell)?))).peekable();
         while let Some((at, cell)) = cells.next() {
@@ -189,6 +213,9 @@ impl Labels {
             self.named.push(heading.name.clone());
         }
         let field = field_of(label, options);
+        let is_of_signing =
+            self.is_signing && !is_given && words::listed("date time datetime date/time", &heading.name);
+        self.is_signing = is_of_signing || words::listed(SIGNED, &heading.name);
         let Some(value) = value.filter(|value| !words::is_nothing(value)) else {
             let field = field.filter(|&field| field != By);
             if field.is_some_and(|field| self.all(field).next().is_some() && self.all(field).all(|it| !it.is_fresh)) {
@@ -198,7 +225,9 @@ impl Labels {
         };
         match field {
             Some(Ignored) => {}
+            Some(Other) if options.ignores(value) => {}
             Some(Other) if words::listed(TITLES, &heading.name) => self.title(line, value, false)?,
+            Some(Other) if words::listed(DESIGNS, &heading.name) => self.title(line, value, true)?,
             Some(Other) => heading.check_harmless(label, value)?,
             Some(field @ (Verdict | Conforms | Failed)) => {
                 let verdict = verdicts::read(field, value).map_err(|cause| format!("{cause}; {}", or_ignore(label)))?;
@@ -218,14 +247,18 @@ impl Labels {
             }
             Some(field) => {
                 if matches!(field, Unit | Gauge | By) {
-                    asides::check_harmless(label, value)?;
+                    asides::check_name(label, value)?;
                 }
                 let label =
                     Label { field, name: label.to_owned(), value: value.to_owned(), is_fresh: true, is_repeat: false };
                 if matches!(field, Gauge | At) && (is_given || heading.is_keyed(field)) {
                     keep_first(&mut self.keyed, &label);
                 }
-                self.give(label)?;
+                if is_of_signing {
+                    asides::check_name(&label.name, value)?;
+                } else {
+                    self.give(label)?;
+                }
             }
             None => {
                 let fix = "if it is the serial number or another field, give --column FIELD=LABEL";

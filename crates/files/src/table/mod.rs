@@ -22,10 +22,11 @@ use rows::Table;
 use sameness::Sameness;
 pub(crate) use verdicts::{FIELDS as VERDICTS, read as read_verdict, yes_or_no};
 
+use crate::gauges::GAUGES_MAX;
 use crate::plan::PartNumbers;
 use crate::report::{Warnings, quoted};
 use crate::sheet::{Measure, Origin, PART_FAILED, Sheet};
-use crate::{Characteristic, Error, Options, parts, words};
+use crate::{Characteristic, Error, Options, asides, parts, remarks, trouble};
 
 pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
     let table = Table::find(text, options, &[Field::Value, Field::Verdict, Field::Conforms])?;
@@ -33,7 +34,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     let closing_times = labels.closing_times().map_err(Error::new)?;
     let (mut pieces, mut features) = (Sameness::default(), Sameness::default());
     let (mut parts, mut above) = (BTreeSet::new(), results::Above::default());
-    let mut has_warned = false;
+    let (mut has_warned, mut gauges) = (false, BTreeSet::new());
     table.each_row(|row| {
         let (serial, number) = (row.of_part(Field::Part)?, row.of_part(Field::PartNumber)?);
         let own: Vec<_> = row.all(Field::At).map(|(at, text)| (row.headings.cells[at].trim(), text)).collect();
@@ -65,13 +66,21 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             &[Field::Detail, Field::Description, Field::Requirement, Field::Remark],
             "feature",
         )?;
+        if gauges.len() < GAUGES_MAX {
+            gauges.extend(row.all(Field::Gauge).map(|(_, text)| text.to_owned()));
+        }
         if parts.len() < 2 {
             parts.insert([serial, number].map(|name| name.map(str::to_owned)));
         }
         sheet.keyed_if(row.is_keyed, |sheet| results::record(row, &numbers, origin, named, &mut above, options, sheet))
     })?;
 
-    let remarks = labels.remarks.iter().filter(|(_, text)| words::tells_of_trouble(text));
+    let gauges = Vec::from_iter(labels.all(Field::Gauge).map(|label| &label.value).chain(&gauges).map(String::as_str));
+    for (line, text) in labels.remarks.iter().filter(|(_, text)| !options.ignores(text)) {
+        asides::check_gauge_in(text, text, &gauges).map_err(|cause| Error::at(*line, cause))?;
+    }
+    let remarks =
+        labels.remarks.iter().filter(|(_, text)| trouble::is_adverse(text) || remarks::any_value(text).is_some());
     let fails = labels.fails.iter().take(1).map(|&line| (line, None));
     for (line, remark) in fails.chain(remarks.map(|(line, text)| (*line, Some(text)))) {
         let (Some([serial, number]), 1) = (parts.first(), parts.len()) else {
@@ -80,7 +89,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         };
         let origin = Origin { line, serial: serial.as_deref(), number: number.as_deref(), ..Origin::default() };
         match remark {
-            Some(text) => sheet.remark(origin, None, text)?,
+            Some(text) => sheet.remark(origin, &gauges, text)?,
             None => sheet.flag(origin, PART_FAILED, None, "the part failed inspection")?,
         }
     }

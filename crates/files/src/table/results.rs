@@ -1,5 +1,6 @@
 //! A row of results: its values, its verdict, and whatever else in it says that the part is bad.
 
+use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use regex::Regex;
@@ -11,6 +12,7 @@ use super::row::Row;
 use crate::number::{self, Decimal, Limits};
 use crate::report::quoted;
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
+use crate::text::filled;
 use crate::words::{self, Verdict};
 use crate::{Error, Options, callout, gauges};
 
@@ -19,6 +21,9 @@ static WRITTEN: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r#"^[Ø⌀R]?\s*(?:(?<first>[0-9]*[.,][0-9]+)\s*(?:-|–|/|to)\s*(?<last>[0-9]*[.,][0-9]+)|(?<only>-?[0-9.,]+))\s*(?<unit>[\p{L}°"%]*)$"#;
     Regex::new(pattern).expect("the pattern is fixed")
 });
+
+const BY_EYE: &str = "visual visually appearance cosmetic marking markings deburr deburred burrs workmanship cert \
+    certificate sichtprüfung";
 
 /// What the value's cell holds.
 #[derive(Default)]
@@ -60,8 +65,8 @@ impl<'a> Cell<'a> {
 pub(super) struct Above {
     characteristic: String,
     limits: Limits,
-    /// The last text in the first column of gauges.
-    gauge: Option<String>,
+    /// The last text in each column of gauges, by its heading.
+    gauges: HashMap<String, String>,
 }
 
 impl Above {
@@ -77,15 +82,25 @@ impl Above {
     }
 
     /// Takes the next row, and returns each text that names its gauges.
-    fn gauges<'a>(&'a mut self, row: &Row<'a>, has_value: bool, options: &Options) -> Result<Vec<&'a str>, Error> {
-        let mut texts: Vec<_> = row.all(Field::Gauge).map(|(_, text)| text).collect();
-        // A first article form lists only the tooling that was made for the part.
-        let column =
-            row.headings.column(Field::Gauge).filter(|&at| !row.headings.headings[at].name.ends_with("tooling"));
-        if column.is_none() || row.get(Field::Gauge).is_some() {
-            self.gauge = row.stated(Field::Gauge).filter(|_| column.is_some()).map(str::to_owned);
-        } else if let Some(above) = self.gauge.as_deref().filter(|_| has_value && texts.is_empty()) {
-            texts.extend(options.blank_gauge(above).map_err(|cause| row.error(cause))?);
+    fn gauges<'a>(&'a mut self, row: &Row<'a>, may_have_one: bool, options: &Options) -> Result<Vec<&'a str>, Error> {
+        let columns = row.headings.columns(Field::Gauge).iter();
+        let cells = columns.map(|&at| (&row.headings.headings[at].name, row.cells.get(at).and_then(filled)));
+        self.gauges.retain(|heading, _| cells.clone().any(|cell| cell.0 == heading));
+        for (heading, text) in cells.clone() {
+            match text {
+                Some(text) if words::is_nothing(text) => drop(self.gauges.remove(heading)),
+                Some(text) if !words::is_ditto(text) => drop(self.gauges.insert(heading.clone(), text.to_owned())),
+                _ => {}
+            }
+        }
+        let mut texts = Vec::new();
+        for (heading, text) in cells {
+            // A first article form lists only the tooling that was made for the part.
+            let is_in_doubt = text.map_or(may_have_one && !heading.ends_with("tooling"), words::is_ditto);
+            match self.gauges.get(heading).filter(|_| is_in_doubt) {
+                Some(above) => texts.extend(options.blank_gauge(above).map_err(|cause| row.error(cause))?),
+                None => texts.extend(text.filter(|text| !words::is_nothing(text))),
+            }
         }
         texts.extend(row.labels.all(Field::Gauge).map(|label| &*label.value));
         Ok(texts)
@@ -139,7 +154,7 @@ pub(super) fn record(
         return Err(row.error_in(field, "the value is not between the least and the greatest that were measured"));
     }
 
-    let gauges = above.gauges(row, !values.is_empty(), options)?;
+    let gauges = above.gauges(row, !values.is_empty() || verdict.is_some() && !is_by_eye(row), options)?;
     let keyed_gauges = row.keyed(Field::Gauge).map(gauges::plain_list).unwrap_or_default();
     let keyed_limits = Some((keyed_limits, row.unit([cell.unit, required.keyed.1])?));
     let (gauges, keyed_gauges) = (&gauges[..], &keyed_gauges[..]);
@@ -156,6 +171,13 @@ pub(super) fn record(
     let descriptions = descriptions.into_iter().flat_map(|field| row.all(field)).map(|(_, text)| text);
     sheet.described(origin, Measure { value, ..measure }, descriptions)?;
     row.all(Field::Remark).try_for_each(|(_, text)| sheet.remark_on(origin, Measure { value, ..measure }, text))
+}
+
+/// Whether the row says that its check takes no gauge.
+fn is_by_eye(row: &Row) -> bool {
+    let fields = [Field::Characteristic, Field::Description, Field::Requirement, Field::Detail, Field::Other];
+    let mut words = fields.into_iter().flat_map(|field| row.all(field)).flat_map(|(_, text)| words::split(text));
+    words.any(|word| words::listed(BY_EYE, &word))
 }
 
 /// Whether these may be the limits of a geometric tolerance, such as a flatness or a position.

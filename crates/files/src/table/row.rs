@@ -157,8 +157,9 @@ impl<'a> Row<'a> {
                 .check_harmless(&self.headings.title(at), text)
                 .map_err(|cause| self.error(cause))?;
         }
-        for (at, text) in self.all(Field::Gauge) {
-            asides::check_harmless(&self.headings.title(at), text).map_err(|cause| self.error(cause))?;
+        let copied = [Field::Part, Field::PartNumber, Field::Characteristic, Field::Requirement];
+        if let Some((_, text)) = copied.into_iter().flat_map(|it| self.all(it)).find(|it| words::is_ditto(it.1)) {
+            return Err(self.error(format_args!("{} stands for another cell; write it out", quoted(text))));
         }
         let names =
             [Field::Detail, Field::Piece, Field::By, Field::Unit, Field::Sample, Field::Axis, Field::ToleranceText];
@@ -166,6 +167,9 @@ impl<'a> Row<'a> {
             let title = self.headings.title(at);
             let fix = format!("if it is one, give --column verdict={}; {}", quoted(&title), or_ignore(&title));
             return Err(self.error(format_args!("{} looks like a verdict; {fix}", quoted(text))));
+        }
+        for (at, text) in [Field::Gauge, Field::By, Field::Sample].into_iter().flat_map(|field| self.all(field)) {
+            asides::check_name(&self.headings.title(at), text).map_err(|cause| self.error(cause))?;
         }
         let is_unread = |&at: &usize| {
             let text = self.cells.get(at).and_then(filled).filter(|text| !words::is_nothing(text));

@@ -44,6 +44,7 @@ fn spreadsheet_habits_change_nothing() {
         CLEAN.replace(',', " , "),
         CLEAN.replace('\n', "\n\n,,,,,,\n"),
         format!("{}\n{body}", header.to_uppercase()),
+        format!("sep=,\nFinal inspection; line 4, 5\" flange\n\n{CLEAN}{header}\n"),
         format!("sep=,\n\"Final inspection; line 4, 5\"\" flange\"\n\n{CLEAN}{header}\n"),
     ];
     for bytes in texts.map(String::into_bytes).into_iter().chain([utf16]) {

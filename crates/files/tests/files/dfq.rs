@@ -8,8 +8,9 @@ pub const HEAD: &str = "K0100 2\r\nK1001/1 PN-9\r\nK2142/0 mm\r\n\
 
 #[track_caller]
 pub fn read(rest: &str, names: &str) -> Vec<String> {
-    let part = if rest.contains("K0014") || rest.contains("K1014") { "{serial}" } else { "{number}" };
-    fields(&convert("a.dfq", format!("{HEAD}{rest}"), &for_part(part)), names)
+    let has_serial = rest.contains("K0014") || rest.contains("K1014");
+    let options = if has_serial { Options::default() } else { for_part("{number}") };
+    fields(&convert("a.dfq", format!("{HEAD}{rest}"), &options), names)
 }
 
 #[track_caller]

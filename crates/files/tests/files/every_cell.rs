@@ -163,7 +163,7 @@ fn each_text_and_each_added_element_of_qif_results_is_heard() {
         ("G-7", "<MeasurementDeviceIds><Id>7</Id></MeasurementDeviceIds>"),
         ("2015", "<TimeStamp>2015-10-23T05:36:11Z</TimeStamp>"),
         ("2015", "<InspectionEnd>2015-10-23T05:36:11Z</InspectionEnd>"),
-        ("2015", "<ReportPreparationDate>2015-10-23T05:36:11Z</ReportPreparationDate>"),
+        ("FAIL", "<ReportPreparationDate>FAIL</ReportPreparationDate>"),
     ];
     let mut edits = Vec::new();
     for (end, _) in QIF.match_indices("</") {

@@ -158,7 +158,7 @@ fn a_rework_takes_only_its_own_sample_out_of_the_results() {
 #[test]
 fn text_stays_text() {
     let mut part = Part::default();
-    part.record("char,value,upper,gauge\n\"=1+1,\"\"x\"\"\",-1,0,@G\n1.10,ok,,\n");
+    part.record("char,value,upper,gauge\n\"=1+1,\"\"x\"\"\",-1,0,@G\n1.10,ok,,N/A\n");
     part.record(r#"{"kind":"flag","code":"dent","text":"on the rim","ref":"+NC-7"}"#);
     assert_eq!(
         part.table(&[0, 3, 4, 5, 6, 7]),

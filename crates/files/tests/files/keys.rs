@@ -1,4 +1,4 @@
-use twinlaw_files::Options;
+use twinlaw_files::{Comparison, Options};
 
 use crate::csv::CLEAN;
 use crate::{assert_refused, convert, for_part};
@@ -59,16 +59,56 @@ fn a_history_shows_values_that_another_reader_took_from_the_same_lines() {
     ];
     for (text, is_held) in [
         ("Char,Value,Spec\nA,1,1 ±0.1\nB,2,\n", true),
-        ("Char,Value\nA,1\nB,2\nResult: FAIL\n", true),
         ("Char,Value\nA,1\nB,2\nDate: 2026-03-01 08:00Z\n", true),
-        // Its key shows whether this is the same file.
-        ("Char,Value\nA,1\nB,2\n", false),
+        ("Char,Value\nA,1\nB,2\n", true),
         ("Char,Value,Spec\nA,1,1 ±0.1\nB,3,\n", false),
         ("Char,Value\nA,1\nB,2\nDate: 2026-03-03 08:00Z\n", false),
     ] {
-        let trail = |_: &str| Ok::<_, ()>(held.into_iter().map(|line| Ok(line.to_owned())));
-        let source = convert("a.csv", text, &for_part("P")).read_otherwise(trail);
-        assert_eq!(source, Ok(is_held.then(|| "old.csv:2".into())), "{text}");
+        assert_eq!(compare("a.csv", text, &held).earlier, is_held.then(|| "old.csv:2".into()), "{text}");
+    }
+    for (name, is_held) in [("old.csv", true), ("stdin", true), ("final.csv", false)] {
+        assert_eq!(compare(name, "Char,Value\nA,1\nB,2\nResult: FAIL\n", &held).earlier.is_some(), is_held, "{name}");
+    }
+}
+
+fn compare(name: &str, text: &str, held: &[&str]) -> Comparison {
+    let trail = |_: &str| Ok::<_, ()>(held.iter().map(|&line| Ok(line.to_owned())));
+    convert(name, text, &for_part("P")).compare(trail).unwrap()
+}
+
+#[test]
+fn another_file_is_not_taken_for_one_that_is_recorded() {
+    for (heading, first, second, is_held) in [
+        ("Char", "1", "11", false),
+        ("Char", "1", "1.1", false),
+        ("Char", "Thread", "Thread depth", false),
+        ("Char", "LOC1", "LOC1.X", true),
+        ("Hole", "A", "B", false),
+        ("Gauge", "G-1", "G-12", false),
+        ("Gauge", "G-1", "", true),
+        ("Inspector", "Ann", "Bob", false),
+        ("Date", "2026-03-05", "2026-03-02", false),
+    ] {
+        let named = if heading == "Char" { ("", "") } else { ("Char,", "C1,") };
+        let file = |cell| format!("{}{heading},Result\n{}{cell},PASS\n", named.0, named.1);
+        let held = convert("a.csv", file(first), &for_part("P")).json_lines;
+        assert_eq!(compare("a.csv", &file(second), &[&held]).earlier.is_some(), is_held, "{second}");
+    }
+}
+
+#[test]
+fn a_history_shows_what_a_second_load_would_add_or_change() {
+    let held = r#"{"kind":"measure","part":"P","characteristic":"A","value":"1","gauge":"G-7","source":"a.csv:2","at":"2026-03-02T10:00:00Z"}"#;
+    for (rest, missing, is_redated) in [
+        ("G-7,2026-03-02T10:00Z\n", None, false),
+        ("G-7,\n", None, false),
+        ("G-7,2026-03-02T11:00Z\n", None, true),
+        ("G-7,2026-03-02T09:00Z\n", Some("a.csv:2"), true),
+        ("G-8,\n", Some("a.csv:2"), true),
+        ("G-7,\nResult: FAIL\n", Some("a.csv:3"), true),
+    ] {
+        let compared = compare("a.csv", &format!("Char,Value,Gauge,Date\nA,1,{rest}"), &[held]);
+        assert_eq!((compared.missing.as_deref(), compared.redated.is_some()), (missing, is_redated), "{rest}");
     }
 }
 

@@ -7,6 +7,7 @@ mod dfq;
 mod dfq_doubts;
 mod every_cell;
 mod form3;
+mod free_text;
 mod keys;
 mod qif;
 mod qif_doubts;

@@ -40,7 +40,7 @@ fn a_check_with_the_name_of_a_label_is_a_row() {
 fn ditto_marks_swallow_nothing() {
     refused("Char,Gauge,Value\nC0,G-3,1\nC1,\",9\nC2,\",1\n", "line 3: a quotation mark opens");
     refused("Char,Value,Gauge,Unit,By\nC0,1,G-3,mm,ana\nC1,1,\",\",ana\n", "line 3: a quotation mark opens");
-    refused("Char,Value,Gauge\nC0,1,G-3\nC1,1,\"\"\"\"\n", "stands for another one");
+    refused("Char,Value,Gauge\nC0,1,G-3\nC1,1,\"\"\"\"\n", "may have \"G-3\" from above");
 }
 
 #[test]

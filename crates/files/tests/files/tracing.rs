@@ -57,6 +57,9 @@ fn a_text_that_may_be_several_gauges_needs_an_option() {
     for cell in ["Caliper, 150 mm", "1/4-20 plug", "Go/No-Go", "Pin gauge 0.250"] {
         assert_eq!(all("a.csv", &file(cell), &for_part("S1"), "gauge"), cell);
     }
+    for cell in ["G-7 w/ 1042", "Mic G-7 Caliper 1077", "Mic 1042 (1077)"] {
+        assert_refused("a.csv", file(cell), &for_part("S1"), "--gauge-list");
+    }
     assert_refused("a.dfq", format!("{BORE}K2401/1 1042, 1077\nK0001/1 10\n"), &for_part("S1"), "--gauge-list");
 }
 
@@ -69,7 +72,26 @@ fn a_value_with_no_gauge_below_one_with_a_gauge_needs_an_option() {
             assert_eq!(all(name, text, &Options { blank_gauge: Some(blank), ..for_part("S1") }, "gauge"), gauges);
         }
     }
-    assert_eq!(all("a.csv", "Char,Value,Gauge\nC1,10,7\nC2,OK,\nC3,5,N/A\n", &for_part("S1"), "gauge"), "7 _");
+    assert_eq!(
+        all("a.csv", "Char,Value,Gauge\nC1,10,7\nVisual,OK,\nC3,5,N/A\nC4,5,\n", &for_part("S1"), "gauge"),
+        "7 _"
+    );
+    let dittos =
+        ["as above", "same as C1", "-do-", "^"].map(|cell| format!("Char,Value,Gauge\nC1,10,7\nC2,5,{cell}\n"));
+    let merged = [
+        "Char,Result,Gauge\nC1,PASS,7\nC2,PASS,\n",
+        "Char,Value,Gauge\nC1,10,7\nC2,OK,\n",
+        "Char,Value,Equipment,Gauge\nC1,10,7,\nC2,5,,\n",
+        "Char,Value,Equipment,Gauge\nC1,10,7,7\nC2,5,,7\n",
+    ];
+    for text in dittos.iter().map(String::as_str).chain(merged) {
+        assert_refused("a.csv", text, &for_part("S1"), "line 3: this value names no gauge");
+        assert_eq!(
+            all("a.csv", text, &Options { blank_gauge: Some(BlankGauge::Above), ..for_part("S1") }, "gauge"),
+            "7"
+        );
+    }
+    assert_refused("a.csv", "Serial,Char,Value\nS1,C1,10\n^,C2,5\n", &Options::default(), "line 3: \"^\" stands for");
 }
 
 #[test]
@@ -80,6 +102,10 @@ fn every_time_of_a_sheet_is_kept() {
         (format!("Time: 07:05:09\nDate: 2026-03-02\n{TABLE}"), "2026-03-02T07:05:09Z"),
         (format!("Report Date: 2026-04-01\nInspection Date: 2026-03-02\n{TABLE}"), "2026-03-02T00:00:00Z"),
         (format!("{TABLE}Date: 2026-03-02\n"), "2026-03-02T00:00:00Z"),
+        ("Inspection Date: 2026-03-02\nChar,Value,Report Date\nC1,10,2026-04-01\n".into(), "2026-03-02T00:00:00Z"),
+        ("Start Date: 2026-03-02\nChar,Value,End Date\nC1,10,2026-04-01\n".into(), "2026-03-02T00:00:00Z"),
+        (format!("Report Date: 2026-03-02\n{TABLE}"), "unknown"),
+        (format!("{TABLE}Approved by: ana\nDate: 2026-03-02\n"), "unknown"),
         (format!("Printed: 2026-03-02\n{TABLE}"), "unknown"),
     ] {
         assert_eq!(all("a.csv", &text, &in_utc(), "at"), at, "{text}");
@@ -91,6 +117,20 @@ fn every_time_of_a_sheet_is_kept() {
     for (order, at) in [(DateOrder::DayFirst, "2026-04-03T00:00:00Z"), (DateOrder::MonthFirst, "2026-03-04T00:00:00Z")]
     {
         assert_eq!(all("a.csv", text, &Options { date_order: Some(order), ..in_utc() }, "at"), at);
+    }
+}
+
+#[test]
+fn the_order_that_is_given_holds_for_every_form_of_date() {
+    for (date, date_order, day) in [
+        ("03.11.2020", None, "2020-11-03"),
+        ("03.11.2020", Some(DateOrder::MonthFirst), "2020-03-11"),
+        ("20.03.25", Some(DateOrder::YearFirst), "2020-03-25"),
+        ("20-Mar-25", Some(DateOrder::YearFirst), "2020-03-25"),
+        ("03.24.2026", None, "2026-03-24"),
+    ] {
+        let at = all("a.csv", &format!("Date: {date}\n{TABLE}"), &Options { date_order, ..in_utc() }, "at");
+        assert_eq!(at, format!("{day}T00:00:00Z"));
     }
 }
 
@@ -113,6 +153,7 @@ fn every_gauge_time_and_remark_of_a_dfq_file_is_kept() {
         ("K2401/1 G-7\nK2402/1 Micrometer\nK0012/1 3", "gauge", "3 G-7"),
         ("K4072/3 G-7\nK0012/1 3", "gauge", "3 G-7"),
         ("K1204 02.03.2026/07:05:09\nK1205 02.03.2026/09:00:00", "at", "2026-03-02T07:05:09Z"),
+        ("K1204 02.03.2026/07:05:09\nK2412/1 05.03.2026/09:00:00", "at", "2026-03-02T07:05:09Z"),
         ("K2411/1 02.03.2026/07:05:09", "at", "2026-03-02T07:05:09Z"),
     ] {
         assert_eq!(all("a.dfq", &format!("{BORE}K0001/1 10\n{rest}\n"), &in_utc(), field), read, "{rest}");
@@ -140,9 +181,12 @@ fn every_gauge_error_and_time_of_a_qif_file_is_kept() {
         let text = with(tag, "<MeasurementDeviceIds><Id>7</Id></MeasurementDeviceIds>");
         assert_eq!(all("a.qif", &text, &in_utc(), "gauge"), "G-3 G-7");
     }
-    for (tag, time) in [("Traceability", "InspectionEnd"), ("InspectionTraceability", "ReportPreparationDate")] {
+    for (tag, time, at) in [
+        ("Traceability", "InspectionEnd", "2015-10-23T05:36:11Z"),
+        ("InspectionTraceability", "ReportPreparationDate", "unknown"),
+    ] {
         let text = with(tag, &format!("<{time}>2015-10-23T05:36:11</{time}>"));
-        assert_eq!(all("a.qif", &text, &in_utc(), "at"), "2015-10-23T05:36:11Z");
+        assert_eq!(all("a.qif", &text, &in_utc(), "at"), at);
     }
     assert_twins("a.qif", &with("Traceability", "@"), "<Errors><Error>probe collision</Error></Errors>", "");
     let unnamed = QIF.replace("<Id>3</Id>", "");
@@ -172,6 +216,17 @@ fn a_file_of_another_part_number_is_refused() {
         }
     }
     assert_eq!(convert("a.csv", file("7"), &Options { rename: true, ..for_part("8/{serial}") }).count, 1);
+}
+
+#[test]
+fn a_name_with_no_slash_may_show_its_part_number_too() {
+    let file = format!("Part Number: PN-4821\n{TABLE}");
+    for part in ["PN-999-SN-7", "999_SN7", "PN-48213-7"] {
+        assert_refused("a.csv", &file, &for_part(part), "--rename");
+    }
+    for part in ["PN-4821-SN-7", "PN-4821-7", "SN-7", "S1"] {
+        assert_eq!(all("a.csv", &file, &for_part(part), "part"), part);
+    }
 }
 
 #[test]
