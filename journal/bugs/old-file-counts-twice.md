@@ -6,4 +6,4 @@ No key matched, and a history that held every patch unchanged was taken to show 
 
 Both now refuse the load until `--again` is given. `a_history_shows_values_that_another_reader_took_from_the_same_lines` shows it.
 
-A second inspection with the same values on the same lines, and no other date, inspector or gauge, needs `--again`.
+A second inspection with the same values on the same lines, and no other date, inspector or gauge, needs `--again`. The first version also refused a file that only another tablet had loaded, which broke a test of voids.

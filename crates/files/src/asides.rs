@@ -39,6 +39,9 @@ static SIZE: LazyLock<Regex> = LazyLock::new(|| {
 /// Refuses a text that names a gauge which is not among `gauges`, since its recall would miss the part.
 /// `name` is what `--ignore` calls it.
 pub(crate) fn check_gauge_in(name: &str, text: &str, gauges: &[&str]) -> Result<(), String> {
+    if !text.contains(char::is_numeric) {
+        return Ok(());
+    }
     let codes = GAUGE_CODE.captures_iter(text).filter_map(|found| {
         let code = found.get(1).or(found.get(2))?.as_str();
         let unit = found.name("after").map(|after| after.as_str()).filter(|&after| after != "in").and_then(words::unit);

@@ -21,6 +21,7 @@ struct Patch {
     part: String,
     source: String,
     at: Option<String>,
+    writer: Option<String>,
     #[serde(flatten)]
     fields: Fields,
 }
@@ -135,8 +136,11 @@ impl Patch {
 
 impl Patches {
     /// Compares a converted file with the histories of its parts. `trail` gives the lines of a part's trail.
+    ///
+    /// `writer` is the tablet's id. A file that only another tablet has recorded, just as it is, counts again.
     pub fn compare<Lines: Iterator<Item = Result<String, E>>, E>(
         &self,
+        writer: &str,
         mut trail: impl FnMut(&str) -> Result<Lines, E>,
     ) -> Result<Comparison, E> {
         let parse = |line: &str| serde_json::from_str::<Patch>(line).ok();
@@ -146,7 +150,7 @@ impl Patches {
             parts.resize_with(parts.len().max(index + 1), Vec::new);
             parts[index].push(patch);
         }
-        let (mut found, mut are_all_held) = (Comparison::default(), true);
+        let (mut found, mut are_all_held, mut is_own) = (Comparison::default(), true, false);
         for patches in parts {
             let mut lines: BTreeMap<_, Line> = BTreeMap::new();
             for patch in &patches {
@@ -162,6 +166,7 @@ impl Patches {
                 line.missing.retain(|patch| !patch.is(&held) && !patch.is_covered_by(&held));
                 if line.own.iter().any(|patch| patch.may_be(&held)) {
                     line.is_held = true;
+                    is_own |= held.writer.as_deref().is_none_or(|its| its == writer);
                     has_the_name |= place.file == name || place.file == PIPED || name == PIPED;
                     found.earlier.get_or_insert(held.source);
                 }
@@ -178,7 +183,10 @@ impl Patches {
                 break;
             }
         }
-        Ok(Comparison { earlier: found.earlier.filter(|_| are_all_held), ..found })
+        Ok(Comparison {
+            earlier: found.earlier.filter(|_| are_all_held && (is_own || found.missing.is_some())),
+            ..found
+        })
     }
 }
 

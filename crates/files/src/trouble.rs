@@ -68,7 +68,7 @@ fn is_excused(words: &[String], at: usize) -> bool {
 fn has_phrase(words: &[String], counts: impl Fn(&str) -> bool) -> bool {
     let clause = format!(" {} ", words.join(" "));
     let mut phrases = TROUBLE_PHRASES.into_iter().chain(FURTHER_PHRASES);
-    phrases.any(|phrase| counts(phrase) && clause.contains(&format!(" {phrase}")))
+    phrases.any(|phrase| clause.contains(phrase) && counts(phrase) && clause.contains(&format!(" {phrase}")))
 }
 
 /// For a remark or a title.

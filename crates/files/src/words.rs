@@ -68,7 +68,8 @@ const UNITS: [&str; 17] = [
 
 /// Whether a list of words with spaces between them has this one.
 pub(crate) fn listed(list: &str, word: &str) -> bool {
-    list.split(' ').any(|known| known == word)
+    // Most words are in no list, and the first test is much the quicker.
+    list.contains(word) && list.split(' ').any(|known| known == word)
 }
 
 pub(crate) fn verdict(word: &str) -> Option<Verdict> {

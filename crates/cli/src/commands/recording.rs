@@ -139,7 +139,8 @@ impl Record {
         let mut compared = Comparison::default();
         let save_once = || {
             if once {
-                compared = patches.compare(|part| trail(&node, part))?;
+                let writer = words(&node.get("/v1/status")?.json()?["writer"]);
+                compared = patches.compare(&writer, |part| trail(&node, part))?;
                 patches.former_keys.iter().try_for_each(try_key)?;
                 if let Some(source) = &compared.earlier {
                     match try_key(&patches.key) {

@@ -66,6 +66,8 @@ fn a_history_shows_values_that_another_reader_took_from_the_same_lines() {
     ] {
         assert_eq!(compare("a.csv", text, &held).earlier, is_held.then(|| "old.csv:2".into()), "{text}");
     }
+    let others = held.map(|line| line.replace('{', r#"{"writer":"other","#));
+    assert_eq!(compare("a.csv", "Char,Value\nA,1\nB,2\n", &others.each_ref().map(String::as_str)).earlier, None);
     for (name, is_held) in [("old.csv", true), ("stdin", true), ("final.csv", false)] {
         assert_eq!(compare(name, "Char,Value\nA,1\nB,2\nResult: FAIL\n", &held).earlier.is_some(), is_held, "{name}");
     }
@@ -73,7 +75,7 @@ fn a_history_shows_values_that_another_reader_took_from_the_same_lines() {
 
 fn compare(name: &str, text: &str, held: &[&str]) -> Comparison {
     let trail = |_: &str| Ok::<_, ()>(held.iter().map(|&line| Ok(line.to_owned())));
-    convert(name, text, &for_part("P")).compare(trail).unwrap()
+    convert(name, text, &for_part("P")).compare("own", trail).unwrap()
 }
 
 #[test]
