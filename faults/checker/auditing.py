@@ -6,6 +6,7 @@ from collections import defaultdict
 
 from .evidence import Evidence, Verdict
 from .record import Call, Record
+from .releasing import RECALLS
 
 WORST_FIRST = ("escape", "scrapped", "contested", "held", "nonconforming", "in-work", "released")
 
@@ -62,7 +63,9 @@ def listed(evidence: Evidence, verdict: Verdict) -> None:
                 verdict.broken(f"{call} gives {row['part']} another status than a listing at the same frontier")
         if call.json["next"] is None:
             shown = {part for part, time in seen[first.node, first.life].items() if time < first.sent}
-            missing = {part for part in shown if part.startswith(call.query.get("prefix", ""))} - set(names)
+            if not verdict.holds(RECALLS not in names):
+                verdict.broken(f"{first} has the lane of recalls, which is no part")
+            missing = {part for part in shown - {RECALLS} if part.startswith(call.query.get("prefix", ""))} - set(names)
             if not verdict.holds(not missing):
                 verdict.broken(f"{first} leaves out {min(missing)}, which its plant had shown")
     last = {(call.node, call.part): call for call in record.answered("reading") if call.final}

@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from .evidence import Evidence, Verdict
 from .record import Call
+from .releasing import RECALLS
 
 
 def framed(evidence: Evidence, verdict: Verdict) -> None:
@@ -63,6 +64,7 @@ def searched(evidence: Evidence, verdict: Verdict) -> None:
         found[call.node, name, value].update(row["part"] for row in call.json["parts"])
     for (plant, name, value), parts in found.items():
         owed = {part for verb, node, part in last if (verb, node) == ("trail", plant) and has(plant, part, name, value)}
+        owed -= {RECALLS}
         if not verdict.holds(parts == owed):
             verdict.broken(f"the listing by {name} {value} at {plant} is wrong about {min(parts ^ owed)}")
     for call in record.answered("uses"):

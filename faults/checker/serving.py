@@ -92,15 +92,15 @@ def verified(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def may_lack_its_history(evidence: Evidence, backup: Json) -> bool:
-    """Whether the node is a plant that has been wiped or restored, and had answered nothing since."""
+    """Whether the node is a plant that had answered nothing with its present disk. Even its first is a copied folder."""
     node, life = backup["node"], evidence.record.life_at(backup["node"], backup["began"])
-    if node not in evidence.record.plants or life == 0:
+    if node not in evidence.record.plants:
         return False
     return not any(each == life and answered < backup["began"] for _, answered, each in evidence.trouble.served[node])
 
 
 def backups(evidence: Evidence, verdict: Verdict) -> None:
-    """P8: a running node can be backed up unless it has lost a disk and is still catching up. Each backup restores."""
+    """P8: a running node can be backed up unless it has yet to catch up with a new disk. Each backup restores."""
     for event in evidence.record.events["command"]:
         is_early = event["verb"] == "backup" and "(catching-up)" in event["output"]
         is_right = event["code"] == 0 or (is_early and may_lack_its_history(evidence, event))

@@ -130,6 +130,7 @@ def refuse_backup(story: Story, cause: str) -> None:
 @breaks("backups")
 def a_plant_that_has_kept_its_disk_refuses_a_backup(story: Story, wrong: bool) -> None:
     story.settle()
+    story.read("p1")
     if not wrong:
         story.destroy("p1")
     refuse_backup(story, "catching-up")

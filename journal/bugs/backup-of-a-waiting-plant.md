@@ -10,5 +10,5 @@ The tester `operator`, a model, found it. A wiped plant that waited for its peer
 
 **Cost and notes.** A stopped copy that has never caught up can still be backed up, and gives what it was made from.
 
-The fault runs then failed, since they demanded that every backup of a running node succeed, which is this bug. Their check now allows that one refusal, at a plant that was wiped or
-restored and has answered nothing since. The runner tries the backup again, so that its restore still happens.
+The fault runs then failed, since they demanded that every backup of a running node succeed, which is this bug. Their check now allows that one refusal, at a plant that has yet to
+answer with its present disk. Leaving out first disks was a wrong guess: the runner copies those folders, and a plant cannot tell such a copy from one that stands in for a lost disk. The runner tries the backup again, so that its restore still happens.

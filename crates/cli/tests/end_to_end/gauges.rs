@@ -86,3 +86,12 @@ fn a_void_of_one_gauge_leaves_its_samples_unmeasured_even_if_the_file_is_loaded_
     tablets[1].sync(&plant).json();
     assert_eq!(release(&plant, "second", "P"), "missing-measurement");
 }
+
+#[test]
+fn the_lane_of_recalls_is_not_listed_as_a_part() {
+    let site = Site::new();
+    let plant = site.plant("lyon", &[]);
+    plant.accept("plan", revise("P"));
+    site.run("recall --data lyon --gauge G --key R-1 --by ana --text dropped").ok();
+    assert_eq!(plant.get("/v1/parts?status=in-work").json()["parts"], json!([{ "part": "P", "status": "in-work" }]));
+}
