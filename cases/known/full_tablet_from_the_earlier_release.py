@@ -8,6 +8,7 @@ With CONTROL=1 the present version records them.
 """
 
 # expect: fail
+# run: by hand
 
 import contextlib
 

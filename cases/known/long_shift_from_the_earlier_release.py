@@ -8,6 +8,7 @@ With CONTROL=1 the present version records the notes.
 """
 
 # expect: fail
+# run: by hand
 
 import contextlib
 
