@@ -5,6 +5,7 @@ import pickle
 import socket
 import ssl
 import subprocess
+import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -121,3 +122,8 @@ def test_an_answer_that_may_be_cut_is_an_error(rest: bytes) -> None:
 def test_a_problem_can_pass_between_processes() -> None:
     problem = Problem(503, "busy", "try again", 2)
     assert vars(pickle.loads(pickle.dumps(problem))) == vars(problem)
+
+
+def test_the_client_imports_without_fcntl() -> None:
+    program = f"import sys; sys.path = {sys.path!r}; sys.modules['fcntl'] = None; import twinlaw"
+    subprocess.run([sys.executable, "-c", program], check=True)

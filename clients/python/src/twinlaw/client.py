@@ -1,6 +1,5 @@
 """The calls."""
 
-import fcntl
 import json
 import ssl
 from collections.abc import Iterable
@@ -54,6 +53,8 @@ class Client:
     @classmethod
     def for_folder(cls, data: Path | str) -> Self:
         """The node that runs on a data folder of this machine, with the owner's token."""
+        import fcntl  # Windows has none, and runs no node.
+
         try:
             with Path(data, "node.json").open() as running:
                 try:
