@@ -54,6 +54,9 @@ impl Roster {
     }
 
     pub fn on_commit(&mut self, node: &Node, commit: &Commit) {
+        // A plant with a tick has joined.
+        self.has_changed |=
+            commit.suffix.seals().iter().any(|seal| seal.role == Role::Plant && seal.previous.is_none());
         if commit.suffix.seals().iter().any(|seal| seal.role == Role::Root) {
             self.take_revocations(node);
         }

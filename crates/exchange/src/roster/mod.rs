@@ -39,6 +39,8 @@ pub(crate) struct Roster {
     /// The other plants that count, with their names. A replacement has the name of the plant that it replaces.
     counted: BTreeMap<WriterId, String>,
     has_changed: bool,
+    /// The names of the plants that have come back since the last look.
+    returned: Vec<String>,
     untold: BTreeSet<WriterId>,
     tell_ms: u64,
     is_saved: bool,
@@ -54,6 +56,7 @@ impl Roster {
             revoked: BTreeSet::new(),
             counted: BTreeMap::new(),
             has_changed: true,
+            returned: Vec::new(),
             untold: BTreeSet::new(),
             tell_ms: 0,
             is_saved: true,
@@ -71,6 +74,10 @@ impl Roster {
     /// Whether the plants that count may have changed since the last call.
     pub fn take_changed(&mut self) -> bool {
         std::mem::take(&mut self.has_changed)
+    }
+
+    pub fn take_returned(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.returned)
     }
 
     pub fn name(&self, id: WriterId) -> Option<&str> {
@@ -108,28 +115,30 @@ impl Roster {
     /// Takes in the whole list of a plant that has just been linked.
     ///
     /// If one of the two has retired the other, they have been apart, and each side may have retired the plants of the
-    /// other. Those are not gone. So the retirements that only one list has then stand only if they leave over half of the
-    /// plants. Otherwise those plants count again, in the same change that brings this one back.
+    /// other. Those are not gone. So the retirements that only one list has then stand only if the plants that it counts
+    /// are over half of those that either does. Otherwise they count again, in the same change that brings this one back.
     pub fn meet(&mut self, mut theirs: Vec<Member>, me: WriterId, peer: WriterId) {
-        let listed: BTreeMap<_, _> = theirs.iter().map(|member| (member.id, member.turns)).collect();
-        let turns =
-            |id: &WriterId| [self.members.get(id).map_or(0, |it| it.turns), listed.get(id).copied().unwrap_or(0)];
-        // Whether that list, and not the other, retires the plant.
-        let is_retired_by =
-            |side: usize, id: &WriterId| turns(id)[side] % 2 == 1 && turns(id)[side] > turns(id)[1 - side];
+        let turns = |member: &Member| (member.id, member.turns);
+        let lists: [BTreeMap<_, _>; 2] =
+            [self.members.values().map(turns).collect(), theirs.iter().map(turns).collect()];
+        // Whether that list retires a plant of which the other has an earlier word.
+        let is_retired_by = |side: usize, id: &WriterId| {
+            let turns = lists[side].get(id).zip(lists[1 - side].get(id));
+            turns.is_some_and(|(own, other)| own % 2 == 1 && other % 2 == 0 && own > other)
+        };
         if is_retired_by(0, &peer) || is_retired_by(1, &me) {
-            let is_gone = |id: &WriterId| self.revoked.contains(id) || turns(id).iter().all(|turns| turns % 2 == 1);
-            let plants: BTreeSet<_> = self.members.keys().chain(listed.keys()).filter(|id| !is_gone(id)).collect();
-            for side in [0, 1] {
-                let retired = Vec::from_iter(plants.iter().filter(|id| is_retired_by(side, id)));
-                if 2 * retired.len() >= plants.len() {
-                    let back = |id: &&&WriterId| Member {
-                        id: ***id,
-                        name: String::new(),
-                        turns: turns(id)[side].saturating_add(1),
-                    };
-                    theirs.extend(retired.iter().map(back));
-                }
+            let counted = lists.each_ref().map(|list| {
+                let counted = list.iter().filter(|(id, turns)| *turns % 2 == 0 && !self.revoked.contains(id));
+                BTreeSet::from_iter(counted.map(|(id, _)| *id))
+            });
+            let all = counted[0].union(&counted[1]).count();
+            for side in [0, 1].into_iter().filter(|side| 2 * counted[*side].len() <= all) {
+                let retired = lists[side].iter().filter(|(id, _)| is_retired_by(side, id));
+                theirs.extend(retired.map(|(id, turns)| Member {
+                    id: *id,
+                    name: String::new(),
+                    turns: turns.saturating_add(1),
+                }));
             }
         }
         self.merge(theirs, |id| id == me);
@@ -153,6 +162,8 @@ impl Roster {
 
     fn set(&mut self, member: Member) {
         let id = member.id;
+        let has_returned = !member.is_retired() && self.members.get(&id).is_some_and(|it| it.turns < member.turns);
+        self.returned.extend(has_returned.then(|| member.name.clone()));
         if member.is_retired() || self.revoked.contains(&id) || member.name == self.own_name {
             self.counted.remove(&id);
         } else {

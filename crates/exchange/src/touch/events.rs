@@ -11,7 +11,8 @@ const DRIFT_MS_MAX: i64 = 500;
 impl Touch {
     /// None at a tablet.
     pub fn start(node: &Node) -> Option<Box<Touch>> {
-        let mut touch = (node.role() == Role::Plant).then(|| Touch::new(node.tuning().touch_round_ms))?;
+        let mut touch = (node.role() == Role::Plant)
+            .then(|| Touch::new(node.host().identity().enrolment().name(), node.tuning().touch_round_ms))?;
         for plant in node.view().enrolments().filter(|it| it.role() == Role::Plant) {
             node.view().tips(plant.id()).into_iter().for_each(|tip| touch.chains.on_admitted(plant.id(), tip, None));
         }
@@ -32,9 +33,19 @@ impl Touch {
         }
     }
 
-    /// The questions that are due. If the plant `is_sure` of what it holds, it answers those of others too.
-    pub fn speak(&mut self, holdings: &impl Holdings, is_sure: bool, now_ms: u64) -> Vec<(LinkId, Message)> {
-        let echoes = if is_sure { self.take_echoes(holdings) } else { Vec::new() };
+    /// The questions that are due. The plant answers those of others too, unless it is established and not ready.
+    pub fn speak(
+        &mut self,
+        holdings: &impl Holdings,
+        is_ready: bool,
+        is_established: bool,
+        now_ms: u64,
+    ) -> Vec<(LinkId, Message)> {
+        let echoes = match (is_ready, is_established) {
+            (true, _) => self.take_echoes(holdings),
+            (false, false) => self.take_empty_echoes(),
+            (false, true) => Vec::new(),
+        };
         let asks = self.advance(holdings, now_ms).into_iter().map(|(link, ask)| (link, Message::Ask(ask)));
         echoes.into_iter().map(|(link, echo)| (link, Message::Echo(echo))).chain(asks).collect()
     }

@@ -11,6 +11,7 @@ mod chains;
 mod events;
 mod holdings;
 mod lease;
+mod quorum;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ pub use lease::Lease;
 use crate::LinkId;
 use crate::message::ChainTip;
 use chains::{Chains, Found, Lacking, Summary};
+use quorum::Quorum;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -54,7 +56,8 @@ cbor_struct!(Ask { sent_ms, in_full, named });
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Echo {
     sent_ms: u64,
-    held: Summary,
+    /// None from a plant that has yet to be ready with its disk.
+    held: Option<Summary>,
 }
 cbor_struct!(Echo { sent_ms, held });
 
@@ -82,10 +85,7 @@ pub(crate) struct Touch {
     round_ms: u64,
     chains: Chains,
     peers: BTreeMap<LinkId, Peer>,
-    /// The other plants that count, by name, and as of when each has been heard.
-    heard: BTreeMap<String, Option<u64>>,
-    /// None while it must be worked out again.
-    until_ms: Option<u64>,
+    quorum: Quorum,
     /// Echoes of an earlier time count for nothing.
     trusted_from_ms: u64,
     /// Shared by the leases that have been given out since then.
@@ -107,14 +107,13 @@ pub(crate) struct Touch {
 }
 
 impl Touch {
-    fn new(round_ms: u64) -> Self {
+    fn new(own_name: &str, round_ms: u64) -> Self {
         Touch {
             round_ms,
             chains: Chains::default(),
             peers: BTreeMap::new(),
-            heard: BTreeMap::new(),
+            quorum: Quorum::new(own_name),
             trusted_from_ms: 0,
-            until_ms: None,
             is_withdrawn: Arc::default(),
             next_round_ms: 0,
             wanted_after_ms: None,
@@ -128,9 +127,14 @@ impl Touch {
         }
     }
 
-    pub fn set_plants<'a>(&mut self, names: impl Iterator<Item = &'a String>) {
-        self.heard = names.map(|name| (name.clone(), self.heard.get(name).copied().flatten())).collect();
-        self.until_ms = None;
+    /// Each name comes with whether the plant may still be joining.
+    pub fn set_plants<'a>(&mut self, names: impl Iterator<Item = (&'a String, bool)>) {
+        self.quorum.set_plants(names);
+    }
+
+    /// A plant that was retired counts again. It may be this one.
+    pub fn on_returned(&mut self, name: String, now_ms: u64) {
+        self.quorum.on_returned(name, now_ms);
     }
 
     pub fn on_link_up(&mut self, link: LinkId, name: &str) {
@@ -165,14 +169,26 @@ impl Touch {
         let answer = |(link, Ask { sent_ms, in_full, named })| {
             let held: &Summary =
                 summaries[usize::from(in_full)].get_or_insert_with(|| self.chains.summary(in_full, holdings));
-            (link, Echo { sent_ms, held: held.without(named) })
+            (link, Echo { sent_ms, held: Some(held.without(named)) })
         };
+        std::mem::take(&mut self.questions).into_iter().map(answer).collect()
+    }
+
+    /// Answers them with only that this plant is not ready.
+    fn take_empty_echoes(&mut self) -> Vec<(LinkId, Echo)> {
+        let answer = |(link, Ask { sent_ms, .. })| (link, Echo { sent_ms, held: None });
         std::mem::take(&mut self.questions).into_iter().map(answer).collect()
     }
 
     pub fn on_echo(&mut self, link: LinkId, Echo { sent_ms, held }: Echo, now_ms: u64) {
         let Some(peer) = self.peers.get_mut(&link).filter(|peer| Some(sent_ms) <= peer.asked_ms) else { return };
         peer.round_trip_ms = now_ms - sent_ms;
+        let Some(held) = held else {
+            if sent_ms >= self.trusted_from_ms {
+                self.quorum.on_waiting(&peer.name, sent_ms);
+            }
+            return;
+        };
         match self.chains.read(held) {
             Some(lacking) => {
                 // The oldest is the first to be met, and the newest is the one that a release can use.
@@ -204,21 +220,16 @@ impl Touch {
 
     /// Forgets all that has been heard, and asks again.
     pub fn distrust(&mut self, now_ms: u64) {
-        self.heard.values_mut().for_each(|heard_ms| *heard_ms = None);
+        self.quorum.forget_heard();
         self.peers.values_mut().for_each(|peer| (peer.heard_ms, peer.awaited) = (None, VecDeque::new()));
         self.urgent.extend(self.peers.keys());
         self.chains.rely_on_none();
         std::mem::take(&mut self.is_withdrawn).store(true, SeqCst);
-        (self.trusted_from_ms, self.until_ms) = (now_ms, None);
-    }
-
-    /// How many other plants must be heard: half of all, with this one.
-    fn needed(&self) -> usize {
-        (self.heard.len() + 1).div_ceil(2) - 1
+        self.trusted_from_ms = now_ms;
     }
 
     pub fn lease(&mut self, now_ms: u64) -> Lease {
-        if self.needed() == 0 {
+        if self.until_ms() == u64::MAX {
             return Lease { until_ms: u64::MAX, is_withdrawn: Arc::default(), admitted_elsewhere: BTreeMap::new() };
         }
         let admitted_elsewhere = self.chains.admitted_elsewhere(now_ms.saturating_sub(TOUCH_MS));
@@ -227,12 +238,7 @@ impl Touch {
 
     /// The plant is in touch before this time.
     fn until_ms(&mut self) -> u64 {
-        let needed = self.needed();
-        *self.until_ms.get_or_insert_with(|| {
-            let mut heard: Vec<_> = self.heard.values().copied().collect();
-            let Some(place) = needed.checked_sub(1) else { return u64::MAX };
-            heard.select_nth_unstable_by(place, |a, b| b.cmp(a)).1.map_or(0, |heard_ms| heard_ms + TOUCH_MS)
-        })
+        self.quorum.until_ms()
     }
 
     /// These suffixes waited only in memory, and are about to be dropped unadmitted.
@@ -244,8 +250,7 @@ impl Touch {
 
     /// The plants that have not been heard lately.
     pub fn unheard(&self, now_ms: u64) -> Vec<String> {
-        let is_old = |heard_ms: &Option<u64>| heard_ms.is_none_or(|heard_ms| heard_ms + TOUCH_MS <= now_ms);
-        self.heard.iter().filter(|(_, heard_ms)| is_old(heard_ms)).map(|(name, _)| name.clone()).collect()
+        self.quorum.unheard(now_ms)
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
@@ -289,9 +294,7 @@ impl Touch {
             });
             peer.awaited.retain(|(sent_ms, _)| Some(*sent_ms) > peer.heard_ms);
             self.urgent.extend((is_unclear && peer.on_unclear()).then_some(*link));
-            if let Some(heard_ms) = self.heard.get_mut(&peer.name).filter(|heard_ms| **heard_ms < peer.heard_ms) {
-                (*heard_ms, self.until_ms) = (peer.heard_ms, None);
-            }
+            self.quorum.on_heard(&peer.name, peer.heard_ms);
             !peer.awaited.is_empty()
         });
         // With time in hand there is no need to wake often.
@@ -305,9 +308,9 @@ impl Touch {
     /// Asks as many as are needed and a few more, the quickest of those that were heard last time. It asks all if
     /// that has not been enough. None is asked twice within `gap_ms`.
     fn choose_whom_to_ask(&mut self, now_ms: u64, has_failed: bool, gap_ms: u64) {
-        let (needed, until_ms) = (self.needed(), self.until_ms());
+        let (needed, until_ms) = (self.quorum.needed(), self.until_ms());
         let wanted = if has_failed || until_ms <= now_ms + WORRY_MS { usize::MAX } else { needed + 1 + needed / 8 };
-        let mut peers: Vec<_> = self.peers.iter().filter(|(_, peer)| self.heard.contains_key(&peer.name)).collect();
+        let mut peers: Vec<_> = self.peers.iter().filter(|(_, peer)| self.quorum.counts(&peer.name)).collect();
         peers.sort_by_key(|(_, peer)| (peer.heard_ms < peer.asked_ms, peer.round_trip_ms));
         let is_due = |peer: &Peer| peer.asked_ms.is_none_or(|asked_ms| now_ms >= asked_ms + gap_ms);
         self.urgent.extend(peers.into_iter().take(wanted).filter(|(_, peer)| is_due(peer)).map(|(link, _)| *link));

@@ -67,9 +67,9 @@ fn tip(index: u64, number: u64, branch: u64) -> Tip {
 impl Plant {
     /// It is linked to all others of a fleet of `size`, and has the first tick of each plant.
     fn new(size: u64) -> Plant {
-        let mut plant = Plant { touch: Touch::new(ROUND_MS), ticks: Ticks::default() };
+        let mut plant = Plant { touch: Touch::new("p0", ROUND_MS), ticks: Ticks::default() };
         let names: Vec<_> = (1..size).map(|index| format!("p{index}")).collect();
-        plant.touch.set_plants(names.iter());
+        plant.touch.set_plants(names.iter().map(|name| (name, false)));
         names.iter().zip(1..).for_each(|(name, link)| plant.touch.on_link_up(LinkId(link), name));
         (0..size).for_each(|index| plant.admit(index, tip(index, 1, 0)));
         plant

@@ -25,16 +25,23 @@ impl Exchange {
 
     fn count_for_touch(&mut self) {
         if let Some(touch) = self.touch.as_mut().filter(|_| self.roster.take_changed()) {
-            touch.set_plants(self.roster.counted().values());
+            let ticked = self.node.view().plants_with_ticks();
+            touch.set_plants(self.roster.counted().values().map(|name| (name, !ticked.contains(&**name))));
+            self.roster.take_returned().into_iter().for_each(|name| touch.on_returned(name, self.node.now_ms()));
         }
     }
 
     pub(crate) fn advance_touch(&mut self) {
         self.count_for_touch();
         // Until it has caught up, any disk may have lost what it held.
-        let is_sure = self.node.host().is_ready();
+        let (is_ready, is_established) = (self.node.host().is_ready(), self.is_established());
         if let Some(touch) = &mut self.touch {
-            let messages = touch.speak(&Stock { log: self.node.view(), held: &self.held }, is_sure, self.node.now_ms());
+            let messages = touch.speak(
+                &Stock { log: self.node.view(), held: &self.held },
+                is_ready,
+                is_established,
+                self.node.now_ms(),
+            );
             messages.into_iter().for_each(|(link, message)| self.node.send(link, &message));
         }
     }

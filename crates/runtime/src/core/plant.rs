@@ -228,7 +228,11 @@ impl Core {
         plant.gathering.end();
         let due = std::iter::from_fn(|| plant.blocked.take_due(self.now.steady_ms)).take(TICK_REJUDGED_MAX);
         due.for_each(|ticket| _ = plant.queue.wake(ticket, self.now.steady_ms));
-        let (orders, joins) = (plant.queue.take(TICK_ORDERS_MAX), plant.joins.take(TICK_JOINS_MAX, self.now.steady_ms));
+        let (mut orders, joins) =
+            (plant.queue.take(TICK_ORDERS_MAX), plant.joins.take(TICK_JOINS_MAX, self.now.steady_ms));
+        for submitted in orders.iter_mut().filter(|submitted| submitted.must_ask_again) {
+            (submitted.order.came_ms, submitted.must_ask_again) = (self.now.steady_ms, false);
+        }
         plant.pressure.observe(plant.queue.asked(), orders.len(), self.now.steady_ms);
         let given = Given { orders, unsettled: self.exchange.unsettled(), keepers };
         let mut input = TickInput {
@@ -340,7 +344,7 @@ impl Core {
                         self.exchange.hurry(&submitted.hurried);
                     }
                     self.exchange.hurry_deferred(&deferred);
-                    submitted.waited = true;
+                    (submitted.waited, submitted.must_ask_again) = (true, true);
                     let watched = submitted.hurried.iter().copied().filter(|start| spreading.contains(start)).collect();
                     let wait = longest_wait(&submitted, &deferred);
                     self.plant.blocked.add(self.plant.queue.park(submitted), wait, watched, others, now_ms);

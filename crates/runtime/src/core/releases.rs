@@ -5,9 +5,10 @@ use super::queue::{Submitted, Ticket};
 use super::start::listed;
 use crate::plant::Touch;
 use crate::{Code, Error};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use twinlaw_exchange::TOUCH_MS;
 use twinlaw_store::Verified;
 
 /// How long after it came a release is refused.
@@ -36,17 +37,19 @@ impl Clock {
     }
 }
 
-/// Their places in the queue, by when each came.
+/// Their places in the queue, each with the time after which plants must be heard, and when it is given up.
 #[derive(Default)]
 pub(super) struct Releases {
-    waiting: BTreeSet<(u64, Ticket)>,
+    waiting: BTreeMap<Ticket, (u64, u64)>,
+    asked: BTreeSet<(u64, Ticket)>,
+    due: BTreeSet<(u64, Ticket)>,
     /// When the plant was last out of touch while one waited.
     out_of_touch_ms: Option<u64>,
 }
 
 impl Releases {
     pub fn wake_ms(&self) -> Option<u64> {
-        self.waiting.first().map(|(since_ms, _)| since_ms + WAIT_MS_MAX)
+        self.due.first().map(|(due_ms, _)| *due_ms)
     }
 }
 
@@ -83,9 +86,15 @@ impl Core {
             let detail = self.exchange.with_dial_trouble(detail);
             return submitted.answer(Err(Error::new(Code::OutOfTouch, detail)));
         }
-        self.exchange.hear_plants_after(since_ms);
+        // A plant that is in touch has either heard the others 5 s later, or is no longer.
+        let (came_ms, limit_ms) = (submitted.order.came_ms, since_ms + WAIT_MS_MAX);
+        let due_ms = if self.now.steady_ms < limit_ms { limit_ms } else { came_ms + TOUCH_MS };
+        self.exchange.hear_plants_after(came_ms);
         submitted.warmed = submitted.warmed.take().filter(|_| self.is_in_touch());
-        self.plant.releases.waiting.insert((since_ms, self.plant.queue.park(submitted)));
+        let (ticket, releases) = (self.plant.queue.park(submitted), &mut self.plant.releases);
+        releases.waiting.insert(ticket, (came_ms, due_ms));
+        releases.asked.insert((came_ms, ticket));
+        releases.due.insert((due_ms, ticket));
     }
 
     /// One whose time is up goes to a tick too, since it may have got a receipt meanwhile under the same key.
@@ -96,13 +105,17 @@ impl Core {
         let (now_ms, is_in_touch, lease) = (self.now.steady_ms, self.is_in_touch(), self.exchange.touch_lease());
         let (releases, queue) = (&mut self.plant.releases, &mut self.plant.queue);
         releases.out_of_touch_ms = releases.out_of_touch_ms.max((!is_in_touch).then_some(now_ms));
-        let is_due = |(since_ms, _): &(u64, Ticket)| {
-            let is_heard = is_in_touch && lease.as_ref().is_none_or(|lease| lease.is_newer_than(*since_ms));
-            is_heard || since_ms + WAIT_MS_MAX <= now_ms
+        let is_heard = |(came_ms, _): &&(u64, Ticket)| {
+            is_in_touch && lease.as_ref().is_none_or(|lease| lease.is_newer_than(*came_ms))
         };
-        while let Some(first) = releases.waiting.first().copied().filter(is_due) {
-            releases.waiting.remove(&first);
-            if let Some(submitted) = queue.wake(first.1, now_ms) {
+        loop {
+            let is_due = |(due_ms, _): &&(u64, Ticket)| *due_ms <= now_ms;
+            let next = releases.asked.first().filter(is_heard).or(releases.due.first().filter(is_due));
+            let Some(ticket) = next.map(|(_, ticket)| *ticket) else { return };
+            let (came_ms, due_ms) = releases.waiting.remove(&ticket).expect("the sets follow the map");
+            releases.asked.remove(&(came_ms, ticket));
+            releases.due.remove(&(due_ms, ticket));
+            if let Some(submitted) = queue.wake(ticket, now_ms) {
                 submitted.was_out_of_touch |= releases.out_of_touch_ms >= Some(submitted.since_ms);
             }
         }

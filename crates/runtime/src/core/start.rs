@@ -145,7 +145,7 @@ impl Core {
         let stores: Vec<_> = heard.map(|plant| plant.provenance).chain([self.replica.provenance()]).collect();
         // A copy of a folder that was never started knows no more than a new one.
         let snapshot = self.replica.store().snapshot();
-        let has_ticks = snapshot.enrolments().any(|it| it.role() == Role::Plant && !snapshot.tips(it.id()).is_empty());
+        let has_ticks = !snapshot.plants_with_ticks().is_empty();
         if stores.contains(&Provenance::Copied) && (has_ticks || !stores.contains(&Provenance::Lost)) {
             return await_callers();
         }
@@ -226,7 +226,11 @@ impl Core {
         let all_known = addresses.len() <= unheard.len() - addresses.len();
         // One that may be joining needs over half. The other half of a split could not know that it counts.
         let is_member = self.exchange.is_established() || !lists.is_empty();
-        let needed = if is_member { plants.len().div_ceil(2).max(1) } else { majority(plants.len()) };
+        let snapshot = self.replica.store().snapshot();
+        let ticked = snapshot.plants_with_ticks();
+        let joining = heard.iter().filter(|(name, it)| !it.established && !ticked.contains(&***name)).count();
+        let needed =
+            if is_member { plants.len().div_ceil(2).max(1) } else { majority(plants.len().saturating_sub(joining)) };
         let enough = all_known && established >= needed;
         (!enough)
             .then(|| format!("waiting for {}, since too few plants can say what it may have lost", listed(unheard)))

@@ -33,8 +33,8 @@ pub struct WaitingOrder {
     pub(super) authority: Option<Arc<dyn Authority>>,
     /// A tick loads only a little for it, and otherwise answers [`Answer::Cold`].
     pub(super) is_unwarmed: bool,
-    /// When it came, by the steady clock.
-    pub(super) came_ms: u64,
+    /// When it came, or came back from waiting for history or for its turn, by the steady clock.
+    pub(crate) came_ms: u64,
     /// The plant made it itself.
     is_own: bool,
 }

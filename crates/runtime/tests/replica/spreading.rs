@@ -72,7 +72,7 @@ fn a_reader_settles_nothing_and_loads_no_long_lane_with_its_runs() {
 }
 
 #[test]
-fn a_release_waits_for_a_spreading_failure_and_a_hold_does_not() {
+fn a_release_waits_for_a_spreading_failure_and_a_hold_only_for_that_release() {
     let site = Site::new();
     let (plant, far, tablet) = releasable(&site);
     record(&tablet, &[count("elsewhere")]);

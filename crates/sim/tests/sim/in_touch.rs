@@ -337,11 +337,6 @@ fn no_plant_joins_one_half_of_a_split_fleet() {
 
 #[test]
 fn a_plant_that_went_on_alone_retires_nobody_where_it_returns() {
-    let retire = |world: &mut World, plant, name: &str| {
-        let names = [name.to_owned()];
-        let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
-        world.wait(pending).unwrap();
-    };
     for was_retired in [true, false] {
         let (mut world, lyon, [graz, writer, ..]) = fleet::<4>();
         let release = releasable(&mut world, lyon, "A");
@@ -360,4 +355,96 @@ fn a_plant_that_went_on_alone_retires_nobody_where_it_returns() {
         world.run_for(10_000);
         [lyon, graz].into_iter().for_each(|plant| assert_is_not_released(&mut world, plant, &release));
     }
+}
+
+fn retire(world: &mut World, plant: NodeId, name: &str) {
+    let names = [name.to_owned()];
+    let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
+    world.wait(pending).unwrap();
+}
+
+fn assert_releases(world: &mut World, plant: NodeId, part: &str) {
+    let release = releasable(world, plant, part);
+    assert!(!world.order(plant, &release.to_string()).unwrap().waited_for_touch);
+}
+
+#[test]
+fn a_plant_that_went_on_alone_retires_nobody_in_a_fleet_that_has_grown() {
+    let (mut world, lyon, [graz, turin]) = fleet::<2>();
+    let release = releasable(&mut world, lyon, "A");
+    world.isolate(&[graz]);
+    world.run_for(10_000);
+    retire(&mut world, lyon, "other-0");
+    ["plant", "other-1"].into_iter().for_each(|name| retire(&mut world, graz, name));
+    world.kill(graz);
+    ["new-0", "new-1"].into_iter().for_each(|name| _ = world.add_plant(name, &[lyon]));
+    world.run_for(20_000);
+    [lyon, graz].into_iter().for_each(|plant| world.isolate(&[plant]));
+    world.order(turin, &hold("A")).unwrap();
+    world.heal_between(lyon, graz);
+    world.start(graz).unwrap();
+    world.run_for(20_000);
+    let unheard = world.status(lyon).unwrap().out_of_touch_with;
+    assert!(unheard.contains(&"other-1".to_owned()), "{unheard:?}");
+    assert_is_not_released(&mut world, lyon, &release);
+}
+
+#[test]
+fn a_plant_that_returns_to_a_minority_makes_no_half_of_it() {
+    let (mut world, lyon, [graz, writer, _]) = fleet::<3>();
+    let release = releasable(&mut world, lyon, "A");
+    world.run_until_quiet();
+    world.isolate(&[graz]);
+    world.run_for(10_000);
+    retire(&mut world, lyon, "other-0");
+    world.run_for(1_000);
+    world.isolate(&[lyon]);
+    world.order(writer, &hold("A")).unwrap();
+    world.run_for(10_000);
+    world.heal_between(lyon, graz);
+    world.run_for(10_000);
+    [lyon, graz].into_iter().for_each(|plant| assert_is_not_released(&mut world, plant, &release));
+    world.heal();
+    world.run_for(20_000);
+    world.isolate(&[lyon, graz]);
+    world.run_for(10_000);
+    assert_releases(&mut world, graz, "B");
+}
+
+#[test]
+fn a_plant_that_returns_with_an_empty_disk_brings_back_no_plant_that_was_closed() {
+    let (mut world, lyon, [graz, first, second]) = fleet::<3>();
+    [graz, first, second].into_iter().for_each(|plant| world.kill(plant));
+    world.run_for(10_000);
+    ["other-0", "other-1", "other-2"].into_iter().for_each(|name| retire(&mut world, lyon, name));
+    world.wipe(graz);
+    world.start(graz).unwrap();
+    assert!(world.run_until(20_000, |world| is_ready(world, graz)));
+    assert_releases(&mut world, lyon, "A");
+}
+
+#[test]
+fn plants_that_wait_to_join_stop_no_release_and_allow_none() {
+    let (mut world, plant, [dead]) = fleet::<1>();
+    world.kill(dead);
+    world.add_plant("new", &[plant]);
+    world.run_for(20_000);
+    assert_releases(&mut world, plant, "A");
+
+    let (mut world, plant, others) = fleet::<2>();
+    let release = releasable(&mut world, plant, "A");
+    others.into_iter().for_each(|other| world.kill(other));
+    ["new-0", "new-1"].into_iter().for_each(|name| _ = world.add_plant(name, &[plant]));
+    world.run_for(20_000);
+    assert_is_not_released(&mut world, plant, &release);
+}
+
+#[test]
+fn two_plants_join_together_beside_a_dead_one_of_three() {
+    let (mut world, plant, [dead, _]) = fleet::<2>();
+    world.kill(dead);
+    let joiners = ["new-0", "new-1"].map(|name| world.add_plant(name, &[plant]));
+    assert!(world.run_until(20_000, |world| joiners.iter().all(|it| is_ready(world, *it))));
+    world.run_for(5_000);
+    assert_releases(&mut world, plant, "A");
 }

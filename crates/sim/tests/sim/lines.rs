@@ -107,3 +107,19 @@ fn an_order_that_waits_for_a_lost_cause_is_refused_on_time() {
     assert_eq!(world.order(plant, &release()).unwrap_err().kind(), Code::Deferred);
     assert_eq!((world.now_ms() - began_ms) / 100, 300);
 }
+
+/// To a plant, a cut looks the same as the end of a pause in which its clocks stood still.
+#[test]
+fn a_release_that_has_waited_for_a_shift_or_for_its_turn_asks_the_other_plants_again() {
+    for is_behind in [false, true] {
+        let (mut world, plant, _) = fleet::<3>();
+        world.order(plant, &revise("1")).unwrap();
+        spread_slowly(&mut world, plant, json!({"kind": "flag", "part": "A", "ref": "F", "code": "x", "text": "seen"}));
+        let dispose = order("dispose", json!({"kind": "dispose", "part": "A", "finding": "F", "verdict": "no-defect"}));
+        is_behind.then(|| world.begin_order(plant, &dispose));
+        let pending = world.begin_order(plant, &release());
+        world.run_for(1_000);
+        world.isolate(&[plant]);
+        assert_eq!(world.wait(pending).map(drop).map_err(|error| error.kind()), Err(Code::OutOfTouch));
+    }
+}

@@ -3,9 +3,11 @@
 use crate::index::{MAX_NUMBER, Row, Topic};
 use crate::{LogPosition, Result, Snapshot};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{
-    Decree, Enrolment, Item, KeyId, PhotoId, PlanId, Proof, Refusal, Run, Seal, SealNumber, Tip, Witness, WriterId,
+    Decree, Enrolment, Item, KeyId, PhotoId, PlanId, Proof, Refusal, Role, Run, Seal, SealNumber, Tip, Witness,
+    WriterId,
 };
 
 /// A witness, with what shows who made it.
@@ -116,6 +118,12 @@ impl Snapshot {
 
     pub fn is_revoked(&self, id: WriterId) -> bool {
         self.revoked().any(|writer| writer == id)
+    }
+
+    /// The names of the plants of which some tick is held.
+    pub fn plants_with_ticks(&self) -> BTreeSet<&str> {
+        let is_ticked = |it: &&Enrolment| it.role() == Role::Plant && !self.tips(it.id()).is_empty();
+        self.enrolments().filter(is_ticked).map(|it| it.name()).collect()
     }
 
     /// A plant's declaration with the highest seal: that seal, and its lists of keepers, the newest last.

@@ -50,6 +50,8 @@ pub(super) struct Submitted {
     pub since_ms: u64,
     /// It is a release, and the plant was out of touch while it waited.
     pub was_out_of_touch: bool,
+    /// It has waited for history or for its turn, and the machine may have been paused meanwhile.
+    pub must_ask_again: bool,
     /// The spreading suffixes that were last hurried for it.
     pub hurried: Vec<LogPosition>,
     ticket: Ticket,
@@ -96,6 +98,7 @@ impl Entry {
     /// A large order is warm only at the front. Behind another, it could take up the room that the other needs.
     fn settle(&mut self) {
         self.is_stuck &= self.behind > 0;
+        self.submitted.must_ask_again |= self.behind > 0;
         if self.stage == Stage::Ready && self.behind > 0 && self.submitted.is_large() {
             (self.stage, self.submitted.warmed) = (Stage::Cold, None);
         }
@@ -160,6 +163,7 @@ impl Queue {
             waited: false,
             since_ms: now_ms,
             was_out_of_touch: false,
+            must_ask_again: false,
             hurried: Vec::new(),
             ticket: self.tickets,
         };

@@ -1,0 +1,11 @@
+# A repaired plant brought back closed ones
+
+The tester `t-starts`, a model, found it in the first fix of [a returning site](returning-site-retires-the-fleet.md). A retired plant came back with an empty disk, two closed plants counted again, and releases stopped.
+
+**Cause.** A plant that a list did not name was taken to count there.
+
+**Fix.** A retirement is in doubt only if the other list names that plant as counting.
+
+**Test.** `in_touch::a_plant_that_returns_with_an_empty_disk_brings_back_no_plant_that_was_closed`.
+
+**Cost.** None.
