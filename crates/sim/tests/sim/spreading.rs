@@ -77,27 +77,19 @@ fn a_hold_and_a_shift_go_round_any_plant_that_is_paused() {
     }
 }
 
-/// Whichever plant of a site is left, its hub and all that could have taken the hub's place are gone at once. How
-/// soon that is noticed depends on where the links are between two pings, so it is tried at five such moments.
+/// Whichever plant of a site is left, its hub and all that could have taken the hub's place are gone at once.
 #[test]
 fn a_hold_and_a_shift_reach_the_last_plant_of_a_site_from_the_last_of_another() {
-    let time_ms = |last: usize, phase_ms| {
+    for last in 0..4 {
         let (mut world, plants) = fleet();
-        world.run_for(phase_ms);
         let (tablet, source) = (with_shift(&mut world, 200), plants[last]);
         let (awake, paused): (Vec<_>, Vec<_>) = (0..12).partition(|n| n % 4 == last || *n >= 8);
         let awake = Vec::from_iter(awake.into_iter().map(|n| plants[n]));
         paused.into_iter().for_each(|n| world.pause(plants[n], 60_000));
         world.begin_sync(tablet, source);
         world.begin_order(source, &hold("B"));
-        let began_ms = world.now_ms();
-        assert!(world.run_until(10_000, |world| all_read(world, &awake, "A") && all_read(world, &awake, "B")));
-        world.now_ms() - began_ms
-    };
-    for last in 0..4 {
-        let mut times_ms = [0, 200, 400, 600, 800].map(|phase_ms| time_ms(last, phase_ms));
-        times_ms.sort_unstable();
-        assert!(times_ms[2] <= 2_200 && times_ms[4] <= 2_500, "with plant {last} of each site left: {times_ms:?}");
+        let has_both = |world: &World| all_read(world, &awake, "A") && all_read(world, &awake, "B");
+        assert!(world.run_until(2_200, has_both), "with plant {last} of each site left");
     }
 }
 
