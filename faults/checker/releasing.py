@@ -167,7 +167,8 @@ def recalls(evidence: Evidence, verdict: Verdict) -> None:
     record, lane = evidence.record, evidence.lanes.get(RECALLS)
     begun: dict[str, int] = defaultdict(int)
     for receipt, step, _ in lane.effects(lane.of_kind("receipt")) if lane else ():
-        begun[step["gauge"]] |= evidence.lanes[RECALLS].bit(receipt["id"]) if step["kind"] == "recall" else 0
+        if step["kind"] == "recall":
+            begun[step["gauge"]] |= evidence.lanes[RECALLS].bit(receipt["id"])
     recall_of = {
         patch["part"]: begun[patch["gauge"]]
         for call in record.calls("patches")
