@@ -142,7 +142,16 @@ impl Follower {
     fn state_lanes(&mut self, node: &mut Node, id: LinkId, hops: u64, pages: Vec<Page>, last: Question) {
         node.link(id).inspect(|link| self.on_stated(link.peer.id(), &pages));
         let questions = pages.into_iter().map(Question::State).chain([last]);
-        questions.for_each(|question| node.send_bytes(id, Channel::Urgent, encode(hops, &Message::Question(question))));
+        self.downloads.queue_statement(id, questions.map(|question| encode(hops, &Message::Question(question))));
+        self.state_more(node, id);
+    }
+
+    fn state_more(&mut self, node: &mut Node, id: LinkId) {
+        let (messages, has_more) = self.downloads.take_statement(id, node.now_ms());
+        messages.into_iter().for_each(|message| node.send_bytes(id, Channel::Urgent, message));
+        if has_more {
+            node.send(id, &Message::Question(Question::Pause));
+        }
     }
 
     pub fn on_response(&mut self, node: &mut Node, id: LinkId, response: Response) -> Result<(), &'static str> {
@@ -153,6 +162,10 @@ impl Follower {
             Response::Doubted(runs) => downloads.on_doubted(id, runs, now_ms),
             Response::Pause => downloads.on_pause(id, now_ms),
             Response::End(ending) => downloads.on_end(id, ending, now_ms),
+            Response::More => {
+                self.state_more(node, id);
+                Ok(())
+            }
             Response::Changed => {
                 self.on_changed(node, id);
                 Ok(())

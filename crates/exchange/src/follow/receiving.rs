@@ -6,7 +6,7 @@ use crate::watch::WINDOW_BYTES;
 use crate::watch::message::Ending;
 use crate::{Delay, Incoming, LinkId, Problem};
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use twinlaw_history::{Hash, WriterId, limits};
 use twinlaw_store::Snapshot;
 
@@ -16,12 +16,16 @@ const STALL_MS: u64 = 600_000;
 const BACKLOG_BYTES_MAX: usize = limits::PACK_BYTES;
 /// What a chunk counts besides its bytes, so that empty ones cannot come without end.
 const CHUNK_OVERHEAD_BYTES: usize = 64;
+/// A statement pauses after this much, since a link that has too much queued is closed.
+const STATEMENT_WINDOW_BYTES: usize = 4 << 20;
 
 struct Download {
     peer: WriterId,
     /// None while a job has it.
     incoming: Option<Box<dyn Incoming>>,
     summed: Option<Summed>,
+    /// The messages of its statement that are yet to be sent.
+    unstated: VecDeque<Bytes>,
     /// The runs that this node must have already, until a job looks for them.
     doubted: Lanes,
     partial: Vec<u8>,
@@ -113,6 +117,7 @@ impl Downloads {
             peer,
             incoming,
             summed,
+            unstated: VecDeque::new(),
             doubted: Lanes::new(),
             partial,
             chunks,
@@ -139,6 +144,23 @@ impl Downloads {
 
     pub fn take_summed(&mut self, link: LinkId, now_ms: u64) -> Result<Summed, &'static str> {
         self.open(link, now_ms)?.summed.take().ok_or("lanes were compared twice")
+    }
+
+    pub fn queue_statement(&mut self, link: LinkId, messages: impl Iterator<Item = Bytes>) {
+        if let Some(download) = self.0.get_mut(&link) {
+            download.unstated = messages.collect();
+        }
+    }
+
+    /// The statement's next messages, and whether more are left.
+    pub fn take_statement(&mut self, link: LinkId, now_ms: u64) -> (Vec<Bytes>, bool) {
+        let Ok(Download { unstated, .. }) = self.open(link, now_ms) else { return Default::default() };
+        let (mut messages, mut size_bytes) = (Vec::new(), 0);
+        while let Some(message) = unstated.pop_front_if(|_| size_bytes < STATEMENT_WINDOW_BYTES) {
+            size_bytes += message.len();
+            messages.push(message);
+        }
+        (messages, !unstated.is_empty())
     }
 
     pub fn on_piece(&mut self, link: LinkId, bytes: &[u8], is_last: bool, now_ms: u64) -> Result<(), &'static str> {
@@ -269,6 +291,17 @@ mod tests {
         downloads.on_end(LINK, ending, 0).unwrap();
         let ending = work(&mut downloads).unwrap().ending;
         (told.lock().unwrap().join(" "), ending)
+    }
+
+    #[test]
+    fn a_long_statement_goes_a_window_at_a_time() {
+        let (mut downloads, recorder) = (Downloads::default(), Recorder(Arc::default(), Vec::new()));
+        downloads.begin(LINK, WriterId::default(), Box::new(recorder), Summed::default(), 0);
+        let pages = Vec::from_iter((0..3).map(|page| Bytes::from(vec![page; STATEMENT_WINDOW_BYTES / 2])));
+        downloads.queue_statement(LINK, pages.iter().cloned());
+        assert!(downloads.take_statement(LINK, 0) == (pages[..2].to_vec(), true));
+        assert!(downloads.take_statement(LINK, STALL_MS) == (pages[2..].to_vec(), false));
+        assert!(downloads.stalled(STALL_MS + 1).is_empty());
     }
 
     #[test]

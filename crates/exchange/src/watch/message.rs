@@ -31,8 +31,12 @@ pub(crate) enum Question {
     More,
     /// Asks for an early [`Response::End`].
     Cancel,
+    /// The rest of a long statement waits for [`Response::More`].
+    Pause,
 }
-cbor_enum!(Question, "a question about lanes" { 0 => State(page), 1 => Ask(ask), 2 => Restated, 3 => More, 4 => Cancel });
+cbor_enum!(Question, "a question about lanes" {
+    0 => State(page), 1 => Ask(ask), 2 => Restated, 3 => More, 4 => Cancel, 5 => Pause,
+});
 
 /// From the node that serves it.
 #[derive(Debug, Clone)]
@@ -48,9 +52,12 @@ pub(crate) enum Response {
     /// From a tablet, before its chunks: the ends of runs whose packs may have more for the receiver's list than the
     /// answer does. The receiver takes the answer only if it has all those runs already.
     Doubted(crate::held::Lanes),
+    /// All before a [`Question::Pause`] has come.
+    More,
 }
 cbor_enum!(Response, "a response about lanes" {
     0 => Differ(groups), 1 => Piece(bytes, last), 2 => Pause, 3 => End(ending), 4 => Changed, 5 => Doubted(runs),
+    6 => More,
 });
 
 /// Asks for what is missing from a work list. The statement before it is the whole list, or its changes since `since`.

@@ -145,6 +145,7 @@ impl Watches {
                     .then_some(())
                     .ok_or("lanes were restated unasked");
             }
+            Question::Pause => self.actions.push_back(Action::Send(link, Response::More)),
             Question::More => self.answering(link, |answers, out| answers.on_more(link, out)),
             Question::Cancel => {
                 let ending = Ending::Failed(Problem::deferred("the answer was cancelled"));
