@@ -32,6 +32,24 @@ pub(super) struct Call {
     pub drafts: Vec<Draft>,
     pub key: Option<Key>,
     pub now: Time,
+    /// Of its JSON Lines.
+    size_bytes: usize,
+}
+
+/// Cuts calls into writes that are each within the limits of one call, which is what a journal and a seal have room for.
+fn writes(calls: Vec<Call>) -> Vec<Vec<Call>> {
+    let (mut writes, mut size_bytes, mut patches) = (Vec::<Vec<Call>>::new(), 0, 0);
+    for call in calls {
+        (size_bytes, patches) = (size_bytes + call.size_bytes, patches + call.drafts.len());
+        match writes.last_mut().filter(|_| size_bytes <= RECORD_BYTES_MAX && patches <= RECORD_PATCHES_MAX) {
+            Some(write) => write.push(call),
+            None => {
+                (size_bytes, patches) = (call.size_bytes, call.drafts.len());
+                writes.push(vec![call]);
+            }
+        }
+    }
+    writes
 }
 
 impl Replica {
@@ -52,8 +70,9 @@ impl Replica {
         let key = key.map(|key| Key::new(key, json_lines)).transpose()?;
         let mut drafts = parse_patches(json_lines)?;
         key.iter().for_each(|key| mark_as_keyed(&mut drafts, key.mark()));
-        let call = Call { drafts, key, now: Time::saturating_from_unix_ms(now_ms) };
-        let recorded = tablet.calls.submit(call, |calls| self.write(tablet, calls))?;
+        let call = Call { drafts, key, now: Time::saturating_from_unix_ms(now_ms), size_bytes: json_lines.len() };
+        let write = |calls| writes(calls).into_iter().flat_map(|calls| self.write(tablet, calls)).collect();
+        let recorded = tablet.calls.submit(call, write)?;
         if !recorded.repeated {
             tablet.ages.lock().on_saved(recorded.ids.len() as u64, now_ms);
         }
@@ -92,5 +111,19 @@ impl Replica {
         if let Err(error) = self.seal_journal(tablet, journal, &[], Occasion::Limit) {
             tracing::warn!(%error, "the journal is past its size limit and cannot be sealed");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_share_a_write_only_within_the_limits_of_one_call() {
+        let call = |size_bytes| Call { drafts: Vec::new(), key: None, now: Time::default(), size_bytes };
+        let sizes = |calls: &Vec<Call>| Vec::from_iter(calls.iter().map(|call| call.size_bytes));
+        let (large, most) = (205_000_000, RECORD_BYTES_MAX);
+        let cut = writes([7, large, large, 60, most, 1].map(call).into());
+        assert_eq!(Vec::from_iter(cut.iter().map(sizes)), [vec![7, large], vec![large, 60], vec![most], vec![1]]);
     }
 }
