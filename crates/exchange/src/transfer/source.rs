@@ -48,6 +48,17 @@ pub(crate) fn spool(spool: Arc<Spool>) -> Pieces {
 /// A node that only carries them cannot fetch anything later from their writer, so with `complete` each pack comes
 /// after its writer's enrolment and its photos.
 pub(crate) fn chains(snapshot: Snapshot, fleet: FleetId, chains: &[(WriterId, Vec<Tip>)], complete: bool) -> Pieces {
+    chains_with(snapshot, fleet, chains, complete, |_| true)
+}
+
+/// As [`chains`], with only those photos for which `is_due` says so, each time that a pack cites one.
+fn chains_with(
+    snapshot: Snapshot,
+    fleet: FleetId,
+    chains: &[(WriterId, Vec<Tip>)],
+    complete: bool,
+    mut is_due: impl FnMut(&PhotoId) -> bool + Send + 'static,
+) -> Pieces {
     let mut introduced = false;
     Box::new(shifts(snapshot.clone(), chains).flat_map(move |pack| -> Pieces {
         let Ok(pack) = pack else { return Box::new(pack.err().map(Err).into_iter()) };
@@ -59,7 +70,8 @@ pub(crate) fn chains(snapshot: Snapshot, fleet: FleetId, chains: &[(WriterId, Ve
         let enrolment =
             enrolment.map(|enrolment| fallible(unsealed(fleet, &Item::Enrolment((*enrolment).clone()), false)));
         let snapshot = snapshot.clone();
-        let attached = fallible(cited_photos(pack.bytes, fleet).map(|ids| photos(snapshot, fleet, ids, false)));
+        let due = cited_photos(pack.bytes, fleet).map(|ids| ids.into_iter().filter(&mut is_due).collect());
+        let attached = fallible(due.map(|ids| photos(snapshot, fleet, ids, false)));
         Box::new(enrolment.into_iter().flatten().chain(attached).chain(own))
     }))
 }
@@ -142,7 +154,7 @@ pub(crate) fn shelf(host: Arc<dyn Host>, ids: Vec<Hash>) -> Pieces {
 }
 
 /// Writes, as one suffix, the packs of `chains` beyond their locators, and those on a tablet's shelf. With them go their
-/// photos, and those that the receiver has `lacked` for packs that it has. Returns its size in bytes.
+/// photos, once each, and those that the receiver has `lacked` for packs that it has. Returns its size in bytes.
 pub fn write_suffix(
     host: Arc<dyn Host>,
     wanted: &[(WriterId, Vec<Tip>)],
@@ -150,8 +162,9 @@ pub fn write_suffix(
     out: &mut dyn Write,
 ) -> Result<u64, Error> {
     let (snapshot, fleet) = (host.store().snapshot(), host.identity().fleet());
-    let (logged, mut lacked) =
-        (chains(snapshot.clone(), fleet, wanted, true), BTreeSet::from_iter(lacked.iter().copied()));
+    let mut lacked = BTreeSet::from_iter(lacked.iter().copied());
+    let mut written = lacked.clone();
+    let logged = chains_with(snapshot.clone(), fleet, wanted, true, move |photo| written.insert(*photo));
     if host.identity().role() == Role::Plant {
         return write(photos(snapshot, fleet, Vec::from_iter(lacked), false).chain(logged), out);
     }
