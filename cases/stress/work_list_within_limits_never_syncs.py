@@ -6,8 +6,6 @@ few tries. A 413 that names a limit would also be right. It must not be refused 
 CONTROL=1 follows half of the parts, syncs, and then follows them all.
 """
 
-# expect: fail
-
 import json
 import os
 

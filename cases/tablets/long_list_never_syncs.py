@@ -8,7 +8,6 @@ whole statement at once, passes its own limit on queued bytes, and ends the link
 With CONTROL=1 the names have 20 characters.
 """
 
-
 import json
 import os
 

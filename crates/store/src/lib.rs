@@ -34,5 +34,7 @@ pub use options::{Holding, Options, limits};
 pub use shelf::{Shelf, Shelved};
 pub use snapshot::{Changes, Cursor, LoggedPack, NotACursor, RunPlace, RunReader, Snapshot, Witnessed};
 pub use store::Store;
-pub use suffix::{CheckedPack, Gathering, SealFacts, Source, Spool, UNSEALED_FRAME_BYTES, Verified};
+pub use suffix::{
+    CheckedPack, Gathering, SealFacts, Source, Spool, UNSEALED_FRAME_BYTES, Verified, patch_run_fact_bytes,
+};
 pub use upkeep::{Recovery, TOKENS_MEMO};

@@ -7,14 +7,16 @@ pub mod limits {
     /// Bytes in a suffix.
     pub const SUFFIX_BYTES: u64 = 4 << 30;
     /// A suffix's bytes before compression: this many, and this many more for each of its own.
-    pub const SUFFIX_RAW_BYTES: u64 = 1 << 30;
+    pub const SUFFIX_ALL_RAW_BYTES: u64 = 16 << 30;
     pub const SUFFIX_RAW_FACTOR: u64 = 64;
-    /// That limit is for each shift or tick in a suffix. The whole may hold this many times as much.
-    pub const SUFFIX_RAW_SHIFTS: u64 = 16;
+    /// The same for each stretch of unsealed or repeated packs in it, which cost their sender nothing to make.
+    pub const SUFFIX_RAW_BYTES: u64 = 1 << 30;
     /// Memory for a suffix that is being written to a file, when the node's own disk has no room for it.
     pub const OUTGOING_MEMORY_BYTES: u64 = 256 << 20;
     /// Memory for what is known of a verified suffix: about 110 bytes a run, so about four million runs.
     pub const SUFFIX_FACT_BYTES: u64 = 512 << 20;
+    /// The same for the answer to a work list, which the tablet asked for. A run that comes loose takes up to 500 bytes.
+    pub const ANSWER_FACT_BYTES: u64 = 2 << 30;
     /// Branches of one writer's chain.
     pub const CHAIN_BRANCHES: u64 = u16::MAX as u64;
     /// Bytes in a memo's key and value together.

@@ -96,14 +96,14 @@ impl Replica {
         let (mut chain, snapshot, unsealed) = (self.chain.lock(), self.store().snapshot(), &journal.unsealed);
         let open = open_seal(self.identity.id(), &snapshot)?;
         let open_bytes = if open.is_some() { open_weight_bytes(&snapshot)? } else { 0 };
-        let weight_bytes = open_bytes.saturating_add(unsealed.weight_bytes());
-        let more = occasion == Occasion::Limit && weight_bytes < self.options.shift_bytes;
         // A branch that was left open must be the one that goes on, even if another life's is longer.
         let previous = open.or(*chain).or_else(|| self.best_own_tip(&snapshot));
         let mut items = Vec::new();
         for lane in unsealed.lanes.values() {
             items.extend(lane.runs()?.into_iter().map(|run| Item::Run(Arc::unwrap_or_clone(run))));
         }
+        let weight_bytes = open_bytes.saturating_add(unsealed.weight_bytes(items.iter().filter_map(Item::run)));
+        let more = occasion == Occasion::Limit && weight_bytes < self.options.shift_bytes;
         items.extend(witnesses.iter().cloned().map(Item::Witness));
         let mut packs = seal_suffix(&self.identity, previous, items, more)?;
         let tip = packs.last().and_then(|pack| pack.seal()).expect("a suffix has a sealed pack").tip();

@@ -8,12 +8,13 @@ use twinlaw_history::entry::Entry;
 use twinlaw_history::{
     EffectId, Header, KeyId, Nonce, PhotoId, Position, Run, RunBuilder, WriterId, cbor_enum, limits,
 };
-use twinlaw_store::RunPlace;
+use twinlaw_store::{RunPlace, patch_run_fact_bytes};
 
 /// A run takes no more patches once it has this many bytes. The largest patch still fits within the format's limit.
 const RUN_TARGET_BYTES: usize = 1 << 20;
-/// What a run adds to a shift's weight: about four times the memory that a plant needs to verify it.
-const RUN_WEIGHT_BYTES: usize = 512;
+/// The memory that a plant needs to verify a run counts this many times in a shift's weight. That leaves room for the
+/// largest call in the shift's last seal.
+const FACT_WEIGHT: u64 = 4;
 
 /// One record of the journal.
 #[derive(Debug)]
@@ -157,15 +158,11 @@ impl Unsealed {
         self.keys.extend(change.keys);
     }
 
-    /// How far this takes a shift toward the limits of a suffix. Photos count by half: they are in the shift's suffix only
+    /// How far this, whose `runs` these are, takes a shift toward the limits of a suffix. Photos count by half: they are in the shift's suffix only
     /// when it is carried, and then leave room enough.
-    pub(super) fn weight_bytes(&self) -> u64 {
-        let runs = self.lanes.values().flat_map(|lane| {
-            let open = lane.open.iter().map(|open| open.builder.bytes().len());
-            lane.closed.iter().map(|run| run.bytes().len()).chain(open)
-        });
-        let photos = self.photos.values().map(|photo| photo.len() / 2);
-        runs.map(|size_bytes| size_bytes + RUN_WEIGHT_BYTES).chain(photos).sum::<usize>() as u64
+    pub(super) fn weight_bytes<'a>(&self, runs: impl Iterator<Item = &'a Run>) -> u64 {
+        let runs = runs.map(|run| run.bytes().len() as u64 + FACT_WEIGHT * patch_run_fact_bytes(run));
+        runs.chain(self.photos.values().map(|photo| photo.len() as u64 / 2)).sum()
     }
 
     pub fn is_empty(&self) -> bool {

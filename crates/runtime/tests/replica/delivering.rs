@@ -61,6 +61,53 @@ fn a_long_backlog_is_cut_into_shifts_also_across_restarts() {
     assert_eq!(Vec::from_iter(packs.map(|pack| pack.unwrap().more)), [true, true, false, true, true, false, true]);
 }
 
+fn attached(base64: &str) -> Value {
+    json!({"kind": "note", "part": "A", "text": "", "attachment": {"name": "", "type": "", "base64": base64}})
+}
+
+#[test]
+fn a_shift_of_attachments_is_cut_by_the_memory_that_a_plant_counts() {
+    let (site, shift_bytes) = (Site::new(), 100_000);
+    let tablet = site.node(Role::Tablet, |options| (options.journal_bytes, options.shift_bytes) = (1, shift_bytes));
+    for call in 0..8 {
+        record(&tablet, &Vec::from_iter((0..100).map(|note| attached(&format!("{call}{note:03}")))));
+    }
+    let packs = tablet.store().snapshot().missing(&[(tablet.identity().id(), Vec::new())]);
+    assert_eq!(Vec::from_iter(packs.map(|pack| pack.unwrap().more)), [true, false].repeat(4));
+}
+
+#[test]
+fn citing_a_photo_again_takes_a_plant_no_more_memory() {
+    let fact_bytes = |notes| {
+        let site = Site::new();
+        let tablet = site.tablet();
+        record(&tablet, &vec![attached("AA=="); notes]);
+        offer(&tablet, &site.plant()).fact_bytes()
+    };
+    assert_eq!(fact_bytes(1000), fact_bytes(1));
+}
+
+#[test]
+fn a_file_has_a_photo_once_however_many_shifts_cite_it() {
+    let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
+    let (tablet, base64) = (site.tablet(), String::from_iter((0..40_000).map(|_| rng.alphanumeric())));
+    for _ in 0..4 {
+        record(&tablet, &[attached(&base64)]);
+        tablet.seal(Vec::new()).unwrap();
+    }
+    let mut from = Arc::new(tablet.replica);
+    for _ in 0..2 {
+        let (plant, mut file) = (site.plant(), Vec::new());
+        from.write_suffix(&Contents::Everything, &mut file).unwrap();
+        assert!((30_000..40_000).contains(&file.len()), "{} bytes", file.len());
+        let mut spool = plant.store().spool();
+        spool.append(&file).unwrap();
+        admit(&plant, verified(&plant, spool));
+        assert_eq!(plant.entries(), 4);
+        from = Arc::new(plant.replica);
+    }
+}
+
 /// The plant that is behind cannot tell what the tablet has of the long lane, and sends its own part again. The packs with
 /// the proofs bring nothing, and are not logged.
 #[test]

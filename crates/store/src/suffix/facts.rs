@@ -11,6 +11,15 @@ use twinlaw_history::entry::Law;
 use twinlaw_history::*;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// How many photos of one pack are remembered, so that citing one again takes no more memory.
+const CITED_PHOTOS_MAX: usize = 4096;
+
+/// The most that a tablet's run, with the photos that it cites, counts against [`limits::SUFFIX_FACT_BYTES`].
+pub fn patch_run_fact_bytes(run: &Run) -> u64 {
+    let mentions = 2 * run.summary().photos.len() * size_of::<(u32, Mention)>();
+    (size_of::<RunFacts>() + run.part().len() + size_of_val(run.parents()) + mentions) as u64
+}
+
 /// Where a seal stands in its chain.
 #[derive(Clone, Copy)]
 pub(crate) struct Link {
@@ -107,12 +116,16 @@ pub(crate) struct Facts {
     /// The writers of its seals and runs.
     pub authors: BTreeSet<WriterId>,
     other_bytes: usize,
+    pub(super) limit_bytes: u64,
+    /// By the pack that began last.
+    cited_photos: BTreeSet<(PhotoId, WriterId)>,
 }
 
 impl Facts {
     pub fn new(keys: Keys, fleet: FleetId) -> Facts {
-        let (packs, runs, parents, parts, authors) = Default::default();
-        Facts { keys, fleet, packs, runs, parents, parts, authors, other_bytes: 0 }
+        let (packs, runs, parents, parts, authors, cited_photos) = Default::default();
+        let limit_bytes = limits::SUFFIX_FACT_BYTES;
+        Facts { keys, fleet, packs, runs, parents, parts, authors, other_bytes: 0, limit_bytes, cited_photos }
     }
 
     /// Puts another suffix after those that it has, as one more member.
@@ -158,13 +171,14 @@ impl Facts {
         let offset = self.end() + LENGTH_BYTES;
         let (len, checksum) = (pack.bytes().len(), xxh3_64(pack.bytes()));
         self.packs.push(PackFacts { member: 0, seal, offset, len, checksum, first_run: None, mentions: Vec::new() });
+        self.cited_photos.clear();
         self.grow(2 * size_of::<PackFacts>())
     }
 
     /// Counts memory, and refuses to go past the limit: compressed bytes can stand for far more than their size.
     pub fn grow(&mut self, other_bytes: usize) -> Result<()> {
         self.other_bytes += other_bytes;
-        Error::check_limit("bytes of memory for one suffix's runs", self.size_bytes(), limits::SUFFIX_FACT_BYTES)
+        Error::check_limit("bytes of memory for one suffix's runs", self.size_bytes(), self.limit_bytes)
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -221,11 +235,19 @@ impl Facts {
         self.runs.push(RunFacts { row, part, parents, law: summary.law });
         self.packs[pack].first_run.get_or_insert(item);
         summary.plans.iter().for_each(|&plan| self.mention(item, 0, Mention::CitedPlan(plan)));
-        summary.photos.iter().for_each(|&(photo, _)| self.mention(item, 0, Mention::CitedPhoto(photo, run.writer())));
+        for &(photo, _) in &summary.photos {
+            if self.cited_photos.len() == CITED_PHOTOS_MAX {
+                self.cited_photos.clear();
+            }
+            if self.cited_photos.insert((photo, run.writer())) {
+                self.mention(item, 0, Mention::CitedPhoto(photo, run.writer()));
+            }
+        }
         summary.key.into_iter().for_each(|key| self.mention(item, 0, Mention::Order(key)));
     }
 
     pub fn sort(&mut self) {
+        self.cited_photos.clear();
         self.runs.sort_unstable_by_key(|run| run.row);
         // Admission goes through the runs several times. With their parents in the same order, it never jumps about.
         let mut parents = Vec::with_capacity(self.parents.len());

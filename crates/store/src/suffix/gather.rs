@@ -5,10 +5,10 @@
 
 use super::ahead::WrittenAhead;
 use super::spool::LENGTH_BYTES;
-use super::verify::{Verifier, raw_bytes_limit};
+use super::verify::{Verifier, check_expansion};
 use super::{Spool, Verified};
 use crate::disk::Temporaries;
-use crate::{Error, Missing, Result, Snapshot, Store};
+use crate::{Error, Missing, Result, Snapshot, Store, limits};
 use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::Plan;
@@ -72,7 +72,7 @@ pub struct Gathering {
 
 impl Gathering {
     pub fn new(store: &Store) -> Gathering {
-        let (verifier, temporaries) = (Verifier::new(store.snapshot()), store.temporaries.clone());
+        let (verifier, temporaries) = (Verifier::of_answer(store.snapshot()), store.temporaries.clone());
         Gathering { verifier, spool: store.spool(), temporaries, ahead: None }
     }
 
@@ -92,8 +92,7 @@ impl Gathering {
         self.ahead.take_if(|ahead| ahead.push(pack.bytes()).is_err());
         self.verifier.held = held.clone();
         self.verifier.begin(&pack)?;
-        let what = "bytes before compression in a suffix of this size";
-        Error::check_limit(what, self.verifier.raw_bytes, raw_bytes_limit(self.spool.len()))?;
+        check_expansion(self.verifier.raw_bytes, self.spool.len(), limits::SUFFIX_ALL_RAW_BYTES)?;
         (0..).zip(items).try_for_each(|(index, item)| self.verifier.note(index, item))
     }
 

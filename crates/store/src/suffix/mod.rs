@@ -8,6 +8,7 @@ mod spool;
 mod verified;
 mod verify;
 
+pub use facts::patch_run_fact_bytes;
 pub(crate) use facts::{Facts, Link, Mention, PackFacts, RunFacts, SuffixId};
 pub use gather::{CheckedPack, Gathering, UNSEALED_FRAME_BYTES};
 pub use spool::Spool;

@@ -35,24 +35,21 @@ pub(super) struct Verifier {
     seals: Vec<SealFacts>,
 }
 
-/// The most that a peer's suffix of this size may hold before compression.
-pub(super) fn raw_bytes_limit(size_bytes: u64) -> u64 {
-    limits::SUFFIX_RAW_BYTES + limits::SUFFIX_RAW_FACTOR * size_bytes
+/// Refuses a suffix of this size that holds more before compression than `base_bytes` allows.
+pub(super) fn check_expansion(raw_bytes: u64, size_bytes: u64, base_bytes: u64) -> Result<()> {
+    let limit = base_bytes + limits::SUFFIX_RAW_FACTOR * size_bytes;
+    Error::check_limit("bytes before compression in a suffix of this size", raw_bytes, limit)
 }
 
-/// A file may hold a tablet's whole backlog, so the limit is for each shift in it, with a wider one for the whole.
-fn check_raw_bytes(spool: &Spool, fleet: FleetId) -> Result<()> {
-    let (what, limit) = ("bytes before compression in a suffix of this size", raw_bytes_limit(spool.len()));
-    let (mut shift_bytes, mut all_bytes, mut ends) = (0, 0, BTreeSet::new());
-    for head in spool.heads(fleet) {
-        let head = head?;
-        let raw_bytes = super::spool::raw_bytes_of(&head);
-        (shift_bytes, all_bytes) = (shift_bytes + raw_bytes, all_bytes + raw_bytes);
-        Error::check_limit(what, shift_bytes, limit)?;
-        Error::check_limit(what, all_bytes, limit + (limits::SUFFIX_RAW_SHIFTS - 1) * limits::SUFFIX_RAW_BYTES)?;
-        if head.seal().is_some_and(|seal| !seal.more && ends.insert(seal.id())) {
-            shift_bytes = 0;
-        }
+/// A shift has no limit of its own, since release 0.1.0 sealed a backlog of any length as one.
+fn check_raw_bytes(packs: impl Iterator<Item = Result<(Option<SealId>, u64)>>, size_bytes: u64) -> Result<()> {
+    let (mut loose_bytes, mut all_bytes, mut seals) = (0, 0, BTreeSet::new());
+    for pack in packs {
+        let (seal, raw_bytes) = pack?;
+        loose_bytes = if seal.is_some_and(|seal| seals.insert(seal)) { 0 } else { loose_bytes + raw_bytes };
+        all_bytes += raw_bytes;
+        check_expansion(loose_bytes, size_bytes, limits::SUFFIX_RAW_BYTES)?;
+        check_expansion(all_bytes, size_bytes, limits::SUFFIX_ALL_RAW_BYTES)?;
     }
     Ok(())
 }
@@ -82,7 +79,8 @@ pub(crate) fn verify(held: &Snapshot, spool: Arc<Spool>, source: Source, mut fir
         let pack = first.take().map_or_else(|| parse(held, &spool, span), Ok)?;
         // One pack cannot pass this limit, and a suffix of one pack is the common case.
         if verifier.facts.end() > 0 && std::mem::take(&mut is_limited) {
-            check_raw_bytes(&spool, held.fleet())?;
+            let sized = |head: PackHead| (head.seal().map(Seal::id), super::spool::raw_bytes_of(&head));
+            check_raw_bytes(spool.heads(held.fleet()).map(|head| head.map(sized)), spool.len())?;
         }
         verifier.pack(&pack, source)?;
     }
@@ -105,6 +103,13 @@ impl Verifier {
         let facts = Facts::new(held.keys(), held.fleet());
         let (id, enrolments, proofs, foreign, seals) = Default::default();
         Verifier { held, raw_bytes: 0, id, facts, enrolments, proofs, foreign, seals }
+    }
+
+    /// For the answer to a work list.
+    pub fn of_answer(held: Snapshot) -> Verifier {
+        let mut verifier = Verifier::new(held);
+        verifier.facts.limit_bytes = limits::ANSWER_FACT_BYTES;
+        verifier
     }
 
     /// Makes room for this many foreign runs. Room that is not used costs nothing, and growing would copy to new pages.
@@ -201,4 +206,20 @@ fn check_ending(facts: &Facts) -> Result<(), Refusal> {
     seals().for_each(|(_, seal)| _ = seal.previous.map(|previous| open.remove(&(seal.writer, previous))));
     let unfinished = Invalid::Broken("the seal says that more follows, but the suffix ends there");
     open.into_values().min().map_or(Ok(()), |pack| Err(facts.refusal(pack, None, unfinished)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_shift_may_expand_further_than_unsealed_or_repeated_packs() {
+        let is_taken = |packs: u16, seal: fn(u16) -> Option<u16>| {
+            let id = |number: u16| SealId(Domain::Photo.hash(&number.to_be_bytes()));
+            check_raw_bytes((0..packs).map(|pack| Ok((seal(pack).map(id), 64 << 20))), 1000).is_ok()
+        };
+        assert!(is_taken(256, Some) && !is_taken(257, Some));
+        assert!(is_taken(16, |_| None) && !is_taken(17, |_| None));
+        assert!(is_taken(17, |_| Some(0)) && !is_taken(18, |_| Some(0)));
+    }
 }
