@@ -125,16 +125,6 @@ def serve(node: Node, *peers: Node) -> str | None:
     return None if process.poll() is None else log.read_text().splitlines()[-1]
 
 
-@contextlib.contextmanager
-def earlier_release() -> Iterator[None]:
-    """Commands and starts use version 0.1.0 meanwhile."""
-    current, os.environ["TWINLAW"] = twin.binary(), os.environ["TWINLAW_OLD"]
-    try:
-        yield
-    finally:
-        os.environ["TWINLAW"] = current
-
-
 OWN_ADDRESS = r"""
 #define _GNU_SOURCE
 #include <arpa/inet.h>

@@ -17,10 +17,11 @@ from _faults import CONTROL
 
 import twin
 from outcome import reply, verdict
+from releases import earlier_release
 
 with _faults.fleet() as fleet, _faults.small_disk(fleet.root / "disk") as disk:
     (plant,) = fleet.plants(1)
-    with contextlib.nullcontext() if CONTROL else _faults.earlier_release():
+    with contextlib.nullcontext() if CONTROL else earlier_release():
         tablet = _faults.enrol_on(fleet, disk, "tablet").start()
         saved = len(tablet.record(twin.shift("A")))
     _faults.fill(disk)

@@ -1,0 +1,31 @@
+"""A withdrawal must go on naming its measurement when an earlier batch of the journal is lost.
+
+A tablet of version 0.1.0 saves a note, a measurement and its withdrawal, and is killed. A sector of the note reads as zeros.
+That version's journal does not have the measurement's id, and the id covers the lost note.
+
+Right: the withdrawal names the measurement. Wrong: it names nothing, and must be recorded again. CONTROL=1 loses no sector.
+"""
+
+# expect: fail
+# run: by hand
+
+import random
+
+from _disk import CONTROL, log_files, lose_sector
+
+import twin
+from outcome import verdict
+from releases import earlier_release
+
+with twin.fleet() as fleet:
+    with earlier_release():
+        tablet = fleet.tablet()
+    tablet.record([{"kind": "note", "part": "P", "text": random.Random(1).randbytes(4000).hex()}])
+    (target,) = tablet.record([twin.measure("P", "C1", "10.00")])
+    tablet.record([{"kind": "correct", "part": "P", "target": target, "text": "wrong piece"}])
+    tablet.kill()
+    if not CONTROL:
+        lose_sector(log_files(tablet, "journal")[-1], 2048)
+    trail = {entry["kind"]: entry for entry in tablet.start().trail("P")}
+    is_named = trail["correct"]["target"] == trail["measure"]["id"]
+    verdict(is_named, f"the withdrawal names its measurement: {is_named}; the part is flagged: {'flag' in trail}")
