@@ -8,6 +8,7 @@
 //! between them. `docs/architecture.md` lists the parts.
 
 mod arrears;
+mod census;
 mod dial;
 mod fetch;
 mod follow;

@@ -143,6 +143,15 @@ pub(crate) enum Message {
     Tally(crate::arrears::Tally),
     /// The sender now holds what this many more of the receiver's tallies name.
     Confirm(u64),
+    /// Asks a plant what it holds now of these writers, or of all if none is named.
+    Census {
+        number: u64,
+        of: Vec<WriterId>,
+    },
+    Inventory {
+        number: u64,
+        inventory: crate::census::Inventory,
+    },
 }
 cbor_enum!(Message, "a kind of message" {
     0 => Hello { version, hello },
@@ -184,6 +193,8 @@ cbor_enum!(Message, "a kind of message" {
     42 => Echo(echo),
     80 => Tally(tally),
     81 => Confirm(tallies),
+    82 => Census { number, of },
+    83 => Inventory { number, inventory },
 });
 
 #[derive(Debug, Clone)]

@@ -243,10 +243,13 @@ pub struct Frontier {
 impl Frontier {
     pub fn run(self) -> Result<()> {
         let node = self.target.connect()?;
-        let stale = super::root::why_stale(&self.target.format.checked(node.get("/v1/status"))?.json()?);
+        let status = self.target.format.checked(node.get("/v1/status"))?.json()?;
+        let (stale, unheard) = (super::root::why_stale(&status), super::root::census(&node, &status, None)?);
         let mut text = self.target.format.checked(node.get("/v1/frontier"))?.text()?;
-        if stale.is_some() {
-            text = serde_json::to_string(&twinlaw_runtime::FrontierFile { stale, ..serde_json::from_str(&text)? })?;
+        if stale.is_some() || !unheard.is_empty() {
+            let frontier: twinlaw_runtime::FrontierFile = serde_json::from_str(&text)?;
+            let stale = stale.or(frontier.stale);
+            text = serde_json::to_string(&twinlaw_runtime::FrontierFile { stale, unheard, ..frontier })?;
         }
         output::save(&self.output, text.as_bytes())?;
         let described = |frontier: &Value| vec![format!("history hash {}", words(&frontier["history_hash"]))];

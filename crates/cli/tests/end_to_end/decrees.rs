@@ -155,6 +155,30 @@ fn a_tablets_trust_is_not_taken_from_a_node_that_may_lack_its_shifts() {
 }
 
 #[test]
+fn a_plant_that_is_in_touch_takes_no_trust_away_until_it_holds_what_every_other_does() {
+    let site = Site::new();
+    let (lyon, lost) = (site.plant("lyon", &[]), site.tablet("bay-1", &[]));
+    let graz = site.plant("graz", &[&lyon]);
+    graz.accept("k", revise("P"));
+    converge(&[&lyon, &graz]);
+    drop(lyon);
+    lost.record(&[measure("P", "bore", "10.00")]);
+    lost.sync(&graz).json();
+    drop(graz);
+    let lyon = site.launch("lyon", "--start-alone", &[]);
+    eventually("lyon was ready", || (lyon.status()["ready"] == true).then_some(()));
+    site.run("frontier --data lyon --output early").ok();
+    for how in ["--data lyon", "--frontier early --output decree"] {
+        site.run(&format!("revoke fleet --name bay-1 {how}")).fails(&["all that graz held", "--allow-stale"]);
+    }
+
+    let _graz = site.launch("graz", &format!("--peer {}", lyon.address), &[]);
+    let is_heard = || lyon.get("/v1/census").json()["unheard"] == json!({});
+    eventually("lyon heard graz", || is_heard().then_some(()));
+    assert_eq!(site.run("revoke fleet --name bay-1 --data lyon --json").json()["last_seal"]["number"], 1);
+}
+
+#[test]
 fn a_waiting_plant_revokes_the_plant_that_it_waits_for() {
     let site = Site::new();
     let lyon = site.plant("lyon", &[]);

@@ -26,6 +26,15 @@ impl Held {
         self.room.stretch_start(key).map(|first| previous_of(first.suffix(), key.0))
     }
 
+    /// The waiting suffixes that have not been adopted.
+    pub fn unread(&self) -> impl Iterator<Item = ChainTip> {
+        self.room.all().filter(|(_, waiting)| !waiting.is_adopted()).map(|(key, _)| *key)
+    }
+
+    pub fn has_shelved(&self, key: ChainTip) -> bool {
+        self.room.get(&key).is_some_and(|waiting| waiting.is_shelved())
+    }
+
     /// The names of the loose lanes.
     pub fn bundles(&self) -> impl Iterator<Item = Hash> {
         self.loose.all().map(|it| it.id())

@@ -124,7 +124,13 @@ impl Exchange {
             }
             Message::Tally(tally) if link.mesh => self.arrears.as_mut().map_or(Ok(()), |it| it.on_tally(id, tally))?,
             Message::Confirm(count) if link.mesh => self.arrears.iter_mut().for_each(|it| it.on_confirmed(id, count)),
+            Message::Census { number, of } if link.mesh => self.on_census(id, number, &of),
+            Message::Inventory { number, inventory } if link.mesh => {
+                self.censuses.on_inventory(number, link.peer.id(), inventory)
+            }
             Message::Probe(_)
+            | Message::Census { .. }
+            | Message::Inventory { .. }
             | Message::Tally(_)
             | Message::Confirm(_)
             | Message::Ask(_)

@@ -7,6 +7,7 @@ mod answers;
 mod arrears;
 #[cfg(test)]
 pub(crate) mod bench;
+mod census;
 mod fates;
 mod fetches;
 mod fleet;
@@ -65,6 +66,7 @@ pub struct Exchange {
     touch: Option<Box<crate::touch::Touch>>,
     /// None at a tablet.
     arrears: Option<Box<crate::arrears::Arrears>>,
+    censuses: crate::census::Censuses,
     catch_ups: crate::status::CatchUps,
     vouching: vouch::Vouching,
     watches: watch::Watches,
@@ -103,6 +105,7 @@ impl Exchange {
             roster: roster::Roster::load(host),
             touch: None,
             arrears: None,
+            censuses: Default::default(),
             catch_ups: Default::default(),
             vouching: vouch::Vouching::new(host),
             follower: Default::default(),

@@ -199,6 +199,7 @@ impl Core {
         self.take_from_exchange();
         if self.replica.role() == Role::Plant {
             self.answer_retirements();
+            self.answer_censuses();
             self.advance_start();
             self.adopt_orphans();
             self.advance_plant();

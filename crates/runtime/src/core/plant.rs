@@ -56,6 +56,7 @@ pub(super) struct Plant {
     blocked: Blocked,
     pub releases: Releases,
     pub retirements: Retirements,
+    pub censuses: super::revoked::Censuses,
     pub adoptions: super::adopt::Adoptions,
     ticking: bool,
     wake_ms: Option<u64>,

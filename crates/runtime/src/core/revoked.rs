@@ -1,16 +1,38 @@
 //! Acting on revocations.
 
-use super::Core;
 use super::plant::FAILURE_REST_MS;
 use super::queue::ORDERS_MAX;
-use crate::Replica;
+use super::{Core, Reply};
+use crate::{Code, Error, Replica};
+use std::collections::BTreeMap;
 use twinlaw_exchange::Class;
+use twinlaw_history::{Role, WriterId};
 
 /// Why a plant that holds its own revocation is not ready.
 pub(super) const REVOKED: &str =
     "it is revoked, so no other node will take its orders or give it history. Stop it, and enrol a replacement";
 
+/// With the number of each.
+pub(super) type Censuses = Vec<(u64, Reply<BTreeMap<WriterId, String>>)>;
+
 impl Core {
+    /// Asks the other plants what they hold of one writer, or of all. It answers with those that may hold more.
+    pub fn census(&mut self, of: Option<WriterId>, reply: Reply<BTreeMap<WriterId, String>>) {
+        if self.replica.role() != Role::Plant {
+            return reply(Err(Error::new(Code::WrongRole, "a tablet counts no plants: ask a plant")));
+        }
+        self.plant.censuses.push((self.exchange.begin_census(of), reply));
+    }
+
+    pub(super) fn answer_censuses(&mut self) {
+        for (number, reply) in std::mem::take(&mut self.plant.censuses) {
+            match self.exchange.end_census(number) {
+                Some(unheard) => reply(Ok(unheard)),
+                None => self.plant.censuses.push((number, reply)),
+            }
+        }
+    }
+
     pub(super) fn is_revoked(&self) -> bool {
         self.replica.store().snapshot().is_revoked(self.replica.identity().id())
     }

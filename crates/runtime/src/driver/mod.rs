@@ -18,7 +18,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 use twinlaw_exchange::{Channel, Command, Done, Imported, LinkId, Now, Synced, WorkList};
-use twinlaw_history::{Enrolment, PhotoId, Role};
+use twinlaw_history::{Enrolment, PhotoId, Role, WriterId};
 use twinlaw_store::Spool;
 use workers::Workers;
 
@@ -207,6 +207,10 @@ impl Runtime {
 
     pub fn retire(&self, names: Vec<String>, reply: Reply<std::collections::BTreeSet<String>>) {
         self.ask(reply, move |core, reply| core.retire(&names, reply));
+    }
+
+    pub fn census(&self, of: Option<WriterId>, reply: Reply<std::collections::BTreeMap<WriterId, String>>) {
+        self.ask(reply, move |core, reply| core.census(of, reply));
     }
 
     pub fn adopt(&self, adoption: Adoption, reply: Reply<Imported>) {

@@ -26,6 +26,9 @@ pub struct FrontierFile {
     /// Why it may lack history that the fleet held, so that a revocation should not rest on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stale: Option<String>,
+    /// The plants that may have held more, with their names. A revocation of any other writer should not rest on it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unheard: BTreeMap<WriterId, String>,
 }
 
 impl Replica {
@@ -58,6 +61,7 @@ impl Replica {
             photos_missing,
             beyond_tips,
             stale,
+            unheard: BTreeMap::new(),
         })
     }
 }

@@ -5,14 +5,9 @@ use crate::output::{items, words};
 use anyhow::{Result, bail};
 use serde::Deserialize;
 use serde_json::Value;
-use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::collections::BTreeMap;
 use twinlaw_history::{SealId, Tip, Trusted, WriterId};
 use twinlaw_runtime::FrontierFile;
-
-/// How long a plant is given to fetch what the others have.
-const LEVEL_WAIT: Duration = Duration::from_secs(5);
-const LEVEL_POLL: Duration = Duration::from_millis(50);
 
 pub(super) enum Holdings<'a> {
     Node(&'a Client),
@@ -85,21 +80,16 @@ pub(in crate::commands) fn why_stale(status: &Value) -> Option<String> {
     }
 }
 
-/// Waits a moment for a node to fetch what the plants in reach have. Gives its status, and the plants that may have
-/// more, other than those to `ignore`.
-pub(super) fn await_level(node: &Client, ignore: &BTreeSet<String>) -> Result<(Value, Vec<String>)> {
-    let (deadline, mut level) = (Instant::now() + LEVEL_WAIT, ignore.clone());
-    loop {
-        let status = node.get("/v1/status")?.json()?;
-        let plants = items(&status["peers"]).iter().filter(|peer| peer["role"] == "plant");
-        // Under load they are seldom all level at once.
-        let is_level = |peer: &&Value| peer["level"] == true && status["queued"] == 0;
-        level.extend(plants.clone().filter(is_level).map(|peer| words(&peer["name"])));
-        let others: Vec<_> = plants.filter(|peer| !level.contains(&words(&peer["name"]))).collect();
-        if !others.iter().any(|peer| peer["connected"] == true) || Instant::now() >= deadline {
-            let names = others.iter().map(|peer| words(&peer["name"])).collect();
-            return Ok((status, names));
-        }
-        std::thread::sleep(LEVEL_POLL);
+/// Has the node with this status fetch what the other plants hold now, of one writer or of all. Gives the plants that
+/// may still hold more.
+pub(in crate::commands) fn census(
+    node: &Client,
+    status: &Value,
+    of: Option<WriterId>,
+) -> Result<BTreeMap<WriterId, String>> {
+    if status["role"] != "plant" {
+        return Ok(BTreeMap::new());
     }
+    let query = of.map(|writer| format!("?writer={writer}")).unwrap_or_default();
+    Ok(serde_json::from_value(node.get(&format!("/v1/census{query}"))?.json()?["unheard"].take())?)
 }

@@ -3,7 +3,7 @@
 mod holdings;
 mod revoke;
 
-pub(super) use holdings::why_stale;
+pub(super) use holdings::{census, why_stale};
 pub use revoke::Revoke;
 
 use super::Target;

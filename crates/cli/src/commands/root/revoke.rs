@@ -1,11 +1,11 @@
 //! Choosing whom to revoke, and how much of its history stays trusted.
 
-use super::holdings::{Holdings, await_level, why_stale};
+use super::holdings::{Holdings, census, why_stale};
 use super::{Audience, Herald};
 use crate::commands::reading::read_frontier;
 use crate::commands::{Format, short_ids};
-use crate::output::{self, counted};
-use anyhow::{Context, Result, bail, ensure};
+use crate::output::{self, counted, items};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -75,7 +75,7 @@ impl Revoke {
             // Repeating the command must not come to trust what the writer sealed since.
             Some(strictest) => strictest.clone(),
             None => {
-                self.check_current(&holdings, role, &known)?;
+                self.check_current(&holdings, writer, role)?;
                 holdings.of(writer, None)?
             }
         };
@@ -179,33 +179,36 @@ impl Revoke {
         Ok(trusted)
     }
 
-    /// What a tablet delivered elsewhere would be voided for good. A plant's later orders only put parts on hold, and
-    /// to revoke it may be what ends the wait.
-    fn check_current(&self, holdings: &Holdings<'_>, role: Role, known: &[Known]) -> Result<()> {
-        let (stale, unheard) = match holdings {
+    /// What only another plant holds would lose its trust for good. A plant that waits or is out of touch may revoke
+    /// the one plant that it cannot hear, since that may be what ends the wait.
+    fn check_current(&self, holdings: &Holdings<'_>, writer: WriterId, role: Role) -> Result<()> {
+        let (who, stale, mut unheard) = match holdings {
             Holdings::Node(node) => {
-                let mut gone: BTreeSet<_> = known.iter().filter(|it| it.revoked).map(|it| it.name.clone()).collect();
-                gone.retain(|name| known.iter().all(|it| it.name != *name || it.revoked));
-                gone.insert(self.name.clone());
-                let (status, unheard) = await_level(node, &gone)?;
-                let may_be_emptied = status["entries"] == 0 && status["ready"] != true && !unheard.is_empty();
+                let status = node.get("/v1/status")?.json()?;
+                let unheard = census(node, &status, Some(writer))?;
+                let has_others = items(&status["peers"]).iter().any(|peer| peer["name"] != self.name);
+                let may_be_emptied = status["entries"] == 0 && status["ready"] != true && has_others;
                 let matters = role != Role::Plant || status["role"] != "plant" || may_be_emptied;
-                (why_stale(&status).filter(|_| matters).map(|why| format!("that node {why}")), unheard)
+                ("that node", why_stale(&status).filter(|_| matters), unheard)
             }
             Holdings::Frontier(frontier) => {
-                (frontier.stale.as_ref().map(|why| format!("the node that wrote that frontier {why}")), Vec::new())
+                ("the node that wrote that frontier", frontier.stale.clone(), frontier.unheard.clone())
             }
             Holdings::Unknown => return Ok(()),
         };
-        if let Some(stale) = stale.filter(|_| !self.allow_stale) {
-            bail!(
-                "{stale}, so it may lack history that {} has delivered, which would lose its trust for good: ask a \
-                 plant that is in touch, or give --last-seal or --allow-stale",
-                self.name
+        unheard.remove(&writer);
+        let names = Vec::from_iter(BTreeSet::from_iter(unheard.into_values())).join(", ");
+        let behind = (!names.is_empty()).then(|| format!("is not known to hold all that {names} held"));
+        if let Some(why) = stale.or(behind) {
+            let name = &self.name;
+            ensure!(
+                self.allow_stale,
+                "{who} {why}, so it may lack history that {name} has delivered, which would lose its trust for good. \
+                 Ask a plant that has caught up with every other, after `twinlaw retire` for any that is gone. To \
+                 shut {name} out at once, give --last-seal or --allow-stale"
             );
+            output::warn(Some(format!("{who} {why}, and anything of {name} that it lacks is not trusted")));
         }
-        let unheard = (!unheard.is_empty()).then(|| unheard.join(", "));
-        output::warn(unheard.map(|names| format!("anything of {} that only {names} had is not trusted", self.name)));
         Ok(())
     }
 }

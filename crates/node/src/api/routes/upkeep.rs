@@ -17,6 +17,7 @@ pub(super) fn routes() -> Router<Api> {
         .route("/v1/verify", post(verify))
         .route("/v1/backup", post(backup))
         .route("/v1/chain", get(chain))
+        .route("/v1/census", get(census))
         .route("/v1/retire", post(retire))
 }
 
@@ -66,6 +67,18 @@ async fn retire(
     let (Retire { names }, (reply, answer)) = (body.json()?, work::reply());
     api.runtime.retire(names, reply);
     Ok(Json(serde_json::json!({ "plants": answer.await? })))
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CensusOf {
+    writer: Option<WriterId>,
+}
+
+async fn census(State(api): State<Api>, Query(query): Query<CensusOf>) -> Answer<Json<serde_json::Value>> {
+    let (reply, answer) = work::reply();
+    api.runtime.census(query.writer, reply);
+    Ok(Json(serde_json::json!({ "unheard": answer.await? })))
 }
 
 #[derive(serde::Deserialize)]
