@@ -1,15 +1,42 @@
 //! JSON Lines, which the node validates. They pass through with their line numbers unchanged.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use crate::report::quoted;
-use crate::{Error, MAX_JSON_LINES_BYTES, Options};
+use crate::{Error, MAX_JSON_LINES_BYTES, Options, Patches};
 
 #[derive(Deserialize)]
 struct Named {
     #[serde(rename = "kind")]
     _kind: String,
     part: Option<String>,
+}
+
+impl Patches {
+    /// Gives the time `unknown` to each value by a gauge that has none, as the other formats do. A node would take it to be
+    /// measured just now, and so after any recall. The keys stay as they are.
+    pub fn mark_undated(&mut self) {
+        if !self.is_converted {
+            let marked = |line: &str| as_undated(line).unwrap_or_else(|| line.to_owned()) + "\n";
+            self.json_lines = self.json_lines.lines().map(marked).collect();
+        }
+    }
+}
+
+fn as_undated(patch: &str) -> Option<String> {
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(patch).ok()?;
+    fields.get("gauge").filter(|gauge| gauge.get() != "null")?;
+    match fields.get("at").map(|at| at.get()) {
+        None => Some(format!("{},\"at\":\"unknown\"}}", patch.strip_suffix('}')?)),
+        Some(at @ "null") => {
+            let (before, rest) = patch.split_at(at.as_ptr().addr() - patch.as_ptr().addr());
+            Some(format!("{before}\"unknown\"{}", &rest[at.len()..]))
+        }
+        Some(_) => None,
+    }
 }
 
 /// Gives `--part` to each patch that has none.

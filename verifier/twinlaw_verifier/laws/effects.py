@@ -21,6 +21,7 @@ from ..format.records import Disposition
 from ..format.submissions import (
     Clear,
     Dispose,
+    EndRecall,
     Hold,
     Install,
     Piece,
@@ -139,7 +140,9 @@ class Effects:
             self.cleared.change([action.suffix], sign)
         elif isinstance(action, Recall):
             self.gauges.begin_recall(step.id, action, sign)
-        elif isinstance(outcome, RecallsEnded):
+        elif isinstance(action, EndRecall) and isinstance(outcome, RecallsEnded):
+            if copy.laws >= 3:
+                self.gauges.compare_copy(step.id, action, outcome.recalls, sign)
             self.gauges.end_recalls(outcome.recalls, End(copy.at, copy.laws >= 3), sign)
         else:
             assert isinstance(action, Install | Remove) and isinstance(outcome, Moved)

@@ -9,10 +9,11 @@ from typing import NamedTuple
 from ..format import hashes
 from ..format.fields import Id
 from ..format.runs import Entry
-from ..format.submissions import Recall, Void
+from ..format.submissions import EndRecall, Recall, Void
 from .bags import Bags, keep_if
 
 RECALLS = "twinlaw/recalls"
+UNDATED = b"\xff" * 32
 
 
 class End(NamedTuple):
@@ -34,6 +35,7 @@ class Voiding(NamedTuple):
 
     mark: Id | None
     ends_to_see: frozenset[Id]
+    strikes_undated: bool
     recalled: bool
     cut_off: int | None
     text: str
@@ -41,6 +43,7 @@ class Voiding(NamedTuple):
     def strikes(self, measurement: Entry, at: int) -> bool:
         unseen = self.mark is not None and self.mark not in measurement.seen
         unseen = unseen or not self.ends_to_see <= measurement.seen
+        unseen = unseen or (self.strikes_undated and UNDATED in measurement.seen)
         return unseen or self.recalled or (self.cut_off is not None and at < self.cut_off)
 
 
@@ -57,6 +60,7 @@ class Gauges:
         self.voids = Bags[str, tuple[Id, Void, int, int]]()
         self._recalls = Bags[Id, Recall]()
         self._ends = Bags[Id, End]()
+        self._listed = Bags[Id, tuple[Id, ...]]()
         self._open: set[Id] = set()
 
     def voiding(self, gauge: str, laws: int) -> Voiding:
@@ -82,6 +86,7 @@ class Gauges:
             ends_to_see=frozenset(
                 id for id, end in ended.items() if end.must_be_seen and laws >= 3
             ),
+            strikes_undated=laws >= 3 and bool(ended),
             recalled=len(ended) < len(ends),
             cut_off=max(times, default=None),
             text=max((at, void.text) for _, void, at, _ in voids)[1],
@@ -102,6 +107,13 @@ class Gauges:
         for id in ids:
             self._ends.change(id, end, sign)
             self._settle(id)
+
+    def compare_copy(self, id: Id, end: EndRecall, listed: Iterable[Id], sign: int) -> None:
+        """An `end-recall` counts as a `recall` while its copies of laws 3 list different ones."""
+        was_split = id in self._listed and len(set(self._listed[id])) > 1
+        self._listed.change(id, tuple(listed), sign)
+        if was_split != (id in self._listed and len(set(self._listed[id])) > 1):
+            self.begin_recall(id, Recall(end.gauge, end.text), sign)
 
     def _settle(self, id: Id) -> None:
         keep_if(self._open, id, id in self._recalls and id not in self._ends)

@@ -109,6 +109,9 @@ impl Record {
         let mut patches = self.source.convert(of_part, twinlaw_files::patches)?;
         // Only a file is the same when it comes twice. Two equal JSON lines from a script are two events.
         let once = !self.again && (patches.is_converted || !is_piped);
+        if !is_piped {
+            patches.mark_undated();
+        }
         output::warn(&patches.warnings);
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
         patches.json_lines = super::short_ids::in_patches(connect, std::mem::take(&mut patches.json_lines))?;

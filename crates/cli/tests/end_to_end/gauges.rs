@@ -48,6 +48,29 @@ fn a_recall_reaches_released_parts_offline_values_and_old_files_and_can_be_ended
 }
 
 #[test]
+fn a_file_of_json_lines_with_no_dates_does_not_follow_a_recalls_end() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    plant.accept("plan", revise("P"));
+    site.run("recall --data lyon --gauge M-1 --key R-1 --by ana --text dropped").ok();
+    site.run("recall --data lyon --gauge M-1 --key R-2 --by ana --text calibrated --end").ok();
+    tablet.sync(&plant).json();
+    let mut value = measure("P", "bore", "10.0");
+    value["gauge"] = "M-1".into();
+    let mut with_null = value.clone();
+    with_null["at"] = Value::Null;
+    site.write("old.jsonl", format!("{value}\n{with_null}\n"));
+    let recorded = site.run("record --data bay old.jsonl");
+    assert!(recorded.stderr.contains("this value has no date"), "{recorded:?}");
+    tablet.sync(&plant).json();
+    assert_eq!(release(&plant, "first", "P"), "missing-measurement");
+
+    tablet.record(&[value]);
+    tablet.sync(&plant).json();
+    assert_eq!(release(&plant, "second", "P"), Value::Null);
+}
+
+#[test]
 fn a_recall_that_could_not_do_what_was_meant_says_so() {
     let site = Site::new();
     let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));

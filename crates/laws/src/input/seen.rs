@@ -3,7 +3,7 @@
 use super::Draft;
 use super::timing::Sight;
 use crate::State;
-use crate::state::{SEEN_MAX, ascending, call_mark};
+use crate::state::{SEEN_MAX, UNDATED, ascending, call_mark};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::Body;
 use twinlaw_history::{Domain, EffectId, Nonce};
@@ -41,6 +41,7 @@ pub fn seen_for<'a>(state: &State, drafts: impl IntoIterator<Item = &'a Draft>) 
     let barred = BTreeSet::from_iter(barred);
     seen.retain(|id| !barred.contains(id));
     seen.truncate(SEEN_MAX);
+    seen.extend((first.is_undated() && first.is_by_a_gauge()).then_some(UNDATED));
     seen.extend(first.call.map(|(nonce, digest, place)| call_mark(nonce, digest, place)));
     ascending(seen).collect()
 }
@@ -54,7 +55,8 @@ impl Draft {
             seen.len() > spare && seen.len() > state.seen().len() + spare
         };
         let (Sight { follows, barred }, has) = (self.needs(state), |id| seen.binary_search(id).is_ok());
-        follows.iter().all(has) && !barred.iter().any(has) && !is_needlessly_long(follows.len())
+        let is_dated_alike = self.is_undated() == seen.binary_search(&UNDATED).is_ok() || !self.is_by_a_gauge();
+        is_dated_alike && follows.iter().all(has) && !barred.iter().any(has) && !is_needlessly_long(follows.len())
     }
 
     /// Apart from what every run on `state` has.

@@ -31,9 +31,7 @@ pub(super) struct Recalled {
     is_open: bool,
     /// The latest end.
     cut_off: Option<Time>,
-    /// The latest end that goes by dates alone.
-    cut_off_by_date: Option<Time>,
-    /// The other ends, by their recalls' ids, each with when the tablet heard of it.
+    /// The ends that must be seen, by their recalls' ids, each with when the tablet heard of it.
     heard: BTreeMap<EffectId, Time>,
 }
 
@@ -46,7 +44,7 @@ impl Recalled {
             match recall.end {
                 None => found.is_open = true,
                 Some(end) if end.must_be_seen => _ = found.heard.insert(recall.id, heard(&recall.id)),
-                Some(end) => found.cut_off_by_date = found.cut_off_by_date.max(Some(end.at)),
+                Some(_) => {}
             }
         }
         found
@@ -81,6 +79,15 @@ impl Draft {
         if self.is_ahead { Taken::Unknown } else { self.taken }
     }
 
+    /// Whether its date says nothing of when it was taken.
+    pub(super) fn is_undated(&self) -> bool {
+        self.when() == Taken::Unknown
+    }
+
+    pub(super) fn is_by_a_gauge(&self) -> bool {
+        matches!(self.decoded().body, Body::Measure(Measure { gauge: Some(_), .. }))
+    }
+
     /// Whether [`Draft::sight`] could have anything.
     pub(super) fn may_meet_a_void(&self, state: &State) -> bool {
         self.recalled.is_some() || !state.decisions.voided_gauges.is_empty()
@@ -98,7 +105,7 @@ impl Draft {
             };
             if follows { sight.follows.push(recall) } else { sight.barred.push(recall) }
         }
-        sight.barred.extend(voids.filter(|_| self.when() == Taken::Unknown).into_iter().flat_map(|it| it.marks()));
+        sight.barred.extend(voids.filter(|_| self.is_undated()).into_iter().flat_map(|it| it.marks()));
         sight
     }
 
@@ -114,11 +121,7 @@ impl Draft {
             Taken::At(at) => at,
             // It is taken after each void that its writer has seen, so a slow clock must not make it void.
             Taken::Now => self.cut_off(measure, state).map_or(now, |cut_off| cut_off.max(now)),
-            // Only a date can keep it under an end that goes by dates alone.
-            Taken::Unknown => match self.recalled.as_ref().and_then(|recalled| recalled.cut_off_by_date) {
-                Some(end) => now.min(Time::saturating_from_unix_ms(end.unix_ms() - 1)),
-                None => now,
-            },
+            Taken::Unknown => now,
         }
     }
 
@@ -140,8 +143,10 @@ impl Draft {
             Taken::At(at) if Some(at) < self.cut_off(measure, state) => {
                 Some("was voided or recalled after this value's date")
             }
+            Taken::At(_) if self.is_ahead => {
+                self.cut_off(measure, state).map(|_| "was voided or recalled, and this value's date has not come yet")
+            }
             Taken::At(_) if !is_barred() => None,
-            Taken::At(_) if self.is_ahead => Some("was voided or recalled, and this value's date has not come yet"),
             Taken::At(_) => Some("was recalled, and this tablet heard of the recall's end after this value's date"),
         }
     }

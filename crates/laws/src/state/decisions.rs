@@ -148,7 +148,10 @@ impl Decisions {
                 }
             }
             (Action::Recall { gauge, text }, _) => self.recalls.begin(id, gauge, text),
-            (_, Outcome::RecallEnded { recalls }) => {
+            (Action::EndRecall { gauge, text }, Outcome::RecallEnded { recalls }) => {
+                if effect.laws >= Laws::Three {
+                    self.recalls.compare_copy(id, recalls, gauge, text);
+                }
                 let end = RecallEnd { at: effect.at, must_be_seen: effect.laws >= Laws::Three };
                 recalls.iter().for_each(|id| self.recalls.end(*id, end));
             }

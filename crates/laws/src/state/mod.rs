@@ -32,6 +32,7 @@ pub(crate) use decisions::{Effect, Release};
 pub(crate) use evidence::{Evidence, Limits, Subject};
 pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
+pub(crate) use recalls::UNDATED;
 pub use recalls::{RECALLS, Recall};
 pub(crate) use sight::SEEN_MAX;
 pub use status::Status;

@@ -13,6 +13,10 @@ use twinlaw_history::entry::{Action, RecallEnd, Time, Voided};
 /// The name of the lane that holds the fleet's recalls.
 pub const RECALLS: &str = "twinlaw/recalls";
 
+/// In a run's `seen`, this says that its measurements' dates are unknown or false. They follow no recall's end, not even
+/// one that goes by dates alone and that their writer had not heard of.
+pub(crate) const UNDATED: EffectId = EffectId([0xff; 32]);
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Recall<'a> {
     pub id: EffectId,
@@ -42,6 +46,8 @@ pub(crate) struct Recalls {
     /// By the gauge of any copy.
     by_gauge: SortedMap<String, SortedSet<EffectId>>,
     ends: SortedMap<EffectId, RecallEnd>,
+    /// What the first copy of each `end-recall` lists, of those that were made under laws 3.
+    listed: SortedMap<EffectId, Vec<EffectId>>,
 }
 
 impl Recalls {
@@ -55,6 +61,16 @@ impl Recalls {
 
     pub fn end(&mut self, id: EffectId, end: RecallEnd) {
         self.ends.insert(id, join(Some(end), self.ends.get(&id).copied()).unwrap_or(end));
+    }
+
+    /// Takes in what a copy of the `end-recall` with this id lists. If copies differ, a retry may have ended a recall that
+    /// the order never meant. Lanes may have that end by now, and cannot lose it, so the gauge is recalled anew.
+    pub fn compare_copy(&mut self, id: EffectId, recalls: &[EffectId], gauge: &str, text: &str) {
+        match self.listed.get(&id).map(|listed| listed == recalls) {
+            None => self.listed.insert(id, recalls.to_vec()),
+            Some(false) => self.begin(id, gauge, text),
+            Some(true) => {}
+        }
     }
 
     fn get(&self, id: &EffectId) -> Option<Recall<'_>> {
@@ -131,7 +147,8 @@ impl State {
 impl Recall<'_> {
     /// Whether it voids a value of its gauge that has this date, in a run with `seen`.
     pub fn covers(&self, at: Time, seen: &[EffectId]) -> bool {
-        self.end.is_none_or(|end| at < end.at || (end.must_be_seen && seen.binary_search(&self.id).is_err()))
+        let saw = |id: &EffectId| seen.binary_search(id).is_ok();
+        self.end.is_none_or(|end| at < end.at || saw(&UNDATED) || (end.must_be_seen && !saw(&self.id)))
     }
 
     fn void(&self) -> Action {

@@ -1,6 +1,6 @@
 //! The voids of one gauge in one lane.
 
-use super::recalls::join;
+use super::recalls::{UNDATED, join};
 use super::{Effect, Map, SortedMap, SortedSet};
 use crate::Laws;
 use twinlaw_history::entry::{RecallEnd, Time};
@@ -99,6 +99,7 @@ impl GaugeVoids {
             || Some(at) < self.before(laws)
             || self.mark(laws).is_some_and(|(mark, _)| missed(mark))
             || (laws >= Laws::Three && !self.ends_to_see.is_empty() && self.ends_to_see().any(missed))
+            || (laws >= Laws::Three && self.recalled_before.is_some() && !missed(UNDATED))
     }
 
     /// Whether a recall that has not ended voids the gauge's measurements, whatever their dates.

@@ -214,7 +214,9 @@ impl<'a> Model<'a> {
         voids.clone().any(|(what, voided_at)| match what {
             Voided::Gauge(name) => self.laws > Laws::One && Some(&**name) == gauge && at < voided_at,
             Voided::Recalled { gauge: name, recall, end: Some(end) } => {
-                let missed_it = self.laws >= Laws::Three && end.must_be_seen && !event.seen.contains(recall);
+                let missed_it = self.laws >= Laws::Three
+                    && (end.must_be_seen && !event.seen.contains(recall)
+                        || event.seen.iter().any(|id| id.0 == [0xff; 32]));
                 let gives_way = |other: &Voided| match other {
                     Voided::Recalled { recall: it, end: Some(other), .. } if it == recall && other.must_be_seen => {
                         !end.must_be_seen || other.at < end.at

@@ -95,15 +95,18 @@ fn any_order_of_folding_or_arrival_gives_the_same_reading_and_trail() {
     }
 }
 
+/// Laws 2 get as many runs as laws 3.
+const SAMPLED_LAWS: [Laws; 5] = [Laws::One, Laws::Two, Laws::Two, Laws::Three, Laws::Three];
+
 /// A state that has just been replayed is sifted, and one that has given a reading is folded in full.
 #[test]
 fn a_sifted_state_has_the_status_and_the_verdicts_of_a_folded_one() {
-    for seed in seeds(150) {
+    for seed in seeds(375) {
         let whole = History::random(seed, 60).whole;
         let plans = |id: &_| whole.plan(id);
         for (part, lane) in lanes(&whole) {
             for basis in lane.runs().iter().map(|held| Basis::from_iter([held.run.last()])).chain([lane.heads()]) {
-                let laws = Laws::ALL[(seed % 4).min(2) as usize];
+                let laws = SAMPLED_LAWS[seed as usize % SAMPLED_LAWS.len()];
                 let fresh = || replay_at(&lane, &basis, &plans).unwrap().0.under(laws);
                 let folded = fresh();
                 reading(&folded, part, &basis);
@@ -243,7 +246,7 @@ fn a_read_that_is_a_little_behind_folds_little() {
 #[test]
 fn the_kernel_agrees_with_the_model() {
     let (mut statuses, mut reasons, mut contests) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-    for seed in seeds(200) {
+    for seed in seeds(500) {
         let (whole, mut rng) = (History::random(seed, 70).whole, Rng::with_seed(seed));
         reasons.extend(whole.log.iter().filter_map(|run| Answer::of(run)?.reason()));
         for (part, lane) in lanes(&whole) {
@@ -251,7 +254,7 @@ fn the_kernel_agrees_with_the_model() {
             let model_of = |laws: Laws| &models[laws.number() as usize - 1];
             for basis in [lane.heads(), any_basis(&lane, &mut rng), any_basis(&lane, &mut rng)] {
                 let (state, heads) = replay_at(&lane, &basis, &|id: &_| whole.plan(id)).unwrap();
-                let state = state.under(Laws::ALL[rng.usize(..4).min(2)]);
+                let state = state.under(SAMPLED_LAWS[rng.usize(..SAMPLED_LAWS.len())]);
                 let model = model_of(state.laws());
                 let reading: Value = serde_json::from_slice(&reading(&state, part, &heads)).unwrap();
                 assert_eq!(Model::project(&reading), model.read(&basis), "seed {seed}, part {part}");

@@ -75,7 +75,7 @@ fn a_value_whose_writer_had_not_seen_the_end_stays_void_whatever_its_date() {
     for (laws, counts) in [(Laws::Two, 1), (Laws::Three, 0)] {
         let mut plant = by_laws(laws, &revised());
         let mut offline = peer(&plant, 2);
-        offline.patch(with(by_gauge(), "at", "2028-01-01T00:00:00Z"));
+        offline.patch(with(by_gauge(), "at", "2027-01-15T08:04:00Z"));
         plant.accept(recall("recall"));
         plant.accept(recall("end-recall"));
         let mut plant = by_laws(Laws::Three, &plant);
@@ -123,6 +123,52 @@ fn a_value_with_no_date_does_not_follow_an_end_of_laws_2_either() {
     let mut site = by_laws(Laws::Three, &old);
     site.patch(with(by_gauge(), "at", "unknown"));
     assert_eq!((settle(&mut site), counting(&site)), (1, 0));
+}
+
+#[test]
+fn an_end_of_laws_2_strikes_undated_and_future_values_whatever_their_writer_had_heard() {
+    for at in ["unknown", "2999-01-01T00:00:00Z"] {
+        for heard in 0..3 {
+            let mut old = by_laws(Laws::Two, &revised());
+            old.patch(by_gauge());
+            let mut tablet = peer(&by_laws(Laws::Three, &old), 2);
+            old.accept(recall("recall"));
+            old.accept(recall("end-recall"));
+            settle(&mut old);
+            match heard {
+                0 => {}
+                1 => learn_p(&mut tablet, &old),
+                _ => tablet.learn(&old),
+            }
+            (0..20).for_each(|_| tablet.join("the time goes by"));
+            let (undated, new) = (with(by_gauge(), "at", at), with(by_gauge(), "value", "1.25"));
+            tablet.record(&[&undated, &new, &undated].map(|patch| about_p(patch.clone()).to_string()).join("\n"));
+            let mut plant = by_laws(Laws::Three, &old);
+            plant.learn(&tablet);
+            let shown = &plant.reading(P)["measurements"]["C1"];
+            assert_eq!((&shown["count"], &shown["max"]), (&json!(1), &json!("1.25")), "{at}, {heard}");
+        }
+    }
+}
+
+#[test]
+fn a_retried_end_that_met_another_recall_leaves_the_gauge_recalled_until_it_is_ended_again() {
+    let mut north = released();
+    north.accept(recall("recall"));
+    let (mut south, retried) = (peer(&north, 2), order_json("retried", [recall("end-recall")]));
+    north.order(&retried);
+    south.accept(recall("recall"));
+    south.order(&retried);
+    settle(&mut south);
+    north.learn(&south);
+    north.patch(by_gauge());
+    settle(&mut north);
+    assert_eq!((north.status(P), counting(&north)), (Status::Escape, 0));
+
+    north.accept(recall("end-recall"));
+    north.patch(by_gauge());
+    settle(&mut north);
+    assert_eq!((north.status(P), counting(&north)), (Status::Released, 1));
 }
 
 #[test]
