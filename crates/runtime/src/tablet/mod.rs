@@ -6,6 +6,7 @@ mod desk;
 mod group;
 mod journal;
 mod keys;
+mod pieces;
 mod record;
 mod recover;
 mod rescue;

@@ -4,12 +4,13 @@
 //! what is left, and so gets another id. Dropping it instead could hide a failing measurement.
 
 use super::keys::Memo;
+use super::pieces::{Joined, Piece};
 use super::unsealed::{Record, Unsealed, UnsealedLane};
 use crate::{Error, Result};
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Patch};
-use twinlaw_history::{Basis, EntryId, Header, Nonce, Position, Run, RunBuilder, WriterId, entry, limits};
+use twinlaw_history::{Basis, EntryId, Header, Nonce, Position, Run, RunBuilder, WriterId};
 use twinlaw_store::{Gap, Snapshot};
 
 /// Parts that the report names.
@@ -38,42 +39,52 @@ pub(super) fn recover(
     gaps: &[Gap],
     snapshot: &Snapshot,
 ) -> Result<Recovered> {
-    let (mut unsealed, mut lanes) = (Unsealed::default(), BTreeMap::<String, Vec<Vec<u8>>>::new());
+    let (mut unsealed, mut lanes) = (Unsealed::default(), BTreeMap::<String, Vec<Piece>>::new());
     for (index, record) in records.iter().enumerate() {
+        let gaps_before = gaps.partition_point(|gap| gap.after_records <= index);
+        let piece = |has_header, bytes: &[u8]| Piece { has_header, bytes: bytes.into(), gaps_before };
         match Record::from_cbor(record).map_err(unreadable)? {
-            Record::Run { part, bytes } => lanes.entry(part).or_default().push(bytes.into()),
+            Record::Run { part, bytes } => lanes.entry(part).or_default().push(piece(true, &bytes)),
             Record::Entries { part, bytes } => {
-                let runs = lanes.entry(part.clone()).or_default();
-                let follows_gap = gaps.first().is_some_and(|gap| gap.after_records <= index);
-                if follows_gap && !runs.last().is_some_and(|run| has_room(writer, run, &bytes)) {
-                    let parents = runs.last().map(|run| Run::parse(writer, run.clone().into())).transpose()?;
-                    let parents = parents.iter().map(Run::last).collect();
-                    runs.push(
-                        RunBuilder::new(writer, &Header { part, nonce, parents, seen: Vec::new() }).bytes().into(),
-                    );
+                let pieces = lanes.entry(part).or_default();
+                match pieces.last_mut().filter(|last| last.gaps_before == gaps_before) {
+                    Some(last) => last.bytes.extend(bytes),
+                    None if gaps_before == 0 => return Err(unreadable("it has entries before their header")),
+                    None => pieces.push(piece(false, &bytes)),
                 }
-                runs.last_mut().ok_or_else(|| unreadable("it has entries before their header"))?.extend(bytes);
             }
             Record::Photo { id, bytes } => unsealed.photos.extend((!snapshot.holds_photo(id)?).then_some((id, bytes))),
             Record::Key { key, memo } => unsealed.keys.extend(snapshot.memo(&key.0)?.is_none().then_some((key, memo))),
         }
     }
     let (mut moved, mut moves, mut has_sealed) = (Vec::new(), Moves::new(), false);
-    for (part, runs) in lanes {
-        let mut lane = UnsealedLane::default();
+    for (part, pieces) in lanes {
+        let mut joined = Joined::new((writer, nonce), &part, pieces, (gaps.len(), snapshot))?;
+        let (mut lane, mut flag) = (UnsealedLane::default(), None);
         lane.write = 1;
-        for bytes in runs {
-            let mut run = Run::parse(writer, bytes.into()).map_err(unreadable)?;
+        for mut run in std::mem::take(&mut joined.runs) {
             if snapshot.find(&part, run.last())?.is_some() {
                 has_sealed = true;
                 continue;
             }
-            let held = held_parents(&run, &lane, snapshot)?;
-            if held.len() < run.parents().len() {
-                run = with_parents(&run, held.into_iter().chain(lane.last).collect(), &mut moves)?;
-                moved.extend((moved.last() != Some(&part)).then(|| part.clone()));
+            let mut parents = held_parents(&run, &lane, snapshot)?;
+            let lacks_parent = parents.len() < run.parents().len();
+            if lacks_parent || !gaps.is_empty() {
+                parents.extend(lane.last.filter(|_| lacks_parent));
+                let last = run.last();
+                run = rebuilt(&run, parents.into_iter().collect(), &mut moves, |id, entry| {
+                    flag = joined.mend(id, entry).or(flag.take());
+                })?;
+                moved.extend((run.last() != last && moved.last() != Some(&part)).then(|| part.clone()));
             }
             lane.add(run);
+        }
+        if let Some(flag) = flag {
+            let header =
+                Header { part: part.clone(), nonce, parents: lane.last.into_iter().collect(), seen: Vec::new() };
+            let mut run = RunBuilder::new(writer, &header);
+            run.push(&flag);
+            lane.add(run.finish()?);
         }
         unsealed.lanes.extend(lane.last.is_some().then_some((part, lane)));
     }
@@ -83,15 +94,6 @@ pub(super) fn recover(
         *bytes = memo.to_cbor().into();
     }
     Ok(Recovered { unsealed, moved: (!moved.is_empty()).then(|| new_ids(&moved)), has_sealed })
-}
-
-/// A run's limits hold only for the entries that were really added to it, and a later run's header may be in the gap.
-fn has_room(writer: WriterId, run: &[u8], entries: &[u8]) -> bool {
-    let fits =
-        |count: u32| run.len() / 2 + count as usize <= limits::RUN_ENTRIES && run.len() + entries.len() < 1 << 20;
-    // No entry is shorter than two bytes, so most runs need not be parsed to tell.
-    entry::scan(entries).is_ok_and(|summary| fits(summary.count))
-        || Run::parse(writer, [run, entries].concat().into()).is_ok()
 }
 
 /// Those that are in the store, or in the unsealed lane.
@@ -105,9 +107,10 @@ pub(super) fn held_parents(run: &Run, lane: &UnsealedLane, snapshot: &Snapshot) 
 }
 
 /// A patch that names a moved one, as a withdrawal does, must go on naming it.
-fn with_parents(run: &Run, parents: Basis, moves: &mut Moves) -> Result<Run> {
+fn rebuilt(run: &Run, parents: Basis, moves: &mut Moves, mut mend: impl FnMut(EntryId, &mut Entry<'_>)) -> Result<Run> {
     let mut moved = RunBuilder::new(run.writer(), &Header { parents, ..run.header().clone() });
     for (old, mut entry) in run.entries() {
+        mend(old.id, &mut entry);
         let follow = |id: &mut EntryId| *id = moves.get(id).map_or(*id, |new| new.id);
         match &mut entry {
             Entry::Patch(Patch { body: Body::Correct(correction), .. }) => follow(&mut correction.target),
@@ -117,7 +120,8 @@ fn with_parents(run: &Run, parents: Basis, moves: &mut Moves) -> Result<Run> {
             }
             _ => {}
         }
-        moves.insert(old.id, moved.push(&entry));
+        let new = moved.push(&entry);
+        moves.extend((new != old).then_some((old.id, new)));
     }
     Ok(moved.finish()?)
 }

@@ -184,3 +184,79 @@ fn a_tablet_that_has_lost_both_copies_of_its_work_list_starts() {
     let tablet = site.restart(tablet);
     assert_eq!((tablet.entries(), &*tablet.work_list()), (1, &WorkList::Parts([].into())));
 }
+
+const JOURNAL: &str = "journal.v1.000000000000";
+
+fn journal_end(node: &Node) -> usize {
+    node.disk.map(JOURNAL).unwrap().iter().rposition(|byte| *byte != 0).unwrap()
+}
+
+/// Records a large note in a batch of its own, and gives a place in the middle of that batch.
+fn batch_to_lose(tablet: &Node, part: &str) -> usize {
+    record(tablet, &[note(part, 9, 4000)]);
+    journal_end(tablet) - 2000
+}
+
+#[test]
+fn sealed_patches_count_once_though_a_crash_kept_them_in_a_journal_that_then_lost_a_batch() {
+    for lost in [0, 2] {
+        let site = Site::new();
+        let tablet = site.tablet();
+        let mut at = 0;
+        for batch in 0..5 {
+            if batch == lost {
+                at = batch_to_lose(&tablet, "A");
+            } else {
+                record(&tablet, &[measure("A", &batch.to_string()), count("A")]);
+            }
+        }
+        for operations in 0.. {
+            let (life, plant) = (site.copy(&tablet), site.plant());
+            life.disk.fail_after(operations);
+            let has_finished = life.seal(Vec::new()).is_ok();
+            life.disk.power_loss();
+            life.disk.heal();
+            let life = lose_sector(&site, life, JOURNAL, at);
+            let is_sealed = life.store().snapshot().entries() > 0;
+            deliver(&life, &plant);
+            assert_eq!((plant.entries(), &read(&plant, "A")["counters"]["n"]), (8 + u64::from(is_sealed), &"4".into()));
+            if has_finished {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lost_batch_of_the_journal_releases_no_part_on_a_withdrawn_value_and_brings_back_no_tag() {
+    for has_header in [false, true] {
+        let site = Site::new();
+        let (plant, tablet) = (site.plant(), site.tablet());
+        site.accept(&plant, &[revise("A")]);
+        fetch(&tablet, &plant, &["A"]);
+        has_header.then(|| record(&tablet, &[count("A")]));
+        let at = batch_to_lose(&tablet, "A");
+        let tag = |kind| json!({"kind": kind, "part": "A", "tag": "red"});
+        let target = record(&tablet, &[tag("tag"), measure("A", "1.5")])[1];
+        record(&tablet, &[json!({"kind": "correct", "part": "A", "target": target, "text": "wrong piece"})]);
+        record(&tablet, &[tag("untag")]);
+        let tablet = site.restart(lose_sector(&site, tablet, JOURNAL, at));
+        deliver(&tablet, &plant);
+        assert_ne!(gists(&tick(&plant, vec![site.order(&[release("A")])])), ["accepted"]);
+        assert_eq!(trail(&plant, "A").iter().filter(|entry| entry["code"] == "lost-target").count(), 1);
+        assert_eq!(read(&plant, "A")["tags"], json!([]));
+    }
+}
+
+#[test]
+fn a_lost_batch_of_another_part_changes_no_id_and_raises_no_flag() {
+    let site = Site::new();
+    let tablet = site.tablet();
+    record(&tablet, &[count("A")]);
+    let at = batch_to_lose(&tablet, "B");
+    let target = record(&tablet, &[measure("A", "1.5")])[0];
+    record(&tablet, &[json!({"kind": "correct", "part": "A", "target": target, "text": "wrong piece"})]);
+    let before = trail(&tablet, "A");
+    let tablet = lose_sector(&site, tablet, JOURNAL, at);
+    assert_eq!((trail(&tablet, "A"), tablet.entries()), (before, 3));
+}

@@ -1,0 +1,124 @@
+//! Putting one part's journal records together as runs, also across batches that are lost.
+//!
+//! A lost batch may have had a header, or entries that later ids cover. So the entries after it have no id by which the
+//! store could be asked for them, or by which a later patch could be seen to name them.
+
+use crate::Result;
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::entry::{Body, Entry, Flag, Patch};
+use twinlaw_history::{EntryId, Header, Nonce, Run, RunBuilder, WriterId};
+use twinlaw_store::{LogPosition, Snapshot};
+
+/// Bytes of one run, with no gap among them.
+pub(super) struct Piece {
+    pub has_header: bool,
+    pub bytes: Vec<u8>,
+    /// How many of the journal's gaps come before it.
+    pub gaps_before: usize,
+}
+
+/// One part's runs, less the pieces without a header that the store has.
+#[derive(Default)]
+pub(super) struct Joined {
+    pub runs: Vec<Run>,
+    /// The entries after a gap, by the ids that they have in `runs`. They may have been saved under others.
+    doubtful: BTreeSet<EntryId>,
+    /// The ids of all that is in `runs` or the store. Filled only if something is doubtful.
+    known: BTreeSet<EntryId>,
+    /// The doubtful adds of each tag that no untag has named so far.
+    tags: BTreeMap<String, Vec<EntryId>>,
+    has_doubtful_measurement: bool,
+}
+
+/// A place in the tablet's own stored runs: the index of one, and a number of its bytes.
+type Place = (usize, usize);
+
+impl Joined {
+    pub fn new(
+        (writer, nonce): (WriterId, Nonce),
+        part: &str,
+        pieces: Vec<Piece>,
+        (gaps, snapshot): (usize, &Snapshot),
+    ) -> Result<Joined> {
+        let is_whole = pieces.iter().all(|piece| piece.has_header);
+        let stored =
+            if is_whole { Vec::new() } else { snapshot.load(part, &snapshot.lane(part, LogPosition::default())?)? };
+        let own = Vec::from_iter(stored.iter().filter(|run| run.writer() == writer));
+        // A seal takes the whole journal, so what is sealed comes first, and in the order of the store.
+        let (mut joined, mut sealed_to) = (Joined::default(), Some((0, 0)));
+        let mut pieces = pieces.into_iter().peekable();
+        while let Some(piece) = pieces.next() {
+            if piece.has_header {
+                let index = own.iter().position(|run| run.bytes().starts_with(&piece.bytes));
+                sealed_to = index.map(|index| (index, piece.bytes.len()));
+                joined.runs.push(Run::parse(writer, piece.bytes.into())?);
+                continue;
+            }
+            let ends_run = pieces.peek().map_or(gaps, |next| next.gaps_before) == piece.gaps_before;
+            if let Some(end) = sealed_to.and_then(|from| find(&own, from, &piece.bytes, ends_run)) {
+                sealed_to = Some(end);
+                joined.runs.push(own[end.0].clone());
+                continue;
+            }
+            // If the gap had nothing of this part, the run goes on and its entries keep their ids.
+            let (before, follows_sealed) = (joined.runs.last(), sealed_to.take().is_some());
+            let longer = before.filter(|_| !follows_sealed).and_then(|run| {
+                Some((Run::parse(writer, [run.bytes(), &piece.bytes[..]].concat().into()).ok()?, run.count()))
+            });
+            let (run, sure) = match longer {
+                Some(longer) => {
+                    joined.runs.pop();
+                    longer
+                }
+                None => {
+                    let parents = before.iter().map(|run| run.last()).collect();
+                    let header = Header { part: part.to_owned(), nonce, parents, seen: Vec::new() };
+                    (Run::parse(writer, [RunBuilder::new(writer, &header).bytes(), &piece.bytes].concat().into())?, 0)
+                }
+            };
+            joined.doubtful.extend(run.entries().skip(sure as usize).map(|(at, _)| at.id));
+            joined.runs.push(run);
+        }
+        if !joined.doubtful.is_empty() {
+            joined.known = stored.iter().chain(&joined.runs).flat_map(Run::entries).map(|(at, _)| at.id).collect();
+        }
+        Ok(joined)
+    }
+
+    /// Takes each unsealed entry in order, and makes an untag name the adds whose ids a gap has changed. A correction says
+    /// nothing of its target but the id. If that may have changed, this gives a flag, so that a person decides.
+    pub fn mend(&mut self, id: EntryId, entry: &mut Entry<'_>) -> Option<Entry<'static>> {
+        let Entry::Patch(patch) = entry else { return None };
+        match &mut patch.body {
+            Body::Tag { tag } if self.doubtful.contains(&id) => self.tags.entry(tag.to_string()).or_default().push(id),
+            Body::Measure(_) => self.has_doubtful_measurement |= self.doubtful.contains(&id),
+            Body::Untag { tag, adds } => {
+                let seen = self.tags.remove(*tag).unwrap_or_default();
+                let unnamed = Vec::from_iter(seen.into_iter().filter(|add| adds.binary_search(add).is_err()));
+                adds.iter_mut().filter(|add| !self.known.contains(add)).zip(unnamed).for_each(|(add, id)| *add = id);
+            }
+            Body::Correct(correction) if self.has_doubtful_measurement && !self.known.contains(&correction.target) => {
+                let text = "Damage to this tablet's journal hid which measurement a correction or withdrawal was for. \
+                    Find it in the trail, and record it again.";
+                let body = Body::Flag(Flag { code: "lost-target", text, ..Flag::default() });
+                return Some(Entry::Patch(Patch { at: patch.at, by: None, source: None, body }));
+            }
+            _ => {}
+        }
+        None
+    }
+}
+
+/// Where these entries end in the first run that has them, at or after `from`. Each has its time to the millisecond.
+fn find(own: &[&Run], from: Place, entries: &[u8], ends_run: bool) -> Option<Place> {
+    own.iter().enumerate().skip(from.0).find_map(|(index, run)| {
+        let mut starts = run
+            .decoded()
+            .scan(run.header_bytes().len(), |next, (_, bytes)| Some(std::mem::replace(next, *next + bytes.len())));
+        let start = starts.find(|start| {
+            let rest = &run.bytes()[*start..];
+            (index, *start) >= from && if ends_run { rest == entries } else { rest.starts_with(entries) }
+        })?;
+        Some((index, start + entries.len()))
+    })
+}
