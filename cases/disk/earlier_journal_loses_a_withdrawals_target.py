@@ -1,7 +1,7 @@
 """A withdrawal must go on naming its measurement when an earlier batch of the journal is lost.
 
 A tablet of version 0.1.0 saves a note, a measurement and its withdrawal, and is killed. A sector of the note reads as zeros.
-That version's journal does not have the measurement's id, and the id covers the lost note.
+That version's journal does not have the measurement's id, and the id covers the lost note. The tablet flags the part.
 
 Right: the withdrawal names the measurement. Wrong: it names nothing, and must be recorded again. CONTROL=1 loses no sector.
 """

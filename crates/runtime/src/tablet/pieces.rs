@@ -1,8 +1,9 @@
 //! Putting one part's journal records together as runs, also across batches that are lost.
 //!
-//! A lost batch may have had a header, or entries that later ids cover. So the entries after it have no id by which the
-//! store could be asked for them, or by which a later patch could be seen to name them.
+//! A lost batch may have had a header, or entries that later ids cover. So the entries after it are known only by their
+//! prints, and in the journal of a release that kept none, only by their bytes.
 
+use super::unsealed::{Print, print};
 use crate::Result;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Body, Entry, Flag, Patch};
@@ -13,15 +14,19 @@ use twinlaw_store::{LogPosition, Snapshot};
 pub(super) struct Piece {
     pub has_header: bool,
     pub bytes: Vec<u8>,
+    /// Without a header, one for each entry or none at all.
+    pub prints: Vec<Print>,
     /// How many of the journal's gaps come before it.
     pub gaps_before: usize,
 }
 
-/// One part's runs, less the pieces without a header that the store has.
+/// One part's runs. The store's run stands in for a sealed piece that has no header.
 #[derive(Default)]
 pub(super) struct Joined {
     pub runs: Vec<Run>,
-    /// The entries after a gap, by the ids that they have in `runs`. They may have been saved under others.
+    /// The ids that entries have in `runs`, by the prints of the different ones that they were saved under.
+    renamed: BTreeMap<Print, EntryId>,
+    /// The entries after a gap that have no prints, by the ids that they have in `runs`. They may have been saved under others.
     doubtful: BTreeSet<EntryId>,
     /// The ids of all that is in `runs` or the store. Filled only if something is doubtful.
     known: BTreeSet<EntryId>,
@@ -55,7 +60,7 @@ impl Joined {
                 continue;
             }
             let ends_run = pieces.peek().map_or(gaps, |next| next.gaps_before) == piece.gaps_before;
-            if let Some(end) = sealed_to.and_then(|from| find(&own, from, &piece.bytes, ends_run)) {
+            if let Some(end) = sealed_to.and_then(|from| find(&own, from, &piece, ends_run)) {
                 sealed_to = Some(end);
                 joined.runs.push(own[end.0].clone());
                 continue;
@@ -76,7 +81,12 @@ impl Joined {
                     (Run::parse(writer, [RunBuilder::new(writer, &header).bytes(), &piece.bytes].concat().into())?, 0)
                 }
             };
-            joined.doubtful.extend(run.entries().skip(sure as usize).map(|(at, _)| at.id));
+            let ids = run.entries().skip(sure as usize).map(|(at, _)| at.id);
+            if piece.prints.is_empty() {
+                joined.doubtful.extend(ids);
+            } else {
+                joined.renamed.extend(piece.prints.into_iter().zip(ids).filter(|(old, id)| *old != print(id)));
+            }
             joined.runs.push(run);
         }
         if !joined.doubtful.is_empty() {
@@ -85,10 +95,20 @@ impl Joined {
         Ok(joined)
     }
 
-    /// Takes each unsealed entry in order, and makes an untag name the adds whose ids a gap has changed. A correction says
-    /// nothing of its target but the id. If that may have changed, this gives a flag, so that a person decides.
+    pub fn has_new_ids(&self) -> bool {
+        !self.renamed.is_empty()
+    }
+
+    /// Takes each unsealed entry in order, and makes it name the entries whose ids a gap has changed. Without prints, a
+    /// correction's target cannot be found. Then this gives a flag, so that a person decides.
     pub fn mend(&mut self, id: EntryId, entry: &mut Entry<'_>) -> Option<Entry<'static>> {
         let Entry::Patch(patch) = entry else { return None };
+        let follow = |id: &mut EntryId| *id = *self.renamed.get(&print(id)).unwrap_or(id);
+        match &mut patch.body {
+            Body::Correct(correction) => follow(&mut correction.target),
+            Body::Untag { adds, .. } => adds.iter_mut().for_each(follow),
+            _ => {}
+        }
         match &mut patch.body {
             Body::Tag { tag } if self.doubtful.contains(&id) => self.tags.entry(tag.to_string()).or_default().push(id),
             Body::Measure(_) => self.has_doubtful_measurement |= self.doubtful.contains(&id),
@@ -109,15 +129,18 @@ impl Joined {
     }
 }
 
-/// Where these entries end in the first run that has them, at or after `from`. Each has its time to the millisecond.
-fn find(own: &[&Run], from: Place, entries: &[u8], ends_run: bool) -> Option<Place> {
+/// Where the piece ends in the first run that has it, at or after `from`.
+fn find(own: &[&Run], from: Place, piece: &Piece, ends_run: bool) -> Option<Place> {
+    let entries = &piece.bytes[..];
     own.iter().enumerate().skip(from.0).find_map(|(index, run)| {
-        let mut starts = run
+        let starts = run
             .decoded()
             .scan(run.header_bytes().len(), |next, (_, bytes)| Some(std::mem::replace(next, *next + bytes.len())));
-        let start = starts.find(|start| {
+        let (start, _) = starts.zip(run.entries()).find(|(start, (at, _))| {
             let rest = &run.bytes()[*start..];
-            (index, *start) >= from && if ends_run { rest == entries } else { rest.starts_with(entries) }
+            (index, *start) >= from
+                && piece.prints.first().is_none_or(|first| *first == print(&at.id))
+                && if ends_run { rest == entries } else { rest.starts_with(entries) }
         })?;
         Some((index, start + entries.len()))
     })

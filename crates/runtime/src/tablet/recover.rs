@@ -42,17 +42,29 @@ pub(super) fn recover(
     let (mut unsealed, mut lanes) = (Unsealed::default(), BTreeMap::<String, Vec<Piece>>::new());
     for (index, record) in records.iter().enumerate() {
         let gaps_before = gaps.partition_point(|gap| gap.after_records <= index);
-        let piece = |has_header, bytes: &[u8]| Piece { has_header, bytes: bytes.into(), gaps_before };
-        match Record::from_cbor(record).map_err(unreadable)? {
-            Record::Run { part, bytes } => lanes.entry(part).or_default().push(piece(true, &bytes)),
-            Record::Entries { part, bytes } => {
-                let pieces = lanes.entry(part).or_default();
-                match pieces.last_mut().filter(|last| last.gaps_before == gaps_before) {
-                    Some(last) => last.bytes.extend(bytes),
-                    None if gaps_before == 0 => return Err(unreadable("it has entries before their header")),
-                    None => pieces.push(piece(false, &bytes)),
+        let mut add = |part, has_header: bool, bytes: &[u8], prints: &[u8]| {
+            let pieces = lanes.entry(part).or_default();
+            match pieces.last_mut().filter(|last| !has_header && last.gaps_before == gaps_before) {
+                Some(last) => {
+                    last.bytes.extend(bytes);
+                    last.prints.extend(prints.as_chunks().0);
                 }
+                None if !has_header && gaps_before == 0 => {
+                    return Err(unreadable("it has entries before their header"));
+                }
+                None => pieces.push(Piece {
+                    has_header,
+                    bytes: bytes.into(),
+                    prints: prints.as_chunks().0.into(),
+                    gaps_before,
+                }),
             }
+            Ok(())
+        };
+        match Record::from_cbor(record).map_err(unreadable)? {
+            Record::Run { part, bytes } => add(part, true, &bytes, &[])?,
+            Record::Entries { part, bytes } => add(part, false, &bytes, &[])?,
+            Record::Continued { part, bytes, prints } => add(part, false, &bytes, &prints)?,
             Record::Photo { id, bytes } => unsealed.photos.extend((!snapshot.holds_photo(id)?).then_some((id, bytes))),
             Record::Key { key, memo } => unsealed.keys.extend(snapshot.memo(&key.0)?.is_none().then_some((key, memo))),
         }
@@ -75,7 +87,9 @@ pub(super) fn recover(
                 run = rebuilt(&run, parents.into_iter().collect(), &mut moves, |id, entry| {
                     flag = joined.mend(id, entry).or(flag.take());
                 })?;
-                moved.extend((run.last() != last && moved.last() != Some(&part)).then(|| part.clone()));
+                moved.extend(
+                    ((run.last() != last || joined.has_new_ids()) && moved.last() != Some(&part)).then(|| part.clone()),
+                );
             }
             lane.add(run);
         }

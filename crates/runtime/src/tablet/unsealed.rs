@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::entry::Entry;
 use twinlaw_history::{
-    EffectId, Header, KeyId, Nonce, PhotoId, Position, Run, RunBuilder, WriterId, cbor_enum, limits,
+    EffectId, EntryId, Header, KeyId, Nonce, PhotoId, Position, Run, RunBuilder, WriterId, cbor_enum, limits,
 };
 use twinlaw_store::{RunPlace, patch_run_fact_bytes};
 
@@ -24,7 +24,7 @@ pub(super) enum Record {
         part: String,
         bytes: Bytes,
     },
-    /// Further entries of the part's newest run.
+    /// As `Continued`, from a release that kept no prints.
     Entries {
         part: String,
         bytes: Bytes,
@@ -37,13 +37,27 @@ pub(super) enum Record {
         key: KeyId,
         memo: Bytes,
     },
+    /// Further entries of the part's newest run, and the [`Print`] of each.
+    Continued {
+        part: String,
+        bytes: Bytes,
+        prints: Bytes,
+    },
 }
 cbor_enum!(Record, "a kind of journal record" {
     0 => Run { part, bytes },
     1 => Entries { part, bytes },
     2 => Photo { id, bytes },
     3 => Key { key, memo },
+    4 => Continued { part, bytes, prints },
 });
+
+/// The start of an entry's id, which cannot be worked out again if an earlier record of its run is lost.
+pub(super) type Print = [u8; 8];
+
+pub(super) fn print(id: &EntryId) -> Print {
+    *id.0.first_chunk().expect("8 of 32 bytes")
+}
 
 /// The run that a lane's next patch may extend.
 #[derive(Debug, Clone)]
@@ -51,6 +65,8 @@ pub(super) struct OpenRun {
     builder: RunBuilder,
     /// How many of its bytes have been put in records.
     recorded_bytes: usize,
+    /// Of the entries after those bytes, unless the header is among them.
+    prints: Vec<u8>,
     pub seen: Vec<EffectId>,
     pub nonce: Nonce,
     /// The lane's last run in the store when it began.
@@ -99,7 +115,14 @@ impl UnsealedLane {
     pub(super) fn begin(&mut self, writer: WriterId, header: Header, stored_last: Option<RunPlace>) {
         assert!(self.open.is_none(), "the open run is closed first");
         let builder = RunBuilder::new(writer, &header);
-        self.open = Some(OpenRun { builder, recorded_bytes: 0, seen: header.seen, nonce: header.nonce, stored_last });
+        self.open = Some(OpenRun {
+            builder,
+            recorded_bytes: 0,
+            prints: Vec::new(),
+            seen: header.seen,
+            nonce: header.nonce,
+            stored_last,
+        });
     }
 
     /// Whether the next patch is the first of its run.
@@ -108,7 +131,12 @@ impl UnsealedLane {
     }
 
     pub(super) fn push(&mut self, entry: &Entry<'_>) -> Position {
-        *self.last.insert(self.open.as_mut().expect("a run has begun").builder.push(entry))
+        let open = self.open.as_mut().expect("a run has begun");
+        let last = open.builder.push(entry);
+        if open.recorded_bytes > 0 {
+            open.prints.extend(print(&last.id));
+        }
+        *self.last.insert(last)
     }
 
     /// The record of what was pushed since the last call.
@@ -118,7 +146,11 @@ impl UnsealedLane {
         let (part, bytes) = (part.to_owned(), Bytes::copy_from_slice(&open.builder.bytes()[start..]));
         match start {
             0 => Some(Record::Run { part, bytes }),
-            _ => (!bytes.is_empty()).then_some(Record::Entries { part, bytes }),
+            _ => (!bytes.is_empty()).then_some(Record::Continued {
+                part,
+                bytes,
+                prints: std::mem::take(&mut open.prints).into(),
+            }),
         }
     }
 

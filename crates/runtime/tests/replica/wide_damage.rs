@@ -191,6 +191,26 @@ fn journal_end(node: &Node) -> usize {
     node.disk.map(JOURNAL).unwrap().iter().rposition(|byte| *byte != 0).unwrap()
 }
 
+/// Writes the journal again as earlier releases did, with one record in each batch.
+fn drop_prints(tablet: &Node) {
+    use twinlaw_history::cbor::{Codec, Reader, Writer};
+    let open = || twinlaw_store::RecordFile::open(std::sync::Arc::new(tablet.disk.clone()), "journal").unwrap();
+    let records = open().1;
+    for name in tablet.disk.list().unwrap().iter().filter(|name| name.contains("journal")) {
+        tablet.disk.remove(name).unwrap();
+    }
+    let mut file = open().0;
+    for mut record in records {
+        let mut r = Reader::new(&record);
+        if (r.array().unwrap(), r.uint().unwrap()) == (4, 4) {
+            let (part, bytes) = (String::decode(&mut r).unwrap(), bytes::Bytes::decode(&mut r).unwrap());
+            record.clear();
+            Writer::new(&mut record).array(3).uint(1).put(&part).put(&bytes);
+        }
+        file.append(&[record]).unwrap();
+    }
+}
+
 /// Records a large note in a batch of its own, and gives a place in the middle of that batch.
 fn batch_to_lose(tablet: &Node, part: &str) -> usize {
     record(tablet, &[note(part, 9, 4000)]);
@@ -199,7 +219,7 @@ fn batch_to_lose(tablet: &Node, part: &str) -> usize {
 
 #[test]
 fn sealed_patches_count_once_though_a_crash_kept_them_in_a_journal_that_then_lost_a_batch() {
-    for lost in [0, 2] {
+    for (lost, has_prints) in [(0, false), (0, true), (2, false), (2, true)] {
         let site = Site::new();
         let tablet = site.tablet();
         let mut at = 0;
@@ -209,6 +229,9 @@ fn sealed_patches_count_once_though_a_crash_kept_them_in_a_journal_that_then_los
             } else {
                 record(&tablet, &[measure("A", &batch.to_string()), count("A")]);
             }
+        }
+        if !has_prints {
+            drop_prints(&tablet);
         }
         for operations in 0.. {
             let (life, plant) = (site.copy(&tablet), site.plant());
@@ -229,7 +252,7 @@ fn sealed_patches_count_once_though_a_crash_kept_them_in_a_journal_that_then_los
 
 #[test]
 fn a_lost_batch_of_the_journal_releases_no_part_on_a_withdrawn_value_and_brings_back_no_tag() {
-    for has_header in [false, true] {
+    for (has_header, has_prints) in [(false, false), (false, true), (true, false), (true, true)] {
         let site = Site::new();
         let (plant, tablet) = (site.plant(), site.tablet());
         site.accept(&plant, &[revise("A")]);
@@ -240,10 +263,16 @@ fn a_lost_batch_of_the_journal_releases_no_part_on_a_withdrawn_value_and_brings_
         let target = record(&tablet, &[tag("tag"), measure("A", "1.5")])[1];
         record(&tablet, &[json!({"kind": "correct", "part": "A", "target": target, "text": "wrong piece"})]);
         record(&tablet, &[tag("untag")]);
+        if !has_prints {
+            drop_prints(&tablet);
+        }
         let tablet = site.restart(lose_sector(&site, tablet, JOURNAL, at));
         deliver(&tablet, &plant);
         assert_ne!(gists(&tick(&plant, vec![site.order(&[release("A")])])), ["accepted"]);
-        assert_eq!(trail(&plant, "A").iter().filter(|entry| entry["code"] == "lost-target").count(), 1);
+        let trail = trail(&plant, "A");
+        let of_kind = |kind: &str| trail.iter().find(|entry| entry["kind"] == kind);
+        assert_eq!(of_kind("correct").unwrap()["target"] == of_kind("measure").unwrap()["id"], has_prints);
+        assert_eq!(of_kind("flag").is_none(), has_prints);
         assert_eq!(read(&plant, "A")["tags"], json!([]));
     }
 }
@@ -259,4 +288,15 @@ fn a_lost_batch_of_another_part_changes_no_id_and_raises_no_flag() {
     let before = trail(&tablet, "A");
     let tablet = lose_sector(&site, tablet, JOURNAL, at);
     assert_eq!((trail(&tablet, "A"), tablet.entries()), (before, 3));
+}
+
+#[test]
+fn a_patch_after_a_lost_batch_is_kept_though_a_sealed_one_has_the_same_bytes() {
+    let site = Site::new();
+    let tablet = site.tablet();
+    record(&tablet, &[count("A")]);
+    tablet.seal(Vec::new()).unwrap();
+    let at = batch_to_lose(&tablet, "A");
+    record(&tablet, &[count("A")]);
+    assert_eq!(read(&lose_sector(&site, tablet, JOURNAL, at), "A")["counters"]["n"], "2");
 }

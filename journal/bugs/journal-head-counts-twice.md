@@ -1,0 +1,16 @@
+# A gap in a tablet's journal counted patches twice, and lost withdrawals
+
+The tester of disks, a model, found the first fault. A tablet of an earlier release lost the first sector of its journal, which still had sealed records.
+The upgraded tablet gave the plant 750 patches for 450. Its guess was right that a new folder does the same, after a kill between a seal and the journal's reset.
+The model that added parity saw the second fault by reading: after a lost batch, a withdrawal named nothing, and a plant released the part on the withdrawn value.
+
+Both had one cause. An entry's id covers all of its run before it, so the entries after a gap got other ids, and nothing said what the old ones were.
+
+Each record that continues a run now has the first 8 bytes of its entries' ids. By them, `tablet/pieces.rs` finds a sealed piece in the store, and makes corrections and untags
+follow. An earlier release's journal has none. There a piece is found by its bytes, an untag by its tag, and a correction that names nothing flags the part, which stops its release.
+
+The last four tests in the runtime's `wide_damage.rs` show it. Two failed before the fix, and two guard against dropping or renaming too much.
+
+It costs 8 bytes of journal for each such patch, in a kind of record that earlier releases cannot read. My first fix went by bytes alone. That takes an unsealed patch for a
+sealed one with the same content and time, which is why the ids are kept. In an earlier release's journal that can still happen, and it is new with this fix.
+The scripts `twin_of_a_sealed_patch_is_dropped` and `earlier_journal_*` in `cases/disk/` show what is open.
