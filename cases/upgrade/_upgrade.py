@@ -12,7 +12,7 @@ from pathlib import Path
 import twin
 from entries import hold, install, photo, release, require
 from nodes import start_all
-from outcome import attempt, finish, given
+from outcome import attempt, finish, given, within
 from twin import Fleet, Json, Node, measure
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -67,6 +67,16 @@ def stop(*nodes: Node) -> None:
         assert node.process
         node.process.terminate()
         node.process.wait(60)
+
+
+def serve(node: Node) -> str | None:
+    """Starts the node. If it exits before it answers a call, this gives its last words."""
+    command = [twin.binary(), "serve", "--data", str(node.data), "--api", node.api, "--listen", node.address]
+    log = Path(f"{node.data}.log")
+    with open(log, "ab") as out:
+        node.process = process = subprocess.Popen(command, stdout=out, stderr=out)
+    within(60, lambda: process.poll() is not None or attempt(node.status))
+    return None if process.poll() is None else log.read_text().splitlines()[-1]
 
 
 def upgrade(plants: list[Node]) -> None:
@@ -152,8 +162,8 @@ def readings(node: Node, parts: Iterable[str], **query: str) -> dict[str, object
 
 
 def differences(where: str, before: dict[str, object], after: dict[str, object]) -> Iterator[str]:
-    for name in before:
-        if before[name] != after[name]:
+    for name, read in before.items():
+        if read != after[name]:
             yield f"the {name} differs at {where}"
 
 
