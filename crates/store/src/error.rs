@@ -75,7 +75,7 @@ impl fmt::Display for Damage {
         write!(f, "the log is damaged at byte {}: ", self.position.0)?;
         match self.pack {
             Some((writer, tip)) => write!(f, "pack {} of writer {writer:.12} needs a copy from a peer", tip.number),
-            None => f.write_str("at its next start the node keeps what is readable and fetches the rest again, if its disk has room for a copy of the log from there on"),
+            None => f.write_str("at its next start the node keeps what is readable and fetches the rest again, if its disk has some room to work in"),
         }
     }
 }

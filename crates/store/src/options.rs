@@ -58,6 +58,11 @@ pub struct Options {
 }
 
 impl Options {
+    /// On a disk with little room, history moves between the log and the shelf in steps of about this size.
+    pub(crate) fn step_bytes(&self) -> u64 {
+        self.checkpoint_bytes / 8
+    }
+
     pub fn plant(fleet: FleetId, seed: u64) -> Options {
         Options {
             fleet,

@@ -2,7 +2,7 @@
 
 use crate::disk::Temporaries;
 use crate::log::{Appender, End, Ending, Header, Kind, Log, Scan, Staged};
-use crate::{Disk, Error, Loss, Options, Result, Spool, Verified, limits};
+use crate::{Disk, Error, Options, Result, Spool, Verified, limits};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -13,6 +13,8 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Hash, cbor_enum};
 
 const NAME: &str = "shelf";
+/// More than a suffix's note, commit and mark take.
+const OVERHEAD_BYTES: u64 = 128;
 
 /// What the shelf's log has besides packs.
 enum Note {
@@ -68,7 +70,10 @@ pub struct Shelf {
     contents: Mutex<Contents>,
     temporaries: Arc<Temporaries>,
     options: Options,
+    disk: Arc<dyn Disk>,
     wasteful: AtomicBool,
+    /// What has been removed takes room that the log may need for the rest.
+    crowding: AtomicBool,
 }
 
 fn append(appender: &mut Appender, id: Hash, packs: impl Iterator<Item = Result<Bytes>>) -> Result<(Hash, Range<u64>)> {
@@ -109,11 +114,7 @@ impl Shelf {
                 Err(Ending::Tail) => break,
                 Err(Ending::Damage(range)) => {
                     tracing::error!(?range, "suffixes on the shelf are damaged, and must come from a peer again");
-                    match log.set_aside(range.clone()) {
-                        // The copy is only for a person, and a full disk must not keep the node from starting.
-                        Err(Error::Full(_)) => Loss::at(NAME, range.start).record(&*disk)?,
-                        copied => drop(copied?),
-                    }
+                    log.set_aside(range.clone())?;
                     scan.skip(&range);
                     damaged = true;
                 }
@@ -127,14 +128,18 @@ impl Shelf {
                 Note::Remove(ids) => ids.into_iter().for_each(|id| contents.remove(id)),
             }
         }
-        Ok(Shelf {
+        let shelf = Shelf {
             log,
             appender: Mutex::new(appender),
             contents: Mutex::new(contents),
             temporaries,
             options: options.clone(),
+            disk,
             wasteful: damaged.into(),
-        })
+            crowding: false.into(),
+        };
+        shelf.note_crowding(&shelf.appender.lock());
+        Ok(shelf)
     }
 
     /// Durably shelves all of the suffixes, with one sync, or none. Those already there are skipped.
@@ -170,11 +175,15 @@ impl Shelf {
         Ok(())
     }
 
-    /// Shelves what a recovery saves from the log, whatever the limits.
+    /// Shelves what a recovery saves from the log, whatever the limits. It goes in small files, which can be freed one by one.
     pub(crate) fn put_salvaged(&self, suffixes: &[(Hash, Spool)]) -> Result<()> {
         let mut appender = self.appender.lock();
-        let placed = appender
-            .batch(|appender| suffixes.iter().map(|(id, spool)| append(appender, *id, spool.packs())).collect())?;
+        let placed = appender.batch(|appender| {
+            if appender.file_bytes()? >= self.options.step_bytes() {
+                appender.roll()?;
+            }
+            suffixes.iter().map(|(id, spool)| append(appender, *id, spool.packs())).collect()
+        })?;
         self.contents.lock().extend(placed);
         Ok(())
     }
@@ -248,25 +257,79 @@ impl Shelf {
             if end - self.log.start() > 4 * contents.live_bytes + self.options.checkpoint_bytes / 2 {
                 self.wasteful.store(true, Ordering::Relaxed);
             }
+            drop(contents);
+            self.note_crowding(&appender);
         }
         Ok(())
     }
 
-    pub(crate) fn needs_compaction(&self) -> bool {
-        self.wasteful.load(Ordering::Relaxed)
+    /// Whether the disk lacks room for a second copy of what is shelved.
+    fn is_tight(&self) -> bool {
+        let live_bytes = self.size_bytes();
+        self.disk.free_bytes().is_some_and(|free| free < live_bytes + live_bytes / 8 + 4 * self.options.step_bytes())
     }
 
-    /// Copies what is still shelved to a new file, and drops the older ones.
+    fn note_crowding(&self, appender: &Appender) {
+        let contents = self.contents.lock();
+        let used_bytes = contents.live_bytes + contents.suffixes.len() as u64 * OVERHEAD_BYTES;
+        drop(contents);
+        // A long shelf is not moved for every step that leaves it, while there is room to wait.
+        let is_much = |dead_bytes| self.disk.free_bytes().is_some_and(|free| dead_bytes > free / 4);
+        let dead_bytes = appender.log_bytes().saturating_sub(used_bytes + OVERHEAD_BYTES);
+        let crowds = dead_bytes > self.options.step_bytes() && is_much(dead_bytes) && self.is_tight();
+        self.crowding.store(crowds, Ordering::Relaxed);
+    }
+
+    pub(crate) fn crowds_disk(&self) -> bool {
+        self.crowding.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn needs_compaction(&self) -> bool {
+        self.wasteful.load(Ordering::Relaxed) || self.crowds_disk()
+    }
+
+    /// Copies what is still shelved to a new file, and drops the older ones. With little room it takes them one at a time.
     pub(crate) fn compact(&self) -> Result<()> {
         let mut appender = self.appender.lock();
-        let (live, mut damaged) = (self.contents.lock().oldest_first(), None);
+        let (last, live) = (self.log.start() + appender.log_bytes(), self.contents.lock().oldest_first());
+        let mut live = &live[..];
+        self.note_crowding(&appender);
+        while self.log.start() < last && self.needs_compaction() {
+            let end = self.log.next_start(self.log.start()).filter(|_| self.is_tight());
+            let moved = live.split_off(..live.partition_point(|(_, packs)| packs.start < end.unwrap_or(last)));
+            let moved = moved.expect("it is a part of the list");
+            let moved_bytes: u64 = moved.iter().map(|(_, packs)| packs.end - packs.start).sum();
+            // To fill the disk in vain would fail other writes. The next removal asks again.
+            if !self.wasteful.load(Ordering::Relaxed) && self.disk.free_bytes().is_some_and(|free| free <= moved_bytes)
+            {
+                break;
+            }
+            let end = match end {
+                Some(end) if moved.is_empty() => end,
+                Some(end) => self.copy_to_new_file(&mut appender, moved).map(|_| end)?,
+                // The files that this call has made are kept.
+                None => {
+                    let start = self.copy_to_new_file(&mut appender, moved)?;
+                    self.log.next_start(last - 1).unwrap_or(start)
+                }
+            };
+            appender.drop_before(end)?;
+            self.note_crowding(&appender);
+        }
+        [&self.wasteful, &self.crowding].into_iter().for_each(|flag| flag.store(false, Ordering::Relaxed));
+        Ok(())
+    }
+
+    /// Returns where that file starts.
+    fn copy_to_new_file(&self, appender: &mut Appender, suffixes: &[(Hash, Range<u64>)]) -> Result<u64> {
+        let mut damaged = None;
         let copied = appender.batch(|appender| {
             let start = appender.roll()?;
             let copy = |(id, packs): (Hash, Range<u64>)| {
                 damaged = Some((id, packs.clone()));
                 append(appender, id, self.packs(packs))
             };
-            Ok((start, live.into_iter().map(copy).collect::<Result<Vec<_>>>()?))
+            Ok((start, suffixes.iter().cloned().map(copy).collect::<Result<Vec<_>>>()?))
         });
         if let (Err(Error::DamagedFile(_)), Some((id, packs))) = (&copied, damaged) {
             self.log.set_aside(packs)?;
@@ -274,8 +337,6 @@ impl Shelf {
         }
         let (start, placed) = copied?;
         self.contents.lock().extend(placed);
-        appender.drop_before(start)?;
-        self.wasteful.store(false, Ordering::Relaxed);
-        Ok(())
+        Ok(start)
     }
 }

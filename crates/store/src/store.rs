@@ -5,9 +5,10 @@ use crate::log::{Appender, Ending, Log, Scan};
 use crate::packs::Packs;
 use crate::snapshot::Shared;
 use crate::state::State;
-use crate::upkeep::{self, Checkpoint, Maintainer, Salvage, Writers};
+use crate::upkeep::{self, Checkpoint, Maintainer, Salvage, Survey, Writers};
 use crate::*;
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -18,6 +19,15 @@ const LOG_NAME: &str = "log";
 const MAX_CHECKPOINTS_BEHIND: u64 = 4;
 /// How many times maintenance finds the index waiting for a peer's copy of a pack, before the store stops waiting.
 const MAX_STALLS: u64 = 20;
+
+/// What is known of cutting damage out of the log.
+#[derive(Default)]
+struct Cuts {
+    /// The room that it takes, by the damage's position.
+    needed_bytes: BTreeMap<LogPosition, u64>,
+    /// No peer has this pack, and it has not been given up for want of room.
+    lacking: Option<(WriterId, Tip)>,
+}
 
 /// One node's history. Any number of threads may share it.
 pub struct Store {
@@ -37,6 +47,7 @@ pub struct Store {
     stalls: AtomicU64,
     /// A damaged pack holds up its chain, and no peer has a copy.
     has_given_up: AtomicBool,
+    cuts: Mutex<Cuts>,
 }
 
 impl Store {
@@ -91,8 +102,7 @@ impl Store {
             Ending::Tail => (held.position().0 < lost_up_to).then(|| held.position().0..u64::MAX),
         };
         let torn_bytes = if damage.is_none() { log.keep_tail(scan.end)? } else { 0 };
-        let spool = || Spool::new(temporaries.clone(), options.large_suffix_bytes / 16);
-        let shelve = |range| Salvage::shelve(&held.shared.packs, range, &shelf, &options, spool);
+        let shelve = |range| Salvage::shelve(&held.shared.packs, range, &shelf, &options, (&*disk, &temporaries));
         let salvage = damage.map(shelve).transpose()?;
         let cut_at = salvage.is_some().then(|| held.position());
         let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at };
@@ -110,6 +120,7 @@ impl Store {
             latest,
             stalls: 0.into(),
             has_given_up: false.into(),
+            cuts: Mutex::default(),
             long_step: Mutex::default(),
         };
         if let Some(position) = cut_at {
@@ -149,6 +160,16 @@ impl Store {
     pub fn undo_refused(&self) -> Result<()> {
         let undone = self.committer.lock().appender.undo_refused();
         self.shelf.undo_refused().and(undone)
+    }
+
+    /// Whether a batch is [only in memory](Writer::begin_in_memory).
+    pub fn has_unsaved(&self) -> bool {
+        self.latest.read().shared.packs.log.has_unsaved()
+    }
+
+    /// Makes such batches durable. Never call it while holding a [`Writer`].
+    pub fn save(&self) -> Result<()> {
+        self.committer.lock().appender.save()
     }
 
     pub fn disk_free_bytes(&self) -> Option<u64> {
@@ -202,7 +223,7 @@ impl Store {
 
     /// Does the costly part of admitting a suffix, holding no lock. [`Writer::add_prepared`] does the rest.
     pub fn prepare(&self, suffix: &Verified) -> Result<Prepared> {
-        Prepared::new(self, &self.snapshot(), suffix)
+        Prepared::new(self, &self.snapshot(), suffix, false)
     }
 
     /// Takes the commit lock. Readers, verifying and preparing go on meanwhile.
@@ -233,22 +254,47 @@ impl Store {
         self.latest.read().shared.packs.log.repaired_bits.load(Relaxed) + self.shelf.log().repaired_bits.load(Relaxed)
     }
 
+    /// Mends the log's parity. Call it only once all of `checked` has been read without damage.
+    pub fn renew_parity(&self, checked: &Snapshot) -> Result<()> {
+        checked.shared.packs.log.renew_parity(checked.position().0)
+    }
+
     /// No peer has a copy of this damaged pack. If there is room to cut it out, the store will soon [say so](Store::is_stuck).
     pub fn give_up_on(&self, pack: (WriterId, Tip)) {
         let held = self.snapshot();
+        self.cuts.lock().lacking = Some(pack);
         if let Some(damage) = held.shared.damage.lock().values_mut().find(|damage| damage.pack == Some(pack))
-            && self.has_room_to_cut(&held, damage)
+            && self.has_room_to_cut(damage) == Some(true)
         {
             damage.pack = None;
             self.has_given_up.store(true, Relaxed);
         }
     }
 
-    /// A cut first copies the rest of the log to the shelf. A plant that could not finish that would never start again, so
+    /// A cut moves the rest of the log to the shelf and back. A plant that could not finish that would not start again, so
     /// it goes on serving what it can read. A tablet with damage can deliver nothing, so it has nothing to lose.
-    fn has_room_to_cut(&self, held: &Snapshot, damage: &Damage) -> bool {
-        let rest_bytes = held.position().0.saturating_sub(damage.position.0);
-        self.options.is_tablet || self.disk.free_bytes().is_none_or(|free| free > rest_bytes + rest_bytes / 8)
+    ///
+    /// `None` until maintenance has read the rest of the log to find out.
+    fn has_room_to_cut(&self, damage: &Damage) -> Option<bool> {
+        let Some(free_bytes) = self.disk.free_bytes().filter(|_| !self.options.is_tablet) else { return Some(true) };
+        self.cuts.lock().needed_bytes.get(&damage.position).map(|needed| free_bytes >= *needed)
+    }
+
+    /// Damage that only a cut can deal with, if it is not known whether there is room for that.
+    fn unsurveyed(&self) -> Option<Damage> {
+        let lacking = self.cuts.lock().lacking;
+        let mut hopeless = self.damage().into_iter().filter(|damage| damage.pack.is_none() || damage.pack == lacking);
+        hopeless.find(|damage| self.has_room_to_cut(damage).is_none())
+    }
+
+    fn survey(&self, Damage { position, pack }: Damage) -> Result<()> {
+        let held = self.snapshot();
+        let survey = Survey::new(&held.shared.packs, position.0, held.position().0, &self.options)?;
+        // Nothing waits for a pack that had no seal.
+        let spooled_bytes = if matches!(held.sealed_at(position), Ok(None)) { 0 } else { survey.spooled_bytes };
+        self.cuts.lock().needed_bytes.insert(position, survey.needed_bytes() + spooled_bytes);
+        pack.into_iter().for_each(|pack| self.give_up_on(pack));
+        Ok(())
     }
 
     /// Whether the store must be opened again, which cuts a damaged record out of the log. No peer has mended that record,
@@ -265,17 +311,19 @@ impl Store {
         let pending = |maintainer: MutexGuard<'_, Maintainer>| maintainer.unsaved || self.must_abandon(&maintainer);
         held.shared.index_damaged.load(Relaxed)
             || upkeep::is_due(held.state(), self.options.checkpoint_bytes)
-            || self.shelf.needs_compaction()
-            || self.temporaries.has_litter()
+            || self.has_chores()
             || self.maintainer.try_lock().is_some_and(pending)
+    }
+
+    fn has_chores(&self) -> bool {
+        self.shelf.needs_compaction() || self.temporaries.has_litter() || self.unsurveyed().is_some()
     }
 
     /// Whether [`Store::maintain`] would only go on with a long merge, which can be left to [`Store::merge_at_leisure`].
     pub fn is_merging_long(&self) -> bool {
         let is_long = |maintainer: &Maintainer| {
             let held = self.snapshot();
-            let has_chores =
-                self.must_abandon(maintainer) || self.shelf.needs_compaction() || self.temporaries.has_litter();
+            let has_chores = self.must_abandon(maintainer) || self.has_chores();
             !has_chores && !held.shared.index_damaged.load(Relaxed) && maintainer.long_merge(held.state()).is_some()
         };
         self.maintainer.try_lock().is_some_and(|maintainer| is_long(&maintainer))
@@ -295,7 +343,7 @@ impl Store {
 
     /// Damage that no peer's copy can mend is left to a recovery, which finds it only if it reads the whole log.
     fn must_abandon(&self, maintainer: &Maintainer) -> bool {
-        let is_to_be_cut = |damage: &Damage| damage.pack.is_none() && self.has_room_to_cut(&self.snapshot(), damage);
+        let is_to_be_cut = |damage: &Damage| damage.pack.is_none() && self.has_room_to_cut(damage) == Some(true);
         !maintainer.abandoned && self.damage().iter().any(is_to_be_cut)
     }
 
@@ -304,6 +352,7 @@ impl Store {
     /// The exception is rebuilding a damaged index, which holds that lock throughout.
     pub fn maintain(&self) -> Result<()> {
         self.temporaries.remove_litter();
+        let surveyed = self.unsurveyed().map_or(Ok(()), |damage| self.survey(damage));
         let mut maintainer = self.maintainer.lock();
         if self.must_abandon(&maintainer) {
             Checkpoint::remove(&*self.disk)?;
@@ -327,7 +376,7 @@ impl Store {
             self.publish(held.clone());
             held
         })?;
-        if self.shelf.needs_compaction() { self.shelf.compact() } else { Ok(()) }
+        if self.shelf.needs_compaction() { self.shelf.compact().and(surveyed) } else { surveyed }
     }
 
     fn rebuild(&self, maintainer: &mut Maintainer) -> Result<()> {

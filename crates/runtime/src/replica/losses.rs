@@ -4,7 +4,7 @@ use super::Replica;
 use crate::{Code, Error, Result};
 use twinlaw_exchange::{Provenance, STANDING_NOTE};
 use twinlaw_history::Role;
-use twinlaw_store::{Disk, Loss};
+use twinlaw_store::{Disk, Loss, is_unreadable};
 
 /// A folder has a file that starts with one of these only if a start has made all of its logs.
 const SIGNS_OF_USE: [&str; 4] = ["notes", "work-list", "index.checkpoint", "parity-"];
@@ -16,6 +16,38 @@ pub(super) fn record_missing_logs(disk: &dyn Disk, role: Role) -> Result<()> {
     let logs = ["log", "shelf"].into_iter().chain((role == Role::Tablet).then_some("journal"));
     let mut missing = logs.filter(|log| SIGNS_OF_USE.into_iter().any(has) && !has(&format!("{log}.")));
     Ok(missing.try_for_each(|log| Loss::at(log, 0).record(disk))?)
+}
+
+/// The files that are mapped, by the start of their names, each kind with the file that lists them.
+const MAPPED: [(&str, &str); 2] = [("index.segment.", "index.checkpoint"), ("catalogue.segment.", "catalogue")];
+/// A start reads this much of each kind at most. That is far more than a tablet with a work list has.
+const PROBED_BYTES_MAX: u64 = 256 << 20;
+
+/// A mapped page that the disk cannot read ends the process, and a program that embeds a tablet would meet it at every start.
+/// So the files are read first, and made again from the log if that fails.
+pub(super) fn forget_unreadable_indexes(disk: &dyn Disk) -> twinlaw_store::Result<()> {
+    let (files, mut buffer) = (disk.list()?, vec![0; 64 << 10]);
+    for (prefix, list) in MAPPED.into_iter().filter(|(_, list)| files.iter().any(|file| file == list)) {
+        let mut left_bytes = PROBED_BYTES_MAX;
+        let mut read = |name: &String| {
+            let file = disk.open(name)?;
+            let size_bytes = file.size_bytes()?.min(left_bytes);
+            left_bytes -= size_bytes;
+            (0..size_bytes).step_by(buffer.len()).try_for_each(|offset| {
+                let length = (size_bytes - offset).min(buffer.len() as u64) as usize;
+                file.read_at(offset, &mut buffer[..length])
+            })
+        };
+        if files
+            .iter()
+            .filter(|name| name.starts_with(prefix))
+            .any(|name| read(name).is_err_and(|it| is_unreadable(&it)))
+        {
+            disk.note_mended(&format!("{prefix}*"));
+            disk.remove(list).and_then(|()| disk.sync_folder())?;
+        }
+    }
+    Ok(())
 }
 
 /// A line for an operator.

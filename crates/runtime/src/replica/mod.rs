@@ -115,7 +115,17 @@ impl Replica {
             }
         };
         losses::record_missing_logs(&*disk, identity.role())?;
-        let store = Store::open(disk.clone(), options.store.clone())?;
+        if identity.role() == Role::Tablet {
+            losses::forget_unreadable_indexes(&*disk)?;
+        }
+        let open_store = || Store::open(disk.clone(), options.store.clone());
+        let store = match open_store() {
+            // A tablet that cannot start cannot deliver, so it uses the room that it keeps for sealing.
+            Err(twinlaw_store::Error::Full(_)) if identity.role() == Role::Tablet && disk.reserve(0).is_ok() => {
+                open_store()
+            }
+            store => store,
+        }?;
         store.set_holding(work_list::holding(&work_list));
         let is_tablet = identity.role() == Role::Tablet;
         let open_tablet = || Tablet::open(disk.clone(), &identity, seed.to_be_bytes(), &store);
@@ -187,8 +197,10 @@ impl Replica {
         self.waiting_for().map_or(Ok(()), refuse)
     }
 
-    /// Takes off the disk any write that was refused and could not be undone at once. Call it last before a stop.
+    /// Takes off the disk any write that was refused and could not be undone at once, and writes any seal that had
+    /// found no room. Call it last before a stop.
     pub fn undo_refused(&self) {
+        self.save_seals_at_rest();
         let of_store = if self.store.has_refused_batch() { self.store.undo_refused() } else { Ok(()) };
         if let Err(error) = self.tablet.as_ref().map_or(Ok(()), Tablet::undo_refused).and(of_store) {
             tracing::warn!(%error, "a refused write is not undone yet, and may take effect if the node ends now");
@@ -199,7 +211,7 @@ impl Replica {
     /// journal to seal early.
     pub fn can_rest(&self) -> bool {
         let has_spare = || self.lanes.can_rest() || self.briefs.can_rest() || self.blocks.can_rest();
-        let tablet_can = |tablet: &Tablet| tablet.has_refused_batch() || has_spare();
+        let tablet_can = |tablet: &Tablet| tablet.has_refused_batch() || self.store.has_unsaved() || has_spare();
         self.store.has_refused_batch() || self.may_seal_at_rest() || self.tablet.as_ref().is_some_and(tablet_can)
     }
 

@@ -36,7 +36,7 @@ fn encoded(records: &[Record]) -> Vec<Vec<u8>> {
     records.iter().map(Record::to_cbor).collect()
 }
 
-/// A later reset drops them, and until then a start passes over them.
+/// A later seal drops them, and until then a start passes over them.
 fn warn_if_kept(dropped: twinlaw_store::Result<()>) {
     if let Err(error) = dropped {
         tracing::warn!(%error, "the journal keeps records that are already sealed");
@@ -148,11 +148,14 @@ impl Journal {
         Ok(())
     }
 
-    /// Forgets everything, now that the store has it. If sealed records stayed, damage could make them look unsent, and
-    /// they would count again under new ids.
-    pub(super) fn reset(&mut self) {
+    /// Forgets everything, now that the store has it. The file keeps it until [`Journal::drop_sealed`].
+    pub(super) fn forget(&mut self) {
         (self.unsealed, self.entries, self.size_bytes) = (Unsealed::default(), 0, 0);
-        if self.file.size_bytes() == 0 {
+    }
+
+    /// Empties the file, unless it has something unsealed. The store must have made the rest durable.
+    pub(super) fn drop_sealed(&mut self) {
+        if self.file.size_bytes() == 0 || !self.unsealed.is_empty() {
             return;
         }
         let mut emptied = self.file.clear();

@@ -18,6 +18,8 @@ pub(super) struct Piece {
     pub prints: Vec<Print>,
     /// How many of the journal's gaps come before it.
     pub gaps_before: usize,
+    /// Nothing before it shows that it is not.
+    pub may_be_sealed: bool,
 }
 
 /// One part's runs. The store's run stands in for a sealed piece that has no header.
@@ -60,7 +62,9 @@ impl Joined {
                 continue;
             }
             let ends_run = pieces.peek().map_or(gaps, |next| next.gaps_before) == piece.gaps_before;
-            if let Some(end) = sealed_to.and_then(|from| find(&own, from, &piece, ends_run)) {
+            if let Some(end) =
+                sealed_to.filter(|_| piece.may_be_sealed).and_then(|from| find(&own, from, &piece, ends_run))
+            {
                 sealed_to = Some(end);
                 joined.runs.push(own[end.0].clone());
                 continue;
@@ -129,14 +133,14 @@ impl Joined {
     }
 }
 
-/// Where the piece ends in the first run that has it, at or after `from`.
+/// Where the piece ends in the first run that has it, at or after `from`. A run's first entry is in its header's record.
 fn find(own: &[&Run], from: Place, piece: &Piece, ends_run: bool) -> Option<Place> {
     let entries = &piece.bytes[..];
     own.iter().enumerate().skip(from.0).find_map(|(index, run)| {
         let starts = run
             .decoded()
             .scan(run.header_bytes().len(), |next, (_, bytes)| Some(std::mem::replace(next, *next + bytes.len())));
-        let (start, _) = starts.zip(run.entries()).find(|(start, (at, _))| {
+        let (start, _) = starts.zip(run.entries()).skip(1).find(|(start, (at, _))| {
             let rest = &run.bytes()[*start..];
             (index, *start) >= from
                 && piece.prints.first().is_none_or(|first| *first == print(&at.id))

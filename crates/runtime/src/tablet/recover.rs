@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Patch};
 use twinlaw_history::{Basis, EntryId, Header, Nonce, Position, Run, RunBuilder, WriterId};
-use twinlaw_store::{Gap, Snapshot};
+use twinlaw_store::{Gap, LogPosition, Snapshot};
 
 /// Parts that the report names.
 const NAMED_MAX: usize = 20;
@@ -40,6 +40,11 @@ pub(super) fn recover(
     snapshot: &Snapshot,
 ) -> Result<Recovered> {
     let (mut unsealed, mut lanes) = (Unsealed::default(), BTreeMap::<String, Vec<Piece>>::new());
+    // A seal takes the whole journal, so nothing is sealed that follows an unsealed run.
+    let mut sealed_gaps = 0;
+    while sealed_gaps < gaps.len() && !begins_unsealed_run(&gaps[sealed_gaps], writer, snapshot)? {
+        sealed_gaps += 1;
+    }
     for (index, record) in records.iter().enumerate() {
         let gaps_before = gaps.partition_point(|gap| gap.after_records <= index);
         let mut add = |part, has_header: bool, bytes: &[u8], prints: &[u8]| {
@@ -57,6 +62,7 @@ pub(super) fn recover(
                     bytes: bytes.into(),
                     prints: prints.as_chunks().0.into(),
                     gaps_before,
+                    may_be_sealed: gaps_before <= sealed_gaps,
                 }),
             }
             Ok(())
@@ -108,6 +114,17 @@ pub(super) fn recover(
         *bytes = memo.to_cbor().into();
     }
     Ok(Recovered { unsealed, moved: (!moved.is_empty()).then(|| new_ids(&moved)), has_sealed })
+}
+
+/// Whether what is left of a lost batch shows the start of a run that the store does not have.
+fn begins_unsealed_run(gap: &Gap, writer: WriterId, snapshot: &Snapshot) -> Result<bool> {
+    for (part, start) in gap.beginnings.iter().filter_map(|bytes| Record::start_of_run(bytes)) {
+        let stored = snapshot.load(&part, &snapshot.lane(&part, LogPosition::default())?)?;
+        if !stored.iter().any(|run| run.writer() == writer && run.bytes().starts_with(start)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Those that are in the store, or in the unsealed lane.

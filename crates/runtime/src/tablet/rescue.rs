@@ -9,7 +9,7 @@ use super::recover::held_parents;
 use crate::Result;
 use std::collections::BTreeMap;
 use twinlaw_history::{Hash, Identity, Item, Pack, Run, Seal, Tip, seal_suffix};
-use twinlaw_store::{Disk, Missing, Outcome, Source, Spool, Store};
+use twinlaw_store::{Disk, Missing, Outcome, Shelved, Source, Spool, Store};
 
 pub(super) const NO_ROOM: &str = "the log was damaged, and some patches that were saved from it may not be sent until this \
     tablet is started with more room on its disk";
@@ -35,7 +35,7 @@ pub(super) fn rescue(disk: &dyn Disk, store: &Store, identity: &Identity) -> Res
         return Ok(());
     }
     let mut rescue = Rescue { store, identity, open: Vec::new() };
-    store.shelf().list().into_iter().try_for_each(|shelved| rescue.look_at(shelved.id))?;
+    rescue.in_order()?.into_iter().try_for_each(|id| rescue.look_at(id))?;
     for Shift { parts, mut spool, tip } in std::mem::take(&mut rescue.open) {
         seal_suffix(identity, Some(tip), [], false)?.iter().try_for_each(|pack| spool.append_pack(pack.bytes()))?;
         rescue.settle(spool, &parts)?;
@@ -44,6 +44,20 @@ pub(super) fn rescue(disk: &dyn Disk, store: &Store, identity: &Identity) -> Res
 }
 
 impl Rescue<'_> {
+    /// What is shelved, with the tablet's own packs in the order of its chain. Freeing room may have moved some to the end.
+    fn in_order(&self) -> Result<Vec<Hash>> {
+        let (mut all, mut number) = (Vec::new(), None);
+        for Shelved { id, .. } in self.store.shelf().list() {
+            let Some(spool) = self.store.shelf().load(id)? else { continue };
+            let first = spool.heads(self.identity.fleet()).next().transpose()?;
+            let own = first.as_ref().and_then(|head| head.seal()).filter(|seal| seal.writer == self.identity.id());
+            number = own.map(|seal| seal.tip().number).or(number);
+            all.push((number, id));
+        }
+        all.sort_by_key(|(number, _)| *number);
+        Ok(all.into_iter().map(|(_, id)| id).collect())
+    }
+
     fn look_at(&mut self, id: Hash) -> Result<()> {
         let Some(spool) = self.store.shelf().load(id)? else { return Ok(()) };
         let heads = spool.heads(self.identity.fleet()).map(|head| Ok(head?.seal().cloned()));

@@ -73,17 +73,22 @@ impl Replica {
         witnesses: &[Witness],
         occasion: Occasion,
     ) -> Result<Sealed> {
-        let mut sealed = self.commit_journal(journal, witnesses, occasion);
+        let mut sealed = self.commit_journal(journal, witnesses, occasion, false);
         if sealed.as_ref().is_err_and(|error| error.kind() == Code::DiskFull) {
             match occasion {
                 // The seal that ends the shift must still find room.
                 Occasion::Limit => journal.reserve.fit(0),
                 Occasion::Exchange => journal.reserve.release(),
             }
-            sealed = self.commit_journal(journal, witnesses, occasion);
+            // Another program may take that room first, and a journal of release 0.1.0 has none. So a seal that delivers
+            // something is made in memory, and the journal keeps its records until the log has it.
+            let in_memory = occasion == Occasion::Exchange
+                && has_work(journal, self.identity.id(), &self.store().snapshot()).unwrap_or(true);
+            sealed = self.commit_journal(journal, witnesses, occasion, in_memory);
         }
         if let Ok((_, is_open)) = sealed {
-            journal.reset();
+            journal.forget();
+            self.save_seals(journal);
             tablet.is_unrested.store(false, Ordering::Release);
             tablet.needs_seal.store(is_open, Ordering::Release);
         }
@@ -91,8 +96,33 @@ impl Replica {
         sealed.map(|(sealed, _)| sealed)
     }
 
+    /// Writes to the log any seal that is only in memory. Once it has them all, the journal's file can do without its records.
+    fn save_seals(&self, journal: &mut Journal) {
+        match self.store().has_unsaved().then(|| self.store().save()) {
+            Some(Err(error)) => tracing::debug!(%error, "a seal is only in memory"),
+            _ => journal.drop_sealed(),
+        }
+    }
+
+    /// Tries that again. If the tablet stops without it, the next life seals the same patches anew, which may fork its chain.
+    pub(crate) fn save_seals_at_rest(&self) {
+        if let Some(tablet) = self.tablet.as_ref().filter(|_| self.store().has_unsaved()) {
+            let journal = &mut *tablet.journal.lock();
+            // The reserve takes any room that appears, and these are what it is for.
+            journal.reserve.release();
+            self.save_seals(journal);
+            journal.fit_reserve();
+        }
+    }
+
     /// Also says whether the last seal is one that no other node may stop at.
-    fn commit_journal(&self, journal: &Journal, witnesses: &[Witness], occasion: Occasion) -> Result<(Sealed, bool)> {
+    fn commit_journal(
+        &self,
+        journal: &Journal,
+        witnesses: &[Witness],
+        occasion: Occasion,
+        in_memory: bool,
+    ) -> Result<(Sealed, bool)> {
         let (mut chain, snapshot, unsealed) = (self.chain.lock(), self.store().snapshot(), &journal.unsealed);
         let open = open_seal(self.identity.id(), &snapshot)?;
         let open_bytes = if open.is_some() { open_weight_bytes(&snapshot)? } else { 0 };
@@ -116,6 +146,9 @@ impl Replica {
         drop(packs);
 
         let mut writer = self.store().writer();
+        if in_memory {
+            writer.begin_in_memory()?;
+        }
         for (key, memo) in &unsealed.keys {
             writer.memo(&key.0, memo)?;
         }

@@ -49,6 +49,59 @@ fn a_tablet_whose_disk_another_program_has_filled_starts_and_writes_its_file() {
     assert_eq!(plant.entries(), 30);
 }
 
+/// As when another program takes the reserve, or the journal is from a release that kept none.
+fn take_all_room(disk: &MemoryDisk) {
+    disk.reserve(0).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+}
+
+#[test]
+fn a_tablet_with_no_room_at_all_delivers_and_counts_each_patch_once_whenever_it_crashes() {
+    for (has_log, size_bytes) in [(false, 100), (true, 100), (true, 100_000)] {
+        let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
+        let start = site.node(Role::Tablet, |options| options.store.checkpoint_bytes = 200);
+        record(&start, &[count("A")]);
+        has_log.then(|| start.seal(Vec::new()).unwrap());
+        record(&start, &Vec::from_iter((0..20).map(|_| noise(&mut rng, size_bytes))));
+        for operations in 0.. {
+            let (tablet, plant) = (site.copy(&start), site.plant());
+            take_all_room(&tablet.disk);
+            tablet.seal(Vec::new()).unwrap();
+            assert!(tablet.store().has_unsaved() && tablet.can_rest());
+            send(&tablet, &plant);
+            assert_eq!(plant.entries(), 21);
+
+            tablet.disk.heal();
+            record(&tablet, &[count("A")]);
+            tablet.disk.fail_after(operations);
+            let _ = tablet.store().maintain();
+            tablet.rest();
+            let has_finished = !tablet.store().has_unsaved() && tablet.seal(Vec::new()).is_ok();
+            tablet.disk.power_loss();
+            let tablet = site.restart(tablet);
+            assert_eq!((tablet.entries(), tablet.losses().unwrap()), (22, Vec::new()));
+            tablet.seal(Vec::new()).unwrap();
+            send(&tablet, &plant);
+            assert_eq!((plant.entries(), &read(&plant, "A")["counters"]["n"]), (22, &"2".into()));
+            if has_finished {
+                assert_eq!(plant.store().snapshot().tips(tablet.identity().id()).len(), 1);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_tablet_that_starts_again_with_no_room_makes_the_same_seal() {
+    let site = Site::new();
+    let mut tablet = site.tablet();
+    record(&tablet, &[count("A"), count("B")]);
+    take_all_room(&tablet.disk);
+    let first = tablet.seal(Vec::new()).unwrap().unwrap().tip;
+    tablet = site.restart(tablet);
+    assert_eq!(tablet.seal(Vec::new()).unwrap().unwrap().tip, first);
+}
+
 #[test]
 fn a_long_backlog_is_cut_into_shifts_also_across_restarts() {
     let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));

@@ -292,11 +292,47 @@ fn a_lost_batch_of_another_part_changes_no_id_and_raises_no_flag() {
 
 #[test]
 fn a_patch_after_a_lost_batch_is_kept_though_a_sealed_one_has_the_same_bytes() {
+    // Without prints, the twin's place in its run or what is left of the lost header must show that it is not sealed.
+    for (has_prints, is_first, loses_header) in [(true, false, true), (false, true, true), (false, false, false)] {
+        let site = Site::new();
+        let tablet = site.tablet();
+        (!is_first).then(|| record(&tablet, &[measure("A", "1.5")]));
+        record(&tablet, &[count("A")]);
+        tablet.seal(Vec::new()).unwrap();
+        let at = batch_to_lose(&tablet, "A");
+        record(&tablet, &[count("A")]);
+        if !has_prints {
+            drop_prints(&tablet);
+        }
+        let tablet = lose_sector(&site, tablet, JOURNAL, if loses_header { 8 } else { at });
+        assert_eq!(read(&tablet, "A")["counters"]["n"], "2");
+    }
+}
+
+#[test]
+fn a_tablet_with_little_room_ends_and_delivers_the_long_shift_that_follows_its_damage() {
     let site = Site::new();
-    let tablet = site.tablet();
+    let small = |options: &mut Options| (options.journal_bytes, options.store.checkpoint_bytes) = (10_000, 100_000);
+    let (plant, tablet) = (site.plant(), site.node(Role::Tablet, small));
+    record(&tablet, &[photo("A", 0)]);
+    tablet.seal(Vec::new()).unwrap();
+    (1..=100).for_each(|number| _ = record(&tablet, &[note("B", number, 15_000)]));
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes() + 1_300_000));
+    let tablet = lose_sector(&site, tablet, LOG, 30_000);
+    tablet.seal(Vec::new()).unwrap();
+    assert_eq!((deliver(&tablet, &plant), plant.entries()), (0, 101));
+}
+
+#[test]
+fn a_tablet_makes_an_index_with_an_unreadable_sector_again_before_it_maps_it() {
+    let site = Site::new();
+    let tablet = site.node(Role::Tablet, |options| options.store.checkpoint_bytes = 1);
     record(&tablet, &[count("A")]);
     tablet.seal(Vec::new()).unwrap();
-    let at = batch_to_lose(&tablet, "A");
-    record(&tablet, &[count("A")]);
-    assert_eq!(read(&lose_sector(&site, tablet, JOURNAL, at), "A")["counters"]["n"], "2");
+    tablet.store().maintain().unwrap();
+    let tablet = site.restart(tablet);
+    assert_eq!(tablet.store().recovery().replayed_bytes, 0);
+    tablet.disk.lose("index.segment.0", 0..512, true);
+    let tablet = site.restart(tablet);
+    assert_eq!(tablet.store().recovery().replayed_bytes, log_end(&tablet) as u64);
 }

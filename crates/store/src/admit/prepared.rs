@@ -35,18 +35,19 @@ fn write_packs(held: &Snapshot, plan: &Plan, mut write: impl FnMut(Kind, &[u8]) 
 }
 
 impl Prepared {
-    pub(crate) fn new(store: &Store, held: &Snapshot, suffix: &Verified) -> Result<Prepared> {
+    /// With `in_memory` it makes no file, however large the suffix is.
+    pub(crate) fn new(store: &Store, held: &Snapshot, suffix: &Verified, in_memory: bool) -> Result<Prepared> {
         held.mend(suffix)?;
         let (outcomes, plan) = Plan::checked(held, suffix, held.holding())?;
         let write = |plan: Plan| -> Result<_> {
-            let (packs, ahead) = (&suffix.facts().packs, suffix.ahead().lock().take());
+            let (packs, ahead) = (&suffix.facts().packs, suffix.ahead().lock().take().filter(|_| !in_memory));
             if let Some(Ok(staged)) = ahead.filter(|_| plan.packs.len() == packs.len()).map(|ahead| ahead.finish()) {
                 let sizes =
                     packs.iter().map(|pack| Header { kind: Kind::Data, payload_bytes: pack.len }.record_bytes());
                 let records = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size)..*end)).collect();
                 return Ok((plan, Written::InFile(staged), records));
             }
-            if plan.size_bytes > store.options().large_suffix_bytes && outcomes.len() == 1 {
+            if plan.size_bytes > store.options().large_suffix_bytes && outcomes.len() == 1 && !in_memory {
                 let mut staged = Staged::new(store.temporary()?);
                 let records = write_packs(held, &plan, |kind, payload| staged.push(kind, payload))?;
                 return Ok((plan, Written::InFile(staged.finish()?), records));

@@ -57,13 +57,22 @@ pub struct Writer<'a> {
     working: Snapshot,
     /// Something may have been written since the last commit.
     open: bool,
+    in_memory: bool,
     suffixes: Vec<Admitted>,
     moved: Vec<WriterId>,
 }
 
 impl<'a> Writer<'a> {
     pub(crate) fn new(store: &'a Store, committer: MutexGuard<'a, Committer>) -> Writer<'a> {
-        Writer { store, committer, working: store.snapshot(), open: false, suffixes: Vec::new(), moved: Vec::new() }
+        Writer {
+            store,
+            committer,
+            working: store.snapshot(),
+            open: false,
+            in_memory: false,
+            suffixes: Vec::new(),
+            moved: Vec::new(),
+        }
     }
 
     /// All that is committed, with the batch so far. If the batch is undone, so is anything learnt from it: a clone
@@ -72,10 +81,19 @@ impl<'a> Writer<'a> {
         &self.working
     }
 
+    /// Keeps the batch that is about to begin in memory, where it needs no room, until [`Store::save`] or another batch
+    /// writes it. It is visible and not durable, so the caller must keep a durable copy for as long as [`Store::has_unsaved`].
+    pub fn begin_in_memory(&mut self) -> Result<()> {
+        assert!(!self.open, "no batch has begun");
+        self.committer.appender.begin_in_memory()?;
+        (self.open, self.in_memory) = (true, true);
+        Ok(())
+    }
+
     /// Checks a suffix against all that is held or in the batch, and adds it if it is `Ready`. For a large one, use
     /// [`Store::prepare`] first, so as not to hold the lock long.
     pub fn add(&mut self, suffix: &Verified) -> Result<Outcome> {
-        let prepared = self.or_undo(|writer| Prepared::new(writer.store, &writer.working, suffix))?;
+        let prepared = self.or_undo(|writer| Prepared::new(writer.store, &writer.working, suffix, writer.in_memory))?;
         self.add_prepared(prepared)
     }
 
@@ -88,7 +106,7 @@ impl<'a> Writer<'a> {
     pub(super) fn add_members(&mut self, prepared: Prepared) -> Result<(Vec<Outcome>, Vec<usize>)> {
         self.or_undo(|writer| match writer.is_current(&prepared)? {
             true => writer.append(prepared),
-            false => writer.append(Prepared::new(writer.store, &writer.working, &prepared.suffix)?),
+            false => writer.append(Prepared::new(writer.store, &writer.working, &prepared.suffix, writer.in_memory)?),
         })
     }
 
@@ -159,7 +177,7 @@ impl<'a> Writer<'a> {
             }
             self.working.state_mut().committed(end);
             self.store.publish(self.working.clone());
-            self.open = false;
+            (self.open, self.in_memory) = (false, false);
         }
         let (suffixes, mut moved) = (std::mem::take(&mut self.suffixes), std::mem::take(&mut self.moved));
         moved.sort_unstable();
@@ -173,6 +191,7 @@ impl<'a> Writer<'a> {
 
     fn undo(&mut self) {
         if std::mem::take(&mut self.open) {
+            self.in_memory = false;
             self.committer.appender.abort();
             self.working = self.store.snapshot();
             self.working.forget_cached();

@@ -13,7 +13,7 @@ pub use real::RealDisk;
 pub use small::{read_file, replace_file};
 pub(crate) use temporary::{Temporaries, Temporary};
 pub use unreadable::is_unreadable;
-pub(crate) use unreadable::{PAGE_BYTES, read_or_zeros};
+pub(crate) use unreadable::{PAGE_BYTES, SECTOR_BYTES, read_or_zeros};
 
 use bytes::Bytes;
 use std::io;

@@ -4,7 +4,7 @@ use super::File;
 use rustix::io::Errno;
 use std::io;
 
-const SECTOR_BYTES: u64 = 512;
+pub(crate) const SECTOR_BYTES: u64 = 512;
 /// The most that one bad sector makes unreadable, since the system reads whole pages.
 pub(crate) const PAGE_BYTES: u64 = 4 << 10;
 

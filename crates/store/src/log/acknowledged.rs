@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 const NOTE_BYTES: usize = 16;
 
-fn file_name(log: &str) -> String {
+pub(super) fn file_name(log: &str) -> String {
     format!("end-of-{log}")
 }
 

@@ -2,7 +2,7 @@
 
 use super::acknowledged::Acknowledged;
 use super::frame::{self, Kind};
-use super::{End, Log, Scan};
+use super::{End, Header, Log, Scan};
 use crate::disk::{self, COPY_BYTES, File, Temporary};
 use crate::{Error, Result};
 use std::sync::Arc;
@@ -73,16 +73,20 @@ impl Staged {
 
 /// After any error, the caller must [`Appender::abort`] the batch.
 pub(crate) struct Appender {
-    log: Arc<Log>,
-    committed: End,
-    acknowledged: Acknowledged,
+    pub(super) log: Arc<Log>,
+    pub(super) committed: End,
+    pub(super) acknowledged: Acknowledged,
     /// Parity covers the log up to here.
     protected: u64,
     /// The end of the open batch.
     end: End,
     /// Bytes that are not this batch's may lie past the last commit. They must be gone for good before it starts:
     /// else a power loss could mix two batches' records into one that looks whole.
-    littered: bool,
+    pub(super) littered: bool,
+    /// The last file as the disk has it, while the log goes on in memory.
+    pub(super) on_disk: Option<Arc<dyn File>>,
+    /// The open batch is to stay in memory.
+    pub(super) is_in_memory: bool,
     /// Something may have been done for the open batch.
     has_begun: bool,
     /// The last file may reach this far, with zeros after the records.
@@ -113,6 +117,8 @@ impl Appender {
             acknowledged,
             end,
             littered: true,
+            on_disk: None,
+            is_in_memory: false,
             has_begun: false,
             room_end: 0,
             small_bytes: [0, u64::MAX],
@@ -127,7 +133,7 @@ impl Appender {
     }
 
     /// Covers this many more of the committed bytes with parity. They stand without it, and the next commit tries again.
-    fn protect(&mut self, size_bytes: u64) {
+    pub(super) fn protect(&mut self, size_bytes: u64) {
         if self.log.disk.is_overlay() {
             return;
         }
@@ -142,8 +148,16 @@ impl Appender {
         self.committed.position - self.log.start()
     }
 
+    /// How long its last file is.
+    pub fn file_bytes(&mut self) -> Result<u64> {
+        Ok(self.position()? - self.last_file()?.0)
+    }
+
     /// Where the next record will start.
     pub fn position(&mut self) -> Result<u64> {
+        if !self.is_in_memory {
+            self.save()?;
+        }
         // A repair whose sync failed before this batch began need not fail it. It can have lost only a mark.
         if !std::mem::replace(&mut self.has_begun, true) {
             self.littered |= *self.log.lost_writes.lock();
@@ -154,14 +168,13 @@ impl Appender {
         Ok(self.end.position)
     }
 
-    fn clear_litter(&mut self) -> Result<()> {
+    pub(super) fn clear_litter(&mut self) -> Result<()> {
         let (log, end) = (&self.log, self.committed.position);
         // No file can be cut or continued within a page that cannot be read.
         log.restore(end.saturating_sub(1)..end)?;
         *log.lost_writes.lock() = false;
         for start in log.starts().into_iter().rev().filter(|&start| start > end) {
-            log.disk.remove(&log.file_name(start))?;
-            log.files.write().remove(&start);
+            log.remove_file(start)?;
         }
         if log.file_at(end)?.is_none() {
             log.remember(end, log.disk.create(&log.file_name(end))?);
@@ -184,7 +197,7 @@ impl Appender {
         Ok(())
     }
 
-    fn last_file(&self) -> Result<(u64, Arc<dyn File>)> {
+    pub(super) fn last_file(&self) -> Result<(u64, Arc<dyn File>)> {
         Ok(self.log.file_at(u64::MAX)?.expect("recovery made a file"))
     }
 
@@ -211,7 +224,9 @@ impl Appender {
     /// A mark only helps to tell damage from a torn tail, so it is neither synced nor required. If part of one was
     /// written, the next record, which is no shorter, covers it.
     fn mark(&mut self) {
-        let _ = self.write(Kind::Mark, &[]);
+        if self.log.require_saved(self.committed.position).is_ok() {
+            let _ = self.write(Kind::Mark, &[]);
+        }
     }
 
     /// Writes a record, which can be read at once, and returns its position.
@@ -272,8 +287,7 @@ impl Appender {
             self.log.disk.sync_folder()?;
         }
         for start in dropped {
-            self.log.disk.remove(&self.log.file_name(start))?;
-            self.log.files.write().remove(&start);
+            self.log.remove_file(start)?;
             self.log.disk.sync_folder()?;
         }
         Ok(())
@@ -299,21 +313,30 @@ impl Appender {
     /// Makes the open batch durable.
     pub fn commit(&mut self) -> Result<End> {
         self.position()?;
+        let position = self.end.position;
         self.write(Kind::Commit, &self.end.digest.to_le_bytes())?;
-        self.make_room()?;
-        self.sync()?;
+        self.make_room().and_then(|()| self.sync()).inspect_err(|_| self.erase_commit(position))?;
         self.has_begun = false;
         let batch_bytes = self.end.position - self.committed.position;
         self.committed = self.end;
-        self.acknowledged.note(self.end.position);
-        self.mark();
-        self.protect(batch_bytes + ARREARS_BYTES_MAX);
+        if !std::mem::take(&mut self.is_in_memory) {
+            self.acknowledged.note(self.end.position);
+            self.mark();
+            self.protect(batch_bytes + ARREARS_BYTES_MAX);
+        }
         Ok(self.committed)
+    }
+
+    /// This hides a refused batch from the next process, should the disk then refuse to cut or remove its file.
+    fn erase_commit(&self, position: u64) {
+        if let Ok((start, file)) = self.last_file() {
+            let _ = file.write_at(position - start, &vec![0; Header::COMMIT.record_bytes() as usize]);
+        }
     }
 
     /// Drops the open batch. If the disk will not let go of it now, [`Appender::undo_refused`] or the next batch does that.
     pub fn abort(&mut self) {
-        (self.littered, self.has_begun) = (true, false);
+        (self.littered, self.has_begun, self.is_in_memory) = (true, false, false);
         self.log.has_refused_batch.store(true, Relaxed);
         let _ = self.clear_litter();
     }

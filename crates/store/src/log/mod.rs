@@ -14,6 +14,8 @@ mod protect;
 mod read;
 mod record_file;
 mod scan;
+mod split;
+mod unsaved;
 
 pub(crate) use ahead::ReadAhead;
 pub(crate) use append::{Appender, Framed, Staged};
@@ -54,6 +56,8 @@ pub(crate) struct Log {
     name: String,
     /// By first position; with a handle, if it is open.
     files: RwLock<BTreeMap<u64, Option<Arc<dyn File>>>>,
+    /// Held while a file is opened or removed, so that a reader cannot list one again that has gone. It is taken before `files`.
+    listing: Mutex<()>,
     /// The files that were opened, oldest first. It is taken inside `files`.
     opened: Mutex<VecDeque<u64>>,
     /// Held during each sync. It is set when a repair's sync fails, since that may have lost the open batch's writes
@@ -68,14 +72,19 @@ pub(crate) struct Log {
     pub has_refused_batch: Arc<AtomicBool>,
     /// How far an earlier process had acknowledged it, at least.
     acknowledged: u64,
+    /// Nothing shows how far that was, as in a folder of release 0.1.0.
+    has_unknown_end: bool,
+    /// What is committed after this is only in memory. It is `u64::MAX` if the disk has all.
+    saved_end: AtomicU64,
     /// By position; none for one that is lost. Readers share the lock, so that none waits for one of low priority.
     dictionaries: RwLock<BTreeMap<u64, Arc<Option<Vec<u8>>>>>,
 }
 
 impl Log {
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> Result<Arc<Log>> {
-        let mut files = BTreeMap::new();
-        for file in disk.list()? {
+        let (mut files, names) = (BTreeMap::new(), disk.list()?);
+        let has_note = names.contains(&acknowledged::file_name(name));
+        for file in names {
             let Some((format, start)) = file.strip_prefix(&format!("{name}.")).and_then(|rest| rest.split_once('.'))
             else {
                 continue;
@@ -88,9 +97,12 @@ impl Log {
         }
         let mut log = Log {
             acknowledged: acknowledged::read(&*disk, name)?,
+            has_unknown_end: false,
+            saved_end: AtomicU64::new(u64::MAX),
             disk,
             name: name.to_owned(),
             files: RwLock::new(files),
+            listing: Mutex::default(),
             opened: Mutex::default(),
             lost_writes: Mutex::new(false),
             protecting: Mutex::default(),
@@ -100,6 +112,7 @@ impl Log {
             dictionaries: RwLock::default(),
         };
         log.acknowledged = log.acknowledged.max(log.protected_end(u64::MAX)?);
+        log.has_unknown_end = !has_note && log.acknowledged == 0;
         log.check_readable().map(|()| Arc::new(log))
     }
 
@@ -116,23 +129,38 @@ impl Log {
         self.files.read().first_key_value().map_or(0, |(&start, _)| start)
     }
 
-    fn next_start(&self, position: u64) -> Option<u64> {
+    pub fn next_start(&self, position: u64) -> Option<u64> {
         self.files.read().range(position + 1..).next().map(|(&start, _)| start)
     }
 
     /// The last file that starts at or before `position`, with its start.
     fn file_at(&self, position: u64) -> Result<Option<(u64, Arc<dyn File>)>> {
-        let start = match self.files.read().range(..=position).next_back() {
+        match self.files.read().range(..=position).next_back() {
             None => return Ok(None),
             Some((&start, Some(file))) => return Ok(Some((start, file.clone()))),
-            Some((&start, None)) => start,
-        };
-        let file = self.disk.open(&self.file_name(start))?;
-        self.remember(start, file.clone());
+            Some((_, None)) => {}
+        }
+        let _no_change = self.listing.lock();
+        let found = self.files.read().range(..=position).next_back().map(|(start, file)| (*start, file.clone()));
+        let Some((start, file)) = found else { return Ok(None) };
+        let file = file.map_or_else(|| self.disk.open(&self.file_name(start)), Ok)?;
+        self.keep_open(start, file.clone());
         Ok(Some((start, file)))
     }
 
+    fn remove_file(&self, start: u64) -> Result<()> {
+        let _no_opening = self.listing.lock();
+        self.disk.remove(&self.file_name(start))?;
+        self.files.write().remove(&start);
+        Ok(())
+    }
+
     fn remember(&self, start: u64, file: Arc<dyn File>) {
+        let _no_opening = self.listing.lock();
+        self.keep_open(start, file);
+    }
+
+    fn keep_open(&self, start: u64, file: Arc<dyn File>) {
         let (mut files, mut opened) = (self.files.write(), self.opened.lock());
         files.insert(start, Some(file));
         opened.retain(|other| *other != start);
@@ -183,8 +211,15 @@ impl Log {
         let loss = Loss::at(&self.name, range.start);
         self.losses.fetch_add(1, Ordering::SeqCst);
         loss.record(&*self.disk)?;
-        let name = loss.file;
-        self.copy_out(&name, range).map(|()| name)
+        match self.copy_out(&loss.file, range) {
+            // The copy is only for a person, and a full disk must not keep the node from starting.
+            Err(Error::Full(_)) => {
+                loss.record(&*self.disk)?;
+                self.disk.open(&loss.file)?.truncate(0)?;
+            }
+            copied => copied?,
+        }
+        Ok(loss.file)
     }
 
     /// Copies what follows the last commit, in place of any earlier such copy, and returns its size. A full disk
@@ -210,7 +245,7 @@ impl Log {
         Ok(last.iter().rev().take_while(|byte| **byte == 0).count() as u64)
     }
 
-    fn size_of(&self, range: Range<u64>) -> Result<u64> {
+    pub fn size_of(&self, range: Range<u64>) -> Result<u64> {
         Ok(self.pieces(range)?.iter().map(|(_, piece)| piece.end - piece.start).sum())
     }
 

@@ -141,6 +141,21 @@ impl Log {
         Ok(())
     }
 
+    /// Makes again whatever is damaged or missing of the parity before `end`. Else only the last stretch is ever looked at.
+    pub fn renew_parity(&self, end: u64) -> Result<()> {
+        if self.disk.is_overlay() || self.has_unsaved() {
+            return Ok(());
+        }
+        // A try that meets an unreadable slot removes that file, and the next goes on from its start.
+        let (mut protected, mut failed_at) = (0, None);
+        loop {
+            match self.protect(&mut protected, end) {
+                Err(Error::Io(_)) if failed_at.replace(protected) != Some(protected) => {}
+                done => return done,
+            }
+        }
+    }
+
     fn new_parity(&self, position: u64) -> Result<(u64, Parity)> {
         let (start, data) = self.file_at(position)?.expect("committed files stay");
         let slots = self.disk.create(&self.parity_name(start))?;

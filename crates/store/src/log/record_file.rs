@@ -1,6 +1,8 @@
-use super::frame::MAX_PAYLOAD_BYTES;
-use super::{Appender, End, Ending, Kind, Log, Scan};
+use super::frame::{HEADER_BYTES, MAX_PAYLOAD_BYTES};
+use super::{Appender, End, Ending, Kind, Log, Record, Scan};
+use crate::disk::SECTOR_BYTES;
 use crate::{Disk, Error, Loss, Result};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,6 +23,8 @@ pub struct Gap {
     pub after_records: usize,
     /// The file that keeps its bytes.
     pub copy: String,
+    /// The first bytes of its records, as far as they can be found. No checksum vouches for them.
+    pub beginnings: Vec<Vec<u8>>,
 }
 
 impl RecordFile {
@@ -35,7 +39,7 @@ impl RecordFile {
                     let loss = Loss::named(&format!("{file}-{:016x}", xxh3_64(&disk.map(&file)?)));
                     let copy = loss.record(&*disk).map(|()| loss.file)?;
                     disk.rename(&file, &copy).and_then(|()| disk.sync_folder())?;
-                    gaps.push(Gap { after_records: 0, copy });
+                    gaps.push(Gap { after_records: 0, copy, beginnings: Vec::new() });
                 }
                 log => break log?,
             }
@@ -54,7 +58,8 @@ impl RecordFile {
                 }
                 Err(Ending::Tail) => break,
                 Err(Ending::Damage(range)) => {
-                    gaps.push(Gap { after_records: records.len(), copy: log.set_aside(range.clone())? });
+                    let (copy, beginnings) = (log.set_aside(range.clone())?, beginnings(&log, range.clone())?);
+                    gaps.push(Gap { after_records: records.len(), copy, beginnings });
                     scan.skip(&range);
                 }
             }
@@ -115,6 +120,17 @@ impl RecordFile {
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes
     }
+}
+
+/// Each is shorter than a sector, so the zeros of a lost one can only be at its end, and are left out.
+fn beginnings(log: &Log, damage: Range<u64>) -> Result<Vec<Vec<u8>>> {
+    let beginning = |record: &Record| {
+        let start = record.position + HEADER_BYTES as u64;
+        let mut bytes = log.raw(start..record.end.min(start + SECTOR_BYTES - 1))?.unwrap_or_default();
+        bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
+        Ok(bytes)
+    };
+    log.records_within(damage)?.iter().filter(|record| record.kind == Kind::Data).map(beginning).collect()
 }
 
 fn append_all(appender: &mut Appender, records: &[impl AsRef<[u8]>]) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use super::frame::{self, HEADER_BYTES};
 use super::{End, Header, Kind, Log, ReadAhead};
-use crate::disk::COPY_BYTES;
+use crate::disk::{COPY_BYTES, SECTOR_BYTES};
 use crate::{Error, Result};
 use std::ops::Range;
 
@@ -106,7 +106,10 @@ impl<'a> Scan<'a> {
         }
         self.stopped_at = position;
         let acknowledged = Some(self.log.acknowledged).filter(|end| *end > self.next && self.limit == u64::MAX);
-        let damage_end = self.log.mark_after(position)?.or(acknowledged);
+        let mut damage_end = self.log.mark_after(position)?.or(acknowledged);
+        if damage_end.is_none() && self.log.has_unknown_end && self.limit == u64::MAX {
+            damage_end = self.log.doubtful_end(position, !records.is_empty())?;
+        }
         Ok(Err(damage_end.map_or(Ending::Tail, |end| Ending::Damage(self.next..end))))
     }
 }
@@ -120,6 +123,20 @@ impl Log {
             || self.size_of(start..u64::MAX)? <= Header::MARK.record_bytes()
             || self.mark_after(start)?.is_some();
         if is_readable { Ok(()) } else { Err(Error::Unreadable(self.file_name(start))) }
+    }
+
+    /// Where the log ends, if a lost sector could be why there is no record at `position`. A process that is killed leaves
+    /// whole records, or a file that ends within one. A power loss can look like damage, and is then taken for it.
+    fn doubtful_end(&self, position: u64, is_in_batch: bool) -> Result<Option<u64>> {
+        let Some((start, _)) = self.file_at(position)? else { return Ok(None) };
+        let rest_bytes = self.size_of(position..u64::MAX)?;
+        let is_doubtful = if rest_bytes == self.room_bytes(position..u64::MAX)? {
+            is_in_batch && rest_bytes > 0 && (position - start).is_multiple_of(SECTOR_BYTES)
+        } else {
+            let record = self.records_within(position..position + 1)?.pop();
+            rest_bytes >= HEADER_BYTES as u64 && record.is_none_or(|record| record.end - position <= rest_bytes)
+        };
+        Ok(is_doubtful.then_some(position + rest_bytes))
     }
 
     /// Searches byte by byte, since the lengths that lead from record to record cannot be trusted past damage.

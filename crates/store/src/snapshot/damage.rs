@@ -36,7 +36,7 @@ impl Snapshot {
 
     /// Which seal is at a position, told without its bytes: the index has its number, and the next seal its id. If that
     /// one is damaged too, it gives the last of the damaged packs in a row. Each that is mended names the one before it.
-    fn sealed_at(&self, position: LogPosition) -> Result<Option<Damage>> {
+    pub(crate) fn sealed_at(&self, position: LogPosition) -> Result<Option<Damage>> {
         for (&writer, chain) in &self.state.chains {
             let rows = self.rows(Topic::Seal, &writer.0, 1..=MAX_NUMBER, position)?;
             let Some(row) = rows.first().filter(|row| row.position() == position) else { continue };

@@ -130,6 +130,7 @@ impl Maintainer {
     }
 
     fn save(&mut self, held: &Snapshot) -> Result<()> {
+        held.shared.packs.log.require_saved(self.flushed.commit.position)?;
         let count = self.flushed.chains.size();
         if self.listed >= count && count as u64 > self.checkpoint_bytes / LOG_BYTES_A_WRITER {
             let number = self.number();

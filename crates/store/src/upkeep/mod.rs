@@ -5,6 +5,7 @@ mod maintainer;
 mod remains;
 mod replay;
 mod salvage;
+mod survey;
 mod writers;
 
 pub(crate) use checkpoint::Checkpoint;
@@ -12,6 +13,7 @@ pub(crate) use maintainer::{Maintainer, is_due, unflushed_share};
 pub(crate) use replay::replay;
 pub(crate) use salvage::Salvage;
 pub use salvage::TOKENS_MEMO;
+pub(crate) use survey::Survey;
 pub(crate) use writers::Writers;
 
 use crate::LogPosition;

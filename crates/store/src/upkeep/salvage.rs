@@ -3,18 +3,24 @@
 //! A log with a hole is not causally closed, so nothing past the hole may be served. The log is cut before the
 //! damaged batch, after all that is readable beyond it has been put on the shelf. The node is then like one restored
 //! from a backup: exchange brings what it lacks, and the shelved suffixes follow as their causes arrive.
+//!
+//! If the disk has no room for all that twice, it moves in steps. Each step is removed from the log once the shelf has it,
+//! and from the shelf once it is admitted again.
 
+use super::Survey;
 use super::remains::Remains;
+use crate::disk::Temporaries;
 use crate::log::{Batch, Ending, Kind, Record, Scan};
 use crate::packs::Packs;
 use crate::suffix::SuffixId;
-use crate::{Error, Options, Outcome, Result, Shelf, Source, Spool, Store};
+use crate::{Disk, Error, Loss, Options, Outcome, Result, Shelf, Source, Spool, Store};
 use bytes::Bytes;
 use std::ops::Range;
+use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Hash, PackHead};
 
-/// Suffixes are shelved, and admitted again, with one sync for this many.
+/// Suffixes are shelved, and admitted again, with one sync for this many at most.
 const SUFFIXES_PER_SYNC: usize = 256;
 
 /// The key of the one memo that vouches for all the log before it, and so must not outlive damage there.
@@ -52,10 +58,17 @@ impl Salvage {
         damage: Range<u64>,
         shelf: &Shelf,
         options: &Options,
-        spool: impl Fn() -> Spool,
+        (disk, temporaries): (&dyn Disk, &Arc<Temporaries>),
     ) -> Result<Salvage> {
         let (log, mut salvage, mut waiting) = (&*packs.log, Salvage::default(), Vec::new());
-        let mut scan = Scan::new(log, Default::default());
+        let spool = || Spool::new(temporaries.clone(), options.large_suffix_bytes / 16);
+        Loss::at("log", damage.start).record(disk)?;
+        let mut steps = Survey::new(packs, damage.start, u64::MAX, options)?;
+        if disk.free_bytes().is_none_or(|free| steps.fits_twice(free)) {
+            steps = Survey::default();
+        }
+        log.split(&steps.file_starts(), || Ok(temporaries.create()?))?;
+        let (mut scan, cut) = (Scan::new(log, Default::default()), damage.start);
         let mut next = Err(Ending::Damage(damage));
         // Batches in a row are set aside together. A lost dictionary takes thousands.
         let mut unreadable: Option<Range<u64>> = None;
@@ -63,6 +76,7 @@ impl Salvage {
             if !matches!(next, Err(Ending::Damage(_))) {
                 unreadable.take().map(|range| log.set_aside(range)).transpose()?;
             }
+            let end = if let Err(Ending::Damage(range)) = &next { range.end } else { scan.end.position };
             let found = match next {
                 // A whole batch was admitted once as it stands.
                 Ok(Batch { records }) => {
@@ -94,8 +108,15 @@ impl Salvage {
                 salvage.suffixes.extend(source.map(|source| (id, source)));
                 waiting.push((id, spool));
             }
-            if waiting.len() >= SUFFIXES_PER_SYNC {
+            let ends_step = steps.ends.binary_search(&end).is_ok();
+            if ends_step || waiting.len() >= SUFFIXES_PER_SYNC {
                 shelf.put_salvaged(&std::mem::take(&mut waiting))?;
+                temporaries.remove_litter();
+            }
+            if ends_step {
+                unreadable.take().map(|range| log.set_aside(range)).transpose()?;
+                // The file with the damage stays, so that a start after a crash finds it at the same place.
+                log.remove_within(cut + 1..end, &steps.dictionaries)?;
             }
             next = scan.next_batch()?;
         }
@@ -122,10 +143,15 @@ impl Salvage {
         memos.try_for_each(|(key, value)| writer.memo(key, value))?;
         writer.commit()?;
         drop(writer);
-        for suffixes in self.suffixes.chunks(SUFFIXES_PER_SYNC) {
-            let (mut writer, mut settled) = (store.writer(), Vec::new());
-            for &(id, source) in suffixes {
+        let mut suffixes = self.suffixes.iter();
+        while suffixes.len() > 0 {
+            let (mut writer, mut settled, mut size_bytes) = (store.writer(), Vec::new(), 0);
+            while size_bytes <= store.options().step_bytes()
+                && settled.len() < SUFFIXES_PER_SYNC
+                && let Some(&(id, source)) = suffixes.next()
+            {
                 let Some(spool) = store.shelf().load(id)? else { continue };
+                size_bytes += spool.len();
                 let outcome = match crate::suffix::verify(writer.snapshot(), spool.into(), source, None) {
                     Ok(suffix) => writer.add(&suffix)?,
                     Err(Error::Missing(missing)) => Outcome::Deferred(missing),
@@ -140,7 +166,11 @@ impl Salvage {
                 }
             }
             writer.commit()?;
+            store.temporaries.remove_litter();
             store.shelf().remove(&settled)?;
+            if store.shelf().crowds_disk() {
+                store.shelf().compact()?;
+            }
         }
         Ok(())
     }

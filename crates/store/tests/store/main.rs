@@ -8,6 +8,7 @@ mod files;
 mod fixtures;
 mod interruptions;
 mod lanes_alone;
+mod little_room;
 mod model;
 mod parity;
 mod shelf;

@@ -117,3 +117,57 @@ fn a_file_that_cannot_be_read_at_all_is_an_error_and_is_left_alone() {
     assert!(matches!(RecordFile::open(Arc::new(disk.clone()), "journal"), Err(Error::Io(_))));
     assert_eq!(disk.operations(), before);
 }
+
+#[test]
+fn a_refused_batch_is_not_found_after_a_kill_though_its_file_could_not_be_cut() {
+    let (disk, records) = written(&[100]);
+    let mut file = journal(&disk).0;
+    disk.fail_next_sync();
+    disk.fail_cuts();
+    assert!(file.append(&[b"refused"]).is_err());
+    disk.heal();
+    assert_whole(&disk, &records);
+}
+
+/// Release 0.1.0 kept no parity, and no note of its logs' ends.
+fn as_of_the_first_release(disk: &MemoryDisk) -> MemoryDisk {
+    let disk = disk.snapshot();
+    ["parity-", "end-of-"].iter().flat_map(|prefix| names(&disk, prefix)).for_each(|name| disk.remove(&name).unwrap());
+    disk
+}
+
+#[test]
+fn a_lost_last_sector_is_reported_where_nothing_says_how_far_the_log_went_and_a_kill_is_not() {
+    for size in (1000..1600).step_by(7) {
+        let (sound, records) = written(&[700, size]);
+        let end = sound.map(&file(&sound)).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
+        let disk = as_of_the_first_release(&sound);
+        disk.lose(&file(&disk), end / 512 * 512..usize::MAX, false);
+        let (opened, found) = journal(&disk);
+        assert!(found == records || (found == records[..1] && opened.gaps().len() == 1), "{size}");
+
+        // Killed within the last record, and before its commit.
+        for written_bytes in [800, 8 + 712 + 24 + size as u64 + 12] {
+            let disk = as_of_the_first_release(&sound);
+            disk.open(&file(&disk)).unwrap().truncate(written_bytes).unwrap();
+            assert_whole(&disk, &records[..1]);
+        }
+    }
+}
+
+#[test]
+fn lost_parity_is_made_again_also_for_a_file_that_is_no_longer_written_to() {
+    for is_unreadable in [false, true] {
+        let (disk, store) = fresh();
+        let mut tablet = tablet(1);
+        ["a", "b", "c"].iter().for_each(|part| {
+            let run = tablet.patches(part, &[], 3000);
+            admit(&store, &tablet.seal([run]))
+        });
+        let name = names(&disk, "log.").remove(1);
+        disk.lose(&format!("parity-{name}"), 0..512, is_unreadable);
+        store.renew_parity(&store.snapshot()).unwrap();
+        disk.lose(&name, 0..512, false);
+        assert_eq!(store.snapshot().scan().map(Result::unwrap).count(), 3);
+    }
+}

@@ -1,4 +1,6 @@
 use crate::fixtures::*;
+use std::io;
+use std::sync::mpsc::{Sender, channel};
 
 /// Alternately small and large.
 fn suffixes(store: &Store, count: u16) -> Vec<Verified> {
@@ -64,4 +66,58 @@ fn a_damaged_suffix_does_not_take_the_others_with_it() {
         store.shelf().put(&[&suffixes[0]]).unwrap();
         assert_eq!(ids(&store).len(), 3);
     }
+}
+
+/// Holds up the first thread named "reader" that opens a file of the shelf, for as long as a compaction could take.
+struct SlowToOpen(MemoryDisk, std::sync::Mutex<Option<Sender<()>>>);
+
+impl Disk for SlowToOpen {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let file = self.0.open(name);
+        let is_reader = std::thread::current().name() == Some("reader");
+        let opened = self.1.lock().unwrap().take_if(|_| is_reader);
+        if let Some(opened) = opened {
+            opened.send(()).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(300));
+        }
+        file
+    }
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.create(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+    fn sync_folder(&self) -> io::Result<()> {
+        self.0.sync_folder()
+    }
+    fn map(&self, name: &str) -> io::Result<bytes::Bytes> {
+        self.0.map(name)
+    }
+}
+
+#[test]
+fn a_reader_does_not_bring_back_a_file_that_a_compaction_drops() {
+    let (opened, is_open) = channel();
+    let store = Store::open(Arc::new(SlowToOpen(MemoryDisk::new(1), Some(opened).into())), options()).unwrap();
+    // More files than stay open.
+    let suffixes = suffixes(&store, 150);
+    let all = Vec::from_iter(suffixes.iter().map(Verified::id));
+    let put_all = || suffixes.iter().for_each(|suffix| store.shelf().put(&[suffix]).unwrap());
+    let remove_all = || store.shelf().remove(&all).and_then(|()| try_settle(&store));
+    put_all();
+    std::thread::scope(|scope| {
+        let read = || store.shelf().load(all[1]).unwrap();
+        std::thread::Builder::new().name("reader".into()).spawn_scoped(scope, read).unwrap();
+        is_open.recv().unwrap();
+        remove_all().unwrap();
+    });
+    put_all();
+    remove_all().unwrap();
 }

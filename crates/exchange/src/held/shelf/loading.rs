@@ -9,6 +9,10 @@ use std::sync::Arc;
 use twinlaw_history::Hash;
 use twinlaw_store::{self as store, Spool, Verified};
 
+/// A cut of the log leaves a suffix for each of its batches. With jobs of its own for each, a start would take minutes.
+const GROUP_SUFFIXES: usize = 256;
+const GROUP_BYTES: u64 = 64 << 10;
+
 enum Loaded {
     Packs(Spool),
     Causes(Verified),
@@ -20,14 +24,22 @@ fn is_damaged(host: &dyn Host, suffix: &Verified) -> bool {
     matches!(host.store().verify(suffix.spool().clone(), store::Source::Peer), Err(store::Error::Refused(_)))
 }
 
+fn load(host: &dyn Host, id: Hash, suspect: Option<Arc<Verified>>, is_whole: bool) -> store::Result<Option<Loaded>> {
+    match host.store().shelf().load(id)? {
+        Some(spool) if is_whole && is_causes(host, &spool) => {
+            host.store().verify(spool, store::Source::Peer).map(Loaded::Causes).map(Some)
+        }
+        Some(spool) => Ok(Some(Loaded::Packs(spool))),
+        None => Ok(suspect.filter(|suffix| is_damaged(host, suffix)).map(Loaded::Ruined)),
+    }
+}
+
 impl Held {
-    /// Takes each suffix on the shelf through the intake again, one at a time. Peers are not greeted until then.
+    /// Takes each suffix on the shelf through the intake again, in order. Peers are not greeted until then.
     pub fn load_shelf(&mut self, node: &mut Node) {
         self.shelf.unloaded = node.host().store().shelf().list().iter().rev().map(|shelved| shelved.id).collect();
         self.shelf.loading = true;
-        if self.shelf.current.is_none() {
-            self.load_next_shelved(node);
-        }
+        self.load_next_shelved(node);
     }
 
     /// Reads a waiting suffix from the shelf again, in case it is the staged copy that is damaged.
@@ -51,41 +63,65 @@ impl Held {
     }
 
     pub fn on_shelved_read(&mut self, problem: Option<&Problem>) {
-        let id = self.shelf.current.expect("a suffix was being read");
+        let id = self.shelf.current.pop_front().expect("a suffix was being read");
+        self.note_read(id, problem);
+    }
+
+    fn note_read(&mut self, id: Hash, problem: Option<&Problem>) {
         self.shelf.unread.remove(&id);
         if let Some(problem @ Problem::Deferred(_)) = problem {
             self.shelf.unread.insert(id, problem.delay() != Some(crate::Delay::MissingCause));
         }
     }
 
+    /// Reads the next group, unless the last is still on its way.
     pub fn load_next_shelved(&mut self, node: &mut Node) {
-        self.shelf.current = self.shelf.unloaded.pop();
-        let Some(id) = self.shelf.current else {
-            self.shelf.loading = false;
+        let shelf = &mut self.shelf;
+        if !shelf.current.is_empty() {
+            return;
+        }
+        shelf.current.extend(std::iter::from_fn(|| shelf.unloaded.pop()).take(GROUP_SUFFIXES));
+        if shelf.current.is_empty() {
+            shelf.loading = false;
             return node.stir_silent_links();
+        }
+        let group = Vec::from_iter(shelf.current.iter().map(|id| (*id, shelf.suspects.remove(id))));
+        let is_whole = node.is_whole();
+        let load_group = move |host: &dyn Host| {
+            let (mut rest, mut all, mut size_bytes) = (group.into_iter(), Vec::new(), 0);
+            while size_bytes < GROUP_BYTES
+                && let Some((id, suspect)) = rest.next()
+            {
+                let loaded = load(host, id, suspect, is_whole);
+                size_bytes += if let Ok(Some(Loaded::Packs(spool))) = &loaded { spool.len() } else { GROUP_BYTES };
+                all.push((id, loaded));
+            }
+            (all, rest)
         };
-        let (is_whole, suspect) = (node.is_whole(), self.shelf.suspects.remove(&id));
-        let load = move |host: &dyn Host| match host.store().shelf().load(id)? {
-            Some(spool) if is_whole && is_causes(host, &spool) => {
-                host.store().verify(spool, store::Source::Peer).map(Loaded::Causes).map(Some)
+        node.job(Class::Bulk, load_group, |held: &mut Self, node, (all, rest)| {
+            for (id, suspect) in rest.rev() {
+                held.shelf.unloaded.push(id);
+                suspect.into_iter().for_each(|suspect| _ = held.shelf.suspects.entry(id).or_insert(suspect));
             }
-            Some(spool) => Ok(Some(Loaded::Packs(spool))),
-            None => Ok(suspect.filter(|suffix| is_damaged(host, suffix)).map(Loaded::Ruined)),
-        };
-        node.job(Class::Bulk, load, |held: &mut Self, node, loaded| {
-            let problem = loaded.as_ref().err().map(Problem::of_store);
-            problem.iter().for_each(|problem| tracing::warn!(%problem, "a suffix on the shelf cannot be read"));
-            if let Ok(Some(Loaded::Packs(spool))) = loaded {
-                return held.events.push(Event::Read(spool));
-            }
-            held.on_shelved_read(problem.as_ref());
-            match loaded {
-                Ok(Some(Loaded::Causes(causes))) => held.hold_loose(node, causes.into()),
-                Ok(Some(Loaded::Ruined(suffix))) => held.drop_ruined(node, &suffix),
-                _ => {}
-            }
+            held.shelf.current.clear();
+            all.into_iter().for_each(|(id, loaded)| held.on_loaded(node, id, loaded));
             held.load_next_shelved(node);
         });
+    }
+
+    fn on_loaded(&mut self, node: &mut Node, id: Hash, loaded: store::Result<Option<Loaded>>) {
+        if let Ok(Some(Loaded::Packs(spool))) = loaded {
+            self.shelf.current.push_back(id);
+            return self.events.push(Event::Read(spool));
+        }
+        let problem = loaded.as_ref().err().map(Problem::of_store);
+        problem.iter().for_each(|problem| tracing::warn!(%problem, "a suffix on the shelf cannot be read"));
+        self.note_read(id, problem.as_ref());
+        match loaded {
+            Ok(Some(Loaded::Causes(causes))) => self.hold_loose(node, causes.into()),
+            Ok(Some(Loaded::Ruined(suffix))) => self.drop_ruined(node, &suffix),
+            _ => {}
+        }
     }
 
     pub fn has_started(&self) -> bool {
@@ -113,7 +149,7 @@ impl Held {
 
     pub fn sweep_shelf(&mut self, node: &mut Node) {
         let shelf = &mut self.shelf;
-        if shelf.current.is_none() && !shelf.unread.is_empty() && node.now_ms() >= shelf.reread_ms {
+        if shelf.current.is_empty() && !shelf.unread.is_empty() && node.now_ms() >= shelf.reread_ms {
             shelf.reread_ms = node.now_ms() + node.tuning().reread_ms;
             shelf.unloaded = shelf.unread.keys().copied().collect();
             self.load_next_shelved(node);

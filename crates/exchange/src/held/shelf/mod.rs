@@ -4,7 +4,7 @@ mod loading;
 
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::{ChainTip, Floor, Offer, OfferKind};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use twinlaw_history::{Hash, PhotoId, Tip, WriterId};
 use twinlaw_store::Verified;
@@ -29,8 +29,8 @@ pub(crate) struct Shelf {
     /// What this start has let go of. A tablet that has not met a plant goes on offering it.
     released: BTreeSet<ChainTip>,
     unloaded: Vec<Hash>,
-    /// The one that is going through the intake.
-    current: Option<Hash>,
+    /// Those that are being read or are going through the intake, in that order.
+    current: VecDeque<Hash>,
     loading: bool,
     /// To be read again shortly. True for those that the scheduler knows nothing of until then.
     unread: BTreeMap<Hash, bool>,

@@ -121,6 +121,11 @@ impl Replica {
                 ));
             }
         }
+        if report.fault_count == 0
+            && let Err(error) = self.store.renew_parity(&snapshot)
+        {
+            tracing::warn!(%error, "the parity of the log is not whole");
+        }
         for shelved in self.store.shelf().list() {
             report.unless_fault("the shelf", self.store.shelf().load(shelved.id).map_err(Into::into))?;
         }

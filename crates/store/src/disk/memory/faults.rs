@@ -25,6 +25,11 @@ impl MemoryDisk {
         self.0.lock().fail_next_sync = true;
     }
 
+    /// No file can be truncated any more.
+    pub fn fail_cuts(&self) {
+        self.0.lock().fails_cuts = true;
+    }
+
     /// A write that would pass this size writes what fits, and fails.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.0.lock().capacity_bytes = capacity_bytes;
@@ -34,6 +39,7 @@ impl MemoryDisk {
     pub fn heal(&self) {
         let mut folder = self.0.lock();
         (folder.fail_from, folder.fail_next_sync, folder.capacity_bytes) = (None, false, None);
+        folder.fails_cuts = false;
     }
 
     /// Keeps a random part of what was not synced, and ends [`MemoryDisk::fail_after`]. Files that were open fail from

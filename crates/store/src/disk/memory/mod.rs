@@ -42,6 +42,7 @@ struct Folder {
     operations: u64,
     fail_from: Option<u64>,
     fail_next_sync: bool,
+    fails_cuts: bool,
     capacity_bytes: Option<u64>,
     reserved_bytes: u64,
 }
@@ -92,6 +93,7 @@ impl MemoryDisk {
             operations: 0,
             fail_from: None,
             fail_next_sync: false,
+            fails_cuts: false,
             capacity_bytes: None,
             reserved_bytes: 0,
         })))
@@ -204,6 +206,9 @@ impl File for Handle {
 
     fn truncate(&self, size_bytes: u64) -> io::Result<()> {
         self.folder()?.operate()?;
+        if self.folder()?.fails_cuts {
+            return Err(io::Error::other("simulated failure to truncate"));
+        }
         self.inode.lock().resize(size_bytes as usize);
         Ok(())
     }
