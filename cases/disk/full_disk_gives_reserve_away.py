@@ -9,8 +9,6 @@ Right: everything reaches the plant. Wrong: the tablet gives up the room that it
 With CONTROL=1 the other program stops once the disk is full.
 """
 
-# expect: fail
-
 import subprocess
 import threading
 import time

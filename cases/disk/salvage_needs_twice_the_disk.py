@@ -9,8 +9,6 @@ Right: the photo comes back, with or without that restart. Wrong: the plant, whi
 CONTROL=1 loses no sector.
 """
 
-# expect: fail
-
 import subprocess
 import time
 

@@ -7,7 +7,6 @@ Right: all the patches reach the plant, by either way.
 With CONTROL=1 the present version records them.
 """
 
-# expect: fail
 # run: by hand
 
 import contextlib

@@ -8,8 +8,6 @@ Wrong: the call is acknowledged, and both `sync` and `send` fail with "the disk 
 CONTROL=1 leaves the inodes free.
 """
 
-# expect: fail
-
 import contextlib
 import itertools
 import subprocess

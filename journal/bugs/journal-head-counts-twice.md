@@ -12,5 +12,12 @@ follow. An earlier release's journal has none. There a piece is found by its byt
 The last four tests in the runtime's `wide_damage.rs` show it. Two failed before the fix, and two guard against dropping or renaming too much.
 
 It costs 8 bytes of journal for each such patch, in a kind of record that earlier releases cannot read. My first fix went by bytes alone. That takes an unsealed patch for a
-sealed one with the same content and time, which is why the ids are kept. In an earlier release's journal that can still happen, and it is new with this fix.
-The scripts `twin_of_a_sealed_patch_is_dropped` and `earlier_journal_*` in `cases/disk/` show what is open.
+sealed one with the same content and time, which is why the ids are kept.
+
+In an earlier release's journal, a second model then ruled out two kinds of false match: a run's first entry, and anything after a lost batch whose remains show the header of
+an unsealed run. Two faults are open there, each with a script in `cases/disk/`:
+
+- `twin_of_a_sealed_patch_is_dropped`. If the header's own sector is lost, and all the run's later patches equal the end of a sealed run, times included, they are taken for
+  sealed. Keeping them would count sealed patches twice, which is far likelier. This is new with the fix.
+- `earlier_journal_loses_a_withdrawals_target`. The target's id is a hash over the lost bytes, so it cannot be worked out. To guess the only measurement that is left would
+  withdraw a failing value whenever the real target was in the lost batch. So the part is flagged.

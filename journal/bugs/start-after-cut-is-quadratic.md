@@ -6,9 +6,9 @@
 
 **Cause.** The log was cut at the sector. Each later batch became a shelved suffix, and those go through the intake one by one.
 
-**Fix.** [Parity](lost-sectors.md) restores the sector, so nothing is cut: with 41,658 batches the plant took 1.4 s. I did not change how
-long a cut takes after wider damage. The script in `cases/disk` now takes the parity too, and keeps its mark.
+**Fix.** [Parity](lost-sectors.md) restores the sector, so nothing is cut: with 41,658 batches the plant took 1.4 s. After wider damage it still
+took 23 s. A profile showed nothing quadratic by then, only three hand-overs between threads for each suffix. The shelf is now read in groups of up to 256.
 
-**Test.** The sweeps in the runtime's `sectors.rs` demand that no sector leads to a cut.
+**Test.** The sweeps in the runtime's `sectors.rs` demand that no sector leads to a cut. The script in `cases/disk` takes the parity too. It judges by time, and so is run by hand.
 
 **Cost.** That of parity.
