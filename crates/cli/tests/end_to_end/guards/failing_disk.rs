@@ -153,12 +153,15 @@ fn a_tablet(trouble: Trouble) {
     patient.is_the_error(tablet.call("PUT", "/v1/worklist", r#"{"all":true}"#));
     tablet.sync(&plant).is_problem(503, "deferred", &[patient.cause()]);
     other.sync(tablet).is_problem(503, "deferred", &[patient.cause()]);
-    assert_eq!((tablet.reading("P"), tablet.status()["unsent"].take()), (before, json!(10)));
+    // A tablet with no room fetches nothing, but it delivers.
+    let unsent = if patient.cause().contains("full") { 0 } else { 10 };
+    assert_eq!((tablet.reading("P"), tablet.status()["unsent"].take()), (before, json!(unsent)));
+    assert_eq!(plant.get("/v1/trail?part=P").text().matches(r#""kind":"note""#).count(), 10 - unsent);
 
     patient.set_failing(false);
     assert_eq!(record().json()["repeated"], false);
     other.sync(tablet).json();
-    assert_eq!(tablet.sync(&plant).json()["sent"], 40);
+    assert_eq!(tablet.sync(&plant).json()["sent"], 30 + unsent);
     eventually("both read the same", || {
         tablet.sync(&plant).json();
         (tablet.reading("P") == plant.reading("P")).then_some(())
