@@ -1,8 +1,10 @@
 //! The check of the token that stands before every call.
 
 use super::Api;
+use super::download::Download;
 use super::problem::{Answer, Problem};
 use crate::tokens::{Access, Caller, Pass};
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
@@ -11,6 +13,10 @@ use twinlaw_runtime::{Authority, Code, WaitingOrder};
 
 /// Reads that are posted only because what they name does not fit in a URL.
 const POSTED_READS: [&str; 6] = ["/v1/export", "/v1/graph", "/v1/known", "/v1/reading", "/v1/trail", "/v1/uses"];
+/// It changes nothing, but only a token that may write can have the whole history in one file.
+const SEND: &str = "/v1/send";
+/// Reads that say how the node is doing, and show none of the history.
+const OBSERVING: [&str; 4] = ["/metrics", "/openapi.json", "/v1/progress", "/v1/status"];
 
 /// Lets a request through with its [`Caller`] and [`Pass`]. Any method but GET and HEAD counts as a write.
 pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Next) -> Answer<Response> {
@@ -19,16 +25,23 @@ pub(crate) async fn check(State(api): State<Api>, mut request: Request, next: Ne
     if !is_read {
         require(&caller, Access::ReadWrite)?;
     }
+    let (is_send, is_observing) = (request.uri().path() == SEND, OBSERVING.contains(&request.uri().path()));
+    // No hold comes in while the node is stuck, so what it shows would be ever more out of date.
+    if is_read && !is_observing {
+        api.runtime.require_running()?;
+    }
+    let is_removable = caller.access != Access::Owner;
     request.extensions_mut().insert(caller);
     request.extensions_mut().insert(pass.clone());
     let response = next.run(request).await;
     // A write has happened, so its answer is never refused.
-    if !is_read {
+    if !is_read && !is_send {
         return Ok(response);
     }
     // A read may have waited, for history that came after its token went.
     pass.check()?;
-    api.crowding.charge(response).await
+    let response = if is_read { api.crowding.charge(response).await? } else { response };
+    Ok(if is_removable { response.map(|body| Body::new(Download::new(body, pass))) } else { response })
 }
 
 pub(crate) async fn caller(api: &Api, headers: &HeaderMap) -> Answer<(Caller, Pass)> {

@@ -4,6 +4,7 @@ mod access;
 mod certificate;
 mod crowding;
 mod door;
+mod download;
 mod input;
 mod limits;
 mod metrics;
@@ -11,7 +12,10 @@ mod pace;
 mod problem;
 mod routes;
 mod server;
+#[cfg(test)]
+mod tests;
 mod trail;
+mod unparsed;
 mod waiting;
 mod work;
 

@@ -22,6 +22,19 @@ impl Problem {
     pub fn stopping() -> Problem {
         Problem::new(Code::Stopping, "the node is stopping")
     }
+
+    pub fn status(&self) -> StatusCode {
+        StatusCode::from_u16(self.0.status()).expect("each code has a real status")
+    }
+
+    pub fn body(&self) -> serde_json::Value {
+        serde_json::json!({
+            "title": self.status().canonical_reason(),
+            "status": self.0.status(),
+            "code": self.0.code(),
+            "detail": self.0.detail(),
+        })
+    }
 }
 
 impl<E: Into<Error>> From<E> for Problem {
@@ -32,17 +45,10 @@ impl<E: Into<Error>> From<E> for Problem {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let Problem(error) = self;
-        let status = StatusCode::from_u16(error.status()).expect("each code has a real status");
+        let (status, body, Problem(error)) = (self.status(), self.body(), self);
         if matches!(error.kind(), Code::Storage | Code::Damaged | Code::DiskFull) {
             tracing::error!(code = error.code(), detail = error.detail(), "a request failed");
         }
-        let body = serde_json::json!({
-            "title": status.canonical_reason(),
-            "status": error.status(),
-            "code": error.code(),
-            "detail": error.detail(),
-        });
         let mut response = (status, [(header::CONTENT_TYPE, "application/problem+json")], Json(body)).into_response();
         if let Some(wait_ms) = error.retry_after_ms() {
             response.headers_mut().insert(header::RETRY_AFTER, wait_ms.div_ceil(1000).max(1).into());

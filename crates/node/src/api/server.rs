@@ -4,12 +4,14 @@ use super::crowding::{Crowding, Patience};
 use super::door::Door;
 use super::problem::Problem;
 use super::routes::Routes;
+use super::unparsed::{Muting, Turn};
 use super::{Api, ApiSecurity, limits};
 use crate::NodeError;
 use crate::node::bind;
 use crate::tasks::Tasks;
 use crate::watched::Watched;
 use axum::Router;
+use http_body_util::BodyExt;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -130,18 +132,24 @@ impl Connections {
     async fn speak_http(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin, routes: Routes, idle: Duration) {
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(idle).max_buf_size(HEAD_BYTES);
-        {
-            let requests = AtomicU32::new(0);
+        let refusal = {
+            let (requests, turn) = (AtomicU32::new(0), Turn::default());
             let counted = service_fn(|request| {
                 requests.fetch_add(1, Relaxed);
-                routes.answer(request)
+                let (answering, answer) = (turn.begin(), routes.answer(request));
+                let keep = move |error| {
+                    let _until_the_body_is_dropped = &answering;
+                    error
+                };
+                async { answer.await.map(|response| response.map(|body| body.map_err(keep))) }
             });
-            let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(&mut stream), counted));
+            let mut connection =
+                std::pin::pin!(http.serve_connection(TokioIo::new(Muting(&mut stream, turn.clone())), counted));
             let ending = async {
                 tokio::select! { () = self.stopping.wait() => {}, () = self.crowding.eviction(&requests) => {} }
             };
             tokio::select! {
-                _ = connection.as_mut() => {}
+                ended = connection.as_mut() => ended.err().and_then(|error| turn.refusal(&error)),
                 () = ending => {
                     // A request in progress is still answered. Hyper would also wait for the rest of a first one's head.
                     if requests.load(Relaxed) > 0 {
@@ -151,9 +159,10 @@ impl Connections {
                     return;
                 }
             }
-        }
+        };
         // A client may still be sending a body that was refused. Closing now would reset it before it reads why.
         let lingering = async {
+            let _ = stream.write_all(refusal.unwrap_or_default().as_bytes()).await;
             let _ = stream.shutdown().await;
             tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
         };

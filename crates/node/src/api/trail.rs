@@ -4,14 +4,13 @@ use super::Api;
 use super::crowding::Holds;
 use super::limits::TRAIL_PIECE_BYTES;
 use super::problem::{Answer, Problem};
-use crate::tokens::Pass;
 use axum::Extension;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, future, stream};
 use twinlaw_history::{EntryId, Height, Position};
-use twinlaw_runtime::{Authority, Error, Trail};
+use twinlaw_runtime::{Error, Trail};
 
 /// Reads `HEIGHT:ID`, or `HEIGHT` alone as the last position that has that height.
 pub(super) fn position(text: &str) -> Answer<Position> {
@@ -60,16 +59,15 @@ impl Begun {
 
     /// It declares its length, so a cut trail never looks whole. Chunks would not do: HTTP/1.0, which proxies speak,
     /// has none.
-    pub fn into_response(self, api: Api, pass: Pass) -> Response {
+    pub fn into_response(self, api: Api) -> Response {
         let Begun { first, size_bytes, longest_bytes } = self;
         if first.rest.is_none() {
             return first.bytes.into_response();
         }
         let later = stream::try_unfold(first.rest, move |rest| {
-            let (api, pass) = (api.clone(), pass.clone());
+            let api = api.clone();
             async move {
                 let Some((lines, limit)) = rest else { return Ok::<_, Error>(None) };
-                pass.check()?;
                 let piece =
                     api.reads.run(move |_| Ok(Piece::of(lines, limit))).await.map_err(|Problem(error)| error)?;
                 Ok(Some((piece.bytes, piece.rest)))

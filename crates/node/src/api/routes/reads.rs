@@ -4,11 +4,10 @@ use super::{at, page_limit, typed};
 use crate::api::input::{JsonUpload, NoQuery, Query};
 use crate::api::problem::{Answer, Problem};
 use crate::api::{Api, limits, trail, waiting, work};
-use crate::tokens::Pass;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
-use axum::{Extension, Json, Router};
+use axum::{Json, Router};
 use std::sync::Arc;
 use std::time::Instant;
 use twinlaw_history::PhotoId;
@@ -49,14 +48,14 @@ struct Read {
 
 /// A frontier, or a basis with thousands of heads, does not fit in a URL.
 fn by_query_or_body(view: View) -> MethodRouter<Api> {
-    let by_body = move |State(api): State<Api>, Extension(pass), _: NoQuery, body: JsonUpload| async move {
+    let by_body = move |State(api): State<Api>, _: NoQuery, body: JsonUpload| async move {
         let asked = api.reads.run(move |_| body.json()).await?;
-        read(api, pass, view, asked).await
+        read(api, view, asked).await
     };
-    get(move |State(api), Extension(pass), Query(asked)| read(api, pass, view, asked)).post(by_body)
+    get(move |State(api), Query(asked)| read(api, view, asked)).post(by_body)
 }
 
-async fn read(api: Api, pass: Pass, view: View, asked: Read) -> Answer<Response> {
+async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
     let Read { deep, skip, limit, .. } = asked;
     let misplaced = [
         (deep && view != View::Reading, "only a reading can be deep"),
@@ -92,7 +91,7 @@ async fn read(api: Api, pass: Pass, view: View, asked: Read) -> Answer<Response>
                 Ok(trail::Begun::new(replica.trail_after(part, at, after)?, limit.unwrap_or(usize::MAX)))
             };
             let begun = fetch_once_held(&api, asked, begin).await?;
-            Ok(typed("application/jsonl", begun.into_response(api, pass)).into_response())
+            Ok(typed("application/jsonl", begun.into_response(api)).into_response())
         }
     }
 }
