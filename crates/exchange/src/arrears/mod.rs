@@ -17,6 +17,8 @@ const CHAINS_MAX: usize = 10_000;
 const UNCONFIRMED_MAX: usize = 256;
 /// What a peer may leave waiting here. It is past what a right one sends, even as it tells of every chain.
 const AWAITED_MAX: usize = 2 * UNCONFIRMED_MAX;
+/// A lack of this age is saved for the next start. Those that are saved are looked at as often.
+const LASTING_MS: u64 = 5_000;
 
 /// How far some chains reach at the sender.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -28,10 +30,11 @@ pub(crate) struct Tally {
 }
 cbor_struct!(Tally { numbers, forks });
 
-/// The moment before some history came, and how much had come before it since this node started.
+/// The moment before some history came, and how much had come before it. Suffixes count from this node's start.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Mark {
-    at_ms: u64,
+    /// Negative if that was before the steady clock began.
+    at_ms: i64,
     suffixes: u64,
     entries: u64,
 }
@@ -74,6 +77,8 @@ pub(crate) struct Arrears {
     /// The plants that have left. None while nothing has come since.
     absent: BTreeMap<WriterId, Option<Mark>>,
     tally_ms: u64,
+    saved: Vec<(WriterId, Mark)>,
+    looked_ms: u64,
 }
 
 fn short(writer: WriterId) -> u64 {
@@ -81,18 +86,33 @@ fn short(writer: WriterId) -> u64 {
 }
 
 impl Arrears {
-    /// The log does not say when its history came, so `tips` count as new.
-    pub fn new(tips: impl Iterator<Item = ChainTip>, now_ms: u64) -> Arrears {
+    /// The log has these tips and entries. It does not say when they came, so they count as new for all but the plants
+    /// that an earlier start knew to be behind: each with the age of its lack, and the entries that there were before that.
+    pub fn new(
+        tips: impl Iterator<Item = ChainTip>,
+        entries: u64,
+        behind: impl Iterator<Item = (WriterId, u64, u64)>,
+        now_ms: u64,
+    ) -> Arrears {
+        let total = Mark { at_ms: now_ms as i64, suffixes: 0, entries };
+        let mark = |age_ms, before| Mark {
+            at_ms: total.at_ms.saturating_sub_unsigned(age_ms),
+            entries: entries.min(before),
+            ..total
+        };
+        let saved = Vec::from_iter(behind.map(|(plant, age_ms, before)| (plant, mark(age_ms, before))));
         let numbers: BTreeMap<_, _> = tips.map(|(writer, tip)| (short(writer), (writer, tip.number.0))).collect();
         Arrears {
-            first: (!numbers.is_empty()).then_some(Mark { at_ms: now_ms, ..Mark::default() }),
+            first: (!numbers.is_empty()).then_some(total),
             numbers,
             moved: BTreeSet::new(),
             moved_since: None,
-            total: Mark::default(),
+            total,
             peers: BTreeMap::new(),
-            absent: BTreeMap::new(),
+            absent: saved.iter().map(|(plant, mark)| (*plant, Some(*mark))).collect(),
             tally_ms: 0,
+            saved,
+            looked_ms: now_ms,
         }
     }
 
@@ -103,7 +123,7 @@ impl Arrears {
             self.moved.insert(writer);
         }
         if self.moved_since.is_none() {
-            let mark = Mark { at_ms: now_ms, ..self.total };
+            let mark = Mark { at_ms: now_ms as i64, ..self.total };
             self.absent.values_mut().chain([&mut self.first, &mut self.moved_since]).for_each(|since| {
                 since.get_or_insert(mark);
             });
@@ -114,7 +134,7 @@ impl Arrears {
 
     /// The plant may have been wiped or restored, so it is asked about every chain.
     pub fn on_link_up(&mut self, link: LinkId, writer: WriterId, now_ms: u64) {
-        let untold = self.lacks_since(writer).or(Some(Mark { at_ms: now_ms, ..self.total }));
+        let untold = self.lacks_since(writer).or(Some(Mark { at_ms: now_ms as i64, ..self.total }));
         self.peers.insert(link, Peer { writer, unconfirmed: VecDeque::new(), untold, awaited: VecDeque::new() });
     }
 
@@ -153,7 +173,24 @@ impl Arrears {
     pub fn lack(&self, plant: WriterId, now_ms: u64) -> Option<Lack> {
         let Mark { at_ms, suffixes, entries } = self.lacks_since(plant)?;
         let (suffixes, entries) = (self.total.suffixes - suffixes, self.total.entries - entries);
-        Some(Lack { age_ms: (now_ms - at_ms).max(1), suffixes, entries })
+        Some(Lack { age_ms: at_ms.abs_diff(now_ms as i64).max(1), suffixes, entries })
+    }
+
+    /// Those of `plants` that have long been behind, as [`Arrears::new`] takes them, if that should be saved now.
+    pub fn take_unsaved(
+        &mut self,
+        plants: impl Iterator<Item = WriterId>,
+        now_ms: u64,
+    ) -> Option<Vec<(WriterId, u64, u64)>> {
+        if now_ms < self.looked_ms + LASTING_MS {
+            return None;
+        }
+        self.looked_ms = now_ms;
+        let age_ms = |mark: &Mark| mark.at_ms.abs_diff(now_ms as i64);
+        let lacks = plants.filter_map(|plant| Some((plant, self.lacks_since(plant)?)));
+        let lasting = Vec::from_iter(lacks.filter(|(_, mark)| age_ms(mark) >= LASTING_MS));
+        let is_new = std::mem::replace(&mut self.saved, lasting) != self.saved;
+        is_new.then(|| self.saved.iter().map(|(plant, mark)| (*plant, age_ms(mark), mark.entries)).collect())
     }
 
     /// Confirms the tallies whose history has all come. It stops at the first chain that is short, so waiting is free.

@@ -15,7 +15,7 @@ fn tip(number: u64, branch: u8) -> Tip {
 
 impl Plant {
     fn linked(now_ms: u64) -> Plant {
-        let mut arrears = Arrears::new(std::iter::empty(), now_ms);
+        let mut arrears = Arrears::new(std::iter::empty(), 0, std::iter::empty(), now_ms);
         arrears.on_link_up(LINK, OTHER, now_ms);
         Plant { arrears, tips: BTreeMap::new() }
     }

@@ -118,3 +118,28 @@ fn a_full_node_fetches_the_same_history_ever_less_often_and_catches_up_with_room
         assert!(world.run_until(35_000, |world| world.read(node, "A").is_ok()), "{full}");
     }
 }
+
+#[test]
+fn a_dead_plant_stays_as_far_behind_through_the_restarts_of_one_that_watches_it() {
+    let mut world = World::new(5);
+    let plants = world.add_sites(&[(Site(0), 5)]);
+    world.run_until_quiet();
+    world.kill(plants[4]);
+    world.order(plants[0], &crate::keepers::hold("A")).unwrap();
+    world.run_for(600_000);
+    let behind = |world: &mut World| {
+        let peers = world.status(plants[0]).unwrap().exchange.peers;
+        let dead = peers.into_iter().find(|peer| peer.name.as_deref() == Some("plant-4")).unwrap();
+        (dead.behind_since_ms.map(|since_ms| since_ms / 1_000), dead.behind_entries)
+    };
+    let before = behind(&mut world);
+    assert!(before.0.is_some() && before.1 == Some(2), "{before:?}");
+    for _ in 0..2 {
+        world.restart(plants[0]);
+        world.run_for(20_000);
+        assert_eq!(behind(&mut world), before);
+    }
+    world.start(plants[4]).unwrap();
+    world.run_for(30_000);
+    assert_eq!(behind(&mut world), (None, Some(0)));
+}
