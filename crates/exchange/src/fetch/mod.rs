@@ -6,10 +6,12 @@
 //! | `compare` | finding the chains that differ |
 //! | `stream`, `probe` | fetching what a comparison found, and starting the next comparison |
 //! | `lag`, `backlog` | a plant that has fallen far behind, and sharing that work within a site |
+//! | `pace` | leaving a slow plant for a quicker one |
 
 mod backlog;
 pub(crate) mod compare;
 mod lag;
+mod pace;
 mod probe;
 mod pull;
 mod stream;
@@ -28,6 +30,8 @@ pub(crate) struct Fetch {
     pub wants: wants::Wants,
     probes: probe::Probes,
     lagging_until_ms: u64,
+    /// When a transfer from a plant was last seen to be slow.
+    slowed_ms: u64,
     /// In answers to comparisons, in this batch of calls.
     listed_tips: usize,
 }

@@ -1,5 +1,6 @@
 //! The choice of which wanted suffix to fetch next, and from whom.
 
+use super::pace::{gives_way, is_slow};
 use super::wants::{Haste, Holder, Pull};
 use super::{Fetch, Pressure};
 use crate::intake::{Intake, Source};
@@ -152,8 +153,9 @@ impl Fetch {
         haste: Haste,
         load: &Load,
     ) -> Option<LinkId> {
-        let claim = self.wants.claim_of(tip.0).map(|(_, link)| node.tablet_at(link));
-        if self.is_set_aside(node, tip.0) || claim.is_some_and(|sender| sender.is_none_or(|sender| sender == tip.0)) {
+        let claim = self.wants.claim_of(tip.0).map(|(_, link)| link);
+        let is_firm = |on| !is_slow(node, on) && node.tablet_at(on).is_none_or(|sender| sender == tip.0);
+        if self.is_set_aside(node, tip.0) || claim.is_some_and(is_firm) {
             return None;
         }
         let has_choice = || self.wants.offerers(tip.0).any(|(_, holder)| holder != Holder::Doubted);
@@ -169,12 +171,13 @@ impl Fetch {
                 && (link.mesh || !(link.opening.comparing || link.behind.is_pending()))
                 // A tablet that is slow with another's chain must not keep a plant or the writer from sending it.
                 && (claim.is_none() || link.mesh || link.peer.id() == tip.0)
+                && claim.is_none_or(|on| !is_slow(node, on) || gives_way(node, on, id) || !link.mesh)
                 && load.tablets.get(&link.peer.id()).is_none_or(|count| *count < PER_TABLET_MAX);
             // Only what is awaited leaves its route for a nearer holder, which is most often the hub.
             let holder = if haste == Haste::Awaited { Holder::Offers } else { holder };
-            usable.then_some((holder, load.is_full(id, link, haste), link.pulse.round_trip_ms(), id))
+            usable.then_some((is_slow(node, id), holder, load.is_full(id, link, haste), link.pulse.round_trip_ms(), id))
         });
-        usable.min().filter(|(_, is_full, ..)| !is_full).map(|(.., id)| id)
+        usable.min().filter(|(_, _, is_full, ..)| !is_full).map(|(.., id)| id)
     }
 
     /// Whether there is room for a suffix of this writer that came unasked.

@@ -2,6 +2,7 @@
 
 use super::backlog::Left;
 use super::lag::are_far;
+use super::pace::{gives_way, is_slow};
 use super::{Fetch, Haste, Pressure};
 use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::ChainTip;
@@ -29,6 +30,10 @@ pub(crate) struct Behind {
     due_ms: u64,
     /// Streams in a row that did not bring all that they were for.
     failures: u32,
+    /// Since when this link has counted as slow.
+    pub(super) slow_since_ms: Option<u64>,
+    /// This node has left the stream for a quicker link's, which is no failure.
+    pub(super) is_broken_off: bool,
 }
 
 impl Behind {
@@ -107,7 +112,7 @@ impl Fetch {
         if opening {
             return true;
         }
-        if self.is_left_to_queue(node, holders, tip.0, self.is_lagging(node)) {
+        if self.is_left_to_queue(node, holders, id, tip.0, self.is_lagging(node)) {
             return false;
         }
         // In a flood, a shift that is not yet in the queue is on its route.
@@ -141,10 +146,10 @@ impl Fetch {
     }
 
     /// Suffixes that are in the queue are left to it, so that missing ticks do not wait behind them. If a stream is to
-    /// be `thorough`, that goes only for a flood of shifts.
-    fn is_left_to_queue(&self, node: &Node, holders: &Holders, writer: WriterId, thorough: bool) -> bool {
+    /// be `thorough`, that goes only for a flood of shifts. Nothing is left to slow links alone.
+    fn is_left_to_queue(&self, node: &Node, holders: &Holders, id: LinkId, writer: WriterId, thorough: bool) -> bool {
         (!thorough || (self.leaves_shifts_to_routes(node, holders) && !node.is_plant(writer)))
-            && self.wants.is_coming(writer)
+            && self.wants.sources(writer).any(|source| !gives_way(node, source, id))
     }
 
     pub fn next_stream(
@@ -166,13 +171,16 @@ impl Fetch {
         if link.opening.comparing || behind.streaming || is_early || rests.is_resting(node, Cargo::Stream, id) {
             return Next::Wait;
         }
+        let upstream = upstream.filter(|mate| !is_slow(node, *mate));
         let (has_waited, left) = (behind.left.is_some(), behind.left.zip(upstream));
         if let Some(left) = left.and_then(|(left, mate)| left.go_on(node, mate)) {
             node.behind_mut(id).expect("it was just found").left = Some(left);
             return Next::Wait;
         }
         // A plant's stream does not wait for a tablet's, which may be slow.
-        let comes_first = |(by, on)| self.wants.pull(by).is_none() && (!mesh || node.tablet_at(on).is_none());
+        let comes_first = |(by, on)| {
+            self.wants.pull(by).is_none() && (!mesh || node.tablet_at(on).is_none()) && !gives_way(node, on, id)
+        };
         if behind.tips.iter().any(|(writer, _)| self.wants.claim_of(*writer).is_some_and(comes_first)) {
             return Next::Wait;
         }
@@ -195,7 +203,7 @@ impl Fetch {
         let thorough = lagging || behind.failures > 0;
         let everything = !mesh || !node.host().is_ready() || (thorough && !self.leaves_shifts_to_routes(node, holders));
         let mut tips = Vec::from_iter(behind.tips.iter().copied());
-        tips.retain(|(writer, _)| everything || !self.is_left_to_queue(node, holders, *writer, thorough));
+        tips.retain(|(writer, _)| everything || !self.is_left_to_queue(node, holders, id, *writer, thorough));
         let behind = node.behind_mut(id).expect("it was just found");
         self.wants.stir();
         behind.left = None;
@@ -222,6 +230,10 @@ impl Fetch {
         let lacking = tips.iter().filter(|(writer, tip)| !node.holds(*writer, *tip)).count();
         let Some(behind) = node.behind_mut(id) else { return Streamed::Short };
         behind.streaming = false;
+        if std::mem::take(&mut behind.is_broken_off) && lacking > 0 {
+            behind.due_ms = now_ms + grace_ms;
+            return Streamed::Short;
+        }
         if lacking < tips.len() {
             self.probes.on_fruitful(id);
         }

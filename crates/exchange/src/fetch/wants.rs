@@ -146,7 +146,12 @@ impl Wants {
     }
 
     pub fn is_coming(&self, writer: WriterId) -> bool {
-        self.claims.contains_key(&writer) || self.of(writer).next().is_some()
+        self.sources(writer).next().is_some()
+    }
+
+    /// The links over which this chain is coming, or is to come.
+    pub fn sources(&self, writer: WriterId) -> impl Iterator<Item = LinkId> {
+        self.claim_of(writer).map(|(_, link)| link).into_iter().chain(self.offerers(writer).map(|(link, _)| link))
     }
 
     pub fn claim_of(&self, writer: WriterId) -> Option<(TransferId, LinkId)> {

@@ -24,6 +24,8 @@ const PARKED_MS: u64 = 3_600_000;
 const STALL_MS: u64 = 30_000;
 /// The same, if the suffix has been offered on a newer link: the old one has most likely broken unnoticed.
 const OVERTAKEN_MS: u64 = 1_000;
+/// No more of the time between two looks counts as waiting, since this node may have stood still.
+const LOOK_MS_MAX: u64 = 250;
 
 struct Download {
     link: LinkId,
@@ -33,7 +35,11 @@ struct Download {
     /// What is staged is from an earlier transfer, and the sender has not said that it follows on from it.
     unconfirmed: bool,
     uncredited_bytes: u64,
+    began_ms: u64,
     heard_ms: u64,
+    /// What has come of the latest window of bytes, and how long this node has waited for that.
+    window_bytes: u64,
+    waited_ms: u64,
     end: Option<End>,
     problem: Option<Problem>,
 }
@@ -41,8 +47,32 @@ struct Download {
 impl Download {
     fn new(link: LinkId, purpose: Purpose, heard_ms: u64) -> Download {
         let (key, staging, end, problem) = (None, Staging::default(), None, None);
-        Download { link, purpose, key, staging, unconfirmed: false, uncredited_bytes: 0, heard_ms, end, problem }
+        let (unconfirmed, uncredited_bytes, began_ms, window_bytes, waited_ms) = (false, 0, heard_ms, 0, 0);
+        Download {
+            link,
+            purpose,
+            key,
+            staging,
+            unconfirmed,
+            uncredited_bytes,
+            began_ms,
+            heard_ms,
+            window_bytes,
+            waited_ms,
+            end,
+            problem,
+        }
     }
+}
+
+/// A download that another plant is still sending.
+pub(crate) struct Awaited<'a> {
+    pub transfer: TransferId,
+    pub link: LinkId,
+    pub purpose: &'a Purpose,
+    pub began_ms: u64,
+    /// For its latest window of bytes, without the time in which this node was the slower.
+    pub waited_ms: u64,
 }
 
 /// A download that is over, with all that it brought dealt with.
@@ -62,6 +92,7 @@ pub(crate) struct Downloads {
     /// Only a tablet has one.
     spill: Option<Arc<Spill>>,
     is_loading: bool,
+    looked_ms: u64,
 }
 
 impl Downloads {
@@ -201,7 +232,12 @@ impl Downloads {
         if std::mem::take(&mut download.unconfirmed) {
             download.staging.partial = None;
         }
-        download.uncredited_bytes += pieces.iter().map(|(bytes, _)| cost(bytes)).sum::<u64>();
+        let cost_bytes = pieces.iter().map(|(bytes, _)| cost(bytes)).sum::<u64>();
+        download.uncredited_bytes += cost_bytes;
+        download.window_bytes += cost_bytes;
+        if download.window_bytes >= WINDOW_BYTES {
+            (download.window_bytes, download.waited_ms) = (0, 0);
+        }
         if download.uncredited_bytes > 2 * WINDOW_BYTES {
             return Err("a transfer ran past its window");
         }
@@ -287,6 +323,18 @@ impl Downloads {
                 || node.link(download.link).is_none_or(|link| !link.is_responsive(node.now_ms()))
         };
         self.running().filter(|(_, download)| is_stalled(download)).map(|(transfer, _)| transfer).collect()
+    }
+
+    /// Counts the time since the last call as waiting, unless this node `is_busy` or has held the sender up.
+    pub fn awaited(&mut self, node: &Node, is_busy: bool) -> Vec<Awaited<'_>> {
+        let passed_ms = (node.now_ms() - std::mem::replace(&mut self.looked_ms, node.now_ms())).min(LOOK_MS_MAX);
+        let is_awaited = |it: &Download| it.end.is_none() && node.link(it.link).is_some_and(|link| link.mesh);
+        let awaited = self.open.iter_mut().filter(|(_, it)| is_awaited(it)).map(|(transfer, it)| {
+            it.waited_ms += if is_busy || it.uncredited_bytes >= CREDIT_BYTES { 0 } else { passed_ms };
+            let Download { link, began_ms, waited_ms, ref purpose, .. } = *it;
+            Awaited { transfer: *transfer, link, purpose, began_ms, waited_ms }
+        });
+        awaited.collect()
     }
 
     /// Chains that are coming over a silent link, while one of their `offerers` has opened a link since.

@@ -22,7 +22,7 @@ mod staging;
 mod tests;
 mod upload;
 
-pub(crate) use download::{Downloads, Ended};
+pub(crate) use download::{Awaited, Downloads, Ended};
 pub(crate) use purpose::Purpose;
 pub(crate) use reader::Recipe;
 pub(crate) use rests::{Cargo, Rests};

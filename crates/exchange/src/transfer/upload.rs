@@ -24,6 +24,9 @@ struct Upload {
     /// None while a job has it.
     reader: Option<Reader>,
     unacknowledged_bytes: u64,
+    /// What it may not use of its window yet. A stream between plants earns that with credit, because its receiver
+    /// may leave it for a quicker peer's, and all that is on its way then is wasted.
+    withheld_bytes: u64,
     /// The answer counts as following the want, whatever else has come since.
     hops: u64,
     peer: WriterId,
@@ -52,7 +55,9 @@ impl Uploads {
         }
         let link = &node.links()[&id];
         let (peer, want_bytes) = (link.peer.id(), want.size_bytes());
-        self.open.insert((id, transfer), Upload { hops: link.hops + 1, peer, want_bytes, ..Upload::default() });
+        let is_stream = link.mesh && matches!(want, Want::Chains { chains, .. } if chains.len() > 1);
+        let (hops, withheld_bytes) = (link.hops + 1, if is_stream { WINDOW_BYTES - BATCH_BYTES } else { 0 });
+        self.open.insert((id, transfer), Upload { withheld_bytes, hops, peer, want_bytes, ..Upload::default() });
         let theirs = self.open.values().filter(|upload| upload.peer == peer);
         let is_too_much = (link.peer.role() == Role::Tablet && theirs.clone().count() > PER_TABLET_MAX)
             || theirs.map(|upload| upload.want_bytes).sum::<usize>() > WANT_BYTES_MAX;
@@ -74,6 +79,7 @@ impl Uploads {
         if let Some(upload) = self.open.get_mut(&(link, transfer)) {
             let bytes = bytes.min(upload.unacknowledged_bytes);
             upload.unacknowledged_bytes -= bytes;
+            upload.withheld_bytes = upload.withheld_bytes.saturating_sub(bytes / 2);
             self.unacknowledged_bytes -= bytes;
             self.stirred.insert((link, transfer));
         }
@@ -97,8 +103,8 @@ impl Uploads {
             let is_mesh = node.link(link).is_some_and(|link| link.mesh);
             let link_bytes = || self.on_link(link).map(|it| self.open[&(link, it)].unacknowledged_bytes).sum::<u64>();
             let has_room = self.unacknowledged_bytes < TOTAL_BYTES && (is_mesh || link_bytes() < LINK_BYTES);
-            let window = if has_room { WINDOW_BYTES } else { BATCH_BYTES };
             let Some(upload) = self.open.get_mut(&(link, transfer)) else { continue };
+            let window = if has_room { WINDOW_BYTES - upload.withheld_bytes } else { BATCH_BYTES };
             let Some(reader) = upload.reader.take_if(|_| upload.unacknowledged_bytes < window) else { continue };
             let hops = upload.hops;
             let then = move |uploads: &mut Self, node: &mut Node, batch| uploads.on_read(node, link, transfer, batch);

@@ -160,6 +160,10 @@ impl Exchange {
             self.fetch.wants.pass_over(writer, link);
             self.cancel(transfer, Problem::Unreachable("the peer came back on another link".to_owned()));
         }
+        let awaited = self.downloads.awaited(&self.node, self.intake.inbox().is_behind());
+        for transfer in self.fetch.sweep_pace(&mut self.node, awaited) {
+            self.cancel(transfer, Problem::Unreachable("a quicker peer has the same".to_owned()));
+        }
         self.downloads.expire_parked(self.node.now_ms());
     }
 }
