@@ -8,8 +8,6 @@ Right: within 40 s the fourth plant is ready, and an order there has copies of 2
 With CONTROL=1 the broker cannot resolve that name either.
 """
 
-# expect: fail
-
 import os
 import socket
 

@@ -10,8 +10,6 @@ throughout, and can all reach each other through the second broker.
 With CONTROL=1 it is the second broker that falls silent.
 """
 
-# expect: fail
-
 import os
 import signal
 import socket

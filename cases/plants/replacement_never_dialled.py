@@ -8,8 +8,6 @@ Right: within 40 s it is ready, and has the order that the old one acknowledged.
 With CONTROL=1 the replacement gets a new address.
 """
 
-# expect: fail
-
 import os
 import shutil
 import socket

@@ -7,8 +7,6 @@ Right: within 40 s another plant's hold has two copies or more, and the plant is
 With CONTROL=1 they reach the first over IPv4.
 """
 
-# expect: fail
-
 import os
 import time
 

@@ -4,7 +4,7 @@ use crate::fixtures::*;
 use crate::pieces;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use twinlaw_exchange::{Command, Job, LinkId, MESSAGE_BYTES_MAX, Now};
+use twinlaw_exchange::{Command, Ends, Job, LinkId, MESSAGE_BYTES_MAX, Now};
 use twinlaw_history::Identity;
 use twinlaw_runtime::core::{Core, Output};
 use twinlaw_runtime::{Config, Replica, WaitingOrder, WorkList};
@@ -53,7 +53,8 @@ impl Node {
         self.opened += 1;
         // Far above the numbers that the node gives its own dials.
         self.links[slot] = LinkId((1 << 32) + 2 * self.opened + u64::from(dialled));
-        self.core.exchange().link_up(self.links[slot], peer.enrolment().clone(), Some("127.0.0.1".into()));
+        let ends = Ends { remote_ip: Some("127.0.0.1".into()), ..Ends::default() };
+        self.core.exchange().link_up(self.links[slot], peer.enrolment().clone(), ends);
     }
 
     fn work(&mut self, jobs: usize, elapsed_ms: u64) {

@@ -42,7 +42,7 @@ pub use fetch::compare::converse;
 pub use held::{Adopted, Deferred, DeferredStatus, Orphans, name_of};
 pub use intake::Imported;
 pub use level::Synced;
-pub use link::PlantLink;
+pub use link::{Ends, PlantLink};
 pub use problem::{Deferral, Delay, Problem};
 pub use seam::*;
 pub use status::{CatchUpStatus, PeerStatus, RefusalStatus, Status};

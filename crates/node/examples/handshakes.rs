@@ -15,7 +15,7 @@ use twinlaw_history::{Enrolment, Role, SecretKey};
 use twinlaw_node::Running;
 use twinlaw_node::transport::{Events, Transport};
 use twinlaw_runtime::folder::{FleetFolder, random_bytes};
-use twinlaw_runtime::{LinkId, Network};
+use twinlaw_runtime::{Ends, LinkId, Network};
 
 const TABLETS: u64 = 6;
 const LINKS_EACH: u64 = 100;
@@ -28,7 +28,7 @@ impl Events for Ups {
         unreachable!("these tablets do not listen")
     }
 
-    fn link_up(&self, _: LinkId, _: Enrolment, _: Option<String>) {
+    fn link_up(&self, _: LinkId, _: Enrolment, _: Ends) {
         self.0.add_permits(1);
     }
 

@@ -10,7 +10,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use twinlaw_history::{Enrolment, Identity, Role, SecretKey};
 use twinlaw_node::transport::{Events, Transport};
-use twinlaw_runtime::{Channel, LinkId, Network};
+use twinlaw_runtime::{Channel, Ends, LinkId, Network};
 
 const LINKS: u64 = 400;
 
@@ -22,7 +22,7 @@ impl Events for Counter {
         LinkId(self.0.fetch_add(1, Ordering::Relaxed))
     }
 
-    fn link_up(&self, _: LinkId, _: Enrolment, _: Option<String>) {
+    fn link_up(&self, _: LinkId, _: Enrolment, _: Ends) {
         self.1.add_permits(1);
     }
 

@@ -16,6 +16,10 @@ pub(crate) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     // A restarted node must get its port back while its old connections linger.
     socket.set_reuseaddr(true)?;
+    if address.is_ipv6() {
+        // Peers take `[::]` to mean every address, whatever this machine's default is. A kernel may forbid that.
+        let _ = socket2::SockRef::from(&socket).set_only_v6(false);
+    }
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }

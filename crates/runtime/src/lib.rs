@@ -23,7 +23,7 @@ pub use replica::{
 };
 pub use tablet::{RECORD_BYTES_MAX, Recorded, WORK_LIST_PARTS_MAX};
 pub use twinlaw_exchange::{
-    Admit, Channel, Commit, Deferred, Imported, Kept, LaneRequest, LinkId, MESSAGE_BYTES_MAX, Provenance, Synced,
+    Admit, Channel, Commit, Deferred, Ends, Imported, Kept, LaneRequest, LinkId, MESSAGE_BYTES_MAX, Provenance, Synced,
     WorkList, reachable,
 };
 pub use twinlaw_laws::Laws;

@@ -12,7 +12,7 @@ use crate::message::Message;
 use crate::note::{self, Hint};
 use crate::{Config, Host, LinkId, Node};
 use hearsay::Hearsay;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Role, WriterId};
 
 const NOTE: &str = "plants";
@@ -49,6 +49,8 @@ pub(crate) struct Dialler {
     plants: BTreeMap<WriterId, String>,
     hearsay: Hearsay,
     note: Hint,
+    /// A `--peer` at which nobody has answered is no longer taken for a plant.
+    overlooks_silent: bool,
 }
 
 impl Dialler {
@@ -83,20 +85,29 @@ impl Dialler {
         self.note.on_changed();
     }
 
-    /// Dials the other addresses that are told of each plant that is not found at its own, and stops once it is.
+    /// Dials the other addresses that are told of each plant that is not found at its own, and stops once it is. Returns
+    /// those that are known as another plant's, which has gone from there.
     fn follow_hearsay(
         &mut self,
         is_linked: impl Fn(WriterId) -> bool,
         may_be_clone: impl Fn(WriterId) -> bool,
+        is_revoked: impl Fn(WriterId) -> bool,
         now_ms: u64,
-    ) {
+    ) -> BTreeSet<String> {
         let is_doubted =
             |target: &Target| target.failures > 0 || (target.link.is_some() && now_ms >= target.dialled_ms + DOUBT_MS);
         let is_lost = |plant: WriterId| {
             let ours = self.plants.get(&plant).and_then(|ours| self.targets.get(ours));
             (ours.is_none_or(|ours| ours.writer != Some(plant) || is_doubted(ours)) || may_be_clone(plant))
                 && !is_linked(plant)
+                && !is_revoked(plant)
         };
+        let is_vacated = |at: &String, plant| {
+            let other = self.targets.get(at).and_then(|target| target.writer).filter(|other| *other != plant);
+            other.is_some_and(|other| is_revoked(other) || self.plants.get(&other).is_some_and(|its| its != at))
+        };
+        let vacated = self.hearsay.all().filter(|(plant, at)| is_vacated(at, *plant) && is_lost(*plant));
+        let vacated = vacated.map(|(_, at)| at.clone()).collect();
         let guesses = self.hearsay.all().filter(|(plant, at)| !self.targets.contains_key(*at) && is_lost(*plant));
         for (plant, address) in Vec::from_iter(guesses.map(|(plant, address)| (plant, address.clone()))) {
             self.targets.insert(address, Target { writer: Some(plant), guess: Some(plant), ..Target::default() });
@@ -105,6 +116,7 @@ impl Dialler {
             target.link.is_some()
                 || target.guess.is_none_or(|plant| self.hearsay.has(plant, address) && !is_linked(plant))
         });
+        vacated
     }
 
     pub fn address_of(&self, plant: WriterId) -> Option<&str> {
@@ -129,7 +141,8 @@ impl Dialler {
         let has_empty_clone = mesh().any(|link| link.peer.id() == node.me() && is_empty(link));
         let is_linked = |plant| mesh().any(|link| link.peer.id() == plant && !is_no_help(link));
         let may_be_clone = |plant| is_waiting && mesh().any(|link| link.peer.id() == plant && is_no_help(link));
-        self.follow_hearsay(is_linked, may_be_clone, now_ms);
+        let is_revoked = |plant| node.view().is_revoked(plant);
+        let vacated = self.follow_hearsay(is_linked, may_be_clone, is_revoked, now_ms);
         let reaches = |link: &Link, target: &Target| {
             let is_same_start = target.start == Some(link.peer_start);
             target.writer == Some(link.peer.id())
@@ -138,10 +151,9 @@ impl Dialler {
         let stands = |link: &Link| !link.once && !link.is_half_open(now_ms);
         let linked = |target: &Target| node.links().values().any(|link| stands(link) && reaches(link, target));
         let due = self.targets.iter().filter(|(_, target)| target.link.is_none() && target.due_ms <= now_ms);
-        let due =
-            due.filter(|(_, it)| it.configured || !it.writer.is_some_and(|writer| node.view().is_revoked(writer)));
+        let due = due.filter(|(at, it)| it.configured || !it.writer.is_some_and(is_revoked) || vacated.contains(*at));
         let (covered, due): (Vec<_>, Vec<_>) = due
-            .map(|(address, target)| (address.clone(), target.is_own || linked(target)))
+            .map(|(address, target)| (address.clone(), target.is_own || (linked(target) && !vacated.contains(address))))
             .partition(|(_, covered)| *covered);
         for (address, _) in covered {
             self.targets.entry(address).or_default().due_ms = now_ms + node.rng().u64(100..400);
@@ -186,7 +198,7 @@ impl Dialler {
     /// Two plants have greeted each other.
     pub fn introduce(&mut self, node: &mut Node, id: LinkId, listen: Option<String>) {
         let link = &node.links()[&id];
-        let address = link.address.clone().or_else(|| reachable(listen?, link.remote_ip.as_deref()));
+        let address = link.address.clone().or_else(|| reachable(listen?, link.ends.remote_ip.as_deref()));
         if let Some(address) = address.filter(|_| link.peer.id() != node.me()) {
             let (peer, is_new) = (link.peer.id(), !self.plants.contains_key(&link.peer.id()));
             let earlier = self.plants.get(&peer).filter(|earlier| **earlier != address).cloned();

@@ -13,6 +13,12 @@ pub enum KnownPlant<'a> {
     Address(&'a str),
 }
 
+impl KnownPlant<'_> {
+    pub fn writer(self) -> Option<WriterId> {
+        if let KnownPlant::Writer(id) = self { Some(id) } else { None }
+    }
+}
+
 impl Dialler {
     pub fn known_plants(&self, node: &Node, roster: &Roster) -> BTreeSet<KnownPlant<'_>> {
         let dialled = self.targets.iter().map(|(address, target)| match target.guess.or(target.writer) {
@@ -24,16 +30,22 @@ impl Dialler {
         let counts = |known: &KnownPlant<'_>| match *known {
             KnownPlant::Writer(id) if id == node.me() || roster.is_gone(id) => false,
             KnownPlant::Writer(id) => self.plants.contains_key(&id) || !is_tablet(id),
-            KnownPlant::Address(_) => true,
+            KnownPlant::Address(_) => !self.overlooks_silent,
         };
         dialled.chain(linked).filter(counts).chain(roster.counted().keys().copied().map(KnownPlant::Writer)).collect()
+    }
+
+    pub fn overlook_silent(&mut self) {
+        self.overlooks_silent = true;
     }
 
     pub fn with_trouble(&self, node: &Node, roster: &Roster, reason: String) -> String {
         const NAMED_MAX: usize = 3;
         let linked = BTreeSet::from_iter(node.plants().map(|plant| plant.peer.id()).chain([node.me()]));
         let failed = self.targets.iter().filter_map(|(address, target)| {
-            let is_needed = target.writer.is_none_or(|plant| !linked.contains(&plant) && !roster.is_gone(plant));
+            let is_needed = target
+                .writer
+                .map_or(!self.overlooks_silent, |plant| !linked.contains(&plant) && !roster.is_gone(plant));
             let error = target.error.as_ref().filter(|_| is_needed && target.guess.is_none() && target.failures > 0)?;
             Some((target.writer.and_then(|plant| roster.name(plant)).unwrap_or("a peer"), address, error))
         });

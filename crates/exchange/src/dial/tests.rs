@@ -38,3 +38,20 @@ fn a_plants_first_address_is_saved_and_a_second_is_tried_only_once_the_first_fai
     bench.run_jobs();
     assert_eq!(Dialler::new(&*bench.host, &Config::default()).address_of(plant), Some("a:1"));
 }
+
+#[test]
+fn a_plant_is_looked_for_at_an_address_that_was_that_of_one_which_is_linked_elsewhere() {
+    let (mut bench, newcomer) = (Bench::new(Role::Plant), WriterId([9; 32]));
+    let mut dialler = Dialler::new(&*bench.host, &Config { peers: vec!["a:1".to_owned()], ..Config::default() });
+    let link = bench.link(Role::Plant);
+    let node = bench.node();
+    let moved = node.links()[&link].peer.id();
+    dialler.learn(moved, "a:1".to_owned());
+    dialler.learn(moved, "b:1".to_owned());
+    dialler.sweep(node);
+    assert_eq!(dials(&dialler), []);
+    dialler.on_plants(node, link, vec![(newcomer, "a:1".to_owned()), (WriterId([8; 32]), "b:1".to_owned())]);
+    bench.pass(400);
+    dialler.sweep(bench.node());
+    assert!(matches!(dials(&dialler)[..], [("a:1", _)]), "{dialler:?}");
+}

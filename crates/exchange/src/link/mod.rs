@@ -28,10 +28,19 @@ const EARLY_BYTES_MAX: u64 = 2 * crate::MESSAGE_BYTES_MAX as u64;
 const EARLY_MESSAGES_MAX: usize = 64;
 const EARLY_BULK_MAX: usize = 256;
 
+/// What the network knows of a link.
+#[derive(Debug, Clone, Default)]
+pub struct Ends {
+    pub remote_ip: Option<String>,
+    /// Where this node listens, if the peer could not tell that from where the link comes from.
+    pub listen: Option<String>,
+    pub is_brokered: bool,
+}
+
 #[derive(Debug)]
 pub(crate) struct Link {
     pub peer: Enrolment,
-    pub remote_ip: Option<String>,
+    pub ends: Ends,
     /// Where this node dialled it.
     pub address: Option<String>,
     pub once: bool,
@@ -66,19 +75,13 @@ pub(crate) struct Link {
 
 impl Link {
     /// With a `sync`, it is for that one exchange.
-    pub fn new(
-        peer: Enrolment,
-        remote_ip: Option<String>,
-        address: Option<String>,
-        sync: Option<Sync>,
-        now_ms: u64,
-    ) -> Link {
+    pub fn new(peer: Enrolment, ends: Ends, address: Option<String>, sync: Option<Sync>, now_ms: u64) -> Link {
         let (once, mut opening) = (sync.is_some(), Opening::default());
         opening.sync = sync;
         Link {
             address,
             peer,
-            remote_ip,
+            ends,
             once,
             greeted: false,
             spoke: false,
@@ -170,4 +173,5 @@ pub struct PlantLink<'a> {
     pub has_ours: bool,
     /// When it was greeted.
     pub greeted_ms: u64,
+    pub is_brokered: bool,
 }

@@ -2,7 +2,7 @@ use super::*;
 use twinlaw_history::{Identity, SecretKey};
 
 fn link() -> Link {
-    Link::new(Identity::found(SecretKey::from_seed([0; 32])).enrolment().clone(), None, None, None, 0)
+    Link::new(Identity::found(SecretKey::from_seed([0; 32])).enrolment().clone(), Ends::default(), None, None, 0)
 }
 
 #[test]

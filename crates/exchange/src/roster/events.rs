@@ -17,12 +17,14 @@ impl Roster {
         node: &Node,
         names: &[String],
         enrolled: impl Iterator<Item = &'a Enrolment>,
+        known: Vec<WriterId>,
     ) -> Result<(), String> {
         // A plant of which only history has come does not count, but it is asked for missing packs.
         let enrolled = enrolled.map(|it| Member { id: it.id(), name: it.name().to_owned(), turns: 0 });
-        // After a lost disk, a start may wait for a keeper of which it knows only the id.
+        // After a lost disk, a start may wait for a keeper of which it knows only the id. So may any start for
+        // a plant whose address has come, and no more.
         let declared = node.view().enrolments().filter_map(|it| node.view().declaration(it.id()));
-        let keepers = declared.flat_map(|(_, lists)| lists.iter().flatten());
+        let keepers = declared.flat_map(|(_, lists)| lists.iter().flatten()).chain(&known);
         let keepers = keepers.map(|id| Member { id: *id, name: String::new(), turns: 0 });
         let (members, mut retired) = (Vec::from_iter(enrolled.chain(keepers).chain(self.members())), Vec::new());
         for name in names {

@@ -40,7 +40,11 @@ impl Bench {
     pub fn link(&mut self, role: Role) -> LinkId {
         let number = 2 + self.exchange.node.links.last_key_value().map_or(0, |(id, _)| id.0);
         let key = SecretKey::from_seed([number as u8; 32]).public();
-        self.exchange.link_up(LinkId(number), self.root.enrol(key, &format!("peer-{number}"), role).unwrap(), None);
+        self.exchange.link_up(
+            LinkId(number),
+            self.root.enrol(key, &format!("peer-{number}"), role).unwrap(),
+            Ends::default(),
+        );
         let node = &mut self.exchange.node;
         let link = node.links.get_mut(&LinkId(number)).unwrap();
         (link.spoke, link.greeted, link.peer_ready, link.peer_whole) = (true, true, true, role == Role::Plant);

@@ -34,12 +34,25 @@ impl Exchange {
 
     /// Stops counting the plants of these names, until one of them is linked again. On an error nothing has changed.
     pub fn retire(&mut self, names: &[String]) -> Result<(), String> {
-        self.roster.retire_named(&self.node, names, self.held.enrolled_plants(&self.node))
+        let known = Vec::from_iter(self.known_plants().into_iter().filter_map(KnownPlant::writer));
+        self.roster.retire_named(&self.node, names, self.held.enrolled_plants(&self.node), known)
     }
 
     /// The other plants that this one was given, has met or has been told of, and that are not revoked or retired.
     pub fn known_plants(&self) -> BTreeSet<KnownPlant<'_>> {
         self.dialler.known_plants(&self.node, &self.roster)
+    }
+
+    /// From now on a `--peer` at which nobody has answered is no known plant. It is still dialled.
+    pub fn overlook_silent_peers(&mut self) {
+        self.dialler.overlook_silent();
+    }
+
+    /// How many other plants have left the fleet, and have no replacement.
+    pub fn plants_gone(&self) -> usize {
+        let (members, own) = (self.roster.members(), self.node.host.identity().enrolment().name());
+        let names = BTreeSet::from_iter(members.iter().map(|it| &it.name).filter(|it| !it.is_empty() && *it != own));
+        names.difference(&self.counted_plants().values().collect()).count()
     }
 
     /// Whether some known plant has neither greeted this one nor failed to answer yet.

@@ -24,7 +24,8 @@ impl Exchange {
         let may_be_referred = self.may_be_referred(id);
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
         (link.spoke, link.may_be_referred, link.vouch.ours) = (true, may_be_referred, standing);
-        let listen = self.node.config.advertise.clone().filter(|_| link.peer.role() == Role::Plant && !link.once);
+        let listen = link.ends.listen.clone().or_else(|| self.node.config.advertise.clone());
+        let listen = listen.filter(|_| link.peer.role() == Role::Plant && !link.once);
         let hello = Hello { start: self.node.start, whole, once: link.once, may_be_referred, standing, listen, offers };
         self.node.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
     }

@@ -2,7 +2,7 @@
 
 use crate::link::Link;
 use crate::message::Message;
-use crate::{Command, Exchange, LinkId, Output, PlantLink, Problem};
+use crate::{Command, Ends, Exchange, LinkId, Output, PlantLink, Problem};
 use twinlaw_history::Enrolment;
 
 /// Ends the last words to a revoked peer. A tablet shows them in its status, since no retry will help.
@@ -10,11 +10,11 @@ pub(super) const IS_REVOKED: &str = " is revoked";
 
 impl Exchange {
     /// A link has opened, and TLS has shown that the other end holds the key of `peer`.
-    pub fn link_up(&mut self, id: LinkId, peer: Enrolment, remote_ip: Option<String>) {
+    pub fn link_up(&mut self, id: LinkId, peer: Enrolment, ends: Ends) {
         let sync = self.syncs.take(id);
         let address = sync.as_ref().map(|sync| sync.address.clone());
         let address = address.or_else(|| self.dialler.on_answered(id, peer.id()));
-        let link = Link::new(peer, remote_ip, address, sync, self.node.now_ms());
+        let link = Link::new(peer, ends, address, sync, self.node.now_ms());
         self.node.links.insert(id, link);
         self.node.stir(id);
         self.on_link_opened();
@@ -86,6 +86,7 @@ impl Exchange {
             has_ours: !link.opening.caught_up
                 && (self.owed.has(self.node.me, *id) || link.behind.has_unadmitted(self.node.me)),
             greeted_ms: link.greeted_ms,
+            is_brokered: link.ends.is_brokered,
             busy: link.place.is_some_and(|place| place.busy),
             enrolment: &link.peer,
             start: link.peer_start,

@@ -46,7 +46,7 @@ impl Exchange {
             PeerStatus {
                 name: Some(link.peer.name().to_owned()),
                 role: Some(link.peer.role()),
-                address: link.address.clone().or_else(|| link.remote_ip.clone()),
+                address: link.address.clone().or_else(|| link.ends.remote_ip.clone()),
                 connected: true,
                 level: link.opening.level_sent
                     && link.is_responsive(now_ms)

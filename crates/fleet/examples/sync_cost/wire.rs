@@ -28,8 +28,8 @@ impl Network for Port {
         let theirs = far.new_link();
         ends.insert((self.0.clone(), link), (address.to_owned(), theirs));
         ends.insert((address.to_owned(), theirs), (self.0.clone(), link));
-        far.link_up(theirs, near.replica().identity().enrolment().clone(), None);
-        near.link_up(link, far.replica().identity().enrolment().clone(), None);
+        far.link_up(theirs, near.replica().identity().enrolment().clone(), Default::default());
+        near.link_up(link, far.replica().identity().enrolment().clone(), Default::default());
     }
 
     fn send(&self, link: LinkId, _: Channel, message: Bytes) {

@@ -10,6 +10,7 @@ mod handshake;
 pub mod limits;
 mod lookup;
 mod outbox;
+mod own_address;
 mod progress;
 mod pump;
 mod race;
@@ -34,12 +35,12 @@ use std::sync::atomic::AtomicUsize;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use twinlaw_history::{Enrolment, Identity, Role};
-use twinlaw_runtime::{Channel, LinkId, Network, Runtime};
+use twinlaw_runtime::{Channel, Ends, LinkId, Network, Runtime};
 
 /// Whom the transport tells about its links. None of these may block.
 pub trait Events: Send + Sync + 'static {
     fn new_link(&self) -> LinkId;
-    fn link_up(&self, link: LinkId, peer: Enrolment, remote_ip: Option<String>);
+    fn link_up(&self, link: LinkId, peer: Enrolment, ends: Ends);
     /// The sender is held up while too many permits are alive.
     fn received(&self, link: LinkId, message: Bytes, permit: Box<dyn Send>);
     /// More of a message has come, which is taking long to arrive whole.
@@ -53,8 +54,8 @@ impl Events for Runtime {
         Runtime::new_link(self)
     }
 
-    fn link_up(&self, link: LinkId, peer: Enrolment, remote_ip: Option<String>) {
-        Runtime::link_up(self, link, peer, remote_ip);
+    fn link_up(&self, link: LinkId, peer: Enrolment, ends: Ends) {
+        Runtime::link_up(self, link, peer, ends);
     }
 
     fn received(&self, link: LinkId, message: Bytes, permit: Box<dyn Send>) {
@@ -310,8 +311,10 @@ impl Context {
         share: &Share,
         Connected { peer, sockets, is_direct }: Connected,
     ) {
-        let remote = sockets[0].stream.get_ref().0.socket.peer_addr().ok().filter(|_| is_direct);
-        self.events.link_up(link, peer, remote.map(|remote| remote.ip().to_canonical().to_string()));
+        let socket = Some(&sockets[0].stream.get_ref().0.socket).filter(|_| is_direct);
+        let remote_ip = socket.and_then(|it| it.peer_addr().ok()).map(|it| it.ip().to_canonical().to_string());
+        let listen = socket.filter(|_| peer.role() == Role::Plant).and_then(|it| self.outpost.own_address_on(it));
+        self.events.link_up(link, peer, Ends { remote_ip, listen, is_brokered: !is_direct });
         self.traffic.links.inc();
         let reason = pump::run(self, link, outbox, share, sockets).await;
         self.traffic.links.dec();

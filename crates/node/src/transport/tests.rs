@@ -22,7 +22,7 @@ impl Events for Recorder {
         LinkId(self.0.fetch_add(1, Ordering::Relaxed))
     }
 
-    fn link_up(&self, _: LinkId, peer: Enrolment, _: Option<String>) {
+    fn link_up(&self, _: LinkId, peer: Enrolment, _: Ends) {
         let _ = self.1.send(Event::Up(peer));
     }
 

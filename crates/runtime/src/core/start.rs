@@ -26,6 +26,7 @@ const NAMED_MAX: usize = 10;
 /// Ends each reason to wait that only another plant can end.
 const REMEDY: &str = "Bring such a plant back, or revoke it if it is gone for good. Starting this plant once with \
     --start-alone ends the wait too, but it may then answer without orders that it has acknowledged";
+const SILENT_REMEDY: &str = "If no plant will answer at such an address again, take that --peer out. ";
 
 #[derive(Default)]
 pub(super) struct Start {
@@ -33,6 +34,8 @@ pub(super) struct Start {
     /// The plants with which this start has caught up. By name, since one that was lost may have been replaced by a
     /// new enrolment.
     heard: BTreeMap<String, Standing>,
+    /// More `--peer`s have been silent than the plants that were heard could account for.
+    doubts_fleet: bool,
 }
 
 impl Start {
@@ -60,6 +63,15 @@ impl Core {
             heard.established |= plant.standing.established;
             heard.vouches |= plant.standing.vouches;
             heard.provenance = plant.standing.provenance;
+        }
+        if self.knows_its_fleet() {
+            self.exchange.overlook_silent_peers();
+            self.plant.start.doubts_fleet = false;
+        } else if let silent @ 1.. = self.silent_peers() {
+            let heard = &self.plant.start.heard;
+            let known = self.known_plants().into_iter().filter_map(KnownPlant::writer);
+            let away = known.filter(|id| !heard.contains_key(&self.plant_name(*id))).count();
+            self.plant.start.doubts_fleet |= silent > away && heard.values().any(|it| it.established);
         }
         if let Some(reason) = self.reason_to_wait() {
             return self.replica.set_reason_to_wait(reason);
@@ -108,10 +120,33 @@ impl Core {
         if !self.exchange.is_established() && !self.exchange.is_roster_durable() {
             return Some("saving the list of plants".to_owned());
         }
-        let unheard = self.unheard_plants().map(|reason| format!("{reason}. {REMEDY}"));
+        let remedy = if self.silent_peers() > 0 { SILENT_REMEDY } else { "" };
+        let unheard = self.unheard_plants().map(|reason| format!("{reason}. {remedy}{REMEDY}"));
         let absent = unheard.or_else(|| self.unheard_named_keepers()).or_else(|| self.unknown_fleet());
         let absent = absent.map(|reason| self.exchange.with_dial_trouble(reason));
         absent.or_else(|| self.plants_in_reach()).or_else(|| self.recent_majority())
+    }
+
+    fn silent_peers(&self) -> usize {
+        self.known_plants().into_iter().filter(|known| known.writer().is_none()).count()
+    }
+
+    /// A `--peer` at which nobody has answered is most likely an old address, or another name of one. But it can be the
+    /// only sign of plants that came after the disks that this start relies on. It is not needed for that once a list of
+    /// keepers leads to this plant's ticks, and its own disk, two others, or the plants that have left account for it.
+    fn knows_its_fleet(&self) -> bool {
+        let silent = self.silent_peers();
+        if silent == 0 {
+            return false;
+        }
+        let has_list = !self.own_lists().is_empty();
+        if self.exchange.is_established() && has_list {
+            return true;
+        }
+        let established = self.plant.start.heard.values().filter(|it| it.established).count();
+        self.now.steady_ms >= self.plant.start.started_ms + CALLERS_MS
+            && (has_list || self.replica.provenance() == Provenance::New)
+            && (established >= 2 || silent <= self.exchange.plants_gone())
     }
 
     /// A release must meet every order that a majority held 5 s before. This plant may have been one of them with a
@@ -222,8 +257,9 @@ impl Core {
         }
         let established = heard.values().filter(|it| it.established).count();
         // A silent `--peer` may be another address of a plant that is away. If none is, the plants that were heard do
-        // not know the whole fleet.
-        let all_known = addresses.len() <= unheard.len() - addresses.len();
+        // not know the whole fleet. That stays so when a plant answers there, until it has been heard too.
+        let is_doubted = self.plant.start.doubts_fleet && established < 2;
+        let all_known = addresses.len() <= unheard.len() - addresses.len() && !is_doubted;
         // One that may be joining needs over half. The other half of a split could not know that it counts.
         let is_member = self.exchange.is_established() || !lists.is_empty();
         let snapshot = self.replica.store().snapshot();

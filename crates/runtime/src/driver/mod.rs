@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
-use twinlaw_exchange::{Channel, Command, Done, Imported, LinkId, Now, Synced, WorkList};
+use twinlaw_exchange::{Channel, Command, Done, Ends, Imported, LinkId, Now, Synced, WorkList};
 use twinlaw_history::{Enrolment, PhotoId, Role, WriterId};
 use twinlaw_store::Spool;
 use workers::Workers;
@@ -241,8 +241,8 @@ impl Runtime {
     }
 
     /// The other end has shown that it holds the key of `peer`, which has been checked against the fleet.
-    pub fn link_up(&self, link: LinkId, peer: Enrolment, remote_ip: Option<String>) {
-        self.call(move |core| core.exchange().link_up(link, peer, remote_ip));
+    pub fn link_up(&self, link: LinkId, peer: Enrolment, ends: Ends) {
+        self.call(move |core| core.exchange().link_up(link, peer, ends));
     }
 
     /// `permit` is dropped once the message has been handled, so the network can bound what is waiting.

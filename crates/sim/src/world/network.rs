@@ -45,6 +45,8 @@ pub(super) struct Network {
     /// One way, for the pairs whose distance is not left to chance. The lower node comes first.
     distances_ms: BTreeMap<(NodeId, NodeId), u64>,
     sites: BTreeMap<NodeId, Site>,
+    /// From and to, for the lines that are slower than the rest.
+    bytes_per_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// Who listens at each address that is not a node's name.
     listeners: BTreeMap<String, NodeId>,
     bytes_sent: u64,
@@ -125,6 +127,11 @@ impl World {
         self.network.distances_ms.insert((a.min(b), a.max(b)), one_way_ms);
     }
 
+    /// Fixes what each channel from one node to another carries.
+    pub fn set_rate(&mut self, from: NodeId, to: NodeId, bytes_per_ms: u64) {
+        self.network.bytes_per_ms.insert((from, to), bytes_per_ms);
+    }
+
     /// Puts nodes at a site. [`World::set_distance`] overrides this, and the delays of a node at no site are drawn.
     pub fn place(&mut self, nodes: &[NodeId], site: Site) {
         self.network.sites.extend(nodes.iter().map(|node| (*node, site)));
@@ -202,7 +209,7 @@ impl World {
 
     fn link_up(&mut self, socket: Socket, peer: NodeId) {
         let peer = self.identity(peer).enrolment().clone();
-        self.input(socket.0, move |core| core.exchange().link_up(socket.1, peer, None));
+        self.input(socket.0, move |core| core.exchange().link_up(socket.1, peer, Default::default()));
     }
 
     pub(super) fn carry_out(&mut self, process: Process, command: Command) {
@@ -229,12 +236,14 @@ impl World {
         let Some(to) = self.network.open.get(&from).map(|inbox| inbox.peer) else { return };
         *self.network.bytes_between.entry((from.0.node, to.0.node)).or_default() += message.len() as u64;
         let earliest_ms = self.now_ms + self.delay_ms(from.0.node, to.0.node);
+        let bytes_per_ms =
+            *self.network.bytes_per_ms.get(&(from.0.node, to.0.node)).unwrap_or(&self.timing.bytes_per_ms);
         let restarted = !self.is_alive(to.0) && self.is_running(to.0.node);
         match self.network.open.get_mut(&to) {
             Some(Inbox { end: None, channels, .. }) => {
                 let queue = &mut channels[usize::from(channel == Channel::Bulk)];
                 let free_ms = queue.back().map_or(0, |(due_ms, _)| *due_ms).max(earliest_ms);
-                let due_ms = free_ms + message.len() as u64 / self.timing.bytes_per_ms;
+                let due_ms = free_ms + message.len() as u64 / bytes_per_ms;
                 queue.push_back((due_ms, message));
                 self.schedule(due_ms - self.now_ms, super::Event::Network(Event::Arrival(to)));
             }

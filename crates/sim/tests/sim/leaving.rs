@@ -7,7 +7,7 @@ use twinlaw_runtime::Contents;
 use twinlaw_sim::{NodeId, World};
 
 /// Returns the plants that still count.
-fn retire(world: &mut World, plant: NodeId, names: &[&str]) -> BTreeSet<String> {
+pub fn retire(world: &mut World, plant: NodeId, names: &[&str]) -> BTreeSet<String> {
     let names = Vec::from_iter(names.iter().map(|name| (*name).to_owned()));
     let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
     world.wait(pending).unwrap()

@@ -1,4 +1,4 @@
-//! Links between two plants that can only dial out, through a plant that both can reach: their *broker*.
+//! Links to a plant that can only dial out, from one that it cannot dial, through a plant that both can reach: their *broker*.
 //!
 //! Such a plant leaves a few spare sockets at its broker. Another asks the broker for it by its address, and the broker joins their
 //! two sockets. The plants then shake hands as on any socket, so the broker can neither read nor forge what they say, and
@@ -60,6 +60,8 @@ async fn send(context: &Context, to: &str, errand: Errand, address: &str) -> io:
     if peer.role() != Role::Plant {
         return Err(io::Error::other("only a plant can be a broker"));
     }
+    let own = context.outpost.own_address_on(&stream.get_ref().0.socket).filter(|_| errand == Errand::Offer);
+    let address = own.as_deref().unwrap_or(address);
     let len = u16::try_from(address.len()).map_err(io::Error::other)?;
     stream.get_ref().0.socket.set_nodelay(true)?;
     stream.write_all(&[&[errand as u8][..], &[0; 16], &len.to_be_bytes(), address.as_bytes()].concat()).await?;

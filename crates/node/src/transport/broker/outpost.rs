@@ -1,12 +1,15 @@
 //! The side of a plant that may be unable to take connections: leaving sockets at brokers, and calling others through them.
 //!
 //! It does nothing until one of its dials has failed. A broker then keeps its sockets only if it cannot dial it either. So
-//! plants that can be reached never use a broker, not even in a split.
+//! two plants that their brokers can reach never use one, not even in a split.
 
 use super::{DECLINED, Errand, JOINED, KEPT, KEPT_AGAIN_TIME, SPARE_SOCKETS, send};
 use crate::transport::handshake::{self, Connected};
-use crate::transport::{Context, in_time};
+use crate::transport::{Context, in_time, own_address};
+use foldhash::HashMap;
 use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -14,7 +17,7 @@ use std::time::Duration;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const BROKERS_MAX: usize = 3;
 /// How long a dial has before brokers are tried too, and between such tries.
@@ -23,6 +26,13 @@ const DIRECT_TIME: Duration = Duration::from_secs(1);
 /// asked only after another dial has failed, which may be the first sign that the network has changed.
 const UNREACHED_TIME: Duration = Duration::from_secs(1);
 const DECLINED_TIME: Duration = Duration::from_secs(10);
+/// How long a call has before the next broker is called too. One that has died gives no error.
+const STAGGER_TIME: Duration = Duration::from_millis(250);
+/// A plant that can be dialled is mostly dialled by those that cannot. So it calls for an address only once that has
+/// failed for this long, and as seldom after that.
+const DIALLED_TIME: Duration = Duration::from_secs(4);
+/// An address that has not failed for this long starts afresh.
+const FORGOTTEN_TIME: Duration = Duration::from_secs(3);
 
 struct Broker {
     address: String,
@@ -35,16 +45,19 @@ pub(in crate::transport) struct Outpost {
     own_address: String,
     brokers: Vec<Broker>,
     dial_failed: Notify,
+    /// The addresses that are failing, each with when it last did, and when every broker may be called for it.
+    failing: Mutex<HashMap<String, (Instant, Instant)>>,
 }
 
 impl Outpost {
     pub fn new(own_address: String, peers: &[String]) -> Outpost {
         let broker = |address: &String| Broker { address: address.clone(), spares: AtomicUsize::new(0) };
-        Outpost {
-            own_address,
-            brokers: peers.iter().take(BROKERS_MAX).map(broker).collect(),
-            dial_failed: Notify::new(),
-        }
+        Outpost { own_address, brokers: peers.iter().take(BROKERS_MAX).map(broker).collect(), ..Outpost::default() }
+    }
+
+    /// This plant's address, if the other end of the socket could not tell it from where the socket comes from.
+    pub fn own_address_on(&self, socket: &TcpStream) -> Option<String> {
+        own_address::over(socket.local_addr().ok()?.ip(), &self.own_address)
     }
 
     /// Keeps spare sockets at each broker that will have them, until it is dropped.
@@ -104,35 +117,61 @@ impl Outpost {
         }
     }
 
-    /// Dials directly and, if that fails or is slow, through the brokers that keep this plant's sockets. Any error is the direct
-    /// one's.
+    /// Dials directly and, if that fails or is slow, through brokers. Any error is the direct one's.
+    ///
+    /// Neither way waits for the other, and no broker for another. While a call is open the address is dialled again.
     pub async fn dial(&self, context: &Context, address: &str) -> io::Result<Connected> {
-        let while_silent = async {
-            loop {
-                sleep(DIRECT_TIME).await;
-                if let Some(connected) = self.through_brokers(context, address).await {
-                    break connected;
+        let (mut direct, mut calls) = (Box::pin(handshake::dial(context, address)), FuturesUnordered::new());
+        let (mut error, mut calling) = (None, Vec::new());
+        let mut round = std::pin::pin!(sleep(DIRECT_TIME));
+        loop {
+            tokio::select! {
+                dialled = &mut direct, if error.is_none() => match dialled {
+                    Ok(connected) => return Ok(connected),
+                    Err(failure) => error = Some(failure),
+                },
+                Some((index, called)) = calls.next() => match called {
+                    Ok(connected) => return Ok(connected),
+                    Err(_) => {
+                        calling.retain(|other| *other != index);
+                        match error.take_if(|_| calling.is_empty()) {
+                            Some(error) => return Err(error),
+                            None => continue,
+                        }
+                    }
+                },
+                () = &mut round => {
+                    round.set(sleep(DIRECT_TIME));
+                    if error.take().is_some() {
+                        direct = Box::pin(handshake::dial(context, address));
+                        continue;
+                    }
                 }
             }
-        };
-        let error = tokio::select! {
-            direct = handshake::dial(context, address) => match direct {
-                Ok(connected) => return Ok(connected),
-                Err(error) => error,
-            },
-            connected = while_silent => return Ok(connected),
-        };
-        self.through_brokers(context, address).await.ok_or(error)
-    }
-
-    async fn through_brokers(&self, context: &Context, address: &str) -> Option<Connected> {
-        self.dial_failed.notify_waiters();
-        for broker in self.brokers.iter().filter(|broker| broker.spares.load(Relaxed) > 0) {
-            if let Ok(connected) = call(context, broker, address).await {
-                return Some(connected);
+            let idle = Vec::from_iter(self.brokers_for(address).into_iter().filter(|index| !calling.contains(index)));
+            for (turn, index) in (0..).zip(idle) {
+                calling.push(index);
+                calls.push(async move {
+                    sleep(turn * STAGGER_TIME).await;
+                    (index, call(context, &self.brokers[index], address).await)
+                });
+            }
+            if let Some(error) = error.take_if(|_| calling.is_empty()) {
+                return Err(error);
             }
         }
-        None
+    }
+
+    /// Which brokers to call for an address that has just failed, or is silent.
+    fn brokers_for(&self, address: &str) -> Vec<usize> {
+        self.dial_failed.notify_waiters();
+        let (now, mut failing) = (Instant::now(), self.failing.lock());
+        failing.retain(|_, (failed, _)| now < *failed + FORGOTTEN_TIME);
+        let (failed, due) = failing.entry(address.to_owned()).or_insert((now, now + DIALLED_TIME));
+        let is_due = now >= *due;
+        (*failed, *due) = (now, if is_due { now + DIALLED_TIME } else { *due });
+        let is_called = |broker: &Broker| broker.spares.load(Relaxed) > 0 || (is_due && broker.address != address);
+        (0..self.brokers.len()).filter(|index| is_called(&self.brokers[*index])).collect()
     }
 }
 

@@ -8,6 +8,8 @@ use twinlaw_history::WriterId;
 
 /// A link that breaks is often back at once, so its plant stays in reach this long.
 const RELINK_MS: u64 = 500;
+/// The same for a link through a broker. It may be the broker that has died, and another takes many round trips.
+const BROKERED_RELINK_MS: u64 = 3_000;
 
 /// Another plant, as it was when it was last seen.
 #[derive(Debug, Clone, Copy)]
@@ -25,7 +27,8 @@ pub(super) struct Neighbour {
     /// `--keeper` allows it.
     pub may_keep: bool,
     greeted_ms: u64,
-    seen_ms: u64,
+    /// Until when it stays in reach if its link ends.
+    stays_ms: u64,
 }
 
 #[derive(Default)]
@@ -53,7 +56,7 @@ impl Reach {
             let (id, name) = (link.enrolment.id(), link.enrolment.name());
             let PlantLink { start, round_trip_ms, responsive, ready, busy, greeted_ms, .. } = link;
             let (vouches, may_keep) = (link.standing.vouches, may_keep(name));
-            let (can_write, seen_ms) = (true, now_ms);
+            let (can_write, stays_ms) = (true, now_ms + if link.is_brokered { BROKERED_RELINK_MS } else { RELINK_MS });
             self.starts.insert(
                 (id, start),
                 Neighbour {
@@ -67,7 +70,7 @@ impl Reach {
                     can_write,
                     may_keep,
                     greeted_ms,
-                    seen_ms,
+                    stays_ms,
                 },
             );
             names.insert(name);
@@ -81,7 +84,7 @@ impl Reach {
                 changed.insert(old.id);
                 self.failed.remove(&start);
             }
-            if now_ms < old.seen_ms + RELINK_MS && !linked.contains(&old.id) {
+            if now_ms < old.stays_ms && !linked.contains(&old.id) {
                 self.starts.insert(start, Neighbour { responsive: false, ..old });
             }
         }

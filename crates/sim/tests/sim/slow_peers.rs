@@ -1,0 +1,84 @@
+//! A plant behind a slow line holds up no other. All times are virtual.
+
+use crate::keepers::{hold, is_ready};
+use serde_json::json;
+use twinlaw_sim::{NodeId, Site, World};
+
+/// 20 kB a second.
+const SLOW: u64 = 20;
+
+/// Saves a shift of about 750 kB on a part.
+fn save_shift(world: &mut World, plant: NodeId, part: &str) {
+    let (tablet, mut rng) = (world.add_tablet(part, &[]), fastrand::Rng::with_seed(world.now_ms()));
+    let text = |_| String::from_iter((0..1_000).map(|_| rng.alphanumeric()));
+    let notes = (0..1_000).map(text).map(|text| json!({"kind": "note", "part": part, "text": text}).to_string() + "\n");
+    world.record(tablet, &String::from_iter(notes)).unwrap();
+    world.sync(tablet, plant).unwrap();
+}
+
+/// Five plants, of which the last is cut off and lacks 3 MB of shifts and 300 ticks.
+fn one_behind(seed: u64) -> (World, Vec<NodeId>, NodeId) {
+    let mut world = World::new(seed);
+    world.tuning.lag_ticks = 100;
+    let mut plants = world.add_sites(&[(Site(0), 5)]);
+    world.run_until_quiet();
+    let behind = plants.pop().unwrap();
+    plants.iter().for_each(|plant| world.cut(*plant, behind));
+    world.run_for(10_000);
+    (0..4).for_each(|shift| save_shift(&mut world, plants[1], &format!("S{shift}")));
+    (0..300).for_each(|order| _ = world.order(plants[order % 4], &hold(&format!("P{order}"))).unwrap());
+    world.run_until_quiet();
+    (world, plants, behind)
+}
+
+fn is_held(world: &World, plant: NodeId, part: &str) -> bool {
+    world.read(plant, part).is_ok_and(|reading| reading["status"] == "held")
+}
+
+#[test]
+fn a_backlog_that_a_slow_peer_began_to_send_comes_from_a_quick_one() {
+    for (seed, restarts, slow) in [(1, false, 1), (2, true, 1), (3, false, 2), (4, true, 2)] {
+        let (mut world, plants, behind) = one_behind(seed);
+        if restarts {
+            world.restart(behind);
+        }
+        for plant in &plants[..slow] {
+            world.set_rate(*plant, behind, SLOW);
+            world.heal_between(*plant, behind);
+        }
+        world.run_for(5_000);
+        world.heal();
+        world.order(plants[3], &hold("Q")).unwrap();
+        let has_all = |world: &World| is_ready(world, behind) && is_held(world, behind, "Q");
+        assert!(world.run_until(15_000, |world| has_all(world) && world.read(behind, "S3").is_ok()), "seed {seed}");
+        for part in (0..20).map(|order| format!("R{order}")) {
+            world.order(plants[3], &hold(&part)).unwrap();
+            assert!(world.run_until(3_000, |world| is_held(world, behind, &part)), "seed {seed}, {part}");
+            world.run_for(2_000);
+        }
+    }
+}
+
+#[test]
+fn a_shift_that_is_routed_over_a_slow_line_comes_from_a_quick_peer() {
+    for slow in 0..4 {
+        let mut world = World::new(1);
+        let plants = world.add_sites(&[(Site(0), 5)]);
+        world.run_until_quiet();
+        world.set_rate(plants[slow], plants[4], SLOW);
+        save_shift(&mut world, plants[0], "S");
+        assert!(world.run_until(10_000, |world| world.read(plants[4], "S").is_ok()), "plant {slow} is slow");
+    }
+}
+
+#[test]
+fn a_plant_whose_every_line_is_slow_does_not_fetch_its_backlog_from_each_peer() {
+    let (mut world, plants, behind) = one_behind(1);
+    let received = |world: &World| plants.iter().map(|it| world.bytes_sent_between(*it, behind)).sum::<u64>();
+    let (before, backlog) = (received(&world), world.replica(plants[0]).store().snapshot().position().0);
+    plants.iter().for_each(|plant| world.set_rate(*plant, behind, SLOW));
+    world.heal();
+    assert!(world.run_until(300_000, |world| is_held(world, behind, "P299") && world.read(behind, "S3").is_ok()));
+    let received = received(&world) - before;
+    assert!(received < 3 * backlog, "{received} bytes were sent for a log of {backlog}");
+}
