@@ -79,6 +79,12 @@ def serve(node: Node) -> str | None:
     return None if process.poll() is None else log.read_text().splitlines()[-1]
 
 
+def lose_sector(file: Path, offset: int) -> None:
+    with open(file, "r+b") as disk:
+        disk.seek(offset // 512 * 512)
+        disk.write(bytes(min(512, file.stat().st_size - disk.tell())))
+
+
 def upgrade(plants: list[Node]) -> None:
     stop(*plants)
     start_all(plants, plants)

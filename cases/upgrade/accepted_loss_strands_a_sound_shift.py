@@ -38,9 +38,7 @@ def scenario(fleet: twin.Fleet, earlier: Release) -> Iterator[str]:
         tablet.record([twin.measure("Q", "C1", "10.00")])
         tablet.call("POST", "send", b"{}")
         stop(tablet)
-        with open(min(tablet.data.glob("store/log.v1.*")), "r+b") as log:
-            log.seek(fetched // 1024 * 512)
-            log.write(bytes(512))
+        _upgrade.lose_sector(min(tablet.data.glob("store/log.v1.*")), fetched // 2)
         tablet.start()
     stop(plant, tablet)
     plant.start()
