@@ -6,4 +6,4 @@ Names were compared as substrings, and the sample, the inspector and new failure
 
 Whole names are now compared, with the sample, inspector and time. A file of another name that adds a failure is new. `another_file_is_not_taken_for_one_that_is_recorded` shows it.
 
-A renamed file from which 0.1.0 dropped a failure now counts twice, with that failure.
+A renamed file from which 0.1.0 dropped a failure then counted twice, until [a later fix](upgrade-reload-misjudged.md).

@@ -6,10 +6,11 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
+use crate::free_text::Text;
 use crate::report::{or_ignore, quoted};
 use crate::table::{self, Field};
 use crate::words::{self, Verdict, listed};
-use crate::{callout, number, remarks, trouble};
+use crate::{callout, number, phrases, remarks, trouble};
 
 /// Unless its label is understood, text with one of these words may bear on the results.
 const BEARING: &str = "tol tolerance tolerances limit limits unit units inch inches mm µm um microns thou metric \
@@ -18,23 +19,35 @@ const BEARING: &str = "tol tolerance tolerances limit limits unit units inch inc
 const NUMBERED: &str = "gauge gauges gage gages instrument equipment tool cmm part piece pn date";
 const DENIALS: &str = "no not non never bad false nicht nein";
 
-/// As in `gauge G-7`, `gage no. 12` and `measured with G-7`, but not `pin gauge 0.25`.
+/// As in `gauge G-7`, `gage 12`, `used G-7`, `G-7 gauge` and `Bore (G-7)`, but not `pin gauge 0.25`.
 static GAUGE_CODE: LazyLock<Regex> = LazyLock::new(|| {
     let kind =
-        r"\b(?:gauges?|gages?|mic|micrometer|call?ipers?|instrument|indicator|tester|equipment|prüfmittel|messmittel)";
+        r"(?:gauges?|gages?|mic|micrometer|call?ipers?|instrument|indicator|tester|equipment|prüfmittel|messmittel)";
     let verb =
-        r"(?:measured|checked|inspected|gauged|gaged|tested|verified)\s+(?:with|using|on\s+cmm)(?:\s+\p{L}+){0,2}?";
-    let code = r"[a-z]+(?:[-_][a-z]+)*[-_]?[0-9][a-z0-9-]*|[0-9]{3,}[a-z0-9-]*";
-    let numbered = r"\s*(?:#|(?:id|no|nr|sn|s/n)\b)[\s.:=#]*([0-9]+)";
-    let gap = r#"[\s:=#("'-]*(?:(?:id|no|nr|sn|s/n|used|is|was)\b[\s.:=]*)?"#;
+        r"(?:(?:measured|checked|inspected|gauged|gaged|tested|verified)\s+(?:with|using|on|by)(?:\s+\p{L}+){0,2}?)";
+    let lettered = r"[a-z]+(?:[-_][a-z]+)*[-_]?[0-9][a-z0-9-]*";
+    let code = format!(r"{lettered}|(?-i:[A-Z]{{1,3}}) [0-9]+|[0-9]{{3,}}[a-z0-9-]*");
+    let gap = r#"[\s:=#("'-]*(?:(?:id|no|nr|sn|s/n|used|is|was)\b[\s.:=#]*)?"#;
     let end = r#"(?:$|[;)/"']|\s+(?<after>[\p{L}]*)|[.,](?:$|\s))"#;
-    Regex::new(&format!(r"(?i)(?:{kind}|{verb})\b(?:{gap}({code})|{numbered}){end}")).expect("the pattern is fixed")
+    let forms = [
+        format!(r"\b(?:{kind}|{verb})\b{gap}({code})"),
+        format!(r"\b{kind}\b{gap}([0-9]+)"),
+        format!(r"\b(?:used|using|w/)\s*({lettered})"),
+        r"\bwith\s+([a-z]+-[0-9][a-z0-9-]*)".to_owned(),
+        format!(r"\b({lettered})\s+{kind}"),
+        r"(?:\(|\bon\s+)((?:g-|(?:ga|gg|mic|cmm)-?)[0-9][a-z0-9-]*)".to_owned(),
+    ];
+    Regex::new(&format!("(?i)(?:{}){end}", forms.join("|"))).expect("the pattern is fixed")
 });
 /// A thread, a fit or a length, as in `plug gauge M8-6H`.
 static SIZE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^(?:M[0-9]{1,2}(?:x[0-9]+)?(?:-[0-9][GHgh])?|[Hh][0-9]{1,2}|[0-9-]+mm)$")
         .expect("the pattern is fixed")
 });
+
+pub(crate) fn is_a_size(code: &str) -> bool {
+    SIZE.is_match(code)
+}
 
 /// Refuses a text that names a gauge which is not among `gauges`, since its recall would miss the part.
 /// `name` is what `--ignore` calls it.
@@ -43,10 +56,10 @@ pub(crate) fn check_gauge_in(name: &str, text: &str, gauges: &[&str]) -> Result<
         return Ok(());
     }
     let codes = GAUGE_CODE.captures_iter(text).filter_map(|found| {
-        let code = found.get(1).or(found.get(2))?.as_str();
+        let code = found.iter().skip(1).flatten().next()?.as_str();
         let unit = found.name("after").map(|after| after.as_str()).filter(|&after| after != "in").and_then(words::unit);
         let is_of_a_method = words::split(&found[0]).iter().any(|word| listed("program routine procedure plan", word));
-        (unit.is_none() && !is_of_a_method && !SIZE.is_match(code)).then_some(code)
+        (unit.is_none() && !is_of_a_method && !is_a_size(code)).then_some(code)
     });
     match { codes }.find(|code| !gauges.iter().any(|gauge| words::has_name(gauge, code))) {
         Some(code) => {
@@ -73,9 +86,11 @@ pub(crate) fn check_general_remark(text: &str) -> Result<(), String> {
     Ok(())
 }
 
-/// Unlike `F`, `no go` or `rework`, such a text is never the name of a zone, a check or an operation.
+/// Unlike `F`, `no go` or `rework`, such a text is never the name of a zone, a check or an operation. `Ng` is a person.
 pub(crate) fn is_a_fail(text: &str) -> bool {
-    words::verdict(text) == Some(Verdict::Fail) && !listed("f nogo rework", &words::split(text).concat())
+    text != "Ng"
+        && words::verdict(text) == Some(Verdict::Fail)
+        && !listed("f nogo rework", &words::split(text).concat())
 }
 
 /// For a field that holds a name, such as a gauge's. `name` is what `--ignore` calls it.
@@ -115,10 +130,35 @@ pub(crate) fn has_a_code(text: &str) -> bool {
     })
 }
 
+/// What the text of a field is, by the label that the shop has given it.
+pub(crate) fn kind_of(label: &str) -> Text {
+    let is_a_name = matches!(table::field_of_label(label), Some(Field::Other | Field::By | Field::Piece));
+    if is_a_name { Text::Name } else { Text::Remark }
+}
+
+/// For text that is about no one part, and so cannot be recorded. `name` is what `--ignore` calls it.
+pub(crate) fn check_unplaced(name: &str, kind: Text, text: &str) -> Result<(), String> {
+    if trouble::is_adverse(text) {
+        return Err(format!("{} tells of trouble, but not of which part; {}", quoted(text), or_ignore(name)));
+    }
+    check_harmless(name, text)?;
+    if kind != Text::Name && !words::is_nothing(text) && !phrases::is_a_title(text) {
+        return Err(format!(
+            "{} is not known to be harmless, and is about no one part; {}",
+            quoted(text),
+            or_ignore(name)
+        ));
+    }
+    Ok(())
+}
+
 /// For a field whose label the shop has chosen, as a QIF attribute's. Its text must be searched as a remark too.
 pub(crate) fn check_own(name: &str, label: &str, text: &str) -> Result<(), String> {
+    let is_unlabelled = label.strip_prefix('K').is_some_and(|key| key.parse::<u16>().is_ok());
     let may_matter = match table::field_of_label(label) {
-        _ if words::is_nothing(text) || trouble::is_adverse(text) => false,
+        _ if words::is_nothing(text) && !text.eq_ignore_ascii_case("none") => false,
+        Some(_) if words::is_nothing(text) => false,
+        _ if trouble::is_adverse(text) => false,
         Some(Field::Other | Field::By | Field::Piece | Field::Remark) => is_a_fail(text),
         Some(field) if table::VERDICTS.contains(&field) => {
             !table::read_verdict(field, text).is_ok_and(|verdict| verdict != Some(Verdict::Fail))
@@ -126,7 +166,14 @@ pub(crate) fn check_own(name: &str, label: &str, text: &str) -> Result<(), Strin
         Some(_) => true,
         None => {
             let is_about_trouble = trouble::is_adverse(label) && words::verdict(text).is_none();
-            text.contains(char::is_numeric) || is_about_trouble || is_a_fail(text) || table::yes_or_no(text).is_some()
+            // Under `Deburred`, `none` is no good news.
+            let is_an_answer = words::verdict(text).is_none() && phrases::is_harmless(text, Default::default());
+            let is_unasked = is_an_answer && !is_unlabelled && !phrases::is_a_title(label);
+            text.contains(char::is_numeric)
+                || is_unasked
+                || is_about_trouble
+                || is_a_fail(text)
+                || table::yes_or_no(text).is_some()
         }
     };
     if may_matter {
@@ -136,9 +183,12 @@ pub(crate) fn check_own(name: &str, label: &str, text: &str) -> Result<(), Strin
     Ok(())
 }
 
-/// For text with no label. A title may have only words and small counts, such as `Final inspection, line 4`. In a
-/// table, the text may also be the name of a characteristic that has no result.
+/// For text with no label. It is a title that is understood, or it tells of trouble and is flagged. In a table, the text
+/// may also be the name of a characteristic that has no result.
 pub(crate) fn check_title(text: &str, may_be_a_name: bool) -> Result<(), String> {
+    if phrases::is_a_title(text) && text.contains(char::is_alphabetic) {
+        return Ok(());
+    }
     // Results with another separator, or with none, look like one cell of text.
     let is_decimal = |word: &&str| word.contains(['.', ',']) && number::parse(&word.replace(',', ".")).is_some();
     let decimals =
@@ -158,11 +208,11 @@ pub(crate) fn check_title(text: &str, may_be_a_name: bool) -> Result<(), String>
         && text.contains(char::is_alphabetic)
         && !has(DENIALS)
         && !is_a_fail(text)
-        && table::yes_or_no(text).is_none();
+        && trouble::is_adverse(text);
     let is_mute = !text.contains(char::is_alphanumeric);
     let may_bear = text.contains('±') || has(BEARING) || has(NUMBERED) && text.contains(char::is_numeric);
     if !words::is_keyed_trouble(text) && (may_bear || !(is_title || is_mute || may_be_a_name)) {
-        let fix = "write it as a label and a value, such as Serial:, Gauge:, Date: or Unit:";
+        let fix = "write it as a label and a value, such as Serial:, Gauge:, Date:, Unit: or Note:";
         return Err(format!("{} may bear on the results; {fix}; {}", quoted(text), or_ignore(text)));
     }
     Ok(())

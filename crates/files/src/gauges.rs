@@ -1,7 +1,7 @@
 //! The gauges that a text names. A recall finds only a gauge's exact name.
 
 use crate::report::quoted;
-use crate::{GaugeList, Options, words};
+use crate::{GaugeList, Options, asides, phrases, words};
 
 /// The most gauges that one value may rest on.
 pub(crate) const GAUGES_MAX: usize = 32;
@@ -37,9 +37,24 @@ fn as_list(text: &str) -> Vec<&str> {
         };
         let codes = tokens.iter().enumerate().filter(is_code);
         let is_list = codes.count() > 1 || tokens.iter().all(|token| has_digit(token));
-        if is_list { tokens.into_iter().filter(|token| has_digit(token)).collect() } else { vec![piece] }
+        if is_list && !phrases::is_a_thread(piece) {
+            tokens.into_iter().filter(|token| has_digit(token)).collect()
+        } else {
+            vec![piece]
+        }
     });
     names.collect()
+}
+
+/// The `G-7` of `Mic G-7`. A recall may name either.
+fn code_in(name: &str) -> Option<&str> {
+    let tokens = Vec::from_iter(name.split([' ', '\t', ',', ':', '#', '(', ')']).filter(|token| !token.is_empty()));
+    let is_code = |&(at, token): &(usize, &&str)| {
+        let is_a_number = token.len() >= 3 && token.chars().all(|c| c.is_ascii_digit());
+        let is_a_measure = asides::is_a_size(token) || tokens.get(at + 1).is_some_and(|it| words::unit(it).is_some());
+        (is_a_number || token.starts_with(char::is_alphabetic) && has_digit(token)) && !is_a_measure
+    };
+    tokens.iter().enumerate().find(is_code).map(|it| *it.1).filter(|_| !phrases::is_a_thread(name))
 }
 
 /// Each gauge that the texts name, once.
@@ -57,7 +72,8 @@ pub(crate) fn all<'a>(texts: &[&'a str], options: &Options) -> Result<Vec<&'a st
                     let fix = "give --gauge-list one or --gauge-list several";
                     return Err(format!("{} may be one gauge or several; {fix}", quoted(piece)));
                 }
-                _ => vec![piece],
+                (_, Some(GaugeList::One)) => vec![piece],
+                _ => [piece].into_iter().chain(code_in(piece)).collect(),
             };
             for name in names {
                 if gauges.contains(&name) {

@@ -9,16 +9,20 @@ mod dfq;
 mod earlier;
 mod fits;
 mod form3;
+mod free_text;
 mod gauges;
 mod json_lines;
 mod key;
 mod number;
 mod options;
 mod parts;
+mod phrases;
 mod plan;
 mod qif;
+mod reload;
 mod remarks;
 mod report;
+mod rework;
 mod sheet;
 mod table;
 mod text;
@@ -26,14 +30,15 @@ mod time;
 mod trouble;
 mod words;
 
-pub use earlier::Comparison;
 pub use form3::{Assembly, form3};
 pub use options::{
     BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
 };
 pub use plan::{Characteristic, Plan};
+pub use reload::Comparison;
 pub use report::Error;
 use report::Warnings;
+pub use rework::Stale;
 use text::Format;
 pub use time::Loading;
 

@@ -7,6 +7,7 @@ use crate::{Error, Options, words};
 
 const SERIAL: &str = "{serial}";
 const NUMBER: &str = "{number}";
+const SERIAL_MARKS: &str = "sn s n ser serial no";
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Part {
@@ -43,7 +44,8 @@ fn before_serial<'a>(name: &'a str, serial: &str) -> Option<&'a str> {
 /// The `PN-4821-` of `PN-4821-SN-7`.
 fn before_serial_mark(name: &str) -> Option<&str> {
     let stem = &name[..name.to_ascii_lowercase().rfind("sn")?];
-    (stem.contains(char::is_numeric) && !stem.ends_with(char::is_alphabetic)).then_some(stem)
+    let is_a_mark = !name[stem.len() + 2..].starts_with(char::is_alphabetic) && !stem.ends_with(char::is_alphabetic);
+    (is_a_mark && stem.contains(char::is_alphanumeric)).then_some(stem)
 }
 
 /// Whether the number stands in the name, and not within a longer one.
@@ -55,20 +57,25 @@ fn holds_number(name: &str, number: &str) -> bool {
 
 /// Whether the name has a part number, and not this one. `PN-4821/7` has `4821`, and `4821-12/7` has not.
 pub(crate) fn has_other_number(name: &str, serial: Option<&str>, number: &str) -> bool {
+    let is_only = |text: &str, list| words::split(text).iter().all(|word| words::listed(list, word));
     let stem = match (serial.and_then(|serial| before_serial(name, serial)), name.rsplit_once('/')) {
-        (Some(stem), _) if stem.contains(|c: char| c == '/' || c.is_numeric()) => stem,
+        (Some(stem), _) if !is_only(stem, SERIAL_MARKS) => stem,
         (None, Some(_)) => name,
-        (None, None) if number.contains(char::is_numeric) => match before_serial_mark(name) {
+        (None, None) => match before_serial_mark(name) {
             Some(stem) => stem,
-            None => return name.to_lowercase().starts_with("pn") && !holds_number(name, number),
+            None => {
+                return number.contains(char::is_numeric)
+                    && name.to_lowercase().starts_with("pn")
+                    && !holds_number(name, number);
+            }
         },
         _ => return false,
     };
-    let is_only = |text: &str, list| words::split(text).iter().all(|word| words::listed(list, word));
-    !stem.match_indices(number).any(|(at, _)| {
+    let (stem, number) = (stem.to_lowercase(), number.to_lowercase());
+    !stem.match_indices(&number).any(|(at, _)| {
         let before = stem[..at].rsplit('/').next().unwrap_or_default();
         let after = stem[at + number.len()..].split('/').next().unwrap_or_default();
-        is_only(before, "pn p n part no") && is_only(after, "sn s n ser serial no")
+        is_only(before, "pn p n part no") && is_only(after, SERIAL_MARKS)
     })
 }
 
@@ -130,8 +137,9 @@ impl Parts {
             if given.is_none() && serial.is_none() {
                 warnings.at(line, format_args!("no serial number, so the part is {shown}"));
             }
-            // A model's number may be only a title, such as `Wing rib`, which no pattern is expected to repeat.
-            let is_compared = |number: &&str| number.contains(char::is_numeric) || !pattern.contains(SERIAL);
+            // A model's number may be only a title, such as `Wing rib`, which a pattern with a number need not repeat.
+            let is_numbered = pattern.contains(SERIAL) && pattern.contains(char::is_numeric);
+            let is_compared = |number: &&str| number.contains(char::is_numeric) || !is_numbered;
             if let Some(number) = part.number.as_deref().filter(is_compared)
                 && !options.rename
                 && !pattern.contains(NUMBER)

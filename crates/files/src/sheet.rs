@@ -6,19 +6,18 @@ use serde::Serialize;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 
 use crate::key::{Content, Keyed};
-use crate::number::{self, Decimal, Limits, as_text};
+use crate::number::{Decimal, Limits, as_text};
 use crate::parts::Parts;
 use crate::report::{Warnings, quoted};
 use crate::time::{Times, When};
-use crate::words::{self, Verdict};
-use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, remarks, time, trouble};
+use crate::words::Verdict;
+use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, time};
 
 /// The codes of the flags that a file can give rise to.
 pub(crate) const PART_FAILED: &str = "part-failed";
 pub(crate) const UNREADABLE_VALUE: &str = "unreadable-value";
 pub(crate) const UNCLEAR_STATUS: &str = "unclear-status";
 pub(crate) const NOT_MEASURED: &str = "not-measured";
-const ADVERSE_REMARK: &str = "adverse-remark";
 
 /// Where a result stands in the file, and what the file says it is about.
 #[derive(Default, Clone, Copy)]
@@ -109,10 +108,16 @@ impl Row {
 }
 
 pub(crate) struct Sheet<'a> {
-    options: &'a Options,
+    pub options: &'a Options,
     pub warnings: &'a mut Warnings,
     pub times: Times,
     rows: Vec<(Row, Option<When>)>,
+    /// The notes of remarks.
+    notes: Vec<(Row, Option<When>)>,
+    /// The line, part and text of each remark about a whole part that names a gauge.
+    pub naming_gauges: Vec<(usize, usize, String)>,
+    /// The gauges that all of each part's values rest on.
+    common_gauges: HashMap<usize, Vec<String>>,
     /// The rows as the [key](crate::key) has them.
     keyed: Vec<Keyed>,
     is_keying: bool,
@@ -131,7 +136,24 @@ impl<'a> Sheet<'a> {
     pub fn new(options: &'a Options, warnings: &'a mut Warnings) -> Self {
         let (rows, keyed, latest, parts, repeats, measured, blanks) = Default::default();
         let (times, is_keying, size_bytes) = (Times::in_order(options.date_order), true, 0);
-        Self { options, warnings, times, rows, keyed, is_keying, latest, parts, repeats, measured, blanks, size_bytes }
+        let (notes, naming_gauges, common_gauges) = Default::default();
+        Self {
+            options,
+            warnings,
+            times,
+            notes,
+            naming_gauges,
+            common_gauges,
+            rows,
+            keyed,
+            is_keying,
+            latest,
+            parts,
+            repeats,
+            measured,
+            blanks,
+            size_bytes,
+        }
     }
 
     /// Adds patches that the [key](crate::key) may not cover.
@@ -180,6 +202,8 @@ impl<'a> Sheet<'a> {
         if gauges.len() > 1 {
             check_names(origin.line, [joined([measure.sample, Some(&format!("gauge {}", gauges.len()))]).as_deref()])?;
         }
+        let common = self.common_gauges.entry(part).or_insert_with(|| gauges.iter().map(|&it| it.to_owned()).collect());
+        common.retain(|gauge| gauges.contains(&&**gauge));
         self.latest = [self.latest[1], self.rows.len()];
         let (limits, unit) = measure.keyed_limits.unwrap_or((measure.limits, measure.unit));
         let keyed = Measure { limits, unit, ..measure }.for_each_of(measure.keyed_gauges);
@@ -201,79 +225,11 @@ impl<'a> Sheet<'a> {
         self.measure(origin, Some(text), measure).map(drop)
     }
 
-    /// Flags free text about a whole part that tells of trouble or gives a value. `gauges` are those that it may name.
-    pub fn remark(&mut self, origin: Origin, gauges: &[&str], text: &str) -> Result<(), Error> {
-        self.check_gauge_in(origin, text, gauges)?;
-        self.flag_remark(origin, None, text, remarks::any_value(text).is_some())
-    }
-
-    /// As [`Sheet::remark`], for text about one result. It may also give another value than the one that is recorded.
-    pub fn remark_on(&mut self, origin: Origin, result: Measure, text: &str) -> Result<(), Error> {
-        self.check_gauge_in(origin, text, result.gauges)?;
-        match remarks::other_value(text, result).filter(|_| !result.fails()) {
-            Some(value) => {
-                let text = format!("the file remarks {}, and {value} is not recorded", quoted(text));
-                self.flag(origin, ADVERSE_REMARK, Some(result.characteristic), &text)
-            }
-            None => self.flag_remark(origin, Some(result.characteristic), text, false),
-        }
-    }
-
-    fn flag_remark(&mut self, origin: Origin, about: Option<&str>, text: &str, has_value: bool) -> Result<(), Error> {
-        if !has_value && !trouble::is_adverse(text) {
-            return Ok(());
-        }
-        let flagged = format!("the file remarks {}", quoted(text));
-        self.keyed_if(words::is_keyed_trouble(text), |sheet| sheet.flag(origin, ADVERSE_REMARK, about, &flagged))
-    }
-
-    fn check_gauge_in(&self, origin: Origin, text: &str, gauges: &[&str]) -> Result<(), Error> {
-        let checked = asides::check_gauge_in(text, text, gauges);
-        checked.or_else(|cause| if self.options.ignores(text) { Ok(()) } else { Err(Error::at(origin.line, cause)) })
-    }
-
-    /// Flags a result that its own description contradicts. One that fails is a finding already.
-    pub fn described<'t>(
-        &mut self,
-        origin: Origin,
-        result: Measure,
-        descriptions: impl IntoIterator<Item = &'t str>,
-    ) -> Result<(), Error> {
-        let descriptions = Vec::from_iter(descriptions);
-        for text in descriptions.iter().chain([&result.characteristic]) {
-            self.check_gauge_in(origin, text, result.gauges)?;
-        }
-        // In `Missing teeth`, 0, the description names what was counted.
-        let is_none = |value: Decimal| value.scale() == 0 && number::sign(value).is_eq();
-        if result.fails() || result.value.is_some_and(is_none) {
-            return Ok(());
-        }
-        let is_condemning = |text: &&&str| {
-            trouble::is_condemning_description(text) && !remarks::reports_trouble(text) && !asides::is_a_fail(text)
-        };
-        if let Some(text) = descriptions.iter().find(is_condemning) {
-            let text = format!("the file describes it as {}", quoted(text));
-            self.keyed_if(false, |sheet| sheet.flag(origin, ADVERSE_REMARK, Some(result.characteristic), &text))?;
-        }
-        let amount = result.value.filter(|&value| result.limits.is_open() && number::sign(value).is_ne());
-        // In `Bore`, `no burrs`, 10.02, the value is of the bore. A bare whole number is a count.
-        let is_count = amount.is_some_and(|amount| amount.scale() == 0 && result.unit.is_none());
-        let mut denial = amount.map(|_| result.characteristic).filter(|name| remarks::demands_none(name));
-        for text in descriptions {
-            if remarks::reports_trouble(text) {
-                let text = format!("the file describes it as {}", quoted(text));
-                return self.flag(origin, ADVERSE_REMARK, Some(result.characteristic), &text);
-            }
-            if asides::is_a_fail(text) {
-                let cause =
-                    format!("{} may be a verdict; give --column verdict=HEADING, or --ignore its field", quoted(text));
-                return Err(Error::at(origin.line, cause));
-            }
-            denial = denial.or((is_count && remarks::demands_none(text)).then_some(text));
-        }
-        let Some((denial, amount)) = denial.zip(amount) else { return Ok(()) };
-        let text = format!("the file requires {}, but its value is {amount}", quoted(denial));
-        self.flag(origin, UNCLEAR_STATUS, Some(result.characteristic), &text)
+    /// Adds a note of a remark, after all other patches. The [key](crate::key) does not cover it.
+    pub fn note_remark(&mut self, origin: Origin, text: &str) -> Result<(), Error> {
+        self.keyed_if(false, |sheet| sheet.note(origin, text))?;
+        self.notes.extend(self.rows.pop());
+        Ok(())
     }
 
     /// A plan notices a characteristic with no result. It cannot notice that one of several results is missing.
@@ -316,7 +272,12 @@ impl<'a> Sheet<'a> {
         }
     }
 
-    fn part_index(&mut self, origin: Origin) -> Result<usize, Error> {
+    /// The gauges that all of the part's values so far rest on.
+    pub fn gauges_of(&self, part: usize) -> Vec<&str> {
+        self.common_gauges.get(&part).into_iter().flatten().map(String::as_str).collect()
+    }
+
+    pub fn part_index(&mut self, origin: Origin) -> Result<usize, Error> {
         check_names(origin.line, [origin.serial, origin.number, origin.by])?;
         Ok(self.parts.index(origin.line, origin.serial, origin.number))
     }
@@ -347,6 +308,12 @@ impl<'a> Sheet<'a> {
     /// Writes the patches, and returns them with what their key covers.
     pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content), Error> {
         self.settle_blanks();
+        for (line, part, text) in &self.naming_gauges {
+            asides::check_gauge_in(text, text, &self.gauges_of(*part)).map_err(|cause| Error::at(*line, cause))?;
+        }
+        if !self.rows.is_empty() {
+            self.rows.append(&mut self.notes);
+        }
         let has_repeats = self.repeats.values().any(|&count| count > 1);
         let parts: Vec<String> = self.parts.names(has_repeats, self.options, self.warnings)?.iter().map(json).collect();
         let times = self.times.settle(self.options)?;

@@ -20,7 +20,7 @@ const LOCAL_FORMATS: [&str; 4] = ["%d.%m.%Y/%H:%M:%S", "%d.%m.%Y %H:%M:%S", "%d.
 
 static CLOCK: LazyLock<Regex> = LazyLock::new(|| {
     let clock = r"(?:^|[\sT/,_-])(?<h>[0-9]{1,2}):(?<m>[0-9]{1,2})(?::(?<s>[0-9]{1,2})(?:[.,](?<part>[0-9]{1,9}))?)?";
-    let zone = r"(?<utc>z|utc|gmt)?\s*(?:(?<zh>[+-][0-9]{2}):?(?<zm>[0-9]{2})?)?";
+    let zone = r"(?<utc>z|utc|gmt|[cwe]es?t|mes?z|[emp][sd]t|cdt|jst)?\s*(?:(?<zh>[+-][0-9]{2}):?(?<zm>[0-9]{2})?)?";
     Regex::new(&format!(r"(?i){clock}\s*(?:(?<half>[ap])\.?m\.?)?\s*{zone}(?:\s|$)")).expect("the pattern is fixed")
 });
 /// `20260302`, or `20260302T070509`.
@@ -28,6 +28,10 @@ static PACKED: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r"^((?:19|20)[0-9]{2})([0-9]{2})([0-9]{2})(?:[T _-]?([0-9]{2})([0-9]{2})([0-9]{2})?(Z?))?$";
     Regex::new(pattern).expect("the pattern is fixed")
 });
+
+/// `02MAR2026`.
+static JOINED: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^([0-9]{1,4})([A-Za-z]{3})([0-9]{2,4})$").expect("the pattern is fixed"));
 
 /// The RFC 3339 form of a whole time, if the text or `offset` gives its offset.
 pub(crate) fn rfc3339(text: &str, offset: Option<UtcOffset>) -> Option<String> {
@@ -78,11 +82,37 @@ impl Written {
         let found = CLOCK.captures(text);
         let clock = found.as_ref().map_or(Some(None), |found| clock(found).map(Some))?;
         let rest = CLOCK.replace(text, " ");
+        let rest = JOINED.replace(rest.trim(), "$1 $2 $3");
         let rest = rest.trim();
         let days =
             if rest.is_empty() { Vec::new() } else { Some(days(rest, given)?).filter(|days| !days.is_empty())? };
-        Some(Self { days, clock, has_dots: rest.contains('.') })
+        Some(Self {
+            days,
+            clock,
+            has_dots: rest.trim_start_matches(|c: char| !c.is_numeric()).contains('.') && !rest.contains(['/', '-']),
+        })
     }
+}
+
+/// Names that mean two zones, as `CST`, `BST` and `IST` do, are not read.
+fn hours_ahead(zone: &str) -> i8 {
+    match &*zone.to_lowercase() {
+        "jst" => 9,
+        "eest" => 3,
+        "cest" | "mesz" | "eet" => 2,
+        "cet" | "mez" | "west" => 1,
+        "edt" => -4,
+        "est" | "cdt" => -5,
+        "mdt" => -6,
+        "mst" | "pdt" => -7,
+        "pst" => -8,
+        _ => 0,
+    }
+}
+
+/// The text without its time of day, unless that is all of it.
+pub(crate) fn day_of(text: &str) -> Option<String> {
+    crate::text::filled(&CLOCK.replace(text, " ")).map(str::to_owned)
 }
 
 fn clock(found: &Captures) -> Option<(Time, Option<Offset>)> {
@@ -97,7 +127,7 @@ fn clock(found: &Captures) -> Option<(Time, Option<Offset>)> {
             let seconds = i32::from(number("zh")?.abs()) * 3600 + i32::from(number("zm")?) * 60;
             Some(Offset::from_seconds(if hours.as_str().starts_with('-') { -seconds } else { seconds }).ok()?)
         }
-        None => found.name("utc").map(|_| Offset::UTC),
+        None => found.name("utc").map(|zone| jiff::tz::offset(hours_ahead(zone.as_str()))),
     };
     Some((Time::new(hour, number("m")?, number("s")?, nanoseconds).ok()?, offset))
 }
@@ -323,7 +353,7 @@ mod tests {
             ("46353", "count of days"),
             ("46353.4375", "count of days"),
             ("night shift", "--ignore \"Date\""),
-            ("2026-03-02 07:05 EST", "--ignore \"Date\""),
+            ("2026-03-02 07:05 CST", "--ignore \"Date\""),
             ("2026-02-30", "--ignore \"Date\""),
             ("03/04/2026", "--date-order"),
             ("25-12-26", "--date-order"),

@@ -12,6 +12,7 @@ pub mod recalls;
 pub mod recording;
 pub mod retiring;
 pub mod root;
+mod saving;
 pub mod serve;
 mod short_ids;
 pub mod status;

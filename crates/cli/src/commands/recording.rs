@@ -1,19 +1,17 @@
 //! Patches and plans, from files.
 
+use super::saving::{Saved, Saving};
 use super::{Format, read_input};
-use crate::client::{Client, Problem};
+use crate::client::Client;
 use crate::output::{self, counted, items, words};
 use crate::progress;
-use anyhow::{Context, Result, anyhow, bail};
-use serde_json::json;
-use std::io::{BufRead, BufReader};
+use anyhow::{Context, Result, anyhow};
+use serde_json::{Value, json};
 use std::path::PathBuf;
 use twinlaw_files::{
-    Beside, BlankGauge, BlankTolerance, Column, Comparison, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options,
-    UtcOffset,
+    Beside, BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
 };
 use twinlaw_laws::{State, Warning};
-use ureq::http::Method;
 
 /// A file, and what it may leave open about its own layout.
 #[derive(clap::Args)]
@@ -86,7 +84,7 @@ pub struct Record {
     /// Check the patches and print them as JSON Lines, and record nothing
     #[arg(long)]
     dry_run: bool,
-    /// Record the file even if it has been recorded before
+    /// Record the whole file, even if its values may have been recorded before
     #[arg(long)]
     again: bool,
     #[command(flatten)]
@@ -107,11 +105,7 @@ impl Record {
         let of_part =
             Options { part, loading, rename, same_piece, date_order, gauge_list, blank_gauge, ..Options::default() };
         let mut patches = self.source.convert(of_part, twinlaw_files::patches)?;
-        // Only a file is the same when it comes twice. Two equal JSON lines from a script are two events.
-        let once = !self.again && (patches.is_converted || !is_piped);
-        if !is_piped {
-            patches.mark_undated();
-        }
+        patches.mark_undated();
         output::warn(&patches.warnings);
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
         patches.json_lines = super::short_ids::in_patches(connect, std::mem::take(&mut patches.json_lines))?;
@@ -131,63 +125,27 @@ impl Record {
             return output::exact(&patches.json_lines);
         };
         let node = Client::connect(&data)?;
-        let save = |key: Option<&str>, json_lines: &str| {
-            let request = node.request(Method::POST, "/v1/patches").header("Content-Type", "application/jsonl");
-            node.run(key.into_iter().fold(request, |request, key| request.header("Idempotency-Key", key)), json_lines)
+        // Only a file is the same when it comes twice. Two equal JSON lines from a script are two events.
+        let is_keyed = patches.is_converted || !is_piped;
+        let saving = Saving { node, patches };
+        let save = || if self.again { saving.again() } else { saving.once(is_keyed) };
+        let Saved { answer, remark } = match progress::of_step("saving", save) {
+            Ok(saved) => saved,
+            Err(error) => return self.format.print_answer(Err(error), |_| Vec::new()).map(drop),
         };
-        let is_reused =
-            |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &Problem| it.code == "key-reused");
-        // An empty body saves no patch, and is refused if its key was ever used for any.
-        let try_key = |key: &String| save(Some(key), "")?.text().map(drop);
-        let mut compared = Comparison::default();
-        let save_once = || {
-            if once {
-                let writer = words(&node.get("/v1/status")?.json()?["writer"]);
-                compared = patches.compare(&writer, |part| trail(&node, part))?;
-                patches.former_keys.iter().try_for_each(try_key)?;
-                if let Some(source) = &compared.earlier {
-                    match try_key(&patches.key) {
-                        Ok(()) => bail!(
-                            "these values seem to be already recorded, from {source}, by an earlier release or from a \
-                             file that has been edited since; nothing changed, and --again records them once more"
-                        ),
-                        Err(error) if is_reused(&error) => {}
-                        Err(error) => return Err(error),
-                    }
-                }
-            }
-            save(once.then_some(&patches.key), &patches.json_lines)
+        let lines = |answer: &Value| match answer["repeated"].as_bool() {
+            Some(true) => vec![ALREADY_RECORDED.into()],
+            _ => vec![format!("saved {}", counted(items(&answer["ids"]).len() as u64, "patch", "patches"))],
         };
-        let answer = match progress::of_step("saving", save_once) {
-            // This is the same file, but another release or other options may have read it in another way.
-            Err(error) if is_reused(&error) => {
-                if let Some(source) = compared.missing {
-                    bail!(
-                        "this file is already recorded, but its part does not have {source} as it is read now; nothing \
-                         changed; --dry-run shows what is read, and --again records it beside what is there"
-                    );
-                }
-                output::warn(compared.redated.map(|source| format!("{source} is recorded with another time")));
-                let nothing_new = json!({ "ids": [], "warnings": [], "repeated": true });
-                return self.format.print(&nothing_new, |_| vec![ALREADY_RECORDED.into()]);
-            }
-            answer => self.format.print_answer(answer, |answer| match answer["repeated"].as_bool() {
-                Some(true) => vec![ALREADY_RECORDED.into()],
-                _ => vec![format!("saved {}", counted(items(&answer["ids"]).len() as u64, "patch", "patches"))],
-            })?,
-        };
-        output::warn(items(&answer["warnings"]).iter().map(|warning| patches.locate(words(warning))));
+        if let Some(answer) = answer {
+            let answer = self.format.print_answer(Ok(answer), lines)?;
+            output::warn(items(&answer["warnings"]).iter().map(|warning| saving.patches.locate(words(warning))));
+        } else {
+            self.format.print(&json!({ "ids": [], "warnings": [], "repeated": true }), lines)?;
+        }
+        output::warn(remark?);
         Ok(())
     }
-}
-
-/// The lines of a part's trail. A part with no history has none.
-fn trail(node: &Client, part: &str) -> Result<impl Iterator<Item = Result<String>> + use<>> {
-    let answer = match node.post_json("/v1/trail", &json!({ "part": part })) {
-        Err(error) if error.downcast_ref().is_some_and(|problem: &Problem| problem.code == "no-such-part") => None,
-        answer => Some(answer.context("cannot tell whether the file is recorded already; --again records it anyway")?),
-    };
-    Ok(answer.into_iter().flat_map(|answer| BufReader::new(answer.reader()).lines()).map(|line| Ok(line?)))
 }
 
 /// Print an order that gives parts the inspection plan in a CSV or QIF file

@@ -62,6 +62,7 @@ fn a_file_of_json_lines_with_no_dates_does_not_follow_a_recalls_end() {
     site.write("old.jsonl", format!("{value}\n{with_null}\n"));
     let recorded = site.run("record --data bay old.jsonl");
     assert!(recorded.stderr.contains("this value has no date"), "{recorded:?}");
+    site.run_with_input("record --data bay -", &site.read("old.jsonl")).ok();
     tablet.sync(&plant).json();
     assert_eq!(release(&plant, "first", "P"), "missing-measurement");
 

@@ -26,6 +26,7 @@ mod paging;
 mod parts;
 mod recalls;
 mod relaying;
+mod reloading;
 mod resuming;
 mod roaming;
 mod short_ids;

@@ -219,7 +219,13 @@ impl<'a> File<'a> {
                 return Err(misplaced());
             }
             self.round_keys.push(key);
-            self.round.values().for_each(|&value| _ = self.values[value].give(key, field.text));
+            for &value in self.round.values() {
+                let value = &mut self.values[value];
+                // Of two remarks, events or gauges, neither may be lost.
+                if !value.give(key, field.text) && matches!(key, TEXT | EVENT | GAUGE) && field.text != "0" {
+                    return Err(format!("the value on line {} already has another K{key:04}", value.line));
+                }
+            }
             return Ok(());
         }
         if !self.parts.contains_key(&index) {

@@ -13,12 +13,13 @@ use fields::{Field, File, Value};
 use keys::*;
 use tracing::{Trace, Tracing};
 
+use crate::free_text::Text;
 use crate::number::{self, Decimal};
 use crate::report::{or_ignore, quoted};
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::text::filled;
 use crate::words::{self, Verdict};
-use crate::{Error, Options, asides, callout, trouble};
+use crate::{Error, Options, asides, callout, phrases, trouble};
 
 /// DFQ has no thousands separators, so a comma is a decimal mark.
 fn decimal(text: &str) -> Option<Decimal> {
@@ -59,19 +60,21 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let names = [NAME[0], SHORT_NAME].into_iter().filter_map(|key| file.text(key, value.characteristic));
         callout::check_names(result, names, options).map_err(|cause| Error::at(value.line, cause))?;
         sheet.described(origin, result, file.text(NAME[1], value.characteristic))?;
-        if let Some(text) = value.get(TEXT) {
-            sheet.remark_on(origin, result, text)?;
+        if let Some(text) = value.get(TEXT).filter(|&text| text != "0") {
+            sheet.remark_on(origin, result, Text::Remark, text)?;
         }
-        let remarks = CHARACTERISTIC_REMARKS.into_iter().filter_map(|key| file.field(key, value.characteristic));
-        for remark in remarks.filter(|remark| remarked.insert((value.characteristic, serial, remark.line))) {
-            let add = |sheet: &mut Sheet| sheet.remark_on(Origin { line: remark.line, ..origin }, result, remark.text);
+        let remarks = CHARACTERISTIC_REMARKS.into_iter().filter_map(|key| remark(&file, key, value.characteristic));
+        for (kind, remark) in remarks.filter(|(_, remark)| remarked.insert((value.characteristic, serial, remark.line)))
+        {
+            let add =
+                |sheet: &mut Sheet| sheet.remark_on(Origin { line: remark.line, ..origin }, result, kind, remark.text);
             sheet.keyed_if(words::is_keyed_trouble(remark.text), add)?;
         }
         if pieces.insert((part, serial)) {
-            for (place, remark) in (0..).zip(PART_REMARKS).filter_map(|(at, key)| Some((at, file.field(key, part)?))) {
-                let add = |sheet: &mut Sheet| {
-                    sheet.remark(Origin { line: remark.line, ..origin }, &trace.gauges, remark.text)
-                };
+            for (place, (kind, remark)) in
+                (0..).zip(PART_REMARKS).filter_map(|(at, key)| Some((at, remark(&file, key, part)?)))
+            {
+                let add = |sheet: &mut Sheet| sheet.remark(Origin { line: remark.line, ..origin }, kind, remark.text);
                 sheet.keyed_if(place < KEYED_PART_REMARKS, add)?;
             }
         }
@@ -79,7 +82,13 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     check_remarks(&file)
 }
 
-/// Refuses a field of the shop's own that is more than a remark, and a remark of trouble that no value has taken up.
+/// A remark or a field of the shop's own, with what its label makes of it. Programs write 0 for none.
+fn remark<'a>(file: &File<'a>, key: u16, index: usize) -> Option<(Text, Field<'a>)> {
+    let label = keys::label_of(key).and_then(|label| file.text(label, index));
+    Some((label.map_or(Text::Remark, asides::kind_of), file.field(key, index).filter(|field| field.text != "0")?))
+}
+
+/// Refuses a field of the shop's own that is more than a remark, and a remark that no value has taken up.
 fn check_remarks(file: &File) -> Result<(), Error> {
     let values = file.values.iter().filter(|value| !is_filler(value));
     let measured: HashSet<_> = values.map(|value| value.characteristic).collect();
@@ -94,13 +103,18 @@ fn check_remarks(file: &File) -> Result<(), Error> {
             let cause = format!("{name} remarks {}, but there is no value to show of which piece", quoted(text));
             return Err(Error::at(line, format_args!("{cause}; {}", or_ignore(&name))));
         }
+        if let Some((kind, _)) = remark(file, key, index).filter(|_| !is_taken_up) {
+            asides::check_unplaced(&name, kind, text).map_err(|cause| Error::at(line, cause))?;
+        }
         if let Some(label) = keys::label_of(key).filter(|_| text != "0" || file.text(key - 2, index).is_some()) {
             let label = file.text(label, index).unwrap_or(&name);
             asides::check_own(&name, label, text).map_err(|cause| Error::at(line, cause))?;
         }
     }
     for value in file.values.iter().filter(|value| is_filler(value)) {
-        if let Some(text) = value.get(TEXT).filter(|text| trouble::is_adverse(text)) {
+        if let Some(text) =
+            value.get(TEXT).filter(|&text| text != "0" && !phrases::is_harmless(text, Measure::default()))
+        {
             let cause = format!("a value that is marked as empty has the remark {}", quoted(text));
             return Err(Error::at(value.line, format_args!("{cause}; {}", or_ignore(&keys::name(TEXT)))));
         }

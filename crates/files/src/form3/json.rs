@@ -79,6 +79,7 @@ pub(super) struct Entry {
     pub upper: Option<String>,
     pub gauge: Option<String>,
     pub verdict: Option<String>,
+    pub unit: Option<String>,
     kind: String,
     sample: Option<String>,
     target: Option<String>,
@@ -94,6 +95,9 @@ struct Step {
     id: String,
     kind: String,
     verdict: Option<String>,
+    gauge: Option<String>,
+    #[serde(default)]
+    measurements: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -140,6 +144,36 @@ impl Trail {
         target.unwrap_or(finding).characteristic.as_deref()
     }
 
+    /// A characteristic's measurements that count, each with its corrected value. Where the trail alone does not show
+    /// which those are, there are more than the reading has.
+    pub fn counting(&self, name: &str, summary: &Summary) -> Vec<(&Entry, Option<&str>)> {
+        let own = || self.by_characteristic.get(name).into_iter().flatten().map(|&at| (at, &self.entries[at]));
+        let mut values = BTreeMap::new();
+        for (at, entry) in own() {
+            let target = entry.target.as_ref().and_then(|id| self.indexes.get(id));
+            match (target, &entry.value, &entry.verdict) {
+                (None, value, _) if entry.kind == "measure" => _ = values.insert(at, value.as_deref()),
+                (Some(target), None, None) => _ = values.remove(target),
+                (Some(target), Some(value), _) => _ = values.entry(*target).and_modify(|it| *it = Some(value)),
+                _ => {}
+            }
+        }
+        if values.len() as u64 > summary.count {
+            let accepted = self.entries.iter().filter(|it| it.verdict.as_deref() == Some("accepted"));
+            let orders: HashSet<_> = accepted.map(|receipt| &receipt.order).collect();
+            let submissions = self.entries.iter().enumerate().filter(|(_, it)| orders.contains(&it.order));
+            let steps = submissions.flat_map(|(at, it)| it.steps.iter().map(move |step| (at, step)));
+            for (voided_at, void) in steps.filter(|(_, step)| step.kind == "void") {
+                values.retain(|&at, _| {
+                    let Entry { id, gauge, .. } = &self.entries[at];
+                    let is_by_its_gauge = at < voided_at && gauge.is_some() && *gauge == void.gauge;
+                    *id == summary.id || !is_by_its_gauge && !void.measurements.contains(id)
+                });
+            }
+        }
+        values.into_iter().map(|(at, value)| (&self.entries[at], value)).collect()
+    }
+
     /// A characteristic's least and greatest value, without those of a sample up to its finding in `reworked`.
     ///
     /// `None` where the trail alone does not show which values count: if any is voided or corrected.
@@ -147,6 +181,7 @@ impl Trail {
         &self,
         summary: &Summary,
         reworked: &[&Entry],
+        findings: &[&str],
         reading: &Reading,
     ) -> Option<[Option<String>; 2]> {
         let name = reworked.first()?.characteristic.as_ref().filter(|name| !reading.voided.contains_key(*name))?;
@@ -160,7 +195,9 @@ impl Trail {
             let cut = cuts.entry(&finding.sample).or_default();
             *cut = self.indexes[&finding.id].max(*cut);
         }
-        let current = own.iter().filter(|(index, entry)| cuts.get(&entry.sample).is_none_or(|cut| index > cut));
+        // An offline tablet's failure may stand before a rework that was never meant for it.
+        let stands = |entry: &Entry| findings.contains(&&*entry.id) && reworked.iter().all(|it| it.id != entry.id);
+        let current = own.iter().filter(|(index, it)| stands(it) || cuts.get(&it.sample).is_none_or(|cut| index > cut));
         let values =
             current.filter_map(|(_, entry)| entry.value.as_ref().and_then(|text| Some((number::parse(text)?, text))));
         let extremes = [values.clone().min_by(|a, b| a.0.compare(b.0)), values.max_by(|a, b| a.0.compare(b.0))];

@@ -5,12 +5,13 @@
 mod cell;
 mod json;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use csv::{QuoteStyle, Terminator, WriterBuilder};
-use json::{Reading, Requirement, Summary, Trail};
+use json::{Entry, Reading, Requirement, Summary, Trail};
 
-use crate::{Error, number};
+use crate::Error;
+use crate::number::{self, Decimal};
 
 /// Fields 5 to 12 of the form, then what the table is of.
 const HEADINGS: [&str; 12] = [
@@ -105,25 +106,37 @@ fn cells(
     states: &HashMap<&str, Vec<&str>>,
 ) -> Result<[String; 8], Error> {
     let last = row.summary.map(|summary| trail.entry(&summary.id)).transpose()?;
+    let counting = name.zip(row.summary).map(|(name, summary)| trail.counting(name, summary)).unwrap_or_default();
+    let by_unit = by_unit(&counting);
     let mut comments = Vec::new();
     let requirement = match &row.requirements[..] {
         [] => {
             comments.push(if name.is_some() { "not in the plan" } else { "the part as a whole" }.to_owned());
-            last.map(|last| limits(&last.lower, &last.upper)).unwrap_or_default()
+            let unit = last.and_then(|last| last.unit.clone()).filter(|_| by_unit.is_some());
+            let own = last.map(|last| limits(&last.lower, &last.upper)).filter(|own| !own.is_empty());
+            own.map(|own| joined([Some(own), unit], " ")).unwrap_or_default()
         }
         [(_, only)] => words(only),
         all => joined(all.iter().map(|(revision, line)| Some(format!("revision {revision}: {}", words(line)))), "; "),
     };
     if let Some(summary) = row.summary {
         let planned = row.requirements.first().and_then(|(_, line)| line.unit.as_ref());
-        comments.extend(
-            summary.unit.iter().filter(|&unit| Some(unit) != planned).map(|unit| format!("measured in {unit}")),
-        );
+        let unit = summary.unit.iter().filter(|&unit| Some(unit) != planned && by_unit.is_none());
+        comments.extend(unit.map(|unit| format!("measured in {unit}")));
+        if counting.len() as u64 > summary.count
+            && (by_unit.is_some() || counting.iter().any(|it| it.0.gauge.is_some()))
+        {
+            comments.push("the results or the tooling may include measurements that do not count".to_owned());
+        }
+        let is_shared =
+            |last: &Entry| counting.iter().all(|it| (&it.0.lower, &it.0.upper) == (&last.lower, &last.upper));
+        let whose = if last.is_some_and(is_shared) { "its" } else { "the last one's" };
         let own = last.filter(|_| !row.requirements.is_empty()).map(|last| limits(&last.lower, &last.upper));
         let is_planned =
             |own: &String| row.requirements.iter().all(|(_, line)| limits(&line.lower, &line.upper) == *own);
-        comments
-            .extend(own.filter(|own| !own.is_empty() && !is_planned(own)).map(|own| format!("its own limits: {own}")));
+        comments.extend(
+            own.filter(|own| !own.is_empty() && !is_planned(own)).map(|own| format!("{whose} own limits: {own}")),
+        );
         if summary.count > 1 {
             let latest = summary.value.as_ref().or(summary.verdict.as_ref()).map_or("", String::as_str);
             comments.push(format!("{} measurements, the last {latest}", summary.count));
@@ -148,18 +161,40 @@ fn cells(
         let what = finding.code.as_ref().or(finding.value.as_ref()).map_or("fail", String::as_str);
         comments.push(format!("finding {place} ({what}): {}", states[id].join(", ")));
     }
+    let mut gauges = HashSet::new();
     Ok([
         cell::text(name.unwrap_or_default()),
         String::new(),
         String::new(),
         cell::text(&requirement),
-        row.summary
-            .map(|summary| results(summary, has_failed, trail.since_rework(summary, &reworked, reading)))
+        by_unit
+            .or_else(|| {
+                row.summary.map(|it| results(it, has_failed, trail.since_rework(it, &reworked, &row.findings, reading)))
+            })
             .unwrap_or_default(),
-        cell::text(last.and_then(|last| last.gauge.as_deref()).unwrap_or_default()),
+        cell::text(&joined(counting.iter().map(|it| it.0.gauge.as_ref().filter(|&gauge| gauges.insert(gauge))), "; ")),
         cell::text(&numbers.join("; ")),
         cell::text(&comments.join("; ")),
     ])
+}
+
+/// The values in each unit, if they are in several. The least and the greatest of them all would mean nothing.
+fn by_unit(counting: &[(&Entry, Option<&str>)]) -> Option<String> {
+    let mut units: Vec<(Option<&str>, [(Decimal, &str); 2])> = Vec::new();
+    for (entry, text) in counting {
+        let Some(value) = text.and_then(|text| Some((number::parse(text)?, text))) else { continue };
+        match units.iter_mut().find(|it| it.0 == entry.unit.as_deref()) {
+            Some((_, [min, _])) if number::less(value.0, min.0) => *min = value,
+            Some((_, [_, max])) if number::less(max.0, value.0) => *max = value,
+            Some(_) => {}
+            None => units.push((entry.unit.as_deref(), [value; 2])),
+        }
+    }
+    let each = units.iter().map(|(unit, [(_, min), (_, max)])| {
+        let unit = unit.unwrap_or("(no unit)");
+        Some(if min == max { format!("{min} {unit}") } else { format!("min {min}, max {max} {unit}") })
+    });
+    (units.len() > 1).then(|| cell::text(&joined(each, "; ")))
 }
 
 /// What stands against a row although it is no finding.

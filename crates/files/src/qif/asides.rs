@@ -2,6 +2,7 @@
 
 use super::document::Element;
 use super::schema;
+use crate::free_text::Text;
 use crate::report::{or_ignore, quoted};
 use crate::{Error, Options, asides, trouble, words};
 
@@ -66,6 +67,24 @@ pub(super) fn check(root: Element, options: &Options) -> Result<(), Error> {
             harmless(element, options).map_err(|cause| element.error(cause))?;
         }
     }
+    let sections = others.into_iter().chain(["Results", "ManufacturingProcessTraceabilities"]);
+    for element in
+        sections.filter(|tag| !options.ignores(tag)).flat_map(|tag| root.at(tag)).flat_map(Element::descendants)
+    {
+        let (tag, parent) = (element.tag(), element.parent().map_or("", Element::tag));
+        // The readers of measurements take up the others, and a notable event is only one that may happen.
+        let is_read = REMARKED.iter().any(|end| parent.ends_with(end))
+            || parent.ends_with("Event")
+            || parent.ends_with("FeatureItem");
+        if let Some(text) = element.text().filter(|_| tag == "Description" && !is_read && !options.ignores(tag)) {
+            asides::check_name(tag, text).map_err(|cause| element.error(cause))?;
+        }
+    }
+    for element in
+        root.at("Statistics").filter(|it| !options.ignores(it.tag())).into_iter().flat_map(Element::descendants)
+    {
+        study(element).map_err(|cause| element.error(cause))?;
+    }
     Ok(())
 }
 
@@ -108,18 +127,24 @@ fn attribute(element: Element, options: &Options) -> Result<(), String> {
     }
     let owner = element.parent().and_then(Element::parent).map_or("", Element::tag);
     if !REMARKED.iter().any(|end| owner.ends_with(end)) {
-        unread(name, element.attribute("value"))?;
+        element.attribute("value").map_or(Ok(()), |text| asides::check_unplaced(name, asides::kind_of(name), text))?;
     }
     element.attribute("value").map_or(Ok(()), |text| asides::check_own(name, name, text))
 }
 
-/// For free text that is about no one part.
 fn unread(name: &str, text: Option<&str>) -> Result<(), String> {
-    match text {
-        Some(text) if trouble::is_adverse(text) => {
-            Err(format!("{} tells of trouble, but not of which part; {}", quoted(text), or_ignore(name)))
+    text.map_or(Ok(()), |text| asides::check_unplaced(name, Text::Remark, text))
+}
+
+/// A study's verdict, or its count of failures, is about values that the results may not have.
+fn study(element: Element) -> Result<(), String> {
+    let is_a_count =
+        ["NumberFailures", "NumberOutOfTolerance", "NumberOverUpperTolerance", "NumberUnderLowerTolerance"];
+    let count = element.text().or(element.text_at("Value")).filter(|_| is_a_count.contains(&element.tag()));
+    match element.text().filter(|text| trouble::condemns(text)).or(count.filter(|&count| count != "0")) {
+        Some(text) => {
+            Err(format!("{} is {}, which tells of a failure; {}", element.tag(), quoted(text), or_ignore("Statistics")))
         }
-        Some(text) => asides::check_harmless(name, text),
         None => Ok(()),
     }
 }

@@ -72,6 +72,7 @@ impl<'a> Measurement<'a, '_> {
         let texts = required.descriptions.iter().copied().chain([characteristic]);
         callout::check_names(result, texts, self.options).map_err(|cause| element.error(cause))?;
         sheet.described(origin, result, required.descriptions.iter().copied())?;
+        sheet.keyed_if(false, |sheet| sheet.described(origin, result, self.feature_texts()))?;
 
         let overall = OVERALL_VALUES.into_iter().find_map(|tag| element.at(tag));
         if let Some(overall) = overall.filter(|_| !required.is_per_unit) {
@@ -103,7 +104,9 @@ impl<'a> Measurement<'a, '_> {
         if element.at("DatumsOk").is_some_and(Element::is_false) {
             sheet.flag(origin, UNCLEAR_STATUS, Some(characteristic), "its datum features did not pass")?;
         }
-        status::remarks(element).try_for_each(|text| sheet.remark_on(origin, result, text))
+        status::remarks(element, self.options)
+            .into_iter()
+            .try_for_each(|(kind, text)| sheet.remark_on(origin, result, kind, text))
     }
 
     fn status(&self, of: Element, sheet: &mut Sheet) -> Result<Option<Verdict>, Error> {
@@ -131,6 +134,14 @@ impl<'a> Measurement<'a, '_> {
             (false, false) if passes.is_empty() => words::verdict(word),
             _ => Some(Verdict::Fail),
         }
+    }
+
+    /// The names and descriptions of the features that the measurement rests on.
+    fn feature_texts(&self) -> Vec<&'a str> {
+        let measured = self.element.list("FeatureMeasurementIds").filter_map(|id| id.target().ok());
+        let both = measured.flat_map(|it| [Some(it), it.at("FeatureItemId").and_then(|id| id.target().ok())]);
+        let tags = || ["FeatureName", "Description"].into_iter().filter(|tag| !self.options.ignores(tag));
+        both.flatten().flat_map(|feature| tags().filter_map(move |tag| feature.text_at(tag))).collect()
     }
 
     /// Which of its item's features the measurement is of, if it is not of them all.

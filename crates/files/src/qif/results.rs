@@ -11,6 +11,7 @@ use super::requirement::Requirement;
 use super::status::{self, Status};
 use super::tracing::{Inspection, Trace};
 use super::{asides, schema};
+use crate::free_text::Text;
 use crate::report::quoted;
 use crate::sheet::{Origin, PART_FAILED, Sheet, UNCLEAR_STATUS};
 use crate::words::Verdict;
@@ -44,7 +45,7 @@ pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Resul
         reader.part_remarks(component, origin)?;
         if let Some(trace) = component.at("Traceability") {
             schema::TRACEABILITY.check(trace, options)?;
-            let remarks = new_remarks(&mut reader.said, trace, origin);
+            let remarks = new_remarks(&mut reader.said, trace, origin, options);
             reader.sheet.keyed_if(false, |sheet| flag_remarks(remarks, sheet))?;
         }
     }
@@ -135,7 +136,7 @@ impl<'a> Reader<'a, '_, '_> {
     }
 
     fn part_remarks(&mut self, element: Element<'a>, origin: Origin<'a>) -> Result<(), Error> {
-        flag_remarks(new_remarks(&mut self.said, element, origin), self.sheet)
+        flag_remarks(new_remarks(&mut self.said, element, origin, self.options), self.sheet)
     }
 
     /// `previous` is the part and item of the measurement before, if that had a value.
@@ -175,13 +176,18 @@ impl<'a> Reader<'a, '_, '_> {
 struct Remarks<'a> {
     origin: Origin<'a>,
     error: Option<&'a str>,
-    texts: Vec<&'a str>,
+    texts: Vec<(Text, &'a str)>,
 }
 
-fn new_remarks<'a>(said: &mut HashSet<(Piece<'a>, &'a str)>, element: Element<'a>, origin: Origin<'a>) -> Remarks<'a> {
+fn new_remarks<'a>(
+    said: &mut HashSet<(Piece<'a>, &'a str)>,
+    element: Element<'a>,
+    origin: Origin<'a>,
+    options: &Options,
+) -> Remarks<'a> {
     let mut is_news = |text: &&'a str| said.insert(((origin.serial, origin.number), *text));
     let error = element.list("Errors").find_map(Element::text).filter(&mut is_news);
-    let texts = status::remarks(element).filter(is_news).collect();
+    let texts = status::remarks(element, options).into_iter().filter(|it| is_news(&it.1)).collect();
     Remarks { origin: Origin { line: element.line(), ..origin }, error, texts }
 }
 
@@ -189,5 +195,5 @@ fn flag_remarks(Remarks { origin, error, texts }: Remarks, sheet: &mut Sheet) ->
     if let Some(error) = error {
         sheet.flag(origin, UNCLEAR_STATUS, None, &format!("the inspection had the error {}", quoted(error)))?;
     }
-    texts.into_iter().try_for_each(|text| sheet.remark(origin, &[], text))
+    texts.into_iter().try_for_each(|(kind, text)| sheet.remark(origin, kind, text))
 }

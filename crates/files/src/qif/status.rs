@@ -1,7 +1,9 @@
 //! What QIF says of a measurement or a part in words.
 
 use super::document::Element;
+use crate::free_text::Text;
 use crate::words::{self, Verdict};
+use crate::{Options, asides};
 
 pub(super) enum Status<'a> {
     Judged(Verdict),
@@ -21,11 +23,15 @@ impl<'a> Status<'a> {
     }
 }
 
-/// The free text of a measurement, an inspection or a component.
-pub(super) fn remarks<'a>(element: Element<'a>) -> impl Iterator<Item = &'a str> {
-    let attributes = element.list("Attributes").filter_map(|attribute| attribute.attribute("value"));
-    let events = element.list("NotedEvents").filter_map(|event| event.text_at("Description"));
-    attributes
-        .chain(events)
-        .chain(["Description", "AdditionalChanges"].into_iter().filter_map(move |tag| element.text_at(tag)))
+/// The free text of a measurement, an inspection or a component. What the user has said not to matter is only
+/// searched, as a name is.
+pub(super) fn remarks<'a>(element: Element<'a>, options: &Options) -> Vec<(Text, &'a str)> {
+    let kind = |name: &str| {
+        if options.ignores(name) || options.ignores("Attributes") { Text::Name } else { asides::kind_of(name) }
+    };
+    let attribute = |it: Element<'a>| Some((kind(it.attribute("name").unwrap_or(it.tag())), it.attribute("value")?));
+    let events = element.list("NotedEvents").filter_map(|event| event.at("Description"));
+    let own = ["Description", "AdditionalChanges"].into_iter().filter_map(|tag| element.at(tag));
+    let plain = |it: Element<'a>| Some((if options.ignores(it.tag()) { Text::Name } else { Text::Remark }, it.text()?));
+    element.list("Attributes").filter_map(attribute).chain(events.chain(own).filter_map(plain)).collect()
 }

@@ -5,7 +5,7 @@ use crate::gauges::GAUGES_MAX;
 use crate::report::or_ignore;
 use crate::sheet::Sheet;
 use crate::time::{Stated, When};
-use crate::{Error, Options};
+use crate::{Error, Options, words};
 
 const DEVICES: &str = "MeasurementDeviceIds";
 
@@ -129,6 +129,6 @@ impl<'a> Trace<'a> {
             }
         }
         let names = devices.iter().flat_map(|device| [device.text_at("Name"), device.text_at("SerialNumber")]);
-        Ok((names.flatten().collect(), keyed))
+        Ok((names.flatten().filter(|name| !words::is_nothing(name)).collect(), keyed))
     }
 }

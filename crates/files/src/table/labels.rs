@@ -5,11 +5,12 @@ use csv::StringRecord;
 use super::fields::Field::{self, *};
 use super::fields::Heading;
 use super::verdicts;
+use crate::free_text::Text;
 use crate::gauges::GAUGES_MAX;
 use crate::report::{or_ignore, quoted};
 use crate::text::filled;
 use crate::words::{self, Verdict::Fail};
-use crate::{Options, asides};
+use crate::{Options, asides, phrases};
 
 /// The fields that a label can give, in the order in which a heading is tried as each.
 const LABELS: [Field; 12] = [Part, PartNumber, Unit, Gauge, By, At, Verdict, Conforms, Failed, Remark, Piece, Other];
@@ -24,8 +25,9 @@ const HARMLESS: &str = "sep page sheet form form1 form2 form3 file filename sour
 const TITLES: &str = "title inspection inspectionreport";
 /// The values of these name a design, and so may have its codes.
 const DESIGNS: &str = "description name partdescription";
-/// A bare date after one of these is the report's, which may be much later than its values.
-const SIGNED: &str = "signature signedby approvedby reviewedby preparedby createdby generatedby exportedby";
+/// A bare date near a word that starts so may be that of a signature, and much later than the values.
+const SIGNING: &str = "signat signed signoff approv review releas authori prepar creat generat export print checked \
+    verified accepted witness stamp unterschrift freigabe freigegeben";
 /// A label, and also a value of others, as in `Equipment,CMM`.
 const CMM: &str = "cmm";
 const MAX_PIECE_LABELS: usize = 100;
@@ -40,6 +42,8 @@ pub(super) struct Label {
     is_fresh: bool,
     /// It only says again what was in force, as on a second page.
     is_repeat: bool,
+    /// It is a time that does not say of what, such as `Date`.
+    pub is_bare: bool,
 }
 
 /// What the labels so far say of the rows below them.
@@ -56,13 +60,24 @@ pub(super) struct Labels {
     /// A time has been given between rows of results.
     has_time_within: bool,
     pub has_rows: bool,
-    /// The last label was one of [`SIGNED`], or its date.
+    /// Something since the last row of results tells of [`SIGNING`].
     is_signing: bool,
     /// The labels that `--column` names, as they have come.
     named: Vec<String>,
     /// The lines that give the part a fail.
     pub fails: Vec<usize>,
-    pub remarks: Vec<(usize, String)>,
+    pub remarks: Vec<(usize, Text, String)>,
+}
+
+pub(super) fn is_signing(label: &str) -> bool {
+    let (words, whole) = (words::split(label), words::split(label).concat());
+    words.iter().chain([&whole]).any(|word| SIGNING.split(' ').any(|start| word.starts_with(start)))
+}
+
+/// Whether a heading or label gives a time, does not say of what, and is not named by `--column`.
+pub(super) fn is_a_bare_time(heading: &Heading, options: &Options) -> bool {
+    words::listed("date time datetime date/time", &heading.name)
+        && options.columns.iter().all(|column| Heading::of(&column.heading).name != heading.name)
 }
 
 /// The field that a label gives by its exact name.
@@ -153,7 +168,7 @@ impl Labels {
         [Part, PartNumber, Unit, Gauge].into_iter().any(is_waiting)
     }
 
-    /// At the end of a file, the times below its last row, as beside a signature. They are for all of its rows.
+    /// At the end of a file, the times below its last row. They are for all of its rows.
     pub fn closing_times(&self) -> Result<Vec<Label>, String> {
         let closing: Vec<_> = self.all(At).filter(|label| label.is_fresh).cloned().collect();
         match closing.first().filter(|_| self.has_time_within) {
@@ -179,7 +194,7 @@ impl Labels {
         options: &Options,
     ) -> Result<(), String> {
         if let Some(title) = title_with_a_comma(cells, options) {
-            return self.title(line, &title, false);
+            return self.title(line, &title, Text::Title, false);
         }
         let last = (0..cells.len()).rfind(|&at| filled(&cells[at]).is_some());
         let mut cells = cells.iter().enumerate().filter_map(|(at, cell)| Some((at, filled(cell)?))).peekable();
@@ -195,12 +210,15 @@ impl Labels {
                 Some(Gauge) => next.eq_ignore_ascii_case(CMM) && (next_at == at + 1 || Some(next_at) == last),
                 field => field.is_none_or(|field| matches!(field, Conforms | Failed)),
             };
-            let is_an_answer = words::verdict(label).is_some() || verdicts::yes_or_no(label).is_some();
+            self.see(label);
+            let is_an_answer = words::verdict(label).is_some()
+                || verdicts::yes_or_no(label).is_some()
+                || split(cell).is_none() && matches!(field_of(label, options), Some(Conforms | Failed));
             match value.or_else(|| cells.next_if(is_value).map(|next| next.1)) {
                 Some(value) => self.set(line, label, Some(value), options)?,
                 None if options.ignores(label) => {}
                 None if field_of(label, options).is_some() && !is_an_answer => self.set(line, label, None, options)?,
-                None => self.title(line, label, may_be_a_name)?,
+                None => self.title(line, label, Text::Title, may_be_a_name)?,
             }
         }
         Ok(())
@@ -213,10 +231,15 @@ impl Labels {
             self.named.push(heading.name.clone());
         }
         let field = field_of(label, options);
-        let is_of_signing =
-            self.is_signing && !is_given && words::listed("date time datetime date/time", &heading.name);
-        self.is_signing = is_of_signing || words::listed(SIGNED, &heading.name);
-        let Some(value) = value.filter(|value| !words::is_nothing(value)) else {
+        self.see(label);
+        let is_bare = field == Some(At) && is_a_bare_time(&heading, options);
+        // A form has a line, such as `__/__/____`, where nobody has written its date.
+        let is_a_line = |value: &str| field == Some(At) && value.chars().all(|c| "_./-: ".contains(c));
+        let Some(value) = value.filter(|value| !words::is_nothing(value) && !is_a_line(value)) else {
+            if is_bare && self.is_signing {
+                self.values.retain(|other| !other.is_bare);
+                return Ok(());
+            }
             let field = field.filter(|&field| field != By);
             if field.is_some_and(|field| self.all(field).next().is_some() && self.all(field).all(|it| !it.is_fresh)) {
                 self.blank.get_or_insert((line, label.to_owned()));
@@ -226,8 +249,8 @@ impl Labels {
         match field {
             Some(Ignored) => {}
             Some(Other) if options.ignores(value) => {}
-            Some(Other) if words::listed(TITLES, &heading.name) => self.title(line, value, false)?,
-            Some(Other) if words::listed(DESIGNS, &heading.name) => self.title(line, value, true)?,
+            Some(Other) if words::listed(TITLES, &heading.name) => self.title(line, value, Text::Title, false)?,
+            Some(Other) if words::listed(DESIGNS, &heading.name) => self.title(line, value, Text::Name, true)?,
             Some(Other) => heading.check_harmless(label, value)?,
             Some(field @ (Verdict | Conforms | Failed)) => {
                 let verdict = verdicts::read(field, value).map_err(|cause| format!("{cause}; {}", or_ignore(label)))?;
@@ -237,7 +260,7 @@ impl Labels {
                 if !options.ignores(value) {
                     asides::check_general_remark(value)?;
                 }
-                self.remarks.push((line, value.to_owned()));
+                self.remarks.push((line, Text::Remark, value.to_owned()));
             }
             Some(Piece) if self.pieces.len() > MAX_PIECE_LABELS => return Err("there are too many labels".into()),
             Some(Piece) => {
@@ -249,13 +272,21 @@ impl Labels {
                 if matches!(field, Unit | Gauge | By) {
                     asides::check_name(label, value)?;
                 }
-                let label =
-                    Label { field, name: label.to_owned(), value: value.to_owned(), is_fresh: true, is_repeat: false };
+                let label = Label {
+                    field,
+                    name: label.to_owned(),
+                    value: value.to_owned(),
+                    is_fresh: true,
+                    is_repeat: false,
+                    is_bare,
+                };
                 if matches!(field, Gauge | At) && (is_given || heading.is_keyed(field)) {
                     keep_first(&mut self.keyed, &label);
                 }
-                if is_of_signing {
+                if is_bare && self.is_signing {
                     asides::check_name(&label.name, value)?;
+                    // It may as well head the next page, which the date above is then not for.
+                    self.values.retain(|other| !other.is_bare);
                 } else {
                     self.give(label)?;
                 }
@@ -292,9 +323,19 @@ impl Labels {
         Ok(())
     }
 
-    fn title(&mut self, line: usize, text: &str, may_be_a_name: bool) -> Result<(), String> {
+    /// Once a label tells of signing, no bare date between the same two rows is a value's.
+    fn see(&mut self, label: &str) {
+        if is_signing(label) {
+            self.is_signing = true;
+            self.values.retain(|other| !(other.is_bare && other.is_fresh));
+        }
+    }
+
+    fn title(&mut self, line: usize, text: &str, kind: Text, may_be_a_name: bool) -> Result<(), String> {
         asides::check_title(text, may_be_a_name)?;
-        self.remarks.push((line, text.to_owned()));
+        // A characteristic with no result has a name such as `C17` or `Bore 10 ±0.05`.
+        let is_a_name = may_be_a_name && phrases::is_a_callout(text);
+        self.remarks.push((line, if is_a_name { Text::Name } else { kind }, text.to_owned()));
         Ok(())
     }
 }

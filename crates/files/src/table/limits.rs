@@ -12,7 +12,7 @@ use super::rows::Table;
 use crate::callout::{self, Callout, Named};
 use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
-use crate::{BlankTolerance, Error, LowerTolerance, Options, words};
+use crate::{BlankTolerance, Error, LowerTolerance, Options, phrases, words};
 
 /// The fields that are read for limits in words.
 const IN_WORDS: [Field; 3] = [Field::ToleranceText, Field::Requirement, Field::Description];
@@ -107,6 +107,9 @@ impl<'o> Numbers<'o> {
     /// A number that says what is required. Unlike a measured value, an unreadable one refuses the file.
     pub fn number(&self, row: &Row, field: Field) -> Result<Option<Decimal>, Error> {
         let Some(text) = row.stated(field) else { return Ok(None) };
+        if field == Field::Nominal && phrases::is_a_thread(text) {
+            return Ok(None);
+        }
         let digits = if field == Field::Tolerance {
             text.trim_start_matches("+/-").trim_start_matches(['±', ' '])
         } else {

@@ -1,5 +1,6 @@
 //! CSV: one row for each measurement, or for each characteristic of a plan.
 
+mod dates;
 mod extremes;
 mod fields;
 mod headings;
@@ -22,24 +23,21 @@ use rows::Table;
 use sameness::Sameness;
 pub(crate) use verdicts::{FIELDS as VERDICTS, read as read_verdict, yes_or_no};
 
-use crate::gauges::GAUGES_MAX;
 use crate::plan::PartNumbers;
 use crate::report::{Warnings, quoted};
 use crate::sheet::{Measure, Origin, PART_FAILED, Sheet};
-use crate::{Characteristic, Error, Options, asides, parts, remarks, trouble};
+use crate::{Characteristic, Error, Options, asides, parts, phrases, trouble};
 
 pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
     let table = Table::find(text, options, &[Field::Value, Field::Verdict, Field::Conforms])?;
     let (numbers, labels) = Numbers::survey(&table, options)?;
-    let closing_times = labels.closing_times().map_err(Error::new)?;
+    let mut dates = dates::Dates::below(labels.closing_times().map_err(Error::new)?);
     let (mut pieces, mut features) = (Sameness::default(), Sameness::default());
     let (mut parts, mut above) = (BTreeSet::new(), results::Above::default());
-    let (mut has_warned, mut gauges) = (false, BTreeSet::new());
+    let mut has_warned = false;
     table.each_row(|row| {
         let (serial, number) = (row.of_part(Field::Part)?, row.of_part(Field::PartNumber)?);
-        let own: Vec<_> = row.all(Field::At).map(|(at, text)| (row.headings.cells[at].trim(), text)).collect();
-        let labelled = row.labels.all(Field::At).chain(&closing_times).map(|label| (&*label.name, &*label.value));
-        let when = sheet.times.add(row.line, &[&own, &Vec::from_iter(labelled)])?;
+        let when = dates.next(row, options, sheet)?;
         let (by, keyed_time) = (row.or_label(Field::By), row.keyed(Field::At));
         let origin = Origin { line: row.line, serial, number, by, when, keyed_time };
         let (characteristic, feature, sample) = (row.characteristic()?, row.feature(), row.get(Field::Sample));
@@ -66,30 +64,34 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             &[Field::Detail, Field::Description, Field::Requirement, Field::Remark],
             "feature",
         )?;
-        if gauges.len() < GAUGES_MAX {
-            gauges.extend(row.all(Field::Gauge).map(|(_, text)| text.to_owned()));
-        }
         if parts.len() < 2 {
             parts.insert([serial, number].map(|name| name.map(str::to_owned)));
         }
         sheet.keyed_if(row.is_keyed, |sheet| results::record(row, &numbers, origin, named, &mut above, options, sheet))
     })?;
 
-    let gauges = Vec::from_iter(labels.all(Field::Gauge).map(|label| &label.value).chain(&gauges).map(String::as_str));
-    for (line, text) in labels.remarks.iter().filter(|(_, text)| !options.ignores(text)) {
-        asides::check_gauge_in(text, text, &gauges).map_err(|cause| Error::at(*line, cause))?;
-    }
-    let remarks =
-        labels.remarks.iter().filter(|(_, text)| trouble::is_adverse(text) || remarks::any_value(text).is_some());
+    let only = parts.first().filter(|_| parts.len() == 1);
     let fails = labels.fails.iter().take(1).map(|&line| (line, None));
-    for (line, remark) in fails.chain(remarks.map(|(line, text)| (*line, Some(text)))) {
-        let (Some([serial, number]), 1) = (parts.first(), parts.len()) else {
+    for (line, remark) in fails.chain(labels.remarks.iter().map(|(line, kind, text)| (*line, Some((*kind, text))))) {
+        let Some([serial, number]) = only else {
             let fix = "split the file by part, or give --ignore LABEL";
-            return Err(Error::at(line, format_args!("this tells of a failure, but not of which part; {fix}")));
+            match remark.filter(|(_, text)| !trouble::is_adverse(text)) {
+                Some((_, text)) if options.ignores(text) => {}
+                Some((kind, text)) => {
+                    let gauges = &Vec::from_iter(labels.all(Field::Gauge).map(|label| &*label.value));
+                    if !phrases::is_harmless(text, Measure { gauges, ..Measure::default() }) {
+                        asides::check_unplaced(text, kind, text).map_err(|cause| Error::at(line, cause))?;
+                    }
+                }
+                None => {
+                    return Err(Error::at(line, format_args!("this tells of a failure, but not of which part; {fix}")));
+                }
+            }
+            continue;
         };
         let origin = Origin { line, serial: serial.as_deref(), number: number.as_deref(), ..Origin::default() };
         match remark {
-            Some(text) => sheet.remark(origin, &gauges, text)?,
+            Some((kind, text)) => sheet.remark(origin, kind, text)?,
             None => sheet.flag(origin, PART_FAILED, None, "the part failed inspection")?,
         }
     }

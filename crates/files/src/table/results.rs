@@ -9,6 +9,7 @@ use super::extremes;
 use super::fields::Field;
 use super::limits::{Judging, Numbers, Required};
 use super::row::Row;
+use crate::free_text::Text;
 use crate::number::{self, Decimal, Limits};
 use crate::report::quoted;
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
@@ -95,8 +96,7 @@ impl Above {
         }
         let mut texts = Vec::new();
         for (heading, text) in cells {
-            // A first article form lists only the tooling that was made for the part.
-            let is_in_doubt = text.map_or(may_have_one && !heading.ends_with("tooling"), words::is_ditto);
+            let is_in_doubt = text.map_or(may_have_one, words::is_ditto);
             match self.gauges.get(heading).filter(|_| is_in_doubt) {
                 Some(above) => texts.extend(options.blank_gauge(above).map_err(|cause| row.error(cause))?),
                 None => texts.extend(text.filter(|text| !words::is_nothing(text))),
@@ -154,7 +154,11 @@ pub(super) fn record(
         return Err(row.error_in(field, "the value is not between the least and the greatest that were measured"));
     }
 
-    let gauges = above.gauges(row, !values.is_empty() || verdict.is_some() && !is_by_eye(row), options)?;
+    let gauges = above.gauges(
+        row,
+        !values.is_empty() || verdict.is_some() && (options.blank_gauge.is_some() || !is_by_eye(row)),
+        options,
+    )?;
     let keyed_gauges = row.keyed(Field::Gauge).map(gauges::plain_list).unwrap_or_default();
     let keyed_limits = Some((keyed_limits, row.unit([cell.unit, required.keyed.1])?));
     let (gauges, keyed_gauges) = (&gauges[..], &keyed_gauges[..]);
@@ -170,14 +174,18 @@ pub(super) fn record(
     let descriptions = [Field::Description, Field::Requirement, Field::Feature, Field::Detail, Field::Piece];
     let descriptions = descriptions.into_iter().flat_map(|field| row.all(field)).map(|(_, text)| text);
     sheet.described(origin, Measure { value, ..measure }, descriptions)?;
-    row.all(Field::Remark).try_for_each(|(_, text)| sheet.remark_on(origin, Measure { value, ..measure }, text))
+    row.all(Field::Remark)
+        .try_for_each(|(_, text)| sheet.remark_on(origin, Measure { value, ..measure }, Text::Remark, text))
 }
 
-/// Whether the row says that its check takes no gauge.
+/// Whether a whole cell of the row says that its check takes no gauge.
 fn is_by_eye(row: &Row) -> bool {
     let fields = [Field::Characteristic, Field::Description, Field::Requirement, Field::Detail, Field::Other];
-    let mut words = fields.into_iter().flat_map(|field| row.all(field)).flat_map(|(_, text)| words::split(text));
-    words.any(|word| words::listed(BY_EYE, &word))
+    let mut cells = fields.into_iter().flat_map(|field| row.all(field)).map(|(_, text)| words::split(text));
+    cells.any(|mut words| {
+        words.retain(|word| !words::listed("check inspection part", word));
+        !words.is_empty() && words.iter().all(|word| words::listed(BY_EYE, word))
+    })
 }
 
 /// Whether these may be the limits of a geometric tolerance, such as a flatness or a position.

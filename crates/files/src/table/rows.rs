@@ -9,7 +9,7 @@ use super::row::Row;
 use super::sorting::{self, Sort, is_number};
 use crate::report::{or_ignore, quoted};
 use crate::text::{Lines, filled};
-use crate::{Error, Options, words};
+use crate::{Error, Options, phrases, words};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The first header must be within this many rows and bytes of the start.
@@ -154,6 +154,12 @@ impl<'a> Table<'a> {
                         visit(&row)?;
                         (bare_header, may_be_a_name) = (None, true);
                     }
+                    // As a footer's `Page 1/2`, which is no row that was cut short.
+                    Sort::Title
+                        if cells
+                            .iter()
+                            .filter_map(filled)
+                            .all(|it| phrases::is_a_title(it) && !phrases::is_a_callout(it)) => {}
                     Sort::Title => {
                         stray
                             .get_or_insert(shape.err().unwrap_or_else(|| row.error("the row names no characteristic")));

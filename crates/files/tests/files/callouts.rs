@@ -153,5 +153,5 @@ fn limits_in_a_name_a_negative_zone_and_trouble_in_other_words_stop_the_part() {
     }
     let dfq = "K0100 1\nK1201 CMM\nK1802 @\nK2001/1 A\nK2111/1 2\nK2401/1 probe\nK0001/1 1.5\n";
     assert_twins("a.dfq", dfq, "gesperrt", "frei");
-    assert_eq!(fields(&convert("a.dfq", dfq, &for_part("P")), "gauge"), ["CMM", "probe"]);
+    assert_eq!(fields(&convert("a.dfq", dfq.replace("K1802 @\n", ""), &for_part("P")), "gauge"), ["CMM", "probe"]);
 }

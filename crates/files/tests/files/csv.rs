@@ -26,7 +26,7 @@ fn a_row_becomes_a_patch_that_names_its_line() {
     );
     assert_eq!((patches.count, patches.warnings.len()), (2, 0));
     let spaced = "Report\r\n\r\nchar,value,note\r\n\r\nA,1,\"two\r\nlines\"\r\n,,\r\nB,2,";
-    assert_eq!(read(spaced, "source"), ["a.csv:5", "a.csv:8"]);
+    assert_eq!(read(spaced, "source"), ["a.csv:5", "a.csv:5", "a.csv:8"]);
 }
 
 #[test]

@@ -15,7 +15,7 @@ fn a_damaged_file_gives_patches_that_a_node_takes_or_an_error() {
                 let end = text.ceil_char_boundary(start + random.usize(..3));
                 text.replace_range(start..end, random.choice(pieces).unwrap());
             }
-            let Ok(patches) = twinlaw_files::patches(name, text.as_bytes(), &for_part("P-{serial}"), &alone) else {
+            let Ok(patches) = twinlaw_files::patches(name, text.as_bytes(), &for_part("PN-9/{serial}"), &alone) else {
                 continue;
             };
             read += 1;

@@ -169,3 +169,27 @@ fn text_stays_text() {
         ]
     );
 }
+
+#[test]
+fn values_in_two_units_are_given_apart_with_every_gauge_that_counts() {
+    let mut part = Part::default();
+    part.record("char,value,unit,upper,gauge\nC1,25.40,mm,25.45,G-1\nC1,1.000,in,1.002,G-2\nC1,25.41,mm,25.45,G-3\n");
+    let id = part.record("char,value,unit,upper,gauge\nC1,0.999,in,1.002,G-4\n").remove(0);
+    part.record(&json!({"kind": "correct", "target": id, "text": "typo", "value": "1.001"}).to_string());
+    let row = "min 25.40, max 25.41 mm; min 1.000, max 1.001 in|G-1; G-2; G-3; G-4";
+    assert_eq!(part.table(&[4, 5]), [row]);
+    assert!(!part.table(&[7])[0].contains("measured in"));
+    assert!(part.order(vec![json!({"kind": "void", "gauge": "G-3", "text": "worn"})]));
+    part.record(&json!({"kind": "correct", "target": id, "text": "wrong part"}).to_string());
+    assert_eq!(part.table(&[4, 5]), ["25.40 mm; 1.000 in|G-1; G-2"]);
+}
+
+#[test]
+fn a_failure_that_is_still_open_is_among_the_results_although_a_later_one_was_reworked() {
+    let mut part = planned();
+    part.record("char,value\nC2,12.0\n");
+    let id = part.record("char,value\nC2,8.2\n").remove(0);
+    assert!(part.order(vec![json!({"kind": "dispose", "finding": id, "verdict": "rework"})]));
+    part.record("char,value\nC2,8.0\n");
+    assert_eq!(part.table(&[4])[0], "min 8.0, max 12.0");
+}

@@ -3,18 +3,18 @@
 use crate::every_cell::QIF;
 use crate::{alone, assert_refused, convert, for_part, ignoring, stops};
 
-const TABLE: &str = "Char,LSL,USL,Value,Gauge\nC1,9.9,10.1,10.0,G-71\n";
-const DFQ: &str = "K0100 1\nK2001/1 C1\nK2110/1 9.9\nK2111/1 10.1\nK2401/1 G-71\nK0001/1 10.0\n";
+pub const TABLE: &str = "Char,LSL,USL,Value,Gauge\nC1,9.9,10.1,10.0,G-71\n";
+pub const DFQ: &str = "K0100 1\nK2001/1 C1\nK2110/1 9.9\nK2111/1 10.1\nK2401/1 G-71\nK0001/1 10.0\n";
 
-fn column(heading: &str) -> String {
+pub fn column(heading: &str) -> String {
     format!("Char,LSL,USL,Value,Gauge,{heading}\nC1,9.9,10.1,10.0,G-71,\"@\"\n")
 }
 
-fn qif(before: &str, added: &str) -> String {
+pub fn qif(before: &str, added: &str) -> String {
     QIF.replace(before, &format!("{added}{before}"))
 }
 
-fn remarks() -> Vec<String> {
+pub fn remarks() -> Vec<String> {
     let partial = "<PartialInspection><ReasonForPartialInspection>@</ReasonForPartialInspection></PartialInspection>";
     let mut files = vec![
         column("Comment"),
@@ -26,7 +26,7 @@ fn remarks() -> Vec<String> {
     files
 }
 
-fn names() -> Vec<String> {
+pub fn names() -> Vec<String> {
     let mut files = Vec::from(["Operation", "Lot", "Description", "Program"].map(column));
     files.extend(["Operation", "Lot", "Approved by", "Program"].map(|label| format!("{label}: @\n{TABLE}")));
     files.extend(["K0006", "K1002", "K2002", "K2311"].map(|key| format!("{DFQ}{key}/1 @\n")));
@@ -36,7 +36,7 @@ fn names() -> Vec<String> {
 
 /// A text is heard if it refuses the file or stops the part.
 #[track_caller]
-fn assert_heard(files: &[String], texts: &[&str], is_heard: bool) {
+pub fn assert_heard(files: &[String], texts: &[&str], is_heard: bool) {
     let all = files.iter().flat_map(|file| texts.iter().map(|text| file.replace('@', text)));
     let wrong = all.filter(|file| {
         let patches = twinlaw_files::patches("a", file.as_bytes(), &for_part("S1"), &alone);
@@ -93,7 +93,7 @@ fn a_design_may_have_a_code_and_the_advice_for_a_title_works() {
     for label in ["Description: M8 bolt", "Part Description,Bracket 7075-T6", "Name: Rib 4821"] {
         assert_eq!(convert("a.csv", format!("{label}\n{TABLE}"), &for_part("S1")).count, 1);
     }
-    for title in ["Inspection report 2026", &"Report 2026 of the line".repeat(5)] {
+    for title in ["Inspection of 2026", &"Report 2026 of the line".repeat(5)] {
         let file = format!("Title: {title}\n{TABLE}");
         let shown = &title[..title.len().min(80)];
         assert_refused("a.csv", &file, &for_part("S1"), &format!("--ignore \"{shown}\""));

@@ -59,17 +59,19 @@ fn a_history_shows_values_that_another_reader_took_from_the_same_lines() {
     ];
     for (text, is_held) in [
         ("Char,Value,Spec\nA,1,1 ±0.1\nB,2,\n", true),
-        ("Char,Value\nA,1\nB,2\nDate: 2026-03-01 08:00Z\n", true),
+        ("Char,Value\nA,1\nB,2\nTest Date: 2026-03-01 08:00Z\n", true),
         ("Char,Value\nA,1\nB,2\n", true),
+        ("Char,Value\nA,1\nB,2\nResult: FAIL\n", true),
         ("Char,Value,Spec\nA,1,1 ±0.1\nB,3,\n", false),
-        ("Char,Value\nA,1\nB,2\nDate: 2026-03-03 08:00Z\n", false),
+        ("Char,Value\nA,1\nB,2\nTest Date: 2026-03-03 08:00Z\n", false),
     ] {
         assert_eq!(compare("a.csv", text, &held).earlier, is_held.then(|| "old.csv:2".into()), "{text}");
     }
     let others = held.map(|line| line.replace('{', r#"{"writer":"other","#));
     assert_eq!(compare("a.csv", "Char,Value\nA,1\nB,2\n", &others.each_ref().map(String::as_str)).earlier, None);
-    for (name, is_held) in [("old.csv", true), ("stdin", true), ("final.csv", false)] {
-        assert_eq!(compare(name, "Char,Value\nA,1\nB,2\nResult: FAIL\n", &held).earlier.is_some(), is_held, "{name}");
+    for name in ["old.csv", "stdin", "final.csv"] {
+        let compared = compare(name, "Char,Value\nA,1\nB,2\nResult: FAIL\n", &held);
+        assert_eq!((compared.earlier.is_some(), Vec::from_iter(compared.news)), (true, vec![3]), "{name}");
     }
 }
 
@@ -110,8 +112,19 @@ fn a_history_shows_what_a_second_load_would_add_or_change() {
         ("G-7,\nResult: FAIL\n", Some("a.csv:3"), true),
     ] {
         let compared = compare("a.csv", &format!("Char,Value,Gauge,Date\nA,1,{rest}"), &[held]);
-        assert_eq!((compared.missing.as_deref(), compared.redated.is_some()), (missing, is_redated), "{rest}");
+        assert_eq!(
+            (compared.missing.as_ref().map(|it| &*it.1), compared.redated.is_some()),
+            (missing, is_redated),
+            "{rest}"
+        );
     }
+}
+
+#[test]
+fn a_value_that_was_dated_by_a_signature_is_not_recorded_as_it_is_read_now() {
+    let held = r#"{"kind":"measure","part":"P","characteristic":"A","value":"1","gauge":"G-7","source":"a.csv:4 (2026-04-01)","at":"2026-04-01T00:00:00Z"}"#;
+    let compared = compare("a.csv", "Approved by: ana\nDate: 2026-04-01\nChar,Value,Gauge\nA,1,G-7\n", &[held]);
+    assert_eq!(compared.missing, Some((1, "a.csv:4".into())));
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod readings;
 mod remarks;
 mod sorting;
 mod tracing;
+mod understood;
 
 use serde_json::Value;
 use twinlaw_files::{Options, Patches};

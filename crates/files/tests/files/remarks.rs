@@ -49,22 +49,21 @@ fn a_value_in_a_remark_is_held_to_the_limits() {
         "other side 1.85mm",
         "measured 2.0 and 2.3",
     ];
-    let harmless = [
-        "actual 2.05",
-        "measured 3 times",
-        "measured at 20.5 °C",
-        "rev 2.5",
-        "per section 3.2",
-        "measured 02.03.2026",
-        "measured 2026-03-02",
-        "probe 3.0",
-        "gauge G2.5",
+    let harmless =
+        ["actual 2.05", "measured 3 times", "measured at 20.5 °C", "rev 2.5", "per section 3.2", "probe 3.0", "4X"];
+    // These fail nothing, but nor can they be checked.
+    for unread in [
         "actual 0.079 inch",
         "nominal 2.2",
+        "measured 02.03.2026",
+        "measured 2026-03-02",
+        "gauge G2.5",
         "cycle time 45.5",
-        "4X",
         "was 2.2 ±0.1 in rev A",
-    ];
+    ] {
+        let patches = convert("a.csv", template.replace('@', unread), &for_part("S1"));
+        assert_eq!(crate::fields(&patches, "code"), ["_", "unread-remark"]);
+    }
     assert_all(template, &failing, true);
     assert_all(template, &harmless, false);
 }

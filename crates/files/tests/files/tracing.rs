@@ -8,13 +8,13 @@ use crate::{alone, assert_refused, assert_twins, convert, fields, for_part, igno
 const TABLE: &str = "Char,Value\nC1,10\n";
 const BORE: &str = "K0100 1\nK1001/1 PN-1\nK2001/1 C1\nK2110/1 9.95\nK2111/1 10.05\n";
 
-fn in_utc() -> Options {
+pub fn in_utc() -> Options {
     Options { utc_offset: Some("+00:00".parse().unwrap()), ..for_part("S1") }
 }
 
 /// The distinct texts of a field.
 #[track_caller]
-fn all(name: &str, text: &str, options: &Options, field: &str) -> String {
+pub fn all(name: &str, text: &str, options: &Options, field: &str) -> String {
     Vec::from_iter(std::collections::BTreeSet::from_iter(fields(&convert(name, text, options), field))).join(" ")
 }
 
@@ -38,7 +38,7 @@ fn every_gauge_of_a_sheet_is_kept() {
     assert_eq!(fields(&convert("a.csv", again, &for_part("S1")), "gauge"), ["G-3", "G-7", "G-3"]);
     let noted = |gauge| format!("Char,Value,Gauge,Note\nC1,10,{gauge},with gauge G-7\n");
     assert_refused("a.csv", noted("G-3"), &for_part("S1"), "line 2: a remark names the gauge \"G-7\"");
-    assert_eq!(all("a.csv", &noted("G-7"), &for_part("S1"), "gauge"), "G-7");
+    assert_eq!(all("a.csv", &noted("G-7"), &for_part("S1"), "kind gauge"), "measure G-7 note _");
     assert_refused("a.csv", format!("Gauge,G-3,G-7\n{TABLE}"), &for_part("S1"), "line 1: \"G-7\" may bear");
     assert_refused("a.csv", format!("{TABLE}Gauge: G-7\n"), &for_part("S1"), "line 3: this label may be for the rows");
 }
@@ -101,7 +101,7 @@ fn every_time_of_a_sheet_is_kept() {
         ("Date: 2026-03-02\nChar,Value,Time\nC1,10,07:05:09\n".into(), "2026-03-02T07:05:09Z"),
         (format!("Time: 07:05:09\nDate: 2026-03-02\n{TABLE}"), "2026-03-02T07:05:09Z"),
         (format!("Report Date: 2026-04-01\nInspection Date: 2026-03-02\n{TABLE}"), "2026-03-02T00:00:00Z"),
-        (format!("{TABLE}Date: 2026-03-02\n"), "2026-03-02T00:00:00Z"),
+        (format!("{TABLE}Inspection Date: 2026-03-02\n"), "2026-03-02T00:00:00Z"),
         ("Inspection Date: 2026-03-02\nChar,Value,Report Date\nC1,10,2026-04-01\n".into(), "2026-03-02T00:00:00Z"),
         ("Start Date: 2026-03-02\nChar,Value,End Date\nC1,10,2026-04-01\n".into(), "2026-03-02T00:00:00Z"),
         (format!("Report Date: 2026-03-02\n{TABLE}"), "unknown"),

@@ -1,0 +1,100 @@
+//! A file that comes again, saved anew or grown, adds only what is new. Its old values answer no rework.
+
+use crate::harness::*;
+use serde_json::json;
+
+fn kinds(node: &Node, kind: &str) -> usize {
+    node.get("/v1/trail?part=P").text().matches(&format!(r#""kind":"{kind}""#)).count()
+}
+
+#[test]
+fn old_values_answer_no_rework_however_they_come() {
+    let site = Site::new();
+    let (plant, tablets) = (site.plant("lyon", &[]), ["bay", "lab"].map(|name| site.tablet(name, &[])));
+    site.write("a.csv", "serial,characteristic,upper,value\nP,bore,10.1,10.00\n");
+    site.run("record --data bay a.csv").ok();
+    let flag = json!({"kind": "flag", "part": "P", "code": "burr", "text": "t", "ref": "F", "characteristic": "bore"});
+    tablets[0].record(&[flag]);
+    tablets[0].sync(&plant).json();
+    plant.accept("rework", json!({"kind": "dispose", "part": "P", "finding": "F", "verdict": "rework"}));
+    site.write("saved.csv", "Final inspection\nserial;characteristic;upper;value\nP;bore;10,1;10\n");
+    site.write("a.jsonl", r#"{"kind":"measure","part":"P","characteristic":"bore","value":"10.0","upper":"10.1"}"#);
+    for (name, tablet) in ["bay", "lab"].into_iter().zip(&tablets) {
+        site.run(&format!("follow --data {name} P")).ok();
+        tablet.sync(&plant).json();
+        for file in ["saved.csv", "a.jsonl"] {
+            site.run(&format!("record --data {name} {file}")).fails(&["rework", "--again"]);
+        }
+    }
+    site.run("record --data lab a.csv").fails(&["rework", "--again"]);
+    site.write("new.csv", "serial,characteristic,upper,value\nP,bore,10.1,10.02\n");
+    site.run("record --data bay new.csv").ok();
+    assert_eq!(tablets[0].reading("P")["open_findings"], json!([]));
+    site.run("record --data bay saved.csv").ok();
+}
+
+#[test]
+fn a_file_that_has_grown_adds_only_its_new_lines() {
+    let site = Site::new();
+    let tablet = site.tablet("bay", &[]);
+    let mut text = "serial,characteristic,upper,value\n".to_owned();
+    for (count, row) in (1..).zip(["P,bore,10.1,10.0\n", "P,depth,5,5.2\n", "P,bore,10.1,10.0\n"]) {
+        text += row;
+        site.write("log.csv", &text);
+        assert_eq!(site.run("record --data bay log.csv").ok(), "saved 1 patch\n");
+        assert!(site.run("record --data bay log.csv").ok().contains("already recorded"));
+        assert_eq!(kinds(&tablet, "measure"), count);
+    }
+}
+
+#[test]
+fn a_failure_is_saved_although_the_values_beside_it_are_old() {
+    let table = "serial,characteristic,upper,value\nP,bore,10.1,10.0\nP,depth,6,5\n";
+    for (name, text, measures) in [
+        ("a.csv", format!("{table}Result: FAIL\n"), 2),
+        ("b.csv", format!("{table}Result: FAIL\n"), 2),
+        ("b.csv", table.replace(",6,", ",4,"), 3),
+    ] {
+        let site = Site::new();
+        let tablet = site.tablet("bay", &[]);
+        site.write("a.csv", table);
+        site.run("record --data bay a.csv").ok();
+        site.write(name, &text);
+        for _ in 0..2 {
+            site.run(&format!("record --data bay {name}")).ok();
+            let findings = tablet.reading("P")["open_findings"].as_array().map(Vec::len);
+            assert_eq!((findings, kinds(&tablet, "measure")), (Some(1), measures), "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_failure_that_comes_again_after_its_disposition_is_new() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    site.write("first.csv", "serial,characteristic,result\nP,thread,FAIL\n");
+    site.run("record --data bay first.csv").ok();
+    site.run("follow --data bay P").ok();
+    tablet.sync(&plant).json();
+    let finding = plant.reading("P")["open_findings"][0]["id"].clone();
+    plant.accept("fine", json!({"kind": "dispose", "part": "P", "finding": finding, "verdict": "no-defect"}));
+    tablet.sync(&plant).json();
+    assert!(site.run("record --data bay first.csv").ok().contains("already recorded"));
+    site.write("final.csv", "Serial,Characteristic,Result\nP,thread,FAIL\n");
+    site.run("record --data bay final.csv").ok();
+    assert_eq!(tablet.reading("P")["status"], "nonconforming");
+}
+
+#[test]
+fn a_file_from_which_an_earlier_release_read_less_adds_only_the_rest() {
+    let site = Site::new();
+    let tablet = site.tablet("bay", &[]);
+    let old = |name, line: &str| {
+        let mut patch = measure("P", name, "10.0");
+        patch["source"] = line.into();
+        patch
+    };
+    tablet.record(&[old("bore", "a.csv:2"), old("depth", "a.csv:4")]);
+    site.write("a.csv", "serial,characteristic,value (mm)\nP,bore,10.0\nP,ID,7\nP,depth,10.0\n");
+    assert_eq!(site.run("record --data bay a.csv").ok(), "saved 1 patch\n");
+}

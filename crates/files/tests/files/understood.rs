@@ -1,0 +1,167 @@
+//! Text passes only if all of it is understood, and a gauge, a date or a part only if it is beyond doubt.
+
+use twinlaw_files::{BlankGauge, Options};
+
+use crate::every_cell::QIF;
+use crate::free_text::{DFQ, TABLE, assert_heard, column, names, qif, remarks};
+use crate::tracing::{all, in_utc};
+use crate::{assert_refused, convert, fields, for_part, ignoring, stops};
+
+fn remarks_and_titles() -> Vec<String> {
+    let titles = [format!("\"@\"\n{TABLE}"), format!("Title,\"@\"\n{TABLE}"), format!("{TABLE}\"@\",,,,\n")];
+    let described = [
+        qif("<Value>", "<Description>@</Description>"),
+        qif("<Results>", "<Header><Description>@</Description></Header>"),
+    ];
+    [&remarks()[..], &titles, &described].concat()
+}
+
+#[test]
+fn a_remark_with_words_on_no_list_is_heard() {
+    let texts =
+        ["thread stripped", "dropped on the floor", "Gewinde ausgerissen", "要再加工", "hole in flange", "✗", "ok?"];
+    assert_heard(&remarks_and_titles(), &texts, true);
+}
+
+#[test]
+fn no_word_added_to_a_harmless_remark_goes_unheard() {
+    for harmless in ["no visible burrs or dents", "checked by eye", "first off", "per drawing rev B", "bore ok"] {
+        assert_heard(&remarks(), &[harmless], false);
+        let words: Vec<_> = harmless.split(' ').collect();
+        for (at, word) in (0..=words.len()).flat_map(|at| ["galled", "not", "barely"].map(|word| (at, word))) {
+            let text = [&words[..at], &[word], &words[at..]].concat().join(" ");
+            assert_heard(&remarks_and_titles(), &[&text], true);
+        }
+    }
+}
+
+#[test]
+fn a_word_that_excuses_covers_only_its_own_phrase() {
+    let texts = [
+        "no burrs, rejected",
+        "no burrs and crack found",
+        "check failed",
+        "check for cracks - found",
+        "cracked and must be scrapped",
+        "should be scrapped",
+        "do not ship",
+        "plug does not enter",
+        "crack in the web",
+        "bore oversize",
+        "no rework possible",
+        "not a pass",
+    ];
+    assert_heard(&[remarks_and_titles(), names(), vec![qif("</FeatureName>", " @")]].concat(), &texts, true);
+    assert_heard(&remarks(), &["no thread", "no pass", "go/no go", "not for flight", "zero pass"], true);
+    assert_heard(&[column("Description"), column("Feature")], &["thread stripped", "Bore (galled)"], true);
+    let demands = [
+        "Surface shall be free from cracks and porosity",
+        "Remove all burrs and sharp edges",
+        "FPI per ASTM E1417, no cracks permitted",
+        "Surface defects",
+        "Holes equally spaced",
+        "Not to exceed drawing",
+    ];
+    assert_heard(&[column("Description")], &demands, false);
+}
+
+#[test]
+fn a_remark_is_recorded_whole() {
+    let long = "the thread of the third hole is stripped, ".repeat(4) + "see the tag";
+    for text in ["first off", "tool marks", &long, &format!("cracked: {long}")] {
+        let patches = convert("a.csv", column("Comment").replace('@', text), &for_part("S1"));
+        assert!(fields(&patches, "text").iter().any(|it| it.contains(text)), "{}", patches.json_lines);
+    }
+    let vouched =
+        convert("a.csv", column("Comment").replace('@', "new fixture B"), &ignoring("new fixture B", for_part("S1")));
+    assert!(!stops(&vouched) && vouched.json_lines.contains("new fixture B"));
+}
+
+#[test]
+fn a_gauge_in_any_text_is_recorded_or_heard() {
+    let texts = ["used G-7", "Bore w/ G-7", "Bore (G-7)", "gauge 7", "bore gauge BG 12", "on CMM-2", "G-7 gauge"];
+    assert_heard(&[remarks(), names()].concat(), &texts, true);
+    let table = "Char,Value,Gauge\nC1,10,G-7\nC2,5,G-3\n";
+    assert_refused("a.csv", format!("Note: measured with G-7\n{table}"), &for_part("S1"), "the gauge \"G-7\"");
+    for (cell, gauges) in
+        [("Mic G-7", "G-7 Mic G-7"), ("Caliper #1042", "1042 Caliper #1042"), ("G-7 (mic)", "G-7 G-7 (mic)")]
+    {
+        assert_eq!(all("a.csv", &format!("Char,Value,Gauge\nC1,10,{cell}\n"), &for_part("S1"), "gauge"), gauges);
+    }
+    assert_eq!(all("a.qif", &qif("<Name>G-3", "<SerialNumber>N/A</SerialNumber>"), &for_part("S1"), "gauge"), "G-3");
+}
+
+#[test]
+fn a_merged_gauge_cell_is_never_taken_for_none() {
+    for text in [
+        "Char,Value,Designed Tooling\nC1,10,G-7\nC2,5,\n",
+        "Char,Description,Result,Gauge\nC1,Bore,OK,G-7\nC2,Depth of marking,OK,\n",
+    ] {
+        assert_refused("a.csv", text, &for_part("S1"), "--blank-gauge");
+        assert_eq!(
+            all("a.csv", text, &Options { blank_gauge: Some(BlankGauge::Above), ..for_part("S1") }, "gauge"),
+            "G-7"
+        );
+    }
+    let dated = "Date: 2026-04-01\nChar,Value,Date\nC1,10,2026-03-02\nC2,5,\n";
+    assert_eq!(all("a.csv", dated, &in_utc(), "at"), "2026-03-02T00:00:00Z");
+}
+
+#[test]
+fn a_date_of_signing_is_no_time_of_measuring() {
+    for text in [
+        format!("{TABLE}Date: 2026-04-01\n"),
+        format!("{TABLE}Inspector: ana,Date: 2026-04-01\n"),
+        format!("Checked by,ana,Date,2026-04-01\n{TABLE}"),
+        format!("Date: 2026-04-01\nApproved by: ana\n{TABLE}"),
+        format!("Approved by: ana\nDepartment: Quality\nDate: 2026-04-01\n{TABLE}"),
+        format!("Date,Signature\n2026-04-01,ana\n{TABLE}"),
+        "Char,Value,Signature,Date\nC1,10,ana,2026-04-01\n".into(),
+    ] {
+        assert_eq!(all("a.csv", &text, &in_utc(), "at"), "unknown", "{text}");
+    }
+    for text in [
+        format!("Inspection Date: 2026-03-02\nApproved by: ana\nDate: 2019-01-01\n{TABLE}"),
+        format!("Inspection Date: 2026-03-02\n{TABLE}Time: 16:00\n"),
+        format!("Date: 2026-04-01\n{TABLE}Date: 2026-03-02 16:00\n"),
+    ] {
+        assert_eq!(all("a.csv", &text, &in_utc(), "at"), "2026-03-02T00:00:00Z", "{text}");
+    }
+    assert_refused("a.csv", format!("Date: Mon. 03/11/2026\n{TABLE}"), &in_utc(), "--date-order");
+}
+
+#[test]
+fn a_name_with_no_digits_is_held_to_the_files_part_number() {
+    let file = |number| format!("Part Number: {number}\nSerial: SN-1\n{TABLE}");
+    for part in ["BRACKET/{serial}", "BRACKET-{serial}", "BRACKET-SN-1"] {
+        assert_refused("a.csv", file("HOUSING"), &for_part(part), "--rename");
+        assert_refused("a.csv", file("70001"), &for_part(part), "--rename");
+        assert_eq!(convert("a.csv", file("Bracket"), &for_part(part)).count, 1);
+    }
+    assert_refused("a.csv", format!("Part Number: HOUSING\n{TABLE}"), &for_part("BRACKET-SN-1"), "--rename");
+}
+
+#[test]
+fn a_failure_is_heard_in_the_corners_of_qif_and_dfq() {
+    let study = "<Statistics><Status><StatsEvalStatusEnum>@</StatsEvalStatusEnum></Status></Statistics>";
+    assert_heard(&[qif("</QIFDocument>", study), qif("<Name>G-3", "<Description>@</Description>")], &["FAIL"], true);
+    assert_heard(&[qif("</QIFDocument>", study), QIF.into()], &["PASS"], false);
+    assert_heard(&[format!("{DFQ}K0009/1 first off\nK0009/0 @\n")], &["cracked"], true);
+}
+
+#[test]
+fn ordinary_forms_load() {
+    let titles = ["Page 1/2", "Page 1 of 2", "Form QF-104 Rev B", "Corvane Aero - First Article Inspection Report"];
+    assert_heard(&[format!("@\n{TABLE}"), format!("{TABLE}@\n")], &titles, false);
+    let labels = ["Inspector: Ng", "Approved by: Ng", "Date: ________", "Date: __/__/____", "Date:"];
+    assert_heard(&[format!("@\n{TABLE}"), format!("{TABLE}@\n")], &labels, false);
+    assert_heard(&[format!("Date: 2026-03-02\n{TABLE}Signature:\n@\n{TABLE}")], &["Date:"], false);
+    assert_heard(&[column("Inspector")], &["Ng"], false);
+    assert_heard(&[column("Inspector")], &["NG"], true);
+    let threads = ["Char", "Char No.,Requirement", "Char,Description", "Char,Gauge", "Char,Comment", "Char,Nominal"];
+    let threads = threads.map(|heads| format!("{heads},Result\n{}@,PASS\n", if heads == "Char" { "" } else { "7," }));
+    assert_heard(&threads, &["1/4-20 UNC-2B"], false);
+    for (date, at) in [("2026-03-02 07:05 CET", "2026-03-02T06:05:00Z"), ("02MAR2026", "2026-03-02T00:00:00Z")] {
+        assert_eq!(all("a.csv", &format!("Date: {date}\n{TABLE}"), &in_utc(), "at"), at);
+    }
+}
