@@ -7,3 +7,4 @@ A file was either all old or all new. Now its rows are compared, and only new ro
 The tests are in `end_to_end/reloading.rs`. The one of the signature, in `keys.rs`, was not run without the fix.
 
 A first version asked for the file's own key with an empty call, which uses the key up. Undated rows that a longer file of the same name repeats on the same lines are taken for old, with a warning.
+That hid a failure which came again after its rework was answered from elsewhere, so such a row is saved anew.

@@ -122,12 +122,16 @@ impl Patch {
             || value.is_some_and(|it| Limits { lower, upper }.exclude(it))
     }
 
+    pub fn is_about_the_same(&self, other: &Patch) -> bool {
+        self.fields.characteristic == other.fields.characteristic
+    }
+
     /// Whether it is of the kind that answers a rework of this finding.
     pub fn would_answer(&self, finding: &Patch) -> bool {
         let (own, other) = (&self.fields, &finding.fields);
         own.kind == "measure"
             && !self.is_failure()
-            && own.characteristic == other.characteristic
+            && self.is_about_the_same(finding)
             && (other.kind == "flag" || own.sample == other.sample)
     }
 

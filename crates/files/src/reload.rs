@@ -35,6 +35,8 @@ struct Tally {
     found: Comparison,
     missing: Vec<(usize, String)>,
     has_fresh_values: bool,
+    /// The lines of undated failures that were disposed of and measured again. Beside new rows, they may be new too.
+    in_doubt: Vec<usize>,
     /// This tablet has recorded one of the values.
     is_own: bool,
     /// Whether it recorded any values from a file of this name that are in this one, and any that are not.
@@ -106,6 +108,11 @@ impl Tally {
                 self.has_changed |= !is_in_the_file;
             }
         }
+        let is_measured_elsewhere = |patch: &Patch| {
+            held.iter()
+                .rfind(|it| it.kind() == "measure" && it.is_about_the_same(patch))
+                .is_some_and(|it| !has_the_name(it))
+        };
         for (own, held) in rows.into_values() {
             let is_held = own.iter().any(|patch| held.iter().any(|it| patch.may_be(it)));
             let is_fresh = !is_held && own.iter().any(|patch| patch.kind() == "measure");
@@ -114,13 +121,17 @@ impl Tally {
             // A note bears on no status, and earlier releases made none of a remark.
             for patch in own.into_iter().filter(|patch| patch.kind() != "note") {
                 let source = || patch.source.clone().unwrap_or_default();
-                let mut same = held.iter().filter(|it| patch.is(it) || patch.is_covered_by(it)).peekable();
-                let is_missing = same.peek().is_none();
-                self.missing.extend(is_missing.then(|| (patch.line, source())));
-                // What another file said has been settled, so this one says it anew.
-                if patch.is_failure() && same.all(|it| reworks.is_disposed(it) && !has_the_name(it)) {
+                let same = Vec::from_iter(held.iter().filter(|it| patch.is(it) || patch.is_covered_by(it)));
+                self.missing.extend(same.is_empty().then(|| (patch.line, source())));
+                let is_settled = !same.is_empty() && same.iter().all(|it| reworks.is_disposed(it));
+                if same.is_empty() && patch.is_failure() {
                     self.found.news.insert(patch.line);
-                    self.found.unheld.extend(is_missing.then_some(patch.line));
+                    self.found.unheld.insert(patch.line);
+                } else if is_settled && !same.iter().any(|it| has_the_name(it)) {
+                    // What another file said has been disposed of, so this one says it anew.
+                    self.found.news.insert(patch.line);
+                } else if is_settled && patch.instant().is_none() && is_measured_elsewhere(patch) {
+                    self.in_doubt.push(patch.line);
                 }
                 if self.found.redated.is_none() && !held.iter().any(|it| patch.is(it)) {
                     self.found.redated = Some(source());
@@ -129,7 +140,8 @@ impl Tally {
         }
     }
 
-    fn finish(self) -> Comparison {
+    fn finish(mut self) -> Comparison {
+        self.found.news.extend(self.in_doubt.iter().filter(|_| self.has_fresh_values));
         let is_the_file = !self.has_fresh_values || self.has_kept && !self.has_changed;
         let earlier = self.found.earlier.filter(|_| is_the_file && (self.is_own || !self.missing.is_empty()));
         let missing = self

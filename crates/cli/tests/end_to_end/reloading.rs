@@ -98,3 +98,25 @@ fn a_file_from_which_an_earlier_release_read_less_adds_only_the_rest() {
     site.write("a.csv", "serial,characteristic,value (mm)\nP,bore,10.0\nP,ID,7\nP,depth,10.0\n");
     assert_eq!(site.run("record --data bay a.csv").ok(), "saved 1 patch\n");
 }
+
+#[test]
+fn a_value_that_only_the_plan_fails_is_new_when_it_comes_again_after_its_rework() {
+    let table = "serial,characteristic,value (mm)\nP,bore,12.0\n";
+    for (name, text) in [("final.csv", table.replace("serial", "Serial")), ("a.csv", format!("{table}P,depth,5\n"))] {
+        let site = Site::new();
+        let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+        plant.accept("plan", revise("P"));
+        site.write("a.csv", table);
+        site.run("record --data bay a.csv").ok();
+        site.run("follow --data bay P").ok();
+        tablet.sync(&plant).json();
+        let finding = plant.reading("P")["open_findings"][0]["id"].clone();
+        plant.accept("rework", json!({"kind": "dispose", "part": "P", "finding": finding, "verdict": "rework"}));
+        tablet.sync(&plant).json();
+        tablet.record(&[measure("P", "bore", "10.0")]);
+        assert_eq!(tablet.reading("P")["open_findings"], json!([]));
+        site.write(name, text);
+        site.run(&format!("record --data bay {name}")).ok();
+        assert_eq!(tablet.reading("P")["status"], "nonconforming", "{name}");
+    }
+}

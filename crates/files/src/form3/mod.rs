@@ -180,7 +180,7 @@ fn cells(
 
 /// The values in each unit, if they are in several. The least and the greatest of them all would mean nothing.
 fn by_unit(counting: &[(&Entry, Option<&str>)]) -> Option<String> {
-    let mut units: Vec<(Option<&str>, [(Decimal, &str); 2])> = Vec::new();
+    let mut units: Vec<(_, [(Decimal, &str); 2])> = Vec::new();
     for (entry, text) in counting {
         let Some(value) = text.and_then(|text| Some((number::parse(text)?, text))) else { continue };
         match units.iter_mut().find(|it| it.0 == entry.unit.as_deref()) {
