@@ -6,6 +6,6 @@ Remarks were searched for words of trouble, and that list had been lengthened th
 known phrases. Any other becomes the flag `unread-remark`, and an understood one becomes a note. An unknown title refuses the file. The tests are in `tests/files/understood.rs`.
 
 The cost is a disposition or an `--ignore` for harmless comments in words of the shop's own. Seven remarks that `remarks.rs` held to be harmless, such as `actual 0.079 inch`, cannot be checked and are now flagged.
-Refusing was weighed and dropped, since a refused file cannot stop its part. The first phrases let any number follow a place, and so passed `bore 12.5`.
+Refusing was weighed and dropped, since a refused file cannot stop its part. The first phrases let any number follow a place, and so passed `bore 12.5`. They also passed `marking - none` and `max 10.5`.
 
 Names, such as descriptions and lots, can have any words and are still searched by a list. One that tells of a failure in unknown words, and does not end in a participle, passes.

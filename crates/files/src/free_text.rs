@@ -49,6 +49,10 @@ impl Sheet<'_> {
         let mut is_flagged = true;
         if let Some(value) = other_value {
             self.flag(origin, ADVERSE_REMARK, about, &format!("{said}, and {value} is not recorded"))?;
+        } else if is_keyed && is_understood && kind != Text::Name && !has_value {
+            // Earlier releases flagged a list such as `no cracks, burrs or dents`.
+            self.flag_in_key_only(origin, ADVERSE_REMARK, about, &said)?;
+            is_flagged = false;
         } else if is_keyed || has_value || !is_understood && trouble::is_adverse(text) {
             self.keyed_if(is_keyed, |sheet| sheet.flag(origin, ADVERSE_REMARK, about, &said))?;
         } else if !is_understood && !self.options.ignores(text) {

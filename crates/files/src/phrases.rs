@@ -99,8 +99,8 @@ const REMARKS: [&str; 19] = [
     r"(?:<place>)?(?:actual |act |measured |reading |value |result )?(?:: |= |is )?V (?:U )?",
     r"(?:[NVIWU] |[-/] )*(?:L (?:[NVIWU] |[-/] )*)+",
     r"<when>(?:shift |off |piece |article (?:inspection )?|part |run )|new (?:probe|stylus) |probe [NVIW] |(?:synthetic )?demo data ",
-    r"not (?:applicable|required) |n / a |na |none |nil ",
-    r"(?:for )?(?:ref|reference|information|info) (?:only |dimension )?|basic (?:dimension )?|(?:key|critical|major|minor) (?:characteristic )?|kc ",
+    r"not (?:applicable|required) ",
+    r"(?:for )?(?:ref|reference|information|info) (?:only |dimension )?|basic (?:dimension )?|(?:key|critical|major|minor) characteristic |key |kc ",
     r"(?:[NVIW] )x |X |H ",
 ];
 
@@ -163,10 +163,18 @@ pub(crate) fn tokens(text: &str, beside: Measure) -> String {
     let is_met = match callout::read(text, false, &numbers) {
         Ok(Callout::Stated(it)) => {
             let is_in_unit = words::one_unit([it.unit, beside.unit]).is_ok();
-            is_in_unit && beside.value.is_some_and(|value| !it.limits.exclude(value) || beside.fails())
+            // `max 10.5` may also be what was measured.
+            let is_within =
+                [it.limits.lower, it.limits.upper].into_iter().flatten().all(|it| !beside.limits.exclude(it));
+            let is_met = beside.value.is_some_and(|value| !it.limits.exclude(value) || beside.fails());
+            is_in_unit && is_met && is_within && !beside.limits.is_open()
         }
         Ok(Callout::Reference) => true,
-        _ => !text.contains(char::is_numeric) && !beside.limits.is_open(),
+        _ => {
+            words::listed("max min maximum minimum", &words::split(text).concat())
+                && text.starts_with(char::is_alphabetic)
+                && !beside.limits.is_open()
+        }
     };
     let is_passed = |value| match beside.value {
         _ if !beside.limits.is_open() => !beside.limits.exclude(value),
@@ -191,9 +199,10 @@ pub(crate) fn tokens(text: &str, beside: Measure) -> String {
             }
             (Some(class), _) => class,
             (_, "." | "(" | ")" | "\n" | " - " | " – " | " — ") => ";",
-            (_, "max" | "min" | "maximum" | "minimum" | "±" | "+/-" | "+" | "ø" | "≤" | "≥" | "ra") if is_met => {
-                "L"
-            }
+            (
+                _,
+                "max" | "min" | "maximum" | "minimum" | "±" | "+/-" | "+" | "ø" | "≤" | "≥" | "ra" | "ref" | "basic",
+            ) if is_met => "L",
             _ if is_met && callout::names_a_zone(word) && word != "position" => "L",
             _ if word != "in" && is_own_unit() => "U",
             _ => word,

@@ -250,11 +250,19 @@ impl<'a> Sheet<'a> {
 
     pub fn flag(&mut self, origin: Origin, code: &str, characteristic: Option<&str>, text: &str) -> Result<(), Error> {
         self.warnings.at(origin.line, format_args!("flagged as {code}: {text}"));
-        let mut flag = serde_json::json!({"code": code, "text": text});
-        if let Some(characteristic) = characteristic {
-            flag["characteristic"] = characteristic.into();
-        }
-        self.push(origin, "flag", vec![fields(&flag)], vec![fields(&flag)])
+        let flag = flag_fields(code, characteristic, text);
+        self.push(origin, "flag", vec![flag.clone()], vec![flag])
+    }
+
+    /// Records nothing, and leaves the file the [key](crate::key) that it had with this flag.
+    pub fn flag_in_key_only(
+        &mut self,
+        origin: Origin,
+        code: &str,
+        about: Option<&str>,
+        text: &str,
+    ) -> Result<(), Error> {
+        self.push(origin, "flag", Vec::new(), vec![flag_fields(code, about, text)])
     }
 
     pub fn note(&mut self, origin: Origin, text: &str) -> Result<(), Error> {
@@ -331,6 +339,14 @@ impl<'a> Sheet<'a> {
         }
         Ok((out, Content::Rows(self.keyed, parts)))
     }
+}
+
+fn flag_fields(code: &str, characteristic: Option<&str>, text: &str) -> String {
+    let mut flag = serde_json::json!({"code": code, "text": text});
+    if let Some(characteristic) = characteristic {
+        flag["characteristic"] = characteristic.into();
+    }
+    fields(&flag)
 }
 
 fn check_names<'a>(line: usize, names: impl IntoIterator<Item = Option<&'a str>>) -> Result<(), Error> {

@@ -165,3 +165,12 @@ fn ordinary_forms_load() {
         assert_eq!(all("a.csv", &format!("Date: {date}\n{TABLE}"), &in_utc(), "at"), at);
     }
 }
+
+#[test]
+fn harmless_phrases_do_not_add_up_to_a_failure() {
+    let texts =
+        ["marking - none", "deburred (n/a)", "thread, major", "max 10.5", "≥ max", "+", "bore 12.5", "mic 12.5"];
+    assert_heard(&remarks(), &texts, true);
+    let files = [column("Comment"), format!("{DFQ}K0009/1 @\n")];
+    assert_heard(&files, &["none", "max 10.1", "major characteristic", "No cracks, burrs or dents"], false);
+}
