@@ -172,3 +172,16 @@ def test_seeing_a_release_that_has_not_ended_excuses_no_bare_value(twinlaw: Twin
     release = effect(sketch.order("A", [[5]], [[5, [], first, first, 1]]))
     sketch.write(sketch.tablet, "A", [_measure(1)], seen=[release])
     assert [_read(twinlaw, sketch, laws)["status"] for laws in (1, 2)] == ["released", "escape"]
+
+
+@pytest.mark.parametrize("texts", ["abc", "bca", "cab", "cba", "bba"])
+def test_an_end_whose_copies_differ_recalls_anew_with_their_least_text(
+    twinlaw: Twinlaw, texts: str
+) -> None:
+    sketch = Sketch(laws=3)
+    for number, text in enumerate(texts):
+        recall = sketch.order("A", [[10, "G", f"recall {number}"]], [[7]], parents=())
+        outcome, parents = [8, [effect(recall)]], (recall.last.position,)
+        sketch.order("A", [[11, "G", text]], [outcome], shared=[ORDER, [0]], parents=parents)
+    recalls = _read(twinlaw, sketch, 3)["recalls"]
+    assert [recall["text"] for recall in recalls if not recall["ended"]] == ["a"] * 3

@@ -34,6 +34,21 @@ fn each_status_is_explained_down_to_its_entries() {
 }
 
 #[test]
+fn a_release_is_told_by_its_own_laws_and_a_finding_by_the_limits_that_it_broke() {
+    let why = |name: &str, laws| {
+        let file = fs::read(path(&format!("../../vectors/{name}.export"))).unwrap();
+        Dossier::open(file.into(), None).unwrap().read_by(laws).as_exported().why()
+    };
+    let upgraded = why("laws-2/valid/bare-value-after-the-upgrade", None);
+    assert!(upgraded.contains("reads escape") && upgraded.contains("and read released by laws 1,"), "{upgraded}");
+    for laws in twinlaw_laws::Laws::ALL {
+        let report = why("laws-3/valid/revised-after-an-escape", Some(laws));
+        assert!(report.contains("since replaced, asked for at least 12.690 at most 12.710 mm"), "{report}");
+        assert!(!report.contains("13.000"), "{report}");
+    }
+}
+
+#[test]
 fn the_summary_says_what_the_file_cannot_show() {
     let names = ["escape-at-the-release", "revoked", "assembly-without-its-component"];
     assert_reads("summary", &names.map(|name| open(name).as_exported().summary()).join("\n"));

@@ -54,7 +54,7 @@ class Cursor:
 
     def _change_copy(self, copy: Copy, sign: int) -> None:
         self.effects.change(copy, sign)
-        self.thinning.step_changed(copy.step)
+        self.thinning.step_changed(copy.step, sign)
 
     def _change(self, entry: Entry, sign: int) -> None:
         if (receipt := accepted_receipt(entry)) is not None:
@@ -66,7 +66,8 @@ class Cursor:
             else:
                 del self.patches[entry.id]
             self.calls.change(entry, sign)
-            self.thinning.patch_changed(entry, sign, is_copy=len(self.calls.copies(entry)) > 1)
+            is_copy = self.calls.is_mixed(entry) or len(self.calls.copies(entry)) > 1
+            self.thinning.patch_changed(entry, sign, is_copy=is_copy)
             content = entry.body.content
             if isinstance(content, Flag) and content.ref is not None:
                 self._flags.change(content.ref, entry.id, sign)

@@ -141,8 +141,7 @@ class Effects:
         elif isinstance(action, Recall):
             self.gauges.begin_recall(step.id, action, sign)
         elif isinstance(action, EndRecall) and isinstance(outcome, RecallsEnded):
-            if copy.laws >= 3:
-                self.gauges.compare_copy(step.id, action, outcome.recalls, sign)
+            self.gauges.compare_copy(step.id, action, outcome.recalls, copy.laws, sign)
             self.gauges.end_recalls(outcome.recalls, End(copy.at, copy.laws >= 3), sign)
         else:
             assert isinstance(action, Install | Remove) and isinstance(outcome, Moved)

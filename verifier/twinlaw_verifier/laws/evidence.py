@@ -57,6 +57,7 @@ class Evidence:
         self._plans = cursor.plans
         self._laws = laws
         self._judging: dict[frozenset[Id], list[Id]] = {}
+        self._binding: dict[frozenset[Id], frozenset[Id]] = {}
 
     @cached_property
     def _entries(self) -> list[Entry]:
@@ -65,7 +66,25 @@ class Evidence:
     def copies(self, entry: Entry) -> list[Entry]:
         """With the patch itself. Laws 1 and 2 know of no others."""
         ids = self._cursor.calls.copies(entry) if self._laws >= 3 else [entry.id]
-        return [self._cursor.patches[id] for id in ids]
+        found = [self._cursor.patches[id] for id in ids]
+        own = next((fix.target for _, fix in patches_of([entry], Correct)), None)
+        if own is None or len(found) == 1:
+            return found
+        target = self._cursor.patches.get(own)
+        targets = [own] if target is None else self._cursor.calls.copies(target)
+        return [copy for copy, fix in patches_of(found, Correct) if fix.target in targets]
+
+    @cached_property
+    def _all_seen(self) -> frozenset[Id]:
+        return frozenset().union(*{entry.seen for entry in self._cursor.patches.values()})
+
+    def _is_spent(self, fix: Entry) -> bool:
+        earlier = (copy for copy in self.copies(fix) if copy.position < fix.position)
+        return any(copy.id in self._all_seen for copy in earlier)
+
+    def _fixes(self, target: Id) -> list[tuple[Entry, Correct]]:
+        found = self._corrections[target]
+        return [(entry, fix) for entry, fix in found if is_fix(fix) and not self._is_spent(entry)]
 
     def measure(self, id: Id) -> Measure | None:
         found = patches_of(filter(None, [self._patches.get(id)]), Measure)
@@ -90,21 +109,16 @@ class Evidence:
 
     def _corrected(self, entry: Entry, own: Measure) -> Measurement:
         value, verdict = own.value, own.verdict
-        fixes = [fix for _, fix in self._corrections[entry.id] if is_fix(fix)]
-        for fix in fixes:
+        for _, fix in self._fixes(entry.id):
             value = value if fix.value is None else fix.value
             verdict = fix.verdict
-        return Measurement(entry, own, value, verdict, self._shared_fate(entry, own), bool(fixes))
+        is_fixed = any(is_fix(fix) for _, fix in self._corrections[entry.id])
+        return Measurement(entry, own, value, verdict, self._shared_fate(entry, own), is_fixed)
 
     def _shared_fate(self, entry: Entry, own: Measure) -> Fate:
         if len(copies := self.copies(entry)) == 1:
             return self._fate(entry, own)
-        fixed = [
-            (fix.position, copy.id)
-            for copy in copies
-            for fix, correct in self._corrections[copy.id]
-            if is_fix(correct)
-        ]
+        fixed = [(fix.position, copy.id) for copy in copies for fix, _ in self._fixes(copy.id)]
         first = min(copies, key=lambda copy: copy.position)
         if entry.id != (max(fixed)[1] if fixed else first.id):
             return Fate.REPEAT
@@ -141,13 +155,24 @@ class Evidence:
         lines = ((id, self._plans[id].lines.get(characteristic)) for id in self._judging[seen])
         return {id: line for id, line in lines if line is not None}
 
+    def _shipped(self, seen: frozenset[Id]) -> frozenset[Id]:
+        """The revisions of the standing releases that `seen` did not see end."""
+        if seen not in self._binding:
+            effects = self._effects
+            unseen = (id for id in effects.ended_releases() if id not in seen)
+            releases = [*effects.live_releases(), *unseen] if self._laws >= 3 else []
+            revisions = (effects.release(id).revisions for id in releases)
+            self._binding[seen] = frozenset().union(*revisions)
+        return self._binding[seen]
+
     def _own_lines(self, measurement: Measurement) -> list[Line]:
         return list(self._lines(measurement.own.characteristic, measurement.entry.seen).values())
 
     def breaks(self, measure: Measure, value: Decimal | None, seen: frozenset[Id]) -> list[Break]:
         """What `value` fails, as a value of `measure`."""
         found = [broken(measure, value, None, None)]
-        for plan, line in self._lines(measure.characteristic, seen).items():
+        lines = self._lines(measure.characteristic, seen | self._shipped(seen))
+        for plan, line in lines.items():
             found.append(broken(line, value, measure.unit, plan))
         return list(filter(None, found))
 
@@ -231,7 +256,8 @@ class Evidence:
         plans = (self._plans[id] for id in effects.plans_named(entry.seen))
         named = filter(None, (plan.lines.get(own.characteristic) for plan in plans))
         judging = (measurement.judges_itself, frozenset(map(has_limits, named)))
-        return own.characteristic, own.sample, own.unit, own.value is None, judging
+        releases = entry.seen.intersection(effects.releases.standing)
+        return own.characteristic, own.sample, own.unit, own.value is None, judging, releases
 
     @cached_property
     def open_findings(self) -> dict[Id, Finding]:

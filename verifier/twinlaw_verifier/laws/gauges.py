@@ -60,7 +60,7 @@ class Gauges:
         self.voids = Bags[str, tuple[Id, Void, int, int]]()
         self._recalls = Bags[Id, Recall]()
         self._ends = Bags[Id, End]()
-        self._listed = Bags[Id, tuple[Id, ...]]()
+        self._end_copies = Bags[Id, tuple[frozenset[Id], tuple[str, str], int]]()
         self._open: set[Id] = set()
 
     def voiding(self, gauge: str, laws: int) -> Voiding:
@@ -108,12 +108,24 @@ class Gauges:
             self._ends.change(id, end, sign)
             self._settle(id)
 
-    def compare_copy(self, id: Id, end: EndRecall, listed: Iterable[Id], sign: int) -> None:
-        """An `end-recall` counts as a `recall` while its copies of laws 3 list different ones."""
-        was_split = id in self._listed and len(set(self._listed[id])) > 1
-        self._listed.change(id, tuple(listed), sign)
-        if was_split != (id in self._listed and len(set(self._listed[id])) > 1):
-            self.begin_recall(id, Recall(end.gauge, end.text), sign)
+    def compare_copy(
+        self, id: Id, end: EndRecall, listed: Iterable[Id], laws: int, sign: int
+    ) -> None:
+        """An `end-recall` begins a new recall for each that only some of its copies list."""
+        before = self._renewals(id)
+        self._end_copies.change(id, (frozenset(listed), (end.gauge, end.text), laws), sign)
+        for renewals, its_sign in [(before, -1), (self._renewals(id), 1)]:
+            for renewal, recall in renewals.items():
+                self.begin_recall(renewal, recall, its_sign)
+
+    def _renewals(self, id: Id) -> dict[Id, Recall]:
+        copies = self._end_copies[id]
+        if not any(laws >= 3 for _, _, laws in copies):
+            return {}
+        lists = [listed for listed, _, _ in copies]
+        least = Recall(*min(pair for _, pair, _ in copies))
+        doubtful = frozenset.union(*lists) - frozenset.intersection(*lists)
+        return {hashes.of_bytes("x", id + recall): least for recall in doubtful}
 
     def _settle(self, id: Id) -> None:
         keep_if(self._open, id, id in self._recalls and id not in self._ends)

@@ -4,7 +4,8 @@ from collections import defaultdict
 
 from ..format import hashes, lanes
 from ..format.fields import Id, basis_text
-from ..format.patches import Correct, Count, Flag, Tag, Untag
+from ..format.patches import Correct, Count, Flag, Patch, Tag, Untag
+from ..format.runs import Entry
 from . import canonical
 from .evidence import Finding, patches_of
 from .measurements import Measurement
@@ -146,8 +147,17 @@ def _finding(state: State, finding: Finding) -> dict[str, object]:
     return canonical.present(shown)
 
 
+def _listed(state: State, untag: Entry) -> set[tuple[str, Id]]:
+    """What all of its earliest copies list."""
+    lists = defaultdict[int, list[set[tuple[str, Id]]]](list)
+    for copy, patch in patches_of(state.evidence.copies(untag), Untag):
+        assert isinstance(copy.body, Patch)
+        lists[copy.body.at].append({(patch.tag, id) for id in patch.adds})
+    return set.intersection(*lists[min(lists)])
+
+
 def _tags(state: State) -> list[str]:
-    listed = {(patch.tag, id) for _, patch in patches_of(state.entries, Untag) for id in patch.adds}
+    listed = {it for entry, _ in patches_of(state.entries, Untag) for it in _listed(state, entry)}
     adds = [(patch.tag, entry) for entry, patch in patches_of(state.entries, Tag)]
     highest_listed = {
         (tag, entry.writer, entry.nonce): entry.height

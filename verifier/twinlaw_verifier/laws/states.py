@@ -46,7 +46,8 @@ class State:
         """It has an open finding if `evidence` does, and the same unmeasured and unjudged names."""
         thinning = self.cursor.thinning
         thin = Evidence(self.cursor, self.laws, thinning.patches(self.laws))
-        thinning.thin(self.laws, ((each, thin.likeness(each)) for each in thin.measurements))
+        likenesses = ((each, thin.likeness(each)) for each in thin.measurements)
+        thinning.thin(self.laws, self.effects.releases.standing, likenesses)
         return thin
 
     def _plans_named_by(self, release: Id) -> set[Id]:

@@ -11,7 +11,7 @@ from collections.abc import Hashable, Iterable, Mapping
 from ..format.fields import Id
 from ..format.patches import Correct, Flag, Patch
 from ..format.runs import Entry
-from ..format.submissions import Dispose, Revise, Step, Void
+from ..format.submissions import Dispose, Release, Revise, Step, Void
 from .measurements import Measurement
 
 
@@ -23,6 +23,7 @@ class Thinning:
         self._kept: dict[Id, Entry] = {}
         self._laws: int | None = None
         self._seen: set[Id] = set()
+        self._releases: set[Id] = set()
 
     def patch_changed(self, entry: Entry, sign: int, *, is_copy: bool) -> None:
         assert isinstance(entry.body, Patch)
@@ -31,16 +32,24 @@ class Thinning:
         elif self._laws is not None:
             self._kept[entry.id] = entry
 
-    def step_changed(self, step: Step) -> None:
-        named = isinstance(step.action, Revise) and step.id in self._seen
-        if named or isinstance(step.action, Dispose | Void):
+    def step_changed(self, step: Step, sign: int) -> None:
+        named = isinstance(step.action, Revise | Release) and step.id in self._seen
+        # An earlier release may stand again, which only some of them saw end.
+        undone = isinstance(step.action, Release) and sign < 0 and step.id in self._releases
+        if named or undone or isinstance(step.action, Dispose | Void):
             self._laws = None
 
     def patches(self, laws: int) -> Mapping[Id, Entry]:
         return self._kept if laws == self._laws else self._patches
 
-    def thin(self, laws: int, likenesses: Iterable[tuple[Measurement, Hashable]]) -> None:
-        """Takes each measurement in `patches`. One whose likeness is None stands for itself."""
+    def thin(
+        self, laws: int, releases: Iterable[Id], likenesses: Iterable[tuple[Measurement, Hashable]]
+    ) -> None:
+        """Takes the standing releases, and each measurement in `patches`.
+
+        One whose likeness is None stands for itself.
+        """
+        self._releases.update(releases)
         kept = {
             id: entry
             for id, entry in self.patches(laws).items()

@@ -88,6 +88,7 @@ impl Story {
                     self.world.pass(from, to);
                 }
             }
+            36 if self.one_in(2) => self.repeat(tablet, part),
             36 => self.restore(tablet, part),
             37 if self.one_in(4) => {
                 let last = self.world.nodes[tablet].tip.filter(|_| self.rng.bool());
@@ -137,6 +138,25 @@ impl Story {
         self.world.node(tablet).nonce = self.rng.u64(..).to_be_bytes();
     }
 
+    /// A keyed call, more work, and then the call again after a restore. The first may be as laws 2 wrote it.
+    fn repeat(&mut self, tablet: &'static str, part: &str) {
+        let call: Vec<_> = (0..4).map(|_| self.patch(tablet, part)).collect();
+        let (backup, plant, key) =
+            (self.world.nodes[tablet].clone(), self.pick(&PLANTS), self.rng.u64(..).to_be_bytes());
+        for has_mark in [!self.one_in(3), true] {
+            *self.world.node(tablet) = Node { nonce: self.rng.u64(..).to_be_bytes(), ..backup.clone() };
+            for is_the_call in [false, true, false] {
+                let (life, other) = (self.world.nodes[tablet].nonce, [self.patch(tablet, part)]);
+                self.world.node(tablet).nonce = if is_the_call { key } else { life };
+                let patches = if is_the_call { &call[..] } else { &other };
+                let run = self.world.run_of_call(tablet, part, patches, (is_the_call && has_mark).then_some(key));
+                self.world.seal(tablet, vec![twinlaw_history::Item::Run(run)], false);
+                self.world.node(tablet).nonce = life;
+            }
+            self.world.pass(tablet, plant);
+        }
+    }
+
     /// The id of an entry of one of these kinds that the node holds, or else of nothing.
     fn entry(&mut self, node: &str, part: &str, kinds: &[&str]) -> Value {
         let lane = self.world.lane(node, part);
@@ -180,6 +200,7 @@ impl Story {
                 let fields = json!({"gauge": "G-4", "sample": "2", "verdict": verdict, "lower": "1", "upper": "2"});
                 let patch = self.maybe(measure(characteristic, value), 4, fields);
                 let patch = self.maybe(patch, 8, json!({"at": "2020-12-01T08:00:00Z", "sample": "3"}));
+                let patch = self.maybe(patch, 10, json!({"at": "unknown"}));
                 self.maybe(patch, 500 / self.trouble, json!({"unit": "in", "characteristic": "unplanned"}))
             }
         }

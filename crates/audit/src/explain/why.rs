@@ -9,8 +9,8 @@ use serde_json::Value;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Action, Disposition, Step, effect_id};
-use twinlaw_history::{Basis, EffectId, Position};
-use twinlaw_laws::{Status, order_of};
+use twinlaw_history::{Basis, EffectId, PlanId, Position};
+use twinlaw_laws::{Archive, Laws, Status, order_of};
 
 /// Each release takes a replay at its own basis. More than one stands only if plants released concurrently.
 const RELEASES_TOLD_MAX: usize = 4;
@@ -19,13 +19,22 @@ struct Why<'a> {
     narrator: Narrator<'a>,
     /// The receipt that put each effect in force. Of a retried order, it is the first by position.
     receipts: BTreeMap<EffectId, Position>,
+    /// The plans that each open finding's value breaks, by its id.
+    broken_plans: BTreeMap<String, Vec<PlanId>>,
+    revision_names: BTreeMap<PlanId, String>,
     report: Report,
 }
 
 impl View<'_> {
     /// Why the part has its status, down to the entries.
     pub fn why(&self) -> String {
-        let mut why = Why { narrator: Narrator::new(self), receipts: self.receipts(), report: Report::default() };
+        let (narrator, receipts) = (Narrator::new(self), self.receipts());
+        let names = self.accepted_steps(|step, _, _| match &step.action {
+            Action::Revise { revision, plan } => Some((*plan, revision.clone())),
+            _ => None,
+        });
+        let (broken_plans, revision_names) = (self.broken_plans(&narrator.reading), names.into_iter().collect());
+        let mut why = Why { narrator, receipts, broken_plans, revision_names, report: Report::default() };
         why.report.line(format_args!("Part {:?} reads {}: {}.", self.part, self.status(), meaning(self.status())));
         let components = self.components();
         if let Some((status, part)) = components.first()
@@ -44,6 +53,19 @@ impl View<'_> {
             why.tell_release(release);
         }
         why.report.0
+    }
+
+    fn broken_plans(&self, reading: &Value) -> BTreeMap<String, Vec<PlanId>> {
+        // A reading of laws 1 does not say, and each of its open findings is open under laws 2.
+        let by_laws_2 = (self.state.laws() == Laws::One).then(|| {
+            let bytes = twinlaw_laws::reading(&self.state.clone().under(Laws::Two), self.part, &self.lane.heads());
+            twinlaw_laws::json_value(&bytes).expect("a reading is JSON")
+        });
+        let plans = |finding: &Value| {
+            added(&finding["breaks"]).iter().filter_map(|it| it["plan"].as_str()?.parse().ok()).collect()
+        };
+        let findings = items(&by_laws_2.as_ref().unwrap_or(reading)["open_findings"]);
+        findings.iter().map(|finding| (text(&finding["id"]).to_owned(), plans(finding))).collect()
     }
 
     fn receipts(&self) -> BTreeMap<EffectId, Position> {
@@ -141,16 +163,20 @@ impl Why<'_> {
 
     fn tell_finding(&self, finding: &Value) -> String {
         let mut told = self.narrator.tell(self.narrator.locate(position_of(finding)));
-        for revision in self.narrator.list("revisions").iter().filter(|_| finding["kind"] != "flag") {
-            let lines = items(&revision["characteristics"]);
-            let Some(line) = lines.iter().find(|line| line["characteristic"] == finding["characteristic"]) else {
-                continue;
+        for plan in self.broken_plans.get(text(&finding["id"])).into_iter().flatten() {
+            let lines = self.narrator.view.dossier.plan(plan).expect("each cited plan is in the file");
+            let line = lines.get(text(&finding["characteristic"])).expect("the finding breaks this line");
+            let asks = [
+                optional(" at least ", line.lower),
+                optional(" at most ", line.upper),
+                optional(" ", line.unit.as_ref()),
+            ];
+            let in_force = self.narrator.list("revisions").iter().find(|it| it["plan"] == plan.to_string());
+            told += &match in_force {
+                Some(revision) => format!("\nrevision {} asks for", quote(text(&revision["revision"]))),
+                None => format!("\nrevision {}, since replaced, asked for", quote(&self.revision_names[plan])),
             };
-            let field = |before, name: &str| optional(before, line[name].as_str());
-            let asks = [field(" at least ", "lower"), field(" at most ", "upper"), field(" ", "unit")].concat();
-            if !asks.is_empty() {
-                told += &format!("\nrevision {} asks for{asks}", quote(text(&revision["revision"])));
-            }
+            told += &asks.concat();
         }
         for disposition in items(&finding["dispositions"]) {
             let (verdict, receipt) = (text(&disposition["verdict"]), self.receipt_of(&disposition["id"]).id);
@@ -166,11 +192,16 @@ impl Why<'_> {
 
     fn tell_release(&mut self, release: &Value) {
         let (now, receipt) = (self.narrator.view, self.receipt_of(&release["id"]));
-        let then = now.dossier.view(now.part, Some(&Basis::from_iter([receipt]))).expect("the receipt is in the file");
+        let mut then =
+            now.dossier.view(now.part, Some(&Basis::from_iter([receipt]))).expect("the receipt is in the file");
+        let laws = Laws::of(&now.whole.lane.runs()[self.narrator.locate(receipt).run].run);
+        then.state = then.state.under(laws);
+        let by_laws = optional(" by laws ", (laws != now.state.laws()).then(|| laws.number()));
         let ended = if release["ended"] == true { ", since ended by a change to the part" } else { "" };
         self.report.list(format_args!("Release{ended}"), 1, [self.tell_effect(&release["id"])]);
         let (entries, status, basis) = (entry_count(then.lane.entries()), then.status(), then.lane.heads());
-        self.report.line(format_args!("\nThen, the plant went by {entries} and read {status}, at basis {basis}"));
+        self.report
+            .line(format_args!("\nThen, the plant went by {entries} and read {status}{by_laws}, at basis {basis}"));
         let unmeasured = items(&release["unmeasured"]);
         let heading = "Required by that release, and now with no counting measurement";
         self.tell_each(heading, unmeasured, |_, name| quote(text(name)));

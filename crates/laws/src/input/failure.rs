@@ -1,13 +1,19 @@
 //! Tells the person who records a value that it fails, and why, while the part is still on the bench.
 
 use crate::State;
-use crate::state::has_other_unit;
+use crate::state::{breaks, has_other_unit};
 use std::fmt::Write;
+use twinlaw_history::EffectId;
 use twinlaw_history::entry::{Decimal, Measure};
 
-/// The measurement and what it breaks, if it fails by itself or by a plan in force.
-pub(super) fn describe(measure: &Measure<'_>, state: &State) -> Option<String> {
-    if !state.trial_of(measure).fails {
+/// The measurement and what it breaks, if it fails by itself or by a plan. It has `saw` if it is saved already.
+pub(super) fn describe(measure: &Measure<'_>, state: &State, saw: Option<&[EffectId]>) -> Option<String> {
+    let (decisions, unit) = (&state.decisions, measure.unit.map(str::as_bytes));
+    let ended = decisions.standing_releases(true);
+    let revisions = decisions.revisions_that_can_fail(saw.unwrap_or(&ended));
+    let lines = revisions.filter_map(|revision| revision.plan.get(measure.characteristic));
+    let mut lines = lines.filter(|line| breaks(line, measure.value, unit)).peekable();
+    if lines.peek().is_none() && !state.trial_of(measure).fails {
         return None;
     }
     let beyond = |whose: &str, lower: Option<Decimal>, upper: Option<Decimal>| {
@@ -16,8 +22,6 @@ pub(super) fn describe(measure: &Measure<'_>, state: &State) -> Option<String> {
         let above = upper.filter(|_| value.is_outside((None, upper))).map(|limit| ("above", "upper", limit));
         below.or(above).map(|(way, side, limit)| format!("{value} is {way} {whose} {side} limit of {limit}"))
     };
-    let revisions = state.decisions.revisions.groups().flatten();
-    let mut lines = revisions.filter_map(|(_, revision)| revision.plan.get(measure.characteristic));
     let by_a_plan = || {
         lines.find_map(|line| match (measure.unit, &line.unit) {
             (Some(own), Some(wanted)) if has_other_unit(line, Some(own.as_bytes())) => {

@@ -6,11 +6,13 @@ mod order;
 mod patch;
 mod seen;
 mod timing;
+mod warning;
 
 pub use order::Order;
-pub use patch::{Draft, Warning, parse_patches};
+pub use patch::{Draft, parse_patches};
 pub use seen::{mark_as_keyed, seen_for};
 pub use timing::meet_recalls;
+pub use warning::Warning;
 
 /// Why input was refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -1,14 +1,13 @@
 use super::object::{Object, Value, quoted};
 use super::timing::{Recalled, Taken};
-use super::{BadInput, Fault, Place, failure, without_byte_order_mark};
+use super::{BadInput, Fault, Place, without_byte_order_mark};
 use crate::State;
-use crate::state::Subject;
 use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
 use std::sync::Arc;
 use twinlaw_history::cbor::{Reader, Writer};
 use twinlaw_history::entry::limits::{MAX_DELTA, MAX_IDS, MAX_PHOTO_BYTES};
 use twinlaw_history::entry::{Attachment, Body, Correction, Entry, Flag, Measure, Patch, Time, Verdict};
-use twinlaw_history::{Domain, EntryId, Nonce, PhotoId};
+use twinlaw_history::{Domain, Nonce, PhotoId};
 
 const COMMON: &[&str] = &["kind", "part", "by", "at", "source"];
 const KINDS: &[(&str, &[&str])] = &[
@@ -38,29 +37,6 @@ pub struct Draft {
     /// Its keyed call's nonce and digest, and its place among that call's drafts for its part.
     pub(super) call: Option<(Nonce, [u8; 8], u32)>,
     reads_state: bool,
-}
-
-/// A value that fails, or a likely mistake in a patch that is kept all the same. Many patches give equal warnings.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
-pub enum Warning {
-    #[error("part {part:?}: {failure}")]
-    Fails { part: String, failure: String },
-    #[error("part {0:?} is unknown here: it has no history on this node")]
-    UnknownPart(String),
-    #[error("part {0:?} has no revision here, so its characteristics are unknown")]
-    NoRevision(String),
-    #[error("characteristic {characteristic:?} is unknown: it is not in the plan of part {part:?}")]
-    UnknownCharacteristic { part: String, characteristic: String },
-    #[error("measurement {target} is unknown in part {part:?} here, so its correction has no effect yet")]
-    UnknownTarget { part: String, target: EntryId },
-    #[error("measurement {target} of part {part:?} was withdrawn, and no correction brings it back")]
-    WithdrawnTarget { part: String, target: EntryId },
-    #[error("part {part:?}: gauge {gauge:?} {why}, so the value is void")]
-    VoidedGauge { part: String, gauge: String, why: &'static str },
-    #[error("nothing judges {characteristic:?} of part {part:?}: its line has no limits, so give the value a verdict")]
-    Unjudged { part: String, characteristic: String },
-    #[error("tag {tag:?} of part {part:?} was added by more tablets than one untag can list: untag it again")]
-    TagStays { part: String, tag: String },
 }
 
 /// Parses JSON Lines. A byte-order mark, Windows line ends and blank lines make no difference.
@@ -119,57 +95,7 @@ impl Draft {
 
     /// Whether checking or writing it looks at the lane's patches. If not, a state with only the orders will do.
     pub fn reads_patches(&self, state: &State) -> bool {
-        self.reads_state || state.has_long_list()
-    }
-
-    /// Refuses a `correct` whose target `state` shows to be no measurement. Anything else gets at most a warning.
-    pub fn check(&self, state: &State) -> Result<Option<Warning>, BadInput> {
-        let part = || self.part.clone();
-        let Patch { body, .. } = self.decoded();
-        if let Body::Measure(measure) = &body
-            && let Some(failure) = failure::describe(measure, state)
-        {
-            return Ok(Some(Warning::Fails { part: part(), failure }));
-        }
-        if let Body::Measure(measure @ Measure { gauge: Some(gauge), .. }) = &body
-            && let Some(why) = self.why_void(measure, state)
-        {
-            return Ok(Some(Warning::VoidedGauge { part: part(), gauge: (*gauge).to_owned(), why }));
-        }
-        let characteristic = match body {
-            Body::Correct(Correction { target, .. }) => {
-                return match state.evidence.subject(&target) {
-                    None => Ok(Some(Warning::UnknownTarget { part: part(), target })),
-                    Some(Subject::Measurement(_)) => {
-                        let withdrawn =
-                            state.evidence.amendments.get(&target).is_some_and(|amendment| amendment.withdrawn);
-                        Ok(withdrawn.then(|| Warning::WithdrawnTarget { part: part(), target }))
-                    }
-                    Some(_) => {
-                        let cause = format!("field \"target\": {target} is a flag or a correction, not a measurement");
-                        Err(Fault::from(cause).at(Place::Line(self.line)))
-                    }
-                };
-            }
-            _ if state.entries() == 0 => return Ok(Some(Warning::UnknownPart(part()))),
-            Body::Untag { tag, .. } if state.evidence.tags.to_list(tag).len() > MAX_IDS => {
-                return Ok(Some(Warning::TagStays { part: part(), tag: tag.to_owned() }));
-            }
-            Body::Measure(Measure { characteristic, .. })
-            | Body::Flag(Flag { characteristic: Some(characteristic), .. }) => characteristic,
-            _ => return Ok(None),
-        };
-        let mut revisions = state.decisions.revisions.groups().flatten().peekable();
-        if revisions.peek().is_none() {
-            return Ok(Some(Warning::NoRevision(part())));
-        }
-        let known = revisions.any(|(_, revision)| revision.plan.get(characteristic).is_some());
-        let is_unjudged = matches!(&body, Body::Measure(measure) if state.trial_of(measure).is_unjudged(state.laws()));
-        Ok(match (known, is_unjudged) {
-            (false, _) => Some(Warning::UnknownCharacteristic { part: part(), characteristic: characteristic.into() }),
-            (true, true) => Some(Warning::Unjudged { part: part(), characteristic: characteristic.into() }),
-            (true, false) => None,
-        })
+        self.reads_state || state.has_long_list() || self.reads_dates(state)
     }
 
     /// The patch as a writer whose lane is in `state` makes it at `now`.
@@ -181,7 +107,7 @@ impl Draft {
             _ => now,
         };
         if let Body::Untag { tag, adds } = &mut patch.body {
-            adds.extend(state.evidence.tags.to_list(tag).into_iter().take(MAX_IDS));
+            adds.extend(state.evidence.tags_by(state.laws()).to_list(tag).into_iter().take(MAX_IDS));
         }
         patch
     }

@@ -3,9 +3,10 @@
 use super::Draft;
 use super::timing::Sight;
 use crate::State;
-use crate::state::{SEEN_MAX, UNDATED, ascending, call_mark};
+use crate::state::{SEEN_MAX, SHORT_LIST_MAX, UNDATED, ascending, call_mark};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::entry::Body;
+use twinlaw_history::cbor::Writer;
+use twinlaw_history::entry::{Body, Correction, Patch};
 use twinlaw_history::{Domain, EffectId, Nonce};
 
 /// A new run also lists what the drafts after its first need: of at most this many, until it has this many ids for them.
@@ -18,7 +19,8 @@ pub fn mark_as_keyed(drafts: &mut [Draft], nonce: Nonce) {
     let mut parts = BTreeMap::<_, Vec<_>>::new();
     (0..).zip(&*drafts).for_each(|(index, draft)| parts.entry(&draft.part).or_default().push(index));
     for indexes in Vec::from_iter(parts.into_values()) {
-        let content: Vec<u8> = indexes.iter().flat_map(|index: &usize| &drafts[*index].encoded).copied().collect();
+        let mut content = Vec::new();
+        indexes.iter().for_each(|index: &usize| drafts[*index].write_for_digest(&mut content));
         let digest = *Domain::Key.hash(&content).first_chunk().expect("8 of 32 bytes");
         (0..).zip(indexes).for_each(|(place, index)| drafts[index].call = Some((nonce, digest, place)));
     }
@@ -41,12 +43,23 @@ pub fn seen_for<'a>(state: &State, drafts: impl IntoIterator<Item = &'a Draft>) 
     let barred = BTreeSet::from_iter(barred);
     seen.retain(|id| !barred.contains(id));
     seen.truncate(SEEN_MAX);
-    seen.extend((first.is_undated() && first.is_by_a_gauge()).then_some(UNDATED));
+    seen.extend((first.follows_no_end() && first.is_by_a_gauge()).then_some(UNDATED));
     seen.extend(first.call.map(|(nonce, digest, place)| call_mark(nonce, digest, place)));
     ascending(seen).collect()
 }
 
 impl Draft {
+    /// A correction goes without its target, which has another id if its own call was repeated too.
+    fn write_for_digest(&self, out: &mut Vec<u8>) {
+        match self.reads_state().then(|| self.decoded()) {
+            Some(Patch { at, by, source, body: Body::Correct(correction) }) => {
+                let body = Body::Correct(Correction { target: Default::default(), ..correction });
+                Patch { at, by, source, body }.encode(&mut Writer::new(out));
+            }
+            _ => out.extend(&self.encoded),
+        }
+    }
+
     /// Whether it can go on in a run that has `seen`, if no order has been folded since that run began.
     pub fn fits(&self, state: &State, seen: &[EffectId]) -> bool {
         // Each patch costs a look at its run's `seen`, so a list that was long for one measurement is not kept on.
@@ -55,23 +68,39 @@ impl Draft {
             seen.len() > spare && seen.len() > state.seen().len() + spare
         };
         let (Sight { follows, barred }, has) = (self.needs(state), |id| seen.binary_search(id).is_ok());
-        let is_dated_alike = self.is_undated() == seen.binary_search(&UNDATED).is_ok() || !self.is_by_a_gauge();
+        let is_dated_alike = self.follows_no_end() == seen.binary_search(&UNDATED).is_ok() || !self.is_by_a_gauge();
         is_dated_alike && follows.iter().all(has) && !barred.iter().any(has) && !is_needlessly_long(follows.len())
     }
 
     /// Apart from what every run on `state` has.
     fn needs(&self, state: &State) -> Sight {
-        if !state.has_long_list() && !self.may_meet_a_void(state) {
+        if self.reads_state()
+            && let Body::Correct(Correction { target, .. }) = self.decoded().body
+        {
+            return Sight { follows: Vec::from_iter(state.evidence.keyed_fix_to_replace(&target)), barred: Vec::new() };
+        }
+        if state.decisions.reworks.is_empty() && !self.may_meet_a_void(state) {
             return Sight::default();
         }
         let Body::Measure(measure) = &self.decoded().body else { return Sight::default() };
         let mut sight = self.sight(measure, state);
-        // The open run may have left out its gauge's marks for another value's sake.
-        let more = match state.has_long_list() {
-            true => state.bearing_on(measure, self.why_void(measure, state).is_some()),
-            false => state.voids_of(measure).into_iter().flat_map(|voids| voids.marks()).collect(),
-        };
-        sight.follows.extend(more.into_iter().filter(|id| !sight.barred.contains(id)));
+        // The open run may have left out its gauge's marks, or a rework, for another value's sake.
+        let marks = state.voids_of(measure).into_iter().flat_map(|voids| voids.marks());
+        sight.follows.extend(Vec::from_iter(marks.filter(|id| !sight.barred.contains(id))));
+        let mut reworks = Vec::from_iter(state.listed_reworks());
+        if reworks.len() < state.decisions.reworks.size() {
+            // One that cannot answer them would list them again and again. It gets a few, since a fix may make it pass.
+            let can_answer =
+                state.trial_of(measure).can_answer(state.laws()) && self.why_void(measure, state).is_none();
+            reworks.extend(state.reworks_awaiting(measure).take(if can_answer {
+                SEEN_MAX / 2
+            } else {
+                SHORT_LIST_MAX
+            }));
+        }
+        for rework in reworks {
+            if self.follows_rework(&rework, state) { sight.follows.push(rework) } else { sight.barred.push(rework) }
+        }
         sight
     }
 }

@@ -1,12 +1,12 @@
-//! Whether a new measurement is known to follow the voids and the recalls of its gauge.
+//! Whether a new measurement is known to follow the voids and the recalls of its gauge, and the lane's reworks.
 //!
 //! A value counts after a void, or after a recall's end, only if its run says that its writer saw that. A tablet says so
 //! only for a value that it knows to have been taken later, and judges that by its own clock alone. So no wrong clock at
 //! a plant makes a value count.
 
 use super::Draft;
-use crate::State;
-use crate::state::GaugeVoids;
+use crate::state::{GaugeVoids, UNDATED};
+use crate::{Laws, State};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::EffectId;
@@ -33,6 +33,8 @@ pub(super) struct Recalled {
     cut_off: Option<Time>,
     /// The ends that must be seen, by their recalls' ids, each with when the tablet heard of it.
     heard: BTreeMap<EffectId, Time>,
+    /// When it heard of the last of those that go by dates alone.
+    heard_of_the_rest: Option<Time>,
 }
 
 impl Recalled {
@@ -44,7 +46,7 @@ impl Recalled {
             match recall.end {
                 None => found.is_open = true,
                 Some(end) if end.must_be_seen => _ = found.heard.insert(recall.id, heard(&recall.id)),
-                Some(_) => {}
+                Some(_) => found.heard_of_the_rest = found.heard_of_the_rest.max(Some(heard(&recall.id))),
             }
         }
         found
@@ -64,12 +66,12 @@ pub fn meet_recalls(drafts: &mut [Draft], recalls: &State, heard: impl Fn(&Effec
     }
 }
 
-/// What a measurement's run must have in its `seen` for the voids and recalls of its gauge, and must not have.
+/// What a measurement's run must have in its `seen` and must not have.
 #[derive(Default)]
 pub(super) struct Sight {
     /// What it is known to follow.
     pub follows: Vec<EffectId>,
-    /// The marks and the recalls that it is not known to follow.
+    /// The marks, recalls and reworks that it is not known to follow.
     pub barred: Vec<EffectId>,
 }
 
@@ -80,8 +82,39 @@ impl Draft {
     }
 
     /// Whether its date says nothing of when it was taken.
-    pub(super) fn is_undated(&self) -> bool {
+    fn is_undated(&self) -> bool {
         self.when() == Taken::Unknown
+    }
+
+    /// Whether its run needs the undated mark. An end that goes by dates may have had a slow clock, and nothing else strikes
+    /// what was taken before the tablet heard of it.
+    pub(super) fn follows_no_end(&self) -> bool {
+        let heard = self.recalled.as_ref().and_then(|recalled| recalled.heard_of_the_rest);
+        self.is_undated() || matches!(self.taken, Taken::At(at) if Some(at) < heard)
+    }
+
+    /// Whether its date is held against those of the lane's values.
+    pub(super) fn reads_dates(&self, state: &State) -> bool {
+        let has_mark =
+            |measure: &Measure<'_>| state.voids_of(measure).is_some_and(|voids| voids.marks().next().is_some());
+        let has_reworks = !state.decisions.reworks.is_empty();
+        matches!(self.taken, Taken::At(_))
+            && (has_reworks || !state.decisions.voided_gauges.is_empty())
+            && matches!(&self.decoded().body, Body::Measure(measure) if has_reworks || has_mark(measure))
+    }
+
+    /// False if its date is false, or before the rework. Files give their times to the second at best.
+    pub(super) fn follows_rework(&self, rework: &EffectId, state: &State) -> bool {
+        let second = |time: Time| time.unix_ms().div_euclid(1000);
+        let Taken::At(at) = self.taken else { return true };
+        !self.is_ahead && second(at) >= second(state.time_of_rework(rework))
+    }
+
+    /// Whether its date is no later than that of a value which a void of its gauge has struck. The void's own time may be from a
+    /// slow clock.
+    fn is_among_voided(&self, measure: &Measure<'_>, state: &State) -> bool {
+        let Some(voids) = state.voids_of(measure).filter(|_| state.laws() >= Laws::Three) else { return false };
+        matches!(self.taken, Taken::At(at) if Some(at) >= voids.before(state.laws()) && Some(at) <= state.latest_voided(measure))
     }
 
     pub(super) fn is_by_a_gauge(&self) -> bool {
@@ -105,7 +138,8 @@ impl Draft {
             };
             if follows { sight.follows.push(recall) } else { sight.barred.push(recall) }
         }
-        sight.barred.extend(voids.filter(|_| self.is_undated()).into_iter().flat_map(|it| it.marks()));
+        let missed = voids.filter(|_| self.is_undated() || self.is_among_voided(measure, state));
+        sight.barred.extend(missed.into_iter().flat_map(|it| it.marks()));
         sight
     }
 
@@ -123,6 +157,13 @@ impl Draft {
             Taken::Now => self.cut_off(measure, state).map_or(now, |cut_off| cut_off.max(now)),
             Taken::Unknown => now,
         }
+    }
+
+    /// Whether a measurement that was saved at `at`, in a run with `seen`, is void, or will be once a plant has it.
+    pub(super) fn was_struck(&self, gauge: &str, state: &State, (at, seen): (Time, &[EffectId])) -> bool {
+        let saw = |id: &EffectId| seen.binary_search(id).is_ok();
+        let covers = |it: &Recalled| it.is_open || Some(at) < it.cut_off || saw(&UNDATED) || !it.heard.keys().all(saw);
+        state.decisions.voids(gauge, seen, at) || self.recalled.as_deref().is_some_and(covers)
     }
 
     /// Why a new measurement is void from the start, or will be once a plant has it.
@@ -146,7 +187,10 @@ impl Draft {
             Taken::At(_) if self.is_ahead => {
                 self.cut_off(measure, state).map(|_| "was voided or recalled, and this value's date has not come yet")
             }
-            Taken::At(_) if !is_barred() => None,
+            Taken::At(_) if self.is_among_voided(measure, state) => {
+                Some("was voided, and so was a value of this date or a later one")
+            }
+            Taken::At(_) if !is_barred() && !self.follows_no_end() => None,
             Taken::At(_) => Some("was recalled, and this tablet heard of the recall's end after this value's date"),
         }
     }

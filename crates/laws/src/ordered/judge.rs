@@ -5,6 +5,7 @@ use super::{Answer, Progress};
 use crate::state::Effect;
 use crate::{Laws, Order, Since, State};
 use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Action, Entry, Named, Outcome, Receipt, Share, Step, Submission, Time, effect_id};
 use twinlaw_history::{Basis, Header, Invalid, Nonce, Run, RunBuilder, SealNumber, WriterId};
 
@@ -23,6 +24,12 @@ pub trait Lanes {
 /// receipts name them all.
 const READS_MAX: usize = 1 << 20;
 
+/// The most bytes of names and ids that an order repeats across its lanes. Each lane's run has the order's key, its rejection and
+/// the lanes that it read, so a small order can have huge receipts.
+const REPEATED_BYTES_MAX: usize = 256 << 20;
+/// A height and an id.
+const POSITION_BYTES: usize = 40;
+
 /// Why an order gets no receipt.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum JudgeError<E> {
@@ -31,6 +38,12 @@ pub enum JudgeError<E> {
     BasisNotHeld { part: String },
     #[error("by step {step}, this order's steps have read over {READS_MAX} parts in all: split it into several orders")]
     TooLarge { step: u32 },
+    #[error(
+        "each part of this order would get its key, its verdict and the names of the parts that it read, which is over {} MiB in \
+         all: split it into several orders",
+        REPEATED_BYTES_MAX >> 20
+    )]
+    TooWide,
     #[error(transparent)]
     Lanes(E),
 }
@@ -106,7 +119,11 @@ pub fn judge_by<L: Lanes>(
 ) -> Result<Judgement, JudgeError<L::Error>> {
     let mut bench = Bench { lanes, laws, open: BTreeMap::new(), index: 0, read: BTreeSet::new() };
     let mut shares = BTreeMap::<String, LaneShare>::new();
-    let (mut rejection, mut reads) = (None, 0);
+    let (mut rejection, mut reads, mut repeated_bytes) = (None, 0, 0);
+    let mut repeat = |bytes: usize| {
+        repeated_bytes += bytes;
+        if repeated_bytes > REPEATED_BYTES_MAX { Err(JudgeError::TooWide) } else { Ok(()) }
+    };
     for (index, (part, step)) in (0..).zip(order.steps()) {
         bench.index = index;
         // The lanes that the step writes to, each with its outcome there if it passed.
@@ -139,13 +156,22 @@ pub fn judge_by<L: Lanes>(
                     Effect { id: effect_id(&order.id(), index), step: step.clone(), outcome, plan, at: stamp.at, laws },
                 ));
             }
-            let share = shares.entry(lane).or_default();
+            let share = shares.entry(lane.clone()).or_default();
+            for name in read.iter().filter(|name| **name != lane) {
+                if share.read.insert(name.clone()) {
+                    repeat(named_bytes(name, &bench.open[name].1))?;
+                }
+            }
             share.indexes.push(index);
             share.steps.push(step);
             share.outcomes.extend(outcome);
-            share.read.extend(read.iter().cloned());
         }
     }
+
+    let rejection_bytes = rejection
+        .as_ref()
+        .map_or(0, |(failed, rejection)| named_bytes(failed, &bench.open[*failed].1) + rejection.to_cbor().len());
+    repeat(shares.len() * (order.key().len() + order.by().len() + stamp.token.len() + rejection_bytes))?;
 
     let touched: BTreeSet<_> = shares.keys().cloned().collect();
     let heads = |part: &String| bench.open[part].1.clone();
@@ -181,6 +207,10 @@ pub fn judge_by<L: Lanes>(
         answer: Answer { order: order.id(), rejection: rejection.map(|(_, rejection)| rejection) },
         read: bench.open.into_keys().collect(),
     })
+}
+
+fn named_bytes(part: &str, heads: &Basis) -> usize {
+    part.len() + heads.positions().len() * POSITION_BYTES
 }
 
 #[derive(Default)]

@@ -86,7 +86,7 @@ fn measurements(state: &State) -> Json<'static> {
     let mut measured: Vec<_> = measured.collect();
     measured.sort_unstable_by(|(a, ..), (b, ..)| by_utf16(a, b));
     written(*b"{}", measured, |(name, index, last, range), out| {
-        let ((value, verdict), (min, max)) = (evidence.corrected(last), range.unzip());
+        let ((value, verdict), (min, max)) = (evidence.corrected(state.laws(), last), range.unzip());
         let (tally, (lower, upper)) = (assessment.tally(index), evidence.limits_of(last));
         let summary = pairs! {
             "count": tally.counts.counting,

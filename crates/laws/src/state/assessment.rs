@@ -114,7 +114,7 @@ impl Assessment {
             if examined.fails {
                 touched.push(Subject::Measurement(index));
             }
-            let (value, verdict) = evidence.corrected(row);
+            let (value, verdict) = evidence.corrected(laws, row);
             if evidence.amendments.contains_key(&row.position.id) {
                 examined = examiner.examine(row, value, verdict, row.view);
             }
@@ -230,7 +230,7 @@ impl Assessment {
         }
         let mut shown = Shown::default();
         for index in evidence.rows_of(characteristic).filter(|index| examiner.counts(evidence.row(*index))) {
-            shown.add(evidence, index, evidence.corrected(evidence.row(index)).0);
+            shown.add(evidence, index, evidence.corrected(examiner.decisions.laws, evidence.row(index)).0);
         }
         shown
     }

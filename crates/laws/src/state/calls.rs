@@ -3,12 +3,16 @@
 //! A tablet that is offline cannot know that another of its lives took the call, and the patches get new ids. So each run
 //! of a keyed call has a *call mark* in its `seen`, which names the call and the place in it of the run's first patch.
 //! Patches at one place of one call are *copies*, and under laws 3 they count as one.
+//!
+//! The release with laws 2 gave such a run its key's nonce, and no mark. Only a marked run with that nonce shows that it
+//! is a key's. The nonce is then *mixed*, and its patches are copies if they say the same at the same place.
 
-use super::evidence::{IndexMap, IndexSet, Subject};
+use super::evidence::{Evidence, IndexMap, IndexSet, Subject};
 use super::tags::{Life, Tags};
 use crate::Laws;
 use indexmap::map::Entry;
 use std::mem::{Discriminant, discriminant};
+use twinlaw_history::entry::{Decimal, Verdict};
 use twinlaw_history::{EffectId, EntryId, Height, Nonce, WriterId};
 
 /// A writer, with a key's nonce and the digest of what that call wrote to the lane.
@@ -38,11 +42,13 @@ impl Marked {
 }
 
 /// A patch of a kind that must not count twice.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Saved {
     Subject(Subject),
     /// With the tag's index.
     Tag(u32, EntryId),
+    /// By its index among those.
+    Untag(u32),
     /// With the counter's index.
     Count(u32, i64),
 }
@@ -61,64 +67,179 @@ impl Saved {
     }
 }
 
-/// A call's index, a place in it, and a kind of patch.
-type Slot = (u32, u64, Discriminant<Saved>, Option<Discriminant<Subject>>);
+/// What a patch says, apart from its time, its author and what it saw.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+enum Content {
+    Measurement([u32; 5], Option<Decimal>, Option<Verdict>),
+    Fix(Option<Decimal>, Option<Verdict>),
+    Flag(u32, [Option<Box<str>>; 4]),
+    Tag(u32),
+    Untag(u32),
+    Count(u32, i64),
+}
 
-/// A keyed run's call by its index, and the place in that of a patch at some height.
+/// What copies share. Each starts with an index and a place.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Slot {
+    /// With a kind of patch.
+    OfCall(u32, u64, Discriminant<Saved>, Option<Discriminant<Subject>>),
+    /// With the index of a content.
+    OfMixedNonce(u32, u64, u32),
+}
+
+/// A run's nonce and call by their indexes, and the place of a patch at some height.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Placed {
-    call: u32,
+    life: u32,
+    call: Option<u32>,
     place: u64,
     height: Height,
+}
+
+impl Placed {
+    pub fn is_marked(&self) -> bool {
+        self.call.is_some()
+    }
+}
+
+/// One patch, or measurements that follow each other in their places and their rows.
+#[derive(Debug, Clone, Copy)]
+struct Stretch {
+    call: Option<u32>,
+    place: u64,
+    first: Saved,
+    count: u32,
+}
+
+impl Stretch {
+    fn get(&self, index: u32) -> (u64, Saved) {
+        let saved = match self.first {
+            Saved::Subject(Subject::Measurement(row)) => Saved::Subject(Subject::Measurement(row + index)),
+            only => only,
+        };
+        (self.place + u64::from(index), saved)
+    }
+}
+
+/// The runs of one writer and nonce.
+#[derive(Debug, Clone)]
+enum Runs {
+    /// Whether they have marks, and their patches.
+    Alike(bool, Vec<Stretch>),
+    Mixed,
 }
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Calls {
     calls: IndexSet<Call>,
+    lives: IndexMap<Life, Runs>,
+    stretches: usize,
     counters: IndexSet<Box<str>>,
+    contents: IndexSet<Content>,
     /// The patch that was folded first at each slot.
     firsts: IndexMap<Slot, Saved>,
     /// All the patches of each slot that has several.
     copies: IndexMap<Slot, Vec<Saved>>,
-    /// The index among those of each that is not a count.
+    /// The index among those of each subject and tag.
     by_id: IndexMap<EntryId, u32>,
-    /// How many patches were not the first at their slots.
+    /// It grows whenever those change, and is 0 if there have been none.
     repeats: usize,
 }
 
-impl Calls {
-    /// `height` is that of the run's first patch.
-    pub(super) fn begin(&mut self, marked: Marked, height: Height) -> Placed {
-        Placed { call: self.calls.insert_full(marked.call).0 as u32, place: marked.place, height }
+impl Slot {
+    fn of_call(call: u32, place: u64, saved: Saved) -> Slot {
+        Slot::OfCall(call, place, discriminant(&saved), saved.subject().as_ref().map(discriminant))
+    }
+}
+
+impl Evidence {
+    /// For a run by `life` whose first patch is at `height`.
+    pub(super) fn place_run(&mut self, life: &Life, marked: Option<Marked>, height: Height) -> Placed {
+        let call = marked.map(|marked| self.calls.calls.insert_full(marked.call).0 as u32);
+        let entry = self.calls.lives.entry(*life);
+        let (index, runs) = (entry.index() as u32, entry.or_insert(Runs::Alike(call.is_some(), Vec::new())));
+        if matches!(runs, Runs::Alike(are_marked, _) if *are_marked != call.is_some())
+            && let Runs::Alike(_, stretches) = std::mem::replace(runs, Runs::Mixed)
+        {
+            self.calls.repeats += 1;
+            for (call, (place, saved)) in
+                stretches.iter().flat_map(|it| (0..it.count).map(|index| (it.call, it.get(index))))
+            {
+                call.and_then(|call| self.calls.copies.get_mut(&Slot::of_call(call, place, saved)))
+                    .into_iter()
+                    .for_each(Vec::clear);
+                self.match_by_content(index, place, saved);
+            }
+        }
+        Placed { life: index, call, place: marked.map_or(0, |marked| marked.place), height }
     }
 
-    pub(super) fn count(&mut self, counter: &str, delta: i64) -> Saved {
-        let known = self.counters.get_index_of(counter);
-        Saved::Count(known.unwrap_or_else(|| self.counters.insert_full(counter.into()).0) as u32, delta)
-    }
-
-    /// Takes in a keyed run's patch at `height`. If it is a copy, returns the index of their set and the first of them.
+    /// Takes in a run's patch at `height`.
     #[inline]
-    pub(super) fn add(&mut self, run: Placed, height: Height, new: Saved) -> Option<(u32, Saved)> {
+    pub(super) fn place_patch(&mut self, run: Placed, height: Height, new: Saved) {
         let place = run.place + (height.0 - run.height.0);
-        let slot = (run.call, place, discriminant(&new), new.subject().as_ref().map(discriminant));
-        let first = match self.firsts.entry(slot) {
+        let Runs::Alike(_, stretches) = &mut self.calls.lives[run.life as usize] else {
+            return self.match_by_content(run.life, place, new);
+        };
+        let is_measurement = matches!(new, Saved::Subject(Subject::Measurement(_)));
+        match stretches
+            .last_mut()
+            .filter(|it| is_measurement && it.call == run.call && it.get(it.count) == (place, new))
+        {
+            Some(stretch) => stretch.count += 1,
+            None => {
+                stretches.push(Stretch { call: run.call, place, first: new, count: 1 });
+                self.calls.stretches += 1;
+            }
+        }
+        if let Some(call) = run.call {
+            self.fill(Slot::of_call(call, place, new), new);
+        }
+    }
+
+    #[cold]
+    fn match_by_content(&mut self, life: u32, place: u64, saved: Saved) {
+        let content = match saved {
+            Saved::Subject(Subject::Measurement(index)) => {
+                let it = self.row(index);
+                Content::Measurement([it.characteristic, it.sample, it.unit, it.gauge, it.limits], it.value, it.verdict)
+            }
+            Saved::Subject(Subject::Fix(index)) => {
+                Content::Fix(self.fixes[index as usize].value, self.fixes[index as usize].verdict)
+            }
+            Saved::Subject(Subject::Flag(index)) => {
+                let it = self.flags[index as usize].clone();
+                Content::Flag(it.characteristic, [Some(it.code), Some(it.text), it.reference, it.severity])
+            }
+            Saved::Tag(tag, _) => Content::Tag(tag),
+            Saved::Untag(index) => Content::Untag(self.tags.tag_of_untag(index)),
+            Saved::Count(counter, delta) => Content::Count(counter, delta),
+        };
+        let content = self.calls.contents.insert_full(content).0 as u32;
+        self.fill(Slot::OfMixedNonce(life, place, content), saved);
+    }
+
+    #[inline]
+    fn fill(&mut self, slot: Slot, new: Saved) {
+        let first = match self.calls.firsts.entry(slot) {
             Entry::Occupied(first) => *first.get(),
             Entry::Vacant(vacant) => {
                 vacant.insert(new);
-                return None;
+                return;
             }
         };
-        let set = self.copies.entry(slot);
-        let index = set.index() as u32;
+        let ids = [first, new].map(|it| it.subject().map(|subject| self.origin(subject).0.id).or(it.tag_id()));
+        let set = self.calls.copies.entry(slot);
+        self.calls.by_id.extend(ids.into_iter().flatten().map(|id| (id, set.index() as u32)));
         set.or_insert_with(|| vec![first]).push(new);
-        self.repeats += 1;
-        Some((index, first))
+        self.calls.repeats += 1;
     }
+}
 
-    /// Says that the patch with this id is in the set at `index`.
-    pub(super) fn name(&mut self, id: EntryId, index: u32) {
-        self.by_id.insert(id, index);
+impl Calls {
+    pub(super) fn count(&mut self, counter: &str, delta: i64) -> Saved {
+        let known = self.counters.get_index_of(counter);
+        Saved::Count(known.unwrap_or_else(|| self.counters.insert_full(counter.into()).0) as u32, delta)
     }
 
     pub fn repeats(&self) -> usize {
@@ -145,7 +266,20 @@ impl Calls {
         })
     }
 
+    /// Each set of copies of an `untag`, by their indexes.
+    pub fn repeated_untags(&self, laws: Laws) -> impl Iterator<Item = Vec<u32>> {
+        let untag = |copy: &Saved| if let Saved::Untag(index) = copy { Some(*index) } else { None };
+        let sets = self.copies.values().filter(move |copies| laws >= Laws::Three && !copies.is_empty());
+        sets.filter_map(move |copies| copies.iter().map(untag).collect())
+    }
+
     pub fn size_bytes(&self) -> usize {
-        self.calls.len() * 72 + self.counters.len() * 64 + self.firsts.len() * 96 + self.repeats * 192
+        self.calls.len() * 72
+            + self.lives.len() * 224
+            + self.stretches * 64
+            + self.contents.len() * 160
+            + self.counters.len() * 64
+            + self.firsts.len() * 96
+            + self.repeats * 192
     }
 }

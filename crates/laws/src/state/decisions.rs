@@ -87,6 +87,8 @@ pub(crate) struct Decisions {
     disposed: Map<EffectId, Vec<EntryId>>,
     /// The findings of each rework or repair. Copies that resolved a `ref` differently make it more than one.
     pub reworks: Map<EffectId, Vec<EntryId>>,
+    /// The time of each one's earliest copy.
+    pub reworked_at: Map<EffectId, Time>,
     /// The findings with a `scrap`, replaced or not.
     pub scrapped: SortedSet<EntryId>,
 
@@ -129,6 +131,7 @@ impl Decisions {
                 update(&mut self.disposed, &id, |findings| unite(findings, &[*finding]));
                 if verdict.is_rework() {
                     update(&mut self.reworks, &id, |findings| unite(findings, &[*finding]));
+                    self.reworked_at.insert(id, self.reworked_at.get(&id).map_or(effect.at, |at| effect.at.min(*at)));
                     self.change(id, ends);
                 } else if *verdict == Disposition::Scrap {
                     self.scrapped.insert(*finding);
@@ -149,9 +152,7 @@ impl Decisions {
             }
             (Action::Recall { gauge, text }, _) => self.recalls.begin(id, gauge, text),
             (Action::EndRecall { gauge, text }, Outcome::RecallEnded { recalls }) => {
-                if effect.laws >= Laws::Three {
-                    self.recalls.compare_copy(id, recalls, gauge, text);
-                }
+                self.recalls.compare_copy(effect, recalls, gauge, text);
                 let end = RecallEnd { at: effect.at, must_be_seen: effect.laws >= Laws::Three };
                 recalls.iter().for_each(|id| self.recalls.end(*id, end));
             }
@@ -301,7 +302,9 @@ impl Decisions {
     }
 }
 
-fn one_for_each_plan<'a>(revisions: impl IntoIterator<Item = &'a Revision>) -> impl Iterator<Item = &'a Revision> {
+pub(super) fn one_for_each_plan<'a>(
+    revisions: impl IntoIterator<Item = &'a Revision>,
+) -> impl Iterator<Item = &'a Revision> {
     let mut revisions = Vec::from_iter(revisions);
     revisions.sort_unstable_by_key(|revision| revision.plan_id);
     revisions.dedup_by_key(|revision| revision.plan_id);

@@ -4,7 +4,7 @@ use super::calls::Marked;
 use super::patches::life_of;
 use super::{GaugeVoids, State, ascending};
 use twinlaw_history::entry::{Body, Correction, Entry, Measure, Patch};
-use twinlaw_history::{EffectId, Run};
+use twinlaw_history::{EffectId, EntryId, Run};
 
 impl State {
     /// Whether a run that was folded into it may have a value that fails by something that is not here: the measurement
@@ -34,6 +34,7 @@ impl State {
                 || decisions.releases.get(id).is_some()
                 || marks.binary_search(id).is_ok()
                 || call_mark == Some(*id)
+                || self.evidence.fixes.contains_key(&EntryId(id.0))
         };
         // Nothing tells a revision's id from a recall's. Where a revision is named and held, the rest are taken for those.
         let is_explained = has_gauge && seen.iter().any(|id| decisions.revisions.get(id).is_some());

@@ -1,10 +1,13 @@
 //! What a lane's patches say, before any order or plan is applied to it.
 
 use super::calls::{Calls, Marked, Placed, Saved};
+use super::fixes::LastFixes;
 use super::sieve::Passed;
 use super::tags::{Life, Tags};
+use crate::Laws;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use twinlaw_history::entry::{Body, Correction, Decimal, Flag, Measure, Patch, Time, Verdict};
@@ -44,6 +47,8 @@ pub(crate) struct Fix {
     pub value: Option<Decimal>,
     pub verdict: Option<Verdict>,
     pub view: u32,
+    /// It is of a keyed call, so it may be saved again.
+    pub is_keyed: bool,
 }
 
 /// All the corrections of one measurement.
@@ -51,10 +56,16 @@ pub(crate) struct Fix {
 pub(crate) struct Amendment {
     pub fixes: Vec<u32>,
     pub withdrawn: bool,
-    /// Of the last correction by position that has a value.
-    pub value: Option<(Position, Decimal)>,
-    /// Of the last correction by position.
-    pub verdict: Option<(Position, Option<Verdict>)>,
+    pub last: Option<LastFixes>,
+}
+
+/// What one gauge measured.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct GaugeUse {
+    /// Ascending.
+    pub rows: Vec<u32>,
+    /// For each stretch of them with one view: that view, and their latest date.
+    pub stretches: Vec<(u32, Time)>,
 }
 
 #[derive(Debug, Clone)]
@@ -84,6 +95,8 @@ pub(crate) struct Evidence {
     /// With each one's latest row.
     pub characteristics: IndexMap<Box<str>, u32>,
     pub gauges: IndexSet<Box<str>>,
+    /// By gauge.
+    pub gauge_uses: Vec<GaugeUse>,
     /// Units and samples.
     labels: IndexSet<Box<str>>,
     limits: IndexSet<Limits>,
@@ -112,7 +125,7 @@ pub(crate) struct Evidence {
 pub(super) struct Origin {
     life: Life,
     view: u32,
-    placed: Option<Placed>,
+    placed: Placed,
 }
 
 impl Evidence {
@@ -124,7 +137,7 @@ impl Evidence {
             Some(Marked { index, .. }) => self.view(&[&seen[..index], &seen[index + 1..]].concat()),
             None => self.view(seen),
         };
-        Origin { life: *life, view, placed: marked.map(|marked| self.calls.begin(marked, height)) }
+        Origin { life: *life, view, placed: self.place_run(life, marked, height) }
     }
 
     fn view(&mut self, seen: &[EffectId]) -> u32 {
@@ -143,22 +156,16 @@ impl Evidence {
         let saved = match &patch.body {
             Body::Measure(measure) => Saved::Subject(self.measure(position, patch.at, measure, view)),
             Body::Flag(flag) => Saved::Subject(self.flag(position, flag, view)),
-            Body::Correct(correction) => Saved::Subject(self.correct(position, correction, view)?),
+            Body::Correct(correction) => Saved::Subject(self.correct(position, correction, origin)?),
             Body::Note { .. } => return None,
             Body::Tag { tag } => Saved::Tag(self.tags.add(tag, &origin.life, position), position.id),
-            Body::Untag { tag, adds } => {
-                self.tags.remove(tag, adds);
-                return None;
-            }
+            Body::Untag { tag, adds } => Saved::Untag(self.tags.remove(tag, patch.at, adds)),
             Body::Count { counter, delta } => {
                 self.count(counter, *delta);
-                origin.placed.map(|_| self.calls.count(counter, *delta))?
+                self.calls.count(counter, *delta)
             }
         };
-        if let Some((index, first)) = origin.placed.and_then(|placed| self.calls.add(placed, position.height, saved)) {
-            let first_id = first.subject().map(|subject| self.origin(subject).0.id).or(first.tag_id());
-            first_id.into_iter().flat_map(|id| [id, position.id]).for_each(|id| self.calls.name(id, index));
-        }
+        self.place_patch(origin.placed, position.height, saved);
         saved.subject()
     }
 
@@ -176,6 +183,16 @@ impl Evidence {
     fn measure(&mut self, position: Position, at: Time, measure: &Measure<'_>, view: u32) -> Subject {
         let index = self.rows.len() as u32;
         let characteristic = self.characteristic(measure.characteristic);
+        let gauge = intern(&mut self.gauges, measure.gauge, &mut self.other_bytes);
+        if gauge != NONE {
+            self.gauge_uses.resize_with(self.gauges.len(), GaugeUse::default);
+            let GaugeUse { rows, stretches } = &mut self.gauge_uses[gauge as usize];
+            rows.push(index);
+            match stretches.last_mut().filter(|(last_view, _)| *last_view == view) {
+                Some((_, latest)) => *latest = at.max(*latest),
+                None => stretches.push((view, at)),
+            }
+        }
         self.rows.push(Row {
             position,
             at,
@@ -184,7 +201,7 @@ impl Evidence {
             characteristic,
             previous: std::mem::replace(&mut self.characteristics[characteristic as usize], index),
             view,
-            gauge: intern(&mut self.gauges, measure.gauge, &mut self.other_bytes),
+            gauge,
             unit: intern(&mut self.labels, measure.unit, &mut self.other_bytes),
             sample: intern(&mut self.labels, measure.sample, &mut self.other_bytes),
             limits: match (measure.lower, measure.upper) {
@@ -225,7 +242,7 @@ impl Evidence {
         Subject::Flag(self.flags.insert_full(position.id, flagged).0 as u32)
     }
 
-    fn correct(&mut self, position: Position, correction: &Correction<'_>, view: u32) -> Option<Subject> {
+    fn correct(&mut self, position: Position, correction: &Correction<'_>, origin: &Origin) -> Option<Subject> {
         let Correction { target, value, verdict, .. } = *correction;
         self.other_bytes += 400;
         let amendment = self.amendments.entry(target).or_default();
@@ -233,10 +250,10 @@ impl Evidence {
             amendment.withdrawn = true;
             return None;
         }
-        let index = self.fixes.insert_full(position.id, Fix { position, target, value, verdict, view }).0 as u32;
+        let fix = Fix { position, target, value, verdict, view: origin.view, is_keyed: origin.placed.is_marked() };
+        let index = self.fixes.insert_full(position.id, fix).0 as u32;
         amendment.fixes.push(index);
-        amendment.value = amendment.value.max(value.map(|value| (position, value)));
-        amendment.verdict = amendment.verdict.max(Some((position, verdict)));
+        amendment.last = LastFixes::with(amendment.last, &fix);
         Some(Subject::Fix(index))
     }
 
@@ -292,15 +309,10 @@ impl Evidence {
         std::iter::successors(present(latest), move |index| present(self.row(*index).previous))
     }
 
-    /// A measurement's value and verdict after its corrections.
-    #[inline]
-    pub fn corrected(&self, row: &Row) -> (Option<Decimal>, Option<Verdict>) {
-        match self.amendments.get(&row.position.id) {
-            Some(Amendment { value, verdict: Some((_, verdict)), .. }) => {
-                (value.map(|(_, value)| value).or(row.value), *verdict)
-            }
-            _ => (row.value, row.verdict),
-        }
+    /// The tags as these laws have them.
+    pub fn tags_by(&self, laws: Laws) -> Cow<'_, Tags> {
+        let repeated = Vec::from_iter(self.calls.repeated_untags(laws));
+        if repeated.is_empty() { Cow::Borrowed(&self.tags) } else { Cow::Owned(self.tags.with_each_once(&repeated)) }
     }
 
     pub fn name(&self, characteristic: u32) -> &str {
@@ -324,7 +336,8 @@ impl Evidence {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.rows.capacity() * (size_of::<Row>() + 8)
+        self.rows.capacity() * (size_of::<Row>() + 16)
+            + self.gauge_uses.len() * 128
             + self.mentioned.len() * 48
             + self.limits.len() * 56
             + self.tags.size_bytes()

@@ -1,9 +1,8 @@
 //! Holds evidence against decisions: which measurements count, and what fails.
 
-use super::calls::Saved;
 use super::decisions::Decisions;
 use super::evidence::{Evidence, IndexMap, NONE, Row, Subject};
-use super::trial::Trial;
+use super::trial::{Trial, breaks};
 use std::cmp::Reverse;
 use twinlaw_history::entry::{Characteristic, Decimal, Plan, Verdict};
 use twinlaw_history::{EffectId, EntryId, Position};
@@ -21,6 +20,8 @@ pub(crate) struct Examiner<'a> {
 struct Sight<'a> {
     /// The plans that it names and those in force, each with whether it is in force.
     plans: Vec<(&'a Plan, bool)>,
+    /// Those that can only fail a value, since the part was released under them.
+    shipped: Vec<&'a Plan>,
     /// By characteristic.
     reworks: IndexMap<u32, Vec<Rework>>,
 }
@@ -64,7 +65,7 @@ impl<'a> Examiner<'a> {
     /// Of a measurement's copies, the one that was fixed last stands for all, or else the first. What strikes any strikes it.
     #[cold]
     fn shared_fate(&self, row: &Row) -> Fate {
-        let last_fix = |copy: &Row| Some(self.evidence.amendments.get(&copy.position.id)?.verdict?.0);
+        let last_fix = |copy: &Row| Some(self.evidence.last_fixes(self.decisions.laws, &copy.position.id)?.verdict.0);
         let copies = || self.copies(&row.position.id).filter_map(|copy| self.evidence.measurement(copy));
         match copies().max_by_key(|copy| (last_fix(copy), Reverse(copy.position))) {
             Some(standing) if standing.position != row.position => Fate::Repeat,
@@ -74,7 +75,7 @@ impl<'a> Examiner<'a> {
 
     /// None unless the patch was saved more than once.
     fn copies(&self, id: &EntryId) -> impl Iterator<Item = Subject> + Clone + use<'a> {
-        self.evidence.calls.copies_of(self.decisions.laws, id).iter().filter_map(Saved::subject)
+        self.evidence.copies(self.decisions.laws, id)
     }
 
     /// Whether a finding is left to another of its copies: to one that was disposed of, or else to an earlier one.
@@ -116,12 +117,15 @@ impl<'a> Examiner<'a> {
                 if *is_in_force { trial.put(line, unit) } else { trial.put_replaced(line, unit) }
             }
         }
+        let mut shipped =
+            self.sights[sight].shipped.iter().filter_map(|plan| plan.get(evidence.name(row.characteristic)));
+        trial.fails |= shipped.any(|line| breaks(line, value, evidence.label(row.unit).map(str::as_bytes)));
         trial
     }
 
     /// Judges a measurement as its corrections left it.
     pub fn examine_corrected(&mut self, row: &Row) -> Trial {
-        let (value, verdict) = self.evidence.corrected(row);
+        let (value, verdict) = self.evidence.corrected(self.decisions.laws, row);
         self.examine(row, value, verdict, row.view)
     }
 
@@ -166,8 +170,9 @@ impl<'a> Examiner<'a> {
     fn work_out(&self, view: u32) -> Sight<'a> {
         let Examiner { evidence, decisions, .. } = self;
         let seen = &evidence.views[view as usize];
-        let is_in_force = |id| decisions.revisions.groups().flatten().any(|(_, revision)| revision.plan_id == id);
-        let plans = decisions.revisions_that_judge(seen).map(|it| (&*it.plan, is_in_force(it.plan_id))).collect();
+        let plans =
+            decisions.revisions_that_judge(seen).map(|it| (&*it.plan, decisions.is_in_force(it.plan_id))).collect();
+        let shipped = decisions.revisions_shipped(seen).map(|it| &*it.plan).collect();
         let mut reworks = IndexMap::<_, Vec<_>>::default();
         for effect in seen {
             for finding in decisions.reworks.get(effect).into_iter().flatten() {
@@ -182,6 +187,6 @@ impl<'a> Examiner<'a> {
                 });
             }
         }
-        Sight { plans, reworks }
+        Sight { plans, shipped, reworks }
     }
 }

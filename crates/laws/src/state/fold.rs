@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{
     Action, Body, Characteristic, Entry, Law, Outcome, Patch, Plan, Receipt, Step, Submission, Time, Voided, effect_id,
 };
-use twinlaw_history::{Basis, EffectId, Height, Lane, LaneRun, PlanId, Position, Run};
+use twinlaw_history::{Basis, EffectId, EntryId, Height, Lane, LaneRun, PlanId, Position, Run};
 
 /// Finds a plan by its id.
 pub trait Plans: Fn(&PlanId) -> Option<Arc<Plan>> {}
@@ -141,6 +141,8 @@ impl State {
             let effects = effects.collect::<Result<Vec<_>, _>>()?;
             effects.iter().for_each(|effect| self.apply(lane, effect));
             self.decisions_bytes += run.entry_bytes().len() + effects.len() * 128;
+        } else {
+            self.idle_entries += range.len() as u64;
         }
         self.entries += range.len() as u64;
         Ok(())
@@ -157,7 +159,10 @@ impl State {
     ) {
         let mut assessment = self.take_derived().assessment.into_inner();
         let (evidence, decisions) = (Patches::to_mut(&mut self.evidence), &*self.decisions);
-        let (origin, repeats) = (evidence.begin(life, seen, first_height), evidence.calls.repeats());
+        let (repeats, origin) = (evidence.calls.repeats(), evidence.begin(life, seen, first_height));
+        // Sight of a fix may spend its later copies.
+        let has_copies = |id: &EffectId| !evidence.calls.copies_of(decisions.laws, &EntryId(id.0)).is_empty();
+        assessment.take_if(|_| repeats > 0 && seen.iter().any(has_copies));
         // Rows from here on are weighed at the end, with the earlier ones that a correction took out.
         let first_new = evidence.rows.len() as u32;
         let (mut corrected, mut touched) = (std::collections::BTreeSet::new(), Vec::new());
@@ -194,10 +199,18 @@ impl State {
 
     /// Puts one step's effect in force in the lane of part `lane`.
     pub(crate) fn apply(&mut self, lane: &str, effect: &Effect) {
-        let derived = if effect.bears_on_evidence() { self.take_derived() } else { Derived::default() };
-        let (assessment, sifted) = (derived.assessment.into_inner(), derived.sifted.into_inner().flatten());
-        let before = (assessment.is_some() || sifted.is_some()).then(|| self.decisions.clone());
+        let shipments = |decisions: &Decisions| Vec::from_iter(decisions.shipments().map(|(shipment, _)| shipment));
+        let may_ship = matches!(effect.outcome, Outcome::Released { .. } | Outcome::Moved { .. });
+        let shipped = may_ship.then(|| shipments(&self.decisions));
+        let may_bear = effect.bears_on_evidence() || shipped.as_ref().is_some_and(|shipped| !shipped.is_empty());
+        let has_derived = self.derived.assessment.get().is_some() || self.derived.sifted.get().is_some();
+        let before = (may_bear && has_derived).then(|| self.decisions.clone());
         Arc::make_mut(&mut self.decisions).apply(lane, effect);
+        if !effect.bears_on_evidence() && shipped.is_none_or(|shipped| shipped == shipments(&self.decisions)) {
+            return;
+        }
+        let derived = self.take_derived();
+        let (assessment, sifted) = (derived.assessment.into_inner(), derived.sifted.into_inner().flatten());
         match (assessment, sifted, before) {
             (Some(assessment), _, Some(before)) => self.reassess(assessment, effect, &before),
             (_, Some(sifted), Some(before)) => self.keep_sifted(sifted.after(effect, &before, &self.decisions)),
@@ -242,24 +255,17 @@ impl State {
         if may_reach_copies || (is_news && evidence.mentioned.contains(id)) {
             return None;
         }
-        Some(match &effect.step.action {
-            Action::Revise { .. } => {
-                let (old, new) = (before.plans_in_force(), after.plans_in_force());
-                let names = old.iter().chain(&new).flat_map(|plan| plan.characteristics()).map(|line| &*line.name);
-                let measured = ascending(names.filter_map(|name| evidence.characteristics.get_index_of(name)));
-                let revised = measured.flat_map(|index| {
-                    let lines = |plans: &[_]| lines(plans, evidence.name(index as u32));
-                    assessment.rows_revised(&self.examiner(), index as u32, [&lines(&old), &lines(&new)])
-                });
-                revised.collect()
-            }
+        let in_force = after.plans_in_force();
+        let mut rows = match &effect.step.action {
+            Action::Revise { .. } => self.rows_between(assessment, [&before.plans_in_force(), &in_force]),
             Action::Void { what: Voided::Measurements(ids), .. } => {
                 ids.iter().filter_map(|id| evidence.row_of(id)).collect()
             }
             // The end of a recall can make measurements count again.
-            Action::Void { what: Voided::Recalled { gauge, .. }, .. } if evidence.gauges.contains(&**gauge) => {
-                return None;
-            }
+            Action::Void { what: Voided::Recalled { gauge, .. }, .. } => evidence
+                .gauges
+                .get_index_of(&**gauge)
+                .map_or(Vec::new(), |gauge| evidence.gauge_uses[gauge].rows.clone()),
             Action::Void { what: Voided::Gauge(name), .. } => {
                 let mark = |decisions: &Decisions| decisions.voided_gauges.get(name)?.mark(decisions.laws);
                 let gauge = evidence.gauges.get_index_of(name.as_str());
@@ -271,16 +277,32 @@ impl State {
                     return None;
                 }
                 // From the newest back, since those that still count came after the gauge's last void.
-                let (examiner, gauge) = (Examiner::new(evidence, before), gauge as u32);
-                let counts = |index: &u32| evidence.row(*index).gauge == gauge && examiner.counts(evidence.row(*index));
-                (0..evidence.rows.len() as u32)
-                    .rev()
-                    .filter(counts)
-                    .take(assessment.counting_by_gauge(gauge) as usize)
-                    .collect()
+                let (examiner, rows) =
+                    (Examiner::new(evidence, before), evidence.gauge_uses[gauge].rows.iter().copied());
+                let counting = rows.rev().filter(|index| examiner.counts(evidence.row(*index)));
+                counting.take(assessment.counting_by_gauge(gauge as u32) as usize).collect()
             }
             _ => Vec::new(),
-        })
+        };
+        for (one, other) in [(before, after), (after, before)] {
+            for (shipment, revision) in one.shipments() {
+                if other.shipments().all(|(kept, _)| kept != shipment) {
+                    rows.extend(self.rows_between(assessment, [&[&revision.plan], &in_force]));
+                }
+            }
+        }
+        Some(ascending(rows).collect())
+    }
+
+    /// The rows that two sets of plans may judge differently.
+    fn rows_between(&self, assessment: &mut Assessment, plans: [&[&Plan]; 2]) -> Vec<u32> {
+        let names = plans.into_iter().flatten().flat_map(|plan| plan.characteristics()).map(|line| &*line.name);
+        let measured = ascending(names.filter_map(|name| self.evidence.characteristics.get_index_of(name)));
+        let revised = measured.flat_map(|index| {
+            let [old, new] = plans.map(|plans| lines(plans, self.evidence.name(index as u32)));
+            assessment.rows_revised(&self.examiner(), index as u32, [&old, &new])
+        });
+        revised.collect()
     }
 
     /// Leaves the state with nothing derived, and no share in a clone's.

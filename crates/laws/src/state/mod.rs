@@ -11,6 +11,7 @@ mod decisions;
 mod early;
 mod evidence;
 mod examiner;
+mod fixes;
 mod fold;
 mod layers;
 mod notices;
@@ -18,6 +19,7 @@ mod patches;
 mod recalls;
 mod register;
 mod samples;
+mod shipped;
 mod sieve;
 mod sight;
 mod status;
@@ -34,10 +36,10 @@ pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
 pub(crate) use recalls::UNDATED;
 pub use recalls::{RECALLS, Recall};
-pub(crate) use sight::SEEN_MAX;
+pub(crate) use sight::{SEEN_MAX, SHORT_LIST_MAX};
 pub use status::Status;
 pub use tags::Life;
-pub(crate) use trial::has_other_unit;
+pub(crate) use trial::{breaks, has_other_unit};
 pub(crate) use voids::GaugeVoids;
 
 use crate::Laws;
@@ -60,6 +62,8 @@ pub struct State {
     /// Shared by clones until one of them changes, so that it is worked out once for all of them.
     derived: Arc<Derived>,
     entries: u64,
+    /// How many of those are joins, or are of rejected orders.
+    idle_entries: u64,
     /// About how much memory `decisions` holds.
     decisions_bytes: usize,
 }
@@ -84,6 +88,11 @@ impl State {
         self.entries
     }
 
+    /// Whether it has no patch and no accepted order, as when someone has only mistyped a part's name.
+    pub fn is_blank(&self) -> bool {
+        self.entries == self.idle_entries
+    }
+
     /// Counts patches that are not folded. The state is then good only for drafts that [read none](crate::Draft::reads_patches).
     pub fn pass_over(&mut self, patches: u64) {
         self.entries += patches;
@@ -103,9 +112,10 @@ impl State {
 
     /// Its tags, ascending.
     pub fn tags(&self) -> impl Iterator<Item = &str> {
-        let Evidence { tags, calls, .. } = &**self.evidence;
-        let is_untagged = |id: &_| calls.copies_of(self.laws(), id).iter().any(|copy| copy.is_listed_in(tags));
-        ascending(tags.present(self.laws(), is_untagged))
+        let (evidence, tags) = (&**self.evidence, self.evidence.tags_by(self.laws()));
+        let is_untagged =
+            |id: &_| evidence.calls.copies_of(self.laws(), id).iter().any(|copy| copy.is_listed_in(&tags));
+        ascending(tags.present(self.laws(), is_untagged).map(|tag| evidence.tags.name(tag)))
     }
 
     /// Each counter's total, by name.

@@ -5,10 +5,12 @@
 
 use super::decisions::update;
 use super::evidence::NONE;
-use super::{SortedMap, SortedSet, State};
+use super::register::unite;
+use super::{Effect, SortedMap, SortedSet, State};
+use crate::Laws;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::EffectId;
 use twinlaw_history::entry::{Action, RecallEnd, Time, Voided};
+use twinlaw_history::{Domain, EffectId};
 
 /// The name of the lane that holds the fleet's recalls.
 pub const RECALLS: &str = "twinlaw/recalls";
@@ -46,8 +48,18 @@ pub(crate) struct Recalls {
     /// By the gauge of any copy.
     by_gauge: SortedMap<String, SortedSet<EffectId>>,
     ends: SortedMap<EffectId, RecallEnd>,
-    /// What the first copy of each `end-recall` lists, of those that were made under laws 3.
-    listed: SortedMap<EffectId, Vec<EffectId>>,
+    end_copies: SortedMap<EffectId, EndCopies>,
+}
+
+/// The copies of one `end-recall`.
+#[derive(Debug, Clone)]
+struct EndCopies {
+    /// The recalls that they list, ascending.
+    by_any: Vec<EffectId>,
+    by_all: Vec<EffectId>,
+    /// Of their gauges and texts.
+    least: (String, String),
+    has_laws_3: bool,
 }
 
 impl Recalls {
@@ -63,14 +75,24 @@ impl Recalls {
         self.ends.insert(id, join(Some(end), self.ends.get(&id).copied()).unwrap_or(end));
     }
 
-    /// Takes in what a copy of the `end-recall` with this id lists. If copies differ, a retry may have ended a recall that
-    /// the order never meant. Lanes may have that end by now, and cannot lose it, so the gauge is recalled anew.
-    pub fn compare_copy(&mut self, id: EffectId, recalls: &[EffectId], gauge: &str, text: &str) {
-        match self.listed.get(&id).map(|listed| listed == recalls) {
-            None => self.listed.insert(id, recalls.to_vec()),
-            Some(false) => self.begin(id, gauge, text),
-            Some(true) => {}
+    /// Takes in a copy of an `end-recall`. A recall that only some copies list may be one that the order never meant, and a
+    /// retry ended. Lanes may have that end by now, and cannot lose it, so the gauge is recalled anew.
+    pub fn compare_copy(&mut self, end: &Effect, recalls: &[EffectId], gauge: &str, text: &str) {
+        let (pair, by_all) = ((gauge.to_owned(), text.to_owned()), recalls.to_vec());
+        let first = || EndCopies { by_any: Vec::new(), by_all, least: pair.clone(), has_laws_3: false };
+        let mut copies = self.end_copies.get(&end.id).cloned().unwrap_or_else(first);
+        unite(&mut copies.by_any, recalls);
+        copies.by_all.retain(|id| recalls.binary_search(id).is_ok());
+        (copies.least, copies.has_laws_3) = (copies.least.min(pair), copies.has_laws_3 || end.laws >= Laws::Three);
+        for doubtful in copies.by_any.iter().filter(|id| copies.has_laws_3 && copies.by_all.binary_search(id).is_err())
+        {
+            self.begin(
+                EffectId(Domain::Effect.hash(&[end.id.0, doubtful.0].concat())),
+                &copies.least.0,
+                &copies.least.1,
+            );
         }
+        self.end_copies.insert(end.id, copies);
     }
 
     fn get(&self, id: &EffectId) -> Option<Recall<'_>> {

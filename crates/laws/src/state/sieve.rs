@@ -12,7 +12,7 @@ use super::decisions::{Decisions, Effect};
 use super::evidence::IndexMap;
 use super::patches::{Patches, life_of, patch};
 use super::trial::{breaks, has_limits};
-use super::{State, ascending};
+use super::{Life, State, ascending};
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -27,6 +27,8 @@ const REVISIONS_MAX: usize = 64;
 struct Mesh<'a> {
     /// Of the plans that judge them, in [`Passed`].
     places: Vec<usize>,
+    /// The plans that can only fail them.
+    shipped: Vec<&'a Plan>,
     decisions: &'a Decisions,
     seen: &'a [EffectId],
     /// The characteristics with a rework that it may answer, ascending.
@@ -54,6 +56,8 @@ pub(crate) struct Passed {
     lines: Vec<(Arc<Plan>, Vec<bool>)>,
     /// How far the patches of each keyed call have come.
     calls: IndexMap<Call, u64>,
+    /// Whether the runs of each writer and nonce have call marks.
+    lives: IndexMap<Life, bool>,
 }
 
 impl Passed {
@@ -78,6 +82,13 @@ impl Passed {
         // With no revision in the lane, nothing asks what was measured.
         if places.is_empty() {
             return true;
+        }
+        let mut shipped = mesh
+            .shipped
+            .iter()
+            .filter_map(|plan| Some(&plan.characteristics()[plan.index_of(measure.characteristic)?]));
+        if shipped.any(|line| breaks(line, measure.value, measure.unit)) {
+            return false;
         }
         let mut met = None;
         for &place in places {
@@ -115,13 +126,13 @@ pub(super) struct Sifted {
 impl Sifted {
     pub fn size_bytes(&self) -> usize {
         1024 + self.evidence.size_bytes()
-            + self.evidence.passed.calls.len() * 80
+            + (self.evidence.passed.calls.len() + self.evidence.passed.lives.len()) * 80
             + self.derived.assessment.get().map_or(0, Assessment::size_bytes)
     }
 
     fn with(self, decisions: &Arc<Decisions>) -> State {
         let Sifted { evidence, derived } = self;
-        State { evidence, derived, decisions: decisions.clone(), entries: 0, decisions_bytes: 0 }
+        State { evidence, derived, decisions: decisions.clone(), entries: 0, idle_entries: 0, decisions_bytes: 0 }
     }
 
     fn of(State { evidence, derived, .. }: State) -> Sifted {
@@ -145,7 +156,11 @@ impl Sifted {
     pub fn add(mut self, decisions: &Arc<Decisions>, run: &Run, range: Range<usize>) -> Option<Sifted> {
         let (evidence, seen) = (Patches::to_mut(&mut self.evidence), &run.header().seen);
         let mut passed = std::mem::take(&mut evidence.passed);
-        if let Some(Marked { call, place, .. }) = Marked::find(&life_of(run), seen)
+        let marked = Marked::find(&life_of(run), seen);
+        if passed.lives.insert(life_of(run), marked.is_some()) == Some(marked.is_none()) {
+            return None;
+        }
+        if let Some(Marked { call, place, .. }) = marked
             && passed.calls.insert(call, place + range.end as u64) > Some(place + range.start as u64)
         {
             return None;
@@ -157,6 +172,7 @@ impl Sifted {
         }
         let mesh = Mesh {
             places: decisions.revisions_that_judge(seen).map(|it| passed.place_of(&it.plan)).collect(),
+            shipped: decisions.revisions_shipped(seen).map(|it| &*it.plan).collect(),
             decisions,
             seen,
             reworked: ascending(reworked).collect(),

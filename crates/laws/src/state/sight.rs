@@ -5,15 +5,15 @@
 
 use super::trial::Trial;
 use super::voids::GaugeVoids;
-use super::{State, ascending};
+use super::{State, UNDATED, ascending};
 use twinlaw_history::EffectId;
-use twinlaw_history::entry::Measure;
+use twinlaw_history::entry::{Measure, Time};
 
 /// The most ids in a run's `seen`.
 pub(crate) const SEEN_MAX: usize = 65_536;
 /// Up to this many voided gauges, or reworks, every run lists them all. That includes the reworks that are answered,
 /// in case their answers are voided later.
-const SHORT_LIST_MAX: usize = 32;
+pub(crate) const SHORT_LIST_MAX: usize = 32;
 
 impl State {
     /// What every run that a tablet begins on this state has in its `seen`. It changes only with an order.
@@ -26,9 +26,7 @@ impl State {
         if decisions.voided_gauges.size() <= SHORT_LIST_MAX {
             seen.extend(decisions.voided_gauges.values().flat_map(GaugeVoids::marks));
         }
-        if decisions.reworks.size() <= SHORT_LIST_MAX {
-            seen.extend(decisions.reworks.keys());
-        }
+        seen.extend(self.listed_reworks());
         seen.truncate(SEEN_MAX);
         ascending(seen).collect()
     }
@@ -43,19 +41,38 @@ impl State {
         measure.gauge.and_then(|gauge| self.decisions.voided_gauges.get(gauge))
     }
 
-    /// The marks of a new measurement's gauge, and the waiting reworks that it may answer.
-    pub(crate) fn bearing_on(&self, measure: &Measure<'_>, is_void: bool) -> Vec<EffectId> {
+    /// The latest true date among the values of a new measurement's gauge that did not see its mark.
+    pub(crate) fn latest_voided(&self, measure: &Measure<'_>) -> Option<Time> {
+        let (mark, _) = self.voids_of(measure)?.mark(self.laws())?;
+        let evidence = &*self.evidence;
+        let stretches = &evidence.gauge_uses[evidence.gauges.get_index_of(measure.gauge?)?].stretches;
+        let saw = |view: u32, id| evidence.views[view as usize].binary_search(id).is_ok();
+        stretches.iter().filter(|(view, _)| !saw(*view, &mark) && !saw(*view, &UNDATED)).map(|(_, at)| *at).max()
+    }
+
+    /// The reworks that every run lists, unless their list is long.
+    pub(crate) fn listed_reworks(&self) -> impl Iterator<Item = EffectId> {
+        let reworks = &self.decisions.reworks;
+        (reworks.size() <= SHORT_LIST_MAX).then(|| reworks.keys().copied()).into_iter().flatten()
+    }
+
+    /// The reworks that wait for a measurement of this characteristic and sample.
+    pub(crate) fn reworks_awaiting(&self, measure: &Measure<'_>) -> impl Iterator<Item = EffectId> + use<'_> {
         let (evidence, decisions) = (&*self.evidence, &self.decisions);
-        let mut ids = Vec::from_iter(self.voids_of(measure).into_iter().flat_map(GaugeVoids::marks));
-        let Some(characteristic) = evidence.characteristics.get_index_of(measure.characteristic) else { return ids };
+        let characteristic = evidence.characteristics.get_index_of(measure.characteristic);
         let samples = evidence.sample(measure.sample).map(Some).into_iter().chain([None]);
-        let findings = samples.flat_map(|sample| self.assessment().awaiting(characteristic as u32, sample));
+        let wanted = samples.filter_map(move |sample| Some((characteristic? as u32, sample)));
+        let findings = wanted.flat_map(|(characteristic, sample)| self.assessment().awaiting(characteristic, sample));
         let standing = findings.flat_map(|finding| decisions.dispositions[finding].groups().flatten());
-        // One that cannot answer them would list them again and again. It gets a few, since a fix may make it pass.
-        let can_answer = self.trial_of(measure).can_answer(self.laws()) && !is_void;
-        let reworks = standing.filter(|(_, verdict)| verdict.is_rework()).map(|(effect, _)| effect);
-        ids.extend(reworks.take(if can_answer { SEEN_MAX / 2 } else { SHORT_LIST_MAX }));
-        ids
+        standing.filter(|(_, verdict)| verdict.is_rework()).map(|(effect, _)| effect)
+    }
+
+    /// When a rework was ordered, or the value that it is about was taken if that is later, as it is after a slow clock.
+    pub(crate) fn time_of_rework(&self, rework: &EffectId) -> Time {
+        let (evidence, decisions) = (&*self.evidence, &self.decisions);
+        let failed =
+            decisions.reworks[rework].iter().filter_map(|finding| evidence.measurement(evidence.subject(finding)?));
+        failed.map(|row| row.at).fold(decisions.reworked_at[rework], Time::max)
     }
 
     /// Holds a new measurement against the plans in force.

@@ -50,7 +50,7 @@ impl State {
             evidence.rows_of(*index).map(|row| evidence.row(row)).any(|row| {
                 // A later revision may have dropped the line that the release went by.
                 let passes = |plan: &&Plan| {
-                    let mut trial = Trial::new(evidence.corrected(row).0, None, (None, None));
+                    let mut trial = Trial::new(evidence.corrected(self.laws(), row).0, None, (None, None));
                     let unit = evidence.label(row.unit).map(str::as_bytes);
                     plan.get(name).into_iter().for_each(|line| trial.put(line, unit));
                     !trial.fails && !trial.is_unjudged(Laws::Two)

@@ -8,6 +8,7 @@ use crate::Laws;
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
 use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Height, Nonce, Position, WriterId};
 
 /// A writer from one start to the next.
@@ -31,7 +32,10 @@ pub(crate) struct Tags {
     floors: HashMap<(u32, u32), Height, FixedState>,
     /// The unlisted adds that are not below their floor, by tag and life.
     live: BTreeSet<(u32, u32, Position)>,
-    name_bytes: usize,
+    /// All that was folded, for when an `untag` turns out to be a repeat.
+    adds: Vec<(u32, u32, Position)>,
+    untags: Vec<(u32, Time, Vec<EntryId>)>,
+    other_bytes: usize,
 }
 
 const LOWEST: Position = Position { height: Height(0), id: EntryId([0; 32]) };
@@ -40,16 +44,20 @@ impl Tags {
     /// Returns the tag's index.
     pub fn add(&mut self, name: &str, life: &Life, position: Position) -> u32 {
         let (tag, life) = (self.intern(name), self.lives.insert_full(*life).0 as u32);
+        self.adds.push((tag, life, position));
+        self.insert(tag, life, position);
+        tag
+    }
+
+    fn insert(&mut self, tag: u32, life: u32, position: Position) {
         if self.listed_early.remove(&(tag, position.id)) {
-            self.raise_floor(tag, life, position.height);
-            return tag;
+            return self.raise_floor(tag, life, position.height);
         }
         self.unlisted.insert((tag, position.id), (life, position.height));
         *self.unlisted_counts.entry(tag).or_default() += 1;
         if self.floors.get(&(tag, life)) <= Some(&position.height) {
             self.live.insert((tag, life, position));
         }
-        tag
     }
 
     /// Whether an `untag` lists an add that is here.
@@ -57,8 +65,41 @@ impl Tags {
         !self.unlisted.contains_key(&(tag, add))
     }
 
-    pub fn remove(&mut self, name: &str, adds: &[EntryId]) {
+    /// Returns the `untag`'s index.
+    pub fn remove(&mut self, name: &str, at: Time, adds: &[EntryId]) -> u32 {
         let tag = self.intern(name);
+        self.list(tag, adds);
+        self.other_bytes += 64 + size_of_val(adds);
+        self.untags.push((tag, at, adds.to_vec()));
+        self.untags.len() as u32 - 1
+    }
+
+    pub fn tag_of_untag(&self, index: u32) -> u32 {
+        self.untags[index as usize].0
+    }
+
+    pub fn name(&self, tag: u32) -> &str {
+        &self.names[tag as usize]
+    }
+
+    /// The same, where each of these sets of `untag`s is one. A repeat may list adds that came after the call, so a set lists
+    /// only what all of its earliest copies do.
+    pub fn with_each_once(&self, repeated: &[Vec<u32>]) -> Tags {
+        let mut once = Tags { names: self.names.clone(), ..Tags::default() };
+        self.adds.iter().for_each(|(tag, life, position)| once.insert(*tag, *life, *position));
+        let mut untags = Vec::from_iter(self.untags.iter().map(Some));
+        for set in repeated {
+            let mut copies = Vec::from_iter(set.iter().filter_map(|index| untags[*index as usize].take()));
+            let Some((tag, first_at, adds)) = copies.iter().min_by_key(|(_, at, _)| *at).copied() else { continue };
+            copies.retain(|(_, at, _)| at == first_at);
+            let is_agreed = |add: &&EntryId| copies.iter().all(|it| it.0 == *tag && it.2.binary_search(add).is_ok());
+            once.list(*tag, &Vec::from_iter(adds.iter().filter(is_agreed).copied()));
+        }
+        untags.into_iter().flatten().for_each(|(tag, _, adds)| once.list(*tag, adds));
+        once
+    }
+
+    fn list(&mut self, tag: u32, adds: &[EntryId]) {
         for &id in adds {
             let Some((life, height)) = self.unlisted.remove(&(tag, id)) else {
                 self.listed_early.insert((tag, id));
@@ -80,7 +121,7 @@ impl Tags {
 
     fn intern(&mut self, name: &str) -> u32 {
         self.names.get_index_of(name).unwrap_or_else(|| {
-            self.name_bytes += name.len();
+            self.other_bytes += name.len();
             self.names.insert_full(name.into()).0
         }) as u32
     }
@@ -89,11 +130,11 @@ impl Tags {
         self.live.range((tag, 0, LOWEST)..(tag + 1, 0, LOWEST))
     }
 
-    /// In no fixed order. `is_untagged` says whether an add is removed under another id.
-    pub fn present(&self, laws: Laws, is_untagged: impl Fn(&EntryId) -> bool) -> impl Iterator<Item = &str> {
+    /// By index. `is_untagged` says whether an add is removed under another id.
+    pub fn present(&self, laws: Laws, is_untagged: impl Fn(&EntryId) -> bool) -> impl Iterator<Item = u32> {
         let is_present =
             move |tag: &&u32| laws == Laws::One || self.live_adds(**tag).any(|(.., add)| !is_untagged(&add.id));
-        self.unlisted_counts.keys().filter(is_present).map(|tag| &*self.names[*tag as usize])
+        self.unlisted_counts.keys().filter(is_present).copied()
     }
 
     /// What an `untag` must list to remove a tag, ascending.
@@ -111,6 +152,6 @@ impl Tags {
 
     pub fn size_bytes(&self) -> usize {
         let others = self.names.len() + self.lives.len() + self.listed_early.len() + self.floors.len();
-        self.name_bytes + 64 * (self.unlisted.len() + self.live.len() + others)
+        self.other_bytes + 64 * (self.adds.len() + self.unlisted.len() + self.live.len() + others)
     }
 }

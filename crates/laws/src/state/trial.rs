@@ -76,7 +76,7 @@ impl Trial {
 
 /// Whether a value or its unit fails a line.
 #[inline]
-pub(super) fn breaks(line: &Characteristic, value: Option<Decimal>, unit: Option<&[u8]>) -> bool {
+pub(crate) fn breaks(line: &Characteristic, value: Option<Decimal>, unit: Option<&[u8]>) -> bool {
     has_other_unit(line, unit) || value.is_some_and(|value| value.is_outside((line.lower, line.upper)))
 }
 

@@ -96,3 +96,84 @@ fn a_copy_that_is_saved_later_brings_back_neither_a_voided_value_nor_a_tag_and_a
     reworked.learn(&restored);
     assert_eq!(reworked.open_findings(), [failure]);
 }
+
+fn fix(target: EntryId, value: &str) -> Value {
+    json!({"kind": "correct", "target": target, "text": "misread", "value": value})
+}
+
+#[test]
+fn a_repeated_correction_undoes_no_later_one_and_still_replaces_an_earlier_one() {
+    for notes_after_the_restore in [0, 9] {
+        let mut site = revised();
+        let target = site.patch(measure("1.5"));
+        let mut restored = site.clone();
+        ["1.1", "1.2"].iter().for_each(|value| _ = site.patch(fix(target, value)));
+        call(&mut site, &[fix(target, "1.3")]);
+        (0..notes_after_the_restore).for_each(|_| _ = restored.patch(count(1)));
+        call(&mut restored, &[fix(target, "1.3")]);
+        let mut later = site.clone();
+        later.patch(fix(target, "1.4"));
+        let values = [site, later].map(|mut site| {
+            site.learn(&restored);
+            site.reading(P)["measurements"]["C1"]["value"].clone()
+        });
+        assert_eq!(values, ["1.3", "1.4"]);
+    }
+}
+
+#[test]
+fn corrections_are_copies_only_if_their_targets_are() {
+    let mut site = revised();
+    let others = [site.patch(measure("1.1")), site.patch(measure("1.2"))];
+    let (clone, ids) = twice(&mut site, &[measure("1.5")]);
+    for (targets, findings) in [([ids[0][0], ids[1][0]], 1), (others, 2)] {
+        let mut lives = [site.clone(), clone.clone()];
+        for (life, target) in lives.iter_mut().zip(targets) {
+            life.record_call(&about_p(fix(target, "3")).to_string(), Some(*b"next key"));
+        }
+        let [mut site, clone] = lives;
+        site.learn(&clone);
+        assert_eq!(site.open_findings().len(), findings);
+    }
+}
+
+#[test]
+fn a_repeated_untag_removes_what_the_first_did_and_no_later_tag() {
+    let (mut site, tag) = (revised(), |kind, name| json!({"kind": kind, "tag": name}));
+    site.patch(tag("tag", "again"));
+    let mut restored = site.clone();
+    site.patch(tag("tag", "lost"));
+    let untags = [tag("untag", "again"), tag("untag", "lost")];
+    call(&mut site, &untags);
+    (0..3).for_each(|_| _ = restored.patch(tag("tag", "again")));
+    call(&mut restored, &untags);
+    site.learn(&restored);
+    assert_eq!(
+        [&site.reading(P)["tags"], &by_laws(Laws::Two, &site).reading(P)["tags"]],
+        [&json!(["again"]), &json!([])]
+    );
+    site.patch(tag("untag", "again"));
+    assert_eq!(site.reading(P)["tags"], json!([]));
+}
+
+#[test]
+fn a_call_that_was_saved_under_laws_2_counts_once_with_its_repeat_but_not_with_other_patches() {
+    let patches = [count(10), measure("1.5"), measure("1.5"), measure("3"), count(10)];
+    let other = [count(1), measure("1.25"), measure("1.25"), measure("4")];
+    for (again, expected) in [(&patches[..], json!(["20", 3, 1])), (&other, json!(["21", 6, 2]))] {
+        let (mut old, mut restored) = (revised(), revised());
+        // That release gave the run its key's nonce, and no mark.
+        old.nonce = KEY;
+        old.record(&patches.iter().map(|it| about_p(it.clone()).to_string() + "\n").collect::<String>());
+        call(&mut restored, again);
+        for (mut first, second) in [(old.clone(), &restored), (restored.clone(), &old)] {
+            first.reading(P);
+            first.learn(second);
+            let read = first.reading(P);
+            assert_eq!(
+                json!([read["counters"]["cycles"], read["measurements"]["C1"]["count"], first.open_findings().len()]),
+                expected
+            );
+        }
+    }
+}

@@ -202,3 +202,31 @@ fn a_late_rework_of_a_measurement_that_passes_again_reopens_it() {
     }
     assert_eq!(statuses[2..], [Status::Nonconforming, Status::InWork, Status::Nonconforming]);
 }
+
+#[test]
+fn a_value_answers_a_rework_only_if_its_date_is_after_it() {
+    // With many reworks, a run lists only those of its own values.
+    for others in [0, 40] {
+        let (mut site, dated) = (revised(), |value, at: &str| about_p(with(measure(value), "at", at)));
+        for sample in 0..others {
+            let failure = site.patch(with(measure("3"), "sample", sample));
+            site.accept(dispose(failure, "rework"));
+        }
+        // The plant's clock is at 08:00, and slow.
+        let failure = site.patch(dated("3", "2027-01-15T08:03:00Z"));
+        site.accept(dispose(failure, "rework"));
+        for at in ["2027-01-15T07:00:00Z", "2027-01-15T08:02:00Z"] {
+            let drafts = twinlaw_laws::parse_patches(dated("1.5", at).to_string().as_bytes()).unwrap();
+            assert!(drafts[0].check(&site.state(P)).unwrap().is_some_and(|it| it.to_string().contains("rework")));
+            site.patch(dated("1.5", at));
+            assert!(site.open_findings().contains(&failure), "{at}");
+        }
+        site.patch(dated("1.5", "2027-01-16T00:00:00Z"));
+        assert!(site.open_findings().contains(&failure));
+        for new in [dated("1.5", "2027-01-15T08:04:00Z"), about_p(measure("1.5"))] {
+            let mut site = site.clone();
+            site.record(&format!("{}\n{new}", dated("1.5", "2027-01-16T00:00:00Z")));
+            assert!(!site.open_findings().contains(&failure));
+        }
+    }
+}

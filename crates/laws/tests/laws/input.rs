@@ -117,3 +117,25 @@ fn a_likely_typo_is_kept_with_a_warning() {
     assert!(matches!(check(&site, correct(EntryId::default())), Ok(Some(Warning::UnknownTarget { .. }))));
     assert!(check(&site, correct(flag)).unwrap_err().cause.contains("not a measurement"));
 }
+
+#[test]
+fn a_correction_that_fails_or_leaves_a_value_unjudged_gets_a_warning() {
+    let mut site = site(1);
+    let lines = json!([{"characteristic": "C1", "upper": "2"}, {"characteristic": "C2"}]);
+    site.accept(with(revise("2"), "characteristics", lines));
+    let (good, bad) = (site.patch(with(measure("1.5"), "lower", "1")), site.patch(measure("3")));
+    let visual = site.patch(with(with(measure("7"), "characteristic", "C2"), "verdict", "pass"));
+    let check = |target: EntryId, field: &str, value: &str| {
+        let patch = about_p(json!({"kind": "correct", "target": target, "text": "t", field: value})).to_string();
+        parse_patches(patch.as_bytes()).unwrap()[0]
+            .check(&site.state(P))
+            .unwrap()
+            .map_or(String::new(), |it| it.to_string())
+    };
+    assert!(check(good, "value", "11").ends_with("11 is above the plan's upper limit of 2"));
+    assert!(check(good, "value", "0").ends_with("0 is below its own lower limit of 1"));
+    assert!(check(bad, "verdict", "pass").ends_with("3 is above the plan's upper limit of 2"));
+    assert!([good, EntryId::default()].iter().all(|id| check(*id, "verdict", "fail").ends_with("its verdict is fail")));
+    assert!(check(visual, "value", "8").starts_with("nothing judges"));
+    assert_eq!(check(bad, "value", "1.5"), "");
+}

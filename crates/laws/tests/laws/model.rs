@@ -178,7 +178,15 @@ impl<'a> Model<'a> {
         !self.is_judged(m, views) && !is_excused
     }
 
+    /// By the plans that it names, those in force, and those of each standing release that it did not see end.
     fn fails(&self, m: &Measure<'_>, named: &View, now: &View) -> bool {
+        let binds = |id| self.releases(now).contains_key(&id) && self.releases(named).get(&id) != Some(&true);
+        self.breaks(m, &[named, now])
+            || (self.laws >= Laws::Three
+                && self.copies(now, &is_kind("release")).iter().any(|copy| self.breaks(m, &[copy.3]) && binds(copy.0)))
+    }
+
+    fn breaks(&self, m: &Measure<'_>, views: &[&View]) -> bool {
         let outside = |lower: Option<Decimal>, upper: Option<Decimal>| {
             [(m.value, lower), (upper, m.value)]
                 .iter()
@@ -189,7 +197,7 @@ impl<'a> Model<'a> {
         m.verdict == Some(Verdict::Fail)
             || outside(m.lower, m.upper)
             || self
-                .lines(&[named, now], m.characteristic)
+                .lines(views, m.characteristic)
                 .iter()
                 .any(|line| other_unit(line) || outside(line.lower, line.upper))
     }
@@ -250,7 +258,9 @@ impl<'a> Model<'a> {
             }
             let by_id = |step: &Step, _: &Outcome| matches!(&step.action, Action::Void { what: Voided::Measurements(ids), .. } if ids.contains(&event.position.id));
             let by_gauge = |step: &Step, _: &Outcome| matches!(&step.action, Action::Void { what: Voided::Gauge(gauge), .. } if Some(&**gauge) == m.gauge);
-            let missed_a_void = self.ids(view, &by_gauge) != self.ids(&event.past, &by_gauge);
+            let is_undated = event.seen.iter().any(|id| id.0 == [0xff; 32]);
+            let followed = if is_undated { BTreeSet::new() } else { self.ids(&event.past, &by_gauge) };
+            let missed_a_void = self.ids(view, &by_gauge) != followed;
             let is_too_early = self.is_too_early(view, m.gauge, event);
             Some((*event, m, [!self.ids(view, &by_id).is_empty(), missed_a_void || is_too_early]))
         });
@@ -301,6 +311,7 @@ impl<'a> Model<'a> {
                         Some(m.characteristic) == name
                             && sample.is_none_or(|sample| sample == m.sample)
                             && self.ids(&answer.past, &is_kind("dispose")).contains(rework)
+                            && !is_from_an_old_file(answer)
                             && !self.fails(m, &answer.past, view)
                             && (self.laws == Laws::One || self.is_judged(m, &[&answer.past, view]))
                             && (m.value.is_some()
@@ -428,7 +439,7 @@ impl<'a> Model<'a> {
                     || (self.laws > Laws::One
                         && self.counting(view).iter().any(|(event, m)| {
                             self.is_unjudged(m, &[&event.past, view])
-                                && (self.is_unjudged(m, &[copy.3]) || self.fails(m, copy.3, copy.3))
+                                && (self.is_unjudged(m, &[copy.3]) || self.breaks(m, &[copy.3]))
                                 && self.releases(&event.past).get(&copy.0) != Some(&true)
                         }))
                     || troubles.iter().any(|past| self.releases(past).get(&copy.0) != Some(&true))
@@ -522,6 +533,11 @@ impl<'a> Model<'a> {
         fields["contests"] = json!(each("contests", "kind").collect::<BTreeSet<_>>());
         fields.into()
     }
+}
+
+/// Random histories date some values years before any order.
+fn is_from_an_old_file(event: &Event<'_>) -> bool {
+    event.patch.as_ref().is_some_and(|patch| patch.at.unix_ms() < 1_700_000_000_000)
 }
 
 fn judges_itself(m: &Measure<'_>) -> bool {

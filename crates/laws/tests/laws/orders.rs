@@ -155,3 +155,18 @@ fn a_retried_order_whose_ref_meant_two_things_closes_neither() {
         north.accept(release());
     }
 }
+
+#[test]
+fn an_order_whose_rejection_would_be_too_large_in_all_its_lanes_gets_no_receipt() {
+    let (mut site, long) = (site(1), |letter: char| letter.to_string().repeat(1024));
+    let lines = Vec::from_iter(('a'..='h').map(|letter| json!({"characteristic": long(letter)})));
+    site.accept(with(revise("2"), "characteristics", lines));
+    let judged = |holds| {
+        let steps =
+            [release()].into_iter().chain((0..holds).map(|serial| with(hold("H"), "part", format!("S{serial}"))));
+        judge(&Order::parse(order_json(&long('k'), steps).as_bytes()).unwrap(), &STAMP(), &mut &site)
+            .map(|it| it.writes.len())
+    };
+    assert_eq!(judged(1_000), Ok(1_001));
+    assert!(judged(30_000).is_err_and(|error| error.to_string().contains("split it into several orders")));
+}

@@ -1,6 +1,7 @@
 //! Recalls of a gauge across the fleet, carried into a lane as a plant would.
 
 use crate::*;
+use twinlaw_history::entry::Time;
 use twinlaw_laws::{Order, RECALLS};
 
 fn recall(kind: &str) -> Value {
@@ -249,4 +250,51 @@ fn users_cannot_write_what_only_a_plant_may() {
     for step in [void, json!({"kind": "piece", "text": "t"}), with(recall("recall"), "part", P)] {
         assert!(Order::parse(order_json("k", [step]).as_bytes()).is_err());
     }
+}
+
+#[test]
+fn a_slow_clock_at_the_plant_that_voids_a_gauge_lets_no_file_be_loaded_again() {
+    let (mut site, dated) = (revised(), |minute| with(by_gauge(), "at", format!("2027-01-15T08:0{minute}:00Z")));
+    [2, 3].iter().for_each(|minute| _ = site.patch(dated(minute)));
+    // The receipt's time is just after 08:00.
+    site.accept(json!({"kind": "void", "gauge": "G", "text": "worn"}));
+    [2, 3].iter().for_each(|minute| _ = site.patch(dated(minute)));
+    assert_eq!(counting(&site), 0);
+    site.patch(dated(&4));
+    site.patch(by_gauge());
+    assert_eq!(counting(&site), 2);
+}
+
+#[test]
+fn each_retry_of_an_end_that_meets_a_new_recall_recalls_the_gauge_anew_also_across_an_upgrade() {
+    for first_laws in [Laws::Two, Laws::Three] {
+        let mut north = site(1);
+        north.accept(recall("recall"));
+        let (others, retried) = ([2, 3].map(|id| peer(&north, id)), order_json("retried", [recall("end-recall")]));
+        let mut first = by_laws(first_laws, &north);
+        first.order(&retried);
+        north.learn(&first);
+        for mut other in others {
+            other.accept(recall("recall"));
+            other.order(&retried);
+            north.learn(&other);
+            north.accept(recall("end-recall"));
+            north.reject(recall("end-recall"), Reason::NoSuchRecall);
+        }
+    }
+}
+
+#[test]
+fn an_end_of_laws_2_strikes_a_value_that_is_dated_before_its_tablet_heard_of_it() {
+    let mut site = by_laws(Laws::Two, &revised());
+    ["recall", "end-recall"].into_iter().for_each(|kind| site.accept(recall(kind)));
+    let (recalls, minute) =
+        (site.state(RECALLS), |it: i64| Time::saturating_from_unix_ms(1_800_000_000_000 + it * 60_000));
+    let is_covered = |at| {
+        let value = about_p(with(by_gauge(), "at", twinlaw_laws::time_text(minute(at)))).to_string();
+        let mut drafts = twinlaw_laws::parse_patches(value.as_bytes()).unwrap();
+        twinlaw_laws::meet_recalls(&mut drafts, &recalls, |_| minute(60), minute(120));
+        recalls.recalls().all(|it| it.covers(minute(at), &twinlaw_laws::seen_for(&site.state(P), &drafts)))
+    };
+    assert_eq!([30, 90].map(is_covered), [true, false]);
 }

@@ -130,3 +130,27 @@ fn concurrent_revisions_are_a_contest_only_if_their_plans_differ() {
     assert_eq!(a.reading(P)["revisions"].as_array().unwrap().len(), 3);
     assert!(a.submit([revise("2"), release()]).is_accepted());
 }
+
+#[test]
+fn a_looser_revision_clears_no_value_that_failed_the_plan_that_was_shipped() {
+    for is_late in [false, true] {
+        let (mut plant, mut stranger) = (released(), site(2));
+        let failure = stranger.patch(measure("3"));
+        if !is_late {
+            plant.learn(&stranger);
+            assert_eq!(plant.status(P), Status::Escape);
+        }
+        plant.accept(revise("4"));
+        plant.learn(&stranger);
+        plant.patch(measure("3.5"));
+        assert_eq!((plant.status(P), plant.open_findings()), (Status::Escape, vec![failure]));
+        assert_eq!(plant.reading(P)["open_findings"][0]["breaks"][0]["upper"], "2");
+        assert_eq!(by_laws(Laws::Two, &plant).status(P), Status::InWork);
+        plant.reject(release(), Reason::OpenFinding);
+        plant.accept(dispose(failure, "use-as-is"));
+        plant.accept(release());
+        stranger.patch(measure("3.75"));
+        plant.learn(&stranger);
+        assert_eq!(plant.status(P), Status::Released);
+    }
+}

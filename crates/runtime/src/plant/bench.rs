@@ -225,7 +225,9 @@ impl<'a> Bench<'a> {
         }
         settled.map(Judged::Now).map_err(|error| match error {
             JudgeError::Lanes(error) => error,
-            too_large @ JudgeError::TooLarge { .. } => Error::new(Code::TooLarge, too_large.to_string()),
+            too_large @ (JudgeError::TooLarge { .. } | JudgeError::TooWide) => {
+                Error::new(Code::TooLarge, too_large.to_string())
+            }
             not_held @ JudgeError::BasisNotHeld { .. } => Error::new(Code::BasisNotHeld, not_held.to_string()),
         })
     }
