@@ -7,7 +7,6 @@ Right: `revoke` refuses, or the new tablet is shut out. Wrong: it says "revoked 
 CONTROL=1 has the new tablet record a patch first.
 """
 
-# expect: fail
 import os
 import shutil
 

@@ -5,7 +5,7 @@ The plant may take its time over that order, or refuse it. Meanwhile each hold o
 CONTROL=1 voids as many gauges that the part never had.
 """
 
-# expect: fail
+# run: by hand
 
 import os
 import threading

@@ -12,7 +12,7 @@ one: a count adds once, a value counts once, and a finding is open once. What is
 **Test.** The laws' `calls.rs`, and `a_keyed_call_that_is_repeated_offline_after_a_restore_counts_once`, in the runtime's `gauges.rs`.
 
 **Cost.** 34 bytes for each part of a keyed call, and about 100 bytes of memory for each of its patches while the lane is folded. The trail shows both
-copies. A call that an earlier release saved has no mark, so its repeat still counts again until the tablet has fetched it. The simulator's random
+copies. A call that an earlier release saved has [no mark](earlier-keyed-call-counts-twice.md). The simulator's random
 runs still repeat no call that a tablet cannot know of.
 
 **What did not work.** The key's nonce alone is not enough. A tablet's other runs share a nonce too, and only ancestry, which the laws never ask

@@ -12,6 +12,7 @@
 
 **Cost.** The sweep decodes the orders that it skims.
 
-**What did not work.** The tester's script still fails, at its second demand. The void is closed, but the script wants the value to count, and its
-tablet took that value while it had heard only of the open recall. Nothing but two clocks tells that value from [a recalled
-one](slow-plant-clock-undoes-recall.md), so it stays void. The test makes both demands, of a tablet that had heard of the end.
+**What did not work.** The tester's script demands that the value counts, though its tablet took it while it had heard only of the open recall, and was warned
+that it was void. Take the same steps with the value measured before the end, and the ending plant's clock a minute slow. Every entry is the same, and
+[that value must be void](slow-plant-clock-undoes-recall.md). So no right product passes both. `cases/laws/recall_ends_after_a_takeover.py` replaces the
+script. It keeps its steps and its limit, and demands that the void is closed, that a value which followed the end counts, and that the other does not.

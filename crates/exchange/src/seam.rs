@@ -223,6 +223,8 @@ pub enum Notice {
     /// Ticks may now build on a suffix. It has a `start` in the log if it was spreading, and `parts` if a tablet handed
     /// it to this plant.
     Settled { start: Option<LogPosition>, parts: Vec<String> },
+    /// A link has opened, and its peer has shown that it holds this enrolment's key.
+    Linked(Box<twinlaw_history::Enrolment>),
 }
 
 /// Answers one call into the exchange.

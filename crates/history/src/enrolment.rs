@@ -107,6 +107,11 @@ impl Enrolment {
         self.own().role
     }
 
+    /// How many more grants can follow its own.
+    pub fn grants_left(&self) -> usize {
+        limits::ENROLMENT_DEPTH - self.grants.len()
+    }
+
     /// Checks each signature, from the founding key of `fleet` down.
     pub fn check(&self, fleet: FleetId) -> Result<(), Invalid> {
         self.check_among(fleet, &mut CheckedGrants::default())

@@ -16,6 +16,9 @@ use twinlaw_runtime::ORDER_BYTES_MAX;
 
 /// The most parts, and the most gauges, that one order is warned about.
 const DOUBTS_MAX: usize = 20;
+/// A lane as low as this may have only rejected orders with the same mistake. So many of an order's are read to see.
+const SHORT_HEIGHT: Height = Height(65);
+const TRAILS_MAX: usize = 100;
 
 /// Submit an order to a plant. Exits 0 only if it is accepted
 #[derive(clap::Args)]
@@ -71,7 +74,15 @@ pub fn describe_receipt(answer: &Value) -> Vec<String> {
 /// A hold or a void is accepted whatever it names, so a mistyped name would leave the real part free unnoticed.
 fn doubts(node: &Client, order: &twinlaw_laws::Order, bases: &Value) -> Vec<String> {
     // The order's own submission and receipt are at heights 1 and 2.
-    let was_empty = |part: &&str| words(&bases[part]).parse::<Basis>().is_ok_and(|it| it.next_height() == Height(3));
+    let mut trails_left = TRAILS_MAX;
+    let was_empty = |part: &&str| match words(&bases[part]).parse::<Basis>().map(|basis| basis.next_height()) {
+        Ok(Height(3)) => true,
+        Ok(next) if next <= SHORT_HEIGHT && trails_left > 0 => {
+            trails_left -= 1;
+            has_only(node, part, order).unwrap_or(false)
+        }
+        _ => false,
+    };
     let (mut parts, mut gauges, mut revised) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     for (part, step) in order.steps() {
         match &step.action {
@@ -85,6 +96,20 @@ fn doubts(node: &Client, order: &twinlaw_laws::Order, bases: &Value) -> Vec<Stri
     let parts = parts.difference(&revised).copied().filter(was_empty).take(DOUBTS_MAX);
     let parts = parts.map(|part| format!("part {part:?} had no history before this order: check its name"));
     parts.chain(gauges.into_iter().take(DOUBTS_MAX).filter_map(|gauge| doubt_of_gauge(node, gauge))).collect()
+}
+
+/// Whether a part has no patch, and no other order that was accepted.
+fn has_only(node: &Client, part: &str, order: &twinlaw_laws::Order) -> Result<bool> {
+    for entry in serde_json::Deserializer::from_reader(node.post_json("/v1/trail", &json!({ "part": part }))?.reader())
+        .into_iter()
+    {
+        let entry: Value = entry?;
+        let is_idle = entry["kind"] == "submission" || entry["kind"] == "join" || entry["verdict"] == "rejected";
+        if !is_idle && entry["order"] != order.id().to_string() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 pub fn doubt_of_gauge(node: &Client, gauge: &str) -> Option<String> {

@@ -199,6 +199,8 @@ fn a_plant_that_holds_its_own_revocation_passes_it_on_and_takes_no_more_orders()
     let site = Site::new();
     let lyon = site.plant("lyon", &[]);
     let graz = site.plant("graz", &[&lyon]);
+    // A plant lists only the writers that are in its history.
+    graz.accept("first", revise("P"));
     converge(&[&lyon, &graz]);
     site.run("revoke fleet --name graz --data graz").ok();
     let refuses = |graz: &Node| {

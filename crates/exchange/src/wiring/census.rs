@@ -32,9 +32,12 @@ impl Exchange {
             return None;
         }
         let mut unheard = self.roster.counted().clone();
-        // A plant and its replacement are one plant.
-        let heard: Vec<_> = unheard.iter().filter(|(id, _)| is_held(id)).map(|(_, name)| name.clone()).collect();
-        unheard.retain(|_, name| !heard.contains(name));
+        // A replacement has its name, and need not have what the old plant held.
+        let heard: Vec<_> = unheard.extract_if(.., |id, _| is_held(id)).map(|(_, name)| name).collect();
+        unheard
+            .iter_mut()
+            .filter(|(_, name)| heard.contains(name))
+            .for_each(|(id, name)| *name += &format!(" ({id:.12})"));
         self.censuses.end(number);
         Some(unheard)
     }

@@ -11,6 +11,7 @@ pub(super) const IS_REVOKED: &str = " is revoked";
 impl Exchange {
     /// A link has opened, and TLS has shown that the other end holds the key of `peer`.
     pub fn link_up(&mut self, id: LinkId, peer: Enrolment, ends: Ends) {
+        self.node.notify(crate::Notice::Linked(Box::new(peer.clone())));
         let sync = self.syncs.take(id);
         let address = sync.as_ref().map(|sync| sync.address.clone());
         let address = address.or_else(|| self.dialler.on_answered(id, peer.id()));

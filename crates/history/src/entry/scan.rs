@@ -26,6 +26,8 @@ pub struct Summary {
     pub named: Vec<(String, Basis)>,
     /// Its submission's key.
     pub key: Option<KeyId>,
+    /// It has a void that names a recall.
+    pub names_a_recall: bool,
 }
 
 /// Checks the bytes after a run's header: one or more patches, or a submission and its receipt, or a join.
@@ -47,8 +49,15 @@ pub(crate) fn law_of(entries: &[u8]) -> Law {
 
 /// As [`scan`], for a run whose header has `schema`.
 pub(crate) fn scan_in(schema: u64, entries: &[u8]) -> Result<Summary, Malformed> {
-    let mut summary =
-        Summary { count: 0, law: Law::Ordered, plans: Vec::new(), photos: Vec::new(), named: Vec::new(), key: None };
+    let mut summary = Summary {
+        count: 0,
+        law: Law::Ordered,
+        plans: Vec::new(),
+        photos: Vec::new(),
+        named: Vec::new(),
+        key: None,
+        names_a_recall: false,
+    };
     let mut r = Reader::new(entries);
     if Fields::open(&mut r.clone())?.required(Reader::uint)? < super::SUBMISSION {
         scan_patches(entries, &mut summary)?;
@@ -106,6 +115,7 @@ fn scan_order(
         if let Action::Revise { plan, .. } = step.action {
             summary.plans.push(plan);
         }
+        summary.names_a_recall |= matches!(step.action, Action::Void { what: super::Voided::Recalled { .. }, .. });
     }
     summary.plans.sort_unstable();
     summary.plans.dedup();

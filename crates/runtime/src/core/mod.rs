@@ -14,6 +14,7 @@ mod retiring;
 mod revoked;
 mod start;
 mod status;
+mod strangers;
 mod suffix_file;
 mod sweeping;
 

@@ -9,6 +9,7 @@ use super::queue::{
 use super::releases::Releases;
 use super::retiring::Retirements;
 use super::start::Start;
+use crate::plant::Revoking;
 use crate::{Answer, Code, Decision, Error, Replica, Result, TickInput, TickOutput, WaitingOrder, Warmed};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -69,6 +70,7 @@ pub(super) struct Plant {
     pub revocations_due: bool,
     pub revoking: bool,
     pub sweeping: super::sweeping::Sweeping,
+    pub strangers: super::strangers::Strangers,
 }
 
 impl Plant {
@@ -161,13 +163,13 @@ impl Core {
                 start.into_iter().for_each(|start| plant.blocked.settled(start));
                 plant.joins.consider(parts);
             }
+            Notice::Linked(peer) => plant.moved |= plant.strangers.on_linked(*peer, &self.replica.store().snapshot()),
             Notice::Committed(commit) => {
+                let snapshot = self.replica.store().snapshot();
+                plant.strangers.on_commit(&snapshot);
                 plant.sweeping.on_commit(&commit);
                 plant.moved |= commit.new_entries > 0;
-                let snapshot = self.replica.store().snapshot();
-                let mut seals = commit.suffix.seals().iter();
-                plant.revocations_due |= commit.suffix.has_adoptions()
-                    || seals.any(|seal| seal.role == Role::Root || snapshot.is_revoked(seal.writer));
+                plant.revocations_due |= Revoking::is_news(&commit, &snapshot);
             }
         }
     }
@@ -191,7 +193,8 @@ impl Core {
         plant.pressure.observe_imports(self.exchange.import_lag_ms());
         plant.pressure.observe(plant.queue.asked(), 0, now_ms);
         let witness_due = plant.moved && now_ms >= plant.witnessed_ms + WITNESS_MS;
-        let own_work = witness_due || plant.joins.has_due() || self.exchange.has_witnesses();
+        let own_work =
+            witness_due || plant.joins.has_due() || plant.strangers.is_due() || self.exchange.has_witnesses();
         let has_orders = plant.queue.has_due() || plant.blocked.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
         let wanted = has_orders || (own_work && now_ms >= plant.rest_until_ms);
         if wanted {
@@ -220,6 +223,7 @@ impl Core {
     fn start_tick(&mut self, witness_due: bool, keepers: Option<Declaration>) {
         let mut extras: Vec<_> = keepers.iter().flat_map(Declaration::items).collect();
         extras.extend(self.exchange.take_witnesses().into_iter().map(Item::Witness));
+        extras.extend(self.plant.strangers.items());
         if witness_due {
             (self.plant.moved, self.plant.witnessed_ms) = (false, self.now.steady_ms);
             extras.push(Item::Witness(self.history_witness()));
@@ -329,7 +333,7 @@ impl Core {
                     let ids: String = deferred.iter().take(NAMED_SUFFIXES_MAX).map(|id| format!(", {id}")).collect();
                     let what = format!("{what}{}", ids.replacen(", ", ", in suffix ", 1));
                     let detail = format!(
-                        "this order's verdict depends on patches that are {what}, so this plant has not decided it"
+                        "this order's verdict depends on history that is {what}, so this plant has not decided it"
                     );
                     submitted.answer(Err(Error::new(Code::Deferred, detail)));
                 }

@@ -21,10 +21,16 @@ impl Core {
         if self.replica.role() != Role::Plant {
             return reply(Err(Error::new(Code::WrongRole, "a tablet counts no plants: ask a plant")));
         }
+        self.plant.strangers.hurry();
         self.plant.censuses.push((self.exchange.begin_census(of), reply));
     }
 
     pub(super) fn answer_censuses(&mut self) {
+        // Whoever asked goes on to look for the devices of a name. A plant that cannot tick must still answer.
+        let can_tick = self.replica.is_ready() && self.now.steady_ms >= self.plant.rest_until_ms;
+        if self.plant.strangers.is_due() && can_tick {
+            return;
+        }
         for (number, reply) in std::mem::take(&mut self.plant.censuses) {
             match self.exchange.end_census(number) {
                 Some(unheard) => reply(Ok(unheard)),
@@ -58,9 +64,7 @@ impl Core {
             return;
         }
         self.plant.revoking = true;
-        let snapshot = self.replica.store().snapshot();
-        let search = move |replica: &Replica| replica.revocation_orders(snapshot.decrees());
-        self.job(Class::Bulk, search, |core, found| {
+        self.job(Class::Bulk, Replica::search_for_revoked_entries, |core, found| {
             let plant = &mut core.plant;
             // A search leaves out the orders that have receipts, so one that finds none shows that all were taken.
             let unfinished = !found.orders.is_empty() || found.trouble.is_some();

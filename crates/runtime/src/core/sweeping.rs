@@ -51,7 +51,7 @@ impl Default for Sweeping {
 impl Sweeping {
     /// Until the fleet has had a recall, this look-up in memory is all that a commit costs.
     pub fn on_commit(&mut self, commit: &Commit) {
-        self.has_recalls |= commit.suffix.touches(RECALLS);
+        self.has_recalls |= commit.suffix.touches(RECALLS) || commit.suffix.has_voids_of_recalls();
         self.is_due |= self.has_recalls;
     }
 

@@ -31,6 +31,8 @@ impl FleetFolder {
 
     /// Makes a folder for a successor root of the same fleet, which knows what this one enrolled and decreed.
     pub fn create_successor(&self, path: &Path, key: SecretKey) -> Result<FleetFolder, FolderError> {
+        // The successor needs one, and so does each node that it enrols.
+        (self.root.enrolment().grants_left() >= 2).then_some(()).ok_or(FolderError::LastRoot)?;
         let mut inherited = files::list_folder(&self.path.join(CHAIN))?;
         inherited.extend(enrolment_files(&self.path)?);
         let relative = |file: PathBuf| (path.join(file.strip_prefix(&self.path).expect("listed under it")), file);
@@ -61,6 +63,7 @@ impl FleetFolder {
     /// Enrols a public key, and remembers it under its name.
     pub fn enrol(&self, key: PublicKey, name: &str, role: Role) -> Result<Enrolment, FolderError> {
         check_name(name)?;
+        (self.root.enrolment().grants_left() >= 1).then_some(()).ok_or(FolderError::SpentRoot)?;
         let enrolment = self.root.enrol(key, name, role)?;
         match files::write_hex(&self.folder_of(name).join(enrolment.id().to_string()), &enrolment.to_cbor()) {
             // The file's name is the hash of the enrolment, so this very one is there already.

@@ -39,6 +39,12 @@ pub enum FolderError {
     Damaged { path: PathBuf, reason: String },
     #[error("a name has 1 to 128 bytes")]
     Name,
+    #[error(
+        "this root is the last of its line, since a 15th successor could enrol nobody: keep its key, or succeed an earlier root"
+    )]
+    LastRoot,
+    #[error("this root is a 15th successor, which can revoke and cannot enrol: use an earlier root")]
+    SpentRoot,
     #[error(transparent)]
     Invalid(#[from] Invalid),
     #[error(transparent)]

@@ -163,3 +163,14 @@ fn a_node_starts_though_the_sector_of_its_key_enrolment_or_token_is_lost() {
         assert!(data.identity().and(data.api_token()).is_err(), "a file that was removed stays so");
     }
 }
+
+#[test]
+fn no_successor_is_made_that_could_enrol_nobody() {
+    let (scratch, mut fleet) = founded();
+    for turn in 1..=14 {
+        fleet = fleet.create_successor(&scratch.path().join(format!("root-{turn}")), key(100 + turn)).unwrap();
+    }
+    let refused = fleet.create_successor(&scratch.path().join("last"), key(9)).unwrap_err();
+    assert!(refused.to_string().contains("keep its key") && !scratch.path().join("last").exists(), "{refused}");
+    fleet.enrol(key(2).public(), "t", Role::Tablet).unwrap().check(fleet.id()).unwrap();
+}

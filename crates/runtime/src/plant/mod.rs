@@ -18,3 +18,4 @@ pub use order::{Answer, Authority, Decision, ORDER_BYTES_MAX, WaitingOrder};
 pub use tick::{TickInput, TickOutput, Touch, Warmed};
 
 pub(crate) use folded::FoldedLane;
+pub(crate) use revocation::Revoking;

@@ -1,14 +1,15 @@
 //! An order on its way in, and its answer on the way out.
 
+use crate::replica::load_in_batches;
 use crate::{Code, Error, Result};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::sync::{Arc, Weak};
-use twinlaw_history::entry::Action;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
+use twinlaw_history::entry::{Action, Outcome, Step, effect_id};
 use twinlaw_history::{Basis, Hash, OrderId, Run, SealId, Tip, WriterId};
-use twinlaw_laws::Order;
+use twinlaw_laws::{Order, order_of};
 use twinlaw_store::{Missing, Snapshot};
 
 /// The most bytes of JSON in one order.
@@ -197,13 +198,24 @@ impl Decision {
         copies.iter().for_each(|(_, run, _)| _ = written.entry(origin(run)).or_default().insert(run.part()));
         // An adoption may have brought only some lanes of an order.
         let parts = || order.steps().flat_map(|(part, step)| [part].into_iter().chain(step.action.assembly()));
-        let lost: BTreeMap<_, _> =
-            written.iter().map(|(by, held)| (*by, parts().find(|part| !held.contains(part)))).collect();
+        let mut lost: BTreeMap<_, _> = written
+            .iter()
+            .map(|(by, held)| (*by, parts().find(|part| !held.contains(part)).map(str::to_owned)))
+            .collect();
+        for (_, run, proof) in &copies {
+            let has_its_tick =
+                proof.as_ref().map_or(Ok(false), |it| snapshot.holds_seal(run.writer(), it.seal.tip()))?;
+            if !has_its_tick && lost[&origin(run)].is_none() {
+                let left =
+                    assemblies_left(snapshot, run)?.into_iter().find(|it| !written[&origin(run)].contains(&**it));
+                lost.insert(origin(run), left);
+            }
+        }
         let best = copies.iter().min_by_key(|(answer, run, _)| (!answer.is_accepted(), lost[&origin(run)].is_some()));
         let Some((answer, first, proof)) = best else {
             return if runs.is_empty() { Ok(None) } else { Err(key_reused(order)) };
         };
-        if let Some(part) = lost[&origin(first)] {
+        if let Some(part) = &lost[&origin(first)] {
             let detail = format!(
                 "this order was decided in a tick that has not come, and its receipt for part {part:?} is not held: \
                  if that tick is lost, read the parts, and send what remains to be done under a new key"
@@ -218,6 +230,34 @@ impl Decision {
         let tick = proof.as_ref().map_or(tip.id, |proof| proof.seal.id());
         Ok(Some(Decision { tick, ..Decision::new(answer.clone(), siblings, writer, tip) }))
     }
+}
+
+/// The assemblies of the installs that a run's moves replace. The order is written there too, though no step names them.
+fn assemblies_left(snapshot: &Snapshot, run: &Run) -> Result<BTreeSet<String>> {
+    let (part, mut replaced, mut assemblies) = (run.part(), BTreeSet::new(), BTreeSet::new());
+    let is_own = |step: &Step| step.part.as_ref().is_none_or(|it| it == part);
+    if let Some((submission, receipt)) = order_of(run) {
+        for (step, outcome) in submission.steps.iter().zip(receipt.outcomes) {
+            if let (true, Outcome::Moved { replaces, .. }) = (is_own(step), outcome) {
+                replaced.extend(replaces);
+            }
+        }
+    }
+    if !replaced.is_empty() {
+        load_in_batches(snapshot, part, &snapshot.lane(part, Default::default())?, |_, earlier| {
+            let Some((submission, _)) = order_of(&earlier) else { return Ok(()) };
+            let order = submission.order_id(part);
+            for (index, step) in submission.indexed_steps() {
+                if let (true, Action::Install { assembly }) =
+                    (replaced.contains(&effect_id(&order, index)), &step.action)
+                {
+                    assemblies.insert(assembly.clone());
+                }
+            }
+            Ok(())
+        })?;
+    }
+    Ok(assemblies)
 }
 
 pub(super) fn key_reused(order: &Order) -> Error {

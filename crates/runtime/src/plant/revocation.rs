@@ -1,21 +1,21 @@
 //! What plants do about entries that a revoked writer sealed after its last trusted seal.
 //!
 //! They stay in the history and read the same everywhere. Ordinary orders take the trust out of them. Each order is
-//! about one run, and its key and content follow from that run alone. So every plant derives the same orders, whatever
-//! else it holds, and each takes effect once.
+//! about one run, and its key follows from that run alone. So every plant derives the same orders, and each takes
+//! effect once. A release waits for those of the lanes that it reads.
+
+mod remedies;
 
 use super::WaitingOrder;
 use crate::replica::possible_twins;
-use crate::{Code, Error, Replica, Result};
-use serde_json::json;
+use crate::{Code, Commit, Error, Replica, Result};
+use remedies::{AUTHORITY, TrustedEnds, ends_in, orders_about};
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::entry::{Action, Body, Entry, Patch};
-use twinlaw_history::{Decree, EntryId, Item, Pack, Run, SealNumber, Tip, Trusted, WriterId};
+use std::sync::atomic::{AtomicU64, Ordering};
+use twinlaw_history::{Decree, EntryId, Item, Pack, Role, Run, SealNumber, Tip, Trusted, WriterId};
 use twinlaw_laws::RECALLS;
 use twinlaw_store::{LoggedPack, Snapshot};
-
-/// Stands for the person and the token in these orders.
-const AUTHORITY: &str = "revocation";
 
 impl WaitingOrder {
     /// For a client's order. With the key of one of these orders, it would take that one's place.
@@ -46,42 +46,134 @@ impl RevocationOrders {
     }
 }
 
+/// Whether a plant knows that no revocation calls for an order. Both are positions in the log.
+#[derive(Default)]
+pub(crate) struct Revoking {
+    /// The end of the last commit with a decree, an adoption or a revoked writer's seal.
+    news: AtomicU64,
+    /// Just past the end of the last history in which a search found nothing to do. It is 0 until then.
+    searched: AtomicU64,
+}
+
+impl Revoking {
+    /// Whether a commit may make a revocation call for more orders.
+    pub fn is_news(commit: &Commit, after: &Snapshot) -> bool {
+        let mut seals = commit.suffix.seals().iter();
+        commit.suffix.has_adoptions() || seals.any(|seal| seal.role == Role::Root || after.is_revoked(seal.writer))
+    }
+
+    /// The store's writer is held, so no tick has the commit without this.
+    pub fn on_commit(&self, commit: &Commit, after: &Snapshot) {
+        if Revoking::is_news(commit, after) {
+            self.news.store(after.position().0, Ordering::Release);
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.searched.load(Ordering::Acquire) > self.news.load(Ordering::Acquire)
+    }
+}
+
 impl Replica {
     /// The orders that void each revoked writer's measurements beyond what a decree trusts, and hold the parts to which
     /// it did what no order can take back.
     pub fn revocation_orders(&self, decrees: &[Decree]) -> RevocationOrders {
-        let mut found = RevocationOrders::default();
-        for (writer, trusted) in decrees.iter().filter_map(Decree::revocation) {
-            self.find_revocation_orders(writer, &trusted, &mut found);
+        search(&self.store().snapshot(), decrees, None)
+    }
+
+    /// The same for the decrees that it holds.
+    pub fn search_for_revoked_entries(&self) -> RevocationOrders {
+        let snapshot = self.store().snapshot();
+        let found = search(&snapshot, snapshot.decrees(), None);
+        if found.orders.is_empty() && found.trouble.is_none() {
+            self.revoking().searched.fetch_max(snapshot.position().0 + 1, Ordering::AcqRel);
         }
         found
     }
+}
 
-    fn find_revocation_orders(&self, writer: WriterId, trusted: &Trusted, found: &mut RevocationOrders) {
-        let snapshot = self.store().snapshot();
-        let trust = match Trust::new(&snapshot, writer, trusted) {
+/// Whether a revocation calls for an order in one of these lanes. It reads them whole.
+pub(super) fn is_owed_an_order(snapshot: &Snapshot, parts: BTreeSet<&str>) -> Result<bool> {
+    let found = search(snapshot, snapshot.decrees(), Some(&parts));
+    found.trouble.map_or(Ok(!found.orders.is_empty()), Err)
+}
+
+/// In some lanes, or in all.
+fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>>) -> RevocationOrders {
+    let (mut found, ends) = (RevocationOrders::default(), OnceCell::new());
+    let in_lanes = parts.map(|parts| {
+        let revoked = BTreeSet::from_iter(decrees.iter().filter_map(Decree::revoked));
+        let mut runs = Vec::new();
+        for part in parts {
+            for place in snapshot.lane(part, Default::default())? {
+                let run =
+                    snapshot.load_proven(part, &[place])?.pop().filter(|(run, _)| revoked.contains(&run.writer()));
+                if let Some((run, Some(proof))) = run
+                    && snapshot.holds_seal(run.writer(), proof.seal.tip())?
+                {
+                    runs.push((run, proof.seal.tip()));
+                }
+            }
+        }
+        Ok(runs)
+    });
+    let in_lanes = match in_lanes.transpose() {
+        Ok(in_lanes) => in_lanes,
+        Err(error) => return RevocationOrders { orders: Vec::new(), trouble: Some(error) },
+    };
+    for (writer, trusted) in decrees.iter().filter_map(Decree::revocation) {
+        let trust = match Trust::new(snapshot, writer, &trusted) {
             Ok(trust) => trust,
-            Err(error) => return found.add(Err(error)),
+            Err(error) => {
+                found.add(Err(error));
+                continue;
+            }
         };
         let adopted = snapshot.adopted(writer).unwrap_or_else(|error| {
             found.add(Err(error.into()));
             Vec::new()
         });
         // A restored writer may have sealed the same entries before, and those stay trusted.
-        let may_have_twins = snapshot.tips(writer).len() > 1 || !adopted.is_empty();
-        for pack in snapshot.missing_past_errors(&[(writer, trust.admitted.clone())]) {
-            match pack.map_err(Error::from).and_then(|pack| trust.runs_of(pack)) {
-                Ok((tip, runs)) => runs.iter().for_each(|run| found.add(trust.orders(run, Some(tip), may_have_twins))),
-                Err(error) => found.add(Err(error)),
+        let has_branches = snapshot.tips(writer).len() > 1 || !adopted.is_empty();
+        let ends = || ends.get_or_init(|| trusted_ends(snapshot, decrees)).as_ref().map_err(Error::clone);
+        let orders = |run: &Run, seal| trust.orders(run, seal, has_branches, ends);
+        if let Some(runs) = &in_lanes {
+            runs.iter()
+                .filter(|(run, _)| run.writer() == writer)
+                .for_each(|(run, tip)| found.add(orders(run, Some(*tip))));
+        } else {
+            for pack in snapshot.missing_past_errors(&[(writer, trust.admitted.clone())]) {
+                match pack.map_err(Error::from).and_then(|pack| trust.runs_of(pack)) {
+                    Ok((tip, runs)) => runs.iter().for_each(|run| found.add(orders(run, Some(tip)))),
+                    Err(error) => found.add(Err(error)),
+                }
             }
         }
         // An adopted run with no proof was sealed no later than the next one in its lane that has one.
         let mut sealed_by = BTreeMap::new();
-        for (run, proof) in adopted.into_iter().rev() {
+        for (run, proof) in adopted.into_iter().rev().filter(|(run, _)| parts.is_none_or(|it| it.contains(run.part())))
+        {
             sealed_by.extend(proof.map(|proof| (run.part().to_owned(), proof.seal.tip())));
-            found.add(trust.orders(&run, sealed_by.get(run.part()).copied(), true));
+            found.add(orders(&run, sealed_by.get(run.part()).copied()));
         }
     }
+    found
+}
+
+fn trusted_ends(snapshot: &Snapshot, decrees: &[Decree]) -> Result<TrustedEnds> {
+    let revocations = decrees.iter().filter_map(Decree::revocation);
+    let trusts = revocations.map(|(writer, trusted)| Trust::new(snapshot, writer, &trusted));
+    let (trusts, mut ends) = (trusts.collect::<Result<Vec<_>>>()?, TrustedEnds::new());
+    for (run, proof) in snapshot.load_proven(RECALLS, &snapshot.lane(RECALLS, Default::default())?)? {
+        let mut is_trusted = true;
+        for trust in trusts.iter().filter(|trust| trust.writer == run.writer()) {
+            is_trusted &= trust.covers(&run, proof.as_ref().map(|proof| proof.seal.tip()))?;
+        }
+        for (_, recalls, at) in ends_in(&run).into_iter().filter(|_| is_trusted) {
+            recalls.into_iter().for_each(|id| _ = ends.entry(id).and_modify(|it| *it = at.min(*it)).or_insert(at));
+        }
+    }
+    Ok(ends)
 }
 
 /// One revocation, as far as this plant can tell what it trusts.
@@ -147,56 +239,23 @@ impl<'a> Trust<'a> {
     }
 
     /// The orders about a run that was sealed by `seal` or before it, less those that have a receipt.
-    fn orders(&self, run: &Run, seal: Option<Tip>, may_have_twins: bool) -> Result<Vec<WaitingOrder>> {
+    fn orders<'e>(
+        &self,
+        run: &Run,
+        seal: Option<Tip>,
+        may_have_twins: bool,
+        ends: impl Fn() -> Result<&'e TrustedEnds>,
+    ) -> Result<Vec<WaitingOrder>> {
         let is_below = |number: Option<SealNumber>| seal.is_some_and(|seal| Some(seal.number) < number);
         if is_below(self.awaited) || self.covers(run, seal)? {
             return Ok(Vec::new());
         }
         let (trusted, mut orders) = (if may_have_twins { self.shared_entries(run)? } else { 0 }, Vec::new());
-        for order in orders_about(run, trusted, is_below(self.loose))? {
+        for order in orders_about(run, trusted, is_below(self.loose), ends)? {
             if self.snapshot.orders(order.order.key_id())?.is_empty() {
                 orders.push(order);
             }
         }
         Ok(orders)
     }
-}
-
-/// A run that is only `doubted` may have been sealed before a trusted seal. Its part is held, and nothing is voided.
-fn orders_about(run: &Run, trusted: u32, doubted: bool) -> Result<Vec<WaitingOrder>> {
-    let (part, end) = (run.part(), run.last().id);
-    let (mut measurements, mut needs_hold, mut ended) = (Vec::new(), false, BTreeSet::new());
-    for (position, entry) in run.entries().skip(trusted as usize) {
-        match entry {
-            Entry::Patch(Patch { body, .. }) => match body {
-                Body::Measure(_) => measurements.push(position.id),
-                // No order can take these back, or a receipt, so a person must look at the part.
-                Body::Correct(_) | Body::Tag { .. } | Body::Untag { .. } | Body::Count { .. } => needs_hold = true,
-                // A flag stops a release by itself, and nothing rests on a note.
-                Body::Flag(_) | Body::Note { .. } => {}
-            },
-            Entry::Submission(order) => ended.extend(order.steps.iter().filter_map(|step| match &step.action {
-                Action::EndRecall { gauge, .. } => Some(gauge.clone()),
-                _ => None,
-            })),
-            Entry::Receipt(receipt) => needs_hold |= receipt.rejection.is_none(),
-            _ => {}
-        }
-    }
-    let sealed = if doubted { "may have sealed" } else { "sealed" };
-    let text = format!("writer {} {sealed} entry {end} after its last trusted seal", run.writer());
-    let void = json!({ "kind": "void", "part": part, "measurements": measurements, "text": text });
-    let hold = json!({ "kind": "hold", "part": part, "ref": format!("revoked-{end:.12}"), "text": text });
-    let recalls = ended.iter().map(|gauge| json!({ "kind": "recall", "gauge": gauge, "text": text }));
-    let orders = match doubted {
-        // A hold on that lane would stop nothing. An end cannot be taken back either, so its gauge is recalled anew.
-        _ if part == RECALLS && !ended.is_empty() => vec![(needs_hold, "recall", recalls.collect())],
-        true => vec![(needs_hold || !measurements.is_empty(), "doubt", vec![hold])],
-        false => vec![(!measurements.is_empty(), "void", vec![void]), (needs_hold, "hold", vec![hold])],
-    };
-    let orders = orders.into_iter().filter(|(is_needed, ..)| *is_needed).map(|(_, kind, steps)| {
-        let order = json!({ "key": format!("{AUTHORITY}/{kind}/{end}/{trusted}"), "by": AUTHORITY, "steps": steps });
-        WaitingOrder::parse(order.to_string().as_bytes(), AUTHORITY)
-    });
-    orders.collect()
 }

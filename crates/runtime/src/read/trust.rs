@@ -38,6 +38,10 @@ impl Replica {
         held.retain(|writer, _| is_wanted(writer));
         held.iter_mut().try_for_each(|(writer, loose)| tidy(&snapshot, *writer, loose))?;
         held.retain(|_, loose| *loose != Trusted::default());
+        // A frontier names them too, so that `revoke` can tell that its folder lacks an enrolment.
+        let unsealed =
+            snapshot.enrolments().filter(|it| it.role() == Role::Tablet && snapshot.tips(it.id()).is_empty());
+        unsealed.map(|it| it.id()).filter(is_wanted).for_each(|writer| _ = held.entry(writer).or_default());
         Ok(held)
     }
 

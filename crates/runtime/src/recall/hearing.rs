@@ -74,12 +74,14 @@ impl Replica {
         let mut heard = hearing.heard.lock();
         // A clock that was fast when an end came must not void dated values until that time.
         if state.entries() != heard.state.entries() || now < heard.latest {
-            let saved = self.note(NOTE).and_then(|note| Vec::<(EffectId, Time)>::from_cbor(&note).ok());
+            let saved = self.long_note(NOTE).and_then(|note| Vec::<(EffectId, Time)>::from_cbor(&note).ok());
             let known: BTreeMap<_, _> = saved.into_iter().flatten().chain((*heard.ends).clone()).collect();
-            let ended = state.recalls().filter(|recall| recall.end.is_some_and(|end| end.must_be_seen));
+            let ended = state.recalls().filter(|recall| recall.end.is_some());
             let ends = Vec::from_iter(ended.map(|it| (it.id, known.get(&it.id).map_or(now, |at| now.min(*at)))));
             // Without the note, the next start takes the ends for new. That voids more values, and never fewer.
-            if let Err(error) = self.set_note(NOTE, (!ends.is_empty()).then(|| ends.to_cbor()).as_deref()) {
+            let noted =
+                if ends.is_empty() { self.set_note(NOTE, None) } else { self.set_long_note(NOTE, &ends.to_cbor()) };
+            if let Err(error) = noted {
                 tracing::warn!(%error, "cannot note when the ends of recalls came");
             }
             let latest = ends.iter().map(|(_, at)| *at).max().unwrap_or_default();

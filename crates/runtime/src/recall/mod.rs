@@ -10,6 +10,7 @@ mod components;
 mod hearing;
 mod layers;
 mod list;
+mod long_notes;
 mod row;
 mod segment;
 mod sweep;

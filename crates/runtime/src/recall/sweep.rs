@@ -68,7 +68,7 @@ impl Passed {
     /// With its `skimmed`. A note that is not of this log counts for nothing.
     fn read(replica: &Replica, snapshot: &Snapshot) -> (Passed, Cursor) {
         let saved = || {
-            let passed = Passed::from_cbor(&replica.note(NOTE)?).ok()?;
+            let passed = Passed::from_cbor(&replica.long_note(NOTE)?).ok()?;
             let skimmed = passed.skimmed.parse().ok()?;
             snapshot.continues(&passed.log.parse().ok()?).ok()?.then_some((passed, skimmed))
         };
@@ -125,7 +125,7 @@ impl Sweep {
     pub fn step(&mut self, replica: &Replica) -> Result<Swept> {
         let moment = replica.plants_moment();
         let recalls = moment.recalls()?;
-        if recalls.recalls().next().is_none() {
+        if recalls.recalls().next().is_none() && replica.note(NOTE).is_none() {
             return Ok(Swept::default());
         }
         if !std::mem::replace(&mut self.is_open, true) {
@@ -318,7 +318,7 @@ impl Sweep {
         }
         if is_due {
             (self.passed.log, self.saved_position) = (moment.snapshot.cursor().to_string(), 0);
-            moment.replica.set_note(NOTE, Some(&self.passed.to_cbor()))?;
+            moment.replica.set_long_note(NOTE, &self.passed.to_cbor())?;
             self.saved_position = self.skimmed.position().0;
         }
         Ok(())
@@ -399,6 +399,18 @@ impl Replica {
     fn plants_moment(&self) -> Moment<'_> {
         let snapshot = self.store().snapshot();
         Moment { replica: self, end: snapshot.position(), snapshot, unsealed: Default::default() }
+    }
+
+    /// Comes before the commit of a recall's void, which may be all that is left of that recall. The sweep will look at
+    /// all that follows `before`, even if the plant holds no recall, or stops first.
+    pub(crate) fn sweep_from(&self, before: &Snapshot) {
+        if self.note(NOTE).is_none() {
+            let here = before.cursor().to_string();
+            let passed = Passed { log: here.clone(), skimmed: here, ..Passed::default() };
+            if let Err(error) = self.set_long_note(NOTE, &passed.to_cbor()) {
+                tracing::warn!(%error, "cannot note where the voids of recalls begin");
+            }
+        }
     }
 
     /// The fleet's recalls by gauge, the open ones last.

@@ -5,8 +5,9 @@ use crate::read::no_such_part;
 use crate::{Replica, Result};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::Hash;
-use twinlaw_laws::{State, Status};
+use twinlaw_history::entry::Law;
+use twinlaw_history::{Hash, Run};
+use twinlaw_laws::{State, Status, order_of};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Use {
@@ -29,10 +30,31 @@ pub struct Uses {
 }
 
 impl Replica {
-    /// Fails for the first of these parts that has no history here. It loads no lane.
+    /// Fails for the first of these parts that has no history here. Rejected orders are none, since they may have had the same
+    /// mistake in the name. It folds no lane.
     pub fn require_parts(&self, parts: &BTreeSet<String>) -> Result<()> {
         self.require_ready()?;
-        parts.iter().try_for_each(|part| if self.has_part(part)? { Ok(()) } else { Err(no_such_part(part)) })
+        parts.iter().try_for_each(|part| if self.has_effects(part)? { Ok(()) } else { Err(no_such_part(part)) })
+    }
+
+    /// The opposite of [`State::is_blank`]. The first run nearly always settles it.
+    fn has_effects(&self, part: &str) -> Result<bool> {
+        let reader = self.reader();
+        if reader.unsealed(part).is_some() {
+            return Ok(true);
+        }
+        let places = reader.snapshot.lane(part, Default::default())?;
+        // Only a tablet writes a longer run.
+        if places.iter().any(|place| place.entries > 2) {
+            return Ok(true);
+        }
+        let is_accepted = |run: &Run| order_of(run).is_some_and(|(_, receipt)| receipt.rejection.is_none());
+        for place in places {
+            if reader.snapshot.load(part, &[place])?.iter().any(|run| run.law() == Law::Merge || is_accepted(run)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A part with no history is an error, since a mistyped name must not read as "used nowhere".
@@ -42,9 +64,11 @@ impl Replica {
         while let Some(part) = waiting.pop_first() {
             let place = |state: &State| {
                 let has_components = state.components().next().is_some();
-                ((state.status(), has_components), state.installed_in().map(str::to_owned).collect())
+                let is_typo = state.is_blank() && asked.contains(&part);
+                (!is_typo)
+                    .then(|| ((state.status(), has_components), state.installed_in().map(str::to_owned).collect()))
             };
-            let (standing, installed_in) = moment.state(&part, place)?.unzip();
+            let (standing, installed_in) = moment.state(&part, place)?.flatten().unzip();
             assemblies.extend((standing == Some((Status::Released, true))).then(|| part.clone()));
             let status = standing.map(|(status, _)| status);
             if status.is_none() && asked.contains(&part) {

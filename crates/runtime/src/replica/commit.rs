@@ -1,6 +1,7 @@
 //! The one way by which history becomes durable and visible.
 
 use super::Replica;
+use crate::plant::Revoking;
 use crate::recall::Hearing;
 use crate::{Admit, Code, Commit, Error, Result};
 use foldhash::HashSet;
@@ -41,13 +42,14 @@ pub(super) struct Ledger {
     commits: Option<Vec<Commit>>,
     snapshot: Snapshot,
     hearing: Arc<Hearing>,
+    revoking: Arc<Revoking>,
 }
 
 impl Ledger {
     pub fn new(snapshot: Snapshot) -> Ledger {
         let moved = snapshot.all_tips().map(|(writer, _)| writer).collect();
-        let (chains, roots, hearing) = Default::default();
-        Ledger { chains, roots, moved, commits: None, snapshot, hearing }
+        let (chains, roots, hearing, revoking) = Default::default();
+        Ledger { chains, roots, moved, commits: None, snapshot, hearing, revoking }
     }
 
     fn caught_up(&mut self) -> &mut Ledger {
@@ -92,12 +94,17 @@ impl Replica {
         writer: &mut Writer<'_>,
         added: impl IntoIterator<Item = Arc<Verified>>,
     ) -> Result<(Vec<Commit>, Vec<WriterId>)> {
+        let added = Vec::from_iter(added);
+        if self.tablet.is_none() && added.iter().any(|suffix| suffix.has_voids_of_recalls()) {
+            self.sweep_from(writer.snapshot());
+        }
         let done = writer.commit()?;
         let commits: Vec<_> = (added.into_iter().zip(done.suffixes))
             .map(|(suffix, admitted)| Commit { suffix, range: admitted.range, new_entries: admitted.new_entries })
             .collect();
         let mut ledger = self.ledger.lock();
         commits.iter().filter(|_| self.tablet.is_some()).for_each(|commit| ledger.hearing.on_commit(commit));
+        commits.iter().for_each(|commit| ledger.revoking.on_commit(commit, &done.snapshot));
         ledger.snapshot = done.snapshot;
         ledger.moved.extend(&done.moved);
         if let Some(kept) = &mut ledger.commits {
@@ -145,6 +152,10 @@ impl Replica {
 
     pub(crate) fn hearing(&self) -> Arc<Hearing> {
         self.ledger.lock().hearing.clone()
+    }
+
+    pub(crate) fn revoking(&self) -> Arc<Revoking> {
+        self.ledger.lock().revoking.clone()
     }
 
     pub(crate) fn root_seal(&self) -> Option<SealNumber> {

@@ -184,7 +184,22 @@ impl<'a> Stage<'a> {
                 Ok(())
             })?;
         }
-        Ok(Recorded { ids, warnings: Vec::new(), repeated: true })
+        self.repeated(drafts, ids)
+    }
+
+    /// The answer to a repeat. Its client may never have seen the first one's warnings.
+    fn repeated(&self, drafts: &[Draft], ids: Vec<EntryId>) -> Result<Recorded> {
+        let mut warnings = BTreeMap::new();
+        for (part, drafts) in by_part(drafts) {
+            self.replica.with_passing_lane(part, &self.snapshot, |cached| {
+                let state = cached.all.state(self.replica, self.lane(part))?;
+                for (index, draft) in &drafts {
+                    draft.check_saved(state, &ids[*index]).map(|it| warnings.entry(it).or_insert(draft.line));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(Recorded { ids, warnings: listed(warnings), repeated: true })
     }
 
     /// Whether a life of this tablet has saved the call with this [mark](Key::mark). One run shows it, since a call is
@@ -221,7 +236,7 @@ impl<'a> Stage<'a> {
             }
             drafts.iter().zip(found).for_each(|((index, _), id)| ids[*index] = id);
         }
-        Ok(Recorded { ids, warnings: Vec::new(), repeated: true })
+        self.repeated(drafts, ids)
     }
 }
 

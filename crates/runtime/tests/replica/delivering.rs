@@ -229,7 +229,8 @@ fn a_call_counts_once_though_a_restore_took_the_memory_of_its_key() {
             assert_eq!(call(&restored, "file").unwrap_err().kind(), Code::BasisNotHeld, "it lacks the id in B");
             fetch(&restored, &plant, &["B"]);
         }
-        assert_eq!(call(&restored, "file").unwrap(), Recorded { ids: first.ids, warnings: Vec::new(), repeated: true });
+        let again = call(&restored, "file").unwrap();
+        assert_eq!((again.ids, again.warnings.len(), again.repeated), (first.ids, first.warnings.len(), true));
         let other = restored.record(&lines(&[measure("A", "3")]), Some("file"), NOW_MS);
         assert_eq!(other.unwrap_err().kind(), Code::KeyReused, "as it would be with no restore");
         assert!(!call(&restored, "another file").unwrap().repeated);

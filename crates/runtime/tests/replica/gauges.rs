@@ -3,7 +3,7 @@
 use crate::site::*;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use twinlaw_history::{Tip, WriterId};
+use twinlaw_history::{Item, Tip, WriterId};
 use twinlaw_laws::RECALLS;
 use twinlaw_runtime::*;
 use twinlaw_store::{Disk, Verified};
@@ -329,4 +329,117 @@ fn a_keyed_call_that_is_repeated_offline_after_a_restore_counts_once() {
         assert_eq!([&a["counters"]["n"], &b["counters"]["n"]], ["3", "1"]);
         assert_eq!((counting(node, "A"), a["open_findings"].as_array().unwrap().len()), (1, 1));
     }
+}
+
+/// Has `plant` adopt some lanes of `lost`, whose packs it will never get.
+fn adopt(plant: &Replica, lost: &Replica, parts: &[&str]) {
+    let snapshot = lost.store().snapshot();
+    let mut extras = Vec::from_iter(snapshot.enrolments().cloned().map(Item::Enrolment));
+    for part in parts {
+        let runs = snapshot.load_proven(part, &snapshot.lane(part, Default::default()).unwrap()).unwrap();
+        extras.extend(runs.into_iter().map(|(run, proof)| Item::Foreign { run, proof: proof.map(Box::new) }));
+    }
+    plant.tick(TickInput { extras, ..TickInput::default() }).unwrap();
+}
+
+#[test]
+fn the_only_recall_is_put_back_from_a_void_that_outlived_it_also_after_a_crash() {
+    let site = Site::new();
+    let (plant, lost) = (site.plant(), site.plant());
+    deliver(&site, &plant, &[live("B")]);
+    deliver(&site, &lost, &[live("A")]);
+    site.accept(&lost, &[recall("recall")]);
+    sweep(&lost, usize::MAX);
+    adopt(&plant, &lost, &["A"]);
+    let plant = site.restart(plant);
+    sweep(&plant, usize::MAX);
+    assert_eq!((plant.recalls().unwrap(), counting(&plant, "B")), (lost.recalls().unwrap(), 0));
+}
+
+#[test]
+fn a_retry_of_a_move_misses_the_lane_of_the_assembly_that_lost_the_part() {
+    let site = Site::new();
+    let (plant, lost, other) = (site.plant(), site.plant(), site.plant());
+    site.accept(&lost, &[install("P", "A")]);
+    site.accept(&other, &[install("P", "B")]);
+    send(&other, &lost);
+    send(&lost, &plant);
+    let settling = site.order(&[install("P", "A")]);
+    assert_eq!(gists(&tick(&lost, vec![settling.clone()])), ["accepted"]);
+    adopt(&plant, &lost, &["P", "A"]);
+    let answers = tick(&plant, vec![settling.clone()]);
+    assert!(matches!(&answers[0], Answer::Failed(error) if error.to_string().contains("part \"B\"")), "{answers:?}");
+    adopt(&plant, &lost, &["B"]);
+    assert_eq!(gists(&tick(&plant, vec![settling])), ["accepted"]);
+}
+
+#[test]
+fn a_deferred_recall_that_is_cleared_for_a_part_stops_only_the_others() {
+    let site = Site::new();
+    let (plant, other) = (site.plant(), site.plant());
+    site.accept(&plant, &[revise("A"), revise("B")]);
+    deliver(&site, &plant, &[live("A"), live("B")]);
+    site.accept(&other, &[hold("C", "H")]);
+    send(&other, &plant);
+    site.accept(&other, &[hold("C", "missing")]);
+    let before = tips(&other);
+    site.accept(&other, &[recall("recall")]);
+    let suffix = deferred(&other, &plant, &before);
+    site.accept(
+        &plant,
+        &[json!({ "kind": "clear", "part": "A", "suffix": twinlaw_exchange::name_of(&suffix), "text": "t" })],
+    );
+    let orders = ["A", "B"].map(|part| site.order(&[release(part)]));
+    let input = TickInput { deferred: [suffix].into_iter().collect(), ..input(orders.to_vec()) };
+    assert_eq!(gists(&plant.tick(input).unwrap().answers), ["accepted", "waiting"]);
+}
+
+#[test]
+fn a_tablet_remembers_when_it_heard_of_more_ends_than_its_notes_could_hold() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    for gauge in ["G", "H"] {
+        let step = |kind: &str| json!({ "kind": kind, "gauge": gauge, "text": "t" });
+        site.accept(&plant, &vec![step("recall"); if gauge == "G" { 1 } else { 99_000 }]);
+        site.accept(&plant, &[step("end-recall")]);
+    }
+    fetch(&tablet, &plant, &[RECALLS]);
+    tablet.hear_recalls(NOW_MS).unwrap();
+    let tablet = site.restart(tablet);
+    let warnings =
+        tablet.record(&lines(&[by_gauge("A", "2027-01-15T08:00:01Z")]), None, NOW_MS + 60_000).unwrap().warnings;
+    assert!(warnings.iter().all(|it| !it.contains("void")), "{warnings:?}");
+}
+
+#[test]
+fn a_repeated_call_is_warned_of_what_failed_or_was_void_when_it_was_saved() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    site.accept(&plant, &[revise("A"), revise("B"), recall("recall")]);
+    fetch(&tablet, &plant, &["A", "B", RECALLS]);
+    let (restored, call) = (site.copy(&tablet), lines(&[measure("A", "3"), measure("A", "1.5"), live("B")]));
+    let warnings = |life: &Replica| life.record(&call, Some("key"), NOW_MS).unwrap().warnings;
+    let first = warnings(&tablet);
+    assert_eq!((first.len(), &warnings(&tablet)), (2, &first));
+
+    send(&tablet, &plant);
+    let looser = json!({ "kind": "revise", "part": "A", "revision": "B", "characteristics": [] });
+    site.accept(&plant, &[looser, recall("end-recall")]);
+    for life in [&tablet, &restored] {
+        fetch(life, &plant, &["A", "B", RECALLS]);
+        let again = warnings(life);
+        assert!(again[0] == first[0] && again.iter().any(|it| it.ends_with("so the value is void")), "{again:?}");
+    }
+}
+
+#[test]
+fn a_rejected_order_does_not_make_a_name_known() {
+    let site = Site::new();
+    let (plant, names) = (site.plant(), ["typo".to_owned()].into());
+    let errors =
+        || [plant.require_parts(&names).err(), plant.uses(&names).err()].map(|it| it.map(|error| error.kind()));
+    (0..2).for_each(|_| _ = tick(&plant, vec![site.order(&[lift("typo", "H")])]));
+    assert_eq!(errors(), [Some(Code::NoSuchPart); 2]);
+    site.accept(&plant, &[revise("typo")]);
+    assert_eq!(errors(), [None; 2]);
 }

@@ -1,6 +1,6 @@
 use crate::site::*;
 use serde_json::json;
-use twinlaw_history::{Decree, Tip, Trusted, WriterId};
+use twinlaw_history::{Decree, Item, Tip, Trusted, WriterId, seal_suffix};
 use twinlaw_runtime::*;
 use twinlaw_store::Disk;
 
@@ -180,4 +180,59 @@ fn a_gauge_whose_recall_a_revoked_plant_ended_is_recalled_anew() {
     send(&tablet, &plant);
     let releases = tick(&plant, vec![site.order(&[release("A")]), site.order(&[release("B")])]);
     assert_eq!(releases.iter().map(|it| gist(it) == "accepted").collect::<Vec<_>>(), [false, true]);
+}
+
+fn revoke(site: &Site, plant: &Replica, writer: WriterId) {
+    let (decree, mut spool) = (Item::Decree(Decree::Revoke { writer, last: None }), plant.store().spool());
+    seal_suffix(&site.root, None, vec![decree], false)
+        .unwrap()
+        .iter()
+        .for_each(|it| spool.append_pack(it.bytes()).unwrap());
+    admit(plant, verified(plant, spool));
+}
+
+#[test]
+fn a_release_waits_for_what_a_revocation_owes_its_part_or_a_component() {
+    let site = Site::new();
+    let (plant, lost, sound) = (site.plant(), site.tablet(), site.tablet());
+    let empty = json!({ "kind": "revise", "part": "top", "revision": "A", "characteristics": [] });
+    site.accept(&plant, &[revise("A"), revise("B"), revise("other"), empty, install("B", "top")]);
+    record(&lost, &[measure("A", "1.5"), measure("B", "1.5")]);
+    record(&sound, &[measure("other", "1.5")]);
+    [&lost, &sound].iter().for_each(|tablet| _ = send(tablet, &plant));
+    site.accept(&plant, &[release("B")]);
+    revoke(&site, &plant, lost.identity().id());
+
+    let releases = ["A", "top", "other"].map(|part| site.order(&[release(part)]));
+    assert_eq!(gists(&tick(&plant, releases.to_vec())), ["waiting", "waiting", "accepted"]);
+    let plant = site.restart(plant);
+    let behind_them = [releases.to_vec(), orders_after(&plant, lost.identity().id(), None)].concat();
+    assert_eq!(gists(&tick(&plant, behind_them)), ["waiting", "waiting", "accepted", "accepted", "accepted"]);
+    assert_eq!(gists(&tick(&plant, releases.to_vec())), ["missing-measurement", "component-not-released", "accepted"]);
+}
+
+#[test]
+fn a_recall_that_a_trusted_plant_also_ended_strikes_only_what_came_before_that_end() {
+    let site = Site::new();
+    let (plant, revoked, tablet) = (site.plant(), site.plant(), site.tablet());
+    let step = |kind: &str| json!({ "kind": kind, "gauge": "G", "text": "drift" });
+    site.accept(&plant, &[step("recall"), revise("early"), revise("late")]);
+    send(&plant, &revoked);
+    site.accept(&revoked, &[step("end-recall")]);
+    plant.tick(TickInput { now_ms: NOW_MS + 2_000, ..input(vec![site.order(&[step("end-recall")])]) }).unwrap();
+    send(&revoked, &plant);
+    fetch(&tablet, &plant, &[twinlaw_laws::RECALLS]);
+    for (part, now_ms) in [("early", NOW_MS + 1_000), ("late", NOW_MS + 3_000)] {
+        let value = json!({ "kind": "measure", "part": part, "characteristic": "C1", "value": "1.5", "gauge": "G" });
+        tablet.record(&lines(&[value]), None, now_ms).unwrap();
+    }
+    send(&tablet, &plant);
+    let writer = revoked.identity().id();
+    revoke(&site, &plant, writer);
+
+    let releases = ["early", "late"].map(|part| site.order(&[release(part)]));
+    assert_eq!(gists(&tick(&plant, releases.to_vec())), ["waiting"; 2]);
+    assert_eq!(gists(&tick(&plant, orders_after(&plant, writer, None))), ["accepted"]);
+    assert_eq!(gists(&tick(&plant, releases.to_vec())), ["missing-measurement", "accepted"]);
+    assert!(plant.recalls().unwrap().iter().all(|recall| recall.ended.is_some()));
 }

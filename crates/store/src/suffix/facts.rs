@@ -115,6 +115,7 @@ pub(crate) struct Facts {
     parts: String,
     /// The writers of its seals and runs.
     pub authors: BTreeSet<WriterId>,
+    pub has_voids_of_recalls: bool,
     other_bytes: usize,
     pub(super) limit_bytes: u64,
     /// By the pack that began last.
@@ -125,13 +126,26 @@ impl Facts {
     pub fn new(keys: Keys, fleet: FleetId) -> Facts {
         let (packs, runs, parents, parts, authors, cited_photos) = Default::default();
         let limit_bytes = limits::SUFFIX_FACT_BYTES;
-        Facts { keys, fleet, packs, runs, parents, parts, authors, other_bytes: 0, limit_bytes, cited_photos }
+        Facts {
+            keys,
+            fleet,
+            packs,
+            runs,
+            parents,
+            parts,
+            authors,
+            has_voids_of_recalls: false,
+            other_bytes: 0,
+            limit_bytes,
+            cited_photos,
+        }
     }
 
     /// Puts another suffix after those that it has, as one more member.
     pub fn join(&mut self, other: &Facts) {
         let (member, first) = (self.packs.last().map_or(0, |last| last.member + 1), self.packs.len());
         let moved = |range: &Range<u32>, by: usize| range.start + by as u32..range.end + by as u32;
+        self.has_voids_of_recalls |= other.has_voids_of_recalls;
         self.packs.extend(other.packs.iter().map(|pack| PackFacts { member, ..pack.clone() }));
         self.runs.extend(other.runs.iter().map(|run| RunFacts {
             row: run.row.at((first + run.pack()) as u64),
@@ -233,6 +247,7 @@ impl Facts {
         self.parents.extend_from_slice(run.parents());
         let (part, parents) = (part..self.parts.len() as u32, parents..self.parents.len() as u32);
         self.runs.push(RunFacts { row, part, parents, law: summary.law });
+        self.has_voids_of_recalls |= summary.names_a_recall;
         self.packs[pack].first_run.get_or_insert(item);
         summary.plans.iter().for_each(|&plan| self.mention(item, 0, Mention::CitedPlan(plan)));
         for &(photo, _) in &summary.photos {

@@ -81,6 +81,10 @@ impl Verified {
         self.mentions().any(|mention| matches!(mention, Mention::Adoption(_)))
     }
 
+    pub fn has_voids_of_recalls(&self) -> bool {
+        self.facts().has_voids_of_recalls
+    }
+
     pub fn cites_photos(&self) -> bool {
         self.mentions().any(|mention| matches!(mention, Mention::CitedPhoto(..)))
     }

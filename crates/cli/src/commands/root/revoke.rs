@@ -76,6 +76,8 @@ impl Revoke {
             Some(strictest) => strictest.clone(),
             None => {
                 self.check_current(&holdings, writer, role)?;
+                // Catching up may have shown a later device of this name.
+                self.writer(&herald.fleet, &holdings, &self.holdings(&herald)?.1)?;
                 holdings.of(writer, None)?
             }
         };

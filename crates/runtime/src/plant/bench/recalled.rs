@@ -1,8 +1,11 @@
-//! Looking at the recalls of gauges before a release, so that none slips in ahead of the sweep.
+//! Looking at recalls and revocations before a release, so that none slips in ahead of the voids that they call for.
 
 use super::{Bench, Judged, OpenLane};
+use crate::plant::folded::Moment;
+use crate::plant::revocation::is_owed_an_order;
 use crate::plant::voids::{ORDER_VOIDS_MAX, Occasion, Void, voids_owed};
 use crate::{Result, WaitingOrder};
+use std::collections::BTreeSet;
 use twinlaw_laws::{RECALLS, State};
 
 impl OpenLane {
@@ -13,7 +16,8 @@ impl OpenLane {
 }
 
 impl Bench<'_> {
-    /// As [`Bench::judge`]. But each lane that a release reads first gets the voids that it is owed, in this tick.
+    /// As [`Bench::judge`]. But each lane that a release reads first gets the voids that it is owed for recalls, in
+    /// this tick. For the orders that a revocation calls for there, the release waits.
     pub fn judge_after_recalls(&mut self, waiting: &WaitingOrder) -> Result<Judged> {
         loop {
             let judged = self.judge(waiting)?;
@@ -24,9 +28,19 @@ impl Bench<'_> {
             let owed = self.owed(&admitted, &judgement.read);
             if owed.is_empty() {
                 // A tick builds on nothing that is only deferred, so no void names such a recall or its end.
-                let may_be_owed = is_unknown || !deferred.is_empty() && !self.owed(&held, &judgement.read).is_empty();
-                let waits = may_be_owed && judgement.answer.is_accepted();
-                return Ok(if waits { Judged::Waits { unsettled: Vec::new(), deferred } } else { judged });
+                let mut awaited = BTreeSet::new();
+                for part in judgement.read.iter().filter(|_| !deferred.is_empty()) {
+                    if is_unknown || !self.owed(&held, std::slice::from_ref(part)).is_empty() {
+                        awaited.extend(deferred.iter().filter(|it| !self.lanes[part].settled.state.has_cleared(it)));
+                    }
+                }
+                let waits = judgement.answer.is_accepted()
+                    && (!awaited.is_empty() || self.awaits_a_revocation(&judgement.read)?);
+                return Ok(if waits {
+                    Judged::Waits { unsettled: Vec::new(), deferred: Vec::from_iter(awaited) }
+                } else {
+                    judged
+                });
             }
             for voids in owed.chunks(ORDER_VOIDS_MAX) {
                 let voiding = self.moment.replica.voiding_order(Occasion::Release, voids);
@@ -36,6 +50,15 @@ impl Bench<'_> {
                 }
             }
         }
+    }
+
+    fn awaits_a_revocation(&self, parts: &[String]) -> Result<bool> {
+        let Moment { replica, snapshot, budget, .. } = &self.moment;
+        if replica.revoking().is_done() || snapshot.revoked().next().is_none() {
+            return Ok(false);
+        }
+        budget.spend_any()?;
+        is_owed_an_order(snapshot, parts.iter().map(String::as_str).chain([RECALLS]).collect())
     }
 
     /// What these lanes, which have just been read, are owed for the recalls in `recalls`.
