@@ -20,7 +20,7 @@ fn a_hold_or_void_that_names_nothing_is_accepted_with_a_warning() {
     assert_eq!([warnings("a", hold("SN-1", "H")), warnings("b", void("G-3")), warnings("c", revise("new"))], [""; 3]);
     assert!(warnings("d", hold("SN-l", "H")).contains("\"SN-l\" had no history"));
     let lift = json!({ "kind": "lift", "part": "SN-I", "hold": "H" });
-    assert_eq!(site.run_with_input("order --data lyon -", &order("rejected", lift)).code, Some(1));
+    assert_eq!(site.run_with_input("order --data lyon -", &order("rejected", lift)).code, Some(3));
     assert!(warnings("after it", hold("SN-I", "H")).contains("\"SN-I\" had no history"));
     assert!(warnings("e", void("G3")).contains("gauge \"G3\""));
 }
