@@ -273,9 +273,12 @@ impl Context {
         self.take_in(in_time(handshake).await, Some(remote)).await;
     }
 
-    async fn accept_through_broker(self: Arc<Self>, socket: TcpStream) {
-        let connected = in_time(handshake::accept(&self, socket)).await;
-        self.take_in(connected.map(|it| it.map(|connected| Connected { is_direct: false, ..connected })), None).await;
+    fn accept_through_broker(self: &Arc<Self>, socket: TcpStream) {
+        let context = self.clone();
+        self.transport.tasks.spawn(async move {
+            let connected = in_time(handshake::accept(&context, socket)).await;
+            context.take_in(connected.map(|it| it.map(|it| Connected { is_direct: false, ..it })), None).await;
+        });
     }
 
     async fn take_in(self: &Arc<Self>, connected: Result<Option<Connected>, String>, remote: Option<SocketAddr>) {
@@ -313,7 +316,11 @@ impl Context {
     ) {
         let socket = Some(&sockets[0].stream.get_ref().0.socket).filter(|_| is_direct);
         let remote_ip = socket.and_then(|it| it.peer_addr().ok()).map(|it| it.ip().to_canonical().to_string());
-        let listen = socket.filter(|_| peer.role() == Role::Plant).and_then(|it| self.outpost.own_address_on(it));
+        let to_plant = socket.filter(|_| peer.role() == Role::Plant);
+        let listen = to_plant.and_then(|it| self.outpost.own_address_on(it));
+        if to_plant.is_some() {
+            self.outpost.on_met(peer.id());
+        }
         self.events.link_up(link, peer, Ends { remote_ip, listen, is_brokered: !is_direct });
         self.traffic.links.inc();
         let reason = pump::run(self, link, outbox, share, sockets).await;

@@ -4,6 +4,8 @@
 //! two sockets. The plants then shake hands as on any socket, so the broker can neither read nor forge what they say, and
 //! no rule of the exchange depends on it. See `journal/links-in-the-field.md`.
 //!
+//! Two plants that the broker can both dial, and that have never met directly, are joined by the broker dialling one for the other.
+//!
 //! Each errand begins like a link, with TLS and 17 bytes, and then names an address. After that the socket is bare.
 
 mod outpost;
@@ -29,11 +31,17 @@ pub(super) enum Errand {
     Call,
     /// A broker finds out whether a plant can be dialled after all.
     Probe,
+    /// As a call, also for a plant that the broker can dial.
+    Reach,
+    /// A broker has dialled a plant for one that cannot.
+    Pass,
 }
 
 impl Errand {
     pub fn of(byte: u8) -> Option<Errand> {
-        [Errand::Offer, Errand::Call, Errand::Probe].into_iter().find(|errand| *errand as u8 == byte)
+        [Errand::Offer, Errand::Call, Errand::Probe, Errand::Reach, Errand::Pass]
+            .into_iter()
+            .find(|errand| *errand as u8 == byte)
     }
 }
 

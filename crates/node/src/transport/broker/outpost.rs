@@ -1,12 +1,12 @@
 //! The side of a plant that may be unable to take connections: leaving sockets at brokers, and calling others through them.
 //!
 //! It does nothing until one of its dials has failed. A broker then keeps its sockets only if it cannot dial it either. So
-//! two plants that their brokers can reach never use one, not even in a split.
+//! two plants that their brokers can reach use one only if they have not met directly since they started, and not in a split.
 
 use super::{DECLINED, Errand, JOINED, KEPT, KEPT_AGAIN_TIME, SPARE_SOCKETS, send};
 use crate::transport::handshake::{self, Connected};
 use crate::transport::{Context, in_time, own_address};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -18,6 +18,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
+use twinlaw_history::WriterId;
 
 const BROKERS_MAX: usize = 3;
 /// How long a dial has before brokers are tried too, and between such tries.
@@ -33,6 +34,17 @@ const STAGGER_TIME: Duration = Duration::from_millis(250);
 const DIALLED_TIME: Duration = Duration::from_secs(4);
 /// An address that has not failed for this long starts afresh.
 const FORGOTTEN_TIME: Duration = Duration::from_secs(3);
+/// Once an address has failed for this long, brokers are asked to dial it.
+const UNMET_TIME: Duration = Duration::from_secs(10);
+
+struct Failing {
+    since: Instant,
+    last: Instant,
+    /// When every broker may be called for it.
+    due: Instant,
+    /// It is the address of a plant that has been met directly.
+    is_split: bool,
+}
 
 struct Broker {
     address: String,
@@ -45,8 +57,11 @@ pub(in crate::transport) struct Outpost {
     own_address: String,
     brokers: Vec<Broker>,
     dial_failed: Notify,
-    /// The addresses that are failing, each with when it last did, and when every broker may be called for it.
-    failing: Mutex<HashMap<String, (Instant, Instant)>>,
+    failing: Mutex<HashMap<String, Failing>>,
+    /// The plants that this one has had a direct link with.
+    met: Mutex<HashSet<WriterId>>,
+    /// The addresses that a broker has dialled for it. If that broker dies, another is asked at once.
+    reached: Mutex<HashSet<String>>,
 }
 
 impl Outpost {
@@ -58,6 +73,10 @@ impl Outpost {
     /// This plant's address, if the other end of the socket could not tell it from where the socket comes from.
     pub fn own_address_on(&self, socket: &TcpStream) -> Option<String> {
         own_address::over(socket.local_addr().ok()?.ip(), &self.own_address)
+    }
+
+    pub fn on_met(&self, plant: WriterId) {
+        self.met.lock().insert(plant);
     }
 
     /// Keeps spare sockets at each broker that will have them, until it is dropped.
@@ -111,7 +130,7 @@ impl Outpost {
             };
             broker.spares.fetch_sub(1, Relaxed);
             match said {
-                Ok(Ok(JOINED)) => context.transport.tasks.spawn(context.clone().accept_through_broker(socket)),
+                Ok(Ok(JOINED)) => context.accept_through_broker(socket),
                 _ => sleep(UNREACHED_TIME).await,
             }
         }
@@ -148,12 +167,13 @@ impl Outpost {
                     }
                 }
             }
-            let idle = Vec::from_iter(self.brokers_for(address).into_iter().filter(|index| !calling.contains(index)));
+            let (mut idle, errand) = self.brokers_for(address);
+            idle.retain(|index| !calling.contains(index));
             for (turn, index) in (0..).zip(idle) {
                 calling.push(index);
                 calls.push(async move {
                     sleep(turn * STAGGER_TIME).await;
-                    (index, call(context, &self.brokers[index], address).await)
+                    (index, self.call(context, &self.brokers[index], errand, address).await)
                 });
             }
             if let Some(error) = error.take_if(|_| calling.is_empty()) {
@@ -162,26 +182,39 @@ impl Outpost {
         }
     }
 
-    /// Which brokers to call for an address that has just failed, or is silent.
-    fn brokers_for(&self, address: &str) -> Vec<usize> {
+    /// Which brokers to call for an address that has just failed, or is silent, and what to ask of them.
+    fn brokers_for(&self, address: &str) -> (Vec<usize>, Errand) {
         self.dial_failed.notify_waiters();
         let (now, mut failing) = (Instant::now(), self.failing.lock());
-        failing.retain(|_, (failed, _)| now < *failed + FORGOTTEN_TIME);
-        let (failed, due) = failing.entry(address.to_owned()).or_insert((now, now + DIALLED_TIME));
-        let is_due = now >= *due;
-        (*failed, *due) = (now, if is_due { now + DIALLED_TIME } else { *due });
+        failing.retain(|_, it| now < it.last + FORGOTTEN_TIME);
+        let new = Failing { since: now, last: now, due: now + DIALLED_TIME, is_split: false };
+        let it = failing.entry(address.to_owned()).or_insert(new);
+        let is_due = now >= it.due;
+        (it.last, it.due) = (now, if is_due { now + DIALLED_TIME } else { it.due });
+        let was_reached = !it.is_split && self.reached.lock().contains(address);
+        let is_unmet = was_reached || (is_due && !it.is_split && now >= it.since + UNMET_TIME);
+        let (is_due, errand) = (is_due || was_reached, if is_unmet { Errand::Reach } else { Errand::Call });
         let is_called = |broker: &Broker| broker.spares.load(Relaxed) > 0 || (is_due && broker.address != address);
-        (0..self.brokers.len()).filter(|index| is_called(&self.brokers[*index])).collect()
+        ((0..self.brokers.len()).filter(|index| is_called(&self.brokers[*index])).collect(), errand)
     }
-}
 
-async fn call(context: &Context, broker: &Broker, address: &str) -> io::Result<Connected> {
-    let joined = async || {
-        let (mut socket, _) = send(context, &broker.address, Errand::Call, address).await?;
-        if socket.read_u8().await? == JOINED { Ok(socket) } else { Err(io::Error::from(io::ErrorKind::NotFound)) }
-    };
-    // One after the other, so that asking for a plant that is away costs the broker one handshake.
-    let (first, second) = (joined().await?, joined().await?);
-    let secured = handshake::secure(context, (first, Some(second))).await?;
-    Ok(Connected { is_direct: false, ..handshake::open(secured).await? })
+    async fn call(&self, context: &Context, broker: &Broker, errand: Errand, address: &str) -> io::Result<Connected> {
+        let joined = async || {
+            let (mut socket, _) = send(context, &broker.address, errand, address).await?;
+            if socket.read_u8().await? == JOINED { Ok(socket) } else { Err(io::Error::from(io::ErrorKind::NotFound)) }
+        };
+        // One after the other, so that asking for a plant that is away costs the broker one handshake.
+        let (first, second) = (joined().await?, joined().await?);
+        let secured = handshake::secure(context, (first, Some(second))).await?;
+        let ((_, peer), _) = &secured;
+        if errand == Errand::Reach {
+            // The link would stay with the broker after the split had healed.
+            if self.met.lock().contains(&peer.id()) {
+                self.failing.lock().get_mut(address).into_iter().for_each(|it| it.is_split = true);
+                return Err(io::ErrorKind::NotFound.into());
+            }
+            self.reached.lock().insert(address.to_owned());
+        }
+        Ok(Connected { is_direct: false, ..handshake::open(secured).await? })
+    }
 }

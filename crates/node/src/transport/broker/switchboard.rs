@@ -21,6 +21,8 @@ const PROBE_TIME: Duration = Duration::from_secs(2);
 /// How long a plant may take to replace a socket that a caller has used, and how often the next caller looks.
 const REPLACING_TIME: Duration = Duration::from_secs(3);
 const LOOKING_TIME: Duration = Duration::from_millis(10);
+/// How long a plant that was declined is dialled for others. It asks again sooner while its own dials fail.
+const DIALLED_FOR_TIME: Duration = Duration::from_secs(30);
 const COPY_BYTES: usize = 32 << 10;
 
 struct Listed {
@@ -31,7 +33,11 @@ struct Listed {
 }
 
 #[derive(Default)]
-pub(in crate::transport) struct Switchboard(Mutex<HashMap<WriterId, Listed>>);
+pub(in crate::transport) struct Switchboard {
+    listed: Mutex<HashMap<WriterId, Listed>>,
+    /// Where each plant that was declined has answered, and when. No other address is dialled for a caller.
+    declined: Mutex<HashMap<WriterId, (String, Instant)>>,
+}
 
 impl Switchboard {
     /// Runs until the errand, or the link that it led to, has ended. Its socket counts as one of the plant's links.
@@ -44,17 +50,19 @@ impl Switchboard {
             stream.read_exact(&mut address).await?;
             String::from_utf8(address).map_err(io::Error::other)
         };
-        let (address, socket) = (in_time(naming).await.map_err(io::Error::other)?, bare(stream));
+        let (address, mut socket) = (in_time(naming).await.map_err(io::Error::other)?, bare(stream));
         match errand {
             Errand::Offer => context.switchboard.keep(&context, socket, plant, address).await,
             Errand::Call => context.switchboard.join(socket, &address).await,
+            Errand::Reach => context.switchboard.reach(&context, socket, &address).await,
+            Errand::Pass => socket.write_u8(JOINED).await.map(|()| context.accept_through_broker(socket)),
             Errand::Probe => Ok(()),
         }
     }
 
     /// Forgets the plants that have gone.
     fn with<T>(&self, visit: impl FnOnce(&mut HashMap<WriterId, Listed>) -> T) -> T {
-        let mut listed = self.0.lock();
+        let mut listed = self.listed.lock();
         listed.retain(|_, it| {
             it.spares.retain(|spare| !spare.is_closed());
             !it.spares.is_empty() || it.used.elapsed() < REPLACING_TIME
@@ -68,6 +76,7 @@ impl Switchboard {
         if self.with(|listed| listed.get(&plant).is_none_or(|it| it.address != address)) {
             let probed = timeout(PROBE_TIME, send(context, &address, Errand::Probe, "")).await;
             if matches!(probed, Ok(Ok((_, found))) if found.id() == plant) {
+                self.declined.lock().insert(plant, (address, Instant::now()));
                 return socket.write_u8(DECLINED).await;
             }
         }
@@ -79,7 +88,7 @@ impl Switchboard {
             spares.push_back(spare);
             listed.insert(plant, Listed { address, spares, used: Instant::now() });
         });
-        let mut caller = loop {
+        let caller = loop {
             socket.write_u8(KEPT).await?;
             tokio::select! {
                 caller = &mut called => break caller.map_err(io::Error::other)?,
@@ -87,12 +96,21 @@ impl Switchboard {
                 () = sleep(KEPT_AGAIN_TIME) => {}
             }
         };
-        for socket in [&mut socket, &mut caller] {
-            // A socket whose plant has lost power would otherwise stay for ever, if the other is as silent.
-            socket2::SockRef::from(&*socket).set_keepalive(true)?;
-            socket.write_u8(JOINED).await?;
+        socket.write_u8(JOINED).await?;
+        pass_bytes(caller, socket).await
+    }
+
+    async fn reach(&self, context: &Context, caller: TcpStream, address: &str) -> io::Result<()> {
+        let is_there = |(at, when): &(String, Instant)| at == address && when.elapsed() < DIALLED_FOR_TIME;
+        let is_declined = self.declined.lock().values().any(is_there);
+        if !is_declined || self.with(|listed| listed.values().any(|it| it.address == address)) {
+            return self.join(caller, address).await;
         }
-        tokio::io::copy_bidirectional_with_sizes(&mut socket, &mut caller, COPY_BYTES, COPY_BYTES).await.map(drop)
+        let dialling = async {
+            let (mut socket, _) = send(context, address, Errand::Pass, "").await?;
+            socket.read_u8().await.map(|_joined| socket)
+        };
+        pass_bytes(caller, in_time(dialling).await.map_err(io::Error::other)?).await
     }
 
     async fn join(&self, mut caller: TcpStream, address: &str) -> io::Result<()> {
@@ -112,4 +130,13 @@ impl Switchboard {
         }
         caller.write_u8(DECLINED).await
     }
+}
+
+async fn pass_bytes(mut caller: TcpStream, mut called: TcpStream) -> io::Result<()> {
+    for socket in [&caller, &called] {
+        // A socket whose plant has lost power would otherwise stay for ever, if the other is as silent.
+        socket2::SockRef::from(socket).set_keepalive(true)?;
+    }
+    caller.write_u8(JOINED).await?;
+    tokio::io::copy_bidirectional_with_sizes(&mut called, &mut caller, COPY_BYTES, COPY_BYTES).await.map(drop)
 }
