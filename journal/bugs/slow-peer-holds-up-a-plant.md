@@ -11,7 +11,8 @@ Later ones are cancelled only when all that they were for has come, so that hist
 A plant cannot tell a slow peer from its own slow line, and a cancelled transfer leaves up to a window in the sender's queue. So the patience triples with each slow link, and a stream
 starts with a window of 512 KiB. Letting both transfers run to their ends would halve a slow line for the whole backlog, and closing the link would cost a new opening.
 
-**Test.** `slow_peers` in the simulator's tests. Its third test bounds the waste where every line is slow, and passed before the fix too.
+**Test.** `slow_peers` in the simulator's tests. Its third test bounds the waste where every line is slow, and fails if the patience does not grow. Its first form, with four peers, could not show that.
 
-**Cost.** A plant whose own line is slow fetches some bytes more than once: 6.5 MB for a log of 3.1 MB in that test, where I had guessed under twice. A long stream takes a few more round trips to reach its full window. Photos and copies of stuck suffixes
+**Cost.** A plant whose own line is slow fetches some bytes more than once: for a log of 3.1 MB it took 6.5 MB from 4 peers, where I had guessed under twice. From 19 it took 17.7 MB, against 11.6 MB before, of which 8 MB were comparisons.
+A long stream takes a few more round trips to reach its full window. Photos and copies of stuck suffixes
 still stay with the peer that began to send them.

@@ -16,11 +16,11 @@ fn save_shift(world: &mut World, plant: NodeId, part: &str) {
     world.sync(tablet, plant).unwrap();
 }
 
-/// Five plants, of which the last is cut off and lacks 3 MB of shifts and 300 ticks.
-fn one_behind(seed: u64) -> (World, Vec<NodeId>, NodeId) {
+/// A fleet, of which the last plant is cut off and lacks 3 MB of shifts and 300 ticks.
+fn one_behind(seed: u64, size: usize) -> (World, Vec<NodeId>, NodeId) {
     let mut world = World::new(seed);
     world.tuning.lag_ticks = 100;
-    let mut plants = world.add_sites(&[(Site(0), 5)]);
+    let mut plants = world.add_sites(&[(Site(0), size)]);
     world.run_until_quiet();
     let behind = plants.pop().unwrap();
     plants.iter().for_each(|plant| world.cut(*plant, behind));
@@ -38,7 +38,7 @@ fn is_held(world: &World, plant: NodeId, part: &str) -> bool {
 #[test]
 fn a_backlog_that_a_slow_peer_began_to_send_comes_from_a_quick_one() {
     for (seed, restarts, slow) in [(1, false, 1), (2, true, 1), (3, false, 2), (4, true, 2)] {
-        let (mut world, plants, behind) = one_behind(seed);
+        let (mut world, plants, behind) = one_behind(seed, 5);
         if restarts {
             world.restart(behind);
         }
@@ -73,12 +73,11 @@ fn a_shift_that_is_routed_over_a_slow_line_comes_from_a_quick_peer() {
 
 #[test]
 fn a_plant_whose_every_line_is_slow_does_not_fetch_its_backlog_from_each_peer() {
-    let (mut world, plants, behind) = one_behind(1);
-    let received = |world: &World| plants.iter().map(|it| world.bytes_sent_between(*it, behind)).sum::<u64>();
-    let (before, backlog) = (received(&world), world.replica(plants[0]).store().snapshot().position().0);
+    let (mut world, plants, behind) = one_behind(1, 20);
     plants.iter().for_each(|plant| world.set_rate(*plant, behind, SLOW));
     world.heal();
     assert!(world.run_until(300_000, |world| is_held(world, behind, "P299") && world.read(behind, "S3").is_ok()));
-    let received = received(&world) - before;
-    assert!(received < 3 * backlog, "{received} bytes were sent for a log of {backlog}");
+    // Comparisons alone cost each peer over half of that in this time.
+    let senders = plants.iter().filter(|plant| world.bytes_sent_between(**plant, behind) > 1_000_000).count();
+    assert!(senders <= 6, "{senders} of 19 peers sent part of the backlog");
 }
