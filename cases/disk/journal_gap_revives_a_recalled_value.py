@@ -7,8 +7,6 @@ their run's header. The start joins the second to the run before the gap, whose 
 Right: C1 stays void, and the release is rejected. Wrong: the recalled value counts, and P is released. CONTROL=1 loses no sector.
 """
 
-# expect: fail
-
 import os
 
 from _disk import CONTROL, lose_sector, records

@@ -8,7 +8,6 @@ Right: the failing value reaches the plant. Wrong: it never does, although each 
 CONTROL=1 removes the file after the first start.
 """
 
-# expect: fail
 # run: by hand
 
 from collections.abc import Iterator

@@ -2,6 +2,7 @@
 
 use crate::disk::Temporaries;
 use crate::log::{Appender, End, Ending, Header, Kind, Log, Scan, Staged};
+use crate::suffix::SuffixId;
 use crate::{Disk, Error, Options, Result, Spool, Verified, limits};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -90,7 +91,7 @@ fn packs_of(suffix: &Verified) -> impl Iterator<Item = Result<Bytes>> {
 
 impl Shelf {
     pub(crate) fn open(disk: Arc<dyn Disk>, temporaries: Arc<Temporaries>, options: &Options) -> Result<Shelf> {
-        let log = Log::open(disk.clone(), NAME)?;
+        let (log, _) = Log::open_past_losses(&disk, NAME, true)?;
         let mut scan = Scan::new(&log, End { position: log.start(), digest: 0 });
         let (mut notes, mut damaged) = (Vec::new(), false);
         log.lost_start()?.map(|range| log.set_aside(range)).transpose()?;
@@ -186,6 +187,25 @@ impl Shelf {
         })?;
         self.contents.lock().extend(placed);
         Ok(())
+    }
+
+    /// Durably puts these suffixes in place of one whose packs they share out, whatever the limits. Returns their ids.
+    pub fn divide(&self, id: Hash, parts: Vec<Spool>) -> Result<Vec<Hash>> {
+        let named = |spool: Spool| {
+            let mut id = SuffixId::default();
+            spool.heads(self.options.fleet).try_for_each(|head| head.map(|head| id.add(&head)))?;
+            Ok((id.finish(), spool))
+        };
+        let parts = parts.into_iter().map(named).collect::<Result<Vec<_>>>()?;
+        self.put_salvaged(&parts)?;
+        self.remove(&[id])?;
+        Ok(parts.into_iter().map(|(id, _)| id).collect())
+    }
+
+    /// A suffix's packs, with no spool and so no need for room. Nothing else may be changing the shelf.
+    pub fn packs_of(&self, id: Hash) -> impl Iterator<Item = Result<Bytes>> {
+        let range = self.contents.lock().suffixes.get(&id).cloned();
+        self.packs(range.unwrap_or_default())
     }
 
     /// Durably shelves a suffix as another shelf has it. False if that has it no more.

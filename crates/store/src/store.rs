@@ -64,7 +64,8 @@ impl Store {
     }
 
     fn recover(disk: Arc<dyn Disk>, options: Options) -> Result<Store> {
-        let log = Log::open(disk.clone(), LOG_NAME)?;
+        // A plant with no readable record is left to its operator. A tablet has a journal to deliver.
+        let (log, _) = Log::open_past_losses(&disk, LOG_NAME, options.is_tablet)?;
         let temporaries = Arc::new(Temporaries::open(disk.clone())?);
         let shelf = Shelf::open(disk.clone(), temporaries.clone(), &options)?;
         let (salt, (state, writers), lost_up_to) = match Checkpoint::read(&*disk)? {

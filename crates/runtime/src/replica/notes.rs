@@ -8,12 +8,22 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_store::{Disk, Loss, read_file, replace_file};
 
 const FILE: &str = "notes";
+/// An empty file, made once there are notes. It tells notes that are gone from those that were never written.
+const SIGN: &str = "has-notes";
 const NOTES_BYTES_MAX: usize = 4 << 20;
 
 pub(super) type Notes = BTreeMap<String, Bytes>;
 
+fn leave_sign(disk: &dyn Disk) {
+    let _ = disk.open(SIGN).map(drop).or_else(|_| disk.create(SIGN).and_then(|_| disk.sync_folder()));
+}
+
 pub(super) fn read(disk: &dyn Disk) -> Result<Notes> {
-    let bytes = match read_file(disk, FILE) {
+    let found = match read_file(disk, FILE) {
+        Ok(None) if disk.open(SIGN).is_ok() => Err(twinlaw_store::Error::DamagedFile(FILE.to_owned())),
+        found => found,
+    };
+    let bytes = match found {
         // A node can do without the others, as it does after a wipe. But its log may still have loose heads.
         Err(error @ twinlaw_store::Error::DamagedFile(_)) => {
             Loss::at(FILE, 0).record(disk)?;
@@ -26,6 +36,7 @@ pub(super) fn read(disk: &dyn Disk) -> Result<Notes> {
         read => read?,
     };
     let Some(bytes) = bytes else { return Ok(Notes::new()) };
+    leave_sign(disk);
     Ok(Vec::from_cbor(&bytes).map_err(|cause| Error::unreadable("the notes", cause))?.into_iter().collect())
 }
 
@@ -55,7 +66,9 @@ impl Replica {
             return Err(Error::new(Code::TooLarge, format!("a node's notes are limited to {NOTES_BYTES_MAX} bytes")));
         }
         replace_file(&*self.disk, FILE, &bytes)?;
-        *notes = changed;
+        if std::mem::replace(&mut *notes, changed).is_empty() {
+            leave_sign(&*self.disk);
+        }
         Ok(())
     }
 }

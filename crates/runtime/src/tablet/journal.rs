@@ -172,8 +172,11 @@ impl Journal {
         Ok(move |disk| Ok(RecordFile::open(disk, FILE)?.0.replace(&records)?))
     }
 
-    /// Reads its file as the next start would, and changes nothing.
+    /// Mends what can be mended of its file, and then reads that as the next start would.
     pub fn check(&self, disk: &Arc<dyn Disk>) -> Result<()> {
+        if let Err(error) = self.file.mend() {
+            tracing::warn!(%error, "the journal or its parity could not be mended");
+        }
         match RecordFile::open(Arc::new(Overlay::new(disk.clone())), FILE) {
             Err(twinlaw_store::Error::Lost(_)) => {
                 Err(Error::new(Code::Damaged, "its file is damaged past repair: sync this tablet before it stops"))

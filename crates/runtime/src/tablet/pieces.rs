@@ -7,7 +7,7 @@ use super::unsealed::{Print, print};
 use crate::Result;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Body, Entry, Flag, Patch};
-use twinlaw_history::{EntryId, Header, Nonce, Run, RunBuilder, WriterId};
+use twinlaw_history::{EffectId, EntryId, Header, Nonce, Run, RunBuilder, WriterId};
 use twinlaw_store::{LogPosition, Snapshot};
 
 /// Bytes of one run, with no gap among them.
@@ -16,6 +16,8 @@ pub(super) struct Piece {
     pub bytes: Vec<u8>,
     /// Without a header, one for each entry or none at all.
     pub prints: Vec<Print>,
+    /// Without a header, what that had seen. It is empty if there are no prints.
+    pub seen: Vec<EffectId>,
     /// How many of the journal's gaps come before it.
     pub gaps_before: usize,
     /// Nothing before it shows that it is not.
@@ -74,14 +76,19 @@ impl Joined {
             let longer = before.filter(|_| !follows_sealed).and_then(|run| {
                 Some((Run::parse(writer, [run.bytes(), &piece.bytes[..]].concat().into()).ok()?, run.count()))
             });
-            let (run, sure) = match longer {
+            // Else it may have had a header, and the earlier one must not speak for these entries.
+            let goes_on = |(run, count): &(Run, u32)| match piece.prints.first() {
+                Some(first) => run.entries().nth(*count as usize).is_some_and(|(at, _)| print(&at.id) == *first),
+                None => run.header().seen.is_empty(),
+            };
+            let (run, sure) = match longer.filter(goes_on) {
                 Some(longer) => {
                     joined.runs.pop();
                     longer
                 }
                 None => {
                     let parents = before.iter().map(|run| run.last()).collect();
-                    let header = Header { part: part.to_owned(), nonce, parents, seen: Vec::new() };
+                    let header = Header { part: part.to_owned(), nonce, parents, seen: piece.seen };
                     (Run::parse(writer, [RunBuilder::new(writer, &header).bytes(), &piece.bytes].concat().into())?, 0)
                 }
             };

@@ -10,7 +10,7 @@ use crate::{Error, Result};
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Patch};
-use twinlaw_history::{Basis, EntryId, Header, Nonce, Position, Run, RunBuilder, WriterId};
+use twinlaw_history::{Basis, EffectId, EntryId, Header, Nonce, Position, Run, RunBuilder, WriterId};
 use twinlaw_store::{Gap, LogPosition, Snapshot};
 
 /// Parts that the report names.
@@ -47,7 +47,7 @@ pub(super) fn recover(
     }
     for (index, record) in records.iter().enumerate() {
         let gaps_before = gaps.partition_point(|gap| gap.after_records <= index);
-        let mut add = |part, has_header: bool, bytes: &[u8], prints: &[u8]| {
+        let mut add = |part, has_header: bool, bytes: &[u8], prints: &[u8], seen: Vec<EffectId>| {
             let pieces = lanes.entry(part).or_default();
             match pieces.last_mut().filter(|last| !has_header && last.gaps_before == gaps_before) {
                 Some(last) => {
@@ -61,6 +61,7 @@ pub(super) fn recover(
                     has_header,
                     bytes: bytes.into(),
                     prints: prints.as_chunks().0.into(),
+                    seen,
                     gaps_before,
                     may_be_sealed: gaps_before <= sealed_gaps,
                 }),
@@ -68,9 +69,9 @@ pub(super) fn recover(
             Ok(())
         };
         match Record::from_cbor(record).map_err(unreadable)? {
-            Record::Run { part, bytes } => add(part, true, &bytes, &[])?,
-            Record::Entries { part, bytes } => add(part, false, &bytes, &[])?,
-            Record::Continued { part, bytes, prints } => add(part, false, &bytes, &prints)?,
+            Record::Run { part, bytes } => add(part, true, &bytes, &[], Vec::new())?,
+            Record::Entries { part, bytes } => add(part, false, &bytes, &[], Vec::new())?,
+            Record::Continued { part, bytes, prints, seen } => add(part, false, &bytes, &prints, seen)?,
             Record::Photo { id, bytes } => unsealed.photos.extend((!snapshot.holds_photo(id)?).then_some((id, bytes))),
             Record::Key { key, memo } => unsealed.keys.extend(snapshot.memo(&key.0)?.is_none().then_some((key, memo))),
         }

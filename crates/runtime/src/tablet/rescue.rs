@@ -6,7 +6,7 @@
 
 use super::UnsealedLane;
 use super::recover::held_parents;
-use crate::Result;
+use crate::{Code, Result};
 use std::collections::BTreeMap;
 use twinlaw_history::{Hash, Identity, Item, Pack, Run, Seal, Tip, seal_suffix};
 use twinlaw_store::{Disk, Missing, Outcome, Shelved, Source, Spool, Store};
@@ -28,34 +28,76 @@ struct Rescue<'a> {
     open: Vec<Shift>,
 }
 
-/// It goes by what is on the shelf, so the next start finishes whatever a crash leaves undone.
-pub(super) fn rescue(disk: &dyn Disk, store: &Store, identity: &Identity) -> Result<()> {
-    let files = disk.list().map_err(twinlaw_store::Error::from)?;
-    if !files.iter().any(|name| name.starts_with("damaged-log")) {
-        return Ok(());
-    }
+/// It goes by what is on the shelf, so the next start finishes whatever a crash or an earlier release has left undone.
+pub(super) fn rescue(_: &dyn Disk, store: &Store, identity: &Identity) -> Result<()> {
     let mut rescue = Rescue { store, identity, open: Vec::new() };
-    rescue.in_order()?.into_iter().try_for_each(|id| rescue.look_at(id))?;
+    rescue.in_order()?.into_iter().try_for_each(|id| unless_invalid(rescue.look_at(id)))?;
     for Shift { parts, mut spool, tip } in std::mem::take(&mut rescue.open) {
         seal_suffix(identity, Some(tip), [], false)?.iter().try_for_each(|pack| spool.append_pack(pack.bytes()))?;
-        rescue.settle(spool, &parts)?;
+        unless_invalid(rescue.settle(spool, &parts))?;
     }
     Ok(())
 }
 
+/// What cannot be rescued stays on the shelf, and must not keep the tablet from delivering the rest.
+fn unless_invalid(rescued: Result<()>) -> Result<()> {
+    match rescued {
+        Err(error) if matches!(error.kind(), Code::Deferred | Code::Refused | Code::TooLarge) => {
+            tracing::error!(%error, "a suffix on the shelf cannot be rescued");
+            Ok(())
+        }
+        rescued => rescued,
+    }
+}
+
 impl Rescue<'_> {
-    /// What is shelved, with the tablet's own packs in the order of its chain. Freeing room may have moved some to the end.
+    /// What may need work, with the tablet's own packs in the order of its chain. Freeing room may have moved some to the end.
     fn in_order(&self) -> Result<Vec<Hash>> {
-        let (mut all, mut number) = (Vec::new(), None);
-        for Shelved { id, .. } in self.store.shelf().list() {
-            let Some(spool) = self.store.shelf().load(id)? else { continue };
-            let first = spool.heads(self.identity.fleet()).next().transpose()?;
-            let own = first.as_ref().and_then(|head| head.seal()).filter(|seal| seal.writer == self.identity.id());
-            number = own.map(|seal| seal.tip().number).or(number);
-            all.push((number, id));
+        let (mut all, mut number, me) = (Vec::new(), None, self.identity.id());
+        for Shelved { mut id, .. } in self.store.shelf().list() {
+            let (mut own, mut last) = (None, None);
+            for pack in self.store.shelf().packs_of(id) {
+                let pack = Pack::parse(pack?, self.identity.fleet())?;
+                own = own.or(pack.seal().filter(|seal| seal.writer == me).map(|seal| seal.number));
+                last = pack.seal().map(|seal| seal.more).or(last);
+            }
+            if own.is_some() && self.has_others(id)? {
+                id = self.part_own(id)?;
+            }
+            number = own.or(number);
+            // The rest is whole history that it carries for others.
+            all.extend((own.is_some() || last != Some(false)).then_some((number, id)));
         }
         all.sort_by_key(|(number, _)| *number);
         Ok(all.into_iter().map(|(_, id)| id).collect())
+    }
+
+    /// Photos count as its own, since they have no causes.
+    fn is_own(&self, pack: &Pack) -> Result<bool> {
+        Ok(match pack.seal() {
+            Some(seal) => seal.writer == self.identity.id(),
+            None => pack.items()?.iter().all(|item| matches!(item, Item::Photo(_))),
+        })
+    }
+
+    fn has_others(&self, id: Hash) -> Result<bool> {
+        for pack in self.store.shelf().packs_of(id) {
+            if !self.is_own(&Pack::parse(pack?, self.identity.fleet())?)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// One batch of the log may have held both its own shifts and what it had fetched, which may now lack any cause.
+    /// Returns the suffix of its own.
+    fn part_own(&self, id: Hash) -> Result<Hash> {
+        let (mut own, mut others) = (self.store.spool(), self.store.spool());
+        for pack in self.store.shelf().packs_of(id) {
+            let pack = Pack::parse(pack?, self.identity.fleet())?;
+            if self.is_own(&pack)? { &mut own } else { &mut others }.append_pack(pack.bytes())?;
+        }
+        Ok(self.store.shelf().divide(id, vec![others, own])?[1])
     }
 
     fn look_at(&mut self, id: Hash) -> Result<()> {

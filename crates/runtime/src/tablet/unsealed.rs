@@ -38,11 +38,12 @@ pub(super) enum Record {
         key: KeyId,
         memo: Bytes,
     },
-    /// Further entries of the part's newest run, and the [`Print`] of each.
+    /// Further entries of the part's newest run, the [`Print`] of each, and what the run's header has seen.
     Continued {
         part: String,
         bytes: Bytes,
         prints: Bytes,
+        seen: Vec<EffectId>,
     },
 }
 cbor_enum!(Record, "a kind of journal record" {
@@ -50,7 +51,7 @@ cbor_enum!(Record, "a kind of journal record" {
     1 => Entries { part, bytes },
     2 => Photo { id, bytes },
     3 => Key { key, memo },
-    4 => Continued { part, bytes, prints },
+    4 => Continued { part, bytes, prints, seen },
 });
 
 impl Record {
@@ -166,6 +167,7 @@ impl UnsealedLane {
                 part,
                 bytes,
                 prints: std::mem::take(&mut open.prints).into(),
+                seen: open.seen.clone(),
             }),
         }
     }

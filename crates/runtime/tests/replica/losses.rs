@@ -96,11 +96,14 @@ fn a_shelf_that_has_lost_the_first_of_its_files_says_so() {
 
 #[test]
 fn a_small_file_that_cannot_be_read_is_a_loss_until_that_is_accepted() {
-    for (file, place) in [("notes", "notes"), ("work-list", "worklist")] {
+    for (file, place, is_gone) in
+        [("notes", "notes", false), ("notes", "notes", true), ("work-list", "worklist", false)]
+    {
         let site = Site::new();
         let tablet = used_tablet(&site);
         tablet.set_work_list(twinlaw_runtime::WorkList::All).unwrap();
         tablet.disk.lose(file, 0..usize::MAX, false);
+        is_gone.then(|| tablet.disk.remove(file).unwrap());
         let tablet = site.restart(site.copy(&tablet));
         assert_eq!(places(&tablet), [place]);
         tablet.disk.remove(&Loss::at(place, 0).file).unwrap();
@@ -190,4 +193,29 @@ fn a_refused_write_is_undone_once_the_disk_works_with_no_other_write() {
             break;
         }
     }
+}
+
+#[test]
+fn a_tablet_delivers_its_journal_though_nothing_of_its_log_or_shelf_can_be_read() {
+    for place in ["log", "shelf"] {
+        let site = Site::new();
+        let (tablet, plant) = (used_tablet(&site), site.plant());
+        tablet.disk.lose_parity();
+        names(&tablet.disk, &format!("{place}.")).iter().for_each(|name| tablet.disk.lose(name, 0..usize::MAX, false));
+        let tablet = site.copy(&tablet);
+        assert!(places(&tablet).iter().all(|lost| lost == place) && !places(&tablet).is_empty());
+        tablet.seal(Vec::new()).unwrap();
+        send(&tablet, &plant);
+        assert_eq!(trail(&plant, "unsealed").len(), 1);
+    }
+}
+
+#[test]
+fn verifying_a_running_tablet_mends_its_journal_on_the_disk() {
+    let site = Site::new();
+    let tablet = used_tablet(&site);
+    tablet.disk.lose(&names(&tablet.disk, "journal.").pop().unwrap(), 4096..4608, false);
+    assert_sound(&tablet);
+    tablet.disk.lose_parity();
+    assert_eq!(site.copy(&tablet).entries(), 2);
 }

@@ -202,7 +202,7 @@ fn drop_prints(tablet: &Node) {
     let mut file = open().0;
     for mut record in records {
         let mut r = Reader::new(&record);
-        if (r.array().unwrap(), r.uint().unwrap()) == (4, 4) {
+        if (r.array().unwrap(), r.uint().unwrap()) == (5, 4) {
             let (part, bytes) = (String::decode(&mut r).unwrap(), bytes::Bytes::decode(&mut r).unwrap());
             record.clear();
             Writer::new(&mut record).array(3).uint(1).put(&part).put(&bytes);
@@ -335,4 +335,52 @@ fn a_tablet_makes_an_index_with_an_unreadable_sector_again_before_it_maps_it() {
     tablet.disk.lose("index.segment.0", 0..512, true);
     let tablet = site.restart(tablet);
     assert_eq!(tablet.store().recovery().replayed_bytes, log_end(&tablet) as u64);
+}
+
+#[test]
+fn a_second_cut_and_an_accepted_loss_strand_no_shift_that_shares_a_batch_with_fetched_lanes() {
+    let site = Site::new();
+    let (plant, other, tablet) = (site.plant(), site.tablet(), site.tablet());
+    record(&other, &[note("A", 1, 5000), note("B", 2, 5000), note("C", 3, 5000)]);
+    send(&other, &plant);
+    let [first, second, _] = [&["A"][..], &["A", "B"], &["A", "B", "C"]].map(|parts| {
+        fetch(&tablet, &plant, parts);
+        log_end(&tablet) - 2000
+    });
+    let id = record(&tablet, &[count("P")])[0];
+    tablet.seal(Vec::new()).unwrap();
+    let tablet = lose_sector(&site, tablet, LOG, second);
+    // The store alone cuts the log, as an earlier release did, and the operator accepts the loss.
+    let disk = tablet.disk.snapshot();
+    disk.lose_parity();
+    disk.lose(LOG, first..first + 512, false);
+    drop(twinlaw_store::Store::open(std::sync::Arc::new(disk.clone()), tablet.options.store.clone()).unwrap());
+    disk.list().unwrap().iter().filter(|name| name.starts_with("damaged-")).for_each(|name| disk.remove(name).unwrap());
+    let tablet = site.open(disk, tablet.identity().clone(), tablet.options.clone());
+    send(&tablet, &plant);
+    assert!(has(&plant, "P", id));
+}
+
+#[test]
+fn a_run_whose_header_is_lost_takes_nothing_from_the_header_of_the_run_before() {
+    for seen_first in [false, true] {
+        let site = Site::new();
+        let (plant, tablet) = (site.plant(), site.tablet());
+        site.accept(&plant, &[revise("A")]);
+        site.accept(&plant, &[json!({"kind": "void", "part": "A", "gauge": "G-1", "text": "dropped"})]);
+        fetch(&tablet, &plant, &["A"]);
+        let value = |name: &str, is_new: bool| {
+            let mut value =
+                json!({"kind": "measure", "part": "A", "characteristic": name, "value": "1", "gauge": "G-1"});
+            (!is_new).then(|| value["at"] = "unknown".into());
+            value
+        };
+        record(&tablet, &[value("first", seen_first)]);
+        record(&tablet, &[value("lost", !seen_first), note("A", 9, 4000)]);
+        let at = journal_end(&tablet) - 2000;
+        record(&tablet, &[value("last", !seen_first)]);
+        let counts = |node: &Node| ["first", "last"].map(|name| read(node, "A")["measurements"].get(name).is_some());
+        assert_eq!(counts(&tablet), [seen_first, !seen_first]);
+        assert_eq!(counts(&lose_sector(&site, tablet, JOURNAL, at)), [seen_first, !seen_first]);
+    }
 }

@@ -1,8 +1,8 @@
 //! A note, in a file of its own, of how far a log has been acknowledged.
 //!
 //! Damage that reaches the end of a log looks just like a write that a crash cut short. This note tells the two apart. It
-//! is written after each commit's sync and is not synced itself, so it may be behind the log but is never ahead of it.
-//! The log's parity says the same, and is synced, but needs room on the disk.
+//! is written after each commit's sync and may be behind the log, but is never ahead of it. The log's parity says the
+//! same, and is synced. So the note is synced only if the parity is behind, as on a full disk.
 
 use crate::checksum::checksum;
 use crate::disk::read_or_zeros;
@@ -39,13 +39,23 @@ impl Acknowledged {
     pub fn open(disk: &dyn Disk, log: &str, end: u64) -> Result<Acknowledged> {
         let name = file_name(log);
         if read(disk, log)? <= end {
-            return Ok(Acknowledged(disk.open(&name).or_else(|_| disk.create(&name)).ok()));
+            let file = disk.open(&name).or_else(|_| disk.create(&name)).ok();
+            // It takes its room now, since it is needed most when there is none.
+            if let Some(file) = file.as_ref().filter(|file| file.size_bytes().is_ok_and(|size| size == 0)) {
+                let _ = file.write_at(0, &encode(0));
+            }
+            return Ok(Acknowledged(file));
         }
         // The loss has been dealt with. If the old note came back, a later torn tail would be taken for damage.
         let file = disk.open(&name)?;
         file.write_at(0, &encode(end))?;
         file.sync()?;
         Ok(Acknowledged(Some(file)))
+    }
+
+    /// For when the parity cannot show how far the log goes.
+    pub fn sync(&self) {
+        let _ = self.0.as_ref().map(|file| file.sync());
     }
 
     pub fn note(&self, end: u64) {

@@ -141,6 +141,9 @@ impl Appender {
         if let Err(error) = self.log.protect(&mut self.protected, end) {
             tracing::debug!(%error, log = self.log.name, "the parity is behind its log");
         }
+        if self.protected < self.committed.position {
+            self.acknowledged.sync();
+        }
     }
 
     /// What is committed, and has not been dropped.
@@ -151,6 +154,10 @@ impl Appender {
     /// How long its last file is.
     pub fn file_bytes(&mut self) -> Result<u64> {
         Ok(self.position()? - self.last_file()?.0)
+    }
+
+    pub fn committed(&self) -> End {
+        self.committed
     }
 
     /// Where the next record will start.

@@ -74,14 +74,24 @@ pub(crate) struct Log {
     acknowledged: u64,
     /// Nothing shows how far that was, as in a folder of release 0.1.0.
     has_unknown_end: bool,
+    /// The end of its parity could not be read, and may have shown more.
+    has_damaged_parity: bool,
     /// What is committed after this is only in memory. It is `u64::MAX` if the disk has all.
     saved_end: AtomicU64,
     /// By position; none for one that is lost. Readers share the lock, so that none waits for one of low priority.
     dictionaries: RwLock<BTreeMap<u64, Arc<Option<Vec<u8>>>>>,
 }
 
+/// Tells a lost file from an earlier one of the same name, by its size and its start.
+fn digest_of(file: &dyn File) -> Result<u64> {
+    let size_bytes = file.size_bytes()?;
+    let mut start = vec![0; size_bytes.min(disk::COPY_BYTES as u64) as usize];
+    disk::read_or_zeros(file, 0, &mut start)?;
+    Ok(crate::checksum::checksum(&start, [size_bytes, 0]))
+}
+
 impl Log {
-    pub fn open(disk: Arc<dyn Disk>, name: &str) -> Result<Arc<Log>> {
+    fn open(disk: Arc<dyn Disk>, name: &str) -> Result<Arc<Log>> {
         let (mut files, names) = (BTreeMap::new(), disk.list()?);
         let has_note = names.contains(&acknowledged::file_name(name));
         for file in names {
@@ -98,6 +108,7 @@ impl Log {
         let mut log = Log {
             acknowledged: acknowledged::read(&*disk, name)?,
             has_unknown_end: false,
+            has_damaged_parity: false,
             saved_end: AtomicU64::new(u64::MAX),
             disk,
             name: name.to_owned(),
@@ -113,7 +124,25 @@ impl Log {
         };
         log.acknowledged = log.acknowledged.max(log.protected_end(u64::MAX)?);
         log.has_unknown_end = !has_note && log.acknowledged == 0;
+        log.has_damaged_parity = log.has_lost_protected_end()?;
         log.check_readable().map(|()| Arc::new(log))
+    }
+
+    /// As [`Log::open`], but a file in which nothing can be read becomes the record of its own loss, if `may_lose`.
+    /// Also gives the names of those records.
+    pub fn open_past_losses(disk: &Arc<dyn Disk>, name: &str, may_lose: bool) -> Result<(Arc<Log>, Vec<String>)> {
+        let mut copies = Vec::new();
+        loop {
+            match Log::open(disk.clone(), name) {
+                Err(Error::Unreadable(file)) if may_lose => {
+                    let loss = Loss::named(&format!("{file}-{:016x}", digest_of(&*disk.open(&file)?)?));
+                    loss.record(&**disk)?;
+                    disk.rename(&file, &loss.file).and_then(|()| disk.sync_folder())?;
+                    copies.push(loss.file);
+                }
+                log => return Ok((log?, copies)),
+            }
+        }
     }
 
     fn file_name(&self, start: u64) -> String {

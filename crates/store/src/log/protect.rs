@@ -34,6 +34,10 @@ impl Log {
         Ok(Some(parity.end()?).filter(|end| *end > 0).map_or(0, |end| start + end))
     }
 
+    pub(super) fn has_lost_protected_end(&self) -> Result<bool> {
+        Ok(self.parity_at(u64::MAX)?.map_or(Ok(false), |(_, parity)| parity.has_lost_end())?)
+    }
+
     /// The positions before the first file, if a file that held them has gone and has left its parity.
     pub fn lost_start(&self) -> Result<Option<Range<u64>>> {
         let prefix = format!("{PREFIX}{}.{}.", self.name, super::FORMAT);

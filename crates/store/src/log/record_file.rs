@@ -1,11 +1,10 @@
 use super::frame::{HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use super::{Appender, End, Ending, Kind, Log, Record, Scan};
 use crate::disk::SECTOR_BYTES;
-use crate::{Disk, Error, Loss, Result};
+use crate::{Disk, Error, Result};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use xxhash_rust::xxh3::xxh3_64;
 
 const CANCELLED_BYTES_MAX: u64 = 32 << 10;
 
@@ -32,18 +31,9 @@ impl RecordFile {
     /// acknowledged, and is damaged beyond a flipped bit, is left out and listed in [`RecordFile::gaps`].
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> Result<(RecordFile, Vec<Vec<u8>>)> {
         let damaged = || Error::DamagedFile(name.to_owned());
-        let mut gaps = Vec::new();
-        let log = loop {
-            match Log::open(disk.clone(), name) {
-                Err(Error::Unreadable(file)) => {
-                    let loss = Loss::named(&format!("{file}-{:016x}", xxh3_64(&disk.map(&file)?)));
-                    let copy = loss.record(&*disk).map(|()| loss.file)?;
-                    disk.rename(&file, &copy).and_then(|()| disk.sync_folder())?;
-                    gaps.push(Gap { after_records: 0, copy, beginnings: Vec::new() });
-                }
-                log => break log?,
-            }
-        };
+        let (log, copies) = Log::open_past_losses(&disk, name, true)?;
+        let mut gaps =
+            Vec::from_iter(copies.into_iter().map(|copy| Gap { after_records: 0, copy, beginnings: Vec::new() }));
         let mut scan = Scan::new(&log, End { position: log.start(), digest: 0 });
         let (mut records, mut cancelled_end) = (Vec::new(), 0);
         loop {
@@ -73,6 +63,14 @@ impl RecordFile {
     /// What could not be read when the file was opened. It stays in the file until [`RecordFile::replace`].
     pub fn gaps(&self) -> &[Gap] {
         &self.gaps
+    }
+
+    /// Reads all of it, which mends what can be mended, and then its parity.
+    pub fn mend(&self) -> Result<()> {
+        let (log, end) = (self.appender.log(), self.appender.committed().position);
+        let mut scan = Scan::new(log, End { position: log.start(), digest: 0 }).until(end);
+        while scan.next_batch()?.is_ok() {}
+        if scan.end.position == end { log.renew_parity(end) } else { Ok(()) }
     }
 
     /// It is set while the disk may still have records that were refused.

@@ -107,6 +107,10 @@ impl<'a> Scan<'a> {
         self.stopped_at = position;
         let acknowledged = Some(self.log.acknowledged).filter(|end| *end > self.next && self.limit == u64::MAX);
         let mut damage_end = self.log.mark_after(position)?.or(acknowledged);
+        // A power loss tears a batch or the parity of the one before, and never both.
+        if damage_end.is_none() && self.log.has_damaged_parity && self.limit == u64::MAX {
+            damage_end = self.log.first_after(Header::COMMIT, position)?.map(|at| at + Header::COMMIT.record_bytes());
+        }
         if damage_end.is_none() && self.log.has_unknown_end && self.limit == u64::MAX {
             damage_end = self.log.doubtful_end(position, !records.is_empty())?;
         }
@@ -139,27 +143,31 @@ impl Log {
         Ok(is_doubtful.then_some(position + rest_bytes))
     }
 
-    /// Searches byte by byte, since the lengths that lead from record to record cannot be trusted past damage.
     fn mark_after(&self, position: u64) -> Result<Option<u64>> {
-        let (word, mark_bytes) = (Header::MARK.word().to_le_bytes(), Header::MARK.record_bytes());
+        self.first_after(Header::MARK, position)
+    }
+
+    /// Searches byte by byte, since the lengths that lead from record to record cannot be trusted past damage.
+    fn first_after(&self, header: Header, position: u64) -> Result<Option<u64>> {
+        let (word, record_bytes) = (header.word().to_le_bytes(), header.record_bytes());
         let mut from = position + 1;
         loop {
             let end =
                 self.file_at(from)?.map(|(start, file)| file.size_bytes().map(|size| start + size)).transpose()?;
             let to = end.unwrap_or(0).min(from + COPY_BYTES as u64);
-            if to < from + mark_bytes {
+            if to < from + record_bytes {
                 let Some(next) = self.next_start(from) else { return Ok(None) };
                 from = next;
                 continue;
             }
             let bytes = self.raw(from..to)?.unwrap_or_default();
-            let is_mark = |&(at, window): &(u64, &[u8])| {
-                window[..HEADER_BYTES] == word && Header::MARK.is_sound(at, 0, &window[frame::HEADER_BYTES..])
+            let is_it = |&(at, window): &(u64, &[u8])| {
+                window[..HEADER_BYTES] == word && header.is_sound(at, 0, &window[frame::HEADER_BYTES..])
             };
-            if let Some((at, _)) = (from..).zip(bytes.windows(mark_bytes as usize)).find(is_mark) {
+            if let Some((at, _)) = (from..).zip(bytes.windows(record_bytes as usize)).find(is_it) {
                 return Ok(Some(at));
             }
-            from = to - mark_bytes + 1;
+            from = to - record_bytes + 1;
         }
     }
 

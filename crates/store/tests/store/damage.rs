@@ -224,7 +224,8 @@ fn what_looks_like_a_torn_tail_is_reported_and_kept() {
     assert_eq!((open(&scene.disk).recovery().torn_bytes, names(&scene.disk, "torn-")), (0, vec![]));
     let size_bytes = scene.disk.map(&names(&scene.disk, "log.")[0]).unwrap().len() as u64;
     scribble(&scene.disk, "log", size_bytes - 14);
-    // A write that is cut short is never noted as acknowledged.
+    // A write that is cut short is never noted as acknowledged, and gets no parity.
+    names(&scene.disk, "parity-").iter().for_each(|name| scene.disk.remove(name).unwrap());
     scene.disk.create("end-of-log").unwrap();
     assert_eq!(open(&scene.disk).recovery().torn_bytes, size_bytes - scene.positions[4].0);
     let (kept, pack) = (scene.disk.map("torn-log").unwrap(), scene.packs[4].bytes());

@@ -171,3 +171,32 @@ fn lost_parity_is_made_again_also_for_a_file_that_is_no_longer_written_to() {
         assert_eq!(store.snapshot().scan().map(Result::unwrap).count(), 3);
     }
 }
+
+#[test]
+fn a_last_batch_that_had_no_room_for_its_parity_is_not_lost_in_silence() {
+    let (sound, _) = written(&[100]);
+    for _ in 0..20 {
+        let disk = sound.snapshot();
+        let mut opened = journal(&disk).0;
+        // The first batch fills the page whose slot is there.
+        opened.append(&[[1; 3916]]).unwrap();
+        assert_eq!(disk.map(&file(&disk)).unwrap().len(), PAGE);
+        disk.set_capacity(Some(disk.used_bytes() + 600));
+        opened.append(&[[2; 500]]).unwrap();
+        disk.power_loss();
+        disk.lose(&file(&disk), PAGE..usize::MAX, false);
+        assert_eq!(journal(&disk).0.gaps().len(), 1);
+    }
+}
+
+#[test]
+fn a_last_batch_that_is_damaged_along_with_its_parity_is_reported_after_a_power_loss() {
+    let (sound, _) = written(&[100, 5000]);
+    for _ in 0..20 {
+        let disk = sound.snapshot();
+        disk.power_loss();
+        disk.lose_parity();
+        disk.lose(&file(&disk), 1024..1536, false);
+        assert_eq!(journal(&disk).0.gaps().len(), 1);
+    }
+}
