@@ -149,7 +149,7 @@ impl<'a, A: Archive> Retrial<'a, A> {
         let has_it = |sibling: &Sibling| {
             sibling.submission.share.iter().any(|share| share.indexes.binary_search(&rejection.step).is_ok())
         };
-        for named in self.receipt.named.iter().filter(|named| named.written) {
+        for named in self.receipt.named.iter().filter(|named| named.written && named.part != self.run.part()) {
             match self.sibling(&named.part, &named.basis) {
                 Ok(sibling) if has_it(&sibling) => return Ok(()),
                 Ok(_) => {}

@@ -110,3 +110,14 @@ fn a_receipt_that_rests_on_a_lane_not_held_is_unchecked() {
     let checks: Vec<_> = runs.map(|run| Rejudge::default().check(run, &Without(&site))).collect();
     assert!(matches!(checks[..], [Check::Unchecked(_), Check::True, Check::True, Check::Unchecked(_)]), "{checks:?}");
 }
+
+#[test]
+fn a_receipt_that_names_only_its_own_lane_for_the_failing_step_is_false() {
+    let mut site = site(1);
+    site.submit([release(), with(hold("H"), "part", "Q")]);
+    let run = site.log.iter().find(|run| run.part() == "Q").unwrap();
+    let forged = check_forged(&site, run, |write| {
+        (write.receipt.named[0].part, write.receipt.named[0].basis) = ("Q".into(), site.heads("Q"));
+    });
+    assert!(matches!(forged, Check::False(_)), "{forged:?}");
+}
