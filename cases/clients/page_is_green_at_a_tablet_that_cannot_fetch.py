@@ -9,7 +9,6 @@ long as the plant waits. A full disk at the tablet does the same. With CONTROL=1
 It needs Chromium, and `npm ci` in crates/node/web.
 """
 
-# expect: fail
 # run: by hand
 
 import json

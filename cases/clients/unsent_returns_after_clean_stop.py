@@ -5,8 +5,6 @@ A tablet records 100 patches and syncs, and `unsent` is 0. It is stopped with SI
 Right: `unsent` is 0. Wrong: it is 100 until the tablet next meets a plant. With CONTROL=1 the stop comes 12 s later.
 """
 
-# expect: fail at times
-
 import os
 import time
 

@@ -13,5 +13,5 @@ on no node.
 
 **Cost.** None.
 
-**Also tried, or left.** Once it is sealed, no pack in a work-list tablet's chain cites such a photo. So only a plant asks for it, not a carrier.
-`unsent` counts it then only if it was sealed with no patches.
+**Later.** No pack in the tablet's chain cites such a photo, so it stayed out of what carriers and files got, and `unsent` missed it if it was sealed with patches. It now always follows a pack
+with no runs, and travels with that pack. The test is `the_photo_of_a_repeated_call_goes_with_a_carrier`.

@@ -12,4 +12,6 @@
 
 **Cost.** Such a file repeats the packs from before the restore.
 
-**Also tried, or left.** Another writer's fork is still sent as its last pack only, and `receive` then reports the missing cause.
+**Later.** Another writer's shorter branch was sent as its last pack only, every time. A frontier now gives a locator of each chain in which its node has a gap, so the next file has the rest.
+The test is `a_file_mends_the_gap_that_the_last_one_showed_in_another_writers_shorter_branch`. The first `receive` still fails, and names the missing cause. Locators of all chains would spare that,
+but would make every frontier over ten times as long, and every file repeat about as much as its receiver is ahead.

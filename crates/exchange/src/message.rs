@@ -207,11 +207,13 @@ pub(crate) struct Hello {
     pub once: bool,
     /// The sender is a tablet that would follow a [`Message::Referral`].
     pub may_be_referred: bool,
+    /// It has a whole list to fetch from the receiver.
+    pub is_new: bool,
     pub standing: Standing,
     pub listen: Option<String>,
     pub offers: Vec<Offer>,
 }
-cbor_struct!(Hello { start, whole, once, may_be_referred, standing, listen, offers });
+cbor_struct!(Hello { start, whole, once, may_be_referred, is_new, standing, listen, offers });
 
 /// One node of the trie of tips.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -42,6 +42,10 @@ impl Hint {
         self.is_changed = true;
     }
 
+    pub fn is_saved(&self) -> bool {
+        !self.is_changed && !self.is_saving
+    }
+
     pub fn is_due(&self) -> bool {
         self.is_changed && !self.is_saving
     }

@@ -6,7 +6,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use twinlaw_history::{ChainFrontier, Hash, Identity, PlanId, Position, Refusal, Tip, Witness, WriterId};
-use twinlaw_store::{Disk, LogPosition, Missing, Snapshot, Spool, Store, Verified};
+use twinlaw_laws::RECALLS;
+use twinlaw_store::{Disk, LogPosition, Missing, RunPlace, Snapshot, Spool, Store, Verified};
+
+pub use crate::transfer::source::photos_with;
 
 /// The largest message that a link must carry.
 pub const MESSAGE_BYTES_MAX: usize = 8 << 20;
@@ -19,6 +22,19 @@ pub trait Host: Send + Sync {
     fn disk(&self) -> Arc<dyn Disk>;
     fn is_ready(&self) -> bool;
     fn work_list(&self) -> Arc<WorkList>;
+    /// Whether a part has joined the work list since a whole-history node last brought it up to date.
+    fn has_list_grown(&self) -> bool {
+        false
+    }
+    /// One has just done so for this list. True if [`Host::save_list_fetched`], which may block, is due.
+    fn on_list_fetched(&self, _list: &Arc<WorkList>) -> bool {
+        false
+    }
+    fn save_list_fetched(&self) {}
+    /// The places of the runs that a request may get.
+    fn wanted(&self, snapshot: &Snapshot, lane: &LaneRequest) -> Result<Vec<RunPlace>, Deferral> {
+        Ok(snapshot.lane(&lane.part, lane.after)?)
+    }
     fn with_chains(&self, visit: &mut dyn FnMut(&mut ChainFrontier));
     /// Every commit since the last call, in log order, and the snapshot just after the last of them.
     fn take_commits(&self) -> (Vec<Commit>, Snapshot);
@@ -72,6 +88,13 @@ impl WorkList {
             WorkList::All => true,
             WorkList::Parts(parts) => parts.contains(part),
         }
+    }
+
+    /// Whether a tick or shift could be shown on this part and not on another that is followed. The lane of recalls is no
+    /// part, and any of it is better than none.
+    pub(crate) fn could_halve(&self, part: &str) -> bool {
+        let WorkList::Parts(parts) = self else { return false };
+        part != RECALLS && parts.contains(part) && parts.iter().any(|other| other != part && other != RECALLS)
     }
 }
 

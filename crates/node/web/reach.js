@@ -17,8 +17,14 @@ export const warning = (words) => words && el("p", "notice warn", `${words}.`);
  */
 export function isolation({ role, peers, out_of_touch_with }) {
   if (role === "tablet") {
-    const isLinked = peers.some((peer) => peer.connected && peer.role === "plant");
-    return !isLinked && "This tablet is not linked to a plant, so it shows only what it had at its last sync";
+    const plants = peers.filter((peer) => peer.connected && peer.role === "plant");
+    if (plants.length === 0)
+      return "This tablet is not linked to a plant, so it shows only what it had at its last sync";
+    const problem = plants.find((plant) => plant.problem)?.problem;
+    const why = problem ? ` (${clipped(problem, 200)})` : "";
+    return (
+      !plants.some((plant) => plant.level) && `This tablet is not level with its plant, so it may lack a hold${why}`
+    );
   }
   const unheard = clipped(out_of_touch_with.join(", "), 200);
   return unheard !== "" && `This plant is out of touch with ${unheard}, so it may lack a hold, and releases wait`;

@@ -47,8 +47,17 @@ impl Destination {
 /// What a tablet holds of a part that it does not follow may be of any age. `parts` is called only at such a tablet.
 pub fn warn_of_unfollowed(node: &Client, parts: impl FnOnce() -> Result<BTreeSet<String>>) -> Result<()> {
     let list = node.get("/v1/worklist")?.json()?;
-    let Some(followed) = list["parts"].as_array() else { return Ok(()) };
+    let (followed, unsynced) = (list["parts"].as_array(), items(&list["unsynced"]));
+    if followed.is_none() && unsynced.is_empty() {
+        return Ok(());
+    }
     let mut parts = parts()?;
+    output::warn(unsynced.iter().filter_map(Value::as_str).find(|part| parts.contains(*part)).map(|first| {
+        format!(
+            "{first:?} has joined the work list since this tablet last synced with a plant, so its history may be old"
+        )
+    }));
+    let Some(followed) = followed else { return Ok(()) };
     followed.iter().filter_map(Value::as_str).for_each(|part| _ = parts.remove(part));
     let others = if parts.len() > 1 { format!(" and {} more of these parts", parts.len() - 1) } else { String::new() };
     output::warn(parts.first().map(|first| {

@@ -2,13 +2,16 @@
 
 use super::receiving::{Fetched, Next};
 use super::{Event, Follower, Locators, Request, Sequel, carried, parts, statement, token};
+use crate::held::Lanes;
 use crate::link::{Link, encode};
 use crate::message::Message;
 use crate::transfer::{Cargo, Rests};
 use crate::watch::KEPT_MAX;
+use crate::watch::fragments::Long;
 use crate::watch::message::{Ask, Ending, Page, Question, Response};
-use crate::{Channel, Class, Commit, Deferral, Host, LinkId, Node, Problem};
+use crate::{Channel, Class, Commit, Deferral, Host, LinkId, Node, Problem, WorkList};
 use bytes::Bytes;
+use std::sync::Arc;
 use twinlaw_history::{Role, Tip, WriterId};
 use twinlaw_store::Verified;
 
@@ -87,7 +90,8 @@ impl Follower {
         let (opening, peer, is_plant) = (&link.opening, link.peer.id(), link.peer.role() == Role::Plant);
         let is_due = !opening.followed || (!link.once && self.is_due(id, now_ms));
         // Packs go first. The peer then knows this tablet's heads, and this tablet has the pack of each run it gets.
-        let nothing_to_hand = is_plant && node.view().tips(node.me()).last() == saved.as_ref();
+        let is_saved = node.view().tips(node.me()).last() == saved.as_ref();
+        let nothing_to_hand = is_plant && is_saved && node.host().store().shelf().size_bytes() == 0;
         let packs_done = link.greeted && opening.owed == 0 && (opening.followed || opening.unanswered.is_empty());
         let is_early = !(nothing_to_hand || packs_done);
         // But a new list is much to fetch, and comes down from a plant while they go up.
@@ -111,19 +115,25 @@ impl Follower {
         Request { since, saved, mut lanes, stated, digest }: Request,
         is_plant: bool,
     ) {
-        let (salt, hops) = (node.rng().u64(..), self.next_hops(node, id));
-        let unclosed = (self.closed.is_none() && since.is_none() && !is_plant).then(|| node.list().clone());
+        // A statement that broke off is the same the next time.
+        let salt = *self.memory_for(peer).salt.get_or_insert_with(|| node.rng().u64(..));
+        let (hops, has_grown) =
+            (self.next_hops(node, id), is_plant && self.closed.is_none() && node.host().has_list_grown());
+        let unclosed = (self.closed.is_none() && !is_plant).then(|| node.list().clone());
         let state = move |host: &dyn Host| {
             let summed = statement::sum(host, &mut lanes, salt)?;
+            let all = |list: &WorkList| parts(list).iter().map(|part| (part.clone(), Vec::new())).collect();
+            let doubted = unclosed.as_ref().map_or(Some(Vec::new()), |list| statement::doubted(host, list, all(list)));
             // Lanes with no fetched run have no part of anything.
+            let unclosed = unclosed.filter(|_| since.is_none());
             let closed = unclosed.filter(|list| statement::has_fetched(host, parts(list)).is_ok_and(|has| !has));
-            Ok((statement::pages(host, lanes, stated)?, summed, host.incoming(peer, digest), closed))
+            Ok((statement::pages(host, lanes, stated)?, summed, host.incoming(peer, digest), closed, doubted))
         };
         node.job(Class::Bulk, state, move |follower: &mut Self, node, stated: Result<_, Deferral>| match stated {
-            Ok((pages, summed, incoming, closed)) if node.links().contains_key(&id) => {
+            Ok((pages, summed, incoming, closed, doubted)) if node.links().contains_key(&id) => {
                 closed.inspect(|list| follower.note_closed(list));
                 let kept = incoming.kept().rchunks(KEPT_MAX).next().unwrap_or_default().to_vec();
-                let ask = Ask { since, saved, kept, salt: summed.salt, sums: summed.sums() };
+                let ask = Ask { since, saved, kept, salt: summed.salt, sums: summed.sums(), doubted, has_grown };
                 follower.downloads.begin(id, peer, incoming, summed, node.now_ms());
                 follower.state_lanes(node, id, hops, pages, Question::Ask(ask));
             }
@@ -141,7 +151,15 @@ impl Follower {
     /// The statement counts as following what had come when its job began.
     fn state_lanes(&mut self, node: &mut Node, id: LinkId, hops: u64, pages: Vec<Page>, last: Question) {
         node.link(id).inspect(|link| self.on_stated(link.peer.id(), &pages));
-        let questions = pages.into_iter().map(Question::State).chain([last]);
+        let questions = Vec::from_iter(pages.into_iter().map(Question::State).chain([last]));
+        let Some(long) = Long::of(&questions) else {
+            return self.send_statement(node, id, hops, questions.into_iter());
+        };
+        node.send_bytes(id, Channel::Urgent, encode(hops, &Message::Question(long.hashes())));
+        self.downloads.hold_statement(id, long);
+    }
+
+    fn send_statement(&mut self, node: &mut Node, id: LinkId, hops: u64, questions: impl Iterator<Item = Question>) {
         self.downloads.queue_statement(id, questions.map(|question| encode(hops, &Message::Question(question))));
         self.state_more(node, id);
     }
@@ -162,6 +180,12 @@ impl Follower {
             Response::Doubted(runs) => downloads.on_doubted(id, runs, now_ms),
             Response::Pause => downloads.on_pause(id, now_ms),
             Response::End(ending) => downloads.on_end(id, ending, now_ms),
+            Response::Behind(lanes) => self.on_behind(node, id, lanes),
+            Response::Kept(kept) => {
+                let questions = downloads.take_held_statement(id, now_ms)?.questions(kept);
+                self.send_statement(node, id, self.next_hops(node, id), questions);
+                Ok(())
+            }
             Response::More => {
                 self.state_more(node, id);
                 Ok(())
@@ -190,6 +214,26 @@ impl Follower {
         Ok(())
     }
 
+    fn on_behind(&mut self, node: &mut Node, id: LinkId, lanes: Lanes) -> Result<(), &'static str> {
+        self.downloads.on_query(id, node.now_ms())?;
+        let (hops, list) = (self.next_hops(node, id), self.list_fetched_on(id).unwrap_or(node.list()).clone());
+        node.job(
+            Class::Bulk,
+            move |host| statement::doubted(host, &list, lanes),
+            move |follower: &mut Self, node, runs| {
+                follower.state_lanes(node, id, hops, Vec::new(), Question::Doubted(runs))
+            },
+        );
+        Ok(())
+    }
+
+    /// A whole-history node has brought this list up to date.
+    pub fn on_level_with_whole(&mut self, node: &mut Node, list: &Arc<WorkList>) {
+        if node.host().on_list_fetched(list) {
+            node.job(Class::Bulk, |host| host.save_list_fetched(), |_: &mut Self, _, ()| {});
+        }
+    }
+
     /// What has come over a link that has ended is still kept.
     pub fn on_link_down(&mut self, node: &mut Node, id: LinkId, ended: &Link) {
         // It fails if no answer was arriving.
@@ -205,6 +249,10 @@ impl Follower {
 
     pub fn advance(&mut self, node: &mut Node) {
         for id in self.downloads.links() {
+            // Another peer has been told of a later list, and of what this tablet held without this answer.
+            if self.list_fetched_on(id).is_some_and(|list| !self.is_last_asked(list)) {
+                self.downloads.outdate(id);
+            }
             let next = self.downloads.next(id);
             for _ in 0..self.downloads.take_credits(id) {
                 node.send(id, &Message::Question(Question::More));
@@ -246,6 +294,10 @@ impl Follower {
         if let Some((list, carried)) = answered {
             if node.link(id).is_some_and(|link| link.peer_whole || link.peer.role() == Role::Plant) {
                 self.note_closed(&list);
+                self.on_level_with_whole(node, &list);
+            }
+            if !carried.is_empty() && node.tablet_at(id).is_some() && node.links()[&id].peer_whole {
+                self.events.push(Event::Carries(id, carried.iter().map(|(_, suffix)| *suffix).collect()));
             }
             self.drop_if_read(node, carried);
         }

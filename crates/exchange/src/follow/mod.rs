@@ -49,6 +49,8 @@ struct Memory {
     has_fetched_news: bool,
     fetch: Option<Fetch>,
     saved: Option<Saved>,
+    /// For the sums in its statements, until one is answered.
+    salt: Option<u64>,
     used_ms: u64,
 }
 
@@ -100,6 +102,8 @@ enum Sequel {
 pub(crate) enum Event {
     /// A fetch of the list has ended.
     Fetched(LinkId, Option<Problem>),
+    /// A whole-history tablet has answered for the lanes of these carried suffixes, but only from its log.
+    Carries(LinkId, Vec<Hash>),
     Close(LinkId, &'static str),
 }
 
@@ -112,6 +116,8 @@ pub(crate) struct Follower {
     /// Standing links on which to ask again, and when.
     due_ms: BTreeMap<LinkId, u64>,
     asked_ms: BTreeMap<LinkId, u64>,
+    /// Links on which the last fetch failed.
+    failed: BTreeSet<LinkId>,
     unread: carried::Unread,
     /// See [`Follower::closed_list`].
     closed: Option<Arc<WorkList>>,
@@ -138,6 +144,10 @@ impl Follower {
         std::mem::take(&mut self.events)
     }
 
+    pub fn has_failed_on(&self, link: LinkId) -> bool {
+        self.failed.contains(&link)
+    }
+
     /// Peers are not greeted until it has its saved tokens.
     pub fn is_loading(&self) -> bool {
         self.is_loading
@@ -151,9 +161,18 @@ impl Follower {
 
     /// It counts only while no other list has been asked for since.
     fn note_closed(&mut self, list: &Arc<WorkList>) {
-        if self.digested.as_ref().is_none_or(|(asked, _)| Arc::ptr_eq(asked, list)) {
+        if self.is_last_asked(list) {
             self.closed = Some(list.clone());
         }
+    }
+
+    fn is_last_asked(&self, list: &Arc<WorkList>) -> bool {
+        self.digested.as_ref().is_none_or(|(asked, _)| Arc::ptr_eq(asked, list))
+    }
+
+    fn list_fetched_on(&self, link: LinkId) -> Option<&Arc<WorkList>> {
+        let mut fetches = self.peers.values().filter_map(|memory| memory.fetch.as_ref());
+        fetches.find(|fetch| fetch.link == link).map(|fetch| &fetch.list)
     }
 
     /// Forgets all about peers, for a tablet whose list has changed its kind. Jobs that are under way still end.
@@ -202,6 +221,7 @@ impl Follower {
     fn sweep(&mut self, is_open: impl Fn(LinkId) -> bool) -> Vec<LinkId> {
         self.due_ms.retain(|link, _| is_open(*link));
         self.asked_ms.retain(|link, _| is_open(*link));
+        self.failed.retain(|link| is_open(*link));
         self.unread.keep_links(&is_open);
         self.due_ms.keys().copied().collect()
     }
@@ -288,9 +308,10 @@ impl Follower {
         let others = answers.into_iter().filter(|(suffix, _)| Some(*suffix) != answer);
         memory.note_moved(others.flat_map(|(_, parts)| parts), true);
         if let Ending::Level(token) = ending {
+            self.failed.remove(&link);
             self.closed.take_if(|closed| answer.is_some() && !Arc::ptr_eq(closed, &list));
             let sequel = if is_early && !moved.is_empty() { Sequel::Restate } else { Sequel::Nothing };
-            memory.token = Some((token, list));
+            (memory.token, memory.salt) = (Some((token, list)), None);
             memory.moved.extend(moved.into_iter().filter(|_| is_early));
             return Some(sequel);
         }
@@ -299,6 +320,7 @@ impl Follower {
         memory.moved.extend(moved);
         memory.stated.clear();
         self.unread.put_back(link, carried);
+        self.failed.extend(matches!(ending, Ending::Failed(_)).then_some(link));
         Some(if let Ending::Failed(problem) = ending { Sequel::Failed(problem) } else { Sequel::AskAgain })
     }
 

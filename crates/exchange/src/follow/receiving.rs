@@ -3,6 +3,7 @@
 use super::statement::Summed;
 use crate::held::Lanes;
 use crate::watch::WINDOW_BYTES;
+use crate::watch::fragments::Long;
 use crate::watch::message::Ending;
 use crate::{Delay, Incoming, LinkId, Problem};
 use bytes::Bytes;
@@ -24,6 +25,8 @@ struct Download {
     /// None while a job has it.
     incoming: Option<Box<dyn Incoming>>,
     summed: Option<Summed>,
+    /// Its statement, until the peer has said which fragments it has.
+    long: Option<Long>,
     /// The messages of its statement that are yet to be sent.
     unstated: VecDeque<Bytes>,
     /// The runs that this node must have already, until a job looks for them.
@@ -117,6 +120,7 @@ impl Downloads {
             peer,
             incoming,
             summed,
+            long: None,
             unstated: VecDeque::new(),
             doubted: Lanes::new(),
             partial,
@@ -144,6 +148,25 @@ impl Downloads {
 
     pub fn take_summed(&mut self, link: LinkId, now_ms: u64) -> Result<Summed, &'static str> {
         self.open(link, now_ms)?.summed.take().ok_or("lanes were compared twice")
+    }
+
+    pub fn hold_statement(&mut self, link: LinkId, long: Long) {
+        self.0.entry(link).and_modify(|download| download.long = Some(long));
+    }
+
+    pub fn take_held_statement(&mut self, link: LinkId, now_ms: u64) -> Result<Long, &'static str> {
+        self.open(link, now_ms)?.long.take().ok_or("fragments were answered for unasked")
+    }
+
+    pub fn on_query(&mut self, link: LinkId, now_ms: u64) -> Result<(), &'static str> {
+        self.open(link, now_ms).map(drop)
+    }
+
+    /// An answer that has come whole is dropped, and asked for again.
+    pub fn outdate(&mut self, link: LinkId) {
+        if let Some(ending @ Ending::Level(_)) = self.0.get_mut(&link).and_then(|it| it.ending.as_mut()) {
+            *ending = Ending::Afresh;
+        }
     }
 
     pub fn queue_statement(&mut self, link: LinkId, messages: impl Iterator<Item = Bytes>) {

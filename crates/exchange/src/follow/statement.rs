@@ -1,9 +1,11 @@
 //! Saying what a tablet holds in the lanes that it asks for. All of this runs in jobs.
 
 use super::Locators;
+use crate::held::Lanes;
+use crate::watch::doubt;
 use crate::watch::fingerprint::{self, Fingerprint, GROUP_LANES, NO_FINGERPRINT, SUMMED_LANES_MAX};
 use crate::watch::message::{Change, PAGE_LANES_MAX, Page, Stated};
-use crate::{Deferral, Host};
+use crate::{Deferral, Host, LaneRequest, WorkList};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 
@@ -78,6 +80,14 @@ pub(super) fn has_fetched(host: &dyn Host, parts: &BTreeSet<String>) -> twinlaw_
         }
     }
     Ok(false)
+}
+
+/// The runs in these lanes, beyond what a peer holds there, whose ticks or shifts may have more for the rest of the list.
+/// None if they are too many to name.
+pub(super) fn doubted(host: &dyn Host, list: &WorkList, lanes: Lanes) -> Option<Lanes> {
+    let lanes = lanes.into_iter().filter(|(part, _)| list.could_halve(part));
+    let lanes = Vec::from_iter(lanes.map(|(part, theirs)| LaneRequest { part, theirs, ..LaneRequest::default() }));
+    doubt::doubted(host, &host.store().snapshot(), lanes.iter()).ok()
 }
 
 /// A lane that has moved and is among those `stated` before keeps that locator.

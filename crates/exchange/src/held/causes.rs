@@ -57,7 +57,7 @@ pub(super) struct Causes {
 }
 
 /// The wants for these lanes, each with a locator of what the log has there.
-fn pages(host: &dyn Host, parts: BTreeSet<&String>) -> Result<Vec<Lanes>, Error> {
+pub(super) fn pages(host: &dyn Host, parts: BTreeSet<&String>) -> Result<Vec<Lanes>, Error> {
     let (mut pages, mut room) = (Vec::<Lanes>::new(), 0_usize);
     for part in parts {
         let held = host.locator(part).map_err(std::io::Error::other)?;
@@ -213,6 +213,9 @@ impl Held {
         let arrived = self.causes.arrived.remove(&id).unwrap_or_default();
         if self.copies.is_fetching_on(id) {
             return self.on_copies_fetched(node, arrived, problem);
+        }
+        if self.awaits_carried_causes(id) {
+            return self.on_carried_causes(node, id, arrived, problem);
         }
         self.round(id).answers.extend(arrived);
         self.ask_next_page(node, id, problem);

@@ -7,6 +7,7 @@
 //! | `answers` | what a peer is told of a suffix that is held |
 //! | `loose` | runs that are held without their packs |
 //! | `causes`, `ahead`, `heads` | fetching from a tablet the runs that this node lacks |
+//! | `carried` | the same for a carrier, from a whole-history tablet |
 //! | `stuck`, `survey`, `resting` | what has waited too long to be merely late, what it lacks, and what it rests on |
 //! | `copies` | getting that onto the shelf of every plant |
 //! | `inquiry`, `talk` | finding out whether a missing pack is gone for good |
@@ -17,6 +18,7 @@
 
 mod ahead;
 mod answers;
+mod carried;
 mod causes;
 mod copies;
 mod heads;
@@ -86,6 +88,7 @@ pub(crate) struct Held {
     shelf: shelf::Shelf,
     loose: loose::Loose,
     causes: causes::Causes,
+    carried: BTreeMap<LinkId, carried::Asking>,
     ahead: ahead::Ahead,
     stuck: stuck::Stuck,
     copies: copies::Copies,
@@ -111,6 +114,7 @@ impl Held {
             shelf,
             loose,
             causes,
+            carried: BTreeMap::new(),
             ahead,
             stuck,
             copies,

@@ -8,14 +8,15 @@ const TOGETHER_BYTES: u64 = 32 << 10;
 
 pub(crate) struct Arrival {
     spool: Arc<Spool>,
+    pub is_file: bool,
     /// None until it has been tried. A failure is not kept: the suffix may only have lacked an enrolment that an earlier
     /// one brings.
     verified: Mutex<Option<Option<Arc<Verified>>>>,
 }
 
 impl Arrival {
-    pub fn new(spool: Spool) -> Arrival {
-        Arrival { spool: Arc::new(spool), verified: Mutex::default() }
+    pub fn new(spool: Spool, is_file: bool) -> Arrival {
+        Arrival { spool: Arc::new(spool), is_file, verified: Mutex::default() }
     }
 
     pub fn spool(&self) -> &Spool {

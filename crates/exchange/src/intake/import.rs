@@ -20,6 +20,8 @@ pub(crate) enum Fate {
     Carried(Vec<(Arc<Verified>, bool)>),
     /// The suffix with this id lacks a cause, and has several shifts or ticks. Each has a fate of its own.
     Cut(Hash, Vec<Fate>),
+    /// A file that is past the limits of one suffix.
+    Halved(Box<[store::Spool; 2]>),
     Failed(Problem),
 }
 
@@ -123,6 +125,8 @@ pub(super) fn import(host: &dyn Host, arrivals: Vec<Arc<Arrival>>, whole: bool, 
                 continue;
             }
             Ok(suffix) => crate::tablet::carry(host, suffix).map(Fate::Carried),
+            Err(error @ store::Error::Limit { .. }) if arrival.is_file => super::file::halve(host, arrival.spool())
+                .and_then(|halves| halves.map(|it| Fate::Halved(it.into())).ok_or(error)),
             Err(error) => Err(error),
         };
         flush(&mut fates, &mut batch);

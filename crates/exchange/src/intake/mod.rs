@@ -7,6 +7,7 @@ mod arrival;
 mod batch;
 mod commits;
 mod cut;
+mod file;
 mod import;
 mod inbox;
 #[cfg(test)]
@@ -92,7 +93,7 @@ struct Queue {
 #[derive(Default)]
 pub(crate) struct Intake {
     queues: BTreeMap<Source, Queue>,
-    files: BTreeMap<u64, Reply<Imported>>,
+    files: BTreeMap<u64, file::File>,
     files_started: u64,
     inbox: inbox::Inbox,
     commits: commits::Commits,
@@ -113,7 +114,7 @@ impl Intake {
     pub fn push(&mut self, source: Source, spool: Spool, origin: Option<Origin>) {
         let queue = self.queues.entry(source).or_default();
         queue.bytes += cost(&spool);
-        queue.spools.push_back((Arc::new(Arrival::new(spool)), origin));
+        queue.spools.push_back((Arc::new(Arrival::new(spool, matches!(source, Source::File(_)))), origin));
     }
 
     /// When small suffixes that are gathering should be imported.
@@ -130,12 +131,20 @@ impl Intake {
 
     pub fn push_file(&mut self, suffix: Spool, reply: Reply<Imported>) {
         self.files_started += 1;
-        self.files.insert(self.files_started, reply);
+        self.files.insert(self.files_started, file::File::new(reply));
         self.push(Source::File(self.files_started), suffix, Some(Origin { handed: true, ..Origin::default() }));
     }
 
     pub fn answer_file(&mut self, file: u64, result: Result<Imported, Problem>) {
-        self.files.remove(&file).expect("a file is one suffix")(result);
+        let waiting = self.files.remove(&file).expect("a file waits for all its suffixes").on_imported(result);
+        self.files.extend(waiting.map(|waiting| (file, waiting)));
+    }
+
+    /// The halves take the place of the suffix that they were cut from.
+    pub fn push_halves(&mut self, file: u64, halves: [Spool; 2], origin: Origin) {
+        self.files.get_mut(&file).expect("a file waits for all its suffixes").on_halved();
+        halves.into_iter().for_each(|half| self.push(Source::File(file), half, Some(origin)));
+        self.queues.entry(Source::File(file)).and_modify(|queue| queue.spools.rotate_right(2));
     }
 
     /// With `rush`, it does not wait for others to share its commit.

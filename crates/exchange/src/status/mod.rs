@@ -54,6 +54,7 @@ pub struct PeerStatus {
     pub address: Option<String>,
     pub connected: bool,
     /// This node has dealt with all that the peer held when the link opened, and the peer answers and is not behind.
+    /// At a tablet it is false while later history cannot be fetched or saved.
     pub level: bool,
     /// The age of the oldest history that this node holds and the peer is not known to. None if that is not tracked.
     pub behind_s: Option<f64>,

@@ -101,7 +101,7 @@ impl Carrier {
 
     /// A whole-history tablet passes on other tablets' packs like those it would carry, unless they came from a plant.
     pub fn on_admitted(&mut self, node: &Node, suffix: &Verified, is_from_plant: bool) {
-        let (log, logged) = (node.snapshot(), &mut self.marks.delivered.logged);
+        let (log, Delivered { logged, shelved }) = (node.snapshot(), &mut self.marks.delivered);
         for seal in suffix.seals().iter().filter(|seal| seal.role == Role::Tablet) {
             let (tip, previous) = ((seal.writer, seal.tip), Vec::from_iter(seal.previous));
             if is_from_plant {
@@ -112,6 +112,14 @@ impl Carrier {
                 // A later pack may have been heard of first.
                 lower(&mut reached.packs, tip, seal.previous, &log);
                 lower(&mut reached.photos, tip, seal.previous, &log);
+                // A plant may have answered for it while it waited on the shelf.
+                let marks = shelved.get(&seal.writer).into_iter().flatten();
+                for mark in marks.filter(|mark| mark.tip == seal.tip && mark.floor.is_none()) {
+                    raise(&mut reached.packs, tip, &log);
+                    if mark.has_photos {
+                        raise(&mut reached.photos, tip, &log);
+                    }
+                }
                 self.idle_offers = 0;
             }
             self.note.on_changed();
@@ -212,14 +220,28 @@ impl Carrier {
         true
     }
 
+    fn marks_to_save(&mut self, node: &Node) -> impl Codec + use<> {
+        self.marks.sorted = self.unsorted.values().copied().fold(node.view().position().0, u64::min);
+        self.marks.to_save()
+    }
+
+    /// It blocks. No job may be running.
+    pub fn save_now(&mut self, node: &Node) {
+        if !self.note.is_saved()
+            && let Err(error) = node.host().set_note(NOTE, &self.marks_to_save(node).to_cbor())
+        {
+            tracing::warn!(%error, "could not save what this tablet has delivered");
+        }
+    }
+
     /// Saves the marks, and offers again what no second plant has, which includes all that is `shelved`.
     pub fn sweep(&mut self, node: &mut Node, shelved: impl FnOnce() -> Vec<Offer>) {
         let now_ms = node.now_ms();
         self.photos_awaited.retain(|link, _| node.link(*link).is_some());
         if self.note.is_due() && (now_ms >= self.rested_ms || node.links().is_empty()) {
             self.rested_ms = now_ms + node.tuning().delivered_save_ms;
-            self.marks.sorted = self.unsorted.values().copied().fold(node.view().position().0, u64::min);
-            self.note.save(node, NOTE, &self.marks.to_save(), |carrier: &mut Self| &mut carrier.note);
+            let marks = self.marks_to_save(node);
+            self.note.save(node, NOTE, &marks, |carrier: &mut Self| &mut carrier.note);
         }
         let gap_ms = node.tuning().offer_again_ms << self.idle_offers.min(OFFER_DOUBLINGS_MAX);
         if node.role() != Role::Tablet || now_ms < self.offered_ms + gap_ms {

@@ -38,7 +38,8 @@ impl Purpose {
             Purpose::Chain { writer, .. } => Some(ResumeKey::Chain(*writer)),
             Purpose::Stream { .. } => Some(ResumeKey::Stream),
             Purpose::Photos => Some(ResumeKey::Photos(peer())),
-            Purpose::Causes | Purpose::Mend => None,
+            Purpose::Causes => Some(ResumeKey::Causes(peer())),
+            Purpose::Mend => None,
         }
     }
 }
@@ -49,6 +50,7 @@ pub(super) enum ResumeKey {
     Chain(WriterId),
     Stream,
     Photos(WriterId),
+    Causes(WriterId),
 }
 
 impl ResumeKey {
@@ -57,12 +59,14 @@ impl ResumeKey {
             ResumeKey::Chain(writer) => (0, writer),
             ResumeKey::Stream => (1, WriterId::default()),
             ResumeKey::Photos(peer) => (2, peer),
+            ResumeKey::Causes(peer) => (3, peer),
         };
         std::array::from_fn(|index| index.checked_sub(1).map_or(kind, |index| writer.0[index]))
     }
 
     pub fn from_bytes([kind, writer @ ..]: spill::Key) -> Option<ResumeKey> {
-        [ResumeKey::Chain(WriterId(writer)), ResumeKey::Stream, ResumeKey::Photos(WriterId(writer))]
+        let writer = WriterId(writer);
+        [ResumeKey::Chain(writer), ResumeKey::Stream, ResumeKey::Photos(writer), ResumeKey::Causes(writer)]
             .get(usize::from(kind))
             .copied()
     }

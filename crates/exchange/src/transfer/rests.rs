@@ -49,6 +49,12 @@ impl Rests {
         self.0.remove(&Cargo::Chain(writer));
     }
 
+    /// Whether the disk has lately failed to take some packs, and has not taken them since.
+    pub fn lacks_packs(&self, now_ms: u64) -> bool {
+        let is_of_packs = |cargo: &Cargo| matches!(cargo, Cargo::Chain(_) | Cargo::Stream);
+        self.0.iter().any(|(cargo, rest)| is_of_packs(cargo) && now_ms < rest.until_ms + 2 * REST_MS_MAX)
+    }
+
     pub fn until_ms(&self, cargo: Cargo) -> u64 {
         self.0.get(&cargo).map_or(0, |rest| rest.until_ms)
     }

@@ -70,7 +70,7 @@ fn chains_with(
         let enrolment =
             enrolment.map(|enrolment| fallible(unsealed(fleet, &Item::Enrolment((*enrolment).clone()), false)));
         let snapshot = snapshot.clone();
-        let due = cited_photos(pack.bytes, fleet).map(|ids| ids.into_iter().filter(&mut is_due).collect());
+        let due = photos_with(&pack, &snapshot).map(|ids| ids.into_iter().filter(&mut is_due).collect());
         let attached = fallible(due.map(|ids| photos(snapshot, fleet, ids, false)));
         Box::new(enrolment.into_iter().flatten().chain(attached).chain(own))
     }))
@@ -99,10 +99,30 @@ fn shifts(
     })
 }
 
-fn cited_photos(pack: Bytes, fleet: FleetId) -> Result<Vec<PhotoId>, Error> {
-    let items = Pack::parse(pack, fleet)?.items()?;
+fn cited_photos(items: &[Item]) -> Vec<PhotoId> {
     let cited = items.iter().filter_map(Item::run).flat_map(|run| &run.summary().photos);
-    Ok(cited.map(|(id, _)| *id).collect::<BTreeSet<_>>().into_iter().collect())
+    cited.map(|(id, _)| *id).collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+/// The photos that must travel with a pack of the log: those that it cites, or those that a tablet committed after a pack
+/// with no runs. These are from repeated calls, and the packs of an earlier life cite them.
+pub fn photos_with(pack: &LoggedPack, log: &Snapshot) -> Result<Vec<PhotoId>, Error> {
+    let items = Pack::parse(pack.bytes.clone(), log.fleet())?.items()?;
+    let mut photos = cited_photos(&items);
+    if items.iter().any(|item| item.run().is_some())
+        || log.enrolment(pack.writer).is_none_or(|it| it.role() != Role::Tablet)
+    {
+        return Ok(photos);
+    }
+    for next in log.packs_between(pack.position..log.position()).skip(1) {
+        let next = Pack::parse(next?.1, log.fleet())?;
+        if !matches!(next.first_item()?, Some(Item::Photo(_))) {
+            break;
+        }
+        let id = |item| if let Item::Photo(bytes) = item { Some(PhotoId(Domain::Photo.hash(&bytes))) } else { None };
+        photos.extend(next.items()?.into_iter().filter_map(id));
+    }
+    Ok(photos)
 }
 
 /// Those of these photos that are held. With `apart`, each is a suffix of its own.
@@ -179,7 +199,7 @@ pub fn write_suffix(
             let pack = pack?;
             unordered.append_pack(&pack)?;
             // A photo that came after its suffix is in the log.
-            lacked.extend(cited_photos(pack, fleet)?);
+            lacked.extend(cited_photos(&Pack::parse(pack, fleet)?.items()?));
         }
     }
     photos(snapshot, fleet, Vec::from_iter(lacked), false).try_for_each(|piece| unordered.append(&piece?.0))?;
@@ -195,6 +215,11 @@ pub fn write_spool(suffix: Spool, out: &mut dyn Write) -> Result<u64, Error> {
 fn write(mut pieces: impl Iterator<Item = Result<Piece, Error>>, out: &mut dyn Write) -> Result<u64, Error> {
     pieces.try_fold(0, |size_bytes, piece| {
         let (bytes, _) = piece?;
+        Error::check_limit(
+            "bytes in a suffix file",
+            size_bytes + bytes.len() as u64,
+            twinlaw_store::limits::SUFFIX_BYTES,
+        )?;
         out.write_all(&bytes)?;
         Ok(size_bytes + bytes.len() as u64)
     })

@@ -6,7 +6,7 @@
 use super::flow::Flows;
 use super::lists::Owner;
 use super::making::{Made, Next, Request, Stage};
-use super::message::{Ending, Response, Stated, Token};
+use super::message::{Ending, Response, Token};
 use crate::{Class, Host, LinkId};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::WriterId;
@@ -38,7 +38,7 @@ enum State {
     /// A job has its stage.
     Running,
     Idle(Stage),
-    AwaitsRestatement(Request),
+    AwaitsReply(Box<Request>),
     /// All has been made.
     Ending(Ending),
 }
@@ -115,18 +115,20 @@ impl Answers {
         self.size_bytes += size_bytes;
         let speed =
             if request.lanes.len().max(request.locators.len()) <= FEW_LANES { Speed::Quick } else { Speed::Long };
-        let (place, state) =
-            (Place { speed, is_between_batches: true, ticket: self.tickets }, State::Idle(Stage::Asked(request)));
+        let (place, state) = (
+            Place { speed, is_between_batches: true, ticket: self.tickets },
+            State::Idle(Stage::Asked(Box::new(request))),
+        );
         self.serving.insert(link, Serving { number: self.tickets, owner, token, state, place, steps: 0, size_bytes });
         self.runnable.insert((place, link));
     }
 
-    /// False unless the answer was waiting for that.
-    pub fn restate(&mut self, link: LinkId, statement: Vec<Stated>, size_bytes: usize) -> bool {
+    /// Adds the tablet's reply to its request. False unless the answer was waiting for one.
+    pub fn on_reply(&mut self, link: LinkId, size_bytes: usize, add: impl FnOnce(&mut Request)) -> bool {
         let Some(serving) = self.serving.get_mut(&link) else { return false };
         match std::mem::replace(&mut serving.state, State::Running) {
-            State::AwaitsRestatement(mut request) => {
-                request.restate(statement);
+            State::AwaitsReply(mut request) => {
+                add(&mut request);
                 serving.state = State::Idle(Stage::Asked(request));
                 serving.size_bytes += size_bytes;
                 self.size_bytes += size_bytes;
@@ -168,9 +170,9 @@ impl Answers {
         }
         serving.state = match made.next {
             Next::Step(stage) => State::Idle(stage),
-            Next::Restatement(request, differing) => {
-                out.push(Response::Differ(differing));
-                State::AwaitsRestatement(request)
+            Next::Query(request, query) => {
+                out.push(query);
+                State::AwaitsReply(request)
             }
             Next::End(None) => State::Ending(Ending::Level(serving.token)),
             Next::End(Some(ending)) => return self.end(link, ending, out),
@@ -221,7 +223,8 @@ mod tests {
 
     fn ask(answers: &mut Answers, link: u64, lanes: usize) {
         let (lanes, (kept, locators, survey, exposed)) = (vec![LaneRequest::default(); lanes], Default::default());
-        let request = Request { snapshot: empty_snapshot(), lanes, kept, locators, survey, exposed };
+        let request =
+            Request { snapshot: empty_snapshot(), lanes, kept, locators, survey, exposed, partial: None, behind: None };
         answers.begin(LinkId(link), Owner::default(), Token { watch: link, position: 0 }, request, 1);
     }
 
@@ -238,6 +241,7 @@ mod tests {
                 next,
                 step: Step { chunks: vec![chunk], ..Step::default() },
                 ahead: Vec::new(),
+                shared: Vec::new(),
                 doubted: Vec::new(),
             },
             Vec::new(),

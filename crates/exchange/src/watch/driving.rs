@@ -9,6 +9,25 @@ use crate::{Channel, Class, LinkId, WorkList};
 use twinlaw_history::Role;
 
 impl Watches {
+    /// Gives the question back, unless it is about fragments. Then it returns the one that they complete, if any.
+    pub fn assemble(
+        &mut self,
+        node: &mut Node,
+        id: LinkId,
+        question: Question,
+    ) -> Result<Option<Question>, &'static str> {
+        let Some(tablet) = node.link(id).map(|link| link.peer.id()) else { return Ok(None) };
+        match question {
+            Question::Hashes(hashes) => {
+                let kept = self.fragments.kept(tablet, &hashes, node.now_ms());
+                node.send(id, &Message::Response(Response::Kept(kept)));
+                Ok(None)
+            }
+            Question::Fragment(fragment, is_last) => self.fragments.add((id, tablet), fragment, is_last, node.now_ms()),
+            question => Ok(Some(question)),
+        }
+    }
+
     /// `closed` is a tablet's [closed list](crate::follow::Follower::closed_list).
     pub fn hear(
         &mut self,
@@ -20,13 +39,17 @@ impl Watches {
         let Some(link) = node.link(id) else { return Ok(()) };
         let (hops, owner, listens) = (link.hops, (link.peer.id(), link.peer_start), !link.once);
         let unserved = node.unserved_mut(id).expect("the link was just found");
-        if matches!(question, Question::Ask(_) | Question::Restated) {
+        if matches!(question, Question::Ask(_) | Question::Restated | Question::Doubted(_)) {
             unserved.asked_hops = hops;
         }
         if matches!(question, Question::Ask(_)) {
             unserved.on_asked();
         }
-        let source = if node.role() == Role::Plant { Source::Plant } else { Source::Tablet(closed) };
+        let source = if node.role() == Role::Plant {
+            Source::Plant
+        } else {
+            Source::Tablet { closed, is_whole: node.is_whole() }
+        };
         self.on_question(
             &Asker { link: id, owner, listens, view: node.view(), source, now_ms: node.now_ms() },
             question,
@@ -34,6 +57,7 @@ impl Watches {
     }
 
     pub fn sweep(&mut self, node: &mut Node) {
+        self.fragments.expire(node.now_ms());
         let listeners = self.lists.trim();
         self.tell_changed(listeners);
         if let Some(parts) = self.preparing.begin() {

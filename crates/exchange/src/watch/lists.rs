@@ -1,10 +1,11 @@
 //! The work lists that a node remembers, and which of their lanes have moved.
 
 use super::message::{Change, Stated, Token};
+use crate::held::Lanes;
 use crate::{Commit, LaneRequest, LinkId, WorkList};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
-use twinlaw_history::WriterId;
+use twinlaw_history::{Position, WriterId};
 use twinlaw_laws::RECALLS;
 use twinlaw_store::LogPosition;
 
@@ -31,6 +32,8 @@ pub(super) struct Watch {
     moved: BTreeSet<Arc<str>>,
     /// Lanes that an answer has left out, so that no token stands for them.
     withheld: BTreeSet<Arc<str>>,
+    /// Lanes in which this node lacked something when they were last stated, each with some of what it held.
+    behind: BTreeMap<Arc<str>, Vec<Position>>,
     /// The link to tell, once, when a lane moves.
     pub listener: Option<LinkId>,
     pub used_ms: u64,
@@ -40,11 +43,26 @@ impl Watch {
     /// Those of these lanes in which a tablet's runs could show the asker part of a tick or shift. The tablet has all of
     /// each in the lanes of its `closed` list. The lane of recalls is no part, and any of it is better than none.
     pub fn exposed(&self, lanes: &[LaneRequest], closed: Option<&WorkList>) -> BTreeSet<String> {
-        let parts = || self.parts.iter().filter(|part| ***part != *RECALLS);
-        let is_covered = || closed.is_some_and(|closed| parts().all(|part| closed.follows(part)));
-        if lanes.is_empty() || parts().nth(1).is_none() || is_covered() {
+        if lanes.is_empty() || self.parts().nth(1).is_none() || self.is_covered_by(closed) {
             return BTreeSet::new();
         }
+        self.listed(lanes)
+    }
+
+    pub fn behind(&self) -> Lanes {
+        self.behind.iter().map(|(part, shared)| (part.to_string(), shared.clone())).collect()
+    }
+
+    fn parts(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.parts.iter().filter(|part| ***part != *RECALLS)
+    }
+
+    pub fn is_covered_by(&self, closed: Option<&WorkList>) -> bool {
+        closed.is_some_and(|closed| self.parts().all(|part| closed.follows(part)))
+    }
+
+    /// Those of these lanes that are parts on the list.
+    pub fn listed(&self, lanes: &[LaneRequest]) -> BTreeSet<String> {
         let requested = lanes.iter().map(|lane| &lane.part);
         requested.filter(|part| *part != RECALLS && self.parts.contains(part.as_str())).cloned().collect()
     }
@@ -101,6 +119,7 @@ impl Lists {
             parts: BTreeSet::new(),
             moved: BTreeSet::new(),
             withheld: BTreeSet::new(),
+            behind: BTreeMap::new(),
             listener,
             used_ms: 0,
         });
@@ -199,6 +218,7 @@ impl Lists {
             watchers.end > *floor
         });
         for Stated { part, change, held } in statement {
+            self.watch(slot).behind.remove(part.as_str());
             match change {
                 Change::Added | Change::Summed | Change::Once => {
                     if change != Change::Once {
@@ -220,6 +240,12 @@ impl Lists {
     pub fn withhold(&mut self, owner: Owner, parts: &[String]) {
         let Some(watch) = self.owners.get(&owner).and_then(|slot| self.slots[*slot].as_mut()) else { return };
         watch.withheld.extend(parts.iter().filter_map(|part| watch.parts.get(part.as_str()).cloned()));
+    }
+
+    pub fn note_behind(&mut self, owner: Owner, lanes: Lanes) {
+        let Some(watch) = self.owners.get(&owner).and_then(|slot| self.slots[*slot].as_mut()) else { return };
+        let listed = |(part, shared): (String, _)| Some((watch.parts.get(part.as_str())?.clone(), shared));
+        watch.behind.extend(lanes.into_iter().filter_map(listed));
     }
 
     /// Marks the lanes that a commit moved, and returns the links to tell. Those in `sources` have all of it.

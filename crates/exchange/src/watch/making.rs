@@ -2,7 +2,7 @@
 
 use super::doubt;
 use super::fingerprint::{self, Fingerprint, GROUP_LANES};
-use super::message::{Ending, Stated};
+use super::message::{Ending, Response, Stated};
 use crate::held::Lanes;
 use crate::{Answer, Deferral, Host, Kept, LaneRequest, Problem, Step};
 use bytes::Bytes;
@@ -12,6 +12,9 @@ use twinlaw_store::Snapshot;
 
 /// The stated lanes that one step looks up.
 const SURVEY_LANES: usize = 8 * GROUP_LANES;
+/// The lanes in one [`Response::Behind`], and the positions that it gives for each.
+const BEHIND_LANES_MAX: usize = 4_096;
+const SHARED_POSITIONS_MAX: usize = 8;
 
 /// Lanes, each with the stated entries that end no run here.
 pub(crate) type Ahead = Vec<(String, Vec<Position>)>;
@@ -26,6 +29,10 @@ pub(super) struct Request {
     pub survey: Survey,
     /// The lanes whose runs may have to be [doubted](doubt).
     pub exposed: BTreeSet<String>,
+    /// Set if the asker may have only part of some tick or shift, and has named those runs.
+    pub partial: Option<doubt::Partial>,
+    /// Set if it has yet to name them, with the lanes to ask it about.
+    pub behind: Option<Lanes>,
 }
 
 /// The lanes that a tablet has summed, while they are compared.
@@ -74,29 +81,35 @@ impl Request {
         });
     }
 
-    fn find_ahead(&mut self) -> twinlaw_store::Result<Ahead> {
+    /// Adds the same lanes to `shared`, each with the last of its stated entries that are held here.
+    fn find_ahead(&mut self, shared: &mut Lanes) -> twinlaw_store::Result<Ahead> {
         let mut ahead = Ahead::new();
         for (part, held) in self.locators.drain(self.locators.len().saturating_sub(SURVEY_LANES)..) {
-            let mut lacking = Vec::new();
+            let (mut lacking, mut here) = (Vec::new(), Vec::new());
             for position in held {
-                lacking.extend(self.snapshot.run_ending_with(&part, position)?.is_none().then_some(position));
+                if self.snapshot.run_ending_with(&part, position)?.is_some() { &mut here } else { &mut lacking }
+                    .push(position);
             }
-            ahead.extend((!lacking.is_empty()).then_some((part, lacking)));
+            if !lacking.is_empty() {
+                shared.push((part.clone(), here.split_off(here.len().saturating_sub(SHARED_POSITIONS_MAX))));
+                ahead.push((part, lacking));
+            }
         }
+        self.behind.iter_mut().for_each(|behind| behind.extend_from_slice(shared));
         Ok(ahead)
     }
 }
 
 pub(super) enum Stage {
-    Asked(Request),
+    Asked(Box<Request>),
     Answering(Box<dyn Answer>),
 }
 
 /// What comes after a step.
 pub(super) enum Next {
     Step(Stage),
-    /// The tablet is to be sent these fingerprints, and to [restate](Request::restate) the lanes that differ.
-    Restatement(Request, Vec<(u32, Bytes)>),
+    /// The tablet is to be sent this, and the request waits for its reply.
+    Query(Box<Request>, Response),
     /// With none, the answer is whole.
     End(Option<Ending>),
 }
@@ -105,17 +118,19 @@ pub(super) struct Made {
     pub next: Next,
     pub step: Step,
     pub ahead: Ahead,
+    pub shared: Lanes,
     pub doubted: Lanes,
 }
 
 impl Stage {
     pub fn step(self, host: &dyn Host) -> Made {
-        let (mut step, mut ahead, mut doubted) = Default::default();
-        let next = self.try_step(host, &mut step, &mut ahead, &mut doubted);
+        let (mut step, mut ahead, mut shared, mut doubted) = Default::default();
+        let next = self.try_step(host, &mut step, &mut ahead, &mut shared, &mut doubted);
         Made {
             next: next.unwrap_or_else(|reason| Next::End(Some(Ending::Failed(Problem::deferred(reason))))),
             step,
             ahead,
+            shared,
             doubted,
         }
     }
@@ -125,12 +140,13 @@ impl Stage {
         host: &dyn Host,
         step: &mut Step,
         ahead: &mut Ahead,
+        shared: &mut Lanes,
         doubted: &mut Lanes,
     ) -> Result<Next, Deferral> {
         let mut answer = match self {
             Stage::Answering(answer) => answer,
             Stage::Asked(mut request) => {
-                *ahead = request.find_ahead()?;
+                *ahead = request.find_ahead(shared)?;
                 let is_surveyed =
                     request.survey.sums.is_empty() || request.survey.step(&request.snapshot.for_one_pass())?;
                 if !is_surveyed || !request.locators.is_empty() {
@@ -138,11 +154,18 @@ impl Stage {
                 }
                 let differing = std::mem::take(&mut request.survey.differing);
                 if !differing.is_empty() {
-                    return Ok(Next::Restatement(request, differing));
+                    return Ok(Next::Query(request, Response::Differ(differing)));
                 }
                 request.restate(Vec::new());
+                if let Some(partial) = request.partial.take() {
+                    partial.check(host, &request.snapshot, &request.lanes)?;
+                }
+                if let Some(behind) = request.behind.as_mut().filter(|behind| !behind.is_empty()) {
+                    let lanes = behind.split_off(behind.len().saturating_sub(BEHIND_LANES_MAX));
+                    return Ok(Next::Query(request, Response::Behind(lanes)));
+                }
                 let exposed = request.lanes.iter().filter(|lane| request.exposed.contains(&lane.part));
-                *doubted = doubt::doubted(host.store(), &request.snapshot, exposed)?;
+                *doubted = doubt::doubted(host, &request.snapshot, exposed)?;
                 let Some(answer) = host.answer(request.snapshot, request.lanes, request.kept)? else {
                     return Ok(Next::End(Some(Ending::Afresh)));
                 };

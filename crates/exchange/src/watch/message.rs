@@ -1,5 +1,7 @@
 //! What a tablet and a peer say about a work list. A link carries one request at a time, so none has a number.
 
+use super::fragments::Fragment;
+use crate::held::Lanes;
 use crate::{Kept, Problem};
 use bytes::Bytes;
 use twinlaw_history::cbor::{Codec, Malformed, Reader, Writer};
@@ -33,9 +35,16 @@ pub(crate) enum Question {
     Cancel,
     /// The rest of a long statement waits for [`Response::More`].
     Pause,
+    /// Answers [`Response::Behind`], as [`Ask::doubted`] would for those lanes.
+    Doubted(Option<Lanes>),
+    /// The hashes of the [fragments](super::fragments) of a long statement, which waits for [`Response::Kept`].
+    Hashes(Vec<u64>),
+    /// The next bytes of a question. The flag marks its last.
+    Fragment(Fragment, bool),
 }
 cbor_enum!(Question, "a question about lanes" {
-    0 => State(page), 1 => Ask(ask), 2 => Restated, 3 => More, 4 => Cancel, 5 => Pause,
+    0 => State(page), 1 => Ask(ask), 2 => Restated, 3 => More, 4 => Cancel, 5 => Pause, 6 => Doubted(runs),
+    7 => Hashes(hashes), 8 => Fragment(fragment, last),
 });
 
 /// From the node that serves it.
@@ -51,13 +60,18 @@ pub(crate) enum Response {
     Changed,
     /// From a tablet, before its chunks: the ends of runs whose packs may have more for the receiver's list than the
     /// answer does. The receiver takes the answer only if it has all those runs already.
-    Doubted(crate::held::Lanes),
+    Doubted(Lanes),
     /// All before a [`Question::Pause`] has come.
     More,
+    /// From a plant, to a tablet whose list [has grown](Ask::has_grown): lanes in which it may lack something that the
+    /// tablet has, each with some of the tablet's positions that it does hold.
+    Behind(Lanes),
+    /// True for each of those [hashes](Question::Hashes) whose fragment the sender has.
+    Kept(Vec<bool>),
 }
 cbor_enum!(Response, "a response about lanes" {
     0 => Differ(groups), 1 => Piece(bytes, last), 2 => Pause, 3 => End(ending), 4 => Changed, 5 => Doubted(runs),
-    6 => More,
+    6 => More, 7 => Behind(lanes), 8 => Kept(flags),
 });
 
 /// Asks for what is missing from a work list. The statement before it is the whole list, or its changes since `since`.
@@ -71,8 +85,13 @@ pub(crate) struct Ask {
     /// For the lanes that are [`Change::Summed`], the salt of their fingerprints and each group's sum of those.
     pub salt: u64,
     pub sums: Vec<u64>,
+    /// To a tablet, from one whose list is not closed: the ends of its runs whose packs may have more for that list.
+    /// None if they are too many to name.
+    pub doubted: Option<Lanes>,
+    /// To a plant: there may be such runs, so it must ask about the lanes in which it is [behind](Response::Behind).
+    pub has_grown: bool,
 }
-cbor_struct!(Ask { since, saved, kept, salt, sums });
+cbor_struct!(Ask { since, saved, kept, salt, sums, doubted, has_grown });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) enum Ending {

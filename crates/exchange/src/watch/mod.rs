@@ -8,14 +8,16 @@
 //! | `fingerprint` | comparing lanes on a first contact |
 //! | `answers`, `making`, `flow` | whose turn it is, one step of an answer, and sending it |
 //! | `doubt` | the runs that a tablet serves without knowing that it has the rest of their packs |
+//! | `fragments` | going on with a long statement after a break |
 //! | `preparing` | which busy lanes are encoded before they are asked for |
 //! | `driving` | messages and jobs, in and out |
 
 mod answers;
-mod doubt;
+pub(crate) mod doubt;
 mod driving;
 pub(crate) mod fingerprint;
 mod flow;
+pub(crate) mod fragments;
 mod lists;
 mod making;
 pub(crate) mod message;
@@ -55,7 +57,7 @@ enum Source<'a> {
     /// It has every pack whole.
     Plant,
     /// With the list, if any, in whose lanes it has all of each tick and shift that it has any of.
-    Tablet(Option<&'a WorkList>),
+    Tablet { closed: Option<&'a WorkList>, is_whole: bool },
 }
 
 /// Who asks, and when.
@@ -86,6 +88,7 @@ pub(crate) struct Watches {
     lists: Lists,
     answers: Answers,
     statements: BTreeMap<LinkId, Statement>,
+    fragments: fragments::Fragments,
     rng: fastrand::Rng,
     preparing: Preparing,
     actions: VecDeque<Action>,
@@ -94,8 +97,8 @@ pub(crate) struct Watches {
 impl Watches {
     /// `seed` must be fresh at each start, so that no token from before it is honoured.
     pub fn new(seed: u64) -> Watches {
-        let (lists, answers, statements, preparing, actions) = Default::default();
-        Watches { lists, answers, statements, rng: fastrand::Rng::with_seed(seed), preparing, actions }
+        let (lists, answers, statements, fragments, preparing, actions) = Default::default();
+        Watches { lists, answers, statements, fragments, rng: fastrand::Rng::with_seed(seed), preparing, actions }
     }
 
     fn tell_changed(&mut self, links: impl IntoIterator<Item = LinkId>) {
@@ -124,6 +127,7 @@ impl Watches {
 
     pub fn forget_link(&mut self, link: LinkId) {
         self.statements.remove(&link);
+        self.fragments.forget_link(link);
         self.answers.forget(link);
     }
 
@@ -139,12 +143,15 @@ impl Watches {
             Question::Ask(ask) => return self.on_ask(asker, ask),
             Question::Restated => {
                 let Statement { lanes, size_bytes } = self.statements.remove(&link).unwrap_or_default();
-                return self
-                    .answers
-                    .restate(link, lanes, size_bytes)
-                    .then_some(())
-                    .ok_or("lanes were restated unasked");
+                let is_awaited = self.answers.on_reply(link, size_bytes, |request| request.restate(lanes));
+                return is_awaited.then_some(()).ok_or("lanes were restated unasked");
             }
+            Question::Doubted(runs) => {
+                let partial = Some(doubt::Partial::at_plant(runs));
+                let is_awaited = self.answers.on_reply(link, 0, |request| request.partial = partial);
+                return is_awaited.then_some(()).ok_or("runs were named unasked");
+            }
+            Question::Hashes(_) | Question::Fragment(..) => return Err("fragments came inside a fragment"),
             Question::Pause => self.actions.push_back(Action::Send(link, Response::More)),
             Question::More => self.answering(link, |answers, out| answers.on_more(link, out)),
             Question::Cancel => {
@@ -182,7 +189,11 @@ impl Watches {
         Some(slot)
     }
 
-    fn on_ask(&mut self, asker: &Asker<'_>, Ask { since, saved, kept, salt, sums }: Ask) -> Result<(), &'static str> {
+    fn on_ask(
+        &mut self,
+        asker: &Asker<'_>,
+        Ask { since, saved, kept, salt, sums, doubted, has_grown }: Ask,
+    ) -> Result<(), &'static str> {
         let &Asker { link, owner, listens, view, source, now_ms } = asker;
         let Statement { lanes: statement, mut size_bytes } = self.statements.remove(&link).unwrap_or_default();
         let summed = statement.iter().filter(|lane| lane.change == Change::Summed).map(|lane| lane.part.clone());
@@ -211,12 +222,24 @@ impl Watches {
         let watch = self.lists.watch(slot);
         (watch.listener, watch.used_ms) = (listens.then_some(link).or(watch.listener), now_ms);
         let token = Token { watch: watch.id, position: view.position().0 };
-        if lanes.is_empty() && kept.is_empty() && locators.is_empty() {
+        let partial = match source {
+            Source::Tablet { closed, is_whole } if doubted.as_ref().is_none_or(|runs| !runs.is_empty()) => {
+                let (listed, is_covered) = (watch.listed(&lanes), watch.is_covered_by(closed));
+                Some(doubt::Partial { runs: doubted, listed, is_whole, is_covered })
+            }
+            _ => None,
+        };
+        let behind = has_grown.then(|| watch.behind());
+        let has_doubts = partial.is_some() || behind.as_ref().is_some_and(|behind| !behind.is_empty());
+        if lanes.is_empty() && kept.is_empty() && locators.is_empty() && !has_doubts {
             self.actions.push_back(Action::Send(link, Response::End(Ending::Level(token))));
         } else {
-            let exposed =
-                if let Source::Tablet(closed) = source { watch.exposed(&lanes, closed) } else { BTreeSet::new() };
-            let request = Request { snapshot: view.clone(), lanes, kept, locators, survey, exposed };
+            let exposed = if let Source::Tablet { closed, .. } = source {
+                watch.exposed(&lanes, closed)
+            } else {
+                BTreeSet::new()
+            };
+            let request = Request { snapshot: view.clone(), lanes, kept, locators, survey, exposed, partial, behind };
             self.answers.begin(link, owner, token, request, size_bytes);
         }
         Ok(())
@@ -228,7 +251,8 @@ impl Watches {
             if let Some(part) = unproven.first() {
                 tracing::warn!(part, lanes = unproven.len(), "left out lanes that this node cannot prove");
             }
-            // Both before the tablet can have the token.
+            // All before the tablet can have the token.
+            self.lists.note_behind(owner, std::mem::take(&mut stepped.made.shared));
             self.lists.withhold(owner, unproven);
             self.actions.extend((!ahead.is_empty()).then_some(Action::Tell(Event::Ahead(stepped.link, ahead))));
             let doubted = std::mem::take(&mut stepped.made.doubted);

@@ -1,7 +1,7 @@
 //! Answers a peer for each tip that it has shown or handed over, once that has been dealt with.
 
 use crate::message::{ChainTip, Message, Outcome};
-use crate::{Exchange, LinkId, Problem};
+use crate::{Delay, Exchange, LinkId, Problem};
 use twinlaw_history::WriterId;
 
 impl Exchange {
@@ -44,7 +44,15 @@ impl Exchange {
     /// Records how a peer's tip fared here, and tells the peer if it asked.
     pub(super) fn answer(&mut self, id: LinkId, tip: ChainTip, outcome: Outcome, asked: bool) {
         self.owed.clear_floor(id, tip);
-        if matches!(outcome, Outcome::Shelved(Some(_))) && self.node.links.get(&id).is_some_and(|link| !link.mesh) {
+        let may_change = match &outcome {
+            Outcome::Shelved(problem) => problem.is_some(),
+            // A download may be given up in the moment between a cause's coming and the admission of what waited for it.
+            Outcome::Problem(problem) => {
+                problem.delay() == Some(Delay::MissingCause) && self.held.awaits_retry(&self.node, tip.0)
+            }
+            Outcome::Held { .. } => false,
+        };
+        if may_change && self.node.links.get(&id).is_some_and(|link| !link.mesh) {
             return self.owed.postpone(id, tip, asked, self.node.now_ms());
         }
         self.answer_now(id, tip, outcome, asked);

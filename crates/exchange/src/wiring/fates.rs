@@ -14,9 +14,13 @@ impl Exchange {
         if source == Some(Source::Shelf) {
             self.held.on_shelved_read(fate.failure());
         }
-        let result = self.act_on_fate(fate, origin, source);
-        if let Some(Source::File(file)) = source {
-            self.intake.answer_file(file, result);
+        match (fate, source) {
+            (Fate::Halved(halves), Some(Source::File(file))) => self.intake.push_halves(file, *halves, origin),
+            (fate, Some(Source::File(file))) => {
+                let result = self.act_on_fate(fate, origin, source);
+                self.intake.answer_file(file, result);
+            }
+            (fate, _) => _ = self.act_on_fate(fate, origin, source),
         }
     }
 
@@ -83,6 +87,7 @@ impl Exchange {
                 Err(problem)
             }
             Fate::Cut(id, fates) => self.act_on_cut(id, fates, origin, source),
+            Fate::Halved(_) => unreachable!("only a file is halved"),
             Fate::Failed(problem) => {
                 self.on_failed(&problem, origin, source);
                 Err(problem)

@@ -133,7 +133,7 @@ impl Exchange {
     /// Whether the exchange on this link must stay open, for lanes that a tablet is to give or for its word on its
     /// missing packs.
     pub(super) fn awaits_tablet(&mut self, id: LinkId) -> bool {
-        if self.held.awaits_causes(&mut self.node, id) {
+        if self.held.awaits_causes(&mut self.node, id) || self.held.awaits_carried_causes(id) {
             return true;
         }
         // Until then a pack may yet come, either way.

@@ -156,7 +156,9 @@ impl Exchange {
             Message::Need(missing) => self.needs.on_need(&mut self.node, id, missing),
             Message::Outcome { writer, tip, outcome } => self.on_outcome(id, writer, tip, outcome),
             Message::Question(question) => {
-                self.put_off_question(id, question).map_or(Ok(()), |question| self.on_question(id, question))?
+                let whole = self.watches.assemble(&mut self.node, id, question)?;
+                let due = whole.and_then(|question| self.put_off_question(id, question));
+                due.map_or(Ok(()), |question| self.on_question(id, question))?
             }
             Message::Response(response) => self.follower.on_response(&mut self.node, id, response)?,
             Message::Want { transfer, want, staged } => self.on_want(id, transfer, want, staged)?,

@@ -19,6 +19,10 @@ impl Exchange {
             && link.opening.take_level()
         {
             self.catch_ups.note(self.node.now.steady_ms - link.opened_ms);
+            if link.peer_whole && self.node.is_whole() {
+                let list = self.node.list.clone();
+                self.follower.on_level_with_whole(&mut self.node, &list);
+            }
         }
     }
 

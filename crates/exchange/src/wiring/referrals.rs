@@ -32,14 +32,13 @@ impl Exchange {
         true
     }
 
-    /// Only a tablet that has a whole list to fetch may be referred. Any other sync is small, or has its token here.
     pub(super) fn may_be_referred(&self, id: LinkId) -> bool {
         self.node
             .links
             .get(&id)
             .filter(|link| link.opening.sync.is_some() && link.peer.role() == Role::Plant)
             .is_some_and(|link| {
-                self.follower.is_new_to(link.peer.id(), &self.node.list)
+                self.node.role == Role::Tablet
                     && self.detours.may_be_referred(id, link.peer.id(), self.node.now.steady_ms)
             })
     }

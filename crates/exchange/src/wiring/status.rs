@@ -35,9 +35,10 @@ impl Exchange {
 
     fn peer_statuses(&self) -> Vec<PeerStatus> {
         let now_ms = self.node.now.steady_ms;
-        let mut links: Vec<_> = self.node.links.values().filter(|link| link.greeted).collect();
-        links.sort_by_key(|link| (link.peer.role(), link.peer.name()));
-        let linked = links.iter().take(PEERS_MAX).map(|link| {
+        let mut links: Vec<_> = self.node.links.iter().filter(|(_, link)| link.greeted).collect();
+        links.sort_by_key(|(_, link)| (link.peer.role(), link.peer.name()));
+        let lacks_packs = self.node.role == Role::Tablet && self.node.is_whole() && self.rests.lacks_packs(now_ms);
+        let linked = links.iter().take(PEERS_MAX).map(|(id, link)| {
             let mut peer = self.absent_peer(Some(link.peer.id()));
             if !link.peer_whole {
                 let since_ms = link.unserved.since_ms().map(|since_ms| self.wall_ms_at(since_ms));
@@ -49,6 +50,7 @@ impl Exchange {
                 address: link.address.clone().or_else(|| link.ends.remote_ip.clone()),
                 connected: true,
                 level: link.opening.level_sent
+                    && !(lacks_packs || self.follower.has_failed_on(**id))
                     && link.is_responsive(now_ms)
                     && (link.mesh || link.peer_ready)
                     && peer.behind_since_ms.is_none(),
@@ -58,7 +60,8 @@ impl Exchange {
                 ..peer
             }
         });
-        let answers = |writer: WriterId| writer == self.node.me || links.iter().any(|link| link.peer.id() == writer);
+        let answers =
+            |writer: WriterId| writer == self.node.me || links.iter().any(|(_, link)| link.peer.id() == writer);
         let silent = self.dialler.targets().filter(|(_, writer, _)| !writer.is_some_and(answers));
         let silent = silent.map(|(address, writer, error)| PeerStatus {
             address: Some(address.clone()),

@@ -19,6 +19,12 @@ impl Exchange {
         self.sealer.hurry(&self.node);
     }
 
+    /// Saves what would otherwise wait for a job. It blocks, and is for a node that has stopped all its jobs.
+    pub fn stop(&mut self) {
+        self.carrier.save_now(&self.node);
+        self.node.host.save_list_fetched();
+    }
+
     pub(super) fn act_on_follower(&mut self) {
         for event in self.follower.take_events() {
             match event {
@@ -28,6 +34,7 @@ impl Exchange {
                         self.refusals.note(&self.node, Some(id), false, &reason);
                     }
                 }
+                Event::Carries(id, suffixes) => self.held.fetch_carried_causes(&mut self.node, id, suffixes),
                 Event::Close(id, reason) => self.close(id, reason),
             }
         }

@@ -7,7 +7,7 @@ use twinlaw_exchange::{
     Admit, Answer, Commit, Deferral, Delay, Incoming, Introduced, Kept, LaneRequest, Problem, Step, WorkList,
 };
 use twinlaw_history::{ChainFrontier, Hash, Identity, Position, Witness, WriterId};
-use twinlaw_store::{Disk, Snapshot, Spool, Store, Verified};
+use twinlaw_store::{Disk, RunPlace, Snapshot, Spool, Store, Verified};
 
 pub(super) struct Host(pub Arc<Replica>);
 
@@ -76,6 +76,22 @@ impl twinlaw_exchange::Host for Host {
 
     fn work_list(&self) -> Arc<WorkList> {
         self.0.followed()
+    }
+
+    fn has_list_grown(&self) -> bool {
+        self.0.joined().is_some()
+    }
+
+    fn on_list_fetched(&self, list: &Arc<WorkList>) -> bool {
+        self.0.on_list_fetched(list)
+    }
+
+    fn save_list_fetched(&self) {
+        self.0.save_joined();
+    }
+
+    fn wanted(&self, snapshot: &Snapshot, lane: &LaneRequest) -> Result<Vec<RunPlace>, Deferral> {
+        self.0.wanted(snapshot, lane).map_err(Deferral::from)
     }
 
     fn with_chains(&self, visit: &mut dyn FnMut(&mut ChainFrontier)) {

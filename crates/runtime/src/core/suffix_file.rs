@@ -36,8 +36,13 @@ impl Replica {
             let mut held = theirs.and_then(|frontier| frontier.chains.get(&writer)).cloned().unwrap_or_default();
             // A receiver that is further on most likely has all of this chain. Its last pack goes all the same, so
             // that a fork is reported as a missing cause and not passed over. One that is further on in this node's own
-            // chain has another life's branch, and may lack any of this one.
-            if writer != self.identity().id() && ours.len() == 1 && held.iter().any(|tip| tip.number > ours[0].number) {
+            // chain has another life's branch, and may lack any of this one. So may one whose frontier shows such a gap.
+            if let Some(locator) = theirs.and_then(|frontier| frontier.gaps.get(&writer)) {
+                held.extend(locator);
+            } else if writer != self.identity().id()
+                && ours.len() == 1
+                && held.iter().any(|tip| tip.number > ours[0].number)
+            {
                 held.extend(snapshot.locator(writer)?.into_iter().filter(|tip| *tip != ours[0]));
             }
             chains.push((writer, held));

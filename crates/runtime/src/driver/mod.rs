@@ -283,7 +283,11 @@ impl Driver {
             for input in first.into_iter().chain(receiver.try_iter()).take(BATCH_INPUTS) {
                 match input {
                     Input::Call(call) => call(&mut self.core),
-                    Input::Stop => return self.orders.inbox.close(),
+                    Input::Stop => {
+                        self.orders.inbox.close();
+                        drop(workers);
+                        return self.core.exchange().stop();
+                    }
                 }
             }
             self.orders.inbox.take().into_iter().for_each(|(order, reply)| self.core.order(order, reply));

@@ -81,10 +81,11 @@ impl Links {
 }
 
 impl Replica {
-    /// No sync brings a later hold on a part that is not followed. So as a component it counts as not held, unless what
-    /// is held of it already counts against it.
+    /// No sync has brought a later hold on a part that is not followed, or was not at the last one. So as a component it
+    /// counts as not held, unless what is held of it already counts against it.
     pub(crate) fn is_stale_release(&self, part: &str, status: Status) -> bool {
-        status == Status::Released && !self.work_list().follows(part)
+        status == Status::Released
+            && (!self.work_list().follows(part) || self.joined().is_some_and(|joined| joined.contains(part)))
     }
 
     /// The worst status among a part and its components, with the basis of each, as JSON.

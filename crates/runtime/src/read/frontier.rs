@@ -5,7 +5,7 @@ use crate::{Code, Error, Replica, Result, WorkList};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use twinlaw_history::{Basis, FleetId, Hash, PhotoId, Role, Tip, Trusted, WriterId};
-use twinlaw_store::LogPosition;
+use twinlaw_store::{LogPosition, Snapshot};
 
 /// It names the runs in the packs of `chains`, and the entries under `lanes`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct FrontierFile {
     /// The photos that the packs of `chains` cite and that the node lacked. They are no part of the history hash.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub photos_missing: Vec<PhotoId>,
+    /// For each chain of which the node had a pack without the one before it, some of the seals that it held.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub gaps: BTreeMap<WriterId, Vec<Tip>>,
     /// What a plant had on its shelf or had adopted, by writer. Only a revocation needs it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub beyond_tips: BTreeMap<WriterId, Trusted>,
@@ -53,16 +56,37 @@ impl Replica {
         }
         let photos_missing =
             reader.snapshot.wanted_photos(PhotoId::default()).take_while(|_| !chains.is_empty()).collect();
+        let gaps = if chains.is_empty() { BTreeMap::new() } else { self.gaps(&reader.snapshot)? };
         Ok(FrontierFile {
             fleet: self.identity.fleet(),
             history_hash,
             chains,
             lanes,
             photos_missing,
+            gaps,
             beyond_tips,
             stale,
             unheard: BTreeMap::new(),
         })
+    }
+
+    fn gaps(&self, log: &Snapshot) -> Result<BTreeMap<WriterId, Vec<Tip>>> {
+        let (shelf, mut previous, mut gaps) = (self.store().shelf(), BTreeMap::new(), BTreeMap::new());
+        // A suffix that cannot be read is as good as not held.
+        for spool in shelf.list().iter().filter_map(|shelved| shelf.load(shelved.id).ok()?) {
+            for head in spool.heads(log.fleet()).flatten() {
+                previous.extend(head.seal().map(|seal| ((seal.writer, seal.tip()), seal.previous_tip())));
+            }
+        }
+        for (writer, tip) in previous.iter().filter_map(|((writer, _), before)| Some((*writer, (*before)?))) {
+            if !gaps.contains_key(&writer)
+                && !previous.contains_key(&(writer, tip))
+                && !log.holds_seal(writer, tip).unwrap_or(false)
+            {
+                gaps.insert(writer, log.locator(writer)?);
+            }
+        }
+        Ok(gaps)
     }
 }
 

@@ -23,6 +23,7 @@ use twinlaw_store::LogPosition;
 
 /// Which entries a read shows.
 #[derive(Debug, Clone, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a read has one, and borrows it")]
 pub enum At {
     /// All that this node holds. A node that is catching up refuses it.
     Latest,

@@ -3,11 +3,13 @@
 use crate::{Replica, Result};
 use serde::Serialize;
 use std::collections::BTreeSet;
-use twinlaw_history::{Enrolment, Role, SealNumber, Witness, WriterId};
+use twinlaw_history::{Enrolment, Role, SealNumber, Tip, Witness, WriterId};
 use twinlaw_store::Snapshot;
 
 /// How far behind a tablet's latest seal a witness is looked for. Only the last seal of each suffix gets one.
 const UNWITNESSED_SEALS_MAX: usize = 256;
+/// How many witnesses are read at each number, where other branches have seals with that number too.
+const FORKED_WITNESSES_MAX: usize = 64;
 
 #[derive(Debug, Clone, Serialize)]
 pub struct WriterStatus {
@@ -17,7 +19,7 @@ pub struct WriterStatus {
     pub revoked: bool,
     /// The number of its highest seal that is held here, or 0.
     pub seals: u64,
-    /// For a tablet: the first witness of the latest of its seals that has one.
+    /// For a tablet: the first witness of the latest of its seals that has one, on the branch that was delivered last.
     pub witness: Option<Delivery>,
 }
 
@@ -35,8 +37,13 @@ impl Replica {
         let revoked: BTreeSet<_> = snapshot.revoked().collect();
         let describe = |enrolment: &Enrolment| {
             let (writer, role) = (enrolment.id(), enrolment.role());
-            let seals = snapshot.tips(writer).last().map_or(0, |tip| tip.number.0);
-            let witness = if role == Role::Tablet { last_delivery(&snapshot, writer, seals)? } else { None };
+            let tips = snapshot.tips(writer);
+            let seals = tips.last().map_or(0, |tip| tip.number.0);
+            let mut deliveries = Vec::new();
+            for tip in tips.iter().filter(|_| role == Role::Tablet) {
+                deliveries.extend(last_delivery(&snapshot, writer, *tip, tips.len() > 1)?);
+            }
+            let witness = deliveries.into_iter().max_by_key(|delivery| delivery.at_ms);
             let (name, revoked) = (enrolment.name().to_owned(), revoked.contains(&writer));
             Ok(WriterStatus { name, role, writer, revoked, seals, witness })
         };
@@ -47,10 +54,14 @@ impl Replica {
     }
 }
 
-fn last_delivery(snapshot: &Snapshot, tablet: WriterId, seals: u64) -> Result<Option<Delivery>> {
-    for number in (1..=seals).rev().take(UNWITNESSED_SEALS_MAX) {
-        if let Some(found) = snapshot.witnesses(tablet, SealNumber(number), 1)?.pop() {
-            let (Witness::Suffix { at_ms, .. } | Witness::History { at_ms, .. }) = found.witness;
+fn last_delivery(snapshot: &Snapshot, tablet: WriterId, end: Tip, is_forked: bool) -> Result<Option<Delivery>> {
+    let limit = if is_forked { FORKED_WITNESSES_MAX } else { 1 };
+    for number in (1..=end.number.0).rev().take(UNWITNESSED_SEALS_MAX) {
+        for found in snapshot.witnesses(tablet, SealNumber(number), limit)? {
+            let Witness::Suffix { tip, at_ms, .. } = found.witness else { continue };
+            if is_forked && !snapshot.descends(tablet, end, tip)? {
+                continue;
+            }
             let by = found.seal.writer;
             let by = snapshot.enrolment(by).map_or_else(|| by.to_string(), |enrolment| enrolment.name().to_owned());
             return Ok(Some(Delivery { by, at_ms }));

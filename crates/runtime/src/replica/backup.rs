@@ -18,6 +18,7 @@ impl Replica {
     /// Copies all that it held before the call into an empty folder, which then opens as this node. It fails if any of
     /// that cannot be read.
     pub fn backup(&self, target: Arc<dyn Disk>) -> Result<BackedUp> {
+        let (list, joined) = (self.work_list(), self.joined());
         let (shelved, reader) = (self.store.shelf().list(), self.reader());
         let (journal, snapshot) =
             (reader.journal().map(|journal| journal.copy()).transpose()?, reader.snapshot.clone());
@@ -33,7 +34,7 @@ impl Replica {
             0,
             Options { cache_bytes: 0, ..self.options.clone() },
         )?;
-        copy.set_work_list((*self.work_list()).clone())?;
+        copy.copy_work_list(&list, joined)?;
         let mut notes = self.notes.lock().clone();
         notes.retain(|key, _| !super::UNCOPIED_NOTES.contains(&key.as_str()));
         notes.iter().try_for_each(|(key, value)| copy.set_note(key, Some(value)))?;

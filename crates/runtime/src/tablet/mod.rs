@@ -4,6 +4,7 @@ mod ages;
 mod brief;
 mod desk;
 mod group;
+mod joined;
 mod journal;
 mod keys;
 mod pieces;
@@ -49,6 +50,8 @@ pub(crate) struct Tablet {
     is_unrested: AtomicBool,
     /// Held while the work list is written, so that its readers need not wait for the disk.
     following: Mutex<()>,
+    /// Its lock is held while the list in memory is replaced.
+    joined: Mutex<joined::Joined>,
 }
 
 impl Tablet {
@@ -59,6 +62,7 @@ impl Tablet {
             rescued => rescued.map(|()| None)?,
         };
         let snapshot = store.snapshot();
+        let joined = Mutex::new(joined::read(&*disk, &snapshot));
         let (journal, mut changes) = Journal::open(disk, (identity.id(), nonce), &snapshot)?;
         changes.extend(unrescued);
         Ok(Tablet {
@@ -73,6 +77,7 @@ impl Tablet {
             ages: Mutex::default(),
             connected: AtomicBool::new(false),
             following: Mutex::default(),
+            joined,
         })
     }
 

@@ -2,6 +2,7 @@
 
 use super::{Journal, Tablet};
 use crate::{Code, Replica, Result, Sealed};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use twinlaw_history::cbor::Codec;
@@ -134,8 +135,15 @@ impl Replica {
         }
         let weight_bytes = open_bytes.saturating_add(unsealed.weight_bytes(items.iter().filter_map(Item::run)));
         let more = occasion == Occasion::Limit && weight_bytes < self.options.shift_bytes;
+        let cited = items.iter().filter_map(Item::run).flat_map(|run| &run.summary().photos).map(|(id, _)| *id);
+        let cited = BTreeSet::from_iter(cited);
+        // A photo that no patch here cites travels with a pack that has no runs. See `photos_with`.
+        let needs_bare_pack = !items.is_empty() && unsealed.photos.keys().any(|id| !cited.contains(id));
         items.extend(witnesses.iter().cloned().map(Item::Witness));
-        let mut packs = seal_suffix(&self.identity, previous, items, more)?;
+        let mut packs = seal_suffix(&self.identity, previous, items, more || needs_bare_pack)?;
+        if needs_bare_pack {
+            packs.extend(seal_suffix(&self.identity, packs.last().and_then(|pack| pack.tip()), Vec::new(), more)?);
+        }
         let tip = packs.last().and_then(|pack| pack.seal()).expect("a suffix has a sealed pack").tip();
         let photos = unsealed.photos.values().map(|bytes| Ok(Item::Photo(bytes.clone())));
         unsealed_suffix(self.identity.fleet(), photos, |pack| {

@@ -2,9 +2,9 @@
 
 use crate::{Replica, Result};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_exchange::{Delivered, Reached};
+use twinlaw_exchange::{Delivered, Reached, photos_with};
 use twinlaw_history::{Domain, Hash, Item, Pack, PhotoId, Role, Tip, WriterId};
-use twinlaw_store::{LogPosition, Snapshot, Spool, Store};
+use twinlaw_store::{Snapshot, Spool, Store};
 
 /// The sealed entries and photos that no plant is known to have saved. It is kept, so that a status reads only the packs
 /// that are new since the last.
@@ -52,19 +52,6 @@ fn brought_in(items: &[Item]) -> impl Iterator<Item = PhotoId> {
         .filter_map(|item| if let Item::Photo(bytes) = item { Some(PhotoId(Domain::Photo.hash(bytes))) } else { None })
 }
 
-/// The photos that were committed with a pack that has no runs. They are from repeated calls, and an earlier life's packs cite them.
-fn photos_after(pack: LogPosition, snapshot: &Snapshot) -> Result<Vec<PhotoId>> {
-    let mut photos = Vec::new();
-    for next in snapshot.packs_between(pack..snapshot.position()).skip(1) {
-        let next = Pack::parse(next?.1, snapshot.fleet())?;
-        if !matches!(next.first_item()?, Some(Item::Photo(_))) {
-            break;
-        }
-        photos.extend(brought_in(&next.items()?));
-    }
-    Ok(photos)
-}
-
 impl Chain {
     fn follow(mut self, writer: WriterId, snapshot: &Snapshot) -> Result<Chain> {
         // A plant gets photos after their packs, so what is beyond their marks includes the packs that it lacks.
@@ -73,9 +60,9 @@ impl Chain {
             for saved in &self.reached.packs {
                 is_saved |= snapshot.descends(writer, *saved, pack.tip()?)?;
             }
-            let items = Pack::parse(pack.bytes, snapshot.fleet())?.items()?;
+            let items = Pack::parse(pack.bytes.clone(), snapshot.fleet())?.items()?;
             if entries_in(&items) == 0 {
-                self.photos.extend(photos_after(pack.position, snapshot)?);
+                self.photos.extend(photos_with(&pack, snapshot)?);
             }
             self.entries += if is_saved { 0 } else { entries_in(&items) };
             self.photos.extend(cited_in(&items));
@@ -102,6 +89,14 @@ impl Suffix {
                 suffix.packs.insert((seal.writer, seal.tip()), ShelvedPack { previous, entries, photos });
             }
         }
+        // One from a repeated call is cited by none of them.
+        let cited = BTreeSet::from_iter(suffix.packs.values().flat_map(|pack| pack.photos.clone()));
+        suffix
+            .packs
+            .values_mut()
+            .last()
+            .into_iter()
+            .for_each(|last| last.photos.extend(suffix.photos.difference(&cited)));
         Ok(suffix)
     }
 }

@@ -1,5 +1,6 @@
 //! The parts whose history a node fetches.
 
+use super::joined;
 use crate::{Code, Error, Replica, Result, WorkList};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -55,16 +56,21 @@ impl Replica {
         if list == WorkList::All && self.role() == Role::Plant {
             return Ok(());
         }
-        let _turn = self.tablet("a plant holds every part: only a tablet has a work list")?.following.lock();
+        let tablet = self.tablet("a plant holds every part: only a tablet has a work list")?;
+        let _turn = tablet.following.lock();
         if *self.work_list() == list {
             return Ok(());
         }
         if list == WorkList::All {
             self.expect_loose_heads()?;
         }
-        replace_file(&*self.disk, FILE, &encode(&list)?)?;
+        let bytes = encode(&list)?;
+        let joined = joined::after(self.joined(), &self.work_list(), &list, &self.store().snapshot())?;
+        joined::write(&*self.disk, &joined)?;
+        replace_file(&*self.disk, FILE, &bytes)?;
         self.store().set_holding(holding(&list));
-        *self.work_list.lock() = Arc::new(list);
+        let mut known = tablet.joined.lock();
+        (*known, *self.work_list.lock()) = (joined, Arc::new(list));
         Ok(())
     }
 }

@@ -292,3 +292,19 @@ fn what_was_kept_counts_only_for_the_same_list_and_the_same_two_logs() {
     IncomingLanes::new(&tablet, peer, 7).forget(true);
     assert!(!tablet.disk.list().unwrap().contains(&name));
 }
+
+#[test]
+fn an_answer_may_expand_further_than_a_stretch_of_unsealed_packs() {
+    const NOTE_BYTES: u64 = 1 << 20;
+    let site = Site::new();
+    let (writer, reader) = (site.tablet(), site.tablet());
+    record(&writer, &[json!({"kind": "note", "part": "A", "text": "a".repeat(NOTE_BYTES as usize - 100)})]);
+    writer.seal(Vec::new()).unwrap();
+    let chunks = answer(&writer, &writer.store().snapshot(), &requests(&reader, &["A"]), &[]).unwrap();
+    let mut incoming = IncomingLanes::new(&reader, writer.identity().id(), 0);
+    for _ in 0..twinlaw_store::limits::SUFFIX_RAW_BYTES / NOTE_BYTES * 5 / 4 {
+        incoming.take(&reader, &chunks).unwrap();
+    }
+    admit(&reader, Arc::new(incoming.finish(&reader).unwrap().unwrap()));
+    assert_eq!(reader.entries(), 1);
+}

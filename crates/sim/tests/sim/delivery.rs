@@ -2,6 +2,7 @@
 
 mod between_tablets;
 mod carriers;
+mod resuming;
 
 use serde_json::json;
 use twinlaw_history::{Domain, PhotoId};
@@ -238,6 +239,100 @@ fn a_restored_tablets_file_has_all_of_its_shorter_branch() {
     world.restore(tablet, &backup);
     world.start(tablet).unwrap();
     assert_eq!(seal_shifts(&mut world, 2), 2);
+}
+
+#[test]
+fn a_file_mends_the_gap_that_the_last_one_showed_in_another_writers_shorter_branch() {
+    let (mut world, [here, there]) = fleet();
+    world.cut(here, there);
+    let tablet = world.add_tablet("tablet", &[]);
+    let backup = world.run_backup(tablet);
+    for (plant, shifts) in [(there, 5), (here, 3)] {
+        world.restore(tablet, &backup);
+        world.start(tablet).unwrap();
+        for _ in 0..shifts {
+            world.record(tablet, COUNT).unwrap();
+            world.sync(tablet, plant).unwrap();
+        }
+    }
+    assert!(world.import(there, &file_for(&world, here, there)).is_err());
+    world.import(there, &file_for(&world, here, there)).unwrap();
+    world.run_for(1_000);
+    assert_eq!(world.read(there, "A").unwrap()["counters"]["cycles"], "8");
+}
+
+#[test]
+fn a_restored_tablets_last_delivery_is_on_its_shorter_branch() {
+    let (mut world, [plant]) = fleet();
+    let tablet = world.add_tablet("tablet", &[]);
+    let backup = world.run_backup(tablet);
+    let [before, after] = [5, 1].map(|shifts| {
+        world.restore(tablet, &backup);
+        world.start(tablet).unwrap();
+        for _ in 0..shifts {
+            world.record(tablet, COUNT).unwrap();
+            world.sync(tablet, plant).unwrap();
+        }
+        world.run_for(60_000);
+        world.replica(plant).writers().unwrap().into_iter().find_map(|writer| writer.witness).unwrap().at_ms
+    });
+    assert!(after > before + 50_000, "{before} {after}");
+}
+
+#[test]
+fn a_release_from_before_a_part_joined_the_list_counts_for_nothing_until_a_plant_is_met() {
+    for list in [WorkList::Parts(["A", "C"].map(str::to_owned).into()), WorkList::All] {
+        let (mut world, [plant]) = fleet();
+        let tablet = world.add_tablet("tablet", &[]);
+        let line = json!({"characteristic": "C1", "required": false});
+        let revise = |part| json!({"kind": "revise", "part": part, "revision": "1", "characteristics": [line]});
+        let release = |part| json!({"kind": "release", "part": part});
+        let steps = [
+            revise("A"),
+            revise("C"),
+            release("C"),
+            json!({"kind": "install", "part": "C", "assembly": "A"}),
+            release("A"),
+        ];
+        world.order(plant, &json!({"key": "k", "by": "quality", "steps": steps}).to_string()).unwrap();
+        let status = |world: &World| {
+            let reading = world.replica(tablet).deep_reading("A", &twinlaw_runtime::At::Latest).unwrap();
+            serde_json::from_slice::<serde_json::Value>(&reading).unwrap()["status"].clone()
+        };
+        world.follow(tablet, &["A", "C"]).unwrap();
+        world.sync(tablet, plant).unwrap();
+        let backup = world.run_backup(tablet);
+        world.follow(tablet, &["A"]).unwrap();
+        world.set_work_list(tablet, list).unwrap();
+        assert_eq!(status(&world), "in-work");
+        world.restart(tablet);
+        assert_eq!(status(&world), "in-work");
+        world.sync(tablet, plant).unwrap();
+        assert_eq!(status(&world), "released");
+        world.restore(tablet, &backup);
+        world.start(tablet).unwrap();
+        assert_eq!(status(&world), "released");
+    }
+}
+
+#[test]
+fn a_tablet_is_not_level_while_it_cannot_save_what_its_plant_has() {
+    for list in [WorkList::Parts(["A".to_owned()].into()), WorkList::All] {
+        let (mut world, [plant]) = fleet();
+        let tablet = world.add_tablet("tablet", &[plant]);
+        world.set_work_list(tablet, list).unwrap();
+        let is_level_after = |world: &mut World, duration_ms| {
+            world.run_for(duration_ms);
+            world.status(tablet).unwrap().exchange.peers[0].level
+        };
+        assert!(is_level_after(&mut world, 5_000));
+        world.disk(tablet).fail_after(0);
+        world.order(plant, HOLD).unwrap();
+        (0..20).for_each(|_| assert!(!is_level_after(&mut world, 5_000)));
+        world.heal_disk(tablet);
+        assert!(is_level_after(&mut world, 40_000));
+        assert_eq!(world.read(tablet, "A").unwrap()["status"], "held");
+    }
 }
 
 #[test]

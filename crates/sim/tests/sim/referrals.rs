@@ -80,3 +80,16 @@ fn a_plant_that_is_still_catching_up_refers_even_one_tablet() {
     assert_eq!(world.sync(tablets[0], plants[0]).unwrap().peer, world.identity(plants[1]).enrolment().name());
     assert_eq!(world.read(tablets[0], "A").unwrap()["status"], "held");
 }
+
+#[test]
+fn a_plant_that_is_still_catching_up_refers_the_tablets_that_knew_it() {
+    let (mut world, plants, tablets) = fleet();
+    world.sync(tablets[0], plants[0]).unwrap();
+    world.run_for(10_000);
+    world.isolate(&[plants[3]]);
+    world.cut(plants[0], plants[2]);
+    world.restart(plants[0]);
+    world.run_for(3_000);
+    assert!(!world.replica(plants[0]).is_ready());
+    assert_eq!(world.sync(tablets[0], plants[0]).unwrap().peer, world.identity(plants[1]).enrolment().name());
+}

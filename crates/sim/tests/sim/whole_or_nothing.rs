@@ -229,19 +229,23 @@ fn a_tablet_gives_what_it_got_from_a_plant_that_was_alone_though_its_list_has_ch
 /// The tablet fetches the lane because it carries a pack there. That pack does not build on the hold.
 #[test]
 fn a_tablet_gives_a_lane_that_it_fetched_while_the_part_was_off_its_list() {
-    let Fleet { mut world, north, south, tablet, .. } = split_fleet();
-    revise_a(&mut world, south);
-    world.sync(tablet, south).unwrap();
-    let other = world.add_tablet("other", &[]);
-    world.follow(other, &["A"]).unwrap();
-    count(&mut world, other, "A");
-    world.order(north, &hold("A")).unwrap();
-    world.sync(other, north).unwrap();
-    world.follow(tablet, &["B"]).unwrap();
-    world.sync(other, tablet).unwrap();
-    world.follow(tablet, &["A", "B"]).unwrap();
-    world.sync(tablet, south).unwrap();
-    assert_eq!(release_a(&mut world, south).unwrap_err().kind(), Code::Deferred);
+    for list in [&["A"][..], &["A", "B"]] {
+        let Fleet { mut world, north, south, tablet, .. } = split_fleet();
+        revise_a(&mut world, south);
+        world.sync(tablet, south).unwrap();
+        let other = world.add_tablet("other", &[]);
+        world.follow(other, &["A"]).unwrap();
+        count(&mut world, other, "A");
+        world.order(north, &hold("A")).unwrap();
+        world.sync(other, north).unwrap();
+        world.follow(tablet, &["B"]).unwrap();
+        world.sync(other, tablet).unwrap();
+        world.follow(tablet, list).unwrap();
+        // South cannot know whether the hold's tick wrote to B too, so it serves no list that has both.
+        let refusal = world.sync(tablet, south).err().map(|error| error.kind());
+        assert_eq!(refusal, list.contains(&"B").then_some(Code::Deferred));
+        assert_eq!(release_a(&mut world, south).unwrap_err().kind(), Code::Deferred);
+    }
 }
 
 #[test]

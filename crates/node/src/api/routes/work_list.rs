@@ -31,9 +31,16 @@ struct Change {
 }
 
 async fn show(State(api): State<Api>, _: NoQuery) -> Answer<Json<Value>> {
-    let show = |runtime: &Runtime| match &*runtime.replica().work_list() {
-        WorkList::All => Ok(Json(json!({ "all": true }))),
-        WorkList::Parts(parts) => Ok(Json(json!({ "parts": parts }))),
+    let show = |runtime: &Runtime| {
+        let mut shown = match &*runtime.replica().work_list() {
+            WorkList::All => json!({ "all": true }),
+            WorkList::Parts(parts) => json!({ "parts": parts }),
+        };
+        let unsynced = runtime.replica().unsynced_parts();
+        if !unsynced.is_empty() {
+            shown["unsynced"] = unsynced.into();
+        }
+        Ok(Json(shown))
     };
     api.reads.run(show).await
 }

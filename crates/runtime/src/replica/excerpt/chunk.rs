@@ -17,9 +17,13 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The most runs in a chunk, and about the most bytes of them before they are encoded.
 pub(super) const CHUNK_RUNS: usize = 2_048;
 const CHUNK_RUN_BYTES: usize = 1 << 20;
-/// The longest body of several runs, and the size of the fragments in which a longer body of one run is sent. A break
-/// loses the chunk that it cuts, so a link must carry this much to make progress.
+/// The longest body of several runs, and the size of the fragments in which a longer chunk is sent. A break
+/// loses the chunk that it cuts, so a link must carry about this much to make progress.
 const BODY_BYTES_MAX: usize = 64 << 10;
+/// The room that a chunk has for its introduction besides.
+const INTRODUCTION_BYTES: usize = 8 << 10;
+/// Plans go in chunks of their own once they are this long together.
+const PLANS_BYTES_MAX: usize = 64 << 10;
 
 /// Cuts runs into bodies. It learns how well they compress, so that few have to be encoded twice.
 pub(super) struct Cutter {
@@ -69,38 +73,41 @@ cbor_enum!(Author, "an author" { 0 => Known(number), 1 => New(enrolment) });
 
 type Introduction = (Vec<Author>, Vec<Bytes>);
 
-fn encode(mark: Option<Mark>, introduction: &Introduction, body: &[u8]) -> Bytes {
-    let mut bytes = mark.to_cbor();
-    compact::squeeze(&introduction.to_cbor(), &mut Writer::new(&mut bytes));
-    bytes.extend_from_slice(body);
-    bytes.into()
-}
-
 /// What an answer has introduced so far.
 #[derive(Default)]
 pub(super) struct Sender {
     writers: HashMap<WriterId, u32>,
     plans: HashSet<PlanId>,
-    /// The hash of a very long body, and how much of it the tablet has.
+    /// The hash of a very long chunk, and how much of it the tablet has.
     begun: Option<(u64, u64)>,
+    /// The same for the plans of one body.
+    begun_plans: Option<(u64, u64)>,
 }
 
 impl Sender {
     pub fn after(kept: &[Mark]) -> Sender {
         let begun = |mark: &Mark| if let Mark::Bytes { hash, len } = mark { Some((*hash, *len)) } else { None };
-        Sender { begun: kept.iter().rev().find_map(begun), ..Sender::default() }
+        let plans = |mark: &Mark| if let Mark::Plans { hash, count } = mark { Some((*hash, *count)) } else { None };
+        let (begun, begun_plans) = (kept.iter().rev().find_map(begun), kept.iter().rev().find_map(plans));
+        Sender { begun, begun_plans, ..Sender::default() }
     }
 
-    /// Sends the part of a very long body that the tablet lacks, each fragment after its mark.
-    fn send_fragments(&mut self, body: &[u8], out: &mut Vec<Bytes>) {
-        let hash = xxh3_64(body);
-        // The tablet keeps the start of only one body.
-        let held = self.begun.take().filter(|(begun, len)| *begun == hash && *len <= body.len() as u64);
-        let mut len = held.map_or(0, |(_, len)| len);
-        for fragment in body[len as usize..].chunks(BODY_BYTES_MAX) {
-            len += fragment.len() as u64;
-            out.push([&Some(Mark::Bytes { hash, len }).to_cbor(), fragment].concat().into());
+    /// Adds a chunk to `out`. Of a very long one, what the tablet lacks goes first in fragments, and then its mark alone.
+    fn push(&mut self, mark: Option<Mark>, introduction: &Introduction, body: &[u8], out: &mut Vec<Bytes>) {
+        let mut content = Vec::new();
+        compact::squeeze(&introduction.to_cbor(), &mut Writer::new(&mut content));
+        content.extend_from_slice(body);
+        if content.len() > BODY_BYTES_MAX + INTRODUCTION_BYTES && mark.is_some() {
+            let (hash, content) = (xxh3_64(&content), std::mem::take(&mut content));
+            // The tablet keeps the start of only one.
+            let held = self.begun.take().filter(|(begun, len)| *begun == hash && *len <= content.len() as u64);
+            let mut len = held.map_or(0, |(_, len)| len);
+            for fragment in content[len as usize..].chunks(BODY_BYTES_MAX) {
+                len += fragment.len() as u64;
+                out.push([&Some(Mark::Bytes { hash, len }).to_cbor(), fragment].concat().into());
+            }
         }
+        out.push([mark.to_cbor(), content].concat().into());
     }
 
     /// Adds a body's chunk to `out`. If it cites large plans, those go first in chunks of their own.
@@ -113,11 +120,17 @@ impl Sender {
         out: &mut Vec<Bytes>,
     ) -> Result<()> {
         let (mut authors, mut plans, mut plans_bytes) = (Vec::new(), Vec::new(), 0);
-        for plan in body.plans.iter().filter(|plan| self.plans.insert(**plan)) {
+        let hash = xxh3_64(&body.plans.to_cbor());
+        let held = self.begun_plans.filter(|(begun, _)| *begun == hash).map_or(0, |(_, count)| count);
+        for (count, plan) in (1..).zip(&body.plans) {
+            if !self.plans.insert(*plan) || count <= held {
+                continue;
+            }
             plans.push(plan_bytes(replica, *plan)?);
             plans_bytes += plans.last().map_or(0, Bytes::len);
-            if plans_bytes >= CHUNK_RUN_BYTES {
-                out.push(encode(None, &(Vec::new(), std::mem::take(&mut plans)), &compact::encode(&[]).bytes));
+            if plans_bytes >= PLANS_BYTES_MAX {
+                let mark = mark.is_some().then_some(Mark::Plans { hash, count });
+                self.push(mark, &(Vec::new(), std::mem::take(&mut plans)), &compact::encode(&[]).bytes, out);
                 plans_bytes = 0;
             }
         }
@@ -128,11 +141,7 @@ impl Sender {
                 _ => Author::New(enrolment_of(snapshot, *writer)?),
             });
         }
-        let is_long = body.bytes.len() > BODY_BYTES_MAX && mark.is_some();
-        if is_long {
-            self.send_fragments(&body.bytes, out);
-        }
-        out.push(encode(mark, &(authors, plans), if is_long { &[] } else { &body.bytes }));
+        self.push(mark, &(authors, plans), &body.bytes, out);
         Ok(())
     }
 }
@@ -146,7 +155,7 @@ pub(super) fn mark_of(chunk: &[u8]) -> Option<Mark> {
 pub(super) struct Receiver {
     /// The enrolments that the present answer has brought.
     writers: Vec<Enrolment>,
-    /// The start of a very long body, which the next answer may go on with.
+    /// The start of the last very long chunk, or all of it. The next answer may go on from there.
     fragments: Vec<u8>,
 }
 
@@ -175,6 +184,8 @@ impl Receiver {
             self.fragments.extend_from_slice(r.rest());
             return Ok(None);
         }
+        let content = if r.is_done() { self.fragments.clone().into() } else { chunk.slice(r.offset()..) };
+        let mut r = Reader::new(&content);
         let introduction = compact::expand(&mut r, limits::PACK_RAW_BYTES)?;
         // Checked first, since a short name for an author stands for a whole enrolment.
         let mut peek = Reader::new(&introduction);
@@ -195,8 +206,7 @@ impl Receiver {
                 }
             });
         }
-        let body = if r.is_done() { std::mem::take(&mut self.fragments).into() } else { chunk.slice(r.offset()..) };
-        Ok(Some(Opened { items, authors, body }))
+        Ok(Some(Opened { items, authors, body: content.slice(r.offset()..) }))
     }
 }
 

@@ -17,12 +17,17 @@ pub(super) enum Mark {
     /// The tablet has the lanes before `first` as they were at `cursor` in the sender's log. Of those from `first` to
     /// `last` it has the runs up to and including `through`, or with none, as much as of the others.
     Lanes { cursor: String, first: String, last: String, through: Option<Spot> },
-    /// It has the start of the very long body that has this hash.
+    /// It has the start of the very long chunk that has this hash.
     Bytes { hash: u64, len: u64 },
     /// Of one lane that was sent out of turn, it has the runs up to and including `through`.
     Lane { cursor: String, part: String, through: Spot },
+    /// It has the first `count` of the plans whose ids have this hash.
+    Plans { hash: u64, count: u64 },
 }
-cbor_enum!(Mark, "a mark" { 0 => Lanes { cursor, first, last, through }, 1 => Bytes { hash, len }, 2 => Lane { cursor, part, through } });
+cbor_enum!(Mark, "a mark" {
+    0 => Lanes { cursor, first, last, through }, 1 => Bytes { hash, len }, 2 => Lane { cursor, part, through },
+    3 => Plans { hash, count },
+});
 
 impl Mark {
     pub fn to_kept(&self) -> Kept {
@@ -40,7 +45,7 @@ impl Mark {
             (Mark::Lane { part, through, .. }, Mark::Lane { part: same, through: before, .. }) => {
                 part == same && before <= through
             }
-            (Mark::Bytes { .. }, Mark::Bytes { .. }) => true,
+            (Mark::Bytes { .. }, Mark::Bytes { .. }) | (Mark::Plans { .. }, Mark::Plans { .. }) => true,
             _ => false,
         }
     }

@@ -39,3 +39,9 @@ impl Wanted {
         (self.request.after != after).then(|| LaneRequest { after, ..self.request.clone() })
     }
 }
+
+impl Replica {
+    pub(crate) fn wanted(&self, snapshot: &Snapshot, request: &LaneRequest) -> Result<Vec<RunPlace>> {
+        Ok(Wanted::find(self, snapshot, request.clone())?.places)
+    }
+}

@@ -33,6 +33,107 @@ fn half_an_order_is_not_taken_from_a_tablet_that_has_fetched_only_that_half() {
 }
 
 #[test]
+fn a_part_that_joins_a_list_is_not_taken_from_a_tablet_that_is_behind() {
+    for list in [WorkList::Parts(["A", "B"].map(str::to_owned).into()), WorkList::All] {
+        let (mut world, [plant]) = fleet();
+        let [grown, behind, third] = [&["A"][..], &[], &["A", "B"]].map(|parts| following(&mut world, parts));
+        world.set_work_list(behind, list).unwrap();
+        count(&mut world, third, "B");
+        [third, behind].iter().for_each(|tablet| _ = world.sync(*tablet, plant).unwrap());
+        world.order(plant, HOLD_BOTH).unwrap();
+        world.sync(grown, plant).unwrap();
+        world.follow(grown, &["A", "B"]).unwrap();
+        assert_eq!(world.sync(grown, behind).unwrap_err().kind(), Code::Deferred);
+        assert_eq!(cycles(&world, grown, "B"), "");
+        assert!(world.sync(third, grown).is_err());
+        assert_eq!(held(&world, third), [false; 2]);
+        world.sync(behind, plant).unwrap();
+        world.sync(grown, behind).unwrap();
+        assert_eq!(held(&world, grown), [true; 2]);
+    }
+}
+
+#[test]
+fn a_deferred_shift_that_a_plant_has_is_not_unsent_once_it_is_admitted() {
+    let (mut world, [plant]) = fleet();
+    let [writer, whole] = [&["A"][..], &[]].map(|parts| following(&mut world, parts));
+    world.set_work_list(whole, WorkList::All).unwrap();
+    world.order(plant, HOLD_BOTH).unwrap();
+    world.sync(writer, plant).unwrap();
+    count(&mut world, writer, "A");
+    _ = world.sync(whole, writer);
+    assert_eq!(unsent(&mut world, whole), 1);
+    [writer, whole].iter().for_each(|tablet| _ = world.sync(*tablet, plant).unwrap());
+    world.run_until_quiet();
+    assert_eq!((cycles(&world, whole, "A").as_str(), unsent(&mut world, whole)), ("1", 0));
+}
+
+#[test]
+fn a_part_that_joins_a_list_is_not_taken_from_a_plant_that_is_behind() {
+    for (has_met, has_recorded, restarts) in (0..8).map(|n| (n & 1 > 0, n & 2 > 0, n & 4 > 0)) {
+        let (mut world, [ahead, behind]) = fleet();
+        let [grown, writer] = [&["A"][..], &[]].map(|parts| following(&mut world, parts));
+        count(&mut world, writer, "B");
+        world.sync(writer, behind).unwrap();
+        world.run_until_quiet();
+        world.cut(ahead, behind);
+        world.order(ahead, HOLD_BOTH).unwrap();
+        world.sync(grown, ahead).unwrap();
+        if has_met {
+            world.sync(grown, behind).unwrap();
+        }
+        if has_recorded {
+            (0..3).for_each(|_| count(&mut world, grown, "A"));
+        }
+        world.follow(grown, &["A", "B"]).unwrap();
+        if restarts {
+            world.restart(grown);
+        }
+        for _ in 0..2 {
+            assert_eq!(world.sync(grown, behind).unwrap_err().kind(), Code::Deferred);
+            assert_eq!(cycles(&world, grown, "B"), "");
+        }
+        world.heal();
+        world.run_for(20_000);
+        world.sync(grown, behind).unwrap();
+        assert_eq!(held(&world, grown), [true; 2]);
+    }
+}
+
+#[test]
+fn a_plant_that_is_behind_serves_a_list_that_has_not_grown_or_whose_runs_it_has() {
+    let (mut world, [ahead, behind]) = fleet();
+    let tablet = following(&mut world, &["A", "B", "C"]);
+    world.cut(ahead, behind);
+    world.order(ahead, HOLD_BOTH).unwrap();
+    world.sync(tablet, ahead).unwrap();
+    world.run_until_quiet();
+    world.follow(tablet, &["A", "B"]).unwrap();
+    world.sync(tablet, behind).unwrap();
+    count(&mut world, tablet, "C");
+    world.follow(tablet, &["C", "D"]).unwrap();
+    world.sync(tablet, behind).unwrap();
+}
+
+#[test]
+fn a_sync_that_brings_the_cause_of_a_deferred_shift_succeeds() {
+    for seed in 0..40 {
+        let mut world = World::new(seed);
+        let plant = world.add_plant("plant", &[]);
+        let [writer, whole] = [&["A"][..], &[]].map(|parts| following(&mut world, parts));
+        world.set_work_list(whole, WorkList::All).unwrap();
+        world.run_until_quiet();
+        world.order(plant, HOLD_BOTH).unwrap();
+        world.sync(writer, plant).unwrap();
+        photograph(&mut world, writer, 1);
+        _ = world.sync(whole, writer);
+        world.sync(writer, plant).unwrap();
+        world.set_distance(whole, plant, 0);
+        world.sync(whole, plant).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}
+
+#[test]
 fn half_a_shift_is_not_taken_either() {
     let (mut world, [plant]) = fleet();
     let [writer, narrow, wide] = [&[][..], &["A"], &["A", "B"]].map(|parts| following(&mut world, parts));

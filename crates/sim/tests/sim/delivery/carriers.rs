@@ -179,3 +179,49 @@ fn a_whole_history_tablets_file_has_the_shifts_that_it_has_deferred() {
     world.import(plant, &file_for(&world, whole, plant)).unwrap();
     assert_eq!(cycles(&world, plant, "A"), "1");
 }
+
+#[test]
+fn a_carrier_takes_the_causes_that_a_whole_history_tablet_has_not_admitted() {
+    for (list, is_taken) in [(&[][..], true), (&["A"], true), (&["A", "B"], false)] {
+        let (mut world, [gone, plant]) = fleet();
+        let [writer, whole, carrier] = tablets(&mut world);
+        world.cut(gone, plant);
+        world.set_work_list(whole, WorkList::All).unwrap();
+        world.order(gone, HOLD).unwrap();
+        world.follow(writer, &["A"]).unwrap();
+        world.follow(carrier, list).unwrap();
+        world.sync(writer, gone).unwrap();
+        count(&mut world, writer, "A");
+        _ = world.sync(writer, whole);
+        for (from, to) in [(whole, carrier), (carrier, whole)] {
+            assert_eq!(world.sync(from, to).is_ok(), is_taken, "{list:?}");
+        }
+        world.sync(carrier, plant).unwrap();
+        assert_eq!(carried(&world, plant), 1 + usize::from(is_taken), "{list:?}");
+    }
+}
+
+#[test]
+fn the_photo_of_a_repeated_call_goes_with_a_carrier() {
+    for has_patches in [false, true] {
+        let (mut world, [plant]) = fleet();
+        let [writer, carrier] = tablets(&mut world);
+        world.follow(writer, &["A"]).unwrap();
+        let (backup, (patch, photo)) = (world.run_backup(writer), photo_patch(1));
+        world.record_with_key(writer, &patch, Some("crack")).unwrap();
+        world.begin_sync(writer, plant);
+        assert!(world.run_until(10_000, |world| world.read(plant, "A").is_ok()));
+        world.restore(writer, &backup);
+        world.start(writer).unwrap();
+        world.sync(writer, plant).unwrap();
+        assert!(!has_photo(&world, plant, photo));
+        assert!(world.record_with_key(writer, &patch, Some("crack")).unwrap().repeated);
+        if has_patches {
+            count(&mut world, writer, "B");
+        }
+        world.sync(writer, carrier).unwrap();
+        assert_eq!([writer, carrier].map(|tablet| unsent(&mut world, tablet)), [1 + u64::from(has_patches); 2]);
+        world.sync(carrier, plant).unwrap();
+        assert!(has_photo(&world, plant, photo));
+    }
+}

@@ -1,0 +1,85 @@
+//! What has joined a tablet's work list since it last fetched that list from a whole-history node.
+
+use crate::{Replica, Result, WorkList};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use twinlaw_history::cbor::Codec;
+use twinlaw_store::{Disk, Snapshot, read_file, replace_file};
+
+/// It is written before the list, and is there only while something has joined.
+const FILE: &str = "work-list-joined";
+
+/// None if nothing has. Otherwise it has the parts of which the tablet already held something, of whatever age.
+pub(crate) type Joined = Option<Arc<BTreeSet<String>>>;
+
+/// Without a readable file, any part may have joined.
+pub(super) fn read(disk: &dyn Disk, log: &Snapshot) -> Joined {
+    let bytes = read_file(disk, FILE).transpose()?;
+    let parts = bytes.ok().and_then(|bytes| Vec::<String>::from_cbor(&bytes).ok());
+    let parts = parts.unwrap_or_else(|| log.all_parts().into_iter().flatten().collect());
+    Some(Arc::new(parts.into_iter().collect()))
+}
+
+pub(super) fn write(disk: &dyn Disk, joined: &Joined) -> Result<()> {
+    match joined {
+        Some(parts) => replace_file(disk, FILE, &Vec::from_iter(parts.iter().cloned()).to_cbor())?,
+        // A file that stays only makes the next start doubt those parts again.
+        None => _ = disk.remove(FILE),
+    }
+    Ok(())
+}
+
+/// What has joined once the list `old` has become `new`.
+pub(super) fn after(joined: Joined, old: &WorkList, new: &WorkList, log: &Snapshot) -> Result<Joined> {
+    let mut held = joined.as_deref().cloned().unwrap_or_default();
+    match (old, new) {
+        (WorkList::Parts(old), WorkList::Parts(new)) if new.is_subset(old) => return Ok(joined),
+        (WorkList::Parts(old), WorkList::Parts(new)) => {
+            for part in new.difference(old) {
+                // A lane that cannot be looked up may have anything.
+                let is_empty = log.lane(part, Default::default()).is_ok_and(|places| places.is_empty());
+                held.extend((!is_empty).then(|| part.clone()));
+            }
+        }
+        (WorkList::Parts(old), WorkList::All) => {
+            held.extend(log.all_parts()?.into_iter().filter(|part| !old.contains(part)));
+        }
+        // It may still have runs without their packs, from an earlier list.
+        (WorkList::All, _) => {}
+    }
+    held.remove(twinlaw_laws::RECALLS);
+    Ok(Some(Arc::new(held)))
+}
+
+impl Replica {
+    pub(crate) fn joined(&self) -> Joined {
+        self.tablet.as_ref()?.joined.lock().clone()
+    }
+
+    /// The parts on the work list whose lanes are from before they joined it. A sync with a plant ends that.
+    pub fn unsynced_parts(&self) -> Vec<String> {
+        let (list, joined) = (self.work_list(), self.joined().unwrap_or_default());
+        joined.iter().filter(|part| list.follows(part)).cloned().collect()
+    }
+
+    /// A whole-history node has brought these [followed](Replica::followed) lanes up to date. It never waits for the
+    /// disk, and is true if [`Replica::save_joined`] is due.
+    pub(crate) fn on_list_fetched(&self, list: &Arc<WorkList>) -> bool {
+        let Some(tablet) = &self.tablet else { return false };
+        tablet.joined.lock().take_if(|_| Arc::ptr_eq(list, &self.followed())).is_some()
+    }
+
+    pub(crate) fn save_joined(&self) {
+        let Some(tablet) = &self.tablet else { return };
+        let _turn = tablet.following.lock();
+        if self.joined().is_none() {
+            let _ = write(&*self.disk, &None);
+        }
+    }
+
+    /// Gives a new backup this node's list, and what had joined it.
+    pub(crate) fn copy_work_list(&self, list: &WorkList, joined: Joined) -> Result<()> {
+        self.set_work_list(list.clone())?;
+        write(&*self.disk, &joined)
+    }
+}

@@ -1,0 +1,64 @@
+//! What is larger than a link carries between two breaks still arrives.
+
+use super::*;
+
+/// Text that takes about this many bytes once it is compressed.
+fn noise(rng: &mut fastrand::Rng, size_bytes: usize) -> String {
+    std::iter::repeat_with(|| rng.alphanumeric()).take(size_bytes * 4 / 3).collect()
+}
+
+/// Syncs over a link that breaks once it has had the time for 150 kB, until that has been `done`.
+fn sync_through_breaks(world: &mut World, tablet: NodeId, plant: NodeId, done: impl Fn(&World) -> bool) {
+    world.timing.bytes_per_ms = 50;
+    for tries in 1..=40 {
+        let sync = world.begin_sync(tablet, plant);
+        world.run_for(3_000);
+        world.drop_connections(tablet, plant);
+        _ = world.wait(sync);
+        world.run_for(1_000);
+        if done(world) {
+            return assert!(tries > 2, "the link hardly broke");
+        }
+    }
+    panic!("it began again each time");
+}
+
+#[test]
+fn a_long_statement_goes_on_after_a_break() {
+    let ((mut world, [plant]), mut rng) = (fleet(), fastrand::Rng::with_seed(1));
+    let tablet = world.add_tablet("tablet", &[]);
+    world.order(plant, HOLD).unwrap();
+    let parts = std::iter::repeat_with(|| noise(&mut rng, 100)).take(10_000).chain(["A".to_owned()]);
+    world.set_work_list(tablet, WorkList::Parts(parts.collect())).unwrap();
+    sync_through_breaks(&mut world, tablet, plant, |world| world.read(tablet, "A").is_ok());
+}
+
+#[test]
+fn long_plans_go_on_after_a_break() {
+    let ((mut world, [plant]), mut rng) = (fleet(), fastrand::Rng::with_seed(1));
+    let tablet = world.add_tablet("tablet", &[]);
+    for (key, part) in ["A", "A", "B"].iter().enumerate() {
+        let line = |n| json!({"characteristic": format!("C{n}"), "requirement": noise(&mut rng, 200)});
+        let lines = Vec::from_iter((0..2_000).map(line));
+        let step = json!({"kind": "revise", "part": part, "revision": key.to_string(), "characteristics": lines});
+        world.order(plant, &json!({"key": key.to_string(), "by": "quality", "steps": [step]}).to_string()).unwrap();
+    }
+    world.follow(tablet, &["A", "B"]).unwrap();
+    sync_through_breaks(&mut world, tablet, plant, |world| world.read(tablet, "B").is_ok());
+    assert_eq!(world.read(tablet, "A").unwrap(), world.read(plant, "A").unwrap());
+}
+
+#[test]
+fn causes_go_on_after_a_break() {
+    let ((mut world, [gone, plant]), mut rng) = (fleet(), fastrand::Rng::with_seed(1));
+    let tablet = world.add_tablet("tablet", &[]);
+    world.cut(gone, plant);
+    for n in 0..80 {
+        let step = json!({"kind": "hold", "part": "A", "ref": n.to_string(), "text": noise(&mut rng, 10_000)});
+        world.order(gone, &json!({"key": n.to_string(), "by": "quality", "steps": [step]}).to_string()).unwrap();
+    }
+    world.follow(tablet, &["A"]).unwrap();
+    world.sync(tablet, gone).unwrap();
+    world.record(tablet, COUNT).unwrap();
+    sync_through_breaks(&mut world, tablet, plant, |world| carried(world, plant) == 2);
+}
