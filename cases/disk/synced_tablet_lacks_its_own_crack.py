@@ -7,8 +7,6 @@ Right: the tablet reads P as the plant does. Wrong: the sync succeeds, and the t
 CONTROL=1 loses no sector.
 """
 
-# expect: fail
-
 import os
 import time
 

@@ -12,7 +12,7 @@ use crate::watch::message::{Ask, Ending, Page, Question, Response};
 use crate::{Channel, Class, Commit, Deferral, Host, LinkId, Node, Problem, WorkList};
 use bytes::Bytes;
 use std::sync::Arc;
-use twinlaw_history::{Role, Tip, WriterId};
+use twinlaw_history::{Role, WriterId};
 use twinlaw_store::Verified;
 
 /// A peer that keeps asking for another try must not keep an exchange going for ever.
@@ -83,15 +83,14 @@ impl Follower {
         }
     }
 
-    /// A plant is known to have `saved` this tablet's chain through that seal.
-    pub fn follow_if_due(&mut self, node: &mut Node, rests: &Rests, id: LinkId, saved: Option<Tip>) {
+    /// `is_saved` says that a plant is known to have all of this tablet's own packs.
+    pub fn follow_if_due(&mut self, node: &mut Node, rests: &Rests, id: LinkId, is_saved: bool) {
         let now_ms = node.now_ms();
         let Some(link) = node.link(id).filter(|link| link.spoke && !node.is_whole()) else { return };
         let (opening, peer, is_plant) = (&link.opening, link.peer.id(), link.peer.role() == Role::Plant);
         let is_due = !opening.followed || (!link.once && self.is_due(id, now_ms));
         // Packs go first. The peer then knows this tablet's heads, and this tablet has the pack of each run it gets.
-        let is_saved = node.view().tips(node.me()).last() == saved.as_ref();
-        let nothing_to_hand = is_plant && is_saved && node.host().store().shelf().size_bytes() == 0;
+        let nothing_to_hand = is_plant && is_saved;
         let packs_done = link.greeted && opening.owed == 0 && (opening.followed || opening.unanswered.is_empty());
         let is_early = !(nothing_to_hand || packs_done);
         // But a new list is much to fetch, and comes down from a plant while they go up.

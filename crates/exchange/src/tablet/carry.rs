@@ -59,6 +59,14 @@ impl Carrier {
         self.marks.delivered.logged.get(&self.me)?.packs.iter().max().copied()
     }
 
+    /// Whether a plant is known to have this tablet's own chain. After damage, some of that is on its shelf.
+    pub fn is_own_saved(&self, node: &Node, held: &Held) -> bool {
+        let marks = self.marks.delivered.shelved.get(&self.me).map_or(&[][..], Vec::as_slice);
+        let is_marked = |(_, tip): &ChainTip| marks.iter().any(|mark| mark.tip == *tip);
+        node.view().tips(self.me).last().copied() == self.saved()
+            && held.shelf().tips(Some(self.me)).iter().all(is_marked)
+    }
+
     pub fn delivered(&self) -> &Delivered {
         &self.marks.delivered
     }

@@ -45,7 +45,8 @@ impl Exchange {
             if self.node.links.get(&id).is_some_and(|link| !link.spoke) && self.can_speak() {
                 self.speak(id);
             }
-            self.follower.follow_if_due(&mut self.node, &self.rests, id, self.carrier.saved());
+            let is_saved = self.node.role == Role::Tablet && self.carrier.is_own_saved(&self.node, &self.held);
+            self.follower.follow_if_due(&mut self.node, &self.rests, id, is_saved);
             self.fetch_photos_if_due(id);
             self.finish_opening(id);
         }
