@@ -9,3 +9,6 @@ Models noted each while fixing its neighbour. None had a script. The tests are i
 | A very long URL got a bare 414, and a malformed head a bare 400. | Hyper answers those itself. | Its answer is dropped, and a problem is sent. A bad head that is pipelined behind an unsent answer still gets the bare one. |
 
 **Cost.** One `stat` for each 128 KiB that a named token downloads.
+
+A flipped bit in the writer of a pack other than its first still gives 503 `deferred`, and not 422. Without that writer's key, it cannot be told from a sound pack of a writer whose enrolment has yet
+to come. A false height that is far off looks like a missing cause in the same way. Both were judged by reading the code, and nothing was changed.

@@ -16,7 +16,7 @@ const PATIENCE_FACTOR: u64 = 3;
 /// All links are tried afresh once no transfer has been slow for this long.
 const FORGIVEN_MS: u64 = 60_000;
 
-pub(super) fn is_slow(node: &Node, id: LinkId) -> bool {
+pub(crate) fn is_slow(node: &Node, id: LinkId) -> bool {
     node.link(id).is_some_and(|link| link.behind.slow_since_ms.is_some())
 }
 
@@ -49,6 +49,11 @@ impl Fetch {
             let (tips, is_stream) = match it.purpose {
                 Purpose::Chain { writer, tips, .. } => (Vec::from_iter(tips.iter().map(|tip| (*writer, *tip))), false),
                 Purpose::Stream { tips, .. } => (tips.clone(), true),
+                // Every plant copies what is stuck, and a start waits for its copies.
+                Purpose::Causes if it.began_ms < since_ms && node.mesh().iter().any(|id| !is_slow(node, *id)) => {
+                    left.push(it.transfer);
+                    continue;
+                }
                 Purpose::Photos | Purpose::Causes | Purpose::Mend => continue,
             };
             // One that began later is not broken off again, so that what only this peer has does come in the end.

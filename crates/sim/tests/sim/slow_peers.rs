@@ -7,12 +7,17 @@ use twinlaw_sim::{NodeId, Site, World};
 /// 20 kB a second.
 const SLOW: u64 = 20;
 
-/// Saves a shift of about 750 kB on a part.
-fn save_shift(world: &mut World, plant: NodeId, part: &str) {
-    let (tablet, mut rng) = (world.add_tablet(part, &[]), fastrand::Rng::with_seed(world.now_ms()));
+/// Records a shift of about 750 kB on a part.
+fn record_shift(world: &mut World, tablet: NodeId, part: &str) {
+    let mut rng = fastrand::Rng::with_seed(world.now_ms());
     let text = |_| String::from_iter((0..1_000).map(|_| rng.alphanumeric()));
     let notes = (0..1_000).map(text).map(|text| json!({"kind": "note", "part": part, "text": text}).to_string() + "\n");
     world.record(tablet, &String::from_iter(notes)).unwrap();
+}
+
+fn save_shift(world: &mut World, plant: NodeId, part: &str) {
+    let tablet = world.add_tablet(part, &[]);
+    record_shift(world, tablet, part);
     world.sync(tablet, plant).unwrap();
 }
 
@@ -80,4 +85,24 @@ fn a_plant_whose_every_line_is_slow_does_not_fetch_its_backlog_from_each_peer() 
     // Comparisons alone cost each peer over half of that in this time.
     let senders = plants.iter().filter(|plant| world.bytes_sent_between(**plant, behind) > 1_000_000).count();
     assert!(senders <= 6, "{senders} of 19 peers sent part of the backlog");
+}
+
+#[test]
+fn a_start_does_not_wait_for_a_slow_peers_copy_of_what_is_stuck() {
+    for seed in 0..8 {
+        let mut world = World::new(seed);
+        let plants = world.add_sites(&[(Site(0), 4)]);
+        let (apart, tablet) = (world.add_plant("apart", &[]), world.add_tablet("tablet", &[]));
+        world.run_until_quiet();
+        world.order(apart, &hold("S")).unwrap();
+        world.follow(tablet, &["S"]).unwrap();
+        world.sync(tablet, apart).unwrap();
+        record_shift(&mut world, tablet, "S");
+        world.sync(tablet, plants[0]).unwrap_err();
+        world.run_for(10_000);
+        world.wipe(plants[3]);
+        world.set_rate(plants[seed as usize % 3], plants[3], SLOW);
+        world.start(plants[3]).unwrap();
+        assert!(world.run_until(15_000, |world| is_ready(world, plants[3])), "seed {seed}");
+    }
 }

@@ -1,7 +1,7 @@
 //! Listing what is stuck for the other plants, sending it to them, and fetching what they list.
 
 use super::{BATCH_SUFFIXES, Listed};
-use crate::fetch::Fetch;
+use crate::fetch::{Fetch, is_slow};
 use crate::held::loose::shelve_loose;
 use crate::held::room::name_of;
 use crate::held::survey::is_loose;
@@ -105,7 +105,9 @@ impl Held {
             self.room.get(&end).is_some_and(|it| it.is_shelved()) || view.holds_seal(end.0, end.1).unwrap_or(false)
         };
         let choose = |holders: &BTreeSet<_>| {
-            node.rng().choice(Vec::from_iter(usable.iter().copied().filter(|id| holders.contains(id))))
+            let (slow, quick): (Vec<_>, Vec<_>) =
+                usable.iter().copied().filter(|id| holders.contains(id)).partition(|id| is_slow(node, *id));
+            node.rng().choice(if quick.is_empty() { slow } else { quick })
         };
         if let Some((link, names)) = self.copies.begin_fetch(is_here, choose) {
             self.events.push(Event::Want(link, Want::Stuck(names)));
