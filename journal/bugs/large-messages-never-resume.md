@@ -8,8 +8,10 @@
 
 **Fix.** Causes are kept as other suffixes are. A long chunk is cut whole, and a mark says how many of a body's plans have come. A long statement goes in fragments that the peer keeps by their hashes.
 
-**Test.** The three in the simulator's `delivery/resuming.rs`.
+**Test.** The two in the simulator's `delivery/resuming.rs`, and `plans_that_are_longer_than_a_link_carries_between_breaks_arrive`. A test of plans in the simulator passed without the fix,
+since a reset there may still deliver all that was on its way.
 
 **Cost.** A statement of over 32 KiB takes a round trip more, and the peer keeps up to 128 MiB of them for an hour. Three messages.
 
-**Also tried, or left.** A plan comes again after each break while later runs cite it, so such a download is slow, but it ends.
+**Also tried, or left.** A plan comes again after each break while later runs cite it, so such a download is slow, but it ends. The plant's fingerprints of the lanes that differ at a first contact are still one message,
+of 8 bytes a lane: see `cases/tablets/fingerprints_never_resume.py`.

@@ -14,4 +14,4 @@ until the next sync.
 **Cost.** None.
 
 **The race.** About one such sync in fifty got 503 for a cause that it had just fetched. The download was given up after the cause came and before the deferred shift was admitted, and that outcome
-was not put off as others are. It now is. `cases/tablets/whole_tablet_unsent_after_good_sync.py` failed in 5 runs of 58 before.
+was not put off as others are. It now is. `cases/tablets/whole_tablet_unsent_after_good_sync.py` failed in 5 runs of 58 before, and in none of 112 after. A test in the simulator did not show it.

@@ -43,12 +43,19 @@ pub(crate) fn spool(spool: Arc<Spool>) -> Pieces {
     }))
 }
 
+/// What goes before each pack of a chain.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Extras {
+    Nothing,
+    /// The photos of repeated calls. A whole-history tablet may lack the packs that cite them, and so never ask.
+    UncitedPhotos,
+    /// Its writer's enrolment and all its photos, for a node that cannot fetch anything later.
+    All,
+}
+
 /// The packs that holders of these locators lack, in log order.
-///
-/// A node that only carries them cannot fetch anything later from their writer, so with `complete` each pack comes
-/// after its writer's enrolment and its photos.
-pub(crate) fn chains(snapshot: Snapshot, fleet: FleetId, chains: &[(WriterId, Vec<Tip>)], complete: bool) -> Pieces {
-    chains_with(snapshot, fleet, chains, complete, |_| true)
+pub(crate) fn chains(snapshot: Snapshot, fleet: FleetId, chains: &[(WriterId, Vec<Tip>)], extras: Extras) -> Pieces {
+    chains_with(snapshot, fleet, chains, extras, |_| true)
 }
 
 /// As [`chains`], with only those photos for which `is_due` says so, each time that a pack cites one.
@@ -56,15 +63,20 @@ fn chains_with(
     snapshot: Snapshot,
     fleet: FleetId,
     chains: &[(WriterId, Vec<Tip>)],
-    complete: bool,
+    extras: Extras,
     mut is_due: impl FnMut(&PhotoId) -> bool + Send + 'static,
 ) -> Pieces {
     let mut introduced = false;
     Box::new(shifts(snapshot.clone(), chains).flat_map(move |pack| -> Pieces {
         let Ok(pack) = pack else { return Box::new(pack.err().map(Err).into_iter()) };
         let own = framed(pack.bytes.clone(), !pack.more);
-        if !complete {
-            return Box::new(own.into_iter());
+        match extras {
+            Extras::Nothing => return Box::new(own.into_iter()),
+            Extras::UncitedPhotos => {
+                let ids = items_of(&pack, fleet).and_then(|items| uncited_photos(&pack, &items, &snapshot));
+                return Box::new(fallible(ids.map(|ids| photos(snapshot.clone(), fleet, ids, false))).chain(own));
+            }
+            Extras::All => {}
         }
         let enrolment = snapshot.enrolment(pack.writer).filter(|_| !std::mem::replace(&mut introduced, pack.more));
         let enrolment =
@@ -107,8 +119,16 @@ fn cited_photos(items: &[Item]) -> Vec<PhotoId> {
 /// The photos that must travel with a pack of the log: those that it cites, or those that a tablet committed after a pack
 /// with no runs. These are from repeated calls, and the packs of an earlier life cite them.
 pub fn photos_with(pack: &LoggedPack, log: &Snapshot) -> Result<Vec<PhotoId>, Error> {
-    let items = Pack::parse(pack.bytes.clone(), log.fleet())?.items()?;
-    let mut photos = cited_photos(&items);
+    let items = items_of(pack, log.fleet())?;
+    Ok([cited_photos(&items), uncited_photos(pack, &items, log)?].concat())
+}
+
+fn items_of(pack: &LoggedPack, fleet: FleetId) -> Result<Vec<Item>, Error> {
+    Ok(Pack::parse(pack.bytes.clone(), fleet)?.items()?)
+}
+
+fn uncited_photos(pack: &LoggedPack, items: &[Item], log: &Snapshot) -> Result<Vec<PhotoId>, Error> {
+    let mut photos = Vec::new();
     if items.iter().any(|item| item.run().is_some())
         || log.enrolment(pack.writer).is_none_or(|it| it.role() != Role::Tablet)
     {
@@ -184,7 +204,7 @@ pub fn write_suffix(
     let (snapshot, fleet) = (host.store().snapshot(), host.identity().fleet());
     let mut lacked = BTreeSet::from_iter(lacked.iter().copied());
     let mut written = lacked.clone();
-    let logged = chains_with(snapshot.clone(), fleet, wanted, true, move |photo| written.insert(*photo));
+    let logged = chains_with(snapshot.clone(), fleet, wanted, Extras::All, move |photo| written.insert(*photo));
     if host.identity().role() == Role::Plant {
         return write(photos(snapshot, fleet, Vec::from_iter(lacked), false).chain(logged), out);
     }

@@ -3,9 +3,11 @@
 use crate::intake::Source;
 use crate::message::TransferId;
 use crate::transfer::message::{End, Staged, Want};
+use crate::transfer::source::Extras;
 use crate::transfer::{Added, Ended, Purpose, Recipe, source};
 use crate::{Class, Exchange, LinkId, Problem};
 use bytes::Bytes;
+use twinlaw_history::Role;
 use twinlaw_store::Spool;
 
 impl Exchange {
@@ -35,6 +37,11 @@ impl Exchange {
             Want::Pack { writer, tip } => Box::new(move || source::pack(&snapshot, writer, tip)),
             Want::Chains { mut chains, shelf } => {
                 let carrier = !self.node.links[&id].peer_whole;
+                let extras = match (carrier, self.node.role, self.node.links[&id].peer.role()) {
+                    (true, ..) => Extras::All,
+                    (false, Role::Tablet, Role::Tablet) => Extras::UncitedPhotos,
+                    _ => Extras::Nothing,
+                };
                 let mut shelved = Vec::new();
                 for (writer, locator) in &mut chains {
                     // A tablet need not carry what two plants have.
@@ -42,7 +49,7 @@ impl Exchange {
                     shelved.extend(self.held.shelf().shelved_beyond(*writer, locator).filter(|_| shelf));
                 }
                 Box::new(move || {
-                    let logged = source::chains(snapshot.clone(), fleet, &chains, carrier);
+                    let logged = source::chains(snapshot.clone(), fleet, &chains, extras);
                     Box::new(logged.chain(source::shelf(host.clone(), shelved.clone())))
                 })
             }

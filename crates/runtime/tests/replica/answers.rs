@@ -308,3 +308,29 @@ fn an_answer_may_expand_further_than_a_stretch_of_unsealed_packs() {
     admit(&reader, Arc::new(incoming.finish(&reader).unwrap().unwrap()));
     assert_eq!(reader.entries(), 1);
 }
+
+#[test]
+fn plans_that_are_longer_than_a_link_carries_between_breaks_arrive() {
+    let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(1));
+    let (plant, tablet) = (site.plant(), site.tablet());
+    for (revision, part) in ["A", "A", "B"].iter().enumerate() {
+        let mut noise = || String::from_iter((0..250).map(|_| rng.alphanumeric()));
+        let lines =
+            Vec::from_iter((0..2_000).map(|n| json!({"characteristic": format!("C{n}"), "requirement": noise()})));
+        let step = json!({"kind": "revise", "part": part, "revision": revision.to_string(), "characteristics": lines});
+        tick(&plant, vec![site.order(&[step])]);
+    }
+    for tries in 1.. {
+        assert!(tries < 30, "it began again each time");
+        let mut incoming = IncomingLanes::new(&tablet, plant.identity().id(), 0);
+        let chunks =
+            answer(&plant, &plant.store().snapshot(), &requests(&tablet, &["A", "B"]), incoming.kept()).unwrap();
+        let carried = (1..=chunks.len()).take_while(|count| size_bytes(&chunks[..*count]) <= 150_000).count();
+        incoming.take(&tablet, &chunks[..carried]).unwrap();
+        if carried == chunks.len() {
+            admit(&tablet, Arc::new(incoming.finish(&tablet).unwrap().unwrap()));
+            break;
+        }
+    }
+    assert_eq!(["A", "B"].map(|part| read(&tablet, part)), ["A", "B"].map(|part| read(&plant, part)));
+}

@@ -116,24 +116,6 @@ fn a_plant_that_is_behind_serves_a_list_that_has_not_grown_or_whose_runs_it_has(
 }
 
 #[test]
-fn a_sync_that_brings_the_cause_of_a_deferred_shift_succeeds() {
-    for seed in 0..40 {
-        let mut world = World::new(seed);
-        let plant = world.add_plant("plant", &[]);
-        let [writer, whole] = [&["A"][..], &[]].map(|parts| following(&mut world, parts));
-        world.set_work_list(whole, WorkList::All).unwrap();
-        world.run_until_quiet();
-        world.order(plant, HOLD_BOTH).unwrap();
-        world.sync(writer, plant).unwrap();
-        photograph(&mut world, writer, 1);
-        _ = world.sync(whole, writer);
-        world.sync(writer, plant).unwrap();
-        world.set_distance(whole, plant, 0);
-        world.sync(whole, plant).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
-    }
-}
-
-#[test]
 fn half_a_shift_is_not_taken_either() {
     let (mut world, [plant]) = fleet();
     let [writer, narrow, wide] = [&[][..], &["A"], &["A", "B"]].map(|parts| following(&mut world, parts));

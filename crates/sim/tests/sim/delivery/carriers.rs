@@ -203,9 +203,12 @@ fn a_carrier_takes_the_causes_that_a_whole_history_tablet_has_not_admitted() {
 
 #[test]
 fn the_photo_of_a_repeated_call_goes_with_a_carrier() {
-    for has_patches in [false, true] {
+    for (has_patches, is_whole) in [(false, false), (true, false), (false, true)] {
         let (mut world, [plant]) = fleet();
         let [writer, carrier] = tablets(&mut world);
+        if is_whole {
+            world.set_work_list(carrier, WorkList::All).unwrap();
+        }
         world.follow(writer, &["A"]).unwrap();
         let (backup, (patch, photo)) = (world.run_backup(writer), photo_patch(1));
         world.record_with_key(writer, &patch, Some("crack")).unwrap();
@@ -220,7 +223,9 @@ fn the_photo_of_a_repeated_call_goes_with_a_carrier() {
             count(&mut world, writer, "B");
         }
         world.sync(writer, carrier).unwrap();
-        assert_eq!([writer, carrier].map(|tablet| unsent(&mut world, tablet)), [1 + u64::from(has_patches); 2]);
+        for tablet in [writer, carrier].into_iter().filter(|_| !is_whole) {
+            assert_eq!(unsent(&mut world, tablet), 1 + u64::from(has_patches));
+        }
         world.sync(carrier, plant).unwrap();
         assert!(has_photo(&world, plant, photo));
     }

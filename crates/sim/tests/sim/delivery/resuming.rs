@@ -34,21 +34,6 @@ fn a_long_statement_goes_on_after_a_break() {
 }
 
 #[test]
-fn long_plans_go_on_after_a_break() {
-    let ((mut world, [plant]), mut rng) = (fleet(), fastrand::Rng::with_seed(1));
-    let tablet = world.add_tablet("tablet", &[]);
-    for (key, part) in ["A", "A", "B"].iter().enumerate() {
-        let line = |n| json!({"characteristic": format!("C{n}"), "requirement": noise(&mut rng, 200)});
-        let lines = Vec::from_iter((0..2_000).map(line));
-        let step = json!({"kind": "revise", "part": part, "revision": key.to_string(), "characteristics": lines});
-        world.order(plant, &json!({"key": key.to_string(), "by": "quality", "steps": [step]}).to_string()).unwrap();
-    }
-    world.follow(tablet, &["A", "B"]).unwrap();
-    sync_through_breaks(&mut world, tablet, plant, |world| world.read(tablet, "B").is_ok());
-    assert_eq!(world.read(tablet, "A").unwrap(), world.read(plant, "A").unwrap());
-}
-
-#[test]
 fn causes_go_on_after_a_break() {
     let ((mut world, [gone, plant]), mut rng) = (fleet(), fastrand::Rng::with_seed(1));
     let tablet = world.add_tablet("tablet", &[]);
