@@ -7,7 +7,7 @@
 **Cause.** The log was cut at the sector. Each later batch became a shelved suffix, and those go through the intake one by one.
 
 **Fix.** [Parity](lost-sectors.md) restores the sector, so nothing is cut: with 41,658 batches the plant took 1.4 s. After wider damage it still
-took 23 s. A profile showed nothing quadratic by then, only three hand-overs between threads for each suffix. The shelf is now read in groups of up to 256.
+took 23 s. A profile showed nothing quadratic by then, only three hand-overs between threads for each suffix. The shelf is now read in groups of up to 256, and it took 10 s on a busy machine.
 
 **Test.** The sweeps in the runtime's `sectors.rs` demand that no sector leads to a cut. The script in `cases/disk` takes the parity too. It judges by time, and so is run by hand.
 

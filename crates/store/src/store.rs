@@ -104,7 +104,8 @@ impl Store {
         };
         let torn_bytes = if damage.is_none() { log.keep_tail(scan.end)? } else { 0 };
         let shelve = |range| Salvage::shelve(&held.shared.packs, range, &shelf, &options, (&*disk, &temporaries));
-        let salvage = damage.map(shelve).transpose()?;
+        let salvage = || damage.map(shelve).transpose();
+        let salvage = upkeep::after_earlier_losses((&disk, &temporaries), (&shelf, &options), salvage)?;
         let cut_at = salvage.is_some().then(|| held.position());
         let recovery = Recovery { replayed_bytes: held.position().0 - start, torn_bytes, cut_at };
         let committer = Mutex::new(Committer::new(Appender::recover(log.clone(), &scan)?, &options));

@@ -57,7 +57,7 @@ pub(crate) struct Tablet {
 impl Tablet {
     pub fn open(disk: Arc<dyn Disk>, identity: &Identity, nonce: Nonce, store: &Store) -> Result<Tablet> {
         // A tablet that cannot start cannot deliver the rest.
-        let unrescued = match rescue::rescue(&*disk, store, identity) {
+        let unrescued = match rescue::rescue(store, identity) {
             Err(error) if error.kind() == Code::DiskFull => Some(rescue::NO_ROOM.to_owned()),
             rescued => rescued.map(|()| None)?,
         };

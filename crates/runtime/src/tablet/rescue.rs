@@ -9,7 +9,7 @@ use super::recover::held_parents;
 use crate::{Code, Result};
 use std::collections::BTreeMap;
 use twinlaw_history::{Hash, Identity, Item, Pack, Run, Seal, Tip, seal_suffix};
-use twinlaw_store::{Disk, Missing, Outcome, Shelved, Source, Spool, Store};
+use twinlaw_store::{Missing, Outcome, Shelved, Source, Spool, Store};
 
 pub(super) const NO_ROOM: &str = "the log was damaged, and some patches that were saved from it may not be sent until this \
     tablet is started with more room on its disk";
@@ -29,7 +29,7 @@ struct Rescue<'a> {
 }
 
 /// It goes by what is on the shelf, so the next start finishes whatever a crash or an earlier release has left undone.
-pub(super) fn rescue(_: &dyn Disk, store: &Store, identity: &Identity) -> Result<()> {
+pub(super) fn rescue(store: &Store, identity: &Identity) -> Result<()> {
     let mut rescue = Rescue { store, identity, open: Vec::new() };
     rescue.in_order()?.into_iter().try_for_each(|id| unless_invalid(rescue.look_at(id)))?;
     for Shift { parts, mut spool, tip } in std::mem::take(&mut rescue.open) {

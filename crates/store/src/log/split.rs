@@ -2,10 +2,17 @@
 
 use super::Log;
 use crate::Result;
-use crate::disk::{COPY_BYTES, Temporary, read_or_zeros};
+use crate::disk::{COPY_BYTES, Disk, Overlay, Temporary, read_or_zeros};
 use std::ops::Range;
+use std::sync::Arc;
 
 impl Log {
+    /// Reads a copy that was set aside from `position` on as a log of its own.
+    pub fn of_copy(overlay: Arc<Overlay>, file: &str, position: u64) -> Result<Arc<Log>> {
+        overlay.rename(file, &format!("copy.{}.{position:012x}", super::FORMAT))?;
+        Log::open(overlay, "copy")
+    }
+
     /// Makes a file start at each of these ascending positions, which lie between records. The log reads the same at
     /// every step, and needs room for only one more of its new files.
     pub fn split(&self, positions: &[u64], temporary: impl Fn() -> Result<Temporary>) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Keeping what is derived from the log small, saved and right: checkpoints, merges, replay and salvage.
 
+mod aside;
 mod checkpoint;
 mod maintainer;
 mod remains;
@@ -8,6 +9,7 @@ mod salvage;
 mod survey;
 mod writers;
 
+pub(crate) use aside::after_earlier_losses;
 pub(crate) use checkpoint::Checkpoint;
 pub(crate) use maintainer::{Maintainer, is_due, unflushed_share};
 pub(crate) use replay::replay;

@@ -39,6 +39,11 @@ impl Salvaged {
         Salvaged { id: SuffixId::default(), spool, source }
     }
 
+    /// Unless it is empty.
+    pub fn named(self) -> Option<(Hash, Spool)> {
+        (!self.spool.is_empty()).then(|| (self.id.finish(), self.spool))
+    }
+
     pub fn add(&mut self, head: &PackHead, pack: &[u8]) -> Result<()> {
         self.id.add(head);
         self.spool.append_pack(pack)

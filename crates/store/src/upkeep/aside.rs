@@ -1,0 +1,63 @@
+//! What an earlier release set aside. It gave up a damaged batch whole, though most of it may be sound and on no other node.
+
+use super::remains::Remains;
+use crate::disk::Temporaries;
+use crate::log::Log;
+use crate::packs::Packs;
+use crate::{Disk, Error, Loss, Options, Overlay, Result, Shelf, Spool};
+use std::sync::Arc;
+
+/// Before a loss's name, it names an empty file which says that all that could be read of it has been kept.
+const PREFIX: &str = "salvaged-";
+
+fn unsalvaged(disk: &dyn Disk) -> Result<Vec<Loss>> {
+    let (files, mut losses) = (disk.list()?, Loss::all(disk)?);
+    losses
+        .retain(|loss| *loss == Loss::at("log", loss.position()) && !files.contains(&format!("{PREFIX}{}", loss.file)));
+    Ok(losses)
+}
+
+/// Shelves what is sound in those files, and then runs `salvage`, whose own need no second look. With no room, the next
+/// start tries again.
+pub(crate) fn after_earlier_losses<T>(
+    (disk, temporaries): (&Arc<dyn Disk>, &Arc<Temporaries>),
+    (shelf, options): (&Shelf, &Options),
+    salvage: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    if !options.is_tablet {
+        return salvage();
+    }
+    let mut left = Vec::new();
+    for loss in unsalvaged(&**disk)? {
+        match shelve(disk, &loss, shelf, options, &|| Spool::new(temporaries.clone(), options.large_suffix_bytes)) {
+            Err(Error::Full(_)) => left.push(loss),
+            Err(Error::Unreadable(_)) => {}
+            shelved => shelved?,
+        }
+    }
+    let salvaged = salvage()?;
+    for loss in unsalvaged(&**disk)?.iter().filter(|loss| !left.contains(loss)) {
+        // Without this sign, the same packs are only found again.
+        let _ = disk.create(&format!("{PREFIX}{}", loss.file)).and_then(|_| disk.sync_folder());
+    }
+    Ok(salvaged)
+}
+
+fn shelve(
+    disk: &Arc<dyn Disk>,
+    loss: &Loss,
+    shelf: &Shelf,
+    options: &Options,
+    spool: &dyn Fn() -> Spool,
+) -> Result<()> {
+    let log = Log::of_copy(Arc::new(Overlay::new(disk.clone())), &loss.file, loss.position())?;
+    let (packs, mut remains) = (Packs::new(log.clone(), options), Remains::new(options.fleet, spool));
+    for record in log.records_within(loss.position()..u64::MAX)?.into_iter().filter(|record| record.kind.is_data()) {
+        let position = record.position;
+        match record.payload(&log)? {
+            Some(pack) => remains.add_pack(pack.into())?,
+            None => remains.add_frames(&packs, position)?,
+        }
+    }
+    shelf.put_salvaged(&Vec::from_iter(remains.finish(true).filter_map(|suffix| suffix.named())))
+}
