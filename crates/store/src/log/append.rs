@@ -168,11 +168,19 @@ impl Appender {
         // A repair whose sync failed before this batch began need not fail it. It can have lost only a mark.
         if !std::mem::replace(&mut self.has_begun, true) {
             self.littered |= *self.log.lost_writes.lock();
+            self.littered |= self.has_lost_its_mark()?;
         }
         if self.littered {
             self.clear_litter()?;
         }
         Ok(self.end.position)
+    }
+
+    /// No parity covers the last mark yet, and a batch that followed a lost one could never be reached.
+    fn has_lost_its_mark(&self) -> Result<bool> {
+        let (written, mut mark) = (self.committed.position..self.end.position, Vec::new());
+        frame::encode(Kind::Mark, written.start, &[], &mut mark);
+        Ok(!self.littered && !written.is_empty() && self.log.raw(written)? != Some(mark))
     }
 
     pub(super) fn clear_litter(&mut self) -> Result<()> {

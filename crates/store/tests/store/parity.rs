@@ -55,6 +55,20 @@ fn the_last_batch_outlives_a_power_loss_and_a_sector() {
 }
 
 #[test]
+fn a_last_page_that_is_lost_while_the_log_is_open_leaves_no_hole_before_the_next_batch() {
+    for (sizes, is_unreadable) in [(&[][..], false), (&[100], false), (&[100, 5000], false), (&[100], true)] {
+        let (disk, mut records) = written(sizes);
+        let (mut open, name) = (journal(&disk).0, file(&disk));
+        let last_page = disk.map(&name).unwrap().len() / PAGE * PAGE;
+        disk.lose(&name, last_page..last_page + PAGE, is_unreadable);
+        records.push(b"later".to_vec());
+        open.append(&[b"later"]).unwrap();
+        drop(open);
+        assert_whole(&disk, &records);
+    }
+}
+
+#[test]
 fn a_last_batch_that_cannot_be_restored_is_reported_after_a_power_loss() {
     let (disk, records) = written(&[100, 60_000]);
     // Nothing is left of what was not synced: the note of the end, and the last mark.
