@@ -5,7 +5,7 @@
 
 use super::Log;
 use super::parity::{Parity, Remade, blocks_of};
-use crate::disk::{PAGE_BYTES, is_unreadable, read_or_zeros};
+use crate::disk::is_unreadable;
 use crate::{Error, Result};
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -61,26 +61,15 @@ impl Log {
         let Some((start, parity)) = self.parity_at(bytes.start)? else { return Ok(false) };
         for block in blocks_of(bytes.start - start..bytes.end - start) {
             if let Some(remade) = parity.remake(block)? {
-                self.write_back(start, &parity, remade)?;
+                self.write_back(start, remade)?;
             }
         }
         Ok(true)
     }
 
-    fn write_back(&self, start: u64, parity: &Parity, Remade { offset, bytes, changed_bits }: Remade) -> Result<()> {
-        let (position, lost_writes) = (start + offset, &mut *self.lost_writes.lock());
-        match self.overwrite(position, &bytes, lost_writes) {
-            // A page that cannot be read can only be written whole, and the rest of it may be an open batch's.
-            Err(Error::Io(error)) if is_unreadable(&error) => {
-                let held_bytes = parity.data.size_bytes()?.saturating_sub(offset).min(PAGE_BYTES) as usize;
-                let mut page = vec![0; held_bytes.max(bytes.len())];
-                read_or_zeros(&*parity.data, offset, &mut page[..held_bytes])?;
-                page[..bytes.len()].copy_from_slice(&bytes);
-                *lost_writes = true;
-                self.overwrite(position, &page, lost_writes)?;
-            }
-            written => written?,
-        }
+    fn write_back(&self, start: u64, Remade { offset, bytes, changed_bits }: Remade) -> Result<()> {
+        let position = start + offset;
+        self.overwrite(position, &bytes, &mut self.lost_writes.lock())?;
         self.count_repair(position, changed_bits.max(1));
         tracing::warn!(log = self.name, position, "restored a damaged sector from its parity");
         Ok(())

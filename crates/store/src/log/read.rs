@@ -3,7 +3,7 @@
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, STRIDE_BYTES};
 use super::{End, Header, Kind, Log};
 use crate::Result;
-use crate::disk::read_or_zeros;
+use crate::disk::{PAGE_BYTES, is_unreadable, read_or_zeros};
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
@@ -27,7 +27,20 @@ impl Log {
     /// Durably writes bytes over what is there. Readers may run meanwhile: they see the good bytes, or fail a checksum.
     pub(super) fn overwrite(&self, position: u64, bytes: &[u8], lost_writes: &mut bool) -> Result<()> {
         let (start, file) = self.file_at(position)?.ok_or(std::io::Error::from(ErrorKind::NotFound))?;
-        file.write_at(position - start, bytes)?;
+        let (from, to) = (position - start, position - start + bytes.len() as u64);
+        match file.write_at(from, bytes) {
+            // A page that cannot be read can only be written whole, and the rest of it may be an open batch's.
+            Err(error) if is_unreadable(&error) => {
+                let (first, end) = (from - from % PAGE_BYTES, to.next_multiple_of(PAGE_BYTES).min(file.size_bytes()?));
+                let mut pages = vec![0; end.saturating_sub(first) as usize];
+                read_or_zeros(&*file, first, &mut pages)?;
+                pages.resize((end.max(to) - first) as usize, 0);
+                pages[(from - first) as usize..][..bytes.len()].copy_from_slice(bytes);
+                *lost_writes = true;
+                file.write_at(first, &pages)?;
+            }
+            written => written?,
+        }
         Ok(file.sync().inspect_err(|_| *lost_writes = true)?)
     }
 

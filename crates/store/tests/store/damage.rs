@@ -107,6 +107,19 @@ fn a_damaged_pack_is_named_and_mended_by_a_copy() {
     }
 }
 
+#[test]
+fn a_copy_mends_a_pack_that_fills_only_a_part_of_an_unreadable_sector() {
+    let scene = scene(3000, true);
+    let (store, name) = (open(&scene.disk), names(&scene.disk, "log.").pop().unwrap());
+    // The last pack's last bytes, and its commit.
+    let end = scene.disk.map(&name).unwrap().len();
+    scene.disk.lose(&name, end - 100..end, true);
+    scene.disk.lose_parity();
+    assert!(matches!(scene.check(&store), Err(Error::Damaged(Damage { pack: Some(_), .. }))));
+    assert_eq!(offer(&store, [&scene.packs[4]]), Outcome::Known);
+    scene.check(&store).unwrap();
+}
+
 fn admit_shelved(store: &Store) {
     for shelved in store.shelf().list() {
         let suffix = store.verify(store.shelf().load(shelved.id).unwrap().unwrap(), Source::Peer).unwrap();

@@ -82,6 +82,7 @@ impl Content {
             }
         }
         self.visible = self.durable.clone();
+        self.unreadable.iter_mut().for_each(|bad| bad.end = bad.end.min(self.durable.len()));
     }
 
     pub fn lose(&mut self, range: Range<usize>, is_unreadable: bool) {
