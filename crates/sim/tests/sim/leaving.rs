@@ -3,6 +3,7 @@
 use crate::regressions::{file_of, hold_step, order, under_many_timers};
 use crate::split_fleet::*;
 use std::collections::BTreeSet;
+use twinlaw_history::Role;
 use twinlaw_runtime::Contents;
 use twinlaw_sim::{NodeId, World};
 
@@ -70,6 +71,26 @@ fn a_retired_plants_order_is_not_shown_in_pieces_until_its_file_comes_or_an_oper
         world.run_for(ADOPTED_MS);
         assert_eq!((cycles(&world, west, "A"), world.read(west, "C").is_ok()), ("1".into(), has_file));
     }
+}
+
+#[test]
+fn an_order_goes_to_another_plant_before_its_answer_when_the_only_named_keeper_is_retired() {
+    under_many_timers(|mut world| {
+        let (north, south) = (world.add_plant("north", &[]), world.enrol("south", Role::Plant));
+        let west = world.add_plant("west", &[north]);
+        world.set_peers(south, &[north, west]);
+        world.config(south).keepers = vec!["north".into()];
+        world.start(south).unwrap();
+        world.set_distance(south, west, 50);
+        world.run_until_quiet();
+        assert_eq!(world.order(south, &hold("A")).unwrap().copies, 2);
+        world.crash(north);
+        world.run_until_quiet();
+        retire(&mut world, south, &["north"]);
+        world.run_until_quiet();
+        assert_eq!(world.order(south, &hold("B")).unwrap().copies, 1);
+        assert!(world.read(west, "B").is_ok());
+    });
 }
 
 #[test]

@@ -185,7 +185,7 @@ impl Core {
     /// While no list is working, the nearest plants are asked for each tick. They take it, or say that they cannot.
     fn choose_stand_ins(&mut self) {
         let keepers = &self.plant.keepers;
-        let is_working = self.quorum_in_reach(|plant| plant.ready && plant.responsive && plant.vouches);
+        let is_working = self.possible_copies(|plant| plant.ready && plant.responsive && plant.vouches) > 1;
         let mut able = Vec::<&Neighbour>::new();
         if !is_working || keepers.lists.now.keepers.is_empty() || keepers.lists.declared_in.is_none() {
             able.extend(keepers.reach.all().filter(|plant| plant.can_write));
