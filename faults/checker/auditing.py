@@ -11,6 +11,11 @@ from .releasing import RECALLS
 WORST_FIRST = ("escape", "scrapped", "contested", "held", "nonconforming", "in-work", "released")
 
 
+def is_listed(part: str, status: str) -> bool:
+    """The lane of recalls is no part, and is listed only if something is amiss there."""
+    return part != RECALLS or WORST_FIRST.index(status) < WORST_FIRST.index("in-work")
+
+
 def readings(record: Record) -> dict[tuple[str, str], Call]:
     """One for each part and basis. `identical` holds the others to it."""
     return {(call.part, call.json["basis"]): call for call in record.answered("reading")}
@@ -52,6 +57,7 @@ def listed(evidence: Evidence, verdict: Verdict) -> None:
     for call in record.answered("reading"):
         seen[call.node, call.life].setdefault(call.part, call.answered)
     statuses: dict[tuple[str, str], str] = {}
+    last = {(call.node, call.part): call for call in record.answered("reading") if call.final}
     for call in record.answered("parts"):
         pages[call.node] = [*pages[call.node], call] if "after" in call.query else [call]
         first, rows = pages[call.node][0], [row for page in pages[call.node] for row in page.json["parts"]]
@@ -63,12 +69,14 @@ def listed(evidence: Evidence, verdict: Verdict) -> None:
                 verdict.broken(f"{call} gives {row['part']} another status than a listing at the same frontier")
         if call.json["next"] is None:
             shown = {part for part, time in seen[first.node, first.life].items() if time < first.sent}
-            if not verdict.holds(RECALLS not in names):
-                verdict.broken(f"{first} has the lane of recalls, which is no part")
-            missing = {part for part in shown - {RECALLS} if part.startswith(call.query.get("prefix", ""))} - set(names)
+            if not verdict.holds(all(is_listed(row["part"], row["status"]) for row in rows)):
+                verdict.broken(f"{first} has the lane of recalls, which is no part, though nothing is amiss there")
+            amiss = last.get((first.node, RECALLS))
+            if not (call.final and amiss and is_listed(RECALLS, amiss.json["status"])):
+                shown -= {RECALLS}
+            missing = {part for part in shown if part.startswith(call.query.get("prefix", ""))} - set(names)
             if not verdict.holds(not missing):
                 verdict.broken(f"{first} leaves out {min(missing)}, which its plant had shown")
-    last = {(call.node, call.part): call for call in record.answered("reading") if call.final}
     for call in record.answered("parts"):
         for row in call.json["parts"] if call.final else ():
             reading = last.get((call.node, row["part"]))

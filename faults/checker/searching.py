@@ -2,9 +2,9 @@
 
 from collections import defaultdict
 
+from .auditing import is_listed
 from .evidence import Evidence, Verdict
 from .record import Call
-from .releasing import RECALLS
 
 
 def framed(evidence: Evidence, verdict: Verdict) -> None:
@@ -64,7 +64,7 @@ def searched(evidence: Evidence, verdict: Verdict) -> None:
         found[call.node, name, value].update(row["part"] for row in call.json["parts"])
     for (plant, name, value), parts in found.items():
         owed = {part for verb, node, part in last if (verb, node) == ("trail", plant) and has(plant, part, name, value)}
-        owed -= {RECALLS}
+        owed = {part for part in owed if is_listed(part, last["reading", plant, part].json["status"])}
         if not verdict.holds(parts == owed):
             verdict.broken(f"the listing by {name} {value} at {plant} is wrong about {min(parts ^ owed)}")
     for call in record.answered("uses"):

@@ -99,9 +99,30 @@ def may_lack_its_history(evidence: Evidence, backup: Json) -> bool:
     return not any(each == life and answered < backup["began"] for _, answered, each in evidence.trouble.served[node])
 
 
+def must_lack_its_history(evidence: Evidence, backup: Json) -> bool:
+    """Whether the node is a plant that has lost its disk, and that said after the backup that it had yet to be ready."""
+    record, node = evidence.record, backup["node"]
+    life = record.life_at(node, backup["began"])
+    if node not in record.plants or life == 0 or not may_lack_its_history(evidence, backup):
+        return False
+    # A later start waits again, though an earlier one may have been ready.
+    starts = sorted(it["t"] for it in record.events["start"] if it["node"] == node)
+    starts = [time for time in starts if time > record.rebirths[node][life]["t"]]
+    first_run_ends = starts[1] if len(starts) > 1 else math.inf
+    later = (it for it in record.all_calls if (it.node, it.life) == (node, life) and backup["t"] < it.sent)
+    return any(
+        call.code == "catching-up" or (call.verb == "status" and call.ok and not call.json["ready"])
+        for call in later
+        if call.answered < first_run_ends
+    )
+
+
 def backups(evidence: Evidence, verdict: Verdict) -> None:
-    """P8: a running node can be backed up unless it has yet to catch up with a new disk. Each backup restores."""
+    """P8: a running node makes a backup exactly if it has caught up with its disk. Each backup restores."""
     for event in evidence.record.events["command"]:
+        is_made = event["verb"] == "backup" and event["code"] == 0
+        if is_made and not verdict.holds(not must_lack_its_history(evidence, event)):
+            verdict.broken(f"{event['node']} made a backup at {event['t']:.3f}, before it had caught up")
         is_early = event["verb"] == "backup" and "(catching-up)" in event["output"]
         is_right = event["code"] == 0 or (is_early and may_lack_its_history(evidence, event))
         if event["verb"] in BACKUP_VERBS and not verdict.holds(is_right):

@@ -127,15 +127,17 @@ class Injector:
         # A plant that has just lost its disk makes no backup until it has caught up.
         for _ in range(BACKUP_TRIES):
             began = time.time()
-            if node.command("backup", "--output", str(backup)):
+            if is_made := node.command("backup", "--output", str(backup)):
                 break
             time.sleep(0.5)
-        else:
-            return
         time.sleep(age_s)
         node.kill()
-        node.next_life(began)
-        node.command("restore", str(backup))
+        # The disk is lost all the same. The record has each refusal, and a life with no backup.
+        node.next_life(began if is_made else None)
+        if is_made:
+            node.command("restore", str(backup))
+        else:
+            node.make_empty_folder()
         node.start()
 
 

@@ -68,6 +68,21 @@ def a_listing_leaves_out_a_part(story: Story, wrong: bool) -> None:
 
 
 @breaks("listed")
+def a_listing_has_the_lane_of_recalls_with_nothing_amiss(story: Story, wrong: bool) -> None:
+    rows = [{"part": "twinlaw/recalls", "status": "in-work" if wrong else "nonconforming"}]
+    story.call("p0", "parts", {"parts": rows, "frontier": "f", "next": None})
+
+
+@breaks("listed")
+def a_listing_hides_what_is_amiss_in_the_lane_of_recalls(story: Story, wrong: bool) -> None:
+    reading = reading_of([]) | {"status": "nonconforming"}
+    story.call("p0", "changes", {"changes": [{"part": "twinlaw/recalls", "basis": reading["basis"]}]})
+    story.call("p0", "reading", reading, query={"part": "twinlaw/recalls"}, final=True)
+    rows = [] if wrong else [{"part": "twinlaw/recalls", "status": "nonconforming"}]
+    story.call("p0", "parts", {"parts": rows, "frontier": "f", "next": None}, final=True)
+
+
+@breaks("listed")
 def a_listing_has_an_old_status(story: Story, wrong: bool) -> None:
     story.record("t0", "s", kind="flag")
     rows = [{"part": "A", "status": "in-work" if wrong else "nonconforming"}]

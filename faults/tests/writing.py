@@ -147,6 +147,16 @@ def a_wiped_plant_that_has_caught_up_refuses_a_backup(story: Story, wrong: bool)
 
 
 @breaks("backups")
+def a_wiped_plant_makes_a_backup_before_it_has_caught_up(story: Story, wrong: bool) -> None:
+    story.settle()
+    story.destroy("p1")
+    if wrong:
+        story.event("command", node="p1", verb="backup", began=story.now, code=0, output="")
+    story.call("p1", "reading", {"code": "catching-up"}, 503, query={"part": "A"})
+    story.event("command", node="p1", verb="backup", began=story.now, code=0, output="")
+
+
+@breaks("backups")
 def a_wiped_plant_fails_a_backup_for_another_cause(story: Story, wrong: bool) -> None:
     story.settle()
     story.destroy("p1")
