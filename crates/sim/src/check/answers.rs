@@ -10,13 +10,23 @@ use std::sync::Arc;
 use twinlaw_history::{EntryId, KeyId, Role};
 use twinlaw_runtime::{Code, Error, OrderAnswer, WorkList};
 
+/// A call that recorded patches, or may have.
+struct Recorded {
+    patches: usize,
+    /// How many disks may each have saved it without knowing of the others.
+    disks: usize,
+    /// The entries that it became.
+    ids: HashSet<EntryId>,
+}
+
 #[derive(Default)]
 pub(super) struct Calls {
-    /// For each call that recorded patches, or may have: how many it had, and the entries that it became.
-    recorded: Vec<(usize, HashSet<EntryId>)>,
+    recorded: Vec<Recorded>,
     /// The nodes whose disks have been made to fail, and those that have had bits flipped.
     failing: BTreeSet<NodeId>,
     damaged: BTreeSet<NodeId>,
+    /// Those with a sector that cannot be read. A write of a part of it fails.
+    unreadable: BTreeSet<NodeId>,
     /// A bit was flipped in a suffix that was only staged. It has no checksum, so it is rightly refused when it moves on.
     pub staging_damaged: bool,
 }
@@ -44,26 +54,36 @@ pub(super) fn check_decided_once(node: NodeId, machine: &Machine, tick: &PackFac
 impl Checker {
     /// Numbers a call of this many patches. Each carries the number as its `by`.
     pub fn number_call(&mut self, patches: usize) -> usize {
-        self.calls.recorded.push((patches, HashSet::default()));
+        self.calls.recorded.push(Recorded { patches, disks: 1, ids: HashSet::default() });
         self.calls.recorded.len() - 1
+    }
+
+    /// One more disk may save the call under ids of its own. It must still count once.
+    pub fn allow_copy_of_call(&mut self, call: usize) {
+        self.calls.recorded[call].disks += 1;
+    }
+
+    pub fn may_have_copies(&self, call: usize) -> bool {
+        self.calls.recorded[call].disks > 1
     }
 
     pub(super) fn count_calls(&mut self, pack: &PackFacts) {
         for (call, id) in pack.runs.iter().flat_map(|run| run.calls.iter().zip(&run.ids)) {
-            let (patches, ids) = &mut self.calls.recorded[*call];
+            let Recorded { patches, disks, ids } = &mut self.calls.recorded[*call];
             ids.insert(*id);
-            demand!("P8", ids.len() <= *patches, "a patch of call {call} was saved twice");
+            demand!("P8", ids.len() <= *patches * *disks, "a patch of call {call} was saved twice");
         }
     }
 
-    pub fn check_calls_whole(&self) {
-        for (call, (patches, ids)) in self.calls.recorded.iter().enumerate() {
+    pub fn check_calls_whole(&mut self) {
+        for (call, Recorded { patches, ids, .. }) in self.calls.recorded.iter().enumerate() {
+            let saved = ids.len();
             demand!(
                 "P3",
-                [0, *patches].contains(&ids.len()),
-                "{} of the {patches} patches of call {call} were saved",
-                ids.len()
+                saved == 0 || saved >= *patches,
+                "{saved} of the {patches} patches of call {call} were saved"
             );
+            self.tally.add("calls that were saved on two disks", (saved > *patches).into());
         }
     }
 
@@ -80,10 +100,17 @@ impl Checker {
         self.calls.damaged.insert(node);
     }
 
+    pub fn on_unreadable(&mut self, node: NodeId) {
+        self.calls.unreadable.insert(node);
+    }
+
     /// An error is one of `usual`, or comes of a fault of this node's disk.
     pub fn check_error(&mut self, node: NodeId, error: &Error, usual: &[Code]) {
         let has_cause = match error.kind() {
             kind if usual.contains(&kind) => true,
+            Code::Storage if self.calls.unreadable.contains(&node) => {
+                error.to_string().contains("os error 5") || self.has_failed(node)
+            }
             Code::Storage | Code::DiskFull => self.calls.failing.contains(&node),
             Code::Damaged => self.calls.damaged.contains(&node),
             Code::Deferred => self.calls.failing.contains(&node) || self.calls.damaged.contains(&node),

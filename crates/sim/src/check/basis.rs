@@ -36,8 +36,9 @@ fn check_extent(node: NodeId, part: &str, basis: &Basis, reading: &Reading, trai
     demand!("P4", wanted.is_empty(), "{node} leaves {wanted:?} out of the trail of {part}");
     demand!("P4", reading.entries == trail.len(), "{node} counts {} entries of {part}", reading.entries);
     let number = |text: &String| text.parse::<i64>().expect("a total is a whole number");
-    let (total, deltas): (i64, i64) =
-        (reading.counters.values().map(number).sum(), trail.iter().filter_map(|line| line.delta).sum());
+    // The copies of a patch count once.
+    let counts: BTreeMap<_, _> = trail.iter().filter_map(|line| Some((&line.source, line.delta?))).collect();
+    let (total, deltas): (i64, i64) = (reading.counters.values().map(number).sum(), counts.values().sum());
     demand!("P4", total == deltas, "the counters of {part} at {node} come to {total}, and their patches to {deltas}");
 }
 

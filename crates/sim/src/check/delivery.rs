@@ -32,14 +32,19 @@ impl Checker {
 
     /// Opens a backup that the node has just made, as `twinlaw restore` does.
     pub fn check_backup(&mut self, world: &World, node: NodeId, backup: &MemoryDisk) {
-        let (original, disk) = (world.replica(node), backup.snapshot());
+        let original = world.replica(node);
+        let open = |disk| Replica::open(Arc::new(disk), original.identity().clone(), 0, world.options_of(node).clone());
+        let disk = backup.snapshot();
         disk.power_loss();
-        let opened = Replica::open(Arc::new(disk), original.identity().clone(), 0, world.options_of(node).clone());
-        let copy = opened.unwrap_or_else(|error| panic!("backup: that of {node} does not open: {error}"));
+        let copy = open(disk).unwrap_or_else(|error| panic!("backup: that of {node} does not open: {error}"));
         let report = copy.verify(&mut |_| {});
         demand!("backup", report.as_ref().is_ok_and(|it| it.is_sound()), "that of {node} is not sound: {report:?}");
-        let is_same = copy.entries() == original.entries() && copy.history_hash() == original.history_hash();
-        demand!("backup", is_same, "that of {node} has another history");
+        let history = |replica: &Replica| (replica.entries(), replica.history_hash());
+        let (theirs, ours) = (history(&copy), history(original));
+        // A tablet's start admits the shifts of its other lives from its shelf, and so does a backup's.
+        let is_as_restarted =
+            || theirs.0 > ours.0 && open(world.disk(node).snapshot()).is_ok_and(|it| history(&it) == theirs);
+        demand!("backup", theirs == ours || is_as_restarted(), "that of {node} has {theirs:?}, and not {ours:?}");
         let role = self.machines[&node].role;
         self.tally.add(if role == Role::Plant { "backups of plants" } else { "backups of tablets" }, 1);
     }

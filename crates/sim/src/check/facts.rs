@@ -104,6 +104,10 @@ impl PackFacts {
         self.runs.iter().flat_map(|run| &run.ids).copied()
     }
 
+    pub fn has(&self, thing: &Thing) -> bool {
+        self.things().any(|it| it == *thing)
+    }
+
     pub fn things(&self) -> impl Iterator<Item = Thing> {
         self.ids().map(|id| id.0).chain(self.blobs.iter().copied())
     }

@@ -127,13 +127,11 @@ impl Checker {
         if answer.copies >= 2 || others.is_empty() {
             return;
         }
-        let is_calm = self.reach.are_all_linked_since(sent_ms) && self.ledger.destroyed_packs.is_empty();
+        let is_calm = self.reach.are_all_linked_since(sent_ms);
         demand!("copies", !is_calm, "{plant} answered with one copy of {tick:?}, though every plant was in reach");
         let writers = BTreeSet::from_iter(self.remaining_plants().map(|(_, it)| it.writer));
-        let has_spare = writers.len() >= 4
-            && !self.keepers.with_named_keepers.contains(&writer)
-            && self.reach.is_formed
-            && self.ledger.destroyed_packs.is_empty();
+        let has_spare =
+            writers.len() >= 4 && !self.keepers.with_named_keepers.contains(&writer) && self.reach.is_formed;
         let has_quorum = has_spare && self.reach.are_all_but_one_linked_since(plant, sent_ms);
         demand!("copies", !has_quorum, "{plant} answered with one copy of {tick:?}, though only one plant was away");
         let near = others.iter().find(|other| self.reach.are_linked_since(plant, **other, sent_ms));
@@ -155,22 +153,59 @@ impl Checker {
     pub(super) fn note_lacking(&mut self, node: NodeId, now_ms: u64) {
         let (held, copied) = (&self.machines[&node].holdings, self.keepers.copied.iter_mut());
         let unawares = self.keepers.rolled_back.get(&node) == Some(&true);
-        for copied in copied.filter(|copied| copied.holders.contains(&node) && !held.has_without_gap(copied.tick)) {
+        for copied in copied.filter(|copied| copied.holders.contains(&node) && !held.has_on_disk(copied.tick)) {
             copied.lacked_ms.insert(node, now_ms);
             copied.lacked_unawares_ms = copied.lacked_unawares_ms.max(unawares.then_some(now_ms));
         }
+    }
+
+    /// Whether the plant's log has had the tick since before this start of `node`.
+    fn has_logged_throughout(&self, plant: &Machine, tick: SealId, node: NodeId) -> bool {
+        plant.logged_from_ms.get(&tick).is_some_and(|ms| *ms <= self.machines[&node].started_ms)
+    }
+
+    /// A plant that this start knows of, that has had the tick all along, and that no fault has kept from saying so.
+    fn overlooked_holder(&self, world: &World, node: NodeId, tick: SealId) -> Option<NodeId> {
+        let is_in_reach = |other: NodeId| {
+            self.reach.is_clear_since(node, other, self.machines[&node].started_ms) && world.knows_of(node, other)
+        };
+        let holders = self.plants().filter(|(_, it)| self.has_logged_throughout(it, tick, node));
+        holders.map(|(other, _)| other).find(|other| is_in_reach(*other) && !self.has_clone_without(*other, tick, node))
+    }
+
+    /// Whether another process has the plant's key, and could have spoken for it without the tick during this start.
+    fn has_clone_without(&self, plant: NodeId, tick: SealId, node: NodeId) -> bool {
+        let mut clones =
+            self.plants().filter(|(other, it)| *other != plant && it.writer == self.machines[&plant].writer);
+        clones.any(|(_, clone)| !self.has_logged_throughout(clone, tick, node))
+    }
+
+    /// Whether the plant lacks an earlier pack of the tick's chain, which none of the tick's holders has kept either.
+    fn is_behind_a_lost_pack(&self, node: NodeId, copied: &Copied) -> bool {
+        let machine = &self.machines[&node];
+        let has_kept = |holder: &NodeId, id: &SealId| {
+            self.machines[holder].held_from_ms.get(id).is_some_and(|ms| *ms <= machine.started_ms)
+        };
+        let mut earlier = self.chain_to(copied.tick).skip(1).filter_map(|pack| pack.id());
+        earlier.any(|id| !machine.holdings.has_on_disk(id) && !copied.holders.iter().any(|it| has_kept(it, &id)))
     }
 
     pub(super) fn on_ready(&mut self, world: &World, node: NodeId) {
         world.nodes().for_each(|holder| self.note_lacking(holder, world.now_ms()));
         let machine = &self.machines[&node];
         let (held, mut excuses, since_ms) = (&machine.holdings, BTreeSet::new(), Some(machine.started_ms));
-        let is_cloned = |node: &NodeId| self.has_clone(*node);
         let own = self.keepers.copied.iter().filter(|copied| copied.plant == node);
         for copied in own.filter(|copied| !held.seals.contains(&copied.tick)) {
             let has_lost = |holder: &NodeId| copied.lacked_ms.get(holder).copied() >= since_ms;
             let (tick, left): (_, Vec<_>) = (copied.tick, copied.holders.iter().filter(|it| !has_lost(it)).collect());
+            let (now_ms, overlooked) = (world.now_ms(), self.overlooked_holder(world, node, tick));
+            demand!(
+                "keepers",
+                overlooked.is_none(),
+                "{node} is ready at {now_ms} ms without {tick:?}, which {overlooked:?} has in reach"
+            );
             copied.was_destroyed.set(copied.was_destroyed.get() || left.is_empty());
+            let is_cloned = |plant: &NodeId| self.has_clone_without(*plant, tick, node);
             let is_lost = |(cause, holders): &(Thing, Vec<(NodeId, u32)>)| {
                 let is_unheard = |(it, losses): &(NodeId, u32)| self.machines[it].losses > *losses || is_cloned(it);
                 !held.things.contains(cause) && holders.iter().all(is_unheard)
@@ -178,6 +213,8 @@ impl Checker {
             let known: Vec<_> = left.iter().filter(|holder| world.knows_of(node, ***holder)).collect();
             excuses.insert(if copied.was_destroyed.get() && left.len() < copied.holders.len() {
                 "excused: starts without an order, since every copy was destroyed"
+            } else if self.is_behind_a_lost_pack(node, copied) {
+                "excused: starts without an order, since every holder lost an earlier tick of its chain"
             } else if copied.causes.iter().any(is_lost) {
                 "excused: starts without an order, since every plant with one of its causes lost a disk or has a clone"
             } else if copied.lacked_unawares_ms >= since_ms {
@@ -187,7 +224,7 @@ impl Checker {
             } else if self.keepers.from_when_alone.contains(&node) && known.is_empty() {
                 "excused: starts without an order, since its disk was put back to when it was a fleet of one"
             } else {
-                let (now_ms, cloned) = (world.now_ms(), is_cloned(&node) || copied.holders.iter().any(is_cloned));
+                let cloned = is_cloned(&node) || copied.holders.iter().any(is_cloned);
                 demand!(
                     "keepers",
                     cloned,

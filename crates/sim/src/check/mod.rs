@@ -12,6 +12,7 @@
 //! | `answers`, `keepers` | P8: faults cost time, never a right answer |
 //! | `blind` | P9: a release is judged against what most plants held 5 s before |
 //! | `releases` | a plant never releases a part while it holds a failure or a hold for it |
+//! | `recalls` | no value counts that was taken before its gauge's recall ended |
 //! | `pieces` | no piece of a shift or an order is shown until the whole is gone for good |
 //! | `delivery` | a status claims no delivery that has not happened, and a backup restores |
 //! | `convergence` | in the end every node has all that it should |
@@ -29,6 +30,7 @@ mod keepers;
 mod pieces;
 mod position;
 mod reach;
+mod recalls;
 mod refusal;
 mod releases;
 mod saved;
@@ -108,6 +110,7 @@ pub(crate) struct Checker {
     calls: answers::Calls,
     keepers: keepers::Keepers,
     releases: releases::Releases,
+    pub recalls: recalls::Recalls,
     forgers: BTreeSet<WriterId>,
 }
 

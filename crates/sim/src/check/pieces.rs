@@ -2,6 +2,7 @@
 //! gone for good. It is gone once its writer and every plant have turned out to lack it.
 
 use super::facts::{PackFacts, RunFacts, Thing};
+use super::holdings::Holdings;
 use super::{Checker, Machine, demand};
 use crate::{NodeId, World};
 use std::collections::BTreeSet;
@@ -39,31 +40,75 @@ impl Checker {
         })
     }
 
-    /// Whether the entry is only on the plant's shelf, and rests on something of which a fault has destroyed every pack,
-    /// and of which the plant has not even the run. Only an operator can have it shown.
-    pub(super) fn is_stranded_at(&self, plant: NodeId, entry: EntryId) -> bool {
-        let held = &self.machines[&plant].holdings;
-        let has = |pack: &PackFacts, thing: &Thing| pack.things().any(|it| it == *thing);
-        let is_destroyed = |thing: &Thing| {
-            let mut sources = self.catalogue.sealed.iter().filter(|(_, pack)| has(pack, thing));
-            sources.all(|(id, _)| self.ledger.destroyed_packs.contains(id))
-        };
-        let (mut open, mut seen) = (vec![entry.0], BTreeSet::new());
+    /// Whether the plant has not even the run with this thing, and a fault has destroyed every pack with it.
+    fn is_gone(&self, held: &Holdings, thing: &Thing) -> bool {
+        let mut sources = self.catalogue.sealed.iter().filter(|(_, pack)| pack.has(thing));
+        !held.things.contains(thing)
+            && !held.shelved_with_causes().any(|pack| pack.has(thing))
+            && sources.all(|(id, _)| self.ledger.destroyed_packs.contains(id))
+    }
+
+    /// The packs on the plant's shelf that must be admitted before these things can be, or with them.
+    fn shelved_under<'a>(&'a self, held: &'a Holdings, mut open: Vec<Thing>) -> Vec<&'a Rc<PackFacts>> {
+        let (mut under, mut seen) = (Vec::<&Rc<PackFacts>>::new(), BTreeSet::new());
         while let Some(thing) = open.pop() {
             if held.things.contains(&thing) || !seen.insert(thing) {
                 continue;
             }
-            let holders = Vec::from_iter(held.shelved_with_causes().filter(|pack| has(pack, &thing)));
-            if holders.is_empty() && thing != entry.0 && is_destroyed(&thing) {
+            let holders = held.shelved_with_causes().filter(|pack| pack.has(&thing));
+            for pack in holders.flat_map(|pack| self.owed_with(pack)) {
+                if pack.id().is_none_or(|id| held.has_on_disk(id)) && !under.iter().any(|it| Rc::ptr_eq(it, pack)) {
+                    open.extend(pack.runs.iter().flat_map(|run| run.needs().copied().chain([run.ids[0].0])));
+                    under.push(pack);
+                }
+            }
+        }
+        under
+    }
+
+    /// Whether the entry is only on the plant's shelf, and rests on something that is gone.
+    pub(super) fn is_stranded_at(&self, plant: NodeId, entry: EntryId) -> bool {
+        let held = &self.machines[&plant].holdings;
+        let runs = self.shelved_under(held, vec![entry.0]).into_iter().flat_map(|pack| &pack.runs);
+        runs.flat_map(RunFacts::needs).any(|thing| self.is_gone(held, thing))
+    }
+
+    /// Whether the run, or one that it descends from, has a cause that is gone. The rest of their packs is no matter.
+    fn is_unreadable(&self, held: &Holdings, run: &RunFacts) -> bool {
+        let (mut open, mut seen) = (run.causes.clone(), BTreeSet::new());
+        while let Some(thing) = open.pop() {
+            if self.is_gone(held, &thing) {
                 return true;
             }
-            let packs = holders.into_iter().flat_map(|pack| self.owed_with(pack));
-            let packs = packs.filter(|pack| pack.id().is_none_or(|id| held.has_on_disk(id)));
-            for run in packs.flat_map(|pack| &pack.runs) {
-                open.extend(run.needs().copied().chain([run.ids[0].0]));
+            if !held.things.contains(&thing) && seen.insert(thing) {
+                let runs = held.shelved_with_causes().flat_map(|pack| &pack.runs);
+                open.extend(runs.filter(|it| it.ids.contains(&EntryId(thing))).flat_map(|it| &it.causes));
             }
         }
         false
+    }
+
+    /// The other tablets with a shift that has an unreadable run, and on which this tablet's patches rest.
+    pub fn unreadable_shifts_under(&self, plant: NodeId, tablet: NodeId) -> Vec<NodeId> {
+        let (held, own) = (&self.machines[&plant].holdings, &self.machines[&tablet]);
+        let mut under = self.shelved_under(held, own.saved.iter().flat_map(|saved| saved.things()).collect());
+        under.retain(|pack| pack.runs.iter().any(|run| self.is_unreadable(held, run)));
+        let others = self.machines.iter().filter(|(_, it)| it.role == Role::Tablet && it.writer != own.writer);
+        let writers = others.filter(|(_, it)| under.iter().any(|pack| pack.writer() == Some(it.writer)));
+        writers.map(|(node, _)| *node).collect()
+    }
+
+    /// Whether something on the plant's shelf follows, builds on or is a piece of a destroyed pack of this writer.
+    pub fn needs_destroyed_pack_of(&self, plant: NodeId, writer: NodeId) -> bool {
+        let (held, writer) = (&self.machines[&plant].holdings, Some(self.machines[&writer].writer));
+        let destroyed = self.ledger.destroyed_packs.iter().filter(|id| !held.has_on_disk(**id));
+        destroyed.map(|id| &self.catalogue.sealed[id]).filter(|lost| lost.writer() == writer).any(|lost| {
+            held.shelved_with_causes().any(|pack| {
+                let mut things = pack.runs.iter().flat_map(|run| run.needs().chain([&run.ids[0].0]));
+                things.any(|thing| lost.has(thing) && !held.things.contains(thing))
+                    || self.previous(pack).is_some_and(|previous| previous.id() == lost.id())
+            })
+        })
     }
 
     /// Why the run may not be shown yet, if it was sealed in `source`.

@@ -12,6 +12,8 @@ const GREETING_MS: u64 = 3_000;
 pub(crate) struct Reach {
     /// For each pair of plants that is in reach, the time from which they surely know so. The lower node comes first.
     linked_from_ms: BTreeMap<(NodeId, NodeId), u64>,
+    /// The same, from when nothing stood between them. One of them may still be starting.
+    clear_from_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// The pairs that a fault has ever come between.
     struck: BTreeSet<(NodeId, NodeId)>,
     plants: Vec<NodeId>,
@@ -31,7 +33,10 @@ impl Reach {
         for (a, b) in self.pairs() {
             if !is_up(a) || !is_up(b) || world.is_cut(a, b) {
                 self.part(a, b);
-            } else if world.bytes_sent_between(a, b).min(world.bytes_sent_between(b, a)) > 0
+                continue;
+            }
+            self.clear_from_ms.entry((a, b)).or_insert(world.now_ms());
+            if world.bytes_sent_between(a, b).min(world.bytes_sent_between(b, a)) > 0
                 && [a, b].iter().all(|plant| world.replica(*plant).is_ready())
             {
                 let wait_ms = if self.struck.contains(&(a, b)) { RECONNECT_MS } else { GREETING_MS };
@@ -50,11 +55,18 @@ impl Reach {
 
     pub fn part(&mut self, a: NodeId, b: NodeId) {
         self.linked_from_ms.remove(&(a.min(b), a.max(b)));
+        self.clear_from_ms.remove(&(a.min(b), a.max(b)));
         self.struck.insert((a.min(b), a.max(b)));
     }
 
     pub fn has_met_any(&self, plant: NodeId) -> bool {
         self.met.contains(&plant)
+    }
+
+    /// Whether no fault has come between two plants since then, and none has slowed any node.
+    pub fn is_clear_since(&self, a: NodeId, b: NodeId, since_ms: u64) -> bool {
+        let from_ms = self.clear_from_ms.get(&(a.min(b), a.max(b)));
+        from_ms.is_some_and(|from_ms| self.overloaded_until_ms.max(*from_ms) <= since_ms)
     }
 
     pub fn are_linked_since(&self, a: NodeId, b: NodeId, since_ms: u64) -> bool {

@@ -34,6 +34,10 @@ fn holds_on(part: &str) -> String {
     format!("the holds on {part}")
 }
 
+fn findings_on(part: &str) -> String {
+    format!("the findings on {part}")
+}
+
 impl Releases {
     fn accepted(&self, run: &RunFacts) -> Option<&Order> {
         run.order.and_then(|(key, accepted)| self.orders.get(&key).filter(|_| accepted && !run.is_adopted))
@@ -51,6 +55,13 @@ impl Checker {
         self.releases.stops.insert(id, (part.to_owned(), reference.into_iter().chain([id.to_string()]).collect()));
     }
 
+    /// These patches may have copies under other ids, and a disposition of a copy can end a failure.
+    pub fn on_copied(&mut self, ids: &[EntryId]) {
+        for id in ids {
+            self.releases.stops.entry(*id).and_modify(|(part, names)| names.push(findings_on(part)));
+        }
+    }
+
     /// Call this before an order is sent to clear, for one part, the suffix that has this name on the plant's shelf.
     pub fn add_clear(&mut self, plant: NodeId, name: &str, part: &str) {
         let runs = self.machines[&plant].holdings.shelved_as(name).flat_map(|pack| &pack.runs);
@@ -65,6 +76,8 @@ impl Checker {
             steps.filter_map(|step| step[field].as_str().map(str::to_owned)).collect()
         };
         self.releases.ended.extend(of_kind("dispose", "finding"));
+        self.releases.ended.extend(of_kind("dispose", "part").iter().map(|part| findings_on(part)));
+        self.recalls.add_order(key, of_kind("recall", "gauge"), of_kind("end-recall", "gauge"));
         self.releases.ended.extend(of_kind("lift", "part").iter().map(|part| holds_on(part)));
         let (releases, holds) = (of_kind("release", "part"), of_kind("hold", "part"));
         let new = Order { releases, holds, may_be_stale: false, first_sent_ms: now_ms };

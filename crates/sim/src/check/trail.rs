@@ -10,6 +10,9 @@ pub(super) struct Line {
     pub parents: Vec<EntryId>,
     /// Of a `count`.
     pub delta: Option<i64>,
+    /// Of a patch: its call, and its place in that.
+    pub source: Option<String>,
+    pub kind: Option<String>,
 }
 
 pub(super) fn parse(trail: &[u8]) -> Vec<Line> {

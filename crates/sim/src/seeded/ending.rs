@@ -15,8 +15,6 @@ use twinlaw_runtime::{Adoption, Code, Contents, Result, Status, WorkList};
 
 /// Several times the longest back-off.
 const CONVERGE_MS_MAX: u64 = 150_000;
-/// An operator lets plants that have lost their disks fetch what is left from each other, before starting one alone.
-const OPERATOR_MS: u64 = 15_000;
 const POLL_MS: u64 = 250;
 /// Longer than a dead link lasts unnoticed, so that dialling is over too.
 const DRAIN_MS: u64 = 25_000;
@@ -49,14 +47,13 @@ impl Run {
         }
         self.check.check_nothing_lost();
         self.check.check_calls_whole();
-        if self.check.has_orphans() {
-            self.check.tally.add("seeds that end with orphans", 1);
-            self.give_up_orphans();
-        } else {
-            self.go_quiet();
-            self.measure_syncs();
-            self.check_promptness();
-        }
+        self.check.tally.add("seeds that end with orphans", self.check.has_orphans().into());
+        self.give_up_orphans();
+        self.go_quiet();
+        self.measure_syncs();
+        self.retire_and_return();
+        self.check_promptness();
+        self.check.check_recalls(&self.world);
         for node in self.nodes() {
             self.check.check_reads(&self.world, node);
             self.check.check_log(&self.world, node);
@@ -64,7 +61,7 @@ impl Run {
             self.check.check_refusals(node, &status);
             self.check.tally.add("suffixes that end stranded", status.exchange.stranded.len());
         }
-        if self.one_in(16) && !self.check.has_orphans() {
+        if self.one_in(8) {
             self.damage_and_mend();
         }
     }
@@ -149,7 +146,7 @@ impl Run {
         }
     }
 
-    fn wait<T: 'static>(&mut self, node: NodeId, pending: Pending<T>) -> Result<T> {
+    pub(super) fn wait<T: 'static>(&mut self, node: NodeId, pending: Pending<T>) -> Result<T> {
         let answer = Rc::new(RefCell::new(None));
         let slot = answer.clone();
         self.when(node, pending, move |_, answer| *slot.borrow_mut() = Some(answer));
@@ -185,9 +182,7 @@ impl Run {
 
             demand!("convergence", waited_ms <= CONVERGE_MS_MAX, "{reason}");
             if waited_ms >= sync_ms {
-                if waited_ms >= OPERATOR_MS {
-                    self.found_again_if_all_is_lost();
-                }
+                self.found_again_if_all_is_lost();
                 self.repeat_departures();
                 sync_ms = waited_ms + waited_ms / 4;
                 for tablet in self.offline_tablets() {
@@ -243,11 +238,9 @@ impl Run {
     /// A stranded tick is no excuse: plants adopt what can be read of that by themselves.
     fn give_up_stranded(&mut self, plant: NodeId, tablet: NodeId) {
         let stranded = if self.check.is_stranded(tablet) { self.status(plant).exchange.stranded } else { Vec::new() };
-        let own = self.world.identity(tablet).enrolment().name().to_owned();
-        let enrolments = self.world.nodes().map(|node| self.world.identity(node).enrolment());
-        let others =
-            enrolments.filter(|it| it.role() == Role::Tablet && it.name() != own).map(|it| it.name().to_owned());
-        for name in BTreeSet::from_iter(others.filter(|name| stranded.iter().any(|it| it.writer == *name))) {
+        let writers = self.check.unreadable_shifts_under(plant, tablet);
+        let names = writers.into_iter().map(|node| self.world.identity(node).enrolment().name().to_owned());
+        for name in BTreeSet::from_iter(names.filter(|name| stranded.iter().any(|it| it.writer == *name))) {
             self.check.on_operator_adopts(plant);
             self.check.tally.add("excused: tablets that an operator must give up, since they are stranded", 1);
             let adoption = Adoption { lanes: None, name: Some(name) };
@@ -291,6 +284,15 @@ impl Run {
         nodes.map(|node| percent(self.world.config(node).tuning)).fold(100, u64::max)
     }
 
+    /// It takes no half of a shift from another tablet, and tries again until a plant has given it the lane.
+    fn is_a_tablet_kept_from_an_orphan(&mut self) -> bool {
+        if self.status(self.plants[0]).exchange.stranded.is_empty() {
+            return false;
+        }
+        let mut peers = self.tablets.clone().into_iter().flat_map(|tablet| self.status(tablet).exchange.peers);
+        peers.any(|it| it.role == Some(Role::Tablet) && it.problem.is_some_and(|it| it.contains("half of an order")))
+    }
+
     /// Traffic falls to heartbeats, and then stays there.
     fn go_quiet(&mut self) {
         let deadline_ms = self.world.now_ms() + DRAIN_MS + WITNESS_MS;
@@ -302,6 +304,12 @@ impl Run {
             run.check.packs() == packs && run.world.bytes_sent() - bytes <= bytes_max
         };
         while !is_idle_for(self, IDLE_MS) {
+            if self.world.now_ms() >= deadline_ms && self.is_a_tablet_kept_from_an_orphan() {
+                return self
+                    .check
+                    .tally
+                    .add("excused: traffic, since a tablet goes on asking another for an orphan", 1);
+            }
             demand!("P7", self.world.now_ms() < deadline_ms, "traffic never dies down");
         }
         if self.one_in(100) {

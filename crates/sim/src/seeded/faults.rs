@@ -6,7 +6,7 @@ use crate::NodeId;
 use crate::check::Kept;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::Role;
-use twinlaw_store::MemoryDisk;
+use twinlaw_store::{Disk, MemoryDisk};
 
 pub(super) const ACTIONS: &[Action] = &[
     ("fault: partition", Run::partition),
@@ -16,6 +16,7 @@ pub(super) const ACTIONS: &[Action] = &[
     ("fault: overload", Run::overload),
     ("fault: release behind a split", Run::release_behind_a_split),
     ("fault: clock jump", Run::jump_clock),
+    ("fault: recall with wrong clocks", Run::recall_with_wrong_clocks),
     ("fault: kill", Run::kill),
     ("fault: power loss", Run::lose_power),
     ("fault: power loss in a job", Run::lose_power_in_a_job),
@@ -23,6 +24,7 @@ pub(super) const ACTIONS: &[Action] = &[
     ("fault: failed fsync", Run::fail_sync),
     ("fault: full disk", Run::fill_disk),
     ("fault: flipped bit", Run::flip_bit),
+    ("fault: lost sector", Run::lose_sector),
     ("fault: clone", Run::clone_node),
 ];
 
@@ -36,6 +38,7 @@ pub(super) const LOSSES: &[Action] = &[
 ];
 
 const CLONES_MAX: usize = 2;
+const SECTOR_BYTES: [usize; 2] = [512, 4_096];
 
 /// A disk to put in place of a node's own.
 #[derive(Clone)]
@@ -60,7 +63,9 @@ pub(super) struct Faults {
     pub over: bool,
     /// The nodes whose disks are failing or full.
     failing: BTreeSet<NodeId>,
-    /// A second flip near the first could be past repair, which is a loss.
+    /// Those whose disks ever were. Their logs may have ends without parity, where a lost sector is a loss.
+    ever_failing: BTreeSet<NodeId>,
+    /// The nodes that have lost a bit or a sector. More damage near the first could be past repair, which is a loss.
     pub flipped: BTreeSet<NodeId>,
     /// Plants at whose next answer these nodes are wiped.
     pub marked: BTreeMap<NodeId, Vec<NodeId>>,
@@ -182,9 +187,14 @@ impl Run {
     }
 
     fn jump_clock(&mut self) -> Option<()> {
-        let (node, size_ms) = (self.victim(), 10_i64.pow(self.rng.u32(2..14)));
-        self.world.jump_clock(node, self.rng.i64(-size_ms..=size_ms));
+        let node = self.victim();
+        self.jump_clock_of(node);
         Some(())
+    }
+
+    pub(super) fn jump_clock_of(&mut self, node: NodeId) {
+        let size_ms = 10_i64.pow(self.rng.u32(2..14));
+        self.world.jump_clock(node, self.rng.i64(-size_ms..=size_ms));
     }
 
     fn kill(&mut self) -> Option<()> {
@@ -212,6 +222,7 @@ impl Run {
     /// One fault of a disk at a time.
     fn fail_disk(&mut self, node: NodeId) -> Option<MemoryDisk> {
         self.faults.failing.insert(node).then_some(())?;
+        self.faults.ever_failing.insert(node);
         self.check.on_disk_failing(node, true);
         self.end_later(move |run| {
             tracing::info!(ms = run.world.now_ms(), "the disk of {node} is healed");
@@ -237,12 +248,36 @@ impl Run {
     }
 
     /// The file is drawn first, so that small ones get their share.
-    fn flip_bit(&mut self) -> Option<()> {
-        use twinlaw_store::Disk;
-        let node = self.victim();
+    fn draw_file_to_damage(&mut self, node: NodeId) -> Option<String> {
         let file = self.pick(&self.world.disk(node).list().ok()?).filter(|_| self.faults.flipped.insert(node))?;
         self.check.on_damaged(node, &file);
+        Some(file)
+    }
+
+    fn flip_bit(&mut self) -> Option<()> {
+        let node = self.victim();
+        let file = self.draw_file_to_damage(node)?;
         self.world.disk(node).flip_random_bit(&file).map(|(file, bit)| tracing::info!("flips bit {bit} of {file}"))
+    }
+
+    fn lose_sector(&mut self) -> Option<()> {
+        let node = Some(self.victim()).filter(|node| !self.faults.ever_failing.contains(node))?;
+        let file = self.draw_file_to_damage(node)?;
+        self.lose_sector_of(node, &file, 0)
+    }
+
+    /// It is not one of the first `spared`, and reads as zeros or with an error.
+    pub(super) fn lose_sector_of(&mut self, node: NodeId, file: &str, spared: usize) -> Option<()> {
+        let disk = self.world.disk(node).clone();
+        let (size_bytes, sector_bytes) = (disk.open(file).ok()?.size_bytes().ok()? as usize, self.pick(&SECTOR_BYTES)?);
+        let start = self.rng.choice(spared..size_bytes.div_ceil(sector_bytes))? * sector_bytes;
+        let is_unreadable = self.rng.bool();
+        tracing::info!(
+            "loses {sector_bytes} bytes from {start} of {file}, which has {size_bytes}. EIO: {is_unreadable}"
+        );
+        disk.lose(file, start..start + sector_bytes, is_unreadable);
+        is_unreadable.then(|| self.check.on_unreadable(node));
+        Some(())
     }
 
     fn clone_node(&mut self) -> Option<()> {
@@ -253,12 +288,14 @@ impl Run {
         tracing::info!("{clone} is a clone of {original}");
         self.check.add(&self.world, clone);
         self.check.on_restored(clone, self.check.kept(original));
-        // A failed call may be on the disk until the next write. Made again, it would be recorded once on each clone.
-        let unanswered = self.work.calls.iter_mut().filter(|batch| batch.tablet == original && batch.ids.is_none());
-        unanswered.for_each(|batch| batch.is_forgotten = true);
+        self.on_tablet_cloned(original);
+        if self.faults.ever_failing.contains(&original) {
+            self.faults.ever_failing.insert(clone);
+        }
         if self.faults.flipped.contains(&original) {
             self.faults.flipped.insert(clone);
             self.check.on_damaged(clone, "");
+            self.check.on_unreadable(clone);
         }
         if self.plants.contains(&original) {
             let address = self.world.address(original);

@@ -104,7 +104,7 @@ impl Run {
             let plants = self.plants.clone();
             let is_awaited = |plant| {
                 let deferred = self.status(plant).exchange.deferred;
-                deferred.iter().any(|it| it.awaits.contains(&name))
+                deferred.iter().any(|it| it.awaits.contains(&name)) && self.check.needs_destroyed_pack_of(plant, node)
             };
             if is_retired && plants.into_iter().any(is_awaited) {
                 self.check.tally.add("retired plants revoked, since their packs were awaited", 1);

@@ -82,14 +82,6 @@ impl Run {
         self.send_order(plant, self.work.orders.len() - 1);
     }
 
-    /// Plants then write voids of their own, on every part that the gauge has measured.
-    pub(super) fn recall(&mut self) -> Option<()> {
-        let (plant, gauge) = (self.awake(self.plants.clone())?, format!("G{}", self.rng.u8(..2)));
-        let kind = self.pick(&[Some("recall"), Some("end-recall"), None, None])??;
-        self.order_new(plant, vec![json!({"kind": kind, "gauge": gauge, "text": "dropped"})]);
-        Some(())
-    }
-
     pub(super) fn clear_suffix(&mut self) -> Option<()> {
         let plant = self.awake(self.plants.clone())?;
         let pending = self.world.begin(plant, Core::status);

@@ -2,21 +2,23 @@
 
 use super::Run;
 use crate::NodeId;
-use crate::check::Saved;
+use crate::check::{Saved, demand};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde_json::{Value, json};
 use twinlaw_history::{Domain, EntryId, PhotoId};
+use twinlaw_runtime::Code;
 
 /// One call, kept so that it can be made again with the same key.
 #[derive(Clone)]
 pub(super) struct Batch {
     pub tablet: NodeId,
-    key: String,
+    /// Its key, if it is sent with one.
+    number: usize,
     patches: Vec<Value>,
     photos: Vec<PhotoId>,
     /// The ids that it was given, if it has been acknowledged.
-    pub ids: Option<Vec<EntryId>>,
+    ids: Option<Vec<EntryId>>,
     /// Only calls that are sent without their key share runs.
     pub has_key: bool,
     /// The tablet has lost a disk since, or never had the key.
@@ -25,7 +27,7 @@ pub(super) struct Batch {
 
 impl Run {
     /// Text that does not compress, of about this size.
-    fn noise(&mut self, size_bytes: usize) -> (Vec<u8>, String) {
+    pub(super) fn noise(&mut self, size_bytes: usize) -> (Vec<u8>, String) {
         let mut bytes = vec![0; size_bytes];
         self.rng.fill(&mut bytes);
         let text = STANDARD.encode(&bytes);
@@ -93,10 +95,15 @@ impl Run {
     }
 
     pub(super) fn record_new(&mut self, tablet: NodeId, mut patches: Vec<Value>, photos: Vec<PhotoId>) {
-        let key = self.check.number_call(patches.len()).to_string();
-        patches.iter_mut().for_each(|patch| patch["by"] = json!(key));
+        let number = self.check.number_call(patches.len());
+        for (place, patch) in patches.iter_mut().enumerate() {
+            patch["by"] = json!(number.to_string());
+            if patch["kind"] == "count" {
+                patch["source"] = json!(format!("{number}#{place}"));
+            }
+        }
         let has_key = !self.one_in(3);
-        self.work.calls.push(Batch { tablet, key, patches, photos, ids: None, has_key, is_forgotten: !has_key });
+        self.work.calls.push(Batch { tablet, number, patches, photos, ids: None, has_key, is_forgotten: !has_key });
         self.send_batch(self.work.calls.len() - 1);
     }
 
@@ -117,14 +124,45 @@ impl Run {
         self.awake([self.work.calls[index].tablet]).map(|_| self.send_batch(index))
     }
 
+    /// A call that failed may be on the disk until the next write, and so on the clone's for good.
+    pub(super) fn on_tablet_cloned(&mut self, original: NodeId) {
+        let failed = self.work.calls.iter().filter(|it| it.tablet == original && it.has_key && it.ids.is_none());
+        failed.for_each(|batch| self.check.allow_copy_of_call(batch.number));
+    }
+
+    /// A client sends a keyed call again to a disk that may never have had it: a restored one, or a clone's.
+    pub(super) fn record_at_another_disk(&mut self) -> Option<()> {
+        let id = |tablet: NodeId| self.world.identity(tablet).id();
+        // That disk may lack the target of a correction.
+        let calls =
+            self.work.calls.iter().filter(|it| it.has_key && it.patches.iter().all(|it| it["kind"] != "correct"));
+        let pairs = calls.flat_map(|batch| self.tablets.iter().map(move |tablet| (batch, *tablet)));
+        let is_other =
+            |(it, tablet): &(&Batch, NodeId)| id(it.tablet) == id(*tablet) && (it.is_forgotten || it.tablet != *tablet);
+        let (batch, tablet) = self.rng.choice(Vec::from_iter(pairs.filter(is_other)))?;
+        let batch = Batch { tablet, ids: None, is_forgotten: false, ..batch.clone() };
+        self.awake([tablet])?;
+        self.check.allow_copy_of_call(batch.number);
+        let earlier = self.work.calls.iter().filter(|it| it.number == batch.number);
+        earlier.flat_map(|it| &it.ids).for_each(|ids| self.check.on_copied(ids));
+        self.work.calls.push(batch);
+        self.send_batch(self.work.calls.len() - 1);
+        Some(())
+    }
+
     fn send_batch(&mut self, index: usize) {
-        let Batch { tablet, key, patches, photos, ids, has_key, .. } = self.work.calls[index].clone();
+        let Batch { tablet, number, patches, photos, ids, has_key, .. } = self.work.calls[index].clone();
+        let (key, has_copies) = (number.to_string(), self.check.may_have_copies(number));
         let lines: String = patches.iter().map(|patch| format!("{patch}\n")).collect();
         let answer = self.world.record_with_key(tablet, &lines, has_key.then_some(&*key));
         tracing::info!("{tablet} records call {key} of {} bytes: {:?}", lines.len(), answer.as_ref().map(|it| &it.ids));
         let recorded = match (answer, ids) {
+            // It knows of a copy from another disk, and has not fetched all of that.
+            (Err(error), _) if has_copies => return self.check.check_error(tablet, &error, &[Code::BasisNotHeld]),
             (Err(error), _) => return self.check.check_error(tablet, &error, &[]),
-            (Ok(again), Some(ids)) => return crate::check::demand!("P8", again.ids == ids, "call {key} got other ids"),
+            (Ok(again), Some(ids)) => {
+                return demand!("P8", again.ids == ids || has_copies, "call {key} got other ids");
+            }
             (Ok(recorded), None) => recorded,
         };
         let mut saved = Saved { patches: Vec::new(), photos };
@@ -133,8 +171,12 @@ impl Run {
             if patch["kind"] == "flag" || patch["verdict"] == "fail" {
                 self.check.add_failure(id, &part, patch["ref"].as_str().map(str::to_owned));
             }
+            patch["gauge"].as_str().inspect(|gauge| self.check.recalls.add_measurement(id, gauge));
             self.work.measurements.extend((patch["kind"] == "measure").then(|| (part.clone(), id)));
             saved.patches.push((part, id));
+        }
+        if has_copies {
+            self.check.on_copied(&recorded.ids);
         }
         self.check.on_saved(tablet, saved);
         self.work.calls[index].ids = Some(recorded.ids);

@@ -9,6 +9,8 @@ use serde_json::json;
 
 /// The most links that a tick crosses: to its site's relay, to another site, and within that one.
 const HOPS: u64 = 3;
+/// The messages in turn that a comparison and a fetch take.
+const FETCH_TRIPS: u64 = 8;
 /// For the gap between ticks, the jobs, and the sweeps.
 const SLACK_MS: u64 = 100;
 /// A few rounds of reports on who has a shift.
@@ -16,16 +18,18 @@ const SETTLE_MS: u64 = 2_000;
 
 impl Run {
     pub(super) fn check_promptness(&mut self) {
-        if self.plants.iter().any(|plant| self.check.has_clone(*plant)) {
-            return;
-        }
         self.world.timing = Timing { job_ms: 1, stall_ms: 1, bytes_per_ms: 100_000, ..self.world.timing };
         // Jobs that were drawn with the old timing end.
         self.run_for(2_000);
         let (plant, plants) = (self.plants[self.rng.usize(..self.plants.len())], self.plants.clone());
         let gather_ms = plants.iter().map(|it| self.world.config(*it).tuning.relay_gather_ms).max().unwrap_or(0);
-        let crossing_ms =
-            HOPS * (self.world.timing.latency_ms + self.world.timing.jitter_ms + 2 * gather_ms) + SLACK_MS;
+        let one_way_ms = self.world.timing.latency_ms + self.world.timing.jitter_ms;
+        let mut crossing_ms = HOPS * (one_way_ms + 2 * gather_ms) + SLACK_MS;
+        // The relays take a plant and its clone for one. The other, and the plants behind it, must compare and fetch.
+        if plants.iter().any(|plant| self.check.has_clone(*plant)) {
+            let timers = plants.iter().map(|it| self.world.config(*it).tuning).map(|it| it.probe_ms + it.grace_ms);
+            crossing_ms += 2 * timers.max().unwrap_or(0) + FETCH_TRIPS * one_way_ms;
+        }
 
         self.order_as_is(plant, json!({"steps": [{"kind": "hold", "part": "prompt", "ref": "H", "text": "wait"}]}));
         self.run_for(crossing_ms);

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use twinlaw_exchange::Tuning;
 use twinlaw_history::Role;
 
-/// One seed in this many has a large fleet, which costs several times as much to run.
+/// One seed in this many has a large fleet, and one has work in large amounts. Each costs several times as much to run.
 const LARGE_ODDS: u8 = 8;
 /// The longest delay between two sites, one way.
 const SITES_SPAN_MS: u64 = 105;
@@ -26,6 +26,8 @@ pub(super) struct Shape {
     /// One answered call in this many is followed at once by the loss of its node's power, or disk.
     pub sudden_odds: Option<u32>,
     pub loses_disks: bool,
+    /// How many more times the work may be more than a batch takes.
+    pub overflows: u8,
     pub theme: Option<Theme>,
     gap_ms: u64,
     /// Each action as often as its weight.
@@ -62,6 +64,7 @@ impl Shape {
             outage_ms: among(rng, &[100, 1_000, 3_000, 10_000, 40_000]),
             sudden_odds: (severity > 0 && rng.u8(..3) == 0).then(|| among(rng, &[5, 20])),
             loses_disks,
+            overflows: if rng.u8(..LARGE_ODDS) == 0 { 2 } else { 0 },
             theme,
             gap_ms: among(rng, &[30, 200, 1_000, 2_000]),
             deck,

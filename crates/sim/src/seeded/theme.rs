@@ -7,7 +7,7 @@ pub enum Theme {
     Clones,
     /// Lost disks, and lost causes.
     Losses,
-    /// Disks that fail, fill up or flip bits.
+    /// Disks that fail, fill up, flip bits or lose sectors.
     Disks,
     /// Splits, broken links and pauses.
     Links,
@@ -21,7 +21,9 @@ impl Theme {
         let faults: &[&str] = match self {
             Theme::Clones => &["clone", "wipe", "restore"],
             Theme::Losses => &["wipe", "restore", "lost cause", "lost lane"],
-            Theme::Disks => &["failing writes", "failed fsync", "full disk", "flipped bit", "power loss in a job"],
+            Theme::Disks => {
+                &["failing writes", "failed fsync", "full disk", "flipped bit", "lost sector", "power loss in a job"]
+            }
             Theme::Links => &["partition", "one-way cut", "dropped connections", "pause", "release behind a split"],
             Theme::Leaving => &["a node leaves", "lost cause", "lost lane"],
         };

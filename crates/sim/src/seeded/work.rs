@@ -12,6 +12,7 @@ use twinlaw_runtime::{Code, Contents, WorkList};
 pub(super) const ACTIONS: &[(usize, Action)] = &[
     (14, ("work: record", Run::record)),
     (1, ("work: record again", Run::record_again)),
+    (1, ("work: record again at another disk", Run::record_at_another_disk)),
     (14, ("work: order", Run::order)),
     (2, ("work: order again", Run::order_again)),
     (2, ("work: release against a failure", Run::race_release)),
@@ -25,6 +26,7 @@ pub(super) const ACTIONS: &[(usize, Action)] = &[
     (1, ("work: carry a file", Run::carry_file)),
     (1, ("work: import an invalid file", Run::import_forgery)),
     (1, ("work: recall a gauge", Run::recall)),
+    (1, ("work: more than a batch takes", Run::overflow)),
     (1, ("work: decree", Run::decree)),
     (1, ("work: clear a suffix", Run::clear_suffix)),
 ];

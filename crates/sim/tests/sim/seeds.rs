@@ -6,17 +6,23 @@ const SEEDS_PER_HALF: u64 = 100;
 
 /// A workload that stopped reaching any of these would pass for no good reason.
 const EXERCISED: &[&str] = &[
+    "calls that were saved on two disks",
+    "fault: damage past repair",
     "fault: lost cause",
+    "fault: lost sector",
     "invalid suffixes refused",
     "orders accepted",
     "orders acknowledged with copies",
     "orders rejected",
     "orders that waited for patches",
+    "recalled values checked",
     "releases accepted",
+    "retired plants that returned",
     "seeds with over five plants",
     "seeds with sites",
     "starts of a plant that had copied orders and has lost a disk",
     "syncs whose cost was checked",
+    "work: more than a batch takes",
 ];
 
 fn run_from(first: u64) {

@@ -1,0 +1,54 @@
+//! Recalls of gauges. Plants then write voids of their own, on every part that the gauge has measured.
+
+use super::Run;
+use crate::NodeId;
+use serde_json::json;
+
+/// Long enough for an order to get to a connected tablet.
+const STEP_MS: u64 = 1_500;
+
+impl Run {
+    pub(super) fn recall(&mut self) -> Option<()> {
+        let gauge = format!("G{}", self.rng.u8(..2));
+        let kind = self.pick(&[Some("recall"), Some("end-recall"), None, None])??;
+        self.order_of_gauge(kind, &gauge)
+    }
+
+    fn order_of_gauge(&mut self, kind: &str, gauge: &str) -> Option<()> {
+        let plant = self.awake(self.plants.clone())?;
+        self.order_new(plant, vec![json!({"kind": kind, "gauge": gauge, "text": "dropped"})]);
+        Some(())
+    }
+
+    /// A gauge measures before its recall, during it and after its end, and clocks jump before each step.
+    pub(super) fn recall_with_wrong_clocks(&mut self) -> Option<()> {
+        let (tablet, mut delay_ms) = (self.pick(&self.tablets.clone())?, 0);
+        for (step, order) in [None, Some("recall"), None, Some("end-recall"), None].into_iter().enumerate() {
+            let (gauge, part) = (format!("W{}", self.progress), format!("W{}-{step}", self.progress));
+            self.later(delay_ms, move |run| {
+                let node = if run.rng.bool() { tablet } else { run.victim() };
+                run.jump_clock_of(node);
+                match order {
+                    Some(kind) => run.order_of_gauge(kind, &gauge),
+                    None => run.measure(tablet, &part, &gauge),
+                };
+            });
+            delay_ms += self.rng.u64(..STEP_MS);
+        }
+        Some(())
+    }
+
+    /// A value may bring a date of its own, as from a file whose instrument has a clock that is wrong too.
+    fn measure(&mut self, tablet: NodeId, part: &str, gauge: &str) -> Option<()> {
+        self.awake([tablet])?;
+        let mut patch = json!({"kind": "measure", "part": part, "characteristic": "C1", "value": "1", "gauge": gauge});
+        if self.rng.bool() {
+            patch["at"] =
+                json!(self.pick(&["unknown", "2026-06-01T00:00:00Z", "2027-01-01T00:04:00Z", "2031-01-01T00:00:00Z"]));
+        }
+        self.record_new(tablet, vec![patch], Vec::new());
+        let plant = self.pick(&self.plants.clone()).filter(|_| self.rng.bool())?;
+        self.sync_if_awake(tablet, plant);
+        Some(())
+    }
+}
