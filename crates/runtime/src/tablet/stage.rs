@@ -10,7 +10,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Entry, Time};
-use twinlaw_history::{Basis, EntryId, Header, Nonce, limits};
+use twinlaw_history::{Basis, EntryId, Header, Nonce, Position, limits};
 use twinlaw_laws::{Draft, Warning, seen_for};
 use twinlaw_store::Snapshot;
 
@@ -38,6 +38,17 @@ struct Share {
     spans: Vec<Span>,
     /// Each with the first line that gave it.
     warnings: BTreeMap<Warning, usize>,
+}
+
+impl Share {
+    /// Notes where the patch at `index` in the call is. It `goes_on` if the one that was added last is just before it in its run.
+    fn add(&mut self, index: usize, last: Position, goes_on: bool) {
+        self.ids[index] = last.id;
+        match self.spans.last_mut().filter(|_| goes_on) {
+            Some(span) => *span = Span { last, count: span.count + 1 },
+            None => self.spans.push(Span { last, count: 1 }),
+        }
+    }
 }
 
 /// The drafts of each part, with their places in the call.
@@ -73,18 +84,25 @@ impl<'a> Stage<'a> {
                 format!("one call writes to at most {CALL_PARTS_MAX} parts, not {}: send them in several", parts.len());
             return Err(Error::new(Code::TooLarge, detail));
         }
-        if let Some(mark) = mark
-            && self.has_mark(&parts, mark)?
-        {
-            let recorded = self.repeat_by_mark(&call.drafts, mark)?;
-            return self.keep_lost_photos(&mut call.drafts).map(|()| recorded);
-        }
         let mut share = Share { ids: vec![EntryId::default(); call.drafts.len()], ..Share::default() };
-        let nonce = mark.unwrap_or(self.replica.nonce);
+        let (nonce, mut is_repeat) = (mark.unwrap_or(self.replica.nonce), mark.is_some() && !parts.is_empty());
+        let mut found = BTreeMap::new();
         for (part, drafts) in parts {
+            // A lane that lacks the call may have lost it for good. If not, the laws count both copies once.
+            if mark.is_some() && self.replica.with_brief(part, &self.snapshot, |brief| Ok(brief.has_own_run(&nonce)))? {
+                self.find_saved(&mut share, part, &drafts, nonce)?;
+                found.insert(part, drafts);
+                continue;
+            }
+            is_repeat = false;
             self.replica.with_desk((part, self.lane(part)), &self.snapshot, &drafts, |desk| {
                 self.write_lane(&mut share, desk, part, &drafts, (nonce, call.now))
             })?;
+        }
+        self.warn_of_saved(found, &share.ids, &mut share.warnings)?;
+        if is_repeat {
+            let recorded = Recorded { ids: share.ids, warnings: listed(share.warnings), repeated: true };
+            return self.keep_lost_photos(&mut call.drafts).map(|()| recorded);
         }
         self.write_photos(&mut share, &mut call.drafts);
         if let Some(key) = call.key {
@@ -147,11 +165,7 @@ impl<'a> Stage<'a> {
             let (begins_run, patch) = (lane.is_at_start(), draft.patch(desk.state(), now));
             let last = lane.push(&Entry::Patch(patch.clone()));
             desk.push(&life, &lane.open.as_ref().expect("a run has begun").seen, last, patch, begins_run);
-            share.ids[*index] = last.id;
-            match share.spans.last_mut().filter(|_| place > 0 && !begins_run) {
-                Some(span) => *span = Span { last, count: span.count + 1 },
-                None => share.spans.push(Span { last, count: 1 }),
-            }
+            share.add(*index, last, place > 0 && !begins_run);
         }
         share.records.extend(lane.take_record(part));
         share.change.lanes.insert(part.to_owned(), lane);
@@ -184,13 +198,14 @@ impl<'a> Stage<'a> {
                 Ok(())
             })?;
         }
-        self.repeated(drafts, ids)
+        let mut warnings = BTreeMap::new();
+        self.warn_of_saved(by_part(drafts), &ids, &mut warnings)?;
+        Ok(Recorded { ids, warnings: listed(warnings), repeated: true })
     }
 
-    /// The answer to a repeat. Its client may never have seen the first one's warnings.
-    fn repeated(&self, drafts: &[Draft], ids: Vec<EntryId>) -> Result<Recorded> {
-        let mut warnings = BTreeMap::new();
-        for (part, drafts) in by_part(drafts) {
+    /// The client of a repeat may never have seen the first answer's warnings.
+    fn warn_of_saved(&self, parts: ByPart<'_>, ids: &[EntryId], warnings: &mut BTreeMap<Warning, usize>) -> Result<()> {
+        for (part, drafts) in parts {
             self.replica.with_passing_lane(part, &self.snapshot, |cached| {
                 let state = cached.all.state(self.replica, self.lane(part))?;
                 for (index, draft) in &drafts {
@@ -199,44 +214,27 @@ impl<'a> Stage<'a> {
                 Ok(())
             })?;
         }
-        Ok(Recorded { ids, warnings: listed(warnings), repeated: true })
+        Ok(())
     }
 
-    /// Whether a life of this tablet has saved the call with this [mark](Key::mark). One run shows it, since a call is
-    /// saved whole.
-    fn has_mark(&self, parts: &ByPart<'_>, mark: Nonce) -> Result<bool> {
-        for part in parts.keys() {
-            if self.replica.with_brief(part, &self.snapshot, |brief| Ok(brief.has_own_run(&mark)))? {
-                return Ok(true);
+    /// Finds what a life of this tablet saved in one lane of the call with this [mark](Key::mark), whose memo is lost.
+    fn find_saved(&self, share: &mut Share, part: &str, drafts: &[(usize, &Draft)], mark: Nonce) -> Result<()> {
+        let me = self.replica.identity.id();
+        self.replica.with_passing_lane(part, &self.snapshot, |cached| {
+            let runs = cached.all.lane().runs().iter().map(|held| &held.run);
+            let marked = runs.filter(|run| run.writer() == me && run.header().nonce == mark);
+            // Two lives that both took the call have each left a copy.
+            let saved = Vec::from_iter(marked.flat_map(|run| (0..).zip(run.entries())));
+            let mut pairs = drafts.iter().cycle().zip(&saved);
+            let is_whole = !saved.is_empty() && saved.len().is_multiple_of(drafts.len());
+            if !is_whole || !pairs.all(|((_, draft), (_, (_, entry)))| gave(draft, entry)) {
+                return Err(key_reused());
             }
-        }
-        Ok(false)
-    }
-
-    /// As [`Stage::repeat`], for a call whose memo is lost.
-    fn repeat_by_mark(&self, drafts: &[Draft], mark: Nonce) -> Result<Recorded> {
-        let (mut ids, me) = (vec![EntryId::default(); drafts.len()], self.replica.identity.id());
-        for (part, drafts) in by_part(drafts) {
-            let found = self.replica.with_passing_lane(part, &self.snapshot, |cached| {
-                let runs = cached.all.lane().runs().iter().map(|held| &held.run);
-                let marked = runs.filter(|run| run.writer() == me && run.header().nonce == mark);
-                // Two lives that both took the call have each left a copy.
-                let saved = Vec::from_iter(marked.flat_map(|run| run.entries()));
-                let mut pairs = drafts.iter().cycle().zip(&saved);
-                let is_same =
-                    saved.len().is_multiple_of(drafts.len()) && pairs.all(|((_, it), (_, entry))| gave(it, entry));
-                is_same.then(|| Vec::from_iter(saved.iter().map(|(at, _)| at.id))).ok_or_else(key_reused)
-            })?;
-            if found.is_empty() {
-                let detail = format!(
-                    "this tablet saved these patches before it was restored, so they are not saved again. To get their \
-                     ids, follow part {part:?} and sync"
-                );
-                return Err(Error::new(Code::BasisNotHeld, detail));
+            for ((index, _), (place_in_run, (last, _))) in drafts.iter().zip(&saved) {
+                share.add(*index, *last, *place_in_run > 0_u32);
             }
-            drafts.iter().zip(found).for_each(|((index, _), id)| ids[*index] = id);
-        }
-        self.repeated(drafts, ids)
+            Ok(())
+        })
     }
 }
 

@@ -226,7 +226,14 @@ fn a_call_counts_once_though_a_restore_took_the_memory_of_its_key() {
 
         fetch(&restored, &plant, &["A"]);
         if patches.len() > 1 {
-            assert_eq!(call(&restored, "file").unwrap_err().kind(), Code::BasisNotHeld, "it lacks the id in B");
+            // B's share may be lost for good, so it is saved again. It counts once if it is not.
+            let life = site.copy(&restored);
+            let (half, again) = (call(&life, "file").unwrap(), call(&life, "file").unwrap());
+            assert_eq!([half.ids[0], half.ids[2]], [first.ids[0], first.ids[2]]);
+            assert_eq!((half.repeated, again.repeated, &again.ids), (false, true, &half.ids));
+            assert_eq!(read(&life, "B")["measurements"]["C1"]["count"], 1);
+            fetch(&life, &plant, &["B"]);
+            assert_eq!((trail(&life, "B").len(), &read(&life, "B")["measurements"]["C1"]["count"]), (2, &1.into()));
             fetch(&restored, &plant, &["B"]);
         }
         let again = call(&restored, "file").unwrap();
