@@ -76,7 +76,8 @@ impl Partial {
         let peer = host.identity().enrolment().name();
         let reason = format!(
             "the work list has grown, and {peer} is not known to be as far on in {lacked} as the tablet that asks, so its \
-             lanes could show half of an order or shift: sync again once {peer} has caught up, or with a plant that has"
+             lanes could show half of an order or shift: sync again once {peer} has caught up, or with a plant that has. \
+             If that part is deferred or stranded at every plant, have it adopted, or drop it from the list"
         );
         Err(Deferral { delay: Delay::Other, reason })
     }
