@@ -98,9 +98,14 @@ impl Checker {
         writers.map(|(node, _)| *node).collect()
     }
 
-    /// Whether something on the plant's shelf follows, builds on or is a piece of a destroyed pack of this writer.
+    /// Whether something on the plant's shelf follows, builds on or is a piece of a destroyed pack of this writer, or is a
+    /// tick of this writer with a cause that is gone. The writer's own log would have that cause.
     pub fn needs_destroyed_pack_of(&self, plant: NodeId, writer: NodeId) -> bool {
         let (held, writer) = (&self.machines[&plant].holdings, Some(self.machines[&writer].writer));
+        let own = held.shelved().filter(|pack| pack.writer() == writer).flat_map(|pack| &pack.runs);
+        if own.flat_map(RunFacts::needs).any(|thing| self.is_gone(held, thing)) {
+            return true;
+        }
         let destroyed = self.ledger.destroyed_packs.iter().filter(|id| !held.has_on_disk(**id));
         destroyed.map(|id| &self.catalogue.sealed[id]).filter(|lost| lost.writer() == writer).any(|lost| {
             held.shelved_with_causes().any(|pack| {

@@ -180,7 +180,7 @@ impl Run {
         while let Some(reason) = self.check.unconverged(&self.world) {
             let waited_ms = self.world.now_ms() - started_ms;
 
-            demand!("convergence", waited_ms <= CONVERGE_MS_MAX, "{reason}");
+            demand!("convergence", waited_ms <= CONVERGE_MS_MAX, "{reason}. Tablets say {:?}", self.tablets_problems());
             if waited_ms >= sync_ms {
                 self.found_again_if_all_is_lost();
                 self.repeat_departures();
@@ -193,6 +193,12 @@ impl Run {
             self.run_for(POLL_MS);
             self.finish_calls(POLL_MS);
         }
+    }
+
+    /// What goes wrong in a sync with the first plant, for the report of a failure.
+    fn tablets_problems(&mut self) -> BTreeSet<String> {
+        let syncs = self.tablets.iter().map(|tablet| self.world.sync(*tablet, self.plants[0]));
+        syncs.filter_map(|synced| Some(synced.err()?.to_string())).collect()
     }
 
     /// Only an operator can say that no plant has kept its disk.
