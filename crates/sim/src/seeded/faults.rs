@@ -34,6 +34,7 @@ pub(super) const LOSSES: &[Action] = &[
     ("fault: wipe", Run::wipe),
     ("fault: lost cause", Run::lose_cause),
     ("fault: lost lane", Run::lose_lane),
+    ("fault: stranded tick", Run::strand_a_tick),
     ("fault: a node leaves", Run::leave),
 ];
 

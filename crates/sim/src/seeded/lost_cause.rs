@@ -2,7 +2,7 @@
 
 use super::Run;
 use serde_json::json;
-use twinlaw_runtime::WorkList;
+use twinlaw_runtime::Contents;
 
 /// Long enough for a plant to take the others to be out of reach, and to build on what they lack.
 const CUT_MS: u64 = 4_000;
@@ -54,11 +54,7 @@ impl Run {
         let stays_ms = if self.one_in(8) { LONG_AWAY_MS } else { self.draw_outage_ms() };
         tracing::info!("{reader} is to read {read} at {source}, and to take it to {other}");
         self.cut_off(source, &self.plants.clone(), 3 * CUT_MS + stays_ms);
-        let list = self.world.replica(reader).work_list();
-        if let WorkList::Parts(parts) = &*list {
-            let parts = parts.iter().cloned().chain([read.clone()]).collect();
-            self.world.set_work_list(reader, WorkList::Parts(parts)).ok()?;
-        }
+        self.follow_too(reader, [read.clone()])?;
         if self.rng.bool() {
             let hold = |part| json!({"kind": "hold", "part": part, "ref": "H", "text": "wait"});
             self.order_new(source, vec![hold(&read), hold(&unread)]);
@@ -77,6 +73,35 @@ impl Run {
                 run.record_new(reader, patches, Vec::new());
             }
             run.sync_if_awake(reader, other);
+        });
+        Some(())
+    }
+
+    /// A plant that is cut off writes a tick on two parts, and a file takes it to another without its cause on one of them.
+    /// A tablet builds on the other part, and then the first plant loses its disk.
+    pub(super) fn strand_a_tick(&mut self) -> Option<()> {
+        let (source, other) = (self.awake(self.plants.clone())?, self.pick(&self.plants.clone())?);
+        let reader = self.awake(self.tablets.clone()).filter(|_| source != other)?;
+        let [read, unread] = ["S", "U"].map(|prefix| format!("{prefix}{}", self.progress));
+        let hold = |part: &str| json!({"kind": "hold", "part": part, "ref": "H", "text": "wait"});
+        tracing::info!("{reader} is to build on {read} at {source}, whose tick is to be stranded at {other}");
+        self.follow_too(reader, [read.clone()])?;
+        self.cut_off(source, &self.plants.clone(), 3 * CUT_MS);
+        self.order_new(source, vec![hold(&unread)]);
+        self.later(CUT_MS / 2, move |run| {
+            let Some(Ok(before)) = run.awake([source]).map(|_| run.world.replica(source).frontier()) else { return };
+            run.order_new(source, vec![hold(&read), hold(&unread)]);
+            run.later(CUT_MS, move |run| {
+                run.write_file(source, &Contents::Beyond(before)).inspect(|file| run.import_at(other, file));
+                run.sync_if_awake(reader, source);
+            });
+            run.later(2 * CUT_MS, move |run| {
+                run.lose_disk(source);
+                if run.awake([reader]).is_some() {
+                    let patches = vec![run.failure(&read)];
+                    run.record_new(reader, patches, Vec::new());
+                }
+            });
         });
         Some(())
     }

@@ -4,7 +4,6 @@ use super::Run;
 use crate::NodeId;
 use serde_json::json;
 use twinlaw_history::{Domain, PhotoId};
-use twinlaw_runtime::WorkList;
 
 /// Just past the caps that small things can reach.
 const AMOUNTS: [usize; 5] = [9, 33, 70, 130, 260];
@@ -42,9 +41,7 @@ impl Run {
         let patches = parts.iter().map(|part| self.failure(part)).collect();
         self.record_new(tablet, patches, Vec::new());
         let reader = self.awake(self.tablets.clone())?;
-        let WorkList::Parts(followed) = &*self.world.replica(reader).work_list() else { return Some(()) };
-        let list = WorkList::Parts(followed.iter().cloned().chain(parts).collect());
-        self.world.set_work_list(reader, list).inspect_err(|error| self.check.check_error(reader, error, &[])).ok()
+        self.follow_too(reader, parts)
     }
 
     fn record_photos(&mut self, tablet: NodeId, amount: usize) {

@@ -62,6 +62,13 @@ impl Run {
         }
     }
 
+    /// Adds these to the list of a tablet that is awake.
+    pub(super) fn follow_too(&mut self, tablet: NodeId, parts: impl IntoIterator<Item = String>) -> Option<()> {
+        let WorkList::Parts(followed) = &*self.world.replica(tablet).work_list() else { return Some(()) };
+        let list = WorkList::Parts(followed.iter().cloned().chain(parts).collect());
+        self.world.set_work_list(tablet, list).inspect_err(|error| self.check.check_error(tablet, error, &[])).ok()
+    }
+
     fn change_work_list(&mut self) -> Option<()> {
         self.awake(self.tablets.clone()).map(|tablet| self.draw_work_list(tablet, false))
     }
@@ -139,23 +146,30 @@ impl Run {
     }
 
     fn import(&mut self, file: &[u8]) -> Option<()> {
-        let node = self.awake(self.world.nodes())?;
+        self.awake(self.world.nodes()).map(|node| self.import_at(node, file))
+    }
+
+    pub(super) fn import_at(&mut self, node: NodeId, file: &[u8]) {
         tracing::info!("{node} imports a file");
         let pending = self.world.begin_import(node, file);
         self.when(node, pending, move |run, answer| {
             answer.err().inspect(|error| run.check.check_error(node, error, &[Code::Stopping, Code::Deferred]));
         });
-        Some(())
+    }
+
+    pub(super) fn write_file(&mut self, node: NodeId, contents: &Contents) -> Option<Vec<u8>> {
+        let (node, mut file) = (self.awake([node])?, Vec::new());
+        tracing::info!("{node} writes a file");
+        let written = self.world.directly(node, |world| world.replica(node).write_suffix(contents, &mut file));
+        self.look_at(node);
+        let size_bytes = written.inspect_err(|error| self.check.check_error(node, error, &[])).ok()?;
+        (size_bytes > 0).then_some(file)
     }
 
     fn carry_file(&mut self) -> Option<()> {
-        let (node, mut file) = (self.awake(self.world.nodes())?, Vec::new());
-        tracing::info!("{node} writes a file");
-        let written =
-            self.world.directly(node, |world| world.replica(node).write_suffix(&Contents::Everything, &mut file));
-        self.look_at(node);
-        let size_bytes = written.inspect_err(|error| self.check.check_error(node, error, &[])).ok()?;
-        (size_bytes > 0).then(|| self.import(&file))?
+        let node = self.awake(self.world.nodes())?;
+        let file = self.write_file(node, &Contents::Everything)?;
+        self.import(&file)
     }
 
     /// The root revokes a key that no node has, which only gives its chain something to carry.
