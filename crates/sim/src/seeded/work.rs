@@ -12,7 +12,7 @@ use twinlaw_runtime::{Code, Contents, WorkList};
 pub(super) const ACTIONS: &[(usize, Action)] = &[
     (14, ("work: record", Run::record)),
     (1, ("work: record again", Run::record_again)),
-    (1, ("work: record again at another disk", Run::record_at_another_disk)),
+    (4, ("work: record again at another disk", Run::record_at_another_disk)),
     (14, ("work: order", Run::order)),
     (2, ("work: order again", Run::order_again)),
     (2, ("work: release against a failure", Run::race_release)),

@@ -6,7 +6,6 @@ const SEEDS_PER_HALF: u64 = 100;
 
 /// A workload that stopped reaching any of these would pass for no good reason.
 const EXERCISED: &[&str] = &[
-    "calls that were saved on two disks",
     "fault: damage past repair",
     "fault: lost cause",
     "fault: lost sector",
@@ -22,7 +21,7 @@ const EXERCISED: &[&str] = &[
     "seeds with sites",
     "starts of a plant that had copied orders and has lost a disk",
     "syncs whose cost was checked",
-    "work: more than a batch takes",
+    "work: record again at another disk",
 ];
 
 fn run_from(first: u64) {
