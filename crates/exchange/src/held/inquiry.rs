@@ -158,13 +158,13 @@ impl Inquiry {
         }
     }
 
-    /// Draws what follows from the answers so far. `has_all_plants` says that no plant is without a link. A writer
-    /// `may_have_more` if its packs may be where nobody has looked.
+    /// Draws what follows from the answers so far. `has_all_plants` says that no plant is without a link. A pack
+    /// `may_be_unseen` if it may be where nobody has looked.
     pub fn conclude(
         &mut self,
         has_all_plants: bool,
         is_revoked: impl Fn(WriterId) -> bool,
-        may_have_more: impl Fn(WriterId) -> bool,
+        may_be_unseen: impl Fn(&Lack) -> bool,
     ) {
         for (lack, doubt) in &mut self.doubts {
             if *doubt == Doubt::Writer
@@ -173,7 +173,7 @@ impl Inquiry {
                 *doubt = Doubt::Plants(BTreeSet::new());
             }
             if matches!(doubt, Doubt::Plants(denied) if has_all_plants && self.plants.is_subset(denied))
-                && !may_have_more(lack.writer)
+                && !may_be_unseen(lack)
             {
                 *doubt = Doubt::Gone(self.plants.clone());
             }

@@ -7,7 +7,7 @@ use super::Held;
 use super::inquiry::Party;
 use super::resting::{below, knots, resting_on};
 use super::room::{Stage, key_of};
-use super::survey::is_loose;
+use super::survey::{Lack, is_loose};
 use crate::Node;
 use crate::roster::Roster;
 use std::collections::{BTreeMap, BTreeSet};
@@ -214,7 +214,11 @@ impl Held {
         let has_all = self.absent_plants(node, roster).is_empty() && !self.copies.is_behind();
         let unsure = &self.unlisted_writers() | &self.retired_writers(node, roster);
         let revoked = BTreeSet::from_iter(node.view().revoked());
-        self.inquiry.conclude(has_all, |writer| revoked.contains(&writer), |writer| unsure.contains(&writer));
+        let parts = self.unlisted_parts();
+        let may_be_unseen = |lack: &Lack| {
+            unsure.contains(&lack.writer) || matches!(&lack.what, Missing::Entry { part, .. } if parts.contains(part))
+        };
+        self.inquiry.conclude(has_all, |writer| revoked.contains(&writer), may_be_unseen);
         plants.into_iter().for_each(|id| _ = self.inquire(node, id, Party::Plant));
         for id in node.link_ids(|link| !link.mesh && link.opening.level_sent) {
             node.tablet_at(id).into_iter().for_each(|tablet| _ = self.inquire(node, id, Party::Tablet(tablet)));

@@ -99,9 +99,19 @@ impl Held {
 
     /// The writers of the sealed suffixes that wait here, and that the last survey knew nothing of.
     pub(super) fn unlisted_writers(&self) -> BTreeSet<WriterId> {
+        self.unlisted().flat_map(|waiting| waiting.suffix().seals()).map(|seal| seal.writer).collect()
+    }
+
+    /// The parts of the shelved ticks among those. A missing entry is put down to whoever built on it, and may be in one.
+    pub(super) fn unlisted_parts(&self) -> BTreeSet<String> {
+        let is_tick =
+            |it: &&Waiting| it.is_shelved() && it.suffix().seals().iter().any(|seal| seal.role == Role::Plant);
+        self.unlisted().filter(is_tick).flat_map(|waiting| waiting.suffix().parts()).map(str::to_owned).collect()
+    }
+
+    fn unlisted(&self) -> impl Iterator<Item = &Waiting> {
         let is_unlisted = |it: &&Waiting| it.stage() != Stage::Adopted && !self.stuck.ids.contains(&it.suffix().id());
-        let unlisted = self.room.all().map(|(_, waiting)| waiting).filter(is_unlisted);
-        unlisted.flat_map(|waiting| waiting.suffix().seals()).map(|seal| seal.writer).collect()
+        self.room.all().map(|(_, waiting)| waiting).filter(is_unlisted)
     }
 
     pub fn sweep_stuck(&mut self, node: &mut Node, fetch: &Fetch, is_flooded: bool) {

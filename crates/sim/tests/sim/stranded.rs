@@ -197,3 +197,32 @@ fn ticks_behind_a_gap_are_soon_stranded_once_their_plant_is_back_without_them() 
     assert_eq!(world.status(south).unwrap().exchange.stranded.len(), 2);
     assert_eq!(world.read(north, "D").unwrap()["status"], "held");
 }
+
+/// A tick whose writer is in reach counts as stuck only after a while, and no survey sees it until then.
+#[test]
+fn a_shift_is_not_called_stranded_while_its_cause_is_in_a_tick_that_has_just_been_shelved() {
+    let mut fleet = split_fleet();
+    let Fleet { ref mut world, north, south, tablet, .. } = fleet;
+    world.order(north, &hold("D")).unwrap();
+    let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
+    world.order(north, &hold("C")).unwrap();
+    world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+    world.follow(tablet, &["C"]).unwrap();
+    world.sync(tablet, north).unwrap();
+    count(world, tablet, "C");
+    let mut shift = Vec::new();
+    world.replica(tablet).write_suffix(&Contents::Everything, &mut shift).unwrap();
+    fleet.destroy_north();
+    let world = &mut fleet.world;
+    world.run_for(ADOPTED_MS);
+    world.import(south, &file).unwrap_err();
+    world.import(south, &shift).unwrap_err();
+    lose_disk(world, tablet);
+    for _ in 0..60 {
+        // It says that it lacks the cause too.
+        drop(world.sync(tablet, south));
+        assert_eq!(world.status(south).unwrap().exchange.stranded.len(), 0);
+        world.run_for(1_000);
+    }
+    assert_eq!(cycles(world, south, "C"), "1");
+}
