@@ -78,6 +78,9 @@ fuzzed only with their checksums left wrong, and the TLS handshake itself was no
 Eight targets ran again for 600 s each at a0dc682, after the log's layout had changed, and found nothing: `log` 2,279,581 runs, `index` 409,100, `damage` 59,112, `suffix` 1,391,090,
 `peer` 333,142, `history` 22,233, `export` 115,975 and `run` 10,424,908.
 
+Eight ran for 200 s each at 7f92e1a, on a busy machine, and found nothing:
+`suffix` 374,949, `log` 344,943, `peer` 50,545, `history` 4,433, `damage` 35,351, `order` 1,464,925, `export` 17,003, `patches` 832,861 runs. That is little for `history` and `peer`.
+
 ## Every bound, as it stood at `070532d`
 
 [The manual](../docs/limits.md) keeps those that an operator can meet. This is the whole list.

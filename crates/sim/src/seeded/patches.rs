@@ -165,6 +165,8 @@ impl Run {
             }
             (Ok(recorded), None) => recorded,
         };
+        let earlier = self.work.calls.iter().filter(|it| it.number == number && recorded.repeated);
+        let given = Vec::from_iter(earlier.flat_map(|it| it.ids.iter().flatten().copied()));
         let mut saved = Saved { patches: Vec::new(), photos };
         for (patch, id) in patches.iter().zip(recorded.ids.iter().copied()) {
             let part = patch["part"].as_str().expect("every patch has a part").to_owned();
@@ -173,7 +175,8 @@ impl Run {
             }
             patch["gauge"].as_str().inspect(|gauge| self.check.recalls.add_measurement(id, gauge));
             self.work.measurements.extend((patch["kind"] == "measure").then(|| (part.clone(), id)));
-            saved.patches.push((part, id));
+            // It may have answered with the ids that another disk gave, which are then that disk's to deliver.
+            saved.patches.extend((!given.contains(&id)).then_some((part, id)));
         }
         if has_copies {
             self.check.on_copied(&recorded.ids);
