@@ -165,9 +165,11 @@ impl Run {
             }
             (Ok(recorded), None) => recorded,
         };
-        let earlier = self.work.calls.iter().filter(|it| it.number == number && recorded.repeated);
-        let given = Vec::from_iter(earlier.flat_map(|it| it.ids.iter().flatten().copied()));
-        let mut saved = Saved { patches: Vec::new(), photos };
+        let earlier = self.work.calls.iter().filter(|it| it.number == number).flat_map(|it| it.ids.iter().flatten());
+        let given = Vec::from_iter(earlier.copied().filter(|id| self.check.has_logged(tablet, &[*id])));
+        let with_photos = patches.iter().zip(&recorded.ids).filter(|(patch, _)| patch["attachment"].is_object());
+        let photos = photos.into_iter().zip(with_photos).filter(|(_, (_, id))| !given.contains(id));
+        let mut saved = Saved { patches: Vec::new(), photos: photos.map(|(photo, _)| photo).collect() };
         for (patch, id) in patches.iter().zip(recorded.ids.iter().copied()) {
             let part = patch["part"].as_str().expect("every patch has a part").to_owned();
             if patch["kind"] == "flag" || patch["verdict"] == "fail" {
