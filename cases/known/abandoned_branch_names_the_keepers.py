@@ -12,8 +12,6 @@ Right: the plant waits for the fourth, or reads the hold and does not release th
 With CONTROL=1 the 40 orders come after the restore, so that the abandoned branch is the shorter.
 """
 
-# expect: fail
-
 import time
 
 import _faults

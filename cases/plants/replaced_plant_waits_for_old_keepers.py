@@ -8,8 +8,6 @@ Right: it becomes ready within 30 s, since two of its three keepers are up and h
 With CONTROL=1 plant 0 is only restarted in the first step, and not replaced.
 """
 
-# expect: fail
-
 import os
 import shutil
 import time

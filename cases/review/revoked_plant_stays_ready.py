@@ -6,7 +6,6 @@ Right: it refuses a hold, which could never reach the fleet. Wrong: it is ready,
 releases the part. CONTROL=1 also hands the revocation to that plant as a file.
 """
 
-# expect: fail
 import os
 import time
 

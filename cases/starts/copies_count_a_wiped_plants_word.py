@@ -8,8 +8,6 @@ Right: the receipt says `copies: 1` or is an error, or the writer waits, or it r
 With CONTROL=1 the plant that revised the part keeps its store.
 """
 
-# expect: fail
-
 import os
 import time
 

@@ -9,6 +9,8 @@ READY_S = 10
 """The target for recovery after a crash."""
 NOTICED_S = 0.5
 """Plants that stop within this time of each other stop together."""
+MET_S = 5
+"""A plant that starts has dialled the others and fetched their ticks within this time."""
 
 
 def started_alone(record: Record) -> list[Json]:
@@ -75,6 +77,10 @@ def must_wait(evidence: Evidence, status: Call, dead: str) -> bool:
     last_ready = max((sent for sent, _, _ in evidence.trouble.served[plant] if sent < status.sent), default=-math.inf)
     recent_losses = {it["node"] for it in record.events["life"] if it["t"] > last_ready - READY_S}
     if recent_losses & set(record.plants) - {dead, plant}:
+        return True
+    # A keeper that has started since it last met this plant ready may have an old disk, and the dead one is the spare.
+    recent_starts = {it["node"] for it in record.events["start"] if last_ready - MET_S < it["t"] < status.answered}
+    if len(record.plants) > 3 and recent_starts & set(record.plants) - {dead, plant}:
         return True
     stops = [event["t"] for event in record.events["killed"] if event["node"] == dead]
     stops += [began for fault, began, _ in record.windows() if fault["kind"] == "pause" and dead in fault["nodes"]]

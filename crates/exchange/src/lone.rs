@@ -3,6 +3,7 @@
 //! A keeper may shelve a tick that it cannot admit. That copy is of use only if the tick's causes outlive this plant's
 //! disk too. Nearly always they came from another plant, or got to one before the tick did, so nothing waits for this.
 
+use crate::arrears::Arrears;
 use crate::level::FIRST_TIP;
 use crate::message::{ChainTip, Message, hand};
 use crate::spread::holders::Holders;
@@ -30,13 +31,20 @@ pub(crate) struct Lone {
     suffixes: BTreeMap<ChainTip, Suffix>,
     /// Some plant has admitted all that the log had at this start.
     has_shared_start: bool,
+    /// When a plant last left, which may have been the only other with some suffix and may have lost its disk.
+    doubted_ms: Option<u64>,
     asked_ms: u64,
 }
 
 impl Lone {
     /// Whether all that this plant's chain builds on, through `tip`, is known to be in other plants' logs too.
     pub fn has_shared_causes(&self, tip: Tip) -> bool {
-        self.has_shared_start && self.suffixes.values().all(|suffix| suffix.needed_from > tip.number)
+        let is_needed = |suffix: &Suffix| suffix.needed_from <= tip.number;
+        self.has_shared_start && self.doubted_ms.is_none() && !self.suffixes.values().any(is_needed)
+    }
+
+    pub fn on_plant_left(&mut self, now_ms: u64) {
+        self.doubted_ms = Some(now_ms);
     }
 
     /// A commit is seen before its origin is, so each counts as lone until [`Lone::note_shared`] says otherwise.
@@ -92,8 +100,9 @@ impl Lone {
     }
 
     /// A plant that fetches a small suffix in a stream does not say so, and an answer can be lost with its link.
-    pub fn sweep(&mut self, node: &mut Node, holders: &Holders) {
+    pub fn sweep(&mut self, node: &mut Node, holders: &Holders, arrears: Option<&Arrears>) {
         let now_ms = node.now_ms();
+        self.doubted_ms.take_if(|ms| arrears.is_some_and(|it| it.is_confirmed_through(*ms, node.me())));
         self.has_shared_start = self.has_shared_start || node.plants().any(|link| link.opening.is_peer_level());
         if self.suffixes.is_empty() || now_ms < self.asked_ms + node.tuning().lone_ask_ms {
             return;

@@ -115,11 +115,11 @@ pub(crate) enum Message {
     /// About history that is held and not admitted.
     Held(crate::held::Talk),
     /// The sender's whole roster. It has now named every plant that it knows of.
-    Introduced(Vec<crate::roster::Member>),
+    Introduced(crate::roster::Listing),
     /// A message from the receiver of this one is arriving slowly.
     Receiving,
     /// Changes to the roster.
-    Roster(Vec<crate::roster::Member>),
+    Roster(crate::roster::Listing),
     /// The next outcome for this tip says nothing of its photos. Another follows when the sender has fetched them.
     AwaitsPhotos {
         writer: WriterId,
@@ -178,10 +178,10 @@ cbor_enum!(Message, "a kind of message" {
     19 => Level { entries, problem, tips },
     20 => Ready(tips),
     21 => Vouches,
-    22 => Introduced(members),
+    22 => Introduced(listing),
     70 => Receiving,
     30 => Held(talk),
-    40 => Roster(members),
+    40 => Roster(listing),
     60 => AwaitsPhotos { writer, tip },
     61 => CopyPhotos { writer, tip },
     62 => CopiedPhotos { writer, tip, lacked },

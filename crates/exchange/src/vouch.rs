@@ -38,6 +38,8 @@ pub struct Standing {
     /// This disk has had all of the other's ticks, at a time when the other was ready. So it has each one that the
     /// plant ever said that it kept.
     pub vouches: bool,
+    /// It has had them all since it started too, so no snapshot can have taken one away.
+    pub is_unbroken: bool,
     pub provenance: Provenance,
 }
 
@@ -45,14 +47,15 @@ pub struct Standing {
 impl Codec for Standing {
     fn encode(&self, w: &mut Writer<'_>) {
         let flags = u64::from(self.ready) | u64::from(self.established) << 1 | u64::from(self.vouches) << 2;
-        w.uint(flags | (self.provenance as u64) << 3);
+        w.uint(flags | (self.provenance as u64) << 3 | u64::from(self.is_unbroken) << 5);
     }
 
     fn decode(r: &mut Reader<'_>) -> Result<Self, Malformed> {
         match r.uint()? {
-            bits @ 0..24 => {
-                let provenance = [Provenance::New, Provenance::Copied, Provenance::Lost][bits as usize >> 3];
-                Ok(Standing { ready: bits & 1 != 0, established: bits & 2 != 0, vouches: bits & 4 != 0, provenance })
+            bits @ (0..24 | 32..56) => {
+                let provenance = [Provenance::New, Provenance::Copied, Provenance::Lost][bits as usize >> 3 & 3];
+                let [ready, established, vouches, is_unbroken] = [1, 2, 4, 32].map(|bit| bits & bit != 0);
+                Ok(Standing { ready, established, vouches, is_unbroken, provenance })
             }
             _ => Err(r.expected("a standing")),
         }
@@ -65,6 +68,8 @@ type Note = (bool, BTreeSet<String>);
 #[derive(Debug, Default)]
 pub(crate) struct Vouching {
     note: Note,
+    /// The names in the note that have been earned since this start.
+    unbroken: BTreeSet<String>,
     /// None while the disk has a note that is no longer true.
     saved: Option<Note>,
     /// None while the note is being saved.
@@ -100,7 +105,7 @@ impl Vouching {
         let read = read.map_or_else(Note::default, |(established, names)| (established, BTreeSet::from_iter(names)));
         let losses = host.store().losses_found();
         let saved = (losses == 0).then_some(read);
-        Vouching { note: saved.clone().unwrap_or_default(), saved, save_ms: Some(0), losses, open: BTreeMap::new() }
+        Vouching { note: saved.clone().unwrap_or_default(), saved, save_ms: Some(0), losses, ..Vouching::default() }
     }
 
     /// Empties the note if the store has lost something since the last call. The links to other plants must then be
@@ -109,7 +114,7 @@ impl Vouching {
         let losses = node.host().store().losses_found();
         let has_lost = std::mem::replace(&mut self.losses, losses) != losses;
         if has_lost {
-            (self.note, self.saved) = Default::default();
+            (self.note, self.unbroken, self.saved) = Default::default();
         }
         has_lost
     }
@@ -126,10 +131,12 @@ impl Vouching {
 
     /// For the hello on this link.
     pub fn standing_for(&self, node: &Node, id: LinkId) -> Standing {
+        let name = node.links()[&id].peer.name();
         Standing {
             ready: node.host().is_ready(),
             established: self.is_established(node),
-            vouches: self.vouches_for(node.links()[&id].peer.name()),
+            vouches: self.vouches_for(name),
+            is_unbroken: self.unbroken.contains(name),
             provenance: node.config().provenance,
         }
     }
@@ -165,8 +172,9 @@ impl Vouching {
         let is_held = |tip: &Tip| node.has_seen((peer.id(), *tip));
         if said.awaited.take_if(|tips| tips.iter().all(is_held)).is_some() {
             self.note.1.insert(peer.name().to_owned());
+            self.unbroken.insert(peer.name().to_owned());
         }
-        let vouches = self.vouches_for(peer.name());
+        let (vouches, is_unbroken) = (self.vouches_for(peer.name()), self.unbroken.contains(peer.name()));
         // What the peer held when the link opened is not what it became ready with.
         let outdated = !ready && link.peer_ready && !link.vouch.theirs.established && link.opening.caught_up;
         if outdated && node.now_ms() >= link.opened_ms + node.tuning().outdated_hello_ms {
@@ -182,7 +190,7 @@ impl Vouching {
         if vouches && !std::mem::replace(&mut said.vouches, true) {
             node.send(id, &Message::Vouches);
         }
-        self.open.extend((!(ready && vouches)).then_some((id, said)));
+        self.open.extend((!(ready && vouches && is_unbroken)).then_some((id, said)));
         Ok(())
     }
 

@@ -3,11 +3,14 @@
 //! Each loss is a file's name, so it needs no room and no sector can take it. The file keeps what is left of the bytes.
 
 use crate::{Disk, Error, Result};
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 
 const PREFIX: &str = "damaged-";
 /// Before a loss's name, it names an empty file which says that the node no longer claims to have lost nothing.
 const HEEDED_PREFIX: &str = "heeded-";
+/// The same for one that says that it still does. It outlasts an operator's accepting the loss.
+const UNHEEDED_PREFIX: &str = "unheeded-";
 
 /// It is on record until someone removes its file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -48,8 +51,11 @@ impl Loss {
         // The same place may be damaged again.
         match disk.remove(&self.heeded_file()) {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
-            _ => disk.open(&self.file).or_else(|_| disk.create(&self.file))?,
-        };
+            _ => {}
+        }
+        for file in self.is_of_others().then(|| self.unheeded_file()).iter().chain([&self.file]) {
+            disk.open(file).or_else(|_| disk.create(file))?;
+        }
         Ok(disk.sync_folder()?)
     }
 
@@ -59,16 +65,26 @@ impl Loss {
     }
 
     /// Only the log and the shelf hold what a node has saved for others.
+    fn is_of_others(&self) -> bool {
+        ["log", "shelf"].contains(&self.place())
+    }
+
     pub(crate) fn unheeded(disk: &dyn Disk) -> Result<Vec<Loss>> {
         let files = disk.list()?;
-        let losses = files.iter().filter_map(|file| Loss::of_file(file));
-        let losses = losses.filter(|loss| ["log", "shelf"].contains(&loss.place()));
+        let names = BTreeSet::from_iter(files.iter().map(|file| file.strip_prefix(UNHEEDED_PREFIX).unwrap_or(file)));
+        let losses = names.into_iter().filter_map(Loss::of_file).filter(Loss::is_of_others);
         Ok(losses.filter(|loss| files.binary_search(&loss.heeded_file()).is_err()).collect())
     }
 
     pub(crate) fn heed(&self, disk: &dyn Disk) -> Result<()> {
         disk.create(&self.heeded_file())?;
+        // An earlier release made none.
+        let _ = disk.remove(&self.unheeded_file());
         Ok(disk.sync_folder()?)
+    }
+
+    fn unheeded_file(&self) -> String {
+        format!("{UNHEEDED_PREFIX}{}", self.file)
     }
 
     fn heeded_file(&self) -> String {

@@ -19,8 +19,8 @@ pub(crate) struct State {
     pub chains: Map<WriterId, Chain>,
     pub enrolments: Map<WriterId, Enrolment>,
     pub decrees: Arc<Vec<Decree>>,
-    /// The lists in each plant's latest declaration, with the seal that made it.
-    pub keepers: Map<WriterId, (Tip, Vec<Vec<WriterId>>)>,
+    /// The lists in each declaration that no other follows in its plant's chain, by the seal that made it.
+    pub keepers: Map<(WriterId, Tip), Vec<Vec<WriterId>>>,
     pub wanted_photos: WantedPhotos,
 }
 

@@ -1,4 +1,4 @@
-//! How far behind each other plant is, for the status alone. Nothing else depends on it.
+//! How far behind each other plant is.
 //!
 //! Now and then a plant sends the others a *tally*: how far each chain that has moved reaches here. Each says when it
 //! holds all that. So a plant is known to hold the history up to its last confirmed tally, and nothing later.
@@ -56,6 +56,7 @@ pub(crate) enum Word {
 
 struct Peer {
     writer: WriterId,
+    linked_ms: u64,
     /// Where each unconfirmed tally starts.
     unconfirmed: VecDeque<Mark>,
     /// Where the history starts that it has not been told of, if it has to be told of every chain.
@@ -135,7 +136,8 @@ impl Arrears {
     /// The plant may have been wiped or restored, so it is asked about every chain.
     pub fn on_link_up(&mut self, link: LinkId, writer: WriterId, now_ms: u64) {
         let untold = self.lacks_since(writer).or(Some(Mark { at_ms: now_ms as i64, ..self.total }));
-        self.peers.insert(link, Peer { writer, unconfirmed: VecDeque::new(), untold, awaited: VecDeque::new() });
+        let (unconfirmed, awaited) = Default::default();
+        self.peers.insert(link, Peer { writer, linked_ms: now_ms, unconfirmed, untold, awaited });
     }
 
     pub fn on_link_down(&mut self, link: LinkId) {
@@ -167,6 +169,13 @@ impl Arrears {
         let linked = self.peers.values().filter(|peer| peer.writer == plant).map(|peer| self.since(peer));
         let oldest = linked.reduce(|a, b| a.into_iter().chain(b).min());
         oldest.unwrap_or_else(|| self.absent.get(&plant).copied().unwrap_or(self.first))
+    }
+
+    /// Whether a plant other than `me` has said, on a link that is still open, that it holds all that was here at that time.
+    pub fn is_confirmed_through(&self, at_ms: u64, me: WriterId) -> bool {
+        let has_confirmed =
+            |peer: &Peer| self.since(peer).is_none_or(|mark| mark.at_ms > at_ms.max(peer.linked_ms) as i64);
+        self.peers.values().any(|peer| peer.writer != me && has_confirmed(peer))
     }
 
     /// None if the plant is known to hold all that this one does.

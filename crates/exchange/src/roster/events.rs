@@ -1,6 +1,6 @@
 //! How the roster follows links and the history, and is saved and passed on.
 
-use super::{Member, Roster};
+use super::{Listing, Member, Roster};
 use crate::message::Message;
 use crate::{Class, Commit, Host, LinkId, Node, note};
 use twinlaw_history::{Enrolment, Role, WriterId};
@@ -9,7 +9,9 @@ const NOTE: &str = "roster";
 
 impl Roster {
     pub fn load(host: &dyn Host) -> Roster {
-        Roster::new(host.identity().enrolment().name(), note::read(host, NOTE).unwrap_or_default())
+        // The note that came with peer protocol 2 has only the members.
+        let saved = note::read(host, NOTE).or_else(|| note::read::<Vec<Member>>(host, NOTE).map(Listing::from));
+        Roster::new(host.identity().enrolment().name(), saved.unwrap_or_default())
     }
 
     pub fn retire_named<'a>(
@@ -23,7 +25,7 @@ impl Roster {
         let enrolled = enrolled.map(|it| Member { id: it.id(), name: it.name().to_owned(), turns: 0 });
         // After a lost disk, a start may wait for a keeper of which it knows only the id. So may any start for
         // a plant whose address has come, and no more.
-        let declared = node.view().enrolments().filter_map(|it| node.view().declaration(it.id()));
+        let declared = node.view().enrolments().flat_map(|it| node.view().declarations(it.id()));
         let keepers = declared.flat_map(|(_, lists)| lists.iter().flatten()).chain(&known);
         let keepers = keepers.map(|id| Member { id: *id, name: String::new(), turns: 0 });
         let (members, mut retired) = (Vec::from_iter(enrolled.chain(keepers).chain(self.members())), Vec::new());
@@ -40,7 +42,8 @@ impl Roster {
                 _ => retired.extend(absent),
             }
         }
-        self.merge(retired.clone(), |_| false);
+        self.merge(retired.clone());
+        self.ordered.extend(retired.iter().map(|member| member.id));
         retired.into_iter().for_each(|member| self.retire(member.id));
         Ok(())
     }
@@ -50,7 +53,7 @@ impl Roster {
             // Release 0.1.0 kept only the plants' addresses.
             let name = |id| node.view().enrolment(id).map_or("", |enrolment| enrolment.name()).to_owned();
             let members = addresses.into_iter().map(|(id, _)| Member { id, name: name(id), turns: 0 });
-            self.merge(members.collect(), |_| false);
+            self.merge(members.collect());
         }
         self.take_revocations(node);
     }
@@ -75,18 +78,15 @@ impl Roster {
         }
     }
 
-    /// A plant's changes to its list. A link can outlast its plant by seconds, so only the plant itself says that it is
-    /// alive. It hears of this too.
-    pub fn on_members(&mut self, node: &Node, members: Vec<Member>) {
-        self.merge(members, |id| id == node.me());
-    }
-
     pub fn advance(&mut self, node: &mut Node) {
+        if node.host().is_ready() {
+            self.ordered.clear();
+        }
         if let Some(news) = self.take_news(node.now_ms()) {
             node.send_to_plants(&Message::Roster(news));
         }
-        if let Some(members) = self.take_unsaved(node.now_ms()) {
-            note::save(node, Class::Urgent, NOTE, &members, |it: &mut Self, node, worked| {
+        if let Some(listing) = self.take_unsaved(node.now_ms()) {
+            note::save(node, Class::Urgent, NOTE, &listing, |it: &mut Self, node, worked| {
                 it.on_saved(worked, node.now_ms())
             });
         }

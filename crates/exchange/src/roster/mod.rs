@@ -2,8 +2,13 @@
 //!
 //! History cannot say who they are, since it also has the ticks of sites with no link. So each plant keeps a list in a
 //! note, and gives it to every plant that it meets. Two lists merge in any order to the same result.
+//!
+//! A retired plant may come back on one side of a split, unknown to the other. So a return also leaves the sets of plants
+//! that counted before it. They are saved and passed on with it, until half of each has been heard.
 
 mod events;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{WriterId, cbor_struct, limits};
@@ -29,6 +34,24 @@ impl Member {
     fn is_retired(&self) -> bool {
         self.turns % 2 == 1
     }
+
+    fn label(&self) -> String {
+        if self.name.is_empty() { format!("{:.12}", self.id) } else { self.name.clone() }
+    }
+}
+
+/// A plant's whole list, or its latest changes.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Listing {
+    members: Vec<Member>,
+    earlier: Vec<Vec<WriterId>>,
+}
+cbor_struct!(Listing { members, earlier });
+
+impl From<Vec<Member>> for Listing {
+    fn from(members: Vec<Member>) -> Self {
+        Listing { members, earlier: Vec::new() }
+    }
 }
 
 #[derive(Debug)]
@@ -39,8 +62,10 @@ pub(crate) struct Roster {
     /// The other plants that count, with their names. A replacement has the name of the plant that it replaces.
     counted: BTreeMap<WriterId, String>,
     has_changed: bool,
-    /// The names of the plants that have come back since the last look.
-    returned: Vec<String>,
+    /// The sets of plants that counted before a return, each with the time from which this plant has passed it on.
+    earlier: BTreeMap<Vec<WriterId>, Option<u64>>,
+    /// The plants that an operator has retired here while this list may be old.
+    ordered: BTreeSet<WriterId>,
     untold: BTreeSet<WriterId>,
     tell_ms: u64,
     is_saved: bool,
@@ -49,20 +74,21 @@ pub(crate) struct Roster {
 }
 
 impl Roster {
-    pub fn new(own_name: &str, saved: Vec<Member>) -> Self {
+    pub fn new(own_name: &str, saved: Listing) -> Self {
         let mut roster = Roster {
             own_name: own_name.to_owned(),
             members: BTreeMap::new(),
             revoked: BTreeSet::new(),
             counted: BTreeMap::new(),
             has_changed: true,
-            returned: Vec::new(),
+            earlier: saved.earlier.into_iter().map(|plants| (plants, None)).collect(),
+            ordered: BTreeSet::new(),
             untold: BTreeSet::new(),
             tell_ms: 0,
             is_saved: true,
             save_ms: Some(0),
         };
-        roster.merge(saved, |_| false);
+        roster.merge(saved.members);
         (roster.untold, roster.is_saved) = (BTreeSet::new(), true);
         roster
     }
@@ -76,8 +102,25 @@ impl Roster {
         std::mem::take(&mut self.has_changed)
     }
 
-    pub fn take_returned(&mut self) -> Vec<String> {
-        std::mem::take(&mut self.returned)
+    /// The names in each set of plants that counted before a return.
+    pub fn earlier(&self) -> Vec<BTreeSet<String>> {
+        self.earlier.keys().map(|plants| self.names_of(plants)).collect()
+    }
+
+    fn names_of(&self, plants: &[WriterId]) -> BTreeSet<String> {
+        plants.iter().filter_map(|id| self.members.get(id)).map(Member::label).collect()
+    }
+
+    /// Forgets each earlier set of which half `were_told`, by what was passed on from the given time.
+    pub fn forget_earlier(&mut self, now_ms: u64, were_told: impl Fn(&BTreeSet<String>, u64) -> bool) {
+        for (plants, since_ms) in std::mem::take(&mut self.earlier) {
+            let since_ms = since_ms.unwrap_or(now_ms);
+            if were_told(&self.names_of(&plants), since_ms) {
+                (self.is_saved, self.has_changed) = (false, true);
+            } else {
+                self.earlier.insert(plants, Some(since_ms));
+            }
+        }
     }
 
     pub fn name(&self, id: WriterId) -> Option<&str> {
@@ -92,8 +135,37 @@ impl Roster {
         self.members.values().cloned().collect()
     }
 
-    /// Takes in another list. A plant that `is_alive` comes back if that list has retired it.
-    pub fn merge(&mut self, members: Vec<Member>, is_alive: impl Fn(WriterId) -> bool) {
+    pub fn listing(&self) -> Listing {
+        self.listing_of(self.members())
+    }
+
+    fn listing_of(&self, members: Vec<Member>) -> Listing {
+        Listing { members, earlier: self.earlier.keys().cloned().collect() }
+    }
+
+    fn unretired(&self) -> Vec<WriterId> {
+        self.members.values().filter(|member| !member.is_retired()).map(|member| member.id).collect()
+    }
+
+    /// Takes in what another plant has sent. A link can outlast its plant by seconds, so only a plant itself says that it
+    /// is back. It hears of its retirement too.
+    pub fn hear(&mut self, Listing { members, mut earlier }: Listing, me: WriterId) {
+        let is_back =
+            |it: &Member| !it.is_retired() && it.turns > self.members.get(&it.id).map_or(0, |ours| ours.turns);
+        let mut has_return = members.iter().any(is_back);
+        earlier.push(self.unretired());
+        self.merge(members);
+        if let Some(own) = self.members.get(&me).filter(|own| own.is_retired()).cloned() {
+            has_return = true;
+            earlier.push(self.unretired());
+            self.set(Member { turns: own.turns.saturating_add(1), ..own });
+        }
+        if has_return {
+            self.earlier.extend(earlier.into_iter().map(|plants| (plants, None)));
+        }
+    }
+
+    fn merge(&mut self, members: Vec<Member>) {
         for mut member in members.into_iter().filter(|member| member.name.len() <= limits::NAME_BYTES) {
             match self.members.get(&member.id) {
                 Some(ours) => {
@@ -102,9 +174,6 @@ impl Roster {
                 }
                 None if self.members.len() >= MEMBERS_MAX => continue,
                 None => {}
-            }
-            if member.is_retired() && is_alive(member.id) {
-                member.turns = member.turns.saturating_add(1);
             }
             if self.members.get(&member.id) != Some(&member) {
                 self.set(member);
@@ -117,7 +186,17 @@ impl Roster {
     /// If one of the two has retired the other, they have been apart, and each side may have retired the plants of the
     /// other. Those are not gone. So the retirements that only one list has then stand only if the plants that it counts
     /// are over half of those that either does. Otherwise they count again, in the same change that brings this one back.
-    pub fn meet(&mut self, mut theirs: Vec<Member>, me: WriterId, peer: WriterId) {
+    pub fn meet(&mut self, Listing { members: mut theirs, mut earlier }: Listing, me: WriterId, peer: WriterId) {
+        earlier.push(theirs.iter().filter(|member| !member.is_retired()).map(|member| member.id).collect());
+        // The operator knew of a return that this list had missed.
+        let is_overtaken = |it: &&Member| {
+            let ours = self.members.get(&it.id).filter(|_| self.ordered.contains(&it.id) && it.id != peer);
+            !it.is_retired() && ours.is_some_and(|ours| ours.is_retired() && ours.turns < it.turns)
+        };
+        for member in Vec::from_iter(theirs.iter().filter(is_overtaken).cloned()) {
+            self.ordered.remove(&member.id);
+            self.merge(vec![Member { turns: member.turns + 1, ..member }]);
+        }
         let turns = |member: &Member| (member.id, member.turns);
         let lists: [BTreeMap<_, _>; 2] =
             [self.members.values().map(turns).collect(), theirs.iter().map(turns).collect()];
@@ -141,12 +220,12 @@ impl Roster {
                 }));
             }
         }
-        self.merge(theirs, |id| id == me);
+        self.hear(Listing { members: theirs, earlier }, me);
     }
 
     /// A hello can outlast its plant too, so this brings no retired plant back.
     pub fn on_linked(&mut self, id: WriterId, name: &str) {
-        self.merge(vec![Member { id, name: name.to_owned(), turns: 0 }], |_| false);
+        self.merge(vec![Member { id, name: name.to_owned(), turns: 0 }]);
     }
 
     pub fn retire(&mut self, id: WriterId) {
@@ -162,12 +241,10 @@ impl Roster {
 
     fn set(&mut self, member: Member) {
         let id = member.id;
-        let has_returned = !member.is_retired() && self.members.get(&id).is_some_and(|it| it.turns < member.turns);
-        self.returned.extend(has_returned.then(|| member.name.clone()));
         if member.is_retired() || self.revoked.contains(&id) || member.name == self.own_name {
             self.counted.remove(&id);
         } else {
-            self.counted.insert(id, if member.name.is_empty() { format!("{id:.12}") } else { member.name.clone() });
+            self.counted.insert(id, member.label());
         }
         self.members.insert(id, member);
         self.untold.insert(id);
@@ -175,19 +252,20 @@ impl Roster {
     }
 
     /// The changes that the other plants should be told of now.
-    pub fn take_news(&mut self, now_ms: u64) -> Option<Vec<Member>> {
+    pub fn take_news(&mut self, now_ms: u64) -> Option<Listing> {
         if self.untold.is_empty() || now_ms < self.tell_ms {
             return None;
         }
         self.tell_ms = now_ms + TELL_MS;
-        Some(std::mem::take(&mut self.untold).iter().map(|id| self.members[id].clone()).collect())
+        let changed = std::mem::take(&mut self.untold).iter().map(|id| self.members[id].clone()).collect();
+        Some(self.listing_of(changed))
     }
 
     /// The list, if it should be saved now. [`Roster::on_saved`] must follow.
-    pub fn take_unsaved(&mut self, now_ms: u64) -> Option<Vec<Member>> {
+    pub fn take_unsaved(&mut self, now_ms: u64) -> Option<Listing> {
         self.save_ms.take_if(|due_ms| !self.is_saved && *due_ms <= now_ms)?;
         self.is_saved = true;
-        Some(self.members())
+        Some(self.listing())
     }
 
     pub fn on_saved(&mut self, worked: bool, now_ms: u64) {
@@ -198,61 +276,5 @@ impl Roster {
     /// Whether the disk has every change.
     pub fn is_durable(&self) -> bool {
         self.is_saved && self.save_ms.is_some()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn id(byte: u8) -> WriterId {
-        WriterId([byte; 32])
-    }
-
-    fn names(roster: &Roster) -> Vec<&str> {
-        roster.counted().values().map(String::as_str).collect()
-    }
-
-    fn fleet() -> Roster {
-        let mut roster = Roster::new("own", Vec::new());
-        ["own", "a", "b", "c"].into_iter().zip(0..).for_each(|(name, byte)| roster.on_linked(id(byte), name));
-        roster
-    }
-
-    #[test]
-    fn a_plant_counts_until_it_is_revoked_or_retired_and_never_counts_itself() {
-        let mut roster = fleet();
-        assert_eq!(names(&roster), ["a", "b", "c"]);
-        roster.on_revoked(id(1));
-        roster.retire(id(2));
-        roster.merge(fleet().members(), |_| false);
-        roster.on_linked(id(2), "b");
-        assert_eq!(names(&roster), ["c"]);
-        assert_eq!([1, 2, 3].map(|byte| roster.is_gone(id(byte))), [true, true, false]);
-    }
-
-    #[test]
-    fn a_retired_plant_counts_again_everywhere_once_any_plant_is_linked_to_it() {
-        let (mut here, mut there) = (fleet(), fleet());
-        here.retire(id(2));
-        here.retire(id(3));
-        there.merge(here.members(), |linked| linked == id(2));
-        here.merge(there.members(), |_| false);
-        assert_eq!([names(&here), names(&there)], [["a", "b"]; 2]);
-    }
-
-    #[test]
-    fn a_change_is_told_once_and_saved_until_that_works() {
-        let mut roster = fleet();
-        assert_eq!(roster.take_news(0).unwrap().len(), 4);
-        roster.merge(fleet().members(), |_| false);
-        assert_eq!(roster.take_news(TELL_MS), None);
-        roster.take_unsaved(0).unwrap();
-        roster.on_saved(false, 0);
-        assert!(!roster.is_durable() && roster.take_unsaved(1).is_none());
-        let saved = roster.take_unsaved(SAVE_RETRY_MS).unwrap();
-        roster.on_saved(true, SAVE_RETRY_MS);
-        assert!(roster.is_durable());
-        assert_eq!(names(&Roster::new("own", saved)), ["a", "b", "c"]);
     }
 }

@@ -127,14 +127,14 @@ impl Touch {
         }
     }
 
-    /// Each name comes with whether the plant may still be joining.
-    pub fn set_plants<'a>(&mut self, names: impl Iterator<Item = (&'a String, bool)>) {
-        self.quorum.set_plants(names);
+    /// Each name comes with whether the plant may still be joining. `earlier` are the sets that counted before a return.
+    pub fn set_plants<'a>(&mut self, names: impl Iterator<Item = (&'a String, bool)>, earlier: Vec<BTreeSet<String>>) {
+        self.quorum.set_plants(names, earlier);
     }
 
-    /// A plant that was retired counts again. It may be this one.
-    pub fn on_returned(&mut self, name: String, now_ms: u64) {
-        self.quorum.on_returned(name, now_ms);
+    /// Whether half of these plants must have had the news that this one had at that time.
+    pub fn has_told_half(&self, names: &BTreeSet<String>, since_ms: u64) -> bool {
+        self.quorum.has_told_half(names, since_ms)
     }
 
     pub fn on_link_up(&mut self, link: LinkId, name: &str) {

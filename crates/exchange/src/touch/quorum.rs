@@ -1,7 +1,7 @@
 //! Which plants must have been heard for this one to be in touch.
 //!
-//! It is half of the plants that count. While some are new, it is also half of those that counted without them, since the
-//! other side of a split may not know of them.
+//! It is half of the plants that count. While some are joining or have just returned, it is also half of those that
+//! counted without them, since the other side of a split may not know of them.
 
 use super::TOUCH_MS;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,9 +23,8 @@ pub(super) struct Quorum {
     own_name: String,
     /// The other plants that count, by name.
     plants: BTreeMap<String, Plant>,
-    /// The plants that count again, which may include this one. They are new until half of the rest have been heard.
-    returned: BTreeSet<String>,
-    returned_ms: u64,
+    /// The sets of plants that counted before a return. This one may be in them.
+    earlier: Vec<BTreeSet<String>>,
     /// None while it must be worked out again.
     until_ms: Option<u64>,
 }
@@ -42,18 +41,16 @@ impl Quorum {
         Quorum { own_name: own_name.to_owned(), ..Quorum::default() }
     }
 
-    /// Each name comes with whether the plant may still be joining.
-    pub fn set_plants<'a>(&mut self, names: impl Iterator<Item = (&'a String, bool)>) {
+    pub fn set_plants<'a>(&mut self, names: impl Iterator<Item = (&'a String, bool)>, earlier: Vec<BTreeSet<String>>) {
         let mut before = std::mem::take(&mut self.plants);
         for (name, is_joining) in names {
             self.plants.entry(name.clone()).or_insert(Plant { is_joining, ..before.remove(name).unwrap_or_default() });
         }
-        self.until_ms = None;
+        (self.earlier, self.until_ms) = (earlier, None);
     }
 
-    pub fn on_returned(&mut self, name: String, now_ms: u64) {
-        self.returned.insert(name);
-        (self.returned_ms, self.until_ms) = (now_ms, None);
+    pub fn has_told_half(&self, names: &BTreeSet<String>, since_ms: u64) -> bool {
+        self.joined_until_ms(|name| names.contains(name)) > since_ms + TOLD_MS + TOUCH_MS
     }
 
     pub fn counts(&self, name: &str) -> bool {
@@ -84,21 +81,19 @@ impl Quorum {
 
     /// The plant is in touch before this time.
     pub fn until_ms(&mut self) -> u64 {
-        if self.until_ms.is_none() && self.earlier_until_ms() > self.returned_ms + TOLD_MS + TOUCH_MS {
-            self.returned.clear();
-        }
         let until_ms = self.until_ms.unwrap_or_else(|| {
             // A plant that says that it is still joining is in no majority.
             let heard = self.plants.values().map(|it| it.heard_ms.max(it.waiting_ms.filter(|_| it.is_joining)));
-            half_until_ms(heard.collect(), true).min(self.earlier_until_ms())
+            let earlier = self.earlier.iter().map(|names| self.joined_until_ms(|name| names.contains(name)));
+            earlier.fold(half_until_ms(heard.collect(), true).min(self.joined_until_ms(|_| true)), u64::min)
         });
         *self.until_ms.insert(until_ms)
     }
 
-    /// By the plants that are not new.
-    fn earlier_until_ms(&self) -> u64 {
-        let earlier = self.plants.iter().filter(|(name, plant)| !plant.is_joining && !self.returned.contains(*name));
-        half_until_ms(earlier.map(|(_, plant)| plant.heard_ms).collect(), !self.returned.contains(&self.own_name))
+    /// By the plants that have joined and are among some.
+    fn joined_until_ms(&self, is_among: impl Fn(&str) -> bool) -> u64 {
+        let joined = self.plants.iter().filter(|(name, plant)| !plant.is_joining && is_among(name));
+        half_until_ms(joined.map(|(_, plant)| plant.heard_ms).collect(), is_among(&self.own_name))
     }
 
     /// The plants that have not been heard lately.

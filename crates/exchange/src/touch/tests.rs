@@ -69,7 +69,7 @@ impl Plant {
     fn new(size: u64) -> Plant {
         let mut plant = Plant { touch: Touch::new("p0", ROUND_MS), ticks: Ticks::default() };
         let names: Vec<_> = (1..size).map(|index| format!("p{index}")).collect();
-        plant.touch.set_plants(names.iter().map(|name| (name, false)));
+        plant.touch.set_plants(names.iter().map(|name| (name, false)), Vec::new());
         names.iter().zip(1..).for_each(|(name, link)| plant.touch.on_link_up(LinkId(link), name));
         (0..size).for_each(|index| plant.admit(index, tip(index, 1, 0)));
         plant

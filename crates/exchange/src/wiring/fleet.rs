@@ -17,6 +17,11 @@ impl Exchange {
         self.roster.is_gone(id)
     }
 
+    /// Whether a plant has ended a link since this start by saying that this node is revoked.
+    pub fn was_told_revoked(&self) -> bool {
+        self.was_told_revoked
+    }
+
     /// The name of a plant that has been linked to the fleet.
     pub fn plant_name(&self, id: WriterId) -> Option<&str> {
         self.roster.name(id)
@@ -91,7 +96,7 @@ impl Exchange {
         let knows_all = !links.is_empty() && (self.is_established() || self.known_plants().iter().all(is_named));
         for id in links {
             let introduction =
-                || [Message::Plants(self.dialler.addresses()), Message::Introduced(self.roster.members())];
+                || [Message::Plants(self.dialler.addresses()), Message::Introduced(self.roster.listing())];
             if let Err(reason) = self.vouching.speak(&mut self.node, id, knows_all.then_some(introduction)) {
                 self.close(id, reason);
             }

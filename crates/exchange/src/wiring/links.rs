@@ -44,6 +44,9 @@ impl Exchange {
         }
         self.node.mesh.retain(|other| *other != id);
         self.spread.on_link_down(id, link.mesh);
+        if link.mesh {
+            self.lone.on_plant_left(self.node.now_ms());
+        }
         self.owed.forget_link(id);
         self.touch.iter_mut().for_each(|touch| touch.on_link_down(id));
         self.arrears.iter_mut().for_each(|arrears| arrears.on_link_down(id));

@@ -61,8 +61,12 @@ impl Exchange {
                 return Ok(());
             }
             let reason = crate::status::shorten(reason);
-            if self.node.role == Role::Tablet && link.peer.role() == Role::Plant && reason.ends_with(IS_REVOKED) {
-                self.carrier.set_problem(crate::Problem::Refused(reason.clone()));
+            let own = self.node.host.identity().enrolment().name();
+            if link.peer.role() == Role::Plant && reason.strip_suffix(IS_REVOKED) == Some(own) {
+                self.was_told_revoked = true;
+                if self.node.role == Role::Tablet {
+                    self.carrier.set_problem(crate::Problem::Refused(reason.clone()));
+                }
             }
             self.hang_up(id, &format!("the peer said: {reason}"));
             return Ok(());
@@ -104,13 +108,13 @@ impl Exchange {
             Message::Filler(_) if link.mesh => {}
             Message::Place(place) if link.mesh => self.on_place(id, place),
             Message::Queue(syncs) if link.mesh => self.loads.on_report(id, syncs),
-            Message::Introduced(members) if link.mesh => {
+            Message::Introduced(listing) if link.mesh => {
                 link.vouch.introduced = true;
-                self.roster.meet(members, self.node.me, link.peer.id());
+                self.roster.meet(listing, self.node.me, link.peer.id());
             }
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
             Message::Ready(tips) if link.mesh => self.vouching.on_peer_ready(id, tips)?,
-            Message::Roster(members) if link.mesh => self.roster.on_members(&self.node, members),
+            Message::Roster(listing) if link.mesh => self.roster.hear(listing, self.node.me),
             Message::CopyPhotos { writer, tip } if link.mesh => {
                 self.photos.on_copy_photos(&mut self.node, id, (writer, tip))
             }

@@ -62,6 +62,8 @@ pub struct Exchange {
     safe: safe::Safe,
     lone: lone::Lone,
     roster: roster::Roster,
+    /// No node gives a revoked one history, so a plant's word is all that it gets.
+    was_told_revoked: bool,
     /// None at a tablet.
     touch: Option<Box<crate::touch::Touch>>,
     /// None at a tablet.
@@ -103,6 +105,7 @@ impl Exchange {
             safe: Default::default(),
             lone: Default::default(),
             roster: roster::Roster::load(host),
+            was_told_revoked: false,
             touch: None,
             arrears: None,
             censuses: Default::default(),
@@ -149,7 +152,7 @@ impl Exchange {
             self.sweep_lag();
             self.sweep_held();
             self.sweep_streams();
-            self.lone.sweep(&mut self.node, self.spread.holders());
+            self.lone.sweep(&mut self.node, self.spread.holders(), self.arrears.as_deref());
             self.watches.sweep(&mut self.node);
             self.follower.sweep_links(&mut self.node);
             self.act_on_follower();

@@ -24,11 +24,13 @@ impl Exchange {
     }
 
     fn count_for_touch(&mut self) {
-        if let Some(touch) = self.touch.as_mut().filter(|_| self.roster.take_changed()) {
+        let Some(touch) = &mut self.touch else { return };
+        if self.roster.take_changed() {
             let ticked = self.node.view().plants_with_ticks();
-            touch.set_plants(self.roster.counted().values().map(|name| (name, !ticked.contains(&**name))));
-            self.roster.take_returned().into_iter().for_each(|name| touch.on_returned(name, self.node.now_ms()));
+            let plants = self.roster.counted().values().map(|name| (name, !ticked.contains(&**name)));
+            touch.set_plants(plants, self.roster.earlier());
         }
+        self.roster.forget_earlier(self.node.now_ms(), |names, since_ms| touch.has_told_half(names, since_ms));
     }
 
     pub(crate) fn advance_touch(&mut self) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use twinlaw_exchange::Class;
 use twinlaw_history::{Role, WriterId};
 
-/// Why a plant that holds its own revocation is not ready.
+/// Why a plant that knows of its own revocation is not ready.
 pub(super) const REVOKED: &str =
     "it is revoked, so no other node will take its orders or give it history. Stop it, and enrol a replacement";
 
@@ -40,12 +40,12 @@ impl Core {
     }
 
     pub(super) fn is_revoked(&self) -> bool {
-        self.replica.store().snapshot().is_revoked(self.replica.identity().id())
+        self.exchange.was_told_revoked() || self.replica.store().snapshot().is_revoked(self.replica.identity().id())
     }
 
-    /// A plant that holds its own revocation answers the orders that still wait, and decides none of them.
+    /// A plant that knows of its own revocation answers the orders that still wait, and decides none of them.
     pub(super) fn stop_if_revoked(&mut self) {
-        if self.plant.revocations_due && self.is_revoked() {
+        if self.exchange.was_told_revoked() || (self.plant.revocations_due && self.is_revoked()) {
             self.replica.set_reason_to_wait(REVOKED.to_owned());
             self.replica.set_ready(false);
             (self.plant.releases, self.plant.joins) = Default::default();

@@ -1,7 +1,8 @@
 //! Catching up before answering. A plant cannot tell whether its disk is old, so it does this at every start.
 //!
 //! It hears from other plants until fewer than a quorum of its latest list could be hiding a tick. A keeper could, if
-//! it has not been heard, or does not vouch for this plant. A plant that has heard every plant that it knows is done
+//! it has not been heard, or does not vouch for this plant. While one has not been heard, so could one that has
+//! restarted since it last met this plant ready, because a snapshot leaves no trace. A plant that has heard every plant that it knows is done
 //! in any case, which is how a fleet starts from empty disks. It must hear them all before it goes on without a kept
 //! tick whose cause it lacks.
 
@@ -10,7 +11,7 @@ use super::keepers::{majority, quorum};
 use super::revoked::REVOKED;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_exchange::{Class, KnownPlant, Provenance, Standing, TOUCH_MS};
-use twinlaw_history::{Enrolment, Role, WriterId};
+use twinlaw_history::{Enrolment, WriterId};
 
 /// How long a plant that has heard from enough keepers still waits for the other plants that it knows: after the
 /// latest one that it met, and after its start.
@@ -24,7 +25,7 @@ const FOUNDED_PLANTS_MIN: usize = 4;
 /// The most plants that a status names.
 const NAMED_MAX: usize = 10;
 /// Ends each reason to wait that only another plant can end.
-const REMEDY: &str = "Bring such a plant back, or revoke it if it is gone for good. Starting this plant once with \
+const REMEDY: &str = "Bring such a plant back, or retire or revoke it if it is gone for good. Starting this plant once with \
     --start-alone ends the wait too, but it may then answer without orders that it has acknowledged";
 const SILENT_REMEDY: &str = "If no plant will answer at such an address again, take that --peer out. ";
 
@@ -62,6 +63,7 @@ impl Core {
             heard.ready |= plant.standing.ready;
             heard.established |= plant.standing.established;
             heard.vouches |= plant.standing.vouches;
+            heard.is_unbroken |= plant.standing.is_unbroken;
             heard.provenance = plant.standing.provenance;
         }
         if self.knows_its_fleet() {
@@ -198,15 +200,15 @@ impl Core {
 
     /// The lists of keepers that may be in force, for this plant and for those that it replaces.
     fn own_lists(&self) -> Vec<Vec<WriterId>> {
-        let (snapshot, me) = (self.replica.store().snapshot(), self.replica.identity().enrolment());
-        let lives = snapshot.enrolments().filter(|it| it.role() == Role::Plant && it.name() == me.name());
-        let lists_of = |life: WriterId| match snapshot.declaration(life) {
-            // On a branch that was abandoned, a new list may never have taken over from those before it.
-            Some((_, lists)) if snapshot.tips(life).len() > 1 => lists,
-            Some((_, [.., latest])) => std::slice::from_ref(latest),
-            _ => &[],
-        };
-        lives.map(Enrolment::id).flat_map(lists_of).cloned().collect()
+        let (snapshot, mut lists) = (self.replica.store().snapshot(), Vec::new());
+        for mut declared in self.own_declarations().into_iter().filter(|it| it.is_open) {
+            match snapshot.tips(declared.plant).len() {
+                // On a branch that was abandoned, a new list may never have taken over from those before it.
+                2.. => lists.append(&mut declared.lists),
+                _ => lists.extend(declared.lists.pop()),
+            }
+        }
+        lists
     }
 
     /// The plants without which a tick that was answered with copies could be missed.
@@ -248,6 +250,14 @@ impl Core {
             }
             if let needed @ 1.. = (emptied.len() + absent.len()).saturating_sub(spare) {
                 return Some(format!("waiting for {needed} of its keepers {}{why}", listed(absent)));
+            }
+            let has_restarted = |name: &&String| heard.get(*name).is_some_and(|it| it.vouches && !it.is_unbroken);
+            let restarted = Vec::from_iter(keepers.iter().filter(has_restarted));
+            if !absent.is_empty() && !restarted.is_empty() {
+                let (absent, restarted) = (listed(absent), listed(restarted));
+                return Some(format!(
+                    "waiting for its keeper {absent}, since {restarted} restarted too and may have an old disk"
+                ));
             }
         }
         // A first list counts only once a majority has it, and so does one that follows keepers who are all gone. A disk

@@ -411,6 +411,78 @@ fn a_plant_that_returns_to_a_minority_makes_no_half_of_it() {
     assert_releases(&mut world, graz, "B");
 }
 
+/// All but three plants have been retired, have gone on alone and have retired all others. They then return to one
+/// plant of three, which is cut off from the two that have put A on hold.
+fn return_to_a_minority<const N: usize>() -> (World, Vec<NodeId>, serde_json::Value) {
+    let (mut world, lyon, others) = fleet::<N>();
+    let release = releasable(&mut world, lyon, "A");
+    world.run_until_quiet();
+    let (name, sites) = (|world: &World, it| world.identity(it).enrolment().name().to_owned(), &others[2..]);
+    sites.iter().for_each(|site| world.isolate(&[*site]));
+    world.run_for(10_000);
+    for site in sites.iter().copied() {
+        for (at, gone) in world.nodes().filter(|it| *it != site).map(|it| (site, it)).chain([(lyon, site)]) {
+            let gone = name(&world, gone);
+            retire(&mut world, at, &gone);
+        }
+    }
+    world.run_for(1_000);
+    world.isolate(&[lyon]);
+    world.order(others[0], &hold("A")).unwrap();
+    world.run_for(10_000);
+    let mut side = vec![lyon];
+    for site in sites.iter().copied() {
+        side.iter().for_each(|plant| world.heal_between(*plant, site));
+        side.push(site);
+        world.run_for(10_000);
+    }
+    (world, side, release)
+}
+
+#[test]
+fn sites_that_went_on_alone_make_no_half_of_the_minority_to_which_they_return() {
+    for (mut world, side, release) in [return_to_a_minority::<3>(), return_to_a_minority::<4>()] {
+        side.iter().for_each(|plant| assert_is_not_released(&mut world, *plant, &release));
+        world.heal();
+        world.run_for(20_000);
+        world.isolate(&side);
+        world.run_for(10_000);
+        assert_releases(&mut world, side[0], "B");
+    }
+}
+
+#[test]
+fn a_restart_does_not_forget_that_the_other_side_has_not_heard_of_a_return() {
+    let (mut world, side, release) = return_to_a_minority::<4>();
+    for plant in side.iter().copied() {
+        world.config(plant).start_alone = true;
+        world.restart(plant);
+    }
+    world.run_for(20_000);
+    side.iter().for_each(|plant| assert_is_not_released(&mut world, *plant, &release));
+}
+
+#[test]
+fn a_retirement_at_a_plant_with_an_old_list_outlasts_a_return_that_the_list_had_missed() {
+    let (mut world, plant, [gone, other, _]) = fleet::<3>();
+    let image = world.backup(plant);
+    world.kill(gone);
+    world.run_for(1_000);
+    retire(&mut world, other, "other-0");
+    world.start(gone).unwrap();
+    world.run_for(20_000);
+    world.kill(gone);
+    world.isolate(&[plant]);
+    world.restore(plant, &image);
+    world.start(plant).unwrap();
+    retire(&mut world, plant, "other-0");
+    world.heal();
+    world.run_for(20_000);
+    world.isolate(&[plant]);
+    world.run_for(10_000);
+    assert_eq!(world.status(plant).unwrap().out_of_touch_with, ["other-1", "other-2"]);
+}
+
 #[test]
 fn a_plant_that_returns_with_an_empty_disk_brings_back_no_plant_that_was_closed() {
     let (mut world, lyon, [graz, first, second]) = fleet::<3>();

@@ -124,7 +124,7 @@ fn a_keeper_that_lost_its_disk_does_not_count_as_heard() {
 
 #[test]
 fn a_keeper_that_lost_part_of_its_disk_does_not_count_as_heard_though_another_process_found_that() {
-    for place in ["log", "shelf"] {
+    for (place, is_accepted) in [("log", false), ("shelf", false), ("log", true), ("shelf", true)] {
         let (mut world, plant, [damaged, holder, behind]) = fleet();
         let (image, earlier) = (world.backup(plant), world.backup(damaged));
         world.isolate(&[behind]);
@@ -136,7 +136,10 @@ fn a_keeper_that_lost_part_of_its_disk_does_not_count_as_heard_though_another_pr
         let disk = world.disk(damaged).clone();
         disk.list().unwrap().iter().filter(|name| name.contains(place)).for_each(|name| disk.remove(name).unwrap());
         let (identity, options) = (world.identity(damaged).clone(), world.options(damaged).clone());
-        drop(Replica::open(std::sync::Arc::new(disk), identity, 7, options).unwrap());
+        drop(Replica::open(std::sync::Arc::new(disk.clone()), identity, 7, options).unwrap());
+        for loss in twinlaw_store::Loss::all(&disk).unwrap().iter().filter(|_| is_accepted) {
+            disk.remove(&loss.file).unwrap();
+        }
         world.heal();
         start_and_settle(&mut world, &[damaged, plant]);
         assert_waits_for(&mut world, plant, holder, "second");
@@ -145,7 +148,7 @@ fn a_keeper_that_lost_part_of_its_disk_does_not_count_as_heard_though_another_pr
         world.run_until_quiet();
         world.restart(damaged);
         let replica = world.replica(damaged);
-        assert_eq!((replica.losses().unwrap().len(), replica.store().losses_found()), (1, 0));
+        assert_eq!((replica.losses().unwrap().len(), replica.store().losses_found()), (usize::from(!is_accepted), 0));
     }
 }
 
@@ -208,7 +211,7 @@ fn a_fleet_starts_from_empty_disks_in_any_order() {
 }
 
 #[test]
-fn four_plants_start_cold_without_any_one_though_the_others_had_died_in_turn() {
+fn three_plants_of_four_start_cold_once_the_fourth_is_retired_though_the_others_had_died_in_turn() {
     for dead in 0..4 {
         let (mut world, plant, others) = fleet::<3>();
         for other in &others[1..] {
@@ -219,10 +222,40 @@ fn four_plants_start_cold_without_any_one_though_the_others_had_died_in_turn() {
         world.kill(plant);
         world.kill(others[0]);
         let mut living: Vec<_> = world.nodes().collect();
-        living.remove(dead);
+        let gone = living.remove(dead);
         start_and_settle(&mut world, &living);
+        for plant in &living {
+            let reason = world.status(*plant).unwrap().waiting_for.unwrap();
+            assert!(reason.contains(world.identity(gone).enrolment().name()) && reason.contains("retire"), "{reason}");
+        }
+        retire(&mut world, living[0], gone);
+        world.run_for(20_000);
         assert!(living.iter().all(|plant| is_ready(&world, *plant)), "without plant {dead}");
     }
+}
+
+#[test]
+fn plants_restart_in_turn_beside_a_dead_one() {
+    let (mut world, plant, [dead, second, third]) = fleet();
+    world.kill(dead);
+    for plant in [plant, second, third, plant] {
+        world.restart(plant);
+        assert!(world.run_until(7_000, |world| is_ready(world, plant)));
+        world.run_for(1_000);
+    }
+}
+
+#[test]
+fn a_keeper_that_was_rolled_back_too_does_not_stand_in_for_a_dead_one() {
+    let (mut world, plant, [keeper, holder, behind]) = fleet();
+    let images = [plant, keeper].map(|it| (it, world.backup(it)));
+    world.isolate(&[behind]);
+    assert_eq!(world.order(plant, &hold("second")).unwrap().copies, 3);
+    world.kill(holder);
+    images.iter().for_each(|(it, image)| world.restore(*it, image));
+    world.heal();
+    start_and_settle(&mut world, &[keeper, plant]);
+    assert_waits_for(&mut world, plant, holder, "second");
 }
 
 #[test]
@@ -321,6 +354,10 @@ fn a_keeper_of_which_a_restored_plant_knows_only_the_id_can_be_retired() {
 fn kill_and_retire(world: &mut World, plant: NodeId, gone: NodeId) {
     world.kill(gone);
     world.run_for(1_000);
+    retire(world, plant, gone);
+}
+
+fn retire(world: &mut World, plant: NodeId, gone: NodeId) {
     let names = [world.identity(gone).enrolment().name().to_owned()];
     let pending = world.begin(plant, move |core, reply| core.retire(&names, reply));
     world.wait(pending).unwrap();

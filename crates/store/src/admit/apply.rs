@@ -75,18 +75,19 @@ fn register(held: &mut Snapshot, seal: Option<Link>, mention: &Mention) -> Resul
         }
         (Mention::Decree(decree), _) => Arc::make_mut(&mut held.state_mut().decrees).push((**decree).clone()),
         (Mention::Keepers(keepers), Some(Link { writer, tip, .. })) => {
-            // By the seal and not by arrival, so that all nodes agree after a fork.
-            let state = held.state_mut();
-            match state.keepers.get_mut(&writer).filter(|(declared, _)| *declared >= tip) {
-                None => state.keepers.insert_mut(writer, (tip, vec![keepers.clone()])),
-                Some((declared, lists)) if *declared == tip => {
-                    if lists.len() == crate::limits::KEEPER_LISTS_MAX {
-                        lists.remove(0);
-                    }
-                    lists.push(keepers.clone());
+            let is_forked = held.chain(writer).is_some_and(|chain| chain.branches.len() > 1);
+            for earlier in Vec::from_iter(held.declarations(writer).map(|(at, _)| at).filter(|at| *at != tip)) {
+                if !is_forked || held.descends(writer, tip, earlier)? {
+                    held.state_mut().keepers.remove_mut(&(writer, earlier));
                 }
-                Some(_) => {}
             }
+            let declarations = &mut held.state_mut().keepers;
+            let mut lists = declarations.get(&(writer, tip)).cloned().unwrap_or_default();
+            if lists.len() == crate::limits::KEEPER_LISTS_MAX {
+                lists.remove(0);
+            }
+            lists.push(keepers.clone());
+            declarations.insert_mut((writer, tip), lists);
         }
         (Mention::Photo(photo), _) => held.state_mut().wanted_photos.remove(*photo),
         (Mention::CitedPhoto(photo, writer), _) if !held.holds_photo(*photo)? => {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use std::collections::BTreeSet;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{
-    Decree, Enrolment, Item, KeyId, PhotoId, PlanId, Proof, Refusal, Role, Run, Seal, SealNumber, Tip, Witness,
+    Decree, Enrolment, Item, KeyId, PhotoId, PlanId, Proof, Refusal, Role, Run, Seal, SealId, SealNumber, Tip, Witness,
     WriterId,
 };
 
@@ -126,14 +126,17 @@ impl Snapshot {
         self.enrolments().filter(is_ticked).map(|it| it.name()).collect()
     }
 
-    /// A plant's declaration with the highest seal: that seal, and its lists of keepers, the newest last.
-    pub fn declaration(&self, plant: WriterId) -> Option<(Tip, &[Vec<WriterId>])> {
-        self.state.keepers.get(&plant).map(|(tip, lists)| (*tip, &lists[..]))
+    /// The last declaration on each branch of a plant's chain, the highest last: its seal, and its lists of keepers, the
+    /// newest last.
+    pub fn declarations(&self, plant: WriterId) -> impl Iterator<Item = (Tip, &[Vec<WriterId>])> {
+        let first = Tip { number: SealNumber(0), id: SealId([0; 32]) };
+        let declarations = self.state.keepers.range((plant, first)..).take_while(move |((of, _), _)| *of == plant);
+        declarations.map(|((_, tip), lists)| (*tip, &lists[..]))
     }
 
-    /// The newest list in that declaration.
+    /// The newest list in the highest of those.
     pub fn keepers(&self, plant: WriterId) -> Option<&[WriterId]> {
-        self.declaration(plant)?.1.last().map(Vec::as_slice)
+        self.declarations(plant).last()?.1.last().map(Vec::as_slice)
     }
 
     /// The first `limit` witnesses, in log order, that name a seal of `writer` numbered `from` or higher. Each of

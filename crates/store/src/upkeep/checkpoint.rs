@@ -61,7 +61,7 @@ impl Checkpoint {
             enrolments,
             decrees: state.decrees.to_vec(),
             keepers: (state.keepers.iter())
-                .flat_map(|(plant, (tip, lists))| lists.iter().map(|list| (*plant, (*tip, list.clone()))))
+                .flat_map(|((plant, tip), lists)| lists.iter().map(|list| (*plant, (*tip, list.clone()))))
                 .collect(),
             wanted_photos: state.wanted_photos.by_photo.iter().copied().collect(),
         };
@@ -123,8 +123,8 @@ impl Checkpoint {
             chains,
             enrolments,
             decrees: Arc::new(self.decrees),
-            keepers: (self.keepers.chunk_by(|a, b| a.0 == b.0))
-                .map(|rows| (rows[0].0, (rows[0].1.0, rows.iter().map(|(_, (_, list))| list.clone()).collect())))
+            keepers: (self.keepers.chunk_by(|a, b| (a.0, a.1.0) == (b.0, b.1.0)))
+                .map(|rows| ((rows[0].0, rows[0].1.0), rows.iter().map(|(_, (_, list))| list.clone()).collect()))
                 .collect(),
             wanted_photos,
         })

@@ -58,8 +58,9 @@ pub(super) struct Lists {
     pub declared_ms: u64,
     /// How long after that a list may be declared that is only better.
     rest_ms: u64,
-    /// This start's latest declaration, and whether it names outgoing lists.
-    repeated_in: Option<Tip>,
+    /// The seals of the declarations that this start knew of as it became ready, until they are closed.
+    pub inherited: Vec<Tip>,
+    /// Whether this start's latest declaration names outgoing lists.
     names_outgoing: bool,
     /// After `--start-alone`, the next list follows none.
     waived: bool,
@@ -82,7 +83,7 @@ impl Lists {
     }
 
     pub fn on_declared(&mut self, declared: Declaration, tip: Tip, now_ms: u64) {
-        (self.repeated_in, self.names_outgoing, self.waived) = (Some(tip), !declared.outgoing.is_empty(), false);
+        (self.names_outgoing, self.waived) = (!declared.outgoing.is_empty(), false);
         if self.declared_in.is_none() || declared.keepers != self.now.keepers {
             let rest_ms = match now_ms - self.declared_ms {
                 since_ms if since_ms < self.rest_ms => self.rest_ms,
@@ -98,11 +99,15 @@ impl Lists {
 impl Core {
     /// Takes over the lists that the chain has, as this plant becomes ready.
     pub(in crate::core) fn inherit_keepers(&mut self) {
-        let (snapshot, keepers) = (self.replica.store().snapshot(), &mut self.plant.keepers);
-        keepers.lists.waived = self.config.start_alone;
-        let declared = snapshot.declaration(self.replica.identity().id()).filter(|_| !self.config.start_alone);
-        if let Some((latest, outgoing)) = declared.and_then(|(_, lists)| lists.split_last()) {
-            keepers.lists.now = Declaration { outgoing: outgoing.to_vec(), keepers: latest.clone() };
+        let (snapshot, declarations) = (self.replica.store().snapshot(), self.own_declarations());
+        let (lists, me) = (&mut self.plant.keepers.lists, self.replica.identity().id());
+        (lists.waived, lists.inherited) = (self.config.start_alone, declarations.iter().map(|it| it.tip).collect());
+        let open = declarations.into_iter().filter(|it| it.plant == me && it.is_open && !self.config.start_alone);
+        let mut outgoing = Vec::from_iter(open.flat_map(|it| it.lists));
+        if let Some(keepers) = outgoing.pop() {
+            let mut seen = BTreeSet::from([keepers.clone()]);
+            outgoing.retain(|list| seen.insert(list.clone()));
+            lists.now = Declaration { outgoing, keepers };
         }
         self.count_fleet();
         let is_plant = |name: &&String| {
@@ -198,16 +203,9 @@ impl Core {
         let due = match lists.declared_in {
             // Each start declares anew, since only a tick of its own shows what a keeper has of this branch.
             None => !latest.is_empty() && (busy || !outgoing.is_empty()) && can_hand_over(),
-            Some(_) => (lists.names_outgoing && outgoing.is_empty()) || (orders_queued && self.is_outranked()),
+            Some(_) => lists.names_outgoing && outgoing.is_empty(),
         };
         due.then(|| lists.now.clone())
-    }
-
-    /// A start believes the declaration with the highest seal. If that is on a branch from an earlier life, each tick
-    /// repeats this life's until it has passed it.
-    fn is_outranked(&self) -> bool {
-        let highest = self.replica.store().snapshot().declaration(self.replica.identity().id()).map(|(tip, _)| tip);
-        highest > self.plant.keepers.lists.repeated_in
     }
 
     /// The plants that bring a list up to three names, the best first, though they may not vouch yet or may be away. A

@@ -6,6 +6,7 @@
 
 mod answers;
 mod lists;
+mod lives;
 mod reach;
 
 pub(super) use lists::{Declaration, majority, quorum};
@@ -142,6 +143,7 @@ impl Core {
         }
         if std::mem::take(&mut self.plant.keepers.has_news) || is_due {
             self.retire_outgoing();
+            self.close_other_lives();
             self.answer_copied();
         }
         // A plant with no quorum must not make each order wait for the next look.

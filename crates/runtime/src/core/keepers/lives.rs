@@ -1,0 +1,56 @@
+//! Which lists of keepers a start must believe, when the plant has had other lives.
+//!
+//! Nothing in two branches of a chain shows which was written later, and a replacement has its predecessor's orders to
+//! find. So the last declaration of each counts, until this disk has caught up with it and has a list that follows it.
+
+use super::Core;
+use crate::Replica;
+use twinlaw_exchange::Class;
+use twinlaw_history::cbor::Codec;
+use twinlaw_history::{Role, Tip, WriterId};
+
+/// The seals of the declarations that no longer count. It is believed only of a disk that has lost nothing.
+const CLOSED_NOTE: &str = "closed-declarations";
+
+pub(in crate::core) struct Declared {
+    pub plant: WriterId,
+    pub tip: Tip,
+    pub lists: Vec<Vec<WriterId>>,
+    pub is_open: bool,
+}
+
+impl Core {
+    /// The last on each branch of this plant's chain, and of those that it replaces. Each chain's highest comes last.
+    pub(in crate::core) fn own_declarations(&self) -> Vec<Declared> {
+        let (snapshot, me) = (self.replica.store().snapshot(), self.replica.identity().enrolment());
+        let note = self.replica.note(CLOSED_NOTE).filter(|_| self.exchange.is_established());
+        let mut closed = note.and_then(|note| Vec::<Tip>::from_cbor(&note).ok()).unwrap_or_default();
+        let highest = snapshot.declarations(me.id()).last().map(|(tip, _)| tip);
+        closed.retain(|tip| Some(*tip) != highest);
+        let lives = snapshot.enrolments().filter(|it| it.role() == Role::Plant && it.name() == me.name());
+        let declarations = lives.flat_map(|it| snapshot.declarations(it.id()).map(|declared| (it.id(), declared)));
+        let declared = |(plant, (tip, lists)): (_, (_, &[_]))| Declared {
+            plant,
+            tip,
+            lists: lists.to_vec(),
+            is_open: !closed.contains(&tip),
+        };
+        declarations.map(declared).collect()
+    }
+
+    /// Once this start's own list is in force, closes the declarations that the start knew of and that are still there.
+    pub(super) fn close_other_lives(&mut self) {
+        let lists = &mut self.plant.keepers.lists;
+        if lists.inherited.is_empty() || lists.declared_in.is_none() || !lists.now.outgoing.is_empty() {
+            return;
+        }
+        let mut closed = std::mem::take(&mut lists.inherited);
+        let left = self.own_declarations();
+        closed.retain(|tip| left.iter().any(|it| it.tip == *tip));
+        if !closed.is_empty() {
+            // If this fails, the next start only waits for more than it has to.
+            let save = move |replica: &Replica| drop(replica.set_note(CLOSED_NOTE, Some(&closed.to_cbor())));
+            self.job(Class::Bulk, save, |_, ()| {});
+        }
+    }
+}

@@ -1,0 +1,15 @@
+# A revoked plant stayed ready
+
+**Found by** the fixer of [revoked plants](revoked-plant-goes-on.md), a model.
+
+**How it showed.** A plant that was revoked while it ran went on accepting holds that could reach nobody.
+
+**Cause.** It stopped only once it held the revocation, and no node gives history to a revoked one.
+
+**Fix.** It also stops when a plant ends a link by saying that it is revoked.
+
+**Test.** `cases/review/revoked_plant_stays_ready.py`.
+
+**Cost.** None. Enrolled plants are trusted not to lie.
+
+**What else was tried.** Sending it the root's chain would tell a stolen plant of every other decree.
