@@ -4,6 +4,9 @@ Each entry is about one design decision. It gives the problem, the options that 
 went as it did. An entry describes the code as it was then, and [the manual](../README.md#documents) describes it as it is.
 [experiments/](../experiments) has the code of some options that lost.
 
+[bugs/](bugs) has a file for each bug that was fixed since `e3b2326`: who found it, how it showed, its cause, its fix, its test and what the fix cost.
+The README lists [the open ones](../README.md#known-issues).
+
 For a first look, read these in order:
 
 1. [One state machine, and jobs](one-state-machine.md), which is the shape of the whole node.
