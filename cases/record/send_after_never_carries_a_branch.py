@@ -9,8 +9,6 @@ The second site then releases the cracked part.
 With CONTROL=1 the tablet delivers one shift at the second site, so that branch is the shorter.
 """
 
-# expect: fail
-
 import _shared
 from _shared import CONTROL, backup, keyed, restore
 

@@ -5,6 +5,7 @@ use crate::driver::pool::lower_priority;
 use crate::{Code, Component, Error, Replica, Result};
 use serde::Serialize;
 use std::collections::BTreeSet;
+use twinlaw_history::Basis;
 use twinlaw_laws::Status;
 use twinlaw_store::Cursor;
 
@@ -65,17 +66,56 @@ impl Reader<'_> {
         parts.iter().filter_map(|part| self.status(part).transpose()).collect()
     }
 
-    /// What follows the store's cursor in a tablet's: this life's name, since the journal's writes count from its start.
+    /// The journal's writes count from the start of a life, so a tablet's cursor names that.
     fn life(&self) -> String {
         hex::encode(self.replica.nonce)
     }
 
-    /// The store's cursor, and the journal's last write that the caller has seen.
-    fn parse_cursor(&self, text: &str) -> Option<(Cursor, u64)> {
-        let Some((stored, journal)) = text.split_once('~') else { return Some((text.parse().ok()?, 0)) };
-        let (life, write) = journal.split_once('~')?;
-        Some((stored.parse().ok()?, if life == self.life() { write.parse().ok()? } else { 0 }))
+    /// A later life must be able to tell whether it still has the journal's patches. So while there are any, a cursor
+    /// also has the number of all entries, and the last entry of the lane that was written last.
+    fn cursor(&self, stored: Cursor, write: u64) -> String {
+        let Some(journal) = self.journal() else { return stored.to_string() };
+        let lanes = journal.unsealed.lanes.iter().filter_map(|(part, lane)| Some((lane.write, part, lane.last?)));
+        let proof = lanes.max().map_or_else(String::new, |(_, part, last)| {
+            let entries = self.snapshot.entries() + self.unsealed_entries();
+            format!("~{entries}~{}~{}", hex::encode(part), Basis::from_iter([last]))
+        });
+        format!("{stored}~{}~{write}{proof}", self.life())
     }
+
+    /// The store's cursor, and the journal's last write that the caller has seen.
+    fn parse_cursor(&self, text: &str) -> Result<(Cursor, u64)> {
+        let bad = || Error::new(Code::BadInput, "this is not a cursor: copy it whole from a page of changes");
+        let fields = Vec::from_iter(text.split('~'));
+        let stored = fields[0].parse().map_err(|_| bad())?;
+        match fields[1..] {
+            [life, write] | [life, write, _, _, _] if life == self.life() => {
+                Ok((stored, write.parse().map_err(|_| bad())?))
+            }
+            [] | [_, _] => Ok((stored, 0)),
+            [_, _, entries, part, last] => {
+                let part = hex::decode(part).ok().and_then(|part| String::from_utf8(part).ok());
+                let ((entries, part), last) = entries.parse().ok().zip(part).zip(last.parse().ok()).ok_or_else(bad)?;
+                self.still_has(entries, &part, &last)?.then_some((stored, 0)).ok_or_else(stale_cursor)
+            }
+            _ => Err(bad()),
+        }
+    }
+
+    fn still_has(&self, entries: u64, part: &str, last: &Basis) -> Result<bool> {
+        if self.journal().is_none_or(|journal| journal.opened_entries < entries) {
+            return Ok(false);
+        }
+        match self.state(part, Some(last), |_, _| ()) {
+            Err(error) if error.kind() == Code::BasisNotHeld => Ok(false),
+            found => Ok(found?.is_some()),
+        }
+    }
+}
+
+fn stale_cursor() -> Error {
+    let detail = "this cursor is from another node, or from before this one was restored: start again with none";
+    Error::new(Code::StaleCursor, detail)
 }
 
 impl Replica {
@@ -93,19 +133,13 @@ impl Replica {
         let (after, mut write) = match after {
             None => (Cursor::default(), 0),
             Some("now") => (end, reader.writes()),
-            Some(text) => reader.parse_cursor(text).ok_or_else(|| {
-                Error::new(Code::BadInput, "this is not a cursor: copy it whole from a page of changes")
-            })?,
+            Some(text) => reader.parse_cursor(text)?,
         };
         // A tablet's reader holds the journal's lock, which must not wait for spare time.
         let yields = self.tablet.is_none() && after.position().0.saturating_add(PROMPT_BYTES_MAX) < end.position().0;
         let snapshot = &reader.snapshot;
         let skim = || snapshot.changes(&after, limit.clamp(1, PAGE_PARTS_MAX));
-        let stored = if yields { yielding(skim) } else { skim() }?.ok_or_else(|| {
-            let detail =
-                "this cursor is from another node, or from before this one was restored: start again with none";
-            Error::new(Code::StaleCursor, detail)
-        })?;
+        let stored = if yields { yielding(skim) } else { skim() }?.ok_or_else(stale_cursor)?;
         let (mut parts, more) = (stored.parts, stored.next != end);
         if !more {
             parts.extend(reader.unsealed_parts(write).map(str::to_owned));
@@ -113,10 +147,7 @@ impl Replica {
         }
         parts.sort_unstable();
         parts.dedup();
-        let cursor = match reader.journal() {
-            Some(_) => format!("{}~{}~{write}", stored.next, reader.life()),
-            None => stored.next.to_string(),
-        };
+        let cursor = reader.cursor(stored.next, write);
         // Ticks wait for the locks of folded lanes, so those are not taken at low priority.
         let (prompt, cold): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| !yields || self.is_folded(part));
         let mut changes = reader.statuses(&prompt)?;

@@ -26,6 +26,8 @@ pub(crate) struct Journal {
     size_bytes: u64,
     /// Counts the writes of this life. What was recovered is the first.
     pub writes: u64,
+    /// The entries that it and the store had when it was opened, some of them perhaps twice.
+    pub opened_entries: u64,
     /// `writes` at the last rest.
     pub(super) rested_writes: u64,
     /// The end of the log when it was last seen to have no twin of an unsealed run.
@@ -80,6 +82,7 @@ impl Journal {
                 entries,
                 size_bytes,
                 writes: 1,
+                opened_entries: snapshot.entries() + entries,
                 rested_writes: 0,
                 no_twins_at: Cell::default(),
             },

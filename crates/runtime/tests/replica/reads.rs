@@ -249,6 +249,22 @@ fn a_tablets_feed_has_its_unsealed_patches() {
 }
 
 #[test]
+fn a_tablet_refuses_a_cursor_that_has_seen_patches_which_a_restore_took() {
+    let site = Site::new();
+    let tablet = site.tablet();
+    record(&tablet, &[count("Z")]);
+    let [restored, busy] = [(); 2].map(|()| site.copy(&tablet));
+    record(&tablet, &[count("B")]);
+    let cursor = tablet.changes(None, 9).unwrap().cursor;
+    let restarted = site.restart(tablet);
+    for cursor in [&cursor, &restarted.changes(Some(&cursor), 9).unwrap().cursor] {
+        assert_eq!(restored.changes(Some(cursor), 9).unwrap_err().status(), 409);
+    }
+    record(&busy, &[count("B"), count("C")]);
+    assert_eq!(site.restart(busy).changes(Some(&cursor), 9).unwrap_err().status(), 409);
+}
+
+#[test]
 fn the_cache_comes_back_to_its_bound_and_a_larger_lane_still_reads() {
     const BOUND_BYTES: usize = 100_000;
     let site = Site::new();
