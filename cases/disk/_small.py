@@ -1,0 +1,31 @@
+"""A tablet on a small disk of its own. It needs the right to mount a tmpfs."""
+
+import contextlib
+import subprocess
+from collections.abc import Iterator
+
+import twin
+from outcome import given
+
+
+@contextlib.contextmanager
+def small_tablet(fleet: twin.Fleet) -> Iterator[twin.Node]:
+    disk = fleet.root / "disk"
+    disk.mkdir()
+    mounted = subprocess.run(["mount", "-t", "tmpfs", "-o", "size=24m", "tmpfs", disk], check=False)
+    given(not mounted.returncode, "cannot mount")
+    tablet = twin.Node(disk / "small")
+    try:
+        twin.cli("enrol", fleet.root / "fleet", "--role", "tablet", "--name", "small", "--data", tablet.data)
+        (disk / "small.log").symlink_to(fleet.root / "small.log")
+        yield tablet.start()
+    finally:
+        tablet.kill()
+        subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+def fill(tablet: twin.Node) -> None:
+    """Another program takes all the room that is left."""
+    with open(tablet.data.parent / "download", "ab", buffering=0) as file, contextlib.suppress(OSError):
+        while True:
+            file.write(bytes(4096))
