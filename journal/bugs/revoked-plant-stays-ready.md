@@ -10,6 +10,8 @@
 
 **Test.** `cases/review/revoked_plant_stays_ready.py`.
 
+The test `a_revoked_plants_later_receipts_are_held…` had a revoked plant take an order just after it was told. It now demands that the plant stops, and has it take that order while no other plant runs.
+
 **Cost.** None. Enrolled plants are trusted not to lie.
 
 **What else was tried.** Sending it the root's chain would tell a stolen plant of every other decree.

@@ -106,7 +106,7 @@ fn describe_status(status: &Value) -> Vec<String> {
         summary,
         section("peers", table(list("peers").map(describe_peer))),
         section("deferred", table(list("deferred").map(describe_deferred))),
-        section("stranded", table(list("stranded").map(describe_deferred))),
+        section("stranded", table(list("stranded").map(describe_stranded))),
         section("refusals", table(list("refusals").map(describe_refusal))),
         section("forks", table(list("forks").map(|fork| [words(&fork["name"]), fields(fork, &["name"])]))),
         section("damage", list("damage").map(words)),
@@ -153,6 +153,12 @@ fn describe_deferred(suffix: &Value) -> [String; 4] {
         waited += &format!(", and awaits {}", awaited.join(", "));
     }
     [words(&suffix["writer"]), entries(&suffix["entries"]), waited, format!("id {}", words(&suffix["id"]))]
+}
+
+fn describe_stranded(suffix: &Value) -> [String; 4] {
+    let mut row = describe_deferred(suffix);
+    row[2] += &format!(". If no tablet has that, `twinlaw adopt --name {}` shows the rest", row[0]);
+    row
 }
 
 fn describe_refusal(refusal: &Value) -> [String; 3] {
@@ -203,4 +209,15 @@ fn describe_verification(report: &Value) -> Vec<String> {
         section("lost before", items(&report["losses"]).iter().map(words)),
     ]
     .concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stranded_suffix_names_the_command_that_shows_it() {
+        let lines = describe_status(&serde_json::json!({"stranded": [{"writer": "bay-1", "missing": "entry 1"}]}));
+        assert!(lines.iter().any(|line| line.contains("twinlaw adopt --name bay-1")), "{lines:?}");
+    }
 }

@@ -226,8 +226,14 @@ fn a_revoked_plants_later_receipts_are_held_and_no_plant_waits_for_it() {
     converge(&[&lyon, &rogue]);
     site.run("revoke fleet --name rogue --data lyon").ok();
     rogue.sync(&lyon).is_problem(502, "unreachable", &["revoked"]);
+    eventually("the rogue has stopped", || (rogue.status()["ready"] == false).then_some(()));
+
+    // It takes an order only where no plant can tell it that it is revoked.
+    drop((rogue, lyon));
+    let rogue = site.serve("rogue", "--start-alone");
     rogue.accept("late", revise("doubtful"));
     site.run("send --data rogue --output late").ok();
+    let lyon = site.serve("lyon", "");
     site.run("receive --data lyon late").ok();
     lyon.await_status("doubtful", "held");
     assert_eq!(lyon.reading("trusted")["status"], "in-work");
