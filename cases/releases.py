@@ -8,9 +8,9 @@ import twin
 
 
 @contextlib.contextmanager
-def earlier_release() -> Iterator[None]:
-    """Commands and starts use version 0.1.0 meanwhile."""
-    current, os.environ["TWINLAW"] = twin.binary(), os.environ["TWINLAW_OLD"]
+def earlier_release(variable: str = "TWINLAW_OLD") -> Iterator[None]:
+    """Commands and starts use the build that this variable names meanwhile."""
+    current, os.environ["TWINLAW"] = twin.binary(), os.environ[variable]
     try:
         yield
     finally:

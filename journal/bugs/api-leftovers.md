@@ -11,4 +11,4 @@ Models noted each while fixing its neighbour. None had a script. The tests are i
 **Cost.** One `stat` for each 128 KiB that a named token downloads.
 
 A flipped bit in the writer of a pack other than its first still gives 503 `deferred`, and not 422. Without that writer's key, it cannot be told from a sound pack of a writer whose enrolment has yet
-to come. A false height that is far off looks like a missing cause in the same way. Both were judged by reading the code, and nothing was changed.
+to come. A false height that is far off looks like a missing cause in the same way. Nothing was changed. `cases/known/invalid_pack_is_deferred.py` shows both.

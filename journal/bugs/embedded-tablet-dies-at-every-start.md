@@ -10,4 +10,5 @@
 
 **Test.** `a_tablet_makes_an_index_with_an_unreadable_sector_again_before_it_maps_it` in the runtime's `wide_damage.rs`.
 
-**Cost.** A tablet's start reads up to 256 MiB of each. An embedded plant, or a larger index, is not covered.
+**Cost.** A tablet's start reads up to 256 MiB of each. An embedded plant, or a larger index, is not covered: see
+`cases/known/embedded_plant_dies_at_every_start.py`.

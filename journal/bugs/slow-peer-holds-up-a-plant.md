@@ -15,4 +15,4 @@ starts with a window of 512 KiB. Letting both transfers run to their ends would 
 
 **Cost.** A plant whose own line is slow fetches some bytes more than once: for a log of 3.1 MB it took 6.5 MB from 4 peers, where I had guessed under twice. From 19 it took 17.7 MB, against 11.6 MB before, of which 8 MB were comparisons.
 A long stream takes a few more round trips to reach its full window. Photos
-still stay with the peer that began to send them.
+still stay with the peer that began to send them: see `cases/plants/photo_stays_with_a_slow_peer.py`.
