@@ -31,6 +31,10 @@ pub trait Host: Send + Sync {
         false
     }
     fn save_list_fetched(&self) {}
+    /// The list without the parts that have joined it, if it [has grown](Host::has_list_grown).
+    fn list_before_growth(&self) -> Option<WorkList> {
+        None
+    }
     /// The places of the runs that a request may get.
     fn wanted(&self, snapshot: &Snapshot, lane: &LaneRequest) -> Result<Vec<RunPlace>, Deferral> {
         Ok(snapshot.lane(&lane.part, lane.after)?)

@@ -116,10 +116,12 @@ impl Follower {
     ) {
         // A statement that broke off is the same the next time.
         let salt = *self.memory_for(peer).salt.get_or_insert_with(|| node.rng().u64(..));
-        let (hops, has_grown) =
-            (self.next_hops(node, id), is_plant && self.closed.is_none() && node.host().has_list_grown());
+        let refused = self.fetches().any(|fetch| fetch.refusal.is_some()).then(|| node.list().clone());
+        let has_grown = is_plant && self.closed.is_none() && refused.is_none() && node.host().has_list_grown();
+        let hops = self.next_hops(node, id);
         let unclosed = (self.closed.is_none() && !is_plant).then(|| node.list().clone());
         let state = move |host: &dyn Host| {
+            refused.map_or(Ok(()), |list| token::forget_closed(host, &list))?;
             let summed = statement::sum(host, &mut lanes, salt)?;
             let all = |list: &WorkList| parts(list).iter().map(|part| (part.clone(), Vec::new())).collect();
             let doubted = unclosed.as_ref().map_or(Some(Vec::new()), |list| statement::doubted(host, list, all(list)));
@@ -215,6 +217,8 @@ impl Follower {
 
     fn on_behind(&mut self, node: &mut Node, id: LinkId, lanes: Lanes) -> Result<(), &'static str> {
         self.downloads.on_query(id, node.now_ms())?;
+        let fetches = self.peers.values_mut().filter_map(|memory| memory.fetch.as_mut());
+        fetches.filter(|fetch| fetch.link == id).for_each(|fetch| fetch.is_behind = true);
         let (hops, list) = (self.next_hops(node, id), self.list_fetched_on(id).unwrap_or(node.list()).clone());
         node.job(
             Class::Bulk,
@@ -285,10 +289,22 @@ impl Follower {
         });
     }
 
+    /// Asks a plant that has refused a grown list for the parts that were on it before. False if this is not the time.
+    fn ask_for_settled(&mut self, node: &mut Node, id: LinkId, refusal: &Problem, is_early: bool) -> bool {
+        let is_due = refusal.delay().is_some() && self.closed.is_none() && self.fetches().next().is_none();
+        let Some(peer) = node.link(id).filter(|_| is_due && !node.is_whole()).map(|link| link.peer.id()) else {
+            return false;
+        };
+        let Some(list) = node.host().list_before_growth().map(Arc::new) else { return false };
+        let request = self.begin_after(Some(refusal.clone()), id, peer, &list, is_early, node.now_ms());
+        request.map(|request| self.ask_for_lanes(node, id, peer, request, true)).is_some()
+    }
+
     fn on_lanes_fetched(&mut self, node: &mut Node, id: LinkId, Fetched { peer, ending, admitted }: Fetched) {
         let fetch = self.peers.get(&peer).and_then(|memory| memory.fetch.as_ref()).filter(|fetch| fetch.link == id);
-        let answered =
-            fetch.filter(|_| matches!(ending, Ending::Level(_))).map(|it| (it.list.clone(), it.carried.clone()));
+        let (is_behind, is_early) = fetch.map_or((false, false), |it| (it.is_behind, it.is_early));
+        let answered = fetch.filter(|it| matches!(ending, Ending::Level(_)) && it.refusal.is_none());
+        let answered = answered.map(|it| (it.list.clone(), it.carried.clone()));
         let Some(sequel) = self.end(id, peer, ending, admitted.map(|(suffix, _)| suffix)) else { return };
         if let Some((list, carried)) = answered {
             if node.link(id).is_some_and(|link| link.peer_whole || link.peer.role() == Role::Plant) {
@@ -301,6 +317,9 @@ impl Follower {
             self.drop_if_read(node, carried);
         }
         let problem = if let Sequel::Failed(problem) = &sequel { Some(problem) } else { None };
+        if problem.is_some_and(|problem| is_behind && self.ask_for_settled(node, id, problem, is_early)) {
+            return;
+        }
         self.events.push(Event::Fetched(id, problem.cloned()));
         if let Some(problem) = problem {
             node.note_problem(id, problem);

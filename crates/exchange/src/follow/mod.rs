@@ -74,6 +74,11 @@ struct Fetch {
     is_early: bool,
     /// The unsealed suffixes that have been admitted meanwhile, with their lanes. One of them may be its own answer.
     answers: Vec<(Hash, Vec<String>)>,
+    /// The plant has said that it is behind in some lanes, so it may refuse a list that has grown.
+    is_behind: bool,
+    /// It has refused, and this fetch leaves out the parts that have joined. It runs alone: an answer for the whole list
+    /// must be judged by all that this one brings.
+    refusal: Option<Problem>,
 }
 
 /// What to ask a peer for.
@@ -170,9 +175,12 @@ impl Follower {
         self.digested.as_ref().is_none_or(|(asked, _)| Arc::ptr_eq(asked, list))
     }
 
+    fn fetches(&self) -> impl Iterator<Item = &Fetch> {
+        self.peers.values().filter_map(|memory| memory.fetch.as_ref())
+    }
+
     fn list_fetched_on(&self, link: LinkId) -> Option<&Arc<WorkList>> {
-        let mut fetches = self.peers.values().filter_map(|memory| memory.fetch.as_ref());
-        fetches.find(|fetch| fetch.link == link).map(|fetch| &fetch.list)
+        self.fetches().find(|fetch| fetch.link == link).map(|fetch| &fetch.list)
     }
 
     /// Forgets all about peers, for a tablet whose list has changed its kind. Jobs that are under way still end.
@@ -247,7 +255,8 @@ impl Follower {
         self.peers.entry(peer).or_default()
     }
 
-    /// None while another link to the same peer is at it, since the token that it brings will be needed.
+    /// None while another link to the same peer is at it, since the token that it brings will be needed, and while a
+    /// fetch that follows a [refusal](Fetch::refusal) is.
     fn begin(
         &mut self,
         link: LinkId,
@@ -256,7 +265,19 @@ impl Follower {
         is_early: bool,
         now_ms: u64,
     ) -> Option<Request> {
-        if self.memory_for(peer).fetch.is_some() {
+        self.begin_after(None, link, peer, list, is_early, now_ms)
+    }
+
+    fn begin_after(
+        &mut self,
+        refusal: Option<Problem>,
+        link: LinkId,
+        peer: WriterId,
+        list: &Arc<WorkList>,
+        is_early: bool,
+        now_ms: u64,
+    ) -> Option<Request> {
+        if self.memory_for(peer).fetch.is_some() || self.fetches().any(|fetch| fetch.refusal.is_some()) {
             self.due_ms.entry(link).or_insert(0);
             return None;
         }
@@ -265,7 +286,9 @@ impl Follower {
         self.digested.take_if(|(digested, _)| !Arc::ptr_eq(digested, list));
         let listed = self.digested.get_or_insert_with(|| (list.clone(), digest(0, parts(list)))).1;
         self.closed.take_if(|closed| !Arc::ptr_eq(closed, list));
-        let ((carried, once), memory) = (self.unread.take(link), self.memory_for(peer));
+        // A carried suffix may write to a part that has joined.
+        let (carried, once) = if refusal.is_none() { self.unread.take(link) } else { Default::default() };
+        let memory = self.memory_for(peer);
         let fetch = Fetch {
             link,
             list: list.clone(),
@@ -273,6 +296,8 @@ impl Follower {
             carried,
             is_early,
             answers: Vec::new(),
+            is_behind: false,
+            refusal,
         };
         let (since, before) =
             memory.token.as_ref().map_or((None, parts(&WorkList::All)), |(token, list)| (Some(*token), parts(list)));
@@ -304,7 +329,8 @@ impl Follower {
     /// None if the fetch was begun before a [`Follower::reset`].
     fn end(&mut self, link: LinkId, peer: WriterId, ending: Ending, answer: Option<Hash>) -> Option<Sequel> {
         let memory = self.peers.get_mut(&peer)?;
-        let Fetch { list, moved, carried, is_early, answers, .. } = memory.fetch.take_if(|fetch| fetch.link == link)?;
+        let Fetch { list, moved, carried, is_early, answers, refusal, .. } =
+            memory.fetch.take_if(|fetch| fetch.link == link)?;
         let others = answers.into_iter().filter(|(suffix, _)| Some(*suffix) != answer);
         memory.note_moved(others.flat_map(|(_, parts)| parts), true);
         if let Ending::Level(token) = ending {
@@ -313,7 +339,8 @@ impl Follower {
             let sequel = if is_early && !moved.is_empty() { Sequel::Restate } else { Sequel::Nothing };
             (memory.token, memory.salt) = (Some((token, list)), None);
             memory.moved.extend(moved.into_iter().filter(|_| is_early));
-            return Some(sequel);
+            self.failed.extend(refusal.is_some().then_some(link));
+            return Some(refusal.map_or(sequel, Sequel::Failed));
         }
         // A peer that did apply a change of list will not honour the old token, so after a break it is safe to keep.
         memory.token.take_if(|_| !matches!(ending, Ending::Failed(Problem::Unreachable(_))));

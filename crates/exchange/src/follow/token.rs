@@ -38,6 +38,15 @@ pub(super) fn save(host: &dyn Host, list: &WorkList, saved: Saved) -> Result<(),
     host.set_memo(TOKENS_MEMO, &(digest, Vec::from_iter(tokens.take(PEERS_MAX))).to_cbor())
 }
 
+/// After this, no start takes the list to be closed.
+pub(super) fn forget_closed(host: &dyn Host, list: &WorkList) -> Result<(), Deferral> {
+    let (digest, mut tokens) = read(&host.store().snapshot(), list);
+    if tokens.extract_if(.., |saved| saved.is_closed).count() == 0 {
+        return Ok(());
+    }
+    host.set_memo(TOKENS_MEMO, &(digest, tokens).to_cbor())
+}
+
 /// Each token, with the parts that have got entries since it came.
 pub(super) fn load(host: &dyn Host, list: &WorkList) -> Vec<(Saved, Vec<String>)> {
     // A damaged log may have lost some of what a token stands for.

@@ -82,6 +82,10 @@ impl twinlaw_exchange::Host for Host {
         self.0.joined().is_some()
     }
 
+    fn list_before_growth(&self) -> Option<WorkList> {
+        self.0.list_before_growth()
+    }
+
     fn on_list_fetched(&self, list: &Arc<WorkList>) -> bool {
         self.0.on_list_fetched(list)
     }

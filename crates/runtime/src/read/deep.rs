@@ -85,7 +85,7 @@ impl Replica {
     /// counts as not held, unless what is held of it already counts against it.
     pub(crate) fn is_stale_release(&self, part: &str, status: Status) -> bool {
         status == Status::Released
-            && (!self.work_list().follows(part) || self.joined().is_some_and(|joined| joined.contains(part)))
+            && (!self.work_list().follows(part) || self.joined().is_some_and(|joined| joined.held.contains(part)))
     }
 
     /// The worst status among a part and its components, with the basis of each, as JSON.

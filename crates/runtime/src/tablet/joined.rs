@@ -9,20 +9,29 @@ use twinlaw_store::{Disk, Snapshot, read_file, replace_file};
 /// It is written before the list, and is there only while something has joined.
 const FILE: &str = "work-list-joined";
 
-/// None if nothing has. Otherwise it has the parts of which the tablet already held something, of whatever age.
-pub(crate) type Joined = Option<Arc<BTreeSet<String>>>;
+/// None if nothing has.
+pub(crate) type Joined = Option<Arc<Growth>>;
+
+#[derive(Default)]
+pub(crate) struct Growth {
+    /// The parts that have joined, and of which the tablet already held something, of whatever age.
+    pub held: BTreeSet<String>,
+    /// The parts that have been on the list all along.
+    pub settled: BTreeSet<String>,
+}
 
 /// Without a readable file, any part may have joined.
 pub(super) fn read(disk: &dyn Disk, log: &Snapshot) -> Joined {
     let bytes = read_file(disk, FILE).transpose()?;
-    let parts = bytes.ok().and_then(|bytes| Vec::<String>::from_cbor(&bytes).ok());
-    let parts = parts.unwrap_or_else(|| log.all_parts().into_iter().flatten().collect());
-    Some(Arc::new(parts.into_iter().collect()))
+    let parts = bytes.ok().and_then(|bytes| <(Vec<String>, Vec<String>)>::from_cbor(&bytes).ok());
+    let (held, settled) = parts.unwrap_or_else(|| (log.all_parts().into_iter().flatten().collect(), Vec::new()));
+    Some(Arc::new(Growth { held: held.into_iter().collect(), settled: settled.into_iter().collect() }))
 }
 
 pub(super) fn write(disk: &dyn Disk, joined: &Joined) -> Result<()> {
+    let listed = |parts: &BTreeSet<String>| Vec::from_iter(parts.iter().cloned());
     match joined {
-        Some(parts) => replace_file(disk, FILE, &Vec::from_iter(parts.iter().cloned()).to_cbor())?,
+        Some(growth) => replace_file(disk, FILE, &(listed(&growth.held), listed(&growth.settled)).to_cbor())?,
         // A file that stays only makes the next start doubt those parts again.
         None => _ = disk.remove(FILE),
     }
@@ -31,10 +40,12 @@ pub(super) fn write(disk: &dyn Disk, joined: &Joined) -> Result<()> {
 
 /// What has joined once the list `old` has become `new`.
 pub(super) fn after(joined: Joined, old: &WorkList, new: &WorkList, log: &Snapshot) -> Result<Joined> {
-    let mut held = joined.as_deref().cloned().unwrap_or_default();
+    let (mut held, mut settled) = (joined.as_ref().map(|it| it.held.clone()).unwrap_or_default(), BTreeSet::new());
     match (old, new) {
         (WorkList::Parts(old), WorkList::Parts(new)) if new.is_subset(old) => return Ok(joined),
         (WorkList::Parts(old), WorkList::Parts(new)) => {
+            let was_settled = |part: &&String| joined.as_ref().is_none_or(|it| it.settled.contains(*part));
+            settled.extend(old.intersection(new).filter(was_settled).cloned());
             for part in new.difference(old) {
                 // A lane that cannot be looked up may have anything.
                 let is_empty = log.lane(part, Default::default()).is_ok_and(|places| places.is_empty());
@@ -48,7 +59,7 @@ pub(super) fn after(joined: Joined, old: &WorkList, new: &WorkList, log: &Snapsh
         (WorkList::All, _) => {}
     }
     held.remove(twinlaw_laws::RECALLS);
-    Ok(Some(Arc::new(held)))
+    Ok(Some(Arc::new(Growth { held, settled })))
 }
 
 impl Replica {
@@ -59,7 +70,14 @@ impl Replica {
     /// The parts on the work list whose lanes are from before they joined it. A sync with a plant ends that.
     pub fn unsynced_parts(&self) -> Vec<String> {
         let (list, joined) = (self.work_list(), self.joined().unwrap_or_default());
-        joined.iter().filter(|part| list.follows(part)).cloned().collect()
+        joined.held.iter().filter(|part| list.follows(part)).cloned().collect()
+    }
+
+    /// The [followed](Replica::followed) lanes without those that have joined. None if none has.
+    pub(crate) fn list_before_growth(&self) -> Option<WorkList> {
+        let (joined, list) = (self.joined()?, self.followed());
+        let settled = joined.settled.iter().filter(|part| list.follows(part)).cloned();
+        Some(WorkList::Parts(settled.chain([twinlaw_laws::RECALLS.to_owned()]).collect()))
     }
 
     /// A whole-history node has brought these [followed](Replica::followed) lanes up to date. It never waits for the

@@ -1,7 +1,7 @@
 //! A tablet that syncs with another shows all of a tick or shift for its work list, or none.
 
 use super::*;
-use crate::split_fleet::{count, cycles};
+use crate::split_fleet::{count, cycles, hold};
 use twinlaw_runtime::Code;
 
 const HOLD_BOTH: &str = r#"{"key":"h","by":"quality","steps":[
@@ -97,6 +97,61 @@ fn a_part_that_joins_a_list_is_not_taken_from_a_plant_that_is_behind() {
         world.run_for(20_000);
         world.sync(grown, behind).unwrap();
         assert_eq!(held(&world, grown), [true; 2]);
+    }
+}
+
+#[test]
+fn a_plant_that_refuses_a_grown_list_serves_the_parts_that_were_on_it_before() {
+    for (is_connected, restarts) in (0..4).map(|n| (n & 1 > 0, n & 2 > 0)) {
+        let (mut world, [ahead, behind]) = fleet();
+        let [grown, writer] = [&["A", "P", "Q"][..], &[]].map(|parts| following(&mut world, parts));
+        count(&mut world, writer, "B");
+        world.sync(writer, behind).unwrap();
+        world.run_until_quiet();
+        world.cut(ahead, behind);
+        world.order(ahead, HOLD_BOTH).unwrap();
+        world.sync(grown, ahead).unwrap();
+        world.cut(grown, ahead);
+        world.follow(grown, &["A", "B", "P", "Q"]).unwrap();
+        world.follow(grown, &["A", "B", "C", "P", "Q"]).unwrap();
+        if restarts {
+            world.restart(grown);
+        }
+        if is_connected {
+            world.set_peers(grown, &[behind]);
+        }
+        for part in ["P", "Q"] {
+            world.order(behind, &hold(part)).unwrap();
+            if is_connected {
+                world.run_for(10_000);
+            } else {
+                assert_eq!(world.sync(grown, behind).unwrap_err().kind(), Code::Deferred);
+            }
+            assert_eq!(world.read(grown, part).unwrap()["status"], "held");
+            assert_eq!(cycles(&world, grown, "B"), "");
+        }
+        world.heal();
+        world.run_for(20_000);
+        world.sync(grown, behind).unwrap();
+        assert_eq!(held(&world, grown), [true; 2]);
+    }
+}
+
+#[test]
+fn a_plant_that_lacks_what_came_for_the_older_parts_does_not_serve_a_part_that_has_joined() {
+    let (mut world, [first, second]) = fleet();
+    let [grown, writer] = [&["A", "P"][..], &[]].map(|parts| following(&mut world, parts));
+    count(&mut world, writer, "B");
+    world.sync(writer, first).unwrap();
+    world.run_until_quiet();
+    world.cut(first, second);
+    world.order(first, &hold("P")).unwrap();
+    world.sync(grown, first).unwrap();
+    world.follow(grown, &["A", "B", "P"]).unwrap();
+    world.order(second, HOLD_BOTH).unwrap();
+    for plant in [second, first] {
+        assert_eq!(world.sync(grown, plant).unwrap_err().kind(), Code::Deferred);
+        assert_eq!((held(&world, grown)[0], cycles(&world, grown, "B").as_str()), (true, ""));
     }
 }
 

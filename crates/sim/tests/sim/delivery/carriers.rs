@@ -230,3 +230,33 @@ fn the_photo_of_a_repeated_call_goes_with_a_carrier() {
         assert!(has_photo(&world, plant, photo));
     }
 }
+
+#[test]
+fn the_photo_of_a_shift_that_a_plant_cannot_admit_is_unsent_just_until_that_plant_has_it() {
+    use crate::split_fleet::{ADOPTED_MS, with_orphans};
+    for is_carried in [false, true] {
+        let mut fleet = with_orphans();
+        let (writer, plant) = (fleet.tablet, fleet.south);
+        let (photo, mut tablet) = (photograph(&mut fleet.world, writer, 1), writer);
+        fleet.destroy_north();
+        let world = &mut fleet.world;
+        if is_carried {
+            tablet = world.add_tablet("carrier", &[]);
+            world.sync(tablet, writer).unwrap();
+            world.wipe(writer);
+        }
+        let disk = world.disk(plant).clone();
+        disk.set_capacity(Some(disk.used_bytes() + 100_000));
+        _ = world.sync(tablet, plant);
+        assert!(!has_photo(world, plant, photo) && unsent(world, tablet) > 0);
+        disk.set_capacity(None);
+        world.run_for(ADOPTED_MS);
+        _ = world.sync(tablet, plant);
+        assert!(has_photo(world, plant, photo));
+        assert_eq!(unsent(world, tablet), 0);
+        world.run_for(ADOPTED_MS);
+        world.sync(tablet, plant).unwrap();
+        assert_eq!(unsent(world, tablet), 0);
+        assert!(has_photo(world, fleet.west, photo));
+    }
+}
