@@ -7,8 +7,6 @@ Right: after some syncs the tablet reads P as held. Wrong: each gets 503 and bri
 With CONTROL=1 the list does not grow.
 """
 
-# expect: fail
-
 import os
 
 import twin

@@ -17,5 +17,4 @@ demanded the old success. It now expects that for a list of one part, and 503 fo
 **Also tried, or left.** Naming every fetched run, as is done between tablets, would cost the whole list for one added part. Naming seals would refuse for ever after an adoption. A seal's count of items cannot show that a tick
 wrote to one lane, since a tick may have several packs. Until a sync succeeds, a part that is put back on a list still shows what the tablet last had of it, with a warning.
 
-**Open.** The wait is wider than it need be, and can last until an operator acts. The plant could go on serving the parts that were on the list before, and does not: see `cases/tablets/grown_list_gets_no_holds.py`.
-Where the run is stranded, or awaits a plant that never returns, the simulator's check of convergence fails for this, in about one seed of 700 (363, 691 and 1933).
+**Later.** The wait was wider than it need be, which is [a bug of its own](grown-list-gets-no-holds.md).

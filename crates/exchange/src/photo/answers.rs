@@ -1,6 +1,7 @@
 //! Answers that wait for photos: a plant's outcome to a tablet, and its word to a plant that wants a second copy.
 
 use super::Photos;
+use crate::held::Held;
 use crate::message::{ChainTip, Message, Outcome};
 use crate::safe::Safe;
 use crate::{Commit, LinkId, Node};
@@ -14,29 +15,42 @@ const QUESTIONS_MAX: usize = 20_000;
 impl Photos {
     /// Limits an outcome for a tablet to what is also true of the photos. If this node has yet to ask the tablet for
     /// some, it says so, and answers again when it has.
-    pub fn withhold(&mut self, node: &mut Node, link: LinkId, (writer, tip): ChainTip, outcome: Outcome) -> Outcome {
-        let Outcome::Held { safe } = outcome else { return outcome };
-        if node.role() != Role::Plant {
+    pub fn withhold(
+        &mut self,
+        node: &mut Node,
+        held: &Held,
+        link: LinkId,
+        (writer, tip): ChainTip,
+        outcome: Outcome,
+    ) -> Outcome {
+        if node.role() != Role::Plant || matches!(outcome, Outcome::Problem(_)) {
             return outcome;
         }
-        if node.snapshot().wanted_photos_of(writer).next().is_none() {
+        let (log, shelved) = (node.snapshot(), matches!(outcome, Outcome::Shelved(_)).then(|| outcome.clone()));
+        let is_lacking = log.wanted_photos_of(writer).next().is_some()
+            || (shelved.is_some()
+                && held.shelf().absent_photos(writer).any(|id| !log.holds_photo(id).unwrap_or(false)));
+        if !is_lacking {
+            let Outcome::Held { safe } = outcome else { return outcome };
             return Outcome::Held { safe: self.safe_with_photos(node, writer, tip, safe) };
         }
-        self.withheld.entry(link).or_default().insert((writer, tip));
+        self.withheld.entry(link).or_default().insert((writer, tip), shelved.clone());
         node.send(link, &Message::AwaitsPhotos { writer, tip });
-        Outcome::Held { safe: None }
+        shelved.unwrap_or(Outcome::Held { safe: None })
     }
 
     /// The peer has been asked for all the photos that it may have.
     pub(super) fn answer_withheld(&mut self, node: &mut Node, link: LinkId, safe: &Safe) {
         let is_mesh = node.link(link).is_some_and(|link| link.mesh);
-        for (writer, tip) in self.withheld.remove(&link).into_iter().flatten() {
+        for ((writer, tip), shelved) in self.withheld.remove(&link).into_iter().flatten() {
             if is_mesh {
                 let snapshot = node.snapshot();
                 let lacked: Vec<_> = snapshot.wanted_photos_of(writer).take(LACKED_MAX + 1).collect();
                 if lacked.len() <= LACKED_MAX {
                     node.send(link, &Message::CopiedPhotos { writer, tip, lacked });
                 }
+            } else if let Some(outcome) = shelved.filter(|_| !node.holds(writer, tip)) {
+                node.send(link, &Message::Outcome { writer, tip, outcome });
             } else {
                 let safe = self.safe_with_photos(node, writer, tip, safe.through(node, writer, tip));
                 node.send(link, &Message::Outcome { writer, tip, outcome: Outcome::Held { safe } });
@@ -78,7 +92,7 @@ impl Photos {
     }
 
     fn copy_photos(&mut self, node: &mut Node, link: LinkId, tip: ChainTip) {
-        self.withheld.entry(link).or_default().insert(tip);
+        self.withheld.entry(link).or_default().insert(tip, None);
         self.expect(link, tip.0);
         node.stir(link);
     }

@@ -8,7 +8,7 @@ mod tests;
 
 use crate::held::Held;
 use crate::intake::Origin;
-use crate::message::{ChainTip, TransferId};
+use crate::message::{ChainTip, Outcome, TransferId};
 use crate::safe::Safe;
 use crate::transfer::message::Want;
 use crate::transfer::{Cargo, Rests};
@@ -56,8 +56,9 @@ pub(crate) struct Photos {
     shown: VecDeque<(PhotoId, Reply<()>)>,
     /// The writers whose photos each peer is likely to have, and is yet to be asked for, from which id on.
     due: BTreeMap<LinkId, BTreeMap<WriterId, PhotoId>>,
-    /// The tips that each peer will hear about again, once it has been asked for their photos.
-    withheld: BTreeMap<LinkId, BTreeSet<ChainTip>>,
+    /// The tips that each peer will hear about again, once it has been asked for their photos. One that was only
+    /// on the shelf has its outcome.
+    withheld: BTreeMap<LinkId, BTreeMap<ChainTip, Option<Outcome>>>,
     copies: copies::Copies,
     /// When other plants asked for a copy of the photos of packs that are not here yet.
     questions: BTreeMap<(ChainTip, LinkId), u64>,

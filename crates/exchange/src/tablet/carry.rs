@@ -171,7 +171,7 @@ impl Carrier {
         let (log, mut is_changed) = (node.snapshot(), false);
         let awaits_photos = self.photos_awaited.remove(&link) == Some((writer, tip));
         let is_saved = !matches!(outcome, Outcome::Problem(_));
-        let has_photos = matches!(outcome, Outcome::Held { .. }) && !awaits_photos;
+        let has_photos = is_saved && !awaits_photos;
         let is_logged = log.holds_seal(writer, tip).unwrap_or(false);
         if writer == node.me() && is_logged {
             self.problem = match outcome {

@@ -89,7 +89,7 @@ impl Exchange {
                 && (self.node.snapshot().enrolment(writer).is_some() || self.held.shelf().is_shelved(writer, tip))
             {
                 self.photos.expect(id, writer);
-                outcome = self.photos.withhold(&mut self.node, id, (writer, tip), outcome);
+                outcome = self.photos.withhold(&mut self.node, &self.held, id, (writer, tip), outcome);
             }
             self.node.send(id, &Message::Outcome { writer, tip, outcome });
         }

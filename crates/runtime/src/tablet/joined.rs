@@ -74,7 +74,7 @@ impl Replica {
     }
 
     /// The [followed](Replica::followed) lanes without those that have joined. None if none has.
-    pub(crate) fn list_before_growth(&self) -> Option<WorkList> {
+    pub fn list_before_growth(&self) -> Option<WorkList> {
         let (joined, list) = (self.joined()?, self.followed());
         let settled = joined.settled.iter().filter(|part| list.follows(part)).cloned();
         Some(WorkList::Parts(settled.chain([twinlaw_laws::RECALLS.to_owned()]).collect()))

@@ -81,6 +81,22 @@ impl Checker {
         self.left_behind()
     }
 
+    /// The parts for which plants refuse this tablet's grown list: it shows a run there that they have only on their
+    /// shelves. It must have all the same what they have for the parts that were on its list before.
+    pub fn parts_that_hold_back(&self, world: &World, tablet: NodeId) -> BTreeSet<String> {
+        let (replica, held, plant) = (world.replica(tablet), &self.machines[&tablet].holdings, self.first_plant());
+        let Some(before) = replica.list_before_growth() else { return BTreeSet::new() };
+        let lacks = |holdings: &Holdings, run: &RunFacts| run.ids.iter().any(|id| !holdings.things.contains(&id.0));
+        let shelved: HashSet<_> = plant.shelved_with_causes().flat_map(|pack| pack.ids()).collect();
+        let is_shelved = |run: &RunFacts| lacks(plant, run) && run.ids.iter().any(|id| shelved.contains(id));
+        let runs = held.runs().filter(|run| replica.work_list().follows(&run.part) && is_shelved(run));
+        let parts = BTreeSet::from_iter(runs.map(|run| run.part.clone()));
+        let lacked = plant.runs().find(|run| !parts.is_empty() && before.follows(&run.part) && lacks(held, run));
+        let lacked = lacked.map(|run| &run.part);
+        demand!("convergence", lacked.is_none(), "{tablet} has a grown list, and is not served even {lacked:?}");
+        parts
+    }
+
     /// A run that some plant lacks even on its shelf, though another plant has it there, or a tablet shows it.
     fn left_behind(&self) -> Option<String> {
         let shelved =

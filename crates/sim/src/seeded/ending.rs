@@ -175,11 +175,14 @@ impl Run {
     }
 
     pub(super) fn converge(&mut self) {
-        let (started_ms, mut sync_ms) = (self.world.now_ms(), 0);
+        let (mut started_ms, mut sync_ms) = (self.world.now_ms(), 0);
         self.finish_calls(POLL_MS);
         while let Some(reason) = self.check.unconverged(&self.world) {
             let waited_ms = self.world.now_ms() - started_ms;
-
+            if waited_ms > CONVERGE_MS_MAX && self.drop_parts_that_hold_back() {
+                (started_ms, sync_ms) = (self.world.now_ms(), 0);
+                continue;
+            }
             demand!("convergence", waited_ms <= CONVERGE_MS_MAX, "{reason}. Tablets say {:?}", self.tablets_problems());
             if waited_ms >= sync_ms {
                 self.found_again_if_all_is_lost();
@@ -193,6 +196,21 @@ impl Run {
             self.run_for(POLL_MS);
             self.finish_calls(POLL_MS);
         }
+    }
+
+    /// An operator does what the refusal of a grown list says. False if no tablet waits for that.
+    fn drop_parts_that_hold_back(&mut self) -> bool {
+        let mut has_dropped = false;
+        for tablet in self.tablets.clone() {
+            let WorkList::Parts(list) = &*self.world.replica(tablet).work_list() else { continue };
+            let parts = self.check.parts_that_hold_back(&self.world, tablet);
+            if !parts.is_empty() {
+                self.check.tally.add("excused: grown lists from which an operator must drop a part", 1);
+                self.world.set_work_list(tablet, WorkList::Parts(list - &parts)).expect("a tablet takes a work list");
+                has_dropped = true;
+            }
+        }
+        has_dropped
     }
 
     /// What goes wrong in a sync with the first plant, for the report of a failure.

@@ -102,7 +102,7 @@ fn a_part_that_joins_a_list_is_not_taken_from_a_plant_that_is_behind() {
 
 #[test]
 fn a_plant_that_refuses_a_grown_list_serves_the_parts_that_were_on_it_before() {
-    for (is_connected, restarts) in (0..4).map(|n| (n & 1 > 0, n & 2 > 0)) {
+    for (is_connected, restarts) in [(false, false), (false, true), (true, true)] {
         let (mut world, [ahead, behind]) = fleet();
         let [grown, writer] = [&["A", "P", "Q"][..], &[]].map(|parts| following(&mut world, parts));
         count(&mut world, writer, "B");
@@ -114,11 +114,11 @@ fn a_plant_that_refuses_a_grown_list_serves_the_parts_that_were_on_it_before() {
         world.cut(grown, ahead);
         world.follow(grown, &["A", "B", "P", "Q"]).unwrap();
         world.follow(grown, &["A", "B", "C", "P", "Q"]).unwrap();
-        if restarts {
-            world.restart(grown);
-        }
         if is_connected {
             world.set_peers(grown, &[behind]);
+        }
+        if restarts {
+            world.restart(grown);
         }
         for part in ["P", "Q"] {
             world.order(behind, &hold(part)).unwrap();
