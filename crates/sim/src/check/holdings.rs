@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use twinlaw_history::{Hash, SealId};
 use twinlaw_runtime::Replica;
-use twinlaw_store::{LogPosition, MemoryDisk, Store};
+use twinlaw_store::{LogPosition, MemoryDisk, Snapshot, Store};
 
 #[derive(Clone, Default)]
 pub(super) struct Holdings {
@@ -21,14 +21,29 @@ pub(super) struct Holdings {
     shelf: BTreeMap<Hash, Vec<Rc<PackFacts>>>,
 }
 
+fn copy_of(replica: &Replica, disk: &MemoryDisk) -> twinlaw_store::Result<Store> {
+    Store::open(Arc::new(disk.snapshot()), replica.store().options().clone())
+}
+
 impl Holdings {
     /// The packs that have been committed since the last call, each with whether it is new to every log.
-    pub fn read_log(&mut self, replica: &Replica, catalogue: &mut Catalogue) -> Vec<(Rc<PackFacts>, bool)> {
+    pub fn read_log(
+        &mut self,
+        replica: &Replica,
+        disk: &MemoryDisk,
+        catalogue: &mut Catalogue,
+    ) -> Vec<(Rc<PackFacts>, bool)> {
         let snapshot = replica.store().snapshot();
         let from = std::mem::replace(&mut self.read_to, snapshot.position());
-        let packs = snapshot.packs_between(from..self.read_to);
-        let bytes = packs.map(|pack| pack.expect("P1: a node shows history that is not on its disk").1);
-        bytes.map(|bytes| catalogue.logged(bytes, replica.identity().fleet())).collect()
+        let read = |log: &Snapshot| log.packs_between(from..self.read_to).collect::<Result<Vec<_>, _>>();
+        let packs = read(&snapshot).or_else(|error| {
+            // A lost sector is restored by writing it, which a failing disk cannot do and a copy of it can.
+            let is_disks = matches!(error, twinlaw_store::Error::Io(_));
+            let copy = is_disks.then(|| copy_of(replica, disk).ok()).flatten();
+            copy.filter(|it| it.snapshot().position() >= self.read_to).map_or(Err(error), |it| read(&it.snapshot()))
+        });
+        let packs = packs.expect("P1: a node shows history that is not on its disk");
+        packs.into_iter().map(|(_, bytes)| catalogue.logged(bytes, replica.identity().fleet())).collect()
     }
 
     pub fn add(&mut self, pack: Rc<PackFacts>) {
@@ -51,8 +66,7 @@ impl Holdings {
         for id in shelf.list().into_iter().map(|shelved| shelved.id) {
             let packs = before.remove(&id).unwrap_or_else(|| {
                 // Loading may stage bytes, which a failing disk cannot take and a copy of it can.
-                let from_copy =
-                    |_| Store::open(Arc::new(disk.snapshot()), replica.store().options().clone())?.shelf().load(id);
+                let from_copy = |_| copy_of(replica, disk)?.shelf().load(id);
                 let spool = shelf
                     .load(id)
                     .or_else(from_copy)

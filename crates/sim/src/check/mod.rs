@@ -195,7 +195,7 @@ impl Checker {
         }
         let mut unshelved = machine.holdings.read_shelf(replica, world.disk(node), &mut self.catalogue);
         let (mut new_packs, is_tablet) = (Vec::new(), machine.role == Role::Tablet);
-        for (pack, is_new) in machine.holdings.read_log(replica, &mut self.catalogue) {
+        for (pack, is_new) in machine.holdings.read_log(replica, world.disk(node), &mut self.catalogue) {
             if is_new {
                 self.check_new_pack(world, node, &pack);
                 new_packs.extend((pack.seal.is_some() && !is_tablet).then(|| pack.clone()));

@@ -44,6 +44,16 @@ fn eight_pages_in_a_row_are_restored_on_a_full_disk_also_across_stripes() {
 }
 
 #[test]
+fn a_sector_that_cannot_be_written_back_is_an_error_and_no_loss() {
+    let (disk, records) = written(&[100, 5000, 100]);
+    disk.lose(&file(&disk), 512..1024, false);
+    disk.fail_after(0);
+    assert!(RecordFile::open(Arc::new(disk.clone()), "journal").is_err());
+    disk.heal();
+    assert_whole(&disk, &records);
+}
+
+#[test]
 fn the_last_batch_outlives_a_power_loss_and_a_sector() {
     let (sound, records) = written(&[100, 1500]);
     for _ in 0..20 {
