@@ -40,7 +40,8 @@ pub(super) struct PackFacts {
     pub runs: Vec<RunFacts>,
     /// Its plans and photos.
     pub blobs: Vec<Thing>,
-    pub declares_keepers: bool,
+    /// The newest list of keepers that it declares.
+    pub keepers: Option<Vec<WriterId>>,
 }
 
 impl RunFacts {
@@ -84,7 +85,7 @@ impl PackFacts {
                 Item::Run(run) => facts.runs.push(RunFacts::of(run, false)),
                 Item::Foreign { run, .. } => facts.runs.push(RunFacts::of(run, true)),
                 Item::Plan(bytes) => facts.blobs.push(Domain::Plan.hash(bytes)),
-                Item::Keepers(_) => facts.declares_keepers = true,
+                Item::Keepers(list) => facts.keepers = Some(list.clone()),
                 Item::Photo(bytes) => facts.blobs.push(Domain::Photo.hash(bytes)),
                 _ => {}
             }

@@ -18,9 +18,8 @@ struct Copied {
     holders: BTreeSet<NodeId>,
     /// Each cause, with the other plants whose logs had it then, and how many disks each had lost.
     causes: Vec<(Thing, Vec<(NodeId, u32)>)>,
-    /// The last time that each of them was without it, and that one was whose disk had been rolled back unawares.
+    /// The last time that each of them was without it.
     lacked_ms: BTreeMap<NodeId, u64>,
-    lacked_unawares_ms: Option<u64>,
     /// Its plant has once started while none of them had it. A backup may have brought it back to some since.
     was_destroyed: Cell<bool>,
 }
@@ -51,19 +50,24 @@ impl Checker {
         std::iter::successors(self.catalogue.sealed.get(&tick), previous)
     }
 
-    /// Whether a keeper in the list that this start believes had a later list, and an image of its disk took that away.
-    fn is_misled_by_an_image(&self, world: &World, node: NodeId, tick: SealId) -> bool {
+    /// Whether each plant in `list` that has had the pack has lacked it during this start, one of them because of an image.
+    fn is_taken_by_an_image(&self, node: NodeId, pack: SealId, had: &BTreeSet<NodeId>, list: &[WriterId]) -> bool {
+        let Machine { writer, started_ms, .. } = self.machines[&node];
+        // With no list, all other plants stand for one.
+        let is_listed = |it: &WriterId| list.contains(it) || (list.is_empty() && *it != writer);
+        let mut keepers = had.iter().filter(|it| is_listed(&self.machines[it].writer));
+        keepers.clone().all(|it| self.machines[it].held_from_ms.get(&pack).is_none_or(|ms| *ms >= started_ms))
+            && keepers.any(|it| self.keepers.rolled_back.get(it) == Some(&true))
+    }
+
+    /// Whether that is so of the tick and its own keepers, or of a later list and the keepers that this start believes in.
+    fn is_hidden_by_images(&self, world: &World, node: NodeId, copied: &Copied) -> bool {
         let (machine, log) = (&self.machines[&node], world.replica(node).store().snapshot());
-        let believed = log.keepers(machine.writer).unwrap_or_default();
-        let later = self.chain_to(tick).filter(|pack| pack.declares_keepers).filter_map(|pack| pack.id());
-        later.filter(|list| !machine.holdings.seals.contains(list)).any(|list| {
-            self.copied_to[&list].iter().filter(|it| self.keepers.rolled_back.get(it) == Some(&true)).any(|keeper| {
-                let Machine { writer, held_from_ms, .. } = &self.machines[keeper];
-                // With no list, all other plants stand for one.
-                (believed.contains(writer) || (believed.is_empty() && *writer != machine.writer))
-                    && held_from_ms.get(&list).is_none_or(|ms| *ms >= machine.started_ms)
-            })
-        })
+        let lists = || self.chain_to(copied.tick).filter_map(|pack| pack.id().zip(pack.keepers.as_deref()));
+        let (own, believed) = (lists().next().map(|(_, list)| list), log.keepers(machine.writer));
+        let mut later = lists().map(|(id, _)| id).filter(|id| !machine.holdings.seals.contains(id));
+        self.is_taken_by_an_image(node, copied.tick, &copied.holders, own.unwrap_or_default())
+            || later.any(|id| self.is_taken_by_an_image(node, id, &self.copied_to[&id], believed.unwrap_or_default()))
     }
 
     /// What a tick and those before it in its chain build on, and do not bring.
@@ -108,7 +112,6 @@ impl Checker {
                 tick,
                 holders,
                 lacked_ms: BTreeMap::new(),
-                lacked_unawares_ms: None,
                 was_destroyed: false.into(),
             });
             self.tally.add("orders acknowledged with copies", 1);
@@ -152,10 +155,8 @@ impl Checker {
     /// Call this before looking at what the node has gained.
     pub(super) fn note_lacking(&mut self, node: NodeId, now_ms: u64) {
         let (held, copied) = (&self.machines[&node].holdings, self.keepers.copied.iter_mut());
-        let unawares = self.keepers.rolled_back.get(&node) == Some(&true);
         for copied in copied.filter(|copied| copied.holders.contains(&node) && !held.has_on_disk(copied.tick)) {
             copied.lacked_ms.insert(node, now_ms);
-            copied.lacked_unawares_ms = copied.lacked_unawares_ms.max(unawares.then_some(now_ms));
         }
     }
 
@@ -217,10 +218,8 @@ impl Checker {
                 "excused: starts without an order, since every holder lost an earlier tick of its chain"
             } else if copied.causes.iter().any(is_lost) {
                 "excused: starts without an order, since every plant with one of its causes lost a disk or has a clone"
-            } else if copied.lacked_unawares_ms >= since_ms {
-                "excused: starts without an order, since a keeper's disk was rolled back unawares"
-            } else if self.is_misled_by_an_image(world, node, tick) {
-                "excused: starts without an order, since a keeper was rolled back unawares to before its list"
+            } else if self.is_hidden_by_images(world, node, copied) {
+                "excused: starts without an order, since every keeper lost it or its list, one to an image"
             } else if self.keepers.from_when_alone.contains(&node) && known.is_empty() {
                 "excused: starts without an order, since its disk was put back to when it was a fleet of one"
             } else {

@@ -31,6 +31,7 @@ pub(super) const ACTIONS: &[Action] = &[
 /// The faults that can destroy the last copy of something.
 pub(super) const LOSSES: &[Action] = &[
     ("fault: restore", Run::restore),
+    ("fault: rollback beside a keeper", Run::roll_back_beside_a_keeper),
     ("fault: wipe", Run::wipe),
     ("fault: lost cause", Run::lose_cause),
     ("fault: lost lane", Run::lose_lane),
@@ -327,6 +328,33 @@ impl Run {
         self.world.is_running(node) && !self.faults.failing.contains(&node) && !self.faults.flipped.contains(&node)
     }
 
+    fn copy_disk(&mut self, node: NodeId, is_image: bool) -> Replacement {
+        let disk = if is_image { self.world.backup(node) } else { self.world.run_backup(node) };
+        let was_alone = self.world.config(node).peers.is_empty() && !self.check.reach.has_met_any(node);
+        Replacement { disk, kept: self.check.kept(node), is_image, was_alone }
+    }
+
+    /// A plant takes an order while one other is away. It is then put back to before that, and so are some of the
+    /// rest. Those that were not go out of its reach.
+    fn roll_back_beside_a_keeper(&mut self) -> Option<()> {
+        let plant = self.awake(self.plants.clone())?;
+        let mut others = Vec::from_iter(self.plants.iter().copied().filter(|it| *it != plant));
+        self.rng.shuffle(&mut others);
+        let (away, others) = others.split_first().filter(|(_, rest)| rest.len() >= 2)?;
+        let (spared, struck) = others.split_at(self.rng.usize(1..others.len()));
+        let (spared, away_ms) = (spared.to_vec(), self.rng.u64(500..3_000));
+        let images = Vec::from_iter(struck.iter().chain([&plant]).map(|it| (*it, self.copy_disk(*it, true))));
+        let all = Vec::from_iter(self.world.nodes());
+        self.cut_off(*away, &all, away_ms);
+        self.order_new(plant, vec![serde_json::json!({"kind": "hold", "part": "P0", "ref": "H", "text": "wait"})]);
+        self.later(away_ms - 1, move |run| {
+            let outage_ms = run.rng.u64(8_000..20_000);
+            spared.into_iter().for_each(|it| run.cut_off(it, &all, outage_ms));
+            images.into_iter().for_each(|(node, image)| run.replace_disk(node, image));
+        });
+        Some(())
+    }
+
     /// Takes a backup, and some time later restores it.
     fn restore(&mut self) -> Option<()> {
         let node = self.victim();
@@ -335,9 +363,7 @@ impl Run {
             return Some(());
         }
         let is_image = !(self.is_sound(node) && self.rng.bool());
-        let disk = if is_image { self.world.backup(node) } else { self.world.run_backup(node) };
-        let was_alone = self.world.config(node).peers.is_empty() && !self.check.reach.has_met_any(node);
-        let backup = Replacement { disk, kept: self.check.kept(node), is_image, was_alone };
+        let backup = self.copy_disk(node, is_image);
         self.faults.backups.insert(node, backup.clone());
         let age_ms = self.rng.u64(..8_000);
         self.later(age_ms, move |run| run.replace_disk(node, backup));
