@@ -63,6 +63,10 @@ impl Restore {
         output::warn(
             manifest.losses().map(|loss| format!("this backup may lack what its node had acknowledged: {loss}")),
         );
+        output::warn([
+            "the owner's token is new, since the old one may have been replaced after the backup: it is in `api-token`"
+                .to_owned(),
+        ]);
         let tokens = Tokens::open(&DataFolder::open(&self.target.data)?)?.list()?;
         output::warn(tokens.iter().map(|token| {
             format!(

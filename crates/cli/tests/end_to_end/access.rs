@@ -111,6 +111,21 @@ fn a_restored_token_works_only_once_it_is_resumed() {
 }
 
 #[test]
+fn a_restore_does_not_bring_back_the_owners_token() {
+    let site = Site::new();
+    site.run("enrol fleet --role tablet --name bay-1 --data bay-1").ok();
+    site.run("backup --data bay-1 --output monday").ok();
+    let restored = site.run("restore monday --data again");
+    let tablet = site.serve("again", "");
+    let call = |folder: &str| {
+        let bearer = format!("Bearer {}", site.read(&format!("{folder}/api-token")).trim());
+        tablet.call_with("GET", "/v1/status", &[("Authorization", &bearer)], b"").status
+    };
+    assert_eq!((call("bay-1"), call("again")), (401, 200));
+    assert!(restored.stderr.contains("the owner's token is new"));
+}
+
+#[test]
 fn waiting_for_a_paused_node_ends_in_time() {
     let site = Site::new();
     let tablet = site.tablet("bay-1", &[]);

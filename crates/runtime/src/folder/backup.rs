@@ -2,7 +2,7 @@
 //!
 //! A backup has the node's files under `data/`, and beside it a manifest that is written last.
 
-use super::files::{self, ENROLMENT};
+use super::files::{self, API_TOKEN, ENROLMENT};
 use super::{DataFolder, FolderError};
 use crate::replica::describe_loss;
 use crate::{Code, Error, Replica, Result};
@@ -21,7 +21,7 @@ const DATA: &str = "data";
 pub const TOKENS: &str = "tokens";
 pub const SUSPENDED: &str = "suspended";
 /// What a backup takes from the data folder as it lies. The store is copied by the replica, which can hold it still.
-const SETTINGS: [&str; 6] = [files::KEY, ENROLMENT, "api-token", TOKENS, "api-cert.pem", "api-key.pem"];
+const SETTINGS: [&str; 6] = [files::KEY, ENROLMENT, API_TOKEN, TOKENS, "api-cert.pem", "api-key.pem"];
 
 /// Told a stage, how much of it is done, and of what total (0 if that is not known).
 pub type Report<'a> = &'a dyn Fn(&str, u64, u64);
@@ -132,7 +132,10 @@ impl DataFolder {
         if (replica.entries(), replica.history_hash()?) != (manifest.entries, manifest.history_hash) {
             return Err(Error::new(Code::Damaged, "the backup does not hold the history that its manifest names"));
         }
-        manifest.files.iter().filter(|(name, _)| !is_history(name)).try_for_each(|file| take(file, true))?;
+        let is_kept = |name: &PathBuf| !is_history(name) && name != Path::new(API_TOKEN);
+        manifest.files.iter().filter(|(name, _)| is_kept(name)).try_for_each(|file| take(file, true))?;
+        // The owner's token may have been replaced since the backup was made, because it had leaked.
+        files::write_hex(&self.path.join(API_TOKEN), &files::random_bytes())?;
         // The manifest may have left out the key.
         self.identity()?;
         Ok(self.suspend_tokens()?)
