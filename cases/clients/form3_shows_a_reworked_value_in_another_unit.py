@@ -7,8 +7,6 @@ limit of 10.05.
 Right: the results have only the second value. With CONTROL=1 both files state the unit.
 """
 
-# expect: fail
-
 import csv
 
 from _bench import CONTROL, load
@@ -21,7 +19,7 @@ def case(shop: sheets.Shop) -> None:
     shop.order(twin.plan("P"))
     load(shop, "cmm.csv", "Serial,Char,Value (mm)\nP,C1,10.50\n")
     shop.rework("P")
-    load(shop, "bench.csv", f"Serial,Char,Value{' (mm)' if CONTROL else ''}\nP,C1,10.01\n")
+    load(shop, "bench.csv", f"Serial,Char,Value{' (mm)' if CONTROL else ''}\nP,C1,10.01\n", "--again")
     shop.release("P")
     form = sheets.command("form3", "--data", shop.plant.data, "P").stdout.decode("utf-8-sig")
     [results] = [row["Results"] for row in csv.DictReader(form.splitlines())]

@@ -12,5 +12,5 @@
 
 **Cost.** A bare date is the start of its day, so it answers no rework of that day.
 
-**What did not work.** Barring values with no date too was written and taken back: most hand-made sheets have none, and could then close no rework. So
-`cases/known/undated_file_answers_a_rework.py` stays open.
+**What did not work.** Barring values with no date too was written and taken back: most hand-made sheets have none, and could then close no rework. `record`
+now [refuses such a file](undated-file-answers-a-rework.md) until the user says when it was measured.

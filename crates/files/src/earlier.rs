@@ -5,12 +5,12 @@ use serde::Deserialize;
 
 use crate::number::{self, Limits};
 use crate::sheet::UNREADABLE_VALUE;
-use crate::words;
+use crate::{time, words};
 
 const ZONES_APART_MS: i64 = 26 * 3_600_000;
 
 /// What a patch's JSON and its line of a trail have in common.
-#[derive(Deserialize)]
+#[derive(Debug, Clone, Deserialize, PartialEq, Eq)]
 pub(crate) struct Patch {
     pub part: String,
     #[serde(default)]
@@ -26,7 +26,7 @@ pub(crate) struct Patch {
     fields: Fields,
 }
 
-#[derive(Deserialize, PartialEq)]
+#[derive(Debug, Clone, Deserialize, PartialEq, Eq)]
 struct Fields {
     kind: String,
     characteristic: Option<String>,
@@ -120,6 +120,54 @@ impl Patch {
         kind == "flag"
             || verdict.as_deref() == Some("fail")
             || value.is_some_and(|it| Limits { lower, upper }.exclude(it))
+    }
+
+    /// Whether a plan in its part's reading fails it.
+    pub fn fails_the_plan(&self, reading: &serde_json::Value) -> bool {
+        let Fields { characteristic, value, unit, .. } = &self.fields;
+        let revisions = reading["revisions"].as_array().into_iter().flatten();
+        let lines = revisions.filter_map(|revision| revision["characteristics"].as_array()).flatten();
+        lines.filter(|line| line["characteristic"].as_str() == characteristic.as_deref()).any(|line| {
+            let [lower, upper] = ["lower", "upper"].map(|side| line[side].as_str().and_then(number::parse));
+            may_agree(unit.as_deref(), line["unit"].as_str(), |_, _| false)
+                && value.as_deref().and_then(number::parse).is_some_and(|it| Limits { lower, upper }.exclude(it))
+        })
+    }
+
+    /// What it has in common with any copy of itself, wherever that stands in a file.
+    pub fn gist(&self) -> [Option<&str>; 3] {
+        let Fields { characteristic, value, verdict, text, .. } = &self.fields;
+        let value = value.as_deref().map(|it| if it.contains('.') { it.trim_end_matches('0') } else { it });
+        [characteristic.as_deref(), value.map(|it| it.trim_end_matches('.')).or(verdict.as_deref()), text.as_deref()]
+    }
+
+    /// Whether both have one time of day. With one result too, they are one measurement, whatever their files' names.
+    pub fn is_at_the_moment_of(&self, held: &Patch) -> bool {
+        self.instant().is_some_and(|own| Some(own) == held.instant())
+            && self.place().is_some_and(|place| place.time.is_none_or(time::has_clock))
+    }
+
+    pub fn adds_a_gauge_to(&self, held: &Patch) -> bool {
+        self.fields.value.is_some() && self.fields.gauge.is_some() && held.fields.gauge.is_none()
+    }
+
+    /// This patch with the number of a repeat that `held` has, since a row that is put above it changes its own.
+    pub fn numbered_as(&self, held: &Patch) -> Option<Patch> {
+        let named = |it: &Patch| {
+            let names = it.fields.sample.iter().flat_map(|it| it.split('/'));
+            names.filter(|it| it.parse::<u32>().is_err()).collect::<String>()
+        };
+        let is_alike = self.gist() == held.gist() && named(self) == named(held) && self.is_at_the_moment_of(held);
+        let fields = || Fields { sample: held.fields.sample.clone(), ..self.fields.clone() };
+        is_alike.then(|| Patch { fields: fields(), ..self.clone() })
+    }
+
+    pub fn is_of_the_same_sample(&self, other: &Patch) -> bool {
+        self.kind() == other.kind() && self.subject() == other.subject()
+    }
+
+    pub fn subject(&self) -> [Option<&str>; 2] {
+        [&self.fields.characteristic, &self.fields.sample].map(Option::as_deref)
     }
 
     pub fn is_about_the_same(&self, other: &Patch) -> bool {

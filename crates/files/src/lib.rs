@@ -15,6 +15,7 @@ mod json_lines;
 mod key;
 mod number;
 mod options;
+mod pairing;
 mod parts;
 mod phrases;
 mod plan;

@@ -1,6 +1,6 @@
 //! Keeps an old value from answering a rework.
 //!
-//! A value with no date answers each rework that its tablet has seen. So one from a file that was saved anew would close
+//! A value with no date answers each rework that its tablet has seen. So one from an old file would close
 //! a rework that nobody has measured. The tablet itself judges a value that has a date.
 
 use std::collections::HashMap;
@@ -17,6 +17,16 @@ pub struct Stale {
     pub finding: String,
     /// Its line in [`Patches::json_lines`](crate::Patches), from 1.
     pub line: usize,
+    /// The part has this result already.
+    pub is_repeat: bool,
+    patch: Patch,
+}
+
+impl Stale {
+    /// Whether the plan in its part's reading fails it, so that it answers nothing.
+    pub fn fails(&self, reading: &serde_json::Value) -> bool {
+        self.patch.fails_the_plan(reading)
+    }
 }
 
 /// A submission or a receipt in a trail.
@@ -69,7 +79,7 @@ impl Reworks {
         patch.id.as_ref().is_some_and(|id| self.disposed.contains_key(id))
     }
 
-    /// Those of `own` that would answer a rework, have no date, and repeat a result of `held`.
+    /// Those of `own` that would answer a rework in `held`, and have no date.
     pub fn stale(&self, own: &[Patch], held: &[Patch]) -> Vec<Stale> {
         let mut stale = Vec::new();
         for finding in held {
@@ -77,9 +87,17 @@ impl Reworks {
                 continue;
             };
             let target = finding.target.as_ref().and_then(|id| held.iter().find(|it| it.id.as_ref() == Some(id)));
-            let is_old = |patch: &Patch| patch.instant().is_none() && held.iter().any(|it| patch.repeats(it));
-            let found = own.iter().filter(|patch| patch.would_answer(target.unwrap_or(finding)) && is_old(patch));
-            stale.extend(found.map(|it| Stale { part: it.part.clone(), finding: id.clone(), line: it.line }));
+            let finding = target.unwrap_or(finding);
+            stale.extend(own.iter().filter(|it| it.would_answer(finding) && it.instant().is_none()).map(|patch| {
+                let is_repeat = held.iter().any(|it| patch.repeats(it));
+                Stale {
+                    part: patch.part.clone(),
+                    finding: id.clone(),
+                    line: patch.line,
+                    is_repeat,
+                    patch: patch.clone(),
+                }
+            }));
         }
         stale
     }

@@ -115,6 +115,10 @@ pub(crate) fn day_of(text: &str) -> Option<String> {
     crate::text::filled(&CLOCK.replace(text, " ")).map(str::to_owned)
 }
 
+pub(crate) fn has_clock(text: &str) -> bool {
+    CLOCK.is_match(text)
+}
+
 fn clock(found: &Captures) -> Option<(Time, Option<Offset>)> {
     let number = |name| found.name(name).map_or(Some(0), |digits| digits.as_str().parse::<i8>().ok());
     let hour = match found.name("half").map(|half| half.as_str().eq_ignore_ascii_case("p")) {
@@ -168,7 +172,7 @@ fn days(text: &str, given: Option<DateOrder>) -> Option<Vec<(Option<DateOrder>, 
 /// A time's text, after the name by which `--ignore` leaves it out.
 pub(crate) type Stated<'a> = (&'a str, &'a str);
 
-fn is_an_end(name: &str) -> bool {
+pub(crate) fn is_an_end(name: &str) -> bool {
     words::listed("k1205 k2412 k2437 inspectionend endtime enddate", &words::split(name).concat())
 }
 
@@ -279,8 +283,9 @@ fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Opti
     let mut instants = Vec::new();
     for &(claim, day) in claims {
         let Some(day) = day else { continue };
-        // A bare day takes its time from a `Time` beside it, or from another time of the same day.
+        // A bare day takes its time from a `Time` beside it, or from another time of the same day that is no end.
         let others = claims.iter().filter(|other| other.1.is_none_or(|other| other == day));
+        let others = others.filter(|other| is_an_end(&claim.name) || !is_an_end(&other.0.name));
         let clock = claim.written.clock.or_else(|| others.filter_map(|it| it.0.written.clock).min_by_key(|it| it.0));
         let (time, offset) = clock.unwrap_or((Time::midnight(), None));
         let offset = offset.or(options.utc_offset.map(|given| given.0));

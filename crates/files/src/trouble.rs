@@ -32,7 +32,16 @@ const DONE: &str = "spaced drilled tapped reamed threaded machined milled turned
     verified approved certified calibrated accepted passed completed finished combined projected calculated \
     constructed derived fixed used noted stated indicated aligned centered centred closed extended retracted loaded \
     unloaded compressed restrained unrestrained toleranced counterbored spotfaced keyed slotted recessed grooved splined \
-    tapered radiused seated affixed torqued lubricated labelled labeled identified serialized primed speed feed bleed";
+    tapered radiused seated affixed torqued lubricated labelled labeled identified serialized primed speed feed bleed \
+    nitrided carburized carburised carbonitrided nitrocarburized broached galvanized galvanised molded moulded \
+    overmolded forged extruded sintered rolled drawn formed punched pierced pressed swaged crimped riveted staked \
+    soldered glued potted hobbed shaved skived faced planed sawed profiled contoured beveled bevelled flanged flared \
+    hemmed dimpled coined embossed serrated fluted splined crowned domed stepped undercut filleted relieved \
+    burnished brushed buffed blasted sandblasted shotblasted tumbled sanded pickled phosphated chromated chromed \
+    alodined blackened blued electroplated electropolished superfinished metallized metallised sprayed varnished \
+    lacquered enameled enamelled laminated impregnated cured aged quenched normalized normalised stabilized \
+    stabilised degreased oiled greased printed lasered balanced straightened calibrated mounted bolted clamped \
+    pinned shimmed uncoated unplated unpainted untreated unmachined unthreaded unhardened sectioned developed";
 
 /// Phrases that say what must be, or that name a kind of check.
 static DEMAND: LazyLock<Regex> = LazyLock::new(|| {

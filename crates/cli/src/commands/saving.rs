@@ -3,11 +3,13 @@
 use crate::client::{Answer, Client, Problem};
 use crate::output::{items, words};
 use anyhow::{Context, Result, anyhow, bail};
-use serde_json::json;
+use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use twinlaw_files::{Comparison, Patches, Stale};
 use ureq::http::Method;
+
+const IF_REWORKED: &str = "if it was measured after the rework, date it or give --again";
 
 pub struct Saving {
     pub node: Client,
@@ -30,21 +32,30 @@ impl Saving {
         Ok(Saved { answer: Some(self.post(None, &self.patches.json_lines)?), remark: Ok(None) })
     }
 
-    /// With no key, only the rule about reworks applies.
+    /// With no key the patches are events, and only one that repeats a result is kept from answering a rework.
     pub fn once(&self, is_keyed: bool) -> Result<Saved> {
         let Patches { key, former_keys, .. } = &self.patches;
         let writer = words(&self.node.get("/v1/status")?.json()?["writer"]);
-        let found = self.patches.compare(&writer, |part| self.trail(part))?;
+        let mut found = self.patches.compare(&writer, |part| self.trail(part))?;
         if !is_keyed {
+            found.stale.retain(|stale| stale.is_repeat);
             return self.whole(&found, None);
         }
         let save = || {
             former_keys.iter().try_for_each(|key| self.try_key(key))?;
+            if let Some(source) = &found.undecided {
+                let cause =
+                    format!("beside new rows, this file has values that are already recorded, as from {source}");
+                let fix = "if they were measured again, give --again; if not, load a file of only the new rows";
+                return self.refuse(&found, &cause, fix);
+            }
             match &found.earlier {
                 None => self.whole(&found, Some(key)),
                 Some(source) if found.news.is_empty() => {
                     self.try_key(key)?;
-                    self.check_reworks(&found.stale, |_| true)?;
+                    if let Some(cause) = self.early_answer(&found, |_| true)? {
+                        return self.refuse(&found, &cause, IF_REWORKED);
+                    }
                     bail!(
                         "these values seem to be already recorded, from {source}, by an earlier release or from a file \
                          that has been edited since; nothing changed, and --again records them once more"
@@ -68,13 +79,17 @@ impl Saving {
     }
 
     fn whole(&self, found: &Comparison, key: Option<&String>) -> Result<Saved> {
-        self.check_reworks(&found.stale, |_| true)?;
+        if let Some(cause) = self.early_answer(found, |_| true)? {
+            return self.refuse(found, &cause, IF_REWORKED);
+        }
         Ok(Saved { answer: Some(self.post(key, &self.patches.json_lines)?), remark: Ok(None) })
     }
 
     /// Saves some lines of a file whose other values are recorded, from `source`.
     fn add(&self, found: &Comparison, lines: &BTreeSet<usize>, key: Option<&String>, source: &str) -> Result<Saved> {
-        self.check_reworks(&found.stale, |line| lines.contains(&line))?;
+        if let Some(cause) = self.early_answer(found, |line| lines.contains(&line))? {
+            return self.refuse(found, &cause, IF_REWORKED);
+        }
         let answer = Some(self.post(key, &self.patches.only(lines))?);
         let remark = match found.missing.as_ref().filter(|(line, _)| !lines.contains(line)) {
             Some((_, source)) => Err(lacks(source, "only its new rows and failures were saved")),
@@ -85,18 +100,35 @@ impl Saving {
         Ok(Saved { answer, remark })
     }
 
-    fn check_reworks(&self, stale: &[Stale], is_saved: impl Fn(usize) -> bool) -> Result<()> {
-        for of_part in stale.chunk_by(|a, b| a.part == b.part) {
-            let reading = self.node.post_json("/v1/reading", &json!({ "part": of_part[0].part }))?.json()?;
+    /// Tells of a value that would answer an open rework, and may have been measured before it.
+    fn early_answer(&self, found: &Comparison, is_saved: impl Fn(usize) -> bool) -> Result<Option<String>> {
+        for of_part in found.stale.chunk_by(|a, b| a.part == b.part) {
+            let reading = self.reading(&of_part[0].part)?;
             let is_open = |stale: &Stale| items(&reading["open_findings"]).iter().any(|it| it["id"] == *stale.finding);
-            if let Some(Stale { line, .. }) = of_part.iter().find(|stale| is_saved(stale.line) && is_open(stale)) {
-                bail!(self.patches.locate(format!(
-                    "line {line}: this value would answer a rework, but it has no date and repeats a result that the part \
-                     already has; nothing changed; if it was measured after the rework, date it or give --again"
-                )));
+            let passes = |stale: &Stale| is_saved(stale.line) && !stale.fails(&reading);
+            if let Some(Stale { line, .. }) = of_part.iter().find(|stale| passes(stale) && is_open(stale)) {
+                let cause = format!("line {line}: this value would answer a rework, but it has no date");
+                return Ok(Some(self.patches.locate(cause)));
             }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Fails, after saving the file's new failures. They take no key, since the rest of the file is still to be loaded.
+    fn refuse(&self, found: &Comparison, cause: &str, fix: &str) -> Result<Saved> {
+        let failures = self.patches.failures(found, |part| self.reading(part))?;
+        if failures.is_empty() {
+            bail!("{cause}; nothing changed; {fix}");
+        }
+        let answer = Some(self.post(None, &self.patches.only(&failures))?);
+        Ok(Saved { answer, remark: Err(anyhow!("{cause}; only the file's new failures were saved; {fix}")) })
+    }
+
+    fn reading(&self, part: &str) -> Result<Value> {
+        match self.node.post_json("/v1/reading", &json!({ "part": part })) {
+            Err(error) if has_code(&error, "no-such-part") => Ok(Value::Null),
+            answer => answer?.json(),
+        }
     }
 
     fn post(&self, key: Option<&String>, json_lines: &str) -> Result<Answer> {

@@ -28,7 +28,8 @@ fn old_values_answer_no_rework_however_they_come() {
     }
     site.run("record --data lab a.csv").fails(&["rework", "--again"]);
     site.write("new.csv", "serial,characteristic,upper,value\nP,bore,10.1,10.02\n");
-    site.run("record --data bay new.csv").ok();
+    site.run("record --data bay new.csv").fails(&["rework", "--again"]);
+    site.run("record --data bay new.csv --again").ok();
     assert_eq!(tablets[0].reading("P")["open_findings"], json!([]));
     site.run("record --data bay saved.csv").ok();
 }
@@ -119,4 +120,25 @@ fn a_value_that_only_the_plan_fails_is_new_when_it_comes_again_after_its_rework(
         site.run(&format!("record --data bay {name}")).ok();
         assert_eq!(tablet.reading("P")["status"], "nonconforming", "{name}");
     }
+}
+
+#[test]
+fn failures_are_saved_once_from_a_file_that_may_not_answer_a_rework() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    plant.accept("plan", revise("P"));
+    site.run("follow --data bay P").ok();
+    tablet.record(&[measure("P", "bore", "12.0")]);
+    tablet.sync(&plant).json();
+    let finding = plant.reading("P")["open_findings"][0]["id"].clone();
+    plant.accept("rework", json!({"kind": "dispose", "part": "P", "finding": finding, "verdict": "rework"}));
+    tablet.sync(&plant).json();
+    site.write("a.csv", "serial,characteristic,upper,value (mm)\nP,bore,,10.0\nP,bore,,13.0\nP,depth,5,5.2\n");
+    for _ in 0..2 {
+        site.run("record --data bay a.csv").fails(&["a.csv:2", "rework", "--again"]);
+        assert_eq!(kinds(&tablet, "measure"), 3);
+    }
+    site.write("b.csv", "serial,characteristic,value (mm)\nP,bore,12.5\n");
+    site.run("record --data bay b.csv").ok();
+    assert_eq!(tablet.reading("P")["open_findings"].as_array().map(Vec::len), Some(4));
 }

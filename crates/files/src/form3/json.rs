@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use serde::Deserialize;
 
-use crate::{Error, number};
+use crate::Error;
 
 #[derive(Deserialize)]
 pub(super) struct Reading {
@@ -174,7 +174,7 @@ impl Trail {
         values.into_iter().map(|(at, value)| (&self.entries[at], value)).collect()
     }
 
-    /// A characteristic's least and greatest value, without those of a sample up to its finding in `reworked`.
+    /// A characteristic's measurements and their values, without those of a sample up to its finding in `reworked`.
     ///
     /// `None` where the trail alone does not show which values count: if any is voided or corrected.
     pub fn since_rework(
@@ -183,7 +183,7 @@ impl Trail {
         reworked: &[&Entry],
         findings: &[&str],
         reading: &Reading,
-    ) -> Option<[Option<String>; 2]> {
+    ) -> Option<Vec<(&Entry, Option<&str>)>> {
         let name = reworked.first()?.characteristic.as_ref().filter(|name| !reading.voided.contains_key(*name))?;
         let own = self.by_characteristic.get(name)?.iter().map(|&index| (index, &self.entries[index]));
         let own: Vec<_> = own.filter(|(_, entry)| entry.kind != "flag").collect();
@@ -198,10 +198,7 @@ impl Trail {
         // An offline tablet's failure may stand before a rework that was never meant for it.
         let stands = |entry: &Entry| findings.contains(&&*entry.id) && reworked.iter().all(|it| it.id != entry.id);
         let current = own.iter().filter(|(index, it)| stands(it) || cuts.get(&it.sample).is_none_or(|cut| index > cut));
-        let values =
-            current.filter_map(|(_, entry)| entry.value.as_ref().and_then(|text| Some((number::parse(text)?, text))));
-        let extremes = [values.clone().min_by(|a, b| a.0.compare(b.0)), values.max_by(|a, b| a.0.compare(b.0))];
-        Some(extremes.map(|extreme| extreme.map(|it| it.1.clone())))
+        Some(current.map(|&(_, entry)| (entry, entry.value.as_deref())).collect())
     }
 
     /// The dispositions that no other replaced, as a finding's id and a verdict, by position.

@@ -107,7 +107,12 @@ fn cells(
 ) -> Result<[String; 8], Error> {
     let last = row.summary.map(|summary| trail.entry(&summary.id)).transpose()?;
     let counting = name.zip(row.summary).map(|(name, summary)| trail.counting(name, summary)).unwrap_or_default();
-    let by_unit = by_unit(&counting);
+    // A rework that is still open has the state `OPEN` too.
+    let is_answered = |id: &str| states[id].iter().all(|state| matches!(*state, "rework" | "repair"));
+    let reworked = row.findings.iter().filter(|id| is_answered(id)).map(|id| trail.entry(id));
+    let reworked = reworked.collect::<Result<Vec<_>, _>>()?;
+    let current = row.summary.and_then(|it| trail.since_rework(it, &reworked, &row.findings, reading));
+    let by_unit = by_unit(current.as_ref().unwrap_or(&counting));
     let mut comments = Vec::new();
     let requirement = match &row.requirements[..] {
         [] => {
@@ -150,14 +155,11 @@ fn cells(
         comments.push(if required { "NOT MEASURED" } else { "not required" }.to_owned());
     }
     comments.extend(doubts(name, reading));
-    let (mut numbers, mut has_failed, mut reworked) = (Vec::new(), false, Vec::new());
+    let (mut numbers, mut has_failed) = (Vec::new(), false);
     for (place, &id) in (1..).zip(&row.findings) {
         let finding = trail.entry(id)?;
         numbers.push(finding.reference.as_deref().unwrap_or(id));
-        // A rework that is still open has the state `OPEN` too.
-        let is_answered = states[id].iter().all(|state| matches!(*state, "rework" | "repair"));
-        has_failed |= !is_answered && finding.verdict.as_deref() == Some("fail");
-        reworked.extend(is_answered.then_some(finding));
+        has_failed |= !is_answered(id) && finding.verdict.as_deref() == Some("fail");
         let what = finding.code.as_ref().or(finding.value.as_ref()).map_or("fail", String::as_str);
         comments.push(format!("finding {place} ({what}): {}", states[id].join(", ")));
     }
@@ -168,14 +170,18 @@ fn cells(
         String::new(),
         cell::text(&requirement),
         by_unit
-            .or_else(|| {
-                row.summary.map(|it| results(it, has_failed, trail.since_rework(it, &reworked, &row.findings, reading)))
-            })
+            .or_else(|| row.summary.map(|it| results(it, has_failed, current.as_deref().map(extremes))))
             .unwrap_or_default(),
         cell::text(&joined(counting.iter().map(|it| it.0.gauge.as_ref().filter(|&gauge| gauges.insert(gauge))), "; ")),
         cell::text(&numbers.join("; ")),
         cell::text(&comments.join("; ")),
     ])
+}
+
+fn extremes(entries: &[(&Entry, Option<&str>)]) -> [Option<String>; 2] {
+    let values = entries.iter().filter_map(|&(_, text)| Some((number::parse(text?)?, text?)));
+    let extremes = [values.clone().min_by(|a, b| a.0.compare(b.0)), values.max_by(|a, b| a.0.compare(b.0))];
+    extremes.map(|extreme| extreme.map(|it| it.1.to_owned()))
 }
 
 /// The values in each unit, if they are in several. The least and the greatest of them all would mean nothing.

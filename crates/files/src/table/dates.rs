@@ -1,18 +1,19 @@
 //! Which of a sheet's dates say when a row was measured.
 //!
 //! A form is signed after it is filled in. So a date that may be a signature's never dates a value by itself.
+//! It may also be the day on which the work began, so it does make any other date earlier.
 
 use super::fields::Field;
 use super::labels::{self, Label};
 use super::row::Row;
 use crate::sheet::Sheet;
-use crate::time::{self, When};
+use crate::time::{self, Stated, When};
 use crate::{Error, Options};
 
 pub(super) struct Dates {
     /// The labels below the last row that say what their time is of.
     closing: Vec<(String, String)>,
-    /// The days that the others give. They can only make a time earlier.
+    /// The others. They can only make a time earlier.
     bounds: Vec<(String, String)>,
     /// So can the last day that a row gave, since a merged cell gives it only once.
     above: Vec<(String, String)>,
@@ -21,7 +22,7 @@ pub(super) struct Dates {
 impl Dates {
     pub fn below(closing: Vec<Label>) -> Self {
         let (bare, named): (Vec<_>, Vec<_>) = closing.into_iter().partition(|label| label.is_bare);
-        let bounds = bare.into_iter().filter_map(|label| Some((label.name, time::day_of(&label.value)?))).collect();
+        let bounds = bare.into_iter().map(|label| (label.name, label.value)).collect();
         Self { closing: named.into_iter().map(|label| (label.name, label.value)).collect(), bounds, above: Vec::new() }
     }
 
@@ -32,17 +33,34 @@ impl Dates {
             titles.any(|(_, title)| labels::is_signing(title))
                 && labels::is_a_bare_time(&row.headings.headings[at], options)
         };
-        let own = row.all(Field::At).filter(|(at, _)| !is_signed(*at));
-        let own = Vec::from_iter(own.map(|(at, text)| (row.headings.cells[at].trim(), text)));
+        let stated = |(at, text): (usize, _)| (row.headings.cells[at].trim(), text);
+        let mut own = Vec::from_iter(row.all(Field::At).filter(|(at, _)| !is_signed(*at)).map(stated));
+        let beside = Vec::from_iter(row.all(Field::At).filter(|(at, _)| is_signed(*at)).map(stated));
         let days = Vec::from_iter(own.iter().filter_map(|(name, text)| Some((name.to_string(), time::day_of(text)?))));
         if !days.is_empty() || !row.headings.has(Field::At) {
             self.above = days;
         }
         let labelled = row.labels.all(Field::At).map(|label| (&*label.name, &*label.value));
         let mut labelled = Vec::from_iter(labelled.chain(self.closing.iter().map(|it| (&*it.0, &*it.1))));
-        if labelled.iter().any(|(_, text)| time::day_of(text).is_some()) {
-            labelled.extend(self.bounds.iter().chain(&self.above).map(|it| (&*it.0, &*it.1)));
+        let has_day = |stated: &Stated| time::day_of(stated.1).is_some();
+        let signed = row.labels.signed.iter().map(|label| (&*label.name, &*label.value));
+        let signed = signed.chain(self.bounds.iter().map(|it| (&*it.0, &*it.1))).chain(beside.iter().copied());
+        let dated = Vec::from_iter(own.iter().chain(&labelled).copied().filter(has_day));
+        let (beside, signed) = (bounds(beside.iter().copied(), &dated), bounds(signed, &dated));
+        if labelled.iter().any(has_day) {
+            labelled.extend(self.above.iter().map(|it| (&*it.0, &*it.1)));
+        }
+        labelled.extend(signed.iter().map(|it| (it.0, &*it.1)));
+        if own.iter().any(|stated| has_day(stated) && !time::is_an_end(stated.0)) {
+            own.extend(beside.iter().map(|it| (it.0, &*it.1)));
         }
         sheet.times.add(row.line, &[&own, &labelled])
     }
+}
+
+/// What the times of signatures add to those that give a value's day. A bare day must not take their time of day.
+fn bounds<'a>(signed: impl Iterator<Item = Stated<'a>>, dated: &[Stated]) -> Vec<(&'a str, String)> {
+    let has_clocks = dated.iter().all(|(_, text)| time::has_clock(text));
+    let bound = |text: &str| time::day_of(text).map(|day| if has_clocks { text.to_owned() } else { day });
+    signed.filter(|_| !dated.is_empty()).filter_map(|(name, text)| Some((name, bound(text)?))).collect()
 }

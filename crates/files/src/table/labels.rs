@@ -53,6 +53,8 @@ pub(super) struct Labels {
     values: Vec<Label>,
     /// The gauge and the time that stand for these in the [key](crate::key).
     keyed: Vec<Label>,
+    /// The bare times that may be a signature's. They can only make a value's time earlier.
+    pub signed: Vec<Label>,
     /// The labels that name a piece, such as its lot, with their values.
     pub pieces: Vec<(String, String)>,
     /// The first label that was left empty where an earlier one is in force, with its line.
@@ -76,7 +78,7 @@ pub(super) fn is_signing(label: &str) -> bool {
 
 /// Whether a heading or label gives a time, does not say of what, and is not named by `--column`.
 pub(super) fn is_a_bare_time(heading: &Heading, options: &Options) -> bool {
-    words::listed("date time datetime date/time", &heading.name)
+    words::listed("at date time datetime date/time timestamp", &heading.name)
         && options.columns.iter().all(|column| Heading::of(&column.heading).name != heading.name)
 }
 
@@ -170,19 +172,22 @@ impl Labels {
 
     /// At the end of a file, the times below its last row. They are for all of its rows.
     pub fn closing_times(&self) -> Result<Vec<Label>, String> {
-        let closing: Vec<_> = self.all(At).filter(|label| label.is_fresh).cloned().collect();
+        let mut closing: Vec<_> = self.all(At).filter(|label| label.is_fresh).cloned().collect();
         match closing.first().filter(|_| self.has_time_within) {
             Some(Label { name, .. }) => {
                 Err(format!("each {} may be for the rows above it or below it; {}", quoted(name), or_ignore(name)))
             }
-            None => Ok(closing),
+            None => {
+                closing.extend(self.signed.iter().filter(|label| label.is_fresh).cloned());
+                Ok(closing)
+            }
         }
     }
 
     pub fn a_row_follows(&mut self) {
         self.has_time_within |= self.has_rows && self.all(At).any(|label| label.is_fresh);
         (self.has_rows, self.is_signing) = (true, false);
-        self.values.iter_mut().chain(&mut self.keyed).for_each(|label| label.is_fresh = false);
+        self.values.iter_mut().chain(&mut self.keyed).chain(&mut self.signed).for_each(|label| label.is_fresh = false);
     }
 
     /// Reads a row as labels and values in turn. A text alone in a table may also name a characteristic.
@@ -237,7 +242,7 @@ impl Labels {
         let is_a_line = |value: &str| field == Some(At) && value.chars().all(|c| "_./-: ".contains(c));
         let Some(value) = value.filter(|value| !words::is_nothing(value) && !is_a_line(value)) else {
             if is_bare && self.is_signing {
-                self.values.retain(|other| !other.is_bare);
+                self.set_aside(|other| other.is_bare);
                 return Ok(());
             }
             let field = field.filter(|&field| field != By);
@@ -286,7 +291,11 @@ impl Labels {
                 if is_bare && self.is_signing {
                     asides::check_name(&label.name, value)?;
                     // It may as well head the next page, which the date above is then not for.
-                    self.values.retain(|other| !other.is_bare);
+                    self.values.push(label);
+                    self.set_aside(|other| other.is_bare);
+                    if self.signed.len() > GAUGES_MAX {
+                        return Err("there are too many labels".into());
+                    }
                 } else {
                     self.give(label)?;
                 }
@@ -327,8 +336,17 @@ impl Labels {
     fn see(&mut self, label: &str) {
         if is_signing(label) {
             self.is_signing = true;
-            self.values.retain(|other| !(other.is_bare && other.is_fresh));
+            self.set_aside(|other| other.is_bare && other.is_fresh);
         }
+    }
+
+    /// Takes times for a signature's. They replace those that were so taken above the last row.
+    fn set_aside(&mut self, is_signed: impl Fn(&Label) -> bool) {
+        let signed = Vec::from_iter(self.values.extract_if(.., |label| is_signed(label)));
+        if signed.iter().any(|label| label.is_fresh) {
+            self.signed.retain(|label| label.is_fresh);
+        }
+        self.signed.extend(signed);
     }
 
     fn title(&mut self, line: usize, text: &str, kind: Text, may_be_a_name: bool) -> Result<(), String> {

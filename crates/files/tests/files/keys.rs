@@ -81,6 +81,39 @@ fn compare(name: &str, text: &str, held: &[&str]) -> Comparison {
 }
 
 #[test]
+fn rows_are_known_again_under_another_name_or_on_another_line() {
+    let log = |hours: &[u8]| {
+        let rows = hours.iter().map(|hour| format!("A,1.{hour},2026-03-02T0{hour}:00Z\n"));
+        format!("Char,Value,Timestamp\n{}", rows.collect::<String>())
+    };
+    let sheet = |rows: &str| format!("Char,Value\n{rows}");
+    let dfq = |first| format!("K0100 2\nK2001/1 A\nK2001/2 B\n{first}\x0f5\n");
+    for (loads, name, text, news) in [
+        (vec![log(&[1])], "b.csv", log(&[1, 2]), Ok(vec![2])),
+        (vec![log(&[1]), log(&[2])], "a.csv", log(&[2, 3]), Ok(vec![2])),
+        (vec![log(&[2, 1])], "a.csv", log(&[3, 2, 1]), Ok(vec![1])),
+        (vec![sheet("A,1\n"), sheet("A,2\n")], "a.csv", sheet("A,2\nB,3\n"), Ok(vec![2])),
+        (vec![sheet("A,1\nNote: blue crate\n")], "a.csv", sheet("A,1\nB,2\nNote: blue crate\n"), Ok(vec![2])),
+        (vec![sheet("A,1\n")], "a.csv", format!("Gauge: G-7\n{}", sheet("A,1\n")), Ok(vec![])),
+        (vec![sheet("A,1\n")], "b.csv", format!("Gauge: G-7\n{}", sheet("A,1\n")), Ok(vec![])),
+        (vec![sheet("A,1\n")], "b.csv", sheet("A,1\nB,2\n"), Err("undecided")),
+        (vec![sheet("A,1\n")], "a.csv", sheet("B,2\nA,1\n"), Err("undecided")),
+        (vec![sheet("A,1\nB,2\n")], "a.csv", sheet("A,3\nB,2\n"), Err("new")),
+        (vec![dfq(1)], "a.dfq", dfq(2), Err("new")),
+    ] {
+        let first = format!("a{}", &name[1..]);
+        let held: String = loads.iter().map(|it| convert(&first, it, &for_part("P")).json_lines).collect();
+        let found = compare(name, &text, &Vec::from_iter(held.lines()));
+        let outcome = match (found.undecided, found.earlier) {
+            (Some(_), _) => Err("undecided"),
+            (_, None) => Err("new"),
+            _ => Ok(Vec::from_iter(found.news)),
+        };
+        assert_eq!(outcome, news, "{name}: {text}");
+    }
+}
+
+#[test]
 fn another_file_is_not_taken_for_one_that_is_recorded() {
     for (heading, first, second, is_held) in [
         ("Char", "1", "11", false),

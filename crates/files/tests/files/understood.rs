@@ -60,6 +60,8 @@ fn a_word_that_excuses_covers_only_its_own_phrase() {
         "FPI per ASTM E1417, no cracks permitted",
         "Surface defects",
         "Holes equally spaced",
+        "Bore nitrided",
+        "Slot broached",
         "Not to exceed drawing",
     ];
     assert_heard(&[column("Description")], &demands, false);
@@ -111,6 +113,7 @@ fn a_merged_gauge_cell_is_never_taken_for_none() {
 fn a_date_of_signing_is_no_time_of_measuring() {
     for text in [
         format!("{TABLE}Date: 2026-04-01\n"),
+        format!("{TABLE}Approved by: ana\nTimestamp: 2026-04-01T08:00Z\n"),
         format!("{TABLE}Inspector: ana,Date: 2026-04-01\n"),
         format!("Checked by,ana,Date,2026-04-01\n{TABLE}"),
         format!("Date: 2026-04-01\nApproved by: ana\n{TABLE}"),
@@ -121,7 +124,12 @@ fn a_date_of_signing_is_no_time_of_measuring() {
         assert_eq!(all("a.csv", &text, &in_utc(), "at"), "unknown", "{text}");
     }
     for text in [
-        format!("Inspection Date: 2026-03-02\nApproved by: ana\nDate: 2019-01-01\n{TABLE}"),
+        format!("Inspection Date: 2026-03-02\nApproved by: ana\nDate: 2026-04-01\n{TABLE}"),
+        format!("Date: 2026-03-02\nPrepared by: ana\nEnd Date: 2026-04-01\n{TABLE}"),
+        format!("Date: 2026-03-02\nPrepared by: ana\nEnd Date: 2026-03-02 16:00\n{TABLE}"),
+        format!("End Date: 2026-04-01\n{TABLE}Signature: ana\nDate: 2026-03-02\n"),
+        "Date: 2026-03-02\nPrepared by: ana\nChar,Value,End Date\nC1,10,2026-04-01\n".into(),
+        "Inspection Date: 2026-04-01\nChar,Value,Signature,Date\nC1,10,ana,2026-03-02\n".into(),
         format!("Inspection Date: 2026-03-02\n{TABLE}Time: 16:00\n"),
         format!("Date: 2026-04-01\n{TABLE}Date: 2026-03-02 16:00\n"),
     ] {
