@@ -6,8 +6,6 @@ list is taken for one, so parts whose values are in tolerance get an `adverse-re
 Right: each part is released. With CONTROL=1 the process comes first, as in `nitrided bore`.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load
 
 import sheets

@@ -7,8 +7,6 @@ down by a line, and the sheet is loaded again. The note becomes a second flag, a
 Right: the part stays released. With CONTROL=1 the note stands above the table.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load
 
 import sheets

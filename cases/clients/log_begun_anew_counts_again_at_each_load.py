@@ -8,8 +8,6 @@ parts too, with no word of that.
 Right: each value is recorded once. With CONTROL=1 the first day's log has another name.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, values
 
 import sheets

@@ -7,8 +7,6 @@ new value, and P is released.
 Right: P is not released. With CONTROL=1 the copy has 10.0040.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

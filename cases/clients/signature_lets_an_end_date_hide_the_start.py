@@ -8,8 +8,6 @@ is released. A column `Date` beside a column `Signature` is lost to a later `Ins
 Right: neither part is released. With CONTROL=1 the sheets have `Inspector` in place of `Prepared by` and `Signature`.
 """
 
-# expect: fail
-
 from _bench import CONTROL, recall_and_end, record
 
 import sheets

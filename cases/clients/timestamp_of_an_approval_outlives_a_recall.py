@@ -8,8 +8,6 @@ released.
 Right: P is not released. With CONTROL=1 the label is `Date`.
 """
 
-# expect: fail
-
 from _bench import CONTROL, recall_and_end, record
 
 import sheets

@@ -6,8 +6,6 @@ is ordered. The tablet syncs, and then that file is loaded for the first time. N
 Right: the release is rejected. With CONTROL=1 the file has its date.
 """
 
-# expect: fail
-
 import json
 
 from _faults import CONTROL

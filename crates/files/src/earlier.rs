@@ -65,7 +65,7 @@ impl Fields {
 pub(crate) struct Place<'a> {
     pub file: &'a str,
     pub line: usize,
-    time: Option<&'a str>,
+    pub time: Option<&'a str>,
 }
 
 /// Whether two texts may stand for one thing. One that is not given may stand for anything.

@@ -50,6 +50,11 @@ pub(crate) fn rows<'a>(own: &[Patch], held: &'a [Patch], name: &str) -> Vec<Row<
     for (patch, place) in held.iter().filter_map(|patch| Some((patch, patch.place()?))) {
         rows.get_mut(&Some(place.line)).into_iter().for_each(|row| row.held.push(patch));
         lines.entry(patch.source.as_deref()).or_default().push(patch);
+        // A patch with no `at` has the time at which it was recorded.
+        let may_be_undated = place.time.is_none() && (patch.kind() != "measure" || own[0].instant().is_none());
+        if may_be_undated && patch.instant().is_some() && has_the_name(patch, name) {
+            by_gist.entry((patch.gist(), None)).or_default().push_back(patch);
+        }
         if patch.instant().is_some() || has_the_name(patch, name) || own[0].adds_a_gauge_to(patch) {
             by_gist.entry((patch.gist(), patch.instant())).or_default().push_back(patch);
         }
