@@ -68,6 +68,7 @@ impl Follower {
     }
 
     pub fn on_changed(&mut self, node: &mut Node, id: LinkId) {
+        self.end_back_off(id, node.tuning().list_retry_ms);
         self.ask_again(id, node.tuning().list_refresh_ms);
         node.stir(id);
     }
@@ -306,7 +307,9 @@ impl Follower {
         let answered = fetch.filter(|it| matches!(ending, Ending::Level(_)) && it.refusal.is_none());
         let answered = answered.map(|it| (it.list.clone(), it.carried.clone()));
         let Some(sequel) = self.end(id, peer, ending, admitted.map(|(suffix, _)| suffix)) else { return };
+        let first_ms = node.tuning().list_retry_ms;
         if let Some((list, carried)) = answered {
+            node.link_ids(|_| true).into_iter().for_each(|link| self.end_back_off(link, first_ms));
             if node.link(id).is_some_and(|link| link.peer_whole || link.peer.role() == Role::Plant) {
                 self.note_closed(&list);
                 self.on_level_with_whole(node, &list);
@@ -323,7 +326,8 @@ impl Follower {
         self.events.push(Event::Fetched(id, problem.cloned()));
         if let Some(problem) = problem {
             node.note_problem(id, problem);
-            self.ask_at(id, node.now_ms() + node.tuning().list_retry_ms);
+            let wait_ms = if node.tablet_at(id).is_some() { self.back_off(id, first_ms) } else { first_ms };
+            self.ask_at(id, node.now_ms() + wait_ms);
         } else if let Some((saved, list)) = self.token_to_save(peer, node.view().position().0) {
             let warn = |_: &mut Self, _: &mut Node, saved: Result<(), Deferral>| {
                 saved.unwrap_or_else(|error| tracing::warn!(%error, "could not save a work list's token"));

@@ -34,6 +34,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const PEERS_MAX: usize = 8;
 /// A token is saved again once the log has grown by this much, which bounds what a restart adds to the next request.
 const SAVE_BYTES: u64 = 16 << 10;
+/// The longest wait before a tablet whose answers keep failing is asked again.
+const RETRY_MS_MAX: u64 = 30_000;
 
 type Locators = BTreeMap<String, Vec<Position>>;
 
@@ -123,6 +125,8 @@ pub(crate) struct Follower {
     asked_ms: BTreeMap<LinkId, u64>,
     /// Links on which the last fetch failed.
     failed: BTreeSet<LinkId>,
+    /// The last wait on each link to a tablet whose answers have failed with nothing new between them.
+    retry_ms: BTreeMap<LinkId, u64>,
     unread: carried::Unread,
     /// See [`Follower::closed_list`].
     closed: Option<Arc<WorkList>>,
@@ -221,6 +225,20 @@ impl Follower {
         self.due_ms.insert(link, due_ms);
     }
 
+    /// The wait after another failure with a tablet. Each try brings the whole answer again, and most often only a sync
+    /// with a plant can change how it ends.
+    fn back_off(&mut self, link: LinkId, first_ms: u64) -> u64 {
+        *self.retry_ms.entry(link).and_modify(|ms| *ms = RETRY_MS_MAX.min(2 * *ms)).or_insert(first_ms)
+    }
+
+    /// Something has changed, so the next try is no later than after a first failure.
+    fn end_back_off(&mut self, link: LinkId, first_ms: u64) {
+        if self.retry_ms.remove(&link).is_some() {
+            let latest_ms = self.asked_ms.get(&link).map_or(0, |asked_ms| asked_ms + first_ms);
+            self.due_ms.entry(link).and_modify(|due_ms| *due_ms = latest_ms.min(*due_ms));
+        }
+    }
+
     fn is_due(&self, link: LinkId, now_ms: u64) -> bool {
         self.due_ms.get(&link).is_some_and(|due_ms| now_ms >= *due_ms)
     }
@@ -230,6 +248,7 @@ impl Follower {
         self.due_ms.retain(|link, _| is_open(*link));
         self.asked_ms.retain(|link, _| is_open(*link));
         self.failed.retain(|link| is_open(*link));
+        self.retry_ms.retain(|link, _| is_open(*link));
         self.unread.keep_links(&is_open);
         self.due_ms.keys().copied().collect()
     }

@@ -33,6 +33,30 @@ fn half_an_order_is_not_taken_from_a_tablet_that_has_fetched_only_that_half() {
 }
 
 #[test]
+fn a_connected_tablet_asks_less_and_less_often_for_what_it_may_not_take() {
+    let (mut world, [plant]) = fleet();
+    let (narrow, wide) = (following(&mut world, &["A"]), following(&mut world, &["A", "B"]));
+    world.order(plant, HOLD_BOTH).unwrap();
+    world.sync(narrow, plant).unwrap();
+    world.set_peers(wide, &[narrow]);
+    world.restart(wide);
+    let bytes_in_a_minute = |world: &mut World| {
+        world.run_for(60_000);
+        let before = world.bytes_sent_between(narrow, wide);
+        world.run_for(60_000);
+        world.bytes_sent_between(narrow, wide) - before
+    };
+    let refused = bytes_in_a_minute(&mut world);
+    assert_eq!(held(&world, wide), [false; 2]);
+    world.run_for(5_000);
+    let answer = world.sync(wide, plant).unwrap().bytes_received;
+    world.run_for(3_000);
+    assert!(world.status(wide).unwrap().exchange.peers.iter().all(|peer| peer.level));
+    let idle = bytes_in_a_minute(&mut world);
+    assert!(refused < idle + 4 * answer, "{refused} bytes, against {idle} when idle and {answer} for one answer");
+}
+
+#[test]
 fn a_part_that_joins_a_list_is_not_taken_from_a_tablet_that_is_behind() {
     for list in [WorkList::Parts(["A", "B"].map(str::to_owned).into()), WorkList::All] {
         let (mut world, [plant]) = fleet();
