@@ -1,13 +1,11 @@
-"""In a lane with over 32 reworks, a value from before a failure can still answer its rework.
+"""In a lane with over 32 reworks, a value from before a failure must not answer its rework.
 
 Promise L6, and "What a tablet records" in docs/laws.md; rank 2. 33 samples fail and are to be reworked. All are measured again. Then a
-value of the last sample from years ago is loaded. That rework no longer waits, so nothing bars it, and the old value goes on in the
+value of the last sample from years ago is loaded. That rework no longer waits, but the old value must not go on in the
 open run, which lists it. The new value of that sample is withdrawn.
 
 Right: the finding is open again, and the release is rejected. With CONTROL=1 there are 32 samples.
 """
-
-# expect: fail
 
 from _repeats import CONTROL, agreed
 

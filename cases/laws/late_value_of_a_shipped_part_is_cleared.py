@@ -1,14 +1,12 @@
-"""A looser revision still clears a value that fails the plan that the part was released under, if it is recorded afterwards.
+"""A looser revision must not clear a value that fails the plan that the part was released under, if it is recorded afterwards.
 
 Promises L5 and L9, and the corrections of laws 3 in docs/laws.md; rank 1. P and Q are released under revision A (up to 10.05), and then
 get revision B (up to 12). The tablet syncs. Then it loads a value of 11 for P that is dated before the release, and corrects the
-value that Q was released on to 11. Both runs saw the release end, so A binds neither, though both values are from before it.
+value that Q was released on to 11. Both values are from before the release ended, so A binds them.
 
 Right: each part has a finding, and a new release is rejected. Wrong: there is no finding and no warning, and both are released
 again, Q with a measurement whose `result` is `fail`. With CONTROL=1 the tablet does not sync after the revision.
 """
-
-# expect: fail
 
 from _repeats import CONTROL, agreed, call
 

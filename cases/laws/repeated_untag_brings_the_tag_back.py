@@ -1,13 +1,11 @@
-"""A keyed `untag` that is repeated after a restore counts not once but never.
+"""A keyed `untag` that is repeated after a restore must count once.
 
 Promises K2, C28 and L20, rank 1. A client gives each patch its own `at`. It tags P in one keyed call, removes the tag in another,
 and the tablet syncs. The tablet is restored from before both, and the client sends both calls again, unchanged. The two copies of
-the `untag` have the same `at`, so each lists only what both list. One lists the first add and the other its copy, which leaves nothing.
+the `untag` have the same `at`. One lists the first add and the other its copy.
 
 Right: P has no tag. Wrong: the tag is back, at every node and in both verifiers. With CONTROL=1 the patches have no `at`.
 """
-
-# expect: fail
 
 from _repeats import CONTROL, agreed, backup, call, restore
 

@@ -25,5 +25,7 @@ pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lane
 pub use ordered::{Turn, turn_of};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};
 pub use past::{Past, Way};
-pub use state::{Life, MissingPlan, Plans, RECALLS, Recall, ReplayError, State, Status, order_of, replay, replay_at};
+pub use state::{
+    Life, MissingPlan, Plans, RECALLS, Recall, ReplayError, State, Status, order_of, place_in_call, replay, replay_at,
+};
 pub use version::{Laws, UnknownLaws};

@@ -7,7 +7,7 @@ from functools import cached_property
 from typing import TypeVar
 
 from ..format.fields import Id
-from ..format.patches import Correct, Flag, Measure, Patch
+from ..format.patches import Correct, Flag, Measure, Patch, Tag
 from ..format.plans import Line
 from ..format.records import Decimal, Verdict
 from ..format.runs import Entry
@@ -73,6 +73,11 @@ class Evidence:
         target = self._cursor.patches.get(own)
         targets = [own] if target is None else self._cursor.calls.copies(target)
         return [copy for copy, fix in patches_of(found, Correct) if fix.target in targets]
+
+    def ids_of_tag(self, id: Id) -> list[Id]:
+        """That id, and those of its copies if it is a `tag` patch."""
+        found = patches_of(filter(None, [self._cursor.patches.get(id)]), Tag)
+        return [id, *(copy.id for entry, _ in found for copy in self.copies(entry))]
 
     @cached_property
     def _all_seen(self) -> frozenset[Id]:

@@ -148,12 +148,19 @@ def _finding(state: State, finding: Finding) -> dict[str, object]:
 
 
 def _listed(state: State, untag: Entry) -> set[tuple[str, Id]]:
-    """What all of its earliest copies list."""
+    """What all of its earliest copies list, under one id or another."""
     lists = defaultdict[int, list[set[tuple[str, Id]]]](list)
     for copy, patch in patches_of(state.evidence.copies(untag), Untag):
         assert isinstance(copy.body, Patch)
         lists[copy.body.at].append({(patch.tag, id) for id in patch.adds})
-    return set.intersection(*lists[min(lists)])
+    earliest = lists[min(lists)]
+    return {
+        (tag, id)
+        for tag, id in set.union(*earliest)
+        if all(
+            any((tag, it) in pairs for it in state.evidence.ids_of_tag(id)) for pairs in earliest
+        )
+    }
 
 
 def _tags(state: State) -> list[str]:

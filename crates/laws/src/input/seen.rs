@@ -41,7 +41,7 @@ pub fn seen_for<'a>(state: &State, drafts: impl IntoIterator<Item = &'a Draft>) 
     }
     seen.extend(ahead);
     let barred = BTreeSet::from_iter(barred);
-    seen.retain(|id| !barred.contains(id));
+    seen.retain(|id| !barred.contains(id) && !first.precedes_rework(id, state));
     seen.truncate(SEEN_MAX);
     seen.extend((first.follows_no_end() && first.is_by_a_gauge()).then_some(UNDATED));
     seen.extend(first.call.map(|(nonce, digest, place)| call_mark(nonce, digest, place)));
@@ -69,11 +69,24 @@ impl Draft {
         };
         let (Sight { follows, barred }, has) = (self.needs(state), |id| seen.binary_search(id).is_ok());
         let is_dated_alike = self.follows_no_end() == seen.binary_search(&UNDATED).is_ok() || !self.is_by_a_gauge();
-        is_dated_alike && follows.iter().all(has) && !barred.iter().any(has) && !is_needlessly_long(follows.len())
+        is_dated_alike
+            && follows.iter().all(has)
+            && !barred.iter().any(has)
+            && !is_needlessly_long(follows.len())
+            && !(state.has_long_list() && seen.iter().any(|id| self.precedes_rework(id, state)))
     }
 
     /// Apart from what every run on `state` has.
     fn needs(&self, state: &State) -> Sight {
+        let mut sight = self.needs_to_count(state);
+        for release in state.decisions.standing_releases(true) {
+            if self.follows_end_of(&release, state) { sight.follows.push(release) } else { sight.barred.push(release) }
+        }
+        sight
+    }
+
+    /// What decides whether it counts, and which reworks it answers.
+    fn needs_to_count(&self, state: &State) -> Sight {
         if self.reads_state()
             && let Body::Correct(Correction { target, .. }) = self.decoded().body
         {

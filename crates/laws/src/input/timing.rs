@@ -1,4 +1,5 @@
-//! Whether a new measurement is known to follow the voids and the recalls of its gauge, and the lane's reworks.
+//! Whether a new measurement is known to follow the voids and the recalls of its gauge, and the lane's reworks and
+//! the ends of its releases.
 //!
 //! A value counts after a void, or after a recall's end, only if its run says that its writer saw that. A tablet says so
 //! only for a value that it knows to have been taken later, and judges that by its own clock alone. So no wrong clock at
@@ -10,10 +11,15 @@ use crate::{Laws, State};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::EffectId;
-use twinlaw_history::entry::{Body, Measure, Time};
+use twinlaw_history::entry::{Body, Correction, Measure, Time};
 
 /// How far the clock of an instrument may be ahead of the tablet's. A later date is false.
 const AHEAD_MS_MAX: i64 = 5 * 60_000;
+
+/// Files give their times to the second at best.
+fn second(time: Time) -> i64 {
+    time.unix_ms().div_euclid(1000)
+}
 
 /// What a patch says of when it was taken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -71,7 +77,7 @@ pub fn meet_recalls(drafts: &mut [Draft], recalls: &State, heard: impl Fn(&Effec
 pub(super) struct Sight {
     /// What it is known to follow.
     pub follows: Vec<EffectId>,
-    /// The marks, recalls and reworks that it is not known to follow.
+    /// The marks, recalls, reworks and ended releases that it is not known to follow.
     pub barred: Vec<EffectId>,
 }
 
@@ -103,11 +109,30 @@ impl Draft {
             && matches!(&self.decoded().body, Body::Measure(measure) if has_reworks || has_mark(measure))
     }
 
-    /// False if its date is false, or before the rework. Files give their times to the second at best.
+    /// False if its date is false, or before the rework.
     pub(super) fn follows_rework(&self, rework: &EffectId, state: &State) -> bool {
-        let second = |time: Time| time.unix_ms().div_euclid(1000);
         let Taken::At(at) = self.taken else { return true };
         !self.is_ahead && second(at) >= second(state.time_of_rework(rework))
+    }
+
+    /// Whether it is known to be about the part as it was after a release ended. A fix is about the time of its target.
+    pub(super) fn follows_end_of(&self, release: &EffectId, state: &State) -> bool {
+        match (self.decoded().body, self.when()) {
+            (Body::Measure(_), Taken::At(at)) => Some(second(at)) >= state.decisions.time_of_end(release).map(second),
+            (Body::Measure(_), Taken::Unknown) => false,
+            (Body::Correct(Correction { target, .. }), _) => state.evidence.subject(&target).is_some_and(|target| {
+                state.evidence.views[state.evidence.origin(target).1 as usize].binary_search(release).is_ok()
+            }),
+            _ => true,
+        }
+    }
+
+    /// Whether `id` is a rework that this is a value from before, whether or not that still waits.
+    pub(super) fn precedes_rework(&self, id: &EffectId, state: &State) -> bool {
+        matches!(self.taken, Taken::At(_))
+            && state.decisions.reworks.contains_key(id)
+            && matches!(self.decoded().body, Body::Measure(_))
+            && !self.follows_rework(id, state)
     }
 
     /// Whether its date is no later than that of a value which a void of its gauge has struck. The void's own time may be from a

@@ -54,7 +54,9 @@ impl Draft {
             Body::Correct(correction) => fixed(correction, state),
             _ => None,
         };
-        if let Some(failure) = measure.and_then(|measure| failure::describe(&measure, state, saw)) {
+        let mut ended = state.decisions.standing_releases(true);
+        ended.retain(|release| self.follows_end_of(release, state));
+        if let Some(failure) = measure.and_then(|measure| failure::describe(&measure, state, saw.unwrap_or(&ended))) {
             return Ok(Some(Warning::Fails { part: part(), failure }));
         }
         if let Body::Measure(measure @ Measure { gauge: Some(gauge), .. }) = &body {

@@ -8,12 +8,13 @@
 //! is a key's. The nonce is then *mixed*, and its patches are copies if they say the same at the same place.
 
 use super::evidence::{Evidence, IndexMap, IndexSet, Subject};
+use super::patches::life_of;
 use super::tags::{Life, Tags};
 use crate::Laws;
 use indexmap::map::Entry;
 use std::mem::{Discriminant, discriminant};
 use twinlaw_history::entry::{Decimal, Verdict};
-use twinlaw_history::{EffectId, EntryId, Height, Nonce, WriterId};
+use twinlaw_history::{EffectId, EntryId, Height, Nonce, Run, WriterId};
 
 /// A writer, with a key's nonce and the digest of what that call wrote to the lane.
 pub(super) type Call = (WriterId, [u8; 16]);
@@ -21,6 +22,11 @@ pub(super) type Call = (WriterId, [u8; 16]);
 /// The mark of a run whose first patch is at `place` among those that its call wrote to the lane.
 pub(crate) fn call_mark(nonce: Nonce, digest: [u8; 8], place: u32) -> EffectId {
     EffectId([&nonce[..], &digest, &[0; 12], &place.to_be_bytes()].concat().try_into().expect("these are 32 bytes"))
+}
+
+/// The place of a run's first patch among those that its keyed call wrote to the lane, if it has a call mark.
+pub fn place_in_call(run: &Run) -> Option<u64> {
+    Marked::find(&life_of(run), &run.header().seen).map(|marked| marked.place)
 }
 
 /// A run's place in a keyed call.

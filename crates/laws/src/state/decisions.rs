@@ -64,6 +64,9 @@ pub(crate) struct Decisions {
     pub revisions: Register<Revision>,
     pub releases: Register<Release>,
     pub ended: Set<EffectId>,
+    /// The time of each release's earliest copy, and of the earliest copy of a change that ended it.
+    released_at: Map<EffectId, Time>,
+    ended_at: Map<EffectId, Time>,
     /// Every revision, rework and move of a component. It only grows, so a release that counted as many saw them all.
     pub changes: Set<EffectId>,
     /// The changes that no release has named.
@@ -114,7 +117,7 @@ impl Decisions {
             (Action::Revise { revision, plan: plan_id }, Outcome::Revised { replaces, ends }) => {
                 let plan = effect.plan.clone().expect("a revise comes with its plan");
                 self.revisions.insert(id, Revision { name: revision.clone(), plan_id: *plan_id, plan }, replaces);
-                self.change(id, ends);
+                self.change(effect, ends);
             }
             (Action::Hold { reference, text }, Outcome::Held { ended }) => {
                 self.hold(id, Hold { reference: reference.clone(), text: text.clone(), saw_ended: ended.clone() });
@@ -131,8 +134,8 @@ impl Decisions {
                 update(&mut self.disposed, &id, |findings| unite(findings, &[*finding]));
                 if verdict.is_rework() {
                     update(&mut self.reworks, &id, |findings| unite(findings, &[*finding]));
-                    self.reworked_at.insert(id, self.reworked_at.get(&id).map_or(effect.at, |at| effect.at.min(*at)));
-                    self.change(id, ends);
+                    keep_earliest(&mut self.reworked_at, id, effect.at);
+                    self.change(effect, ends);
                 } else if *verdict == Disposition::Scrap {
                     self.scrapped.insert(*finding);
                 }
@@ -161,6 +164,7 @@ impl Decisions {
                 let release =
                     Release { certificate: certificate.clone(), revisions: revisions.clone(), changes: *changes };
                 self.releases.insert(id, release, replaces);
+                keep_earliest(&mut self.released_at, id, effect.at);
                 for change in covers {
                     self.covered.insert(*change);
                     self.uncovered.remove(change);
@@ -172,7 +176,7 @@ impl Decisions {
                     None => self.placement.insert(id, into.map(str::to_owned), replaces),
                     Some(component) => {
                         self.move_component(component, id, into == Some(lane), replaces);
-                        self.change(id, ends);
+                        self.change(effect, ends);
                     }
                 }
             }
@@ -180,12 +184,21 @@ impl Decisions {
         }
     }
 
-    fn change(&mut self, id: EffectId, ends: &[EffectId]) {
+    fn change(&mut self, effect: &Effect, ends: &[EffectId]) {
+        let id = effect.id;
         self.changes.insert(id);
         if !self.covered.contains(&id) {
             self.uncovered.insert(id);
         }
-        ends.iter().for_each(|release| self.ended.insert(*release));
+        for release in ends {
+            self.ended.insert(*release);
+            keep_earliest(&mut self.ended_at, *release, effect.at);
+        }
+    }
+
+    /// When a release ended, or when it was made if that is later, as it is after a slow clock.
+    pub fn time_of_end(&self, release: &EffectId) -> Option<Time> {
+        self.ended_at.get(release).max(self.released_at.get(release)).copied()
     }
 
     pub fn read_by(&mut self, laws: Laws) {
@@ -309,6 +322,10 @@ pub(super) fn one_for_each_plan<'a>(
     revisions.sort_unstable_by_key(|revision| revision.plan_id);
     revisions.dedup_by_key(|revision| revision.plan_id);
     revisions.into_iter()
+}
+
+fn keep_earliest(times: &mut Map<EffectId, Time>, id: EffectId, at: Time) {
+    times.insert(id, times.get(&id).map_or(at, |known| at.min(*known)));
 }
 
 /// Changes the value at `key`, which starts as the default.

@@ -312,7 +312,11 @@ impl Evidence {
     /// The tags as these laws have them.
     pub fn tags_by(&self, laws: Laws) -> Cow<'_, Tags> {
         let repeated = Vec::from_iter(self.calls.repeated_untags(laws));
-        if repeated.is_empty() { Cow::Borrowed(&self.tags) } else { Cow::Owned(self.tags.with_each_once(&repeated)) }
+        if repeated.is_empty() {
+            return Cow::Borrowed(&self.tags);
+        }
+        let copies = |add: &EntryId| self.calls.copies_of(laws, add).iter().filter_map(|it| it.tag_id()).collect();
+        Cow::Owned(self.tags.with_each_once(&repeated, copies))
     }
 
     pub fn name(&self, characteristic: u32) -> &str {

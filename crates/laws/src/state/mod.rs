@@ -30,6 +30,7 @@ mod values;
 mod voids;
 
 pub(crate) use calls::call_mark;
+pub use calls::place_in_call;
 pub(crate) use decisions::{Effect, Release};
 pub(crate) use evidence::{Evidence, Limits, Subject};
 pub(crate) use fold::effects_of;

@@ -3,6 +3,7 @@
 //! An `untag` lists adds of its tag. One life of a tablet writes one chain of patches in a lane, so whoever saw an add
 //! saw that life's earlier ones too. Under laws 2 they go with it, and an `untag` need list only the last of each life.
 
+use super::ascending;
 use super::evidence::IndexSet;
 use crate::Laws;
 use foldhash::fast::FixedState;
@@ -83,17 +84,22 @@ impl Tags {
     }
 
     /// The same, where each of these sets of `untag`s is one. A repeat may list adds that came after the call, so a set lists
-    /// only what all of its earliest copies do.
-    pub fn with_each_once(&self, repeated: &[Vec<u32>]) -> Tags {
+    /// only what all of its earliest copies do, under that id or one of the add's `other_ids`.
+    pub fn with_each_once(&self, repeated: &[Vec<u32>], other_ids: impl Fn(&EntryId) -> Vec<EntryId>) -> Tags {
         let mut once = Tags { names: self.names.clone(), ..Tags::default() };
         self.adds.iter().for_each(|(tag, life, position)| once.insert(*tag, *life, *position));
         let mut untags = Vec::from_iter(self.untags.iter().map(Some));
         for set in repeated {
             let mut copies = Vec::from_iter(set.iter().filter_map(|index| untags[*index as usize].take()));
-            let Some((tag, first_at, adds)) = copies.iter().min_by_key(|(_, at, _)| *at).copied() else { continue };
+            let Some((tag, first_at, _)) = copies.iter().min_by_key(|(_, at, _)| *at).copied() else { continue };
             copies.retain(|(_, at, _)| at == first_at);
-            let is_agreed = |add: &&EntryId| copies.iter().all(|it| it.0 == *tag && it.2.binary_search(add).is_ok());
-            once.list(*tag, &Vec::from_iter(adds.iter().filter(is_agreed).copied()));
+            let is_agreed = |add: &EntryId| {
+                let others = other_ids(add);
+                let lists = |adds: &[EntryId]| others.iter().chain([add]).any(|id| adds.binary_search(id).is_ok());
+                copies.iter().all(|it| it.0 == *tag && lists(&it.2))
+            };
+            let adds = ascending(copies.iter().flat_map(|it| it.2.iter().copied()));
+            once.list(*tag, &Vec::from_iter(adds.filter(is_agreed)));
         }
         untags.into_iter().flatten().for_each(|(tag, _, adds)| once.list(*tag, adds));
         once

@@ -18,7 +18,7 @@ struct Event<'a> {
     /// Of a receipt.
     at: Time,
     patch: Option<Patch<'a>>,
-    /// Only for the ends of recalls, which its writer saw in another lane.
+    /// Only for the ends of recalls, which its writer saw in another lane, and for values that may be older than their patches.
     seen: &'a [EffectId],
     step: Option<(EffectId, Step, Outcome)>,
     /// The indexes of all the events before it.
@@ -178,10 +178,21 @@ impl<'a> Model<'a> {
         !self.is_judged(m, views) && !is_excused
     }
 
+    /// A fix goes by its target. The bytes of a value with no date show that only in its `seen`.
+    fn follows_end(&self, event: &Event<'_>, release: EffectId) -> bool {
+        self.releases(&event.past).get(&release) == Some(&true)
+            && match event.patch.as_ref().map(|patch| &patch.body) {
+                Some(Body::Measure(_)) => !is_from_an_old_file(event) && event.seen.contains(&release),
+                Some(Body::Correct(fix)) => (event.past.iter().map(|index| &self.events[*index]))
+                    .any(|it| it.position.id == fix.target && self.follows_end(it, release)),
+                _ => true,
+            }
+    }
+
     /// By the plans that it names, those in force, and those of each standing release that it did not see end.
-    fn fails(&self, m: &Measure<'_>, named: &View, now: &View) -> bool {
-        let binds = |id| self.releases(now).contains_key(&id) && self.releases(named).get(&id) != Some(&true);
-        self.breaks(m, &[named, now])
+    fn fails(&self, m: &Measure<'_>, event: &Event<'_>, now: &View) -> bool {
+        let binds = |id| self.releases(now).contains_key(&id) && !self.follows_end(event, id);
+        self.breaks(m, &[&event.past, now])
             || (self.laws >= Laws::Three
                 && self.copies(now, &is_kind("release")).iter().any(|copy| self.breaks(m, &[copy.3]) && binds(copy.0)))
     }
@@ -294,11 +305,11 @@ impl<'a> Model<'a> {
         let open =
             patches.iter().filter(|(event, _)| !scrapped.contains(&event.position.id)).filter_map(|(event, body)| {
                 let (fails, name, sample) = match body {
-                    Body::Measure(m) => (self.fails(m, &event.past, view), Some(m.characteristic), Some(m.sample)),
+                    Body::Measure(m) => (self.fails(m, event, view), Some(m.characteristic), Some(m.sample)),
                     Body::Flag(flag) => (true, flag.characteristic, None),
                     Body::Correct(c) if c.value.is_some() || c.verdict.is_some() => match measurement(c.target) {
                         Some(m) => (
-                            self.fails(&Measure { value: c.value, verdict: c.verdict, ..m }, &event.past, view),
+                            self.fails(&Measure { value: c.value, verdict: c.verdict, ..m }, event, view),
                             Some(m.characteristic),
                             Some(m.sample),
                         ),
@@ -312,7 +323,7 @@ impl<'a> Model<'a> {
                             && sample.is_none_or(|sample| sample == m.sample)
                             && self.ids(&answer.past, &is_kind("dispose")).contains(rework)
                             && !is_from_an_old_file(answer)
-                            && !self.fails(m, &answer.past, view)
+                            && !self.fails(m, answer, view)
                             && (self.laws == Laws::One || self.is_judged(m, &[&answer.past, view]))
                             && (m.value.is_some()
                                 || self
@@ -430,8 +441,6 @@ impl<'a> Model<'a> {
     fn status(&self, view: &View) -> &'static str {
         let (findings, holds, releases) = (self.open_findings(view), self.holds(view), self.releases(view));
         let scrapped = !self.scrapped(view).is_empty();
-        let troubles: Vec<_> =
-            findings.iter().map(|(event, _)| &event.past).chain(holds.iter().map(|hold| hold.3)).collect();
         let escape =
             self.copies(view, &is_kind("release")).iter().filter(|copy| releases.contains_key(&copy.0)).any(|copy| {
                 scrapped
@@ -440,9 +449,10 @@ impl<'a> Model<'a> {
                         && self.counting(view).iter().any(|(event, m)| {
                             self.is_unjudged(m, &[&event.past, view])
                                 && (self.is_unjudged(m, &[copy.3]) || self.breaks(m, &[copy.3]))
-                                && self.releases(&event.past).get(&copy.0) != Some(&true)
+                                && !self.follows_end(event, copy.0)
                         }))
-                    || troubles.iter().any(|past| self.releases(past).get(&copy.0) != Some(&true))
+                    || findings.iter().any(|(event, _)| !self.follows_end(event, copy.0))
+                    || holds.iter().any(|hold| self.releases(hold.3).get(&copy.0) != Some(&true))
             });
         let statuses = [
             ("escape", escape),

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Entry, Time};
 use twinlaw_history::{Basis, EntryId, Header, Nonce, Position, limits};
-use twinlaw_laws::{Draft, Warning, seen_for};
+use twinlaw_laws::{Draft, Warning, place_in_call, seen_for};
 use twinlaw_store::Snapshot;
 
 /// The most different warnings that one answer lists.
@@ -223,15 +223,20 @@ impl<'a> Stage<'a> {
         self.replica.with_passing_lane(part, &self.snapshot, |cached| {
             let runs = cached.all.lane().runs().iter().map(|held| &held.run);
             let marked = runs.filter(|run| run.writer() == me && run.header().nonce == mark);
-            // Two lives that both took the call have each left a copy.
-            let saved = Vec::from_iter(marked.flat_map(|run| (0..).zip(run.entries())));
-            let mut pairs = drafts.iter().cycle().zip(&saved);
-            let is_whole = !saved.is_empty() && saved.len().is_multiple_of(drafts.len());
-            if !is_whole || !pairs.all(|((_, draft), (_, (_, entry)))| gave(draft, entry)) {
-                return Err(key_reused());
+            // Two lives that both took the call have each left a copy, and those may share runs.
+            let (mut saved, mut next) = (vec![None; drafts.len()], 0);
+            for (number, run) in marked.enumerate() {
+                next = place_in_call(run).map_or(next % drafts.len(), |place| place as usize);
+                for (last, entry) in run.entries() {
+                    drafts.get(next).filter(|(_, draft)| gave(draft, &entry)).ok_or_else(key_reused)?;
+                    saved[next].get_or_insert((last, number));
+                    next += 1;
+                }
             }
-            for ((index, _), (place_in_run, (last, _))) in drafts.iter().zip(&saved) {
-                share.add(*index, *last, *place_in_run > 0_u32);
+            let saved = saved.into_iter().collect::<Option<Vec<_>>>().ok_or_else(key_reused)?;
+            let mut previous = None;
+            for ((index, _), (last, number)) in drafts.iter().zip(saved) {
+                share.add(*index, last, previous.replace(number) == Some(number));
             }
             Ok(())
         })
