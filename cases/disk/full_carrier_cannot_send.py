@@ -6,8 +6,6 @@ another disk. To read a carried shift of over 1 MiB it first copies it on its ow
 Right: the file brings the crack to the plant. Wrong: `send` fails with `disk-full`. With CONTROL=1 it carries nothing.
 """
 
-# expect: fail
-
 from _disk import CONTROL
 from _small import fill, small_tablet
 

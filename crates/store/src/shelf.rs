@@ -249,7 +249,8 @@ impl Shelf {
     pub fn load(&self, id: Hash) -> Result<Option<Spool>> {
         loop {
             let Some(range) = self.contents.lock().suffixes.get(&id).cloned() else { return Ok(None) };
-            let mut spool = Spool::new(self.temporaries.clone(), self.options.large_suffix_bytes);
+            let spool = Spool::new(self.temporaries.clone(), self.options.large_suffix_bytes);
+            let mut spool = spool.or_in_memory(crate::limits::OUTGOING_MEMORY_BYTES);
             let Err(error) = self.packs(range.clone()).try_for_each(|pack| spool.append_pack(&pack?)) else {
                 return Ok(Some(spool));
             };

@@ -109,7 +109,7 @@ impl Backlog {
             let known = known.unwrap_or_else(|| Chain { reached: reached.clone(), ..Chain::default() });
             self.chains.insert(*writer, known.follow(*writer, snapshot)?);
         }
-        // One that cannot be read cannot be delivered either. The store reports that.
+        // One that is damaged leaves the shelf, and the store reports that. Any other is read again next time.
         let read = |id| Suffix::read(&store.shelf().load(id).ok()??, snapshot).ok();
         self.shelf.extend(shelved.iter().filter_map(|id| Some((*id, earlier.shelf.remove(id).or_else(|| read(*id))?))));
         Ok(())
@@ -151,7 +151,8 @@ impl Replica {
         self.tablet.as_ref()?.ages.lock().of_last(unsent)
     }
 
-    /// How many of the entries and photos that a tablet has recorded or carries no plant is known to have saved.
+    /// How many of the entries and photos that a tablet has recorded or carries no plant is known to have saved. A
+    /// suffix that cannot be read just now counts as one.
     pub(crate) fn unsent(&self, delivered: &Delivered) -> Result<u64> {
         let Some(tablet) = &self.tablet else { return Ok(0) };
         // Taken first, so that each caller has a later snapshot than the last.
@@ -164,6 +165,8 @@ impl Replica {
         backlog.follow(delivered, self.store(), &shelved, &snapshot)?;
         let (entries, mut photos) = backlog.count(delivered, &snapshot)?;
         photos.extend(unsealed_photos);
-        Ok(unsealed + entries + photos.len() as u64)
+        let unread =
+            shelved.iter().filter(|id| !backlog.shelf.contains_key(*id) && self.store().shelf().contains(**id));
+        Ok(unsealed + entries + (photos.len() + unread.count()) as u64)
     }
 }

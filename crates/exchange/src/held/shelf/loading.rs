@@ -110,6 +110,10 @@ impl Held {
     }
 
     fn on_loaded(&mut self, node: &mut Node, id: Hash, loaded: store::Result<Option<Loaded>>) {
+        match loaded {
+            Err(store::Error::Full(_)) => self.shelf.too_large.insert(id),
+            _ => self.shelf.too_large.remove(&id),
+        };
         if let Ok(Some(Loaded::Packs(spool))) = loaded {
             self.shelf.current.push_back(id);
             return self.events.push(Event::Read(spool));
@@ -122,6 +126,12 @@ impl Held {
             Ok(Some(Loaded::Ruined(suffix))) => self.drop_ruined(node, &suffix),
             _ => {}
         }
+    }
+
+    /// Why a sync cannot have delivered all that is on the shelf.
+    pub fn undeliverable(&self) -> Option<Problem> {
+        let reason = "the disk has no room to read a large suffix that this node holds. Free some room, and sync again";
+        (!self.shelf.too_large.is_empty()).then(|| Problem::deferred(reason))
     }
 
     pub fn has_started(&self) -> bool {

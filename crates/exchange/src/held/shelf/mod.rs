@@ -34,6 +34,8 @@ pub(crate) struct Shelf {
     loading: bool,
     /// To be read again shortly. True for those that the scheduler knows nothing of until then.
     unread: BTreeMap<Hash, bool>,
+    /// Those of them for whose copy there was no room.
+    too_large: BTreeSet<Hash>,
     /// The copies of those that are held now, and may be damaged.
     suspects: BTreeMap<Hash, Arc<Verified>>,
     reread_ms: u64,
