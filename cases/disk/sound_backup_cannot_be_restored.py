@@ -7,8 +7,6 @@ opens it. That admits the shelved shift, as every start does, so the history is 
 Right: the restored tablet has the crack. Wrong: `restore` refuses the only copy of it. With CONTROL=1 the shift is not given back.
 """
 
-# expect: fail
-
 import shutil
 
 from _disk import CONTROL

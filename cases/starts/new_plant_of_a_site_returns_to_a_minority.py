@@ -8,8 +8,6 @@ return" has the stranger in it, and those two are half of it.
 Right: the cut-off plant does not release the part. With CONTROL=1 the site's first plant is given that link instead.
 """
 
-# expect: fail
-
 import time
 
 import _starts

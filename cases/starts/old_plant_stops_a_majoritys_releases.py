@@ -7,8 +7,6 @@ That set is out of date, as the history of each plant in it shows, and all three
 Right: three plants of six are half, and a release is accepted. With CONTROL=1 the closed plant stays off.
 """
 
-# expect: fail
-
 import time
 
 import _starts

@@ -8,8 +8,6 @@ four. The others know of only three.
 Right: the cut-off plant does not release the part. With CONTROL=1 the fourth plant has no ticks, and is joining.
 """
 
-# expect: fail
-
 import time
 
 import _starts

@@ -1,6 +1,7 @@
 """The promises about a plant that starts (P8): it neither answers too soon, nor waits without cause."""
 
 import math
+import re
 
 from .evidence import Evidence, Verdict
 from .record import Call, Json, Record
@@ -80,7 +81,8 @@ def must_wait(evidence: Evidence, status: Call, dead: str) -> bool:
         return True
     # A keeper that has started since it last met this plant ready may have an old disk, and the dead one is the spare.
     recent_starts = {it["node"] for it in record.events["start"] if last_ready - MET_S < it["t"] < status.answered}
-    if len(record.plants) > 3 and recent_starts & set(record.plants) - {dead, plant}:
+    says_so = re.search(rf"keeper {re.escape(dead)}, since .* restarted too", status.json.get("waiting_for") or "")
+    if says_so and len(record.plants) > 3 and recent_starts & set(record.plants) - {dead, plant}:
         return True
     stops = [event["t"] for event in record.events["killed"] if event["node"] == dead]
     stops += [began for fault, began, _ in record.windows() if fault["kind"] == "pause" and dead in fault["nodes"]]

@@ -73,9 +73,13 @@ impl Roster {
 
     /// Two plants have greeted each other.
     pub fn on_greeted(&mut self, node: &Node, id: LinkId) {
-        for plant in [&node.links()[&id].peer, node.host().identity().enrolment()] {
-            self.on_linked(plant.id(), plant.name());
+        let (link, own) = (&node.links()[&id], node.host().identity().enrolment());
+        self.on_linked(own.id(), own.name());
+        // A stranger that has been ready may have worked apart, and so never joined with the consent of a majority.
+        if link.vouch.ours.established && link.vouch.theirs.established && !self.members.contains_key(&link.peer.id()) {
+            self.earlier.insert(self.unretired(), None);
         }
+        self.on_linked(link.peer.id(), link.peer.name());
     }
 
     pub fn advance(&mut self, node: &mut Node) {

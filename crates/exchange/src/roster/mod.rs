@@ -3,8 +3,8 @@
 //! History cannot say who they are, since it also has the ticks of sites with no link. So each plant keeps a list in a
 //! note, and gives it to every plant that it meets. Two lists merge in any order to the same result.
 //!
-//! A retired plant may come back on one side of a split, unknown to the other. So a return also leaves the sets of plants
-//! that counted before it. They are saved and passed on with it, until half of each has been heard.
+//! A retired plant may come back on one side of a split, unknown to the other, and so may one that has worked apart. So that
+//! also leaves the sets of plants that counted before it. They are saved and passed on with it, until half of each has been heard.
 
 mod events;
 #[cfg(test)]
@@ -149,18 +149,26 @@ impl Roster {
 
     /// Takes in what another plant has sent. A link can outlast its plant by seconds, so only a plant itself says that it
     /// is back. It hears of its retirement too.
-    pub fn hear(&mut self, Listing { members, mut earlier }: Listing, me: WriterId) {
+    pub fn hear(&mut self, listing: Listing, me: WriterId) {
+        self.take_in(listing, vec![self.unretired()], me);
+    }
+
+    /// `sides` are the sets that have counted until now, which a return leaves behind.
+    fn take_in(&mut self, Listing { members, mut earlier }: Listing, mut sides: Vec<Vec<WriterId>>, me: WriterId) {
         let is_back =
             |it: &Member| !it.is_retired() && it.turns > self.members.get(&it.id).map_or(0, |ours| ours.turns);
         let mut has_return = members.iter().any(is_back);
-        earlier.push(self.unretired());
+        let has_stranger = members.iter().any(|it| !self.members.contains_key(&it.id));
         self.merge(members);
         if let Some(own) = self.members.get(&me).filter(|own| own.is_retired()).cloned() {
             has_return = true;
-            earlier.push(self.unretired());
+            sides.push(self.unretired());
             self.set(Member { turns: own.turns.saturating_add(1), ..own });
         }
         if has_return {
+            earlier.append(&mut sides);
+        }
+        if has_return || has_stranger {
             self.earlier.extend(earlier.into_iter().map(|plants| (plants, None)));
         }
     }
@@ -186,8 +194,16 @@ impl Roster {
     /// If one of the two has retired the other, they have been apart, and each side may have retired the plants of the
     /// other. Those are not gone. So the retirements that only one list has then stand only if the plants that it counts
     /// are over half of those that either does. Otherwise they count again, in the same change that brings this one back.
-    pub fn meet(&mut self, Listing { members: mut theirs, mut earlier }: Listing, me: WriterId, peer: WriterId) {
-        earlier.push(theirs.iter().filter(|member| !member.is_retired()).map(|member| member.id).collect());
+    pub fn meet(&mut self, Listing { members: mut theirs, earlier }: Listing, me: WriterId, peer: WriterId) {
+        // A list that has nothing new for the other is only an old state of that one, and stands for no side.
+        let ours = self.members();
+        let has_news = |list: &[Member], other: &[Member]| {
+            let other = BTreeMap::from_iter(other.iter().map(|it| (it.id, it.turns)));
+            list.iter().any(|it| other.get(&it.id) < Some(&it.turns))
+        };
+        let sides = [(&ours, &theirs), (&theirs, &ours)].into_iter().filter(|(list, other)| has_news(list, other));
+        let unretired = |list: &[Member]| list.iter().filter(|it| !it.is_retired()).map(|it| it.id).collect();
+        let sides = sides.map(|(list, _)| unretired(list)).collect();
         // The operator knew of a return that this list had missed.
         let is_overtaken = |it: &&Member| {
             let ours = self.members.get(&it.id).filter(|_| self.ordered.contains(&it.id) && it.id != peer);
@@ -220,7 +236,7 @@ impl Roster {
                 }));
             }
         }
-        self.hear(Listing { members: theirs, earlier }, me);
+        self.take_in(Listing { members: theirs, earlier }, sides, me);
     }
 
     /// A hello can outlast its plant too, so this brings no retired plant back.

@@ -129,7 +129,9 @@ impl DataFolder {
         if let Some(fault) = verification.faults.first() {
             return Err(Error::new(Code::Damaged, format!("the backup's history is not sound: {fault}")));
         }
-        if (replica.entries(), replica.history_hash()?) != (manifest.entries, manifest.history_hash) {
+        // As a tablet opens, it admits those of its own shifts that were only on its shelf.
+        let has_grown = replica.role() == twinlaw_history::Role::Tablet && replica.entries() > manifest.entries;
+        if !has_grown && (replica.entries(), replica.history_hash()?) != (manifest.entries, manifest.history_hash) {
             return Err(Error::new(Code::Damaged, "the backup does not hold the history that its manifest names"));
         }
         let is_kept = |name: &PathBuf| !is_history(name) && name != Path::new(API_TOKEN);

@@ -211,7 +211,7 @@ fn a_fleet_starts_from_empty_disks_in_any_order() {
 }
 
 #[test]
-fn three_plants_of_four_start_cold_once_the_fourth_is_retired_though_the_others_had_died_in_turn() {
+fn three_plants_of_four_start_cold_once_the_fourth_is_back_or_retired_though_the_others_had_died_in_turn() {
     for dead in 0..4 {
         let (mut world, plant, others) = fleet::<3>();
         for other in &others[1..] {
@@ -226,11 +226,16 @@ fn three_plants_of_four_start_cold_once_the_fourth_is_retired_though_the_others_
         start_and_settle(&mut world, &living);
         for plant in &living {
             let reason = world.status(*plant).unwrap().waiting_for.unwrap();
-            assert!(reason.contains(world.identity(gone).enrolment().name()) && reason.contains("retire"), "{reason}");
+            assert!(reason.contains(&format!("keeper {}, since", world.identity(gone).enrolment().name())), "{reason}");
         }
-        retire(&mut world, living[0], gone);
+        match dead % 2 {
+            0 => world.start(gone).unwrap(),
+            _ => retire(&mut world, living[0], gone),
+        }
         world.run_for(20_000);
-        assert!(living.iter().all(|plant| is_ready(&world, *plant)), "without plant {dead}");
+        for plant in living {
+            assert_eq!(world.read(plant, "second").unwrap()["status"], "held", "without plant {dead}");
+        }
     }
 }
 

@@ -85,6 +85,8 @@ fn a_plant_whose_every_line_is_slow_does_not_fetch_its_backlog_from_each_peer() 
     // Comparisons alone cost each peer over half of that in this time.
     let senders = plants.iter().filter(|plant| world.bytes_sent_between(**plant, behind) > 1_000_000).count();
     assert!(senders <= 6, "{senders} of 19 peers sent part of the backlog");
+    let total_bytes: u64 = plants.iter().map(|plant| world.bytes_sent_between(*plant, behind)).sum();
+    assert!(total_bytes < 20_000_000, "{total_bytes}");
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# A long-retired plant stopped a majority's releases
+
+**Found by** the tester `t-starts3`, a model.
+
+**How it showed.** Switching it on stopped every release while most of the plants that it last knew were down.
+
+**Cause.** The fix for [a returning site](lone-site-returns-to-a-minority.md) kept the set of each side, also of one whose roster was merely old.
+
+**Fix.** A roster that has no news for the other leaves no set.
+
+**Test.** `cases/starts/old_plant_stops_a_majoritys_releases.py`.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# A plant that had worked apart joined a minority
+
+**Found by** the tester `t-starts3`, a model.
+
+**How it showed.** A plant that had worked with no link, or that a retired site had gained, first linked to one cut-off plant of three. The two released over a hold of the other two.
+
+**Cause.** A plant with a tick was taken to have joined, and it was in the roster before any [earlier set](lone-site-returns-to-a-minority.md) was taken.
+
+**Fix.** When two established plants meet as strangers, each first keeps the set that it has counted. A plant that hears of a stranger takes over the sender's sets.
+
+**Test.** `cases/starts/site_with_no_link_joins_a_minority.py` and `new_plant_of_a_site_returns_to_a_minority.py`.
+
+**Cost.** A plant that was away while another joined must hear half of those that it knew before it releases.
