@@ -201,6 +201,10 @@ impl Roster {
             let other = BTreeMap::from_iter(other.iter().map(|it| (it.id, it.turns)));
             list.iter().any(|it| other.get(&it.id) < Some(&it.turns))
         };
+        if !has_news(&ours, &theirs) && earlier.is_empty() && !std::mem::take(&mut self.earlier).is_empty() {
+            // The peer knows of every change that this plant does, and has no doubt left of any.
+            (self.is_saved, self.has_changed) = (false, true);
+        }
         let sides = [(&ours, &theirs), (&theirs, &ours)].into_iter().filter(|(list, other)| has_news(list, other));
         let unretired = |list: &[Member]| list.iter().filter(|it| !it.is_retired()).map(|it| it.id).collect();
         let sides = sides.map(|(list, _)| unretired(list)).collect();
