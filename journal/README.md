@@ -118,3 +118,5 @@ A few runs were of commits that were rebased afterwards. Each was a commit of th
 | `1450dab` | `c38e56b` | "Stop pushing shifts sooner when a storm begins" |
 | `66536a4` | `7924915` | "Refer tablets while a plant catches up, and wait for a mate's backlog cheaply" |
 | `3a8bbeb` | `4761384` | "Stream a backlog's shifts with the ticks that need them" |
+
+[What the fixes cost](cost-of-the-fixes.md) has one shift change before and after them.

@@ -1,0 +1,17 @@
+# What the fixes cost
+
+One shift change on one machine that ran nothing else, at `e3b2326` and at a later commit, alternately and three times each, with every answer checked. Nothing was tuned.
+
+```sh
+twinlaw fleet --plants 8 --tablets 100 --patches 50000 --order-rate 1000 --duration-s 20 --thorough-plants 0
+```
+
+| ms, in each run | `e3b2326` | `9980ebd` |
+| --- | --- | --- |
+| Catch-up, p99 | 139, 117, 127 | 125, 125, 127 |
+| Saved at a plant, p99 | 47, 55, 50 | 55, 61, 64 |
+| Receipt, p99 | 13.3, 13.1, 13.6 | 23.6, 22.0, 21.5 |
+| Hold at every plant, p99 | 20.5, 20.0, 21.0 | 24.6, 24.6, 23.0 |
+| Recovery | 171, 171, 193 | 183, 167, 217 |
+
+Processor time rose by 7%. `9980ebd` has the fixes for the first list of bugs of rank 1, and not those that came after.
