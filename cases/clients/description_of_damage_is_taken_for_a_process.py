@@ -7,8 +7,6 @@ no flag, and the part is released.
 Right: each file is refused or keeps its part from release. With CONTROL=1 the same is said in words that are not listed.
 """
 
-# expect: fail
-
 from _bench import CONTROL, record
 
 import sheets

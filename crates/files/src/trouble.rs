@@ -24,7 +24,8 @@ const NAMES: &str = "rework repair nogo defect defects crack cracks burr burrs d
 const QUALIFIERS: &str = "hold incomplete void interrupted blocked failure rejection broken oversize undersize \
     oversized undersized missing estimated bent";
 const PLACES: &str = "in on at near by per for pending until";
-/// A name ends in a noun. These are what a drawing may ask to have been done, or words that only look so.
+/// A name ends in a noun. These are what a drawing may ask to have been done, or words that only look so. None may
+/// also say what has befallen a part, as `pierced` can.
 const DONE: &str = "spaced drilled tapped reamed threaded machined milled turned ground bored honed lapped polished \
     chamfered deburred rounded blended removed cleaned plated coated painted anodized anodised passivated treated \
     hardened tempered annealed peened welded brazed bonded sealed marked stamped engraved etched installed fitted \
@@ -34,14 +35,12 @@ const DONE: &str = "spaced drilled tapped reamed threaded machined milled turned
     unloaded compressed restrained unrestrained toleranced counterbored spotfaced keyed slotted recessed grooved splined \
     tapered radiused seated affixed torqued lubricated labelled labeled identified serialized primed speed feed bleed \
     nitrided carburized carburised carbonitrided nitrocarburized broached galvanized galvanised molded moulded \
-    overmolded forged extruded sintered rolled drawn formed punched pierced pressed swaged crimped riveted staked \
-    soldered glued potted hobbed shaved skived faced planed sawed profiled contoured beveled bevelled flanged flared \
-    hemmed dimpled coined embossed serrated fluted splined crowned domed stepped undercut filleted relieved \
-    burnished brushed buffed blasted sandblasted shotblasted tumbled sanded pickled phosphated chromated chromed \
-    alodined blackened blued electroplated electropolished superfinished metallized metallised sprayed varnished \
-    lacquered enameled enamelled laminated impregnated cured aged quenched normalized normalised stabilized \
-    stabilised degreased oiled greased printed lasered balanced straightened calibrated mounted bolted clamped \
-    pinned shimmed uncoated unplated unpainted untreated unmachined unthreaded unhardened sectioned developed";
+    overmolded forged extruded sintered formed swaged riveted staked soldered glued potted hobbed faced planed sawed \
+    profiled contoured beveled bevelled flanged hemmed coined embossed fluted crowned domed filleted relieved \
+    burnished brushed buffed blasted sandblasted shotblasted tumbled sanded phosphated chromated chromed alodined \
+    electroplated electropolished superfinished metallized metallised sprayed varnished lacquered enameled enamelled \
+    laminated impregnated cured quenched normalized normalised stabilized stabilised degreased oiled greased printed \
+    lasered balanced mounted bolted sectioned";
 
 /// Phrases that say what must be, or that name a kind of check.
 static DEMAND: LazyLock<Regex> = LazyLock::new(|| {

@@ -18,7 +18,14 @@ pub struct RealDisk {
     path: PathBuf,
     folder: fs::File,
     is_writable: bool,
-    _lock: Option<fs::File>,
+    lock: Option<fs::File>,
+}
+
+/// Closing the file is not enough: a child that another thread is starting shares it for a moment.
+impl Drop for RealDisk {
+    fn drop(&mut self) {
+        self.lock.iter().for_each(|lock| drop(lock.unlock()));
+    }
 }
 
 impl RealDisk {
@@ -47,7 +54,7 @@ impl RealDisk {
 
     fn locked(path: PathBuf, lock: Option<fs::File>, is_writable: bool) -> Result<RealDisk> {
         match lock.as_ref().map_or(Ok(()), fs::File::try_lock) {
-            Ok(()) => Ok(RealDisk { folder: fs::File::open(&path)?, path, is_writable, _lock: lock }),
+            Ok(()) => Ok(RealDisk { folder: fs::File::open(&path)?, path, is_writable, lock }),
             Err(TryLockError::WouldBlock) => Err(Error::Locked(path)),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
@@ -171,5 +178,19 @@ impl File for fs::File {
 
     fn sync_behind(self: Arc<Self>) -> Option<super::Syncing> {
         std::thread::Builder::new().name("sync".into()).spawn(move || self.sync_data()).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_free_once_it_is_closed_though_a_child_still_shares_its_lock_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = RealDisk::open(folder.path()).unwrap();
+        let _shared = disk.lock.as_ref().unwrap().try_clone().unwrap();
+        drop(disk);
+        RealDisk::open(folder.path()).unwrap();
     }
 }
