@@ -10,4 +10,4 @@
 
 **Test.** `cases/starts/site_with_no_link_joins_a_minority.py` and `new_plant_of_a_site_returns_to_a_minority.py`.
 
-**Cost.** Releases on a side that has met such a plant wait for half of the plants that counted without it.
+**Cost.** Releases on a side that has met such a plant wait for half of the plants that counted without it. So do those of a plant that was away while another joined.

@@ -201,8 +201,9 @@ impl Roster {
             let other = BTreeMap::from_iter(other.iter().map(|it| (it.id, it.turns)));
             list.iter().any(|it| other.get(&it.id) < Some(&it.turns))
         };
-        if !has_news(&ours, &theirs) && earlier.is_empty() && !std::mem::take(&mut self.earlier).is_empty() {
-            // The peer knows of every change that this plant does, and has no doubt left of any.
+        let is_outlived = theirs.iter().any(|it| it.id == me && it.is_retired()) && !has_news(&ours, &theirs);
+        if is_outlived && !std::mem::take(&mut self.earlier).is_empty() {
+            // The fleet has retired this plant and gone on. Its own set takes the place of these.
             (self.is_saved, self.has_changed) = (false, true);
         }
         let sides = [(&ours, &theirs), (&theirs, &ours)].into_iter().filter(|(list, other)| has_news(list, other));
