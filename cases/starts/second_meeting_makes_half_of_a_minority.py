@@ -7,8 +7,6 @@ plant does not. The line then breaks once. At the second meeting the cut-off pla
 Right: the cut-off plant does not release the part. With CONTROL=1 the line does not break.
 """
 
-# expect: fail at times
-
 import time
 
 import _starts

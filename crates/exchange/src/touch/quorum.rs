@@ -50,7 +50,7 @@ impl Quorum {
     }
 
     pub fn has_told_half(&self, names: &BTreeSet<String>, since_ms: u64) -> bool {
-        self.joined_until_ms(|name| names.contains(name)) > since_ms + TOLD_MS + TOUCH_MS
+        self.until_ms_among(|name| names.contains(name)) > since_ms + TOLD_MS + TOUCH_MS
     }
 
     pub fn counts(&self, name: &str) -> bool {
@@ -82,18 +82,18 @@ impl Quorum {
     /// The plant is in touch before this time.
     pub fn until_ms(&mut self) -> u64 {
         let until_ms = self.until_ms.unwrap_or_else(|| {
-            // A plant that says that it is still joining is in no majority.
-            let heard = self.plants.values().map(|it| it.heard_ms.max(it.waiting_ms.filter(|_| it.is_joining)));
-            let earlier = self.earlier.iter().map(|names| self.joined_until_ms(|name| names.contains(name)));
-            earlier.fold(half_until_ms(heard.collect(), true).min(self.joined_until_ms(|_| true)), u64::min)
+            let joined = self.plants.values().filter(|plant| !plant.is_joining).map(|plant| plant.heard_ms);
+            let earlier = self.earlier.iter().map(|names| self.until_ms_among(|name| names.contains(name)));
+            earlier.fold(self.until_ms_among(|_| true).min(half_until_ms(joined.collect(), true)), u64::min)
         });
         *self.until_ms.insert(until_ms)
     }
 
-    /// By the plants that have joined and are among some.
-    fn joined_until_ms(&self, is_among: impl Fn(&str) -> bool) -> u64 {
-        let joined = self.plants.iter().filter(|(name, plant)| !plant.is_joining && is_among(name));
-        half_until_ms(joined.map(|(_, plant)| plant.heard_ms).collect(), is_among(&self.own_name))
+    /// A plant that says that it is still joining is in no majority. One that is silent may be, though no tick of it is known.
+    fn until_ms_among(&self, is_among: impl Fn(&str) -> bool) -> u64 {
+        let among = self.plants.iter().filter(|(name, _)| is_among(name));
+        let heard = among.map(|(_, it)| it.heard_ms.max(it.waiting_ms.filter(|_| it.is_joining)));
+        half_until_ms(heard.collect(), is_among(&self.own_name))
     }
 
     /// The plants that have not been heard lately.
