@@ -15,3 +15,12 @@ twinlaw fleet --plants 8 --tablets 100 --patches 50000 --order-rate 1000 --durat
 | Recovery | 171, 171, 193 | 183, 167, 217 |
 
 Processor time rose by 7%. `9980ebd` has the fixes for the first list of bugs of rank 1, and not those that came after.
+
+The same again, with the fixes up to `4b0c6f4`. Processor time rose by 7% here too, and recovery was not recorded.
+
+| ms, in each run | `e3b2326` | `4b0c6f4` |
+| --- | --- | --- |
+| Catch-up, p99 | 127, 139, 123 | 147, 147, 123 |
+| Saved at a plant, p99 | 59, 57, 57 | 63, 63, 72 |
+| Receipt, p99 | 15, 15, 13 | 23, 22, 23 |
+| Hold at every plant, p99 | 25, 24, 21 | 28, 27, 26 |
