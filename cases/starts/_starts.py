@@ -132,6 +132,7 @@ class Wires:
         self.callers: dict[str, Node] = {}
         self.rates: dict[Node | None, int] = {}
         self.side: set[Node] = set()
+        self.bridges: list[set[Node | None]] = []  # Pairs that may dial each other across a split.
         self.open: list[tuple[Node | None, Node, Gate, tuple[socket.socket, socket.socket]]] = []
 
     def add(self, plant: Node) -> Node:
@@ -159,7 +160,7 @@ class Wires:
         return plants
 
     def is_cut(self, one: Node | None, other: Node) -> bool:
-        return (one in self.side) != (other in self.side)
+        return (one in self.side) != (other in self.side) and {one, other} not in self.bridges
 
     def split(self, *side: Node) -> None:
         """Cuts these plants off from the rest, and ends any earlier split."""
