@@ -53,6 +53,7 @@ class Story:
     def __init__(self) -> None:
         self.events: list[Json] = []
         self.deferred: list[Json] = []
+        self.plants = list(PLANTS)
         self.parts = list(PARTS)
         self.now = 0.0
         self.call_takes_s = 0.0
@@ -73,6 +74,13 @@ class Story:
             for name in [*self.held, "c0"]
         ]
         self.event("begin", host=0, shape={"hosts": ["here"]}, members=members, proxied=True)
+
+    def add_plant(self, name: str) -> None:
+        """It has been there from the beginning."""
+        members = self.events[0]["members"]
+        members.append(members[0] | {"name": name, "identity": name, "writer": name})
+        self.plants.append(name)
+        self.held[name] = set()
 
     def event(self, event: str, **fields: object) -> None:
         self.now += 0.01
@@ -148,7 +156,7 @@ class Story:
 
     def settle(self) -> None:
         """Every plant is ready, and has been for long."""
-        for plant in PLANTS:
+        for plant in self.plants:
             self.status(plant)
         self.now += 20
 
@@ -203,14 +211,14 @@ class Story:
         everything = set().union(*self.held.values())
         for node in self.held:
             self.held[node] = everything
-            if node in PLANTS and feed:
+            if node in self.plants and feed:
                 self.changes(node)
             for part in self.parts:
                 self.read(node, part, final=True)
                 if lane := self.lane(node, part):
                     self.call(node, "trail", lane, query={"part": part}, final=True)
             self.call(node, "verify", {"fault_count": fault_count, "false_receipt_count": 0}, final=True)
-            if node in PLANTS:
+            if node in self.plants:
                 self.status(node, final=True)
         self.event("end", host=0)
         return Record(self.events)

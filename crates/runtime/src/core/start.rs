@@ -1,7 +1,7 @@
 //! Catching up before answering. A plant cannot tell whether its disk is old, so it does this at every start.
 //!
 //! It hears from other plants until fewer than a quorum of its latest list could be hiding a tick. A keeper could, if
-//! it has not been heard, or does not vouch for this plant. While one has not been heard, so could one that has
+//! it has not been heard, or does not vouch for this plant. While one of those could, so could one that has
 //! restarted since it last met this plant ready, because a snapshot leaves no trace. A plant that has heard every plant that it knows is done
 //! in any case, which is how a fleet starts from empty disks. It must hear them all before it goes on without a kept
 //! tick whose cause it lacks.
@@ -253,11 +253,15 @@ impl Core {
             }
             let has_restarted = |name: &&String| heard.get(*name).is_some_and(|it| it.vouches && !it.is_unbroken);
             let restarted = Vec::from_iter(keepers.iter().filter(has_restarted));
-            if !absent.is_empty() && !restarted.is_empty() {
-                let (absent, restarted) = (listed(absent), listed(restarted));
-                return Some(format!(
-                    "waiting for its keeper {absent}, since {restarted} restarted too and may have an old disk"
-                ));
+            if restarted.is_empty() {
+                continue;
+            }
+            let restarted = format!("{} restarted too and may have an old disk", listed(restarted));
+            if !absent.is_empty() {
+                return Some(format!("waiting for its keeper {}, since {restarted}", listed(absent)));
+            }
+            if !emptied.is_empty() {
+                return Some(format!("waiting for {}{why}, and {restarted}", listed(unheard)));
             }
         }
         // A first list counts only once a majority has it, and so does one that follows keepers who are all gone. A disk

@@ -7,21 +7,11 @@ use foldhash::HashSet;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
-use twinlaw_history::{EntryId, KeyId, Role};
+use twinlaw_history::{KeyId, Role};
 use twinlaw_runtime::{Code, Error, OrderAnswer, WorkList};
-
-/// A call that recorded patches, or may have.
-struct Recorded {
-    patches: usize,
-    /// How many disks may each have saved it without knowing of the others.
-    disks: usize,
-    /// The entries that it became.
-    ids: HashSet<EntryId>,
-}
 
 #[derive(Default)]
 pub(super) struct Calls {
-    recorded: Vec<Recorded>,
     /// The nodes whose disks have been made to fail, and those that have had bits flipped.
     failing: BTreeSet<NodeId>,
     damaged: BTreeSet<NodeId>,
@@ -52,41 +42,6 @@ pub(super) fn check_decided_once(node: NodeId, machine: &Machine, tick: &PackFac
 }
 
 impl Checker {
-    /// Numbers a call of this many patches. Each carries the number as its `by`.
-    pub fn number_call(&mut self, patches: usize) -> usize {
-        self.calls.recorded.push(Recorded { patches, disks: 1, ids: HashSet::default() });
-        self.calls.recorded.len() - 1
-    }
-
-    /// One more disk may save the call under ids of its own. It must still count once.
-    pub fn allow_copy_of_call(&mut self, call: usize) {
-        self.calls.recorded[call].disks += 1;
-    }
-
-    pub fn may_have_copies(&self, call: usize) -> bool {
-        self.calls.recorded[call].disks > 1
-    }
-
-    pub(super) fn count_calls(&mut self, pack: &PackFacts) {
-        for (call, id) in pack.runs.iter().flat_map(|run| run.calls.iter().zip(&run.ids)) {
-            let Recorded { patches, disks, ids } = &mut self.calls.recorded[*call];
-            ids.insert(*id);
-            demand!("P8", ids.len() <= *patches * *disks, "a patch of call {call} was saved twice");
-        }
-    }
-
-    pub fn check_calls_whole(&mut self) {
-        for (call, Recorded { patches, ids, .. }) in self.calls.recorded.iter().enumerate() {
-            let saved = ids.len();
-            demand!(
-                "P3",
-                saved == 0 || saved >= *patches,
-                "{saved} of the {patches} patches of call {call} were saved"
-            );
-            self.tally.add("calls that were saved on two disks", (saved > *patches).into());
-        }
-    }
-
     pub fn on_disk_failing(&mut self, node: NodeId, failing: bool) {
         _ = if failing { self.calls.failing.insert(node) } else { self.calls.failing.remove(&node) };
     }

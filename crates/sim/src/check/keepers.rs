@@ -22,14 +22,27 @@ struct Copied {
     lacked_ms: BTreeMap<NodeId, u64>,
     /// Its plant has once started while none of them had it. A backup may have brought it back to some since.
     was_destroyed: Cell<bool>,
+    /// Its plant has once been ready without it. Keepers that lack it may have come to vouch for that plant since.
+    was_missed: Cell<bool>,
+}
+
+/// When a copy of a plant's disk was made.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Age {
+    /// The plant had no peer, and had not long been linked with any other.
+    Alone,
+    /// The same, but it had peers, and the copy is an image.
+    Founding,
+    #[default]
+    Later,
 }
 
 #[derive(Default)]
 pub(super) struct Keepers {
     copied: Vec<Copied>,
     rolled_back: BTreeMap<NodeId, bool>,
-    /// The plants that have no peer, and whose disks were replaced by copies from before they had heard of another plant.
-    from_when_alone: BTreeSet<NodeId>,
+    /// That of the copy which last replaced each disk.
+    ages: BTreeMap<NodeId, Age>,
     /// The plants that `--keeper` limits to fewer than three keepers.
     with_named_keepers: BTreeSet<WriterId>,
 }
@@ -50,14 +63,16 @@ impl Checker {
         std::iter::successors(self.catalogue.sealed.get(&tick), previous)
     }
 
-    /// Whether each plant in `list` that has had the pack has lacked it during this start, one of them because of an image.
-    fn is_taken_by_an_image(&self, node: NodeId, pack: SealId, had: &BTreeSet<NodeId>, list: &[WriterId]) -> bool {
-        let Machine { writer, started_ms, .. } = self.machines[&node];
+    /// Whether an image has taken the pack from each plant in `list` that has had it. A wipe or a restore leaves a trace,
+    /// until the plant has been ready without the order.
+    fn is_taken_by_images(&self, copied: &Copied, pack: SealId, had: &BTreeSet<NodeId>, list: &[WriterId]) -> bool {
+        let Machine { writer, started_ms, .. } = self.machines[&copied.plant];
         // With no list, all other plants stand for one.
         let is_listed = |it: &WriterId| list.contains(it) || (list.is_empty() && *it != writer);
         let mut keepers = had.iter().filter(|it| is_listed(&self.machines[it].writer));
-        keepers.clone().all(|it| self.machines[it].held_from_ms.get(&pack).is_none_or(|ms| *ms >= started_ms))
-            && keepers.any(|it| self.keepers.rolled_back.get(it) == Some(&true))
+        let has_lacked = |it: &NodeId| self.machines[it].held_from_ms.get(&pack).is_none_or(|ms| *ms >= started_ms);
+        let is_image = |it: &NodeId| self.keepers.rolled_back.get(it) == Some(&true);
+        keepers.clone().all(|it| has_lacked(it) && (is_image(it) || copied.was_missed.get())) && keepers.any(is_image)
     }
 
     /// Whether that is so of the tick and its own keepers, or of a later list and the keepers that this start believes in.
@@ -66,8 +81,8 @@ impl Checker {
         let lists = || self.chain_to(copied.tick).filter_map(|pack| pack.id().zip(pack.keepers.as_deref()));
         let (own, believed) = (lists().next().map(|(_, list)| list), log.keepers(machine.writer));
         let mut later = lists().map(|(id, _)| id).filter(|id| !machine.holdings.seals.contains(id));
-        self.is_taken_by_an_image(node, copied.tick, &copied.holders, own.unwrap_or_default())
-            || later.any(|id| self.is_taken_by_an_image(node, id, &self.copied_to[&id], believed.unwrap_or_default()))
+        self.is_taken_by_images(copied, copied.tick, &copied.holders, own.unwrap_or_default())
+            || later.any(|id| self.is_taken_by_images(copied, id, &self.copied_to[&id], believed.unwrap_or_default()))
     }
 
     /// What a tick and those before it in its chain build on, and do not bring.
@@ -113,6 +128,7 @@ impl Checker {
                 holders,
                 lacked_ms: BTreeMap::new(),
                 was_destroyed: false.into(),
+                was_missed: false.into(),
             });
             self.tally.add("orders acknowledged with copies", 1);
         }
@@ -143,12 +159,8 @@ impl Checker {
     }
 
     /// The node's disk has been replaced by a copy, which may be one that it cannot tell from a disk that is current.
-    pub fn on_rolled_back(&mut self, node: NodeId, unawares: bool, was_alone: bool) {
-        _ = if was_alone {
-            self.keepers.from_when_alone.insert(node)
-        } else {
-            self.keepers.from_when_alone.remove(&node)
-        };
+    pub fn on_rolled_back(&mut self, node: NodeId, unawares: bool, age: Age) {
+        self.keepers.ages.insert(node, age);
         self.keepers.rolled_back.insert(node, unawares);
     }
 
@@ -191,6 +203,17 @@ impl Checker {
         earlier.any(|id| !machine.holdings.has_on_disk(id) && !copied.holders.iter().any(|it| has_kept(it, &id)))
     }
 
+    /// Whether an image has put the plant back to the fleet's founding, and nothing that it can reach tells it of a holder.
+    fn is_founding_again(&self, world: &World, node: NodeId, holders: &[&NodeId]) -> bool {
+        let is_in_reach = |other: NodeId| self.reach.is_clear_since(node, other, self.machines[&node].started_ms);
+        let knows_a_holder = |plant: NodeId| holders.iter().any(|holder| world.knows_of(plant, **holder));
+        let mut heard = self.plants().map(|(it, _)| it).filter(|it| is_in_reach(*it) && world.knows_of(node, *it));
+        self.keepers.ages.get(&node) == Some(&Age::Founding)
+            && !knows_a_holder(node)
+            && !holders.iter().any(|holder| is_in_reach(**holder))
+            && !heard.any(|it| world.is_running(it) && world.replica(it).is_ready() && knows_a_holder(it))
+    }
+
     pub(super) fn on_ready(&mut self, world: &World, node: NodeId) {
         world.nodes().for_each(|holder| self.note_lacking(holder, world.now_ms()));
         let machine = &self.machines[&node];
@@ -219,9 +242,11 @@ impl Checker {
             } else if copied.causes.iter().any(is_lost) {
                 "excused: starts without an order, since every plant with one of its causes lost a disk or has a clone"
             } else if self.is_hidden_by_images(world, node, copied) {
-                "excused: starts without an order, since every keeper lost it or its list, one to an image"
-            } else if self.keepers.from_when_alone.contains(&node) && known.is_empty() {
+                "excused: starts without an order, since images took it or its list from every keeper"
+            } else if self.keepers.ages.get(&node) == Some(&Age::Alone) && known.is_empty() {
                 "excused: starts without an order, since its disk was put back to when it was a fleet of one"
+            } else if self.is_founding_again(world, node, &left) {
+                "excused: starts without an order, since images put it back to before it had met any holder"
             } else {
                 let cloned = is_cloned(&node) || copied.holders.iter().any(is_cloned);
                 demand!(
@@ -231,6 +256,7 @@ impl Checker {
                 );
                 "excused: starts without an order, since the plant or a keeper has a clone"
             });
+            copied.was_missed.set(true);
         }
         let had_copied = self.keepers.copied.iter().any(|copied| copied.plant == node);
         self.tally.add(

@@ -10,6 +10,7 @@
 //! | `position` | P6: positions come from causes |
 //! | `cost` | P7: an exchange costs what is missing |
 //! | `answers`, `keepers` | P8: faults cost time, never a right answer |
+//! | `once` | P3 and P8: a call is saved whole, and once on each disk |
 //! | `blind` | P9: a release is judged against what most plants held 5 s before |
 //! | `releases` | a plant never releases a part while it holds a failure or a hold for it |
 //! | `recalls` | no value counts that was taken before its gauge's recall ended |
@@ -27,6 +28,7 @@ mod delivery;
 mod facts;
 mod holdings;
 mod keepers;
+mod once;
 mod pieces;
 mod position;
 mod reach;
@@ -37,6 +39,7 @@ mod saved;
 mod trail;
 mod whole;
 
+pub(crate) use keepers::Age;
 pub(crate) use saved::{Kept, Saved};
 
 use crate::{NodeId, Tally, World};
@@ -108,6 +111,7 @@ pub(crate) struct Checker {
     hashes: agreement::Hashes,
     readings: basis::Readings,
     calls: answers::Calls,
+    recorded: once::Recorded,
     keepers: keepers::Keepers,
     releases: releases::Releases,
     pub recalls: recalls::Recalls,
@@ -217,6 +221,7 @@ impl Checker {
         }
         new_packs.iter().for_each(|pack| self.check_adoptions(world, node, pack));
         whole::check_tips(node, &self.machines[&node]);
+        self.check_calls_sealed_whole(node);
         if let Some(earlier) = earlier {
             self.check_recovery(world, node, &earlier);
             unshelved.extend(earlier.shelved().cloned());
@@ -228,7 +233,7 @@ impl Checker {
     }
 
     fn check_new_pack(&mut self, world: &World, node: NodeId, pack: &facts::PackFacts) {
-        self.count_calls(pack);
+        self.count_calls(node, pack);
         let machine = &self.machines[&node];
         if machine.role == Role::Plant && pack.writer() == Some(machine.writer) {
             answers::check_decided_once(node, machine, pack);

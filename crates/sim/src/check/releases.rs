@@ -34,8 +34,9 @@ fn holds_on(part: &str) -> String {
     format!("the holds on {part}")
 }
 
-fn findings_on(part: &str) -> String {
-    format!("the findings on {part}")
+/// A disposition of one copy of a patch ends them all.
+fn copies_of(part: &str, (call, place): (usize, usize)) -> String {
+    format!("patch {place} of call {call} on {part}")
 }
 
 impl Releases {
@@ -51,15 +52,10 @@ impl Releases {
 }
 
 impl Checker {
-    pub fn add_failure(&mut self, id: EntryId, part: &str, reference: Option<String>) {
-        self.releases.stops.insert(id, (part.to_owned(), reference.into_iter().chain([id.to_string()]).collect()));
-    }
-
-    /// These patches may have copies under other ids, and a disposition of a copy can end a failure.
-    pub fn on_copied(&mut self, ids: &[EntryId]) {
-        for id in ids {
-            self.releases.stops.entry(*id).and_modify(|(part, names)| names.push(findings_on(part)));
-        }
+    /// `place` is its call, and its place among that call's patches on the part.
+    pub fn add_failure(&mut self, id: EntryId, part: &str, place: (usize, usize), reference: Option<String>) {
+        let names = reference.into_iter().chain([id.to_string(), copies_of(part, place)]).collect();
+        self.releases.stops.insert(id, (part.to_owned(), names));
     }
 
     /// Call this before an order is sent to clear, for one part, the suffix that has this name on the plant's shelf.
@@ -76,7 +72,10 @@ impl Checker {
             steps.filter_map(|step| step[field].as_str().map(str::to_owned)).collect()
         };
         self.releases.ended.extend(of_kind("dispose", "finding"));
-        self.releases.ended.extend(of_kind("dispose", "part").iter().map(|part| findings_on(part)));
+        for (part, finding) in of_kind("dispose", "part").iter().zip(of_kind("dispose", "finding")) {
+            let place = finding.parse().ok().and_then(|id| self.recorded.place_of(id));
+            self.releases.ended.extend(place.map(|place| copies_of(part, place)));
+        }
         self.recalls.add_order(key, of_kind("recall", "gauge"), of_kind("end-recall", "gauge"));
         self.releases.ended.extend(of_kind("lift", "part").iter().map(|part| holds_on(part)));
         let (releases, holds) = (of_kind("release", "part"), of_kind("hold", "part"));

@@ -9,7 +9,6 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use twinlaw_exchange::Tuning;
-use twinlaw_history::Role;
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Adoption, Code, Contents, Result, Status, WorkList};
 
@@ -308,15 +307,6 @@ impl Run {
         nodes.map(|node| percent(self.world.config(node).tuning)).fold(100, u64::max)
     }
 
-    /// It takes no half of a shift from another tablet, and tries again until a plant has given it the lane.
-    fn is_a_tablet_kept_from_an_orphan(&mut self) -> bool {
-        if self.status(self.plants[0]).exchange.stranded.is_empty() {
-            return false;
-        }
-        let mut peers = self.tablets.clone().into_iter().flat_map(|tablet| self.status(tablet).exchange.peers);
-        peers.any(|it| it.role == Some(Role::Tablet) && it.problem.is_some_and(|it| it.contains("half of an order")))
-    }
-
     /// Traffic falls to heartbeats, and then stays there.
     fn go_quiet(&mut self) {
         let deadline_ms = self.world.now_ms() + DRAIN_MS + WITNESS_MS;
@@ -328,12 +318,6 @@ impl Run {
             run.check.packs() == packs && run.world.bytes_sent() - bytes <= bytes_max
         };
         while !is_idle_for(self, IDLE_MS) {
-            if self.world.now_ms() >= deadline_ms && self.is_a_tablet_kept_from_an_orphan() {
-                return self
-                    .check
-                    .tally
-                    .add("excused: traffic, since a tablet goes on asking another for an orphan", 1);
-            }
             demand!("P7", self.world.now_ms() < deadline_ms, "traffic never dies down");
         }
         if self.one_in(100) {

@@ -3,7 +3,7 @@
 use super::Run;
 use super::shape::Action;
 use crate::NodeId;
-use crate::check::Kept;
+use crate::check::{Age, Kept};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::Role;
 use twinlaw_store::{Disk, MemoryDisk};
@@ -49,13 +49,12 @@ struct Replacement {
     kept: Kept,
     /// It is an image of the whole disk, so nothing on it shows that it is old.
     is_image: bool,
-    /// It is from when the node had no peer, and had not long been linked with any plant.
-    was_alone: bool,
+    age: Age,
 }
 
 impl Replacement {
     fn empty() -> Self {
-        Replacement { disk: MemoryDisk::new(0), kept: Kept::default(), is_image: false, was_alone: false }
+        Replacement { disk: MemoryDisk::new(0), kept: Kept::default(), is_image: false, age: Age::default() }
     }
 }
 
@@ -309,7 +308,7 @@ impl Run {
         Some(())
     }
 
-    fn replace_disk(&mut self, node: NodeId, Replacement { disk, kept, is_image, was_alone }: Replacement) {
+    fn replace_disk(&mut self, node: NodeId, Replacement { disk, kept, is_image, age }: Replacement) {
         if self.has_left(node) {
             return;
         }
@@ -318,7 +317,7 @@ impl Run {
         // Answers that it has given are checked against the disk that gave them.
         self.look_at(node);
         self.world.restore(node, &disk);
-        self.check.on_rolled_back(node, is_image, was_alone);
+        self.check.on_rolled_back(node, is_image, age);
         self.check.on_restored(node, kept);
         self.work.calls.iter_mut().filter(|batch| batch.tablet == node).for_each(|batch| batch.is_forgotten = true);
     }
@@ -330,8 +329,12 @@ impl Run {
 
     fn copy_disk(&mut self, node: NodeId, is_image: bool) -> Replacement {
         let disk = if is_image { self.world.backup(node) } else { self.world.run_backup(node) };
-        let was_alone = self.world.config(node).peers.is_empty() && !self.check.reach.has_met_any(node);
-        Replacement { disk, kept: self.check.kept(node), is_image, was_alone }
+        let age = match (self.check.reach.has_met_any(node), self.world.config(node).peers.is_empty()) {
+            (false, true) => Age::Alone,
+            (false, false) if is_image => Age::Founding,
+            _ => Age::Later,
+        };
+        Replacement { disk, kept: self.check.kept(node), is_image, age }
     }
 
     /// A plant takes an order while one other is away. It is then put back to before that, and so are some of the

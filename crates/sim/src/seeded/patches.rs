@@ -25,6 +25,10 @@ pub(super) struct Batch {
     pub is_forgotten: bool,
 }
 
+fn part_of(patch: &Value) -> &str {
+    patch["part"].as_str().expect("every patch has a part")
+}
+
 impl Run {
     /// Text that does not compress, of about this size.
     pub(super) fn noise(&mut self, size_bytes: usize) -> (Vec<u8>, String) {
@@ -95,7 +99,7 @@ impl Run {
     }
 
     pub(super) fn record_new(&mut self, tablet: NodeId, mut patches: Vec<Value>, photos: Vec<PhotoId>) {
-        let number = self.check.number_call(patches.len());
+        let number = self.check.number_call(patches.iter().map(part_of));
         for (place, patch) in patches.iter_mut().enumerate() {
             patch["by"] = json!(number.to_string());
             if patch["kind"] == "count" {
@@ -143,8 +147,6 @@ impl Run {
         let batch = Batch { tablet, ids: None, is_forgotten: false, ..batch.clone() };
         self.awake([tablet])?;
         self.check.allow_copy_of_call(batch.number);
-        let earlier = self.work.calls.iter().filter(|it| it.number == batch.number);
-        earlier.flat_map(|it| &it.ids).for_each(|ids| self.check.on_copied(ids));
         self.work.calls.push(batch);
         self.send_batch(self.work.calls.len() - 1);
         Some(())
@@ -170,18 +172,16 @@ impl Run {
         let with_photos = patches.iter().zip(&recorded.ids).filter(|(patch, _)| patch["attachment"].is_object());
         let photos = photos.into_iter().zip(with_photos).filter(|(_, (_, id))| !given.contains(id));
         let mut saved = Saved { patches: Vec::new(), photos: photos.map(|(photo, _)| photo).collect() };
-        for (patch, id) in patches.iter().zip(recorded.ids.iter().copied()) {
-            let part = patch["part"].as_str().expect("every patch has a part").to_owned();
+        for (at, (patch, id)) in patches.iter().zip(recorded.ids.iter().copied()).enumerate() {
+            let part = part_of(patch).to_owned();
             if patch["kind"] == "flag" || patch["verdict"] == "fail" {
-                self.check.add_failure(id, &part, patch["ref"].as_str().map(str::to_owned));
+                let place = patches[..at].iter().filter(|it| part_of(it) == part).count();
+                self.check.add_failure(id, &part, (number, place), patch["ref"].as_str().map(str::to_owned));
             }
             patch["gauge"].as_str().inspect(|gauge| self.check.recalls.add_measurement(id, gauge));
             self.work.measurements.extend((patch["kind"] == "measure").then(|| (part.clone(), id)));
             // It may have answered with the ids that another disk gave, which are then that disk's to deliver.
             saved.patches.extend((!given.contains(&id)).then_some((part, id)));
-        }
-        if has_copies {
-            self.check.on_copied(&recorded.ids);
         }
         self.check.on_saved(tablet, saved);
         self.work.calls[index].ids = Some(recorded.ids);

@@ -2,7 +2,7 @@
 
 use twinlaw_history::Role;
 use twinlaw_runtime::{Code, Contents, Replica};
-use twinlaw_sim::{NodeId, World};
+use twinlaw_sim::{NodeId, Site, World};
 use twinlaw_store::Disk;
 
 pub fn hold(key: &str) -> String {
@@ -212,7 +212,7 @@ fn a_fleet_starts_from_empty_disks_in_any_order() {
 
 #[test]
 fn three_plants_of_four_start_cold_once_the_fourth_is_back_or_retired_though_the_others_had_died_in_turn() {
-    for dead in 0..4 {
+    for (dead, returns) in (0..4).flat_map(|dead| [(dead, true), (dead, false)]) {
         let (mut world, plant, others) = fleet::<3>();
         for other in &others[1..] {
             world.kill(*other);
@@ -227,10 +227,11 @@ fn three_plants_of_four_start_cold_once_the_fourth_is_back_or_retired_though_the
         for plant in &living {
             let reason = world.status(*plant).unwrap().waiting_for.unwrap();
             assert!(reason.contains(&format!("keeper {}, since", world.identity(gone).enrolment().name())), "{reason}");
+            assert!(reason.contains("retire"), "{reason}");
         }
-        match dead % 2 {
-            0 => world.start(gone).unwrap(),
-            _ => retire(&mut world, living[0], gone),
+        match returns {
+            true => world.start(gone).unwrap(),
+            false => retire(&mut world, living[0], gone),
         }
         world.run_for(20_000);
         for plant in living {
@@ -260,6 +261,30 @@ fn a_keeper_that_was_rolled_back_too_does_not_stand_in_for_a_dead_one() {
     images.iter().for_each(|(it, image)| world.restore(*it, image));
     world.heal();
     start_and_settle(&mut world, &[keeper, plant]);
+    assert_waits_for(&mut world, plant, holder, "second");
+}
+
+#[test]
+fn a_keeper_that_was_rolled_back_too_does_not_stand_in_for_a_wiped_one() {
+    let mut world = World::new(1);
+    let plants = world.add_sites(&[(Site(0), 6)]);
+    let [plant, keeper, wiped, behind, further, holder] = plants[..] else { unreachable!() };
+    let names = [keeper, wiped, behind, further].map(|it| world.identity(it).enrolment().name().to_owned());
+    world.config(plant).keepers = names.to_vec();
+    world.restart(plant);
+    world.run_until_quiet();
+    world.order(plant, &hold("first")).unwrap();
+    world.run_until_quiet();
+    let images = [plant, keeper].map(|it| (it, world.backup(it)));
+    world.isolate(&[behind, further]);
+    assert_eq!(world.order(plant, &hold("second")).unwrap().copies, 3);
+    assert!(world.run_until(10_000, |world| world.read(holder, "second").is_ok()));
+    world.kill(holder);
+    images.iter().for_each(|(it, image)| world.restore(*it, image));
+    world.wipe(wiped);
+    [behind, further].into_iter().for_each(|it| world.drop_connections(it, holder));
+    world.heal();
+    start_and_settle(&mut world, &[keeper, wiped, plant]);
     assert_waits_for(&mut world, plant, holder, "second");
 }
 

@@ -90,6 +90,18 @@ fn a_plant_whose_every_line_is_slow_does_not_fetch_its_backlog_from_each_peer() 
 }
 
 #[test]
+fn a_plant_of_five_whose_every_line_is_slow_is_sent_its_backlog_under_three_times() {
+    let (mut world, plants, behind) = one_behind(1, 5);
+    let received = |world: &World| plants.iter().map(|it| world.bytes_sent_between(*it, behind)).sum::<u64>();
+    let (before, backlog) = (received(&world), world.replica(plants[0]).store().snapshot().position().0);
+    plants.iter().for_each(|plant| world.set_rate(*plant, behind, SLOW));
+    world.heal();
+    assert!(world.run_until(300_000, |world| is_held(world, behind, "P299") && world.read(behind, "S3").is_ok()));
+    let received = received(&world) - before;
+    assert!(received < 3 * backlog, "{received} bytes were sent for a log of {backlog}");
+}
+
+#[test]
 fn a_start_does_not_wait_for_a_slow_peers_copy_of_what_is_stuck() {
     for seed in 0..8 {
         let mut world = World::new(seed);
