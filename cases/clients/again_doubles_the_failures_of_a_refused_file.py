@@ -7,8 +7,6 @@ each needs a disposition.
 Right: Q has one value and one open finding. With CONTROL=1 `--again` is given at the first load.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record, values
 
 import sheets

@@ -8,8 +8,6 @@ keeps its name. Both rows are saved, and P is released although nobody has measu
 Right: P has one value, and is not released. With CONTROL=1 Q's old row stays.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record, values
 
 import sheets

@@ -7,8 +7,6 @@ stands where the second stood and is taken for it, so the second is saved anew, 
 Right: the reading of 08:04 is recorded once. With CONTROL=1 the two readings differ in their last digit.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record, values
 
 import sheets

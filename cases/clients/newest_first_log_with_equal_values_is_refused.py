@@ -7,8 +7,6 @@ and saves nothing.
 Right: each load saves its new row. With CONTROL=1 P's two readings differ in their last digit.
 """
 
-# expect: fail
-
 from _bench import CONTROL, record, values
 
 import sheets

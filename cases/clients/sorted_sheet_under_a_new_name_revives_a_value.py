@@ -8,8 +8,6 @@ has measured it.
 Right: P has one value, and is not released. With CONTROL=1 the new row is put below the old one.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record, values
 
 import sheets

@@ -11,4 +11,4 @@ The file's new failures are still saved, also those that only the plan fails.
 
 **Test.** `old_values_answer_no_rework_however_they_come` and `failures_are_saved_once_from_a_file_that_may_not_answer_a_rework`.
 
-**Cost.** A hand-made sheet needs a time or `--again` to close a rework. If its failures were saved at the refusal, `--again` saves them a second time.
+**Cost.** A hand-made sheet needs a time or `--again` to close a rework.

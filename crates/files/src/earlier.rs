@@ -1,16 +1,20 @@
 //! Whether a patch in a part's history is one that a file gives, perhaps read in another way.
 
 use jiff::Timestamp;
+use jiff::tz::Offset;
 use serde::Deserialize;
 
-use crate::number::{self, Limits};
-use crate::sheet::UNREADABLE_VALUE;
-use crate::{time, words};
+use crate::number::{self, Decimal, Limits};
+use crate::sheet::{Sampling, UNREADABLE_VALUE, joined};
+use crate::{UtcOffset, time, words};
 
-const ZONES_APART_MS: i64 = 26 * 3_600_000;
+const MINUTE_MS: i64 = 60_000;
+const DAY_MS: i64 = 24 * 60 * MINUTE_MS;
+const ZONES_APART_MS: i64 = 26 * 60 * MINUTE_MS;
+const ZONE_STEP_MS: i64 = 15 * MINUTE_MS;
 
 /// What a patch's JSON and its line of a trail have in common.
-#[derive(Debug, Clone, Deserialize, PartialEq, Eq)]
+#[derive(Debug, Clone, Deserialize)]
 pub(crate) struct Patch {
     pub part: String,
     #[serde(default)]
@@ -19,9 +23,17 @@ pub(crate) struct Patch {
     pub id: Option<String>,
     pub target: Option<String>,
     pub writer: Option<String>,
-    /// Its line in the JSON Lines of a file, from 1.
+    /// Its line in the JSON Lines of a file, from 1, or its place among the patches of a trail.
     #[serde(skip)]
     pub line: usize,
+    #[serde(skip)]
+    pub sampling: Option<Sampling>,
+    /// In a trail, this is when it was recorded if it had no time of its own.
+    #[serde(skip)]
+    pub instant: Option<i64>,
+    /// How long its time lasts, as the file writes it.
+    #[serde(skip)]
+    span_ms: i64,
     #[serde(flatten)]
     fields: Fields,
 }
@@ -48,24 +60,22 @@ fn name_or_number<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<St
     Ok(value.map(|value| value.as_str().map_or_else(|| value.to_string(), str::to_owned)))
 }
 
-impl Fields {
-    /// A spreadsheet that saves `10.00` again writes `10`.
-    fn has_the_result_of(&self, other: &Fields) -> bool {
-        let values = [self, other].map(|it| it.value.as_deref().and_then(number::parse));
-        let is_the_same = match values {
-            [Some(own), Some(other)] => own.compare(other).is_eq(),
-            [None, None] => self.verdict == other.verdict,
-            _ => false,
-        };
-        is_the_same && other.kind == "measure"
-    }
-}
-
 /// A source such as `run.dfq:12 (02.03.2026/07:05:09)`.
 pub(crate) struct Place<'a> {
     pub file: &'a str,
-    pub line: usize,
     pub time: Option<&'a str>,
+}
+
+/// What their times say of two equal results. The best match comes first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timing {
+    /// They have one time of day, so they are one measurement.
+    Same,
+    /// There is no time of day to go by.
+    Open,
+    /// They differ, but the recorded one may be in another zone, or be only the time of its load.
+    Unsure,
+    Other,
 }
 
 /// Whether two texts may stand for one thing. One that is not given may stand for anything.
@@ -75,17 +85,58 @@ fn may_agree(own: Option<&str>, held: Option<&str>, are_alike: impl Fn(&str, &st
 
 /// As `LOC1.X` and `Bore#7` are of `LOC1` and `Bore`.
 fn is_narrower(name: &str, of: &str) -> bool {
-    let is_axis = |rest: &str| rest.strip_prefix('.').is_some_and(|axis| axis.starts_with(char::is_alphabetic));
-    name.strip_prefix(of).is_some_and(|rest| rest.starts_with('#') || is_axis(rest))
+    name.strip_prefix(of).is_some_and(narrows)
+}
+
+fn narrows(rest: &str) -> bool {
+    rest.starts_with('#') || rest.strip_prefix('.').is_some_and(|axis| axis.starts_with(char::is_alphabetic))
+}
+
+/// A spreadsheet that saves `10.00` again writes `10`.
+fn digits(number: &Option<String>) -> Option<&str> {
+    number.as_deref().map(|it| if it.contains('.') { it.trim_end_matches('0').trim_end_matches('.') } else { it })
+}
+
+/// What a sample has beside numbers.
+fn names(sample: Option<&str>) -> impl Iterator<Item = &str> {
+    sample.into_iter().flat_map(|it| it.split('/')).filter(|it| it.parse::<usize>().is_err())
 }
 
 impl Patch {
     pub fn parse(line: &str) -> Option<Patch> {
-        serde_json::from_str::<Patch>(line).ok().filter(|it| !matches!(&*it.fields.kind, "submission" | "receipt"))
+        let mut patch = serde_json::from_str::<Patch>(line).ok()?;
+        patch.instant = patch.at.as_ref().and_then(|at| at.parse().ok()).map(Timestamp::as_millisecond);
+        patch.span_ms = match patch.time() {
+            Some(text) if !time::has_clock(text) => DAY_MS,
+            Some(text) if text.matches(':').count() == 1 => MINUTE_MS,
+            Some(_) => 1000,
+            None => 1,
+        };
+        Some(patch).filter(|it| !matches!(it.kind(), "submission" | "receipt"))
     }
 
     pub fn kind(&self) -> &str {
         &self.fields.kind
+    }
+
+    pub fn characteristic(&self) -> Option<&str> {
+        self.fields.characteristic.as_deref()
+    }
+
+    pub fn sample(&self) -> Option<&str> {
+        self.fields.sample.as_deref()
+    }
+
+    pub fn gauge(&self) -> Option<&str> {
+        self.fields.gauge.as_deref()
+    }
+
+    pub fn has_code(&self, code: &str) -> bool {
+        self.fields.code.as_deref() == Some(code)
+    }
+
+    fn value(&self) -> Option<Decimal> {
+        self.fields.value.as_deref().and_then(number::parse)
     }
 
     pub fn place(&self) -> Option<Place<'_>> {
@@ -93,140 +144,167 @@ impl Patch {
         let timed = source.strip_suffix(')').and_then(|source| source.rsplit_once(" ("));
         let (place, time) = timed.map_or((source, None), |(place, time)| (place, Some(time)));
         let (file, line) = place.rsplit_once(':')?;
-        Some(Place { file, line: line.parse().ok()?, time })
+        line.parse::<usize>().is_ok().then_some(Place { file, time })
     }
 
-    pub fn instant(&self) -> Option<i64> {
-        Some(self.at.as_ref()?.parse::<Timestamp>().ok()?.as_millisecond())
-    }
-
-    pub fn is(&self, held: &Patch) -> bool {
-        // An earlier release took the date of a signature for a value's own.
-        let is_undated = || {
-            self.fields.gauge.is_none()
-                || held.place().is_none_or(|it| it.time.is_none() || self.place().and_then(|own| own.time).is_some())
-        };
-        self.fields == held.fields && self.instant().map_or_else(is_undated, |own| Some(own) == held.instant())
-    }
-
-    /// Whether `held` differs at most in its time, and no recall that would find this patch misses it.
-    pub fn is_covered_by(&self, held: &Patch) -> bool {
-        self.fields == held.fields && (self.fields.gauge.is_none() || held.instant() < self.instant())
+    /// The text of a time that does not give its own offset.
+    pub fn time(&self) -> Option<&str> {
+        self.place()?.time
     }
 
     pub fn is_failure(&self) -> bool {
-        let Fields { kind, verdict, value, lower, upper, .. } = &self.fields;
-        let [value, lower, upper] = [value, lower, upper].map(|it| it.as_deref().and_then(number::parse));
+        let Fields { kind, verdict, lower, upper, .. } = &self.fields;
+        let [lower, upper] = [lower, upper].map(|it| it.as_deref().and_then(number::parse));
         kind == "flag"
             || verdict.as_deref() == Some("fail")
-            || value.is_some_and(|it| Limits { lower, upper }.exclude(it))
+            || self.value().is_some_and(|it| Limits { lower, upper }.exclude(it))
     }
 
     /// Whether a plan in its part's reading fails it.
     pub fn fails_the_plan(&self, reading: &serde_json::Value) -> bool {
-        let Fields { characteristic, value, unit, .. } = &self.fields;
         let revisions = reading["revisions"].as_array().into_iter().flatten();
         let lines = revisions.filter_map(|revision| revision["characteristics"].as_array()).flatten();
-        lines.filter(|line| line["characteristic"].as_str() == characteristic.as_deref()).any(|line| {
+        lines.filter(|line| line["characteristic"].as_str() == self.characteristic()).any(|line| {
             let [lower, upper] = ["lower", "upper"].map(|side| line[side].as_str().and_then(number::parse));
-            may_agree(unit.as_deref(), line["unit"].as_str(), |_, _| false)
-                && value.as_deref().and_then(number::parse).is_some_and(|it| Limits { lower, upper }.exclude(it))
+            !may_agree(self.fields.unit.as_deref(), line["unit"].as_str(), |_, _| false)
+                || self.value().is_some_and(|it| Limits { lower, upper }.exclude(it))
         })
     }
 
-    /// What it has in common with any copy of itself, wherever that stands in a file.
+    /// What it has in common with itself, however it is read.
     pub fn gist(&self) -> [Option<&str>; 3] {
-        let Fields { characteristic, value, verdict, text, .. } = &self.fields;
-        let value = value.as_deref().map(|it| if it.contains('.') { it.trim_end_matches('0') } else { it });
-        [characteristic.as_deref(), value.map(|it| it.trim_end_matches('.')).or(verdict.as_deref()), text.as_deref()]
+        let Fields { value, verdict, text, .. } = &self.fields;
+        let widest = self.characteristic().map(|name| {
+            name.match_indices(['#', '.']).find(|(at, _)| narrows(&name[*at..])).map_or(name, |(at, _)| &name[..at])
+        });
+        [widest, digits(value).or(verdict.as_deref()), text.as_deref()]
     }
 
-    /// Whether both have one time of day. With one result too, they are one measurement, whatever their files' names.
-    pub fn is_at_the_moment_of(&self, held: &Patch) -> bool {
-        self.instant().is_some_and(|own| Some(own) == held.instant())
-            && self.place().is_some_and(|place| place.time.is_none_or(time::has_clock))
+    /// All that it says beside its sample and its time.
+    pub fn content(&self) -> [Option<&str>; 11] {
+        let Fields { kind, characteristic, value, verdict, unit, lower, upper, gauge, by, code, text, sample: _ } =
+            &self.fields;
+        let [a, b, c, d, e, f, g] = [characteristic, verdict, unit, gauge, by, code, text].map(Option::as_deref);
+        [Some(kind), digits(value), digits(lower), digits(upper), a, b, c, d, e, f, g]
     }
 
-    pub fn adds_a_gauge_to(&self, held: &Patch) -> bool {
-        self.fields.value.is_some() && self.fields.gauge.is_some() && held.fields.gauge.is_none()
+    /// Its sample without a last number, and that number. The first repeat has none.
+    pub fn repeat(&self) -> (Option<&str>, usize) {
+        let Some(sample) = self.sample() else { return (None, 1) };
+        let (name, last) = sample.rsplit_once('/').map_or((None, sample), |(name, last)| (Some(name), last));
+        last.parse().map_or((Some(sample), 1), |number| (name, number))
     }
 
-    /// This patch with the number of a repeat that `held` has, since a row that is put above it changes its own.
-    pub fn numbered_as(&self, held: &Patch) -> Option<Patch> {
-        let named = |it: &Patch| {
-            let names = it.fields.sample.iter().flat_map(|it| it.split('/'));
-            names.filter(|it| it.parse::<u32>().is_err()).collect::<String>()
+    /// The name that it shares with its repeats, if only the order of the file's rows gave it its number.
+    pub fn series(&self) -> Option<Option<&str>> {
+        self.sampling
+            .as_ref()
+            .filter(|it| it.number.is_some() && self.addition().is_none())
+            .map(|it| it.name.as_deref())
+    }
+
+    /// What its sample adds to that of its result, such as `max` or `gauge 2`.
+    pub fn addition(&self) -> Option<&str> {
+        let rest = self.sample()?.strip_prefix(&self.sampling.as_ref()?.sample().unwrap_or_default())?;
+        Some(rest.trim_start_matches('/')).filter(|rest| !rest.is_empty())
+    }
+
+    pub fn renumber(&mut self, number: usize) {
+        let Some(sampling) = self.sampling.clone().map(|it| Sampling { number: Some(number), ..it }) else { return };
+        self.fields.sample = joined([sampling.sample().as_deref(), self.addition()]);
+        self.sampling = Some(sampling);
+    }
+
+    fn has_the_sample_of(&self, held: &Patch) -> bool {
+        self.sample() == held.sample()
+            || self.series().is_some_and(|name| name == held.repeat().0)
+            || self.addition().is_some() && names(self.sample()).eq(names(held.sample()))
+    }
+
+    pub fn timing(&self, held: &Patch) -> Timing {
+        let overlap = |own: i64, other: i64| own < other + held.span_ms && other < own + self.span_ms;
+        let is_a_match = match (self.time(), held.time()) {
+            (Some(own), Some(other)) => may_agree(Some(own), Some(other), words::has_name),
+            _ => false,
         };
-        let is_alike = self.gist() == held.gist() && named(self) == named(held) && self.is_at_the_moment_of(held);
-        let fields = || Fields { sample: held.fields.sample.clone(), ..self.fields.clone() };
-        is_alike.then(|| Patch { fields: fields(), ..self.clone() })
+        let instants = self.instant.zip(held.instant);
+        if is_a_match || instants.is_some_and(|(own, other)| overlap(own, other)) {
+            return if self.span_ms.max(held.span_ms) < DAY_MS { Timing::Same } else { Timing::Open };
+        }
+        let Some((own, other)) = instants else {
+            return if self.time().is_some() && held.time().is_some() { Timing::Other } else { Timing::Open };
+        };
+        let is_shifted = |other: i64| (own - other).abs() <= ZONES_APART_MS && (own - other) % ZONE_STEP_MS == 0;
+        // The first release kept a local time only as text.
+        let on_the_wall = |text| time::rfc3339(text, Some(UtcOffset(Offset::UTC)))?.parse::<Timestamp>().ok();
+        match (self.time(), held.time()) {
+            (_, None) if own < other && self.span_ms == DAY_MS => Timing::Open,
+            (_, None) if own < other => Timing::Unsure,
+            (Some(_), None) if self.span_ms < DAY_MS && is_shifted(other) => Timing::Unsure,
+            (None, Some(text)) if on_the_wall(text).is_some_and(|it| is_shifted(it.as_millisecond())) => Timing::Unsure,
+            _ => Timing::Other,
+        }
     }
 
-    pub fn is_of_the_same_sample(&self, other: &Patch) -> bool {
-        self.kind() == other.kind() && self.subject() == other.subject()
-    }
-
-    pub fn subject(&self) -> [Option<&str>; 2] {
-        [&self.fields.characteristic, &self.fields.sample].map(Option::as_deref)
-    }
-
-    pub fn is_about_the_same(&self, other: &Patch) -> bool {
-        self.fields.characteristic == other.fields.characteristic
+    /// Whether `held` has all that this says, and a time by which no recall could miss it.
+    pub fn is_covered_by(&self, held: &Patch) -> bool {
+        let is_in_time = match self.instant {
+            Some(_) => held.instant <= self.instant || self.timing(held) == Timing::Same && self.time() != held.time(),
+            // An earlier release took the date of a signature for a value's own.
+            None => held.time().is_none() || self.time().is_some(),
+        };
+        self.content().into_iter().zip(held.content()).all(|(own, held)| own.is_none() || own == held)
+            && self.has_the_sample_of(held)
+            && (self.gauge().is_none() || is_in_time)
     }
 
     /// Whether it is of the kind that answers a rework of this finding.
     pub fn would_answer(&self, finding: &Patch) -> bool {
-        let (own, other) = (&self.fields, &finding.fields);
-        own.kind == "measure"
-            && !self.is_failure()
-            && self.is_about_the_same(finding)
-            && (other.kind == "flag" || own.sample == other.sample)
+        self.kind() == "measure"
+            && self.characteristic() == finding.characteristic()
+            && (finding.kind() == "flag" || self.sample() == finding.sample())
     }
 
-    /// Whether `held` has the same result for the same thing, from wherever it came.
-    pub fn repeats(&self, held: &Patch) -> bool {
-        let (own, other) = (&self.fields, &held.fields);
-        // Repeats are numbered in their file's order, which another copy need not keep.
-        let named = |sample: &'_ Option<String>| {
-            let names = sample.iter().flat_map(|it| it.split('/')).filter(|it| it.parse::<u32>().is_err());
-            names.filter(|it| !it.starts_with("gauge ")).collect::<String>()
-        };
-        own.has_the_result_of(other)
-            && may_agree(own.characteristic.as_deref(), other.characteristic.as_deref(), is_narrower)
-            && (other.sample.is_none() || named(&own.sample) == named(&other.sample))
-    }
-
-    /// Whether `held` may be this measurement, read in another way.
-    pub fn may_be(&self, held: &Patch) -> bool {
-        let (own, other) = (&self.fields, &held.fields);
-        // The first release flagged a value such as `10.02 mm` as unreadable, and numbered features as repeats.
-        let is_flagged = other.code.as_deref() == Some(UNREADABLE_VALUE)
-            && own
-                .value
-                .as_ref()
-                .zip(other.text.as_ref())
-                .is_some_and(|(value, text)| text.replace(',', ".").contains(value));
+    /// Whether both are of one thing. Earlier releases read no axes, and numbered features as repeats.
+    fn may_be_of_the_same_as(&self, held: &Patch) -> bool {
         let is_numbered = |name: &str, number: &str| {
-            number.parse::<u32>().is_ok() && name.parse::<u32>().is_err() || name.starts_with(&format!("{number}/"))
+            number.parse::<usize>().is_ok() && name.parse::<usize>().is_err() || name.starts_with(&format!("{number}/"))
         };
-        let held_gauge = other.gauge.as_deref().filter(|&gauge| !words::is_nothing(gauge) && !words::is_ditto(gauge));
-        // With the same text, a time may have been read in another zone or order.
-        let is_at_the_time = match (self.place().and_then(|it| it.time), held.place().and_then(|it| it.time)) {
-            (own @ Some(_), held @ Some(_)) => may_agree(own, held, words::has_name),
-            (own, other) => {
-                let slack_ms = if own.or(other).is_some() { ZONES_APART_MS } else { 0 };
-                let is_undated = other.is_none();
-                self.instant().zip(held.instant()).is_none_or(|(measured, recorded)| {
-                    measured <= recorded + slack_ms && (is_undated || recorded <= measured + slack_ms)
-                })
+        may_agree(self.characteristic(), held.characteristic(), is_narrower)
+            && (self.has_the_sample_of(held)
+                || self.sample().is_some() && may_agree(self.sample(), held.sample(), is_numbered))
+    }
+
+    /// Whether `held` has the same result for the same thing, whoever took it and with what.
+    pub fn repeats(&self, held: &Patch) -> bool {
+        // The first release flagged a value such as `10.02 mm` as unreadable.
+        let texts = self.fields.value.as_ref().zip(held.fields.text.as_ref());
+        let is_flagged = held.has_code(UNREADABLE_VALUE)
+            && texts.is_some_and(|(value, text)| text.replace(',', ".").contains(value));
+        (is_flagged || self.kind() == held.kind() && self.gist() == held.gist()) && self.may_be_of_the_same_as(held)
+    }
+
+    /// Whether it is `held`, or one of its `fixes`, with as many decimals or fewer.
+    pub fn resembles<'a>(&self, held: &'a Patch, fixes: impl Iterator<Item = &'a Patch>) -> bool {
+        let is_rounded = |other: &Patch| match (self.value(), other.value()) {
+            (Some(own), Some(other)) => {
+                let half = number::parse(&format!("0.{}5", "0".repeat(own.scale().into())));
+                let around = half.and_then(|half| Limits::either_way(half).around(own).ok());
+                around.is_some_and(|around| !around.exclude(other))
             }
+            _ => self.gist()[1] == other.gist()[1],
         };
-        own.kind == "measure"
-            && (own.has_the_result_of(other) || is_flagged)
-            && is_at_the_time
-            && may_agree(own.characteristic.as_deref(), other.characteristic.as_deref(), is_narrower)
-            && may_agree(own.sample.as_deref(), other.sample.as_deref(), is_numbered)
-            && may_agree(own.gauge.as_deref(), held_gauge, words::has_name)
+        self.kind() == held.kind()
+            && (self.may_be_of_the_same_as(held)
+                || self.series() == Some(None) && self.characteristic() == held.characteristic())
+            && fixes.chain([held]).any(is_rounded)
+    }
+
+    /// Whether no gauge, unit or inspector tells them apart.
+    pub fn may_be_taken_as(&self, held: &Patch) -> bool {
+        let (own, other) = (&self.fields, &held.fields);
+        let held_gauge = held.gauge().filter(|&gauge| !words::is_nothing(gauge) && !words::is_ditto(gauge));
+        may_agree(self.gauge(), held_gauge, words::has_name)
             && words::one_unit([own.unit.as_deref(), other.unit.as_deref()]).is_ok()
             && may_agree(own.by.as_deref(), other.by.as_deref(), |_, _| false)
     }

@@ -6,7 +6,7 @@ use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::{Error, asides, phrases, remarks, trouble, words};
 
 const ADVERSE_REMARK: &str = "adverse-remark";
-const UNREAD_REMARK: &str = "unread-remark";
+pub(crate) const UNREAD_REMARK: &str = "unread-remark";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Text {

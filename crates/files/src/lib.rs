@@ -23,11 +23,11 @@ mod qif;
 mod reload;
 mod remarks;
 mod report;
-mod rework;
 mod sheet;
 mod table;
 mod text;
 mod time;
+mod trail;
 mod trouble;
 mod words;
 
@@ -36,10 +36,9 @@ pub use options::{
     BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
 };
 pub use plan::{Characteristic, Plan};
-pub use reload::Comparison;
+pub use reload::{Comparison, Histories};
 pub use report::Error;
 use report::Warnings;
-pub use rework::Stale;
 use text::Format;
 pub use time::Loading;
 
@@ -65,6 +64,8 @@ pub struct Patches {
     pub warnings: Vec<String>,
     /// The lines of `json_lines` are not the file's own.
     pub is_converted: bool,
+    /// One for each line, if the file was converted.
+    samplings: Vec<Option<sheet::Sampling>>,
 }
 
 impl Patches {
@@ -92,14 +93,14 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
             Format::Dfq => dfq::results(&text, options, &mut sheet).map(|()| None)?,
         };
         let is_converted = json_lines.is_none();
-        let (json_lines, content) =
-            json_lines.map_or_else(|| sheet.into_json_lines(name), |own| Ok((own, key::Content::JsonLines)))?;
+        let (json_lines, content, samplings) = json_lines
+            .map_or_else(|| sheet.into_json_lines(name), |own| Ok((own, key::Content::JsonLines, Vec::new())))?;
         let count = json_lines.lines().filter(|line| !line.trim().is_empty()).count();
         if count == 0 {
             return Err(Error::new("it holds no results"));
         }
         let (key, former_keys) = content.keys(bytes, &text, &json_lines, options.utc_offset);
-        Ok(Patches { json_lines, count, key, former_keys, warnings: warnings.finish(name), is_converted })
+        Ok(Patches { json_lines, count, key, former_keys, warnings: warnings.finish(name), is_converted, samplings })
     };
     convert().map_err(|error| error.in_file(name))
 }

@@ -1,87 +1,127 @@
-//! Pairs each row of a file with the row that it was when the file was last loaded.
+//! Counts a file's results against those that a part has. Each recorded result is the twin of at most one.
+//!
+//! A file's name and its lines play no part in this.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 
-use crate::earlier::Patch;
+use crate::earlier::{Patch, Timing};
+use crate::sheet::UNREADABLE_VALUE;
+use crate::trail::Trail;
 
-/// The name of a file that came on standard input.
-const PIPED: &str = "stdin";
-
-/// One line of a file, as far as it is about one part.
-#[derive(Default)]
-pub(crate) struct Row<'a> {
-    pub own: Vec<Patch>,
-    /// What the part has from the line where this one stands or stood, in any file.
-    pub held: Vec<&'a Patch>,
-    pub has_moved: bool,
+pub(crate) struct Pairing<'a> {
+    own: &'a [Patch],
+    /// For each patch of the file, the recorded one that it may be.
+    pub twins: Vec<Option<&'a Patch>>,
+    /// The places of those in the trail.
+    pub taken: HashSet<usize>,
 }
 
-pub(crate) fn has_the_name(held: &Patch, name: &str) -> bool {
-    held.place().is_some_and(|it| [name, PIPED].contains(&it.file) || name == PIPED)
+/// For each patch, the first of its result: itself, unless it is an extreme or a further gauge.
+pub(crate) fn leaders(own: &[Patch]) -> Vec<usize> {
+    let mut results = HashMap::new();
+    for (index, patch) in own.iter().enumerate().filter(|(_, it)| it.addition().is_none()) {
+        results.extend(patch.sampling.as_ref().map(|it| (it.result, index)));
+    }
+    let leader = |patch: &Patch| results.get(&patch.sampling.as_ref()?.result).copied();
+    own.iter().enumerate().map(|(index, patch)| leader(patch).unwrap_or(index)).collect()
 }
 
-impl<'a> Row<'a> {
-    pub fn has_values(&self) -> bool {
-        self.own.iter().any(|patch| patch.kind() == "measure")
-    }
-
-    /// Those of `held` that this row gave. A line of several values is another line if any of them has changed.
-    pub fn kept(&self) -> Vec<&'a Patch> {
-        let is_kept = |held: &Patch| self.own.iter().any(|own| own.may_be(held) || !self.has_values() && own.is(held));
-        let (kept, others): (Vec<&Patch>, Vec<&Patch>) = self.held.iter().partition(|held| is_kept(held));
-        let has_changed = |own: &Patch| {
-            own.kind() == "measure"
-                && !kept.iter().any(|held| own.may_be(held))
-                && others.iter().any(|held| own.is_of_the_same_sample(held))
-        };
-        if self.own.iter().any(has_changed) { Vec::new() } else { kept }
-    }
-
-    pub fn is_at_the_moment_of(&self, held: &Patch) -> bool {
-        self.own.iter().any(|own| own.may_be(held) && own.is_at_the_moment_of(held))
-    }
+pub(crate) fn grouped<'a, K: std::hash::Hash + Eq>(
+    patches: impl IntoIterator<Item = &'a Patch>,
+    key: impl Fn(&'a Patch) -> K,
+) -> HashMap<K, Vec<&'a Patch>> {
+    let mut groups = HashMap::<_, Vec<_>>::new();
+    patches.into_iter().for_each(|patch| groups.entry(key(patch)).or_default().push(patch));
+    groups
 }
 
-/// The rows of one part in the file `name`. Each stands on its old line, or else takes one that no other row has.
-pub(crate) fn rows<'a>(own: &[Patch], held: &'a [Patch], name: &str) -> Vec<Row<'a>> {
-    let mut rows = BTreeMap::<_, Row>::new();
-    own.iter().for_each(|patch| rows.entry(patch.place().map(|it| it.line)).or_default().own.push(patch.clone()));
-    let (mut lines, mut by_gist) = (HashMap::<_, Vec<&Patch>>::new(), HashMap::<_, VecDeque<&Patch>>::new());
-    for (patch, place) in held.iter().filter_map(|patch| Some((patch, patch.place()?))) {
-        rows.get_mut(&Some(place.line)).into_iter().for_each(|row| row.held.push(patch));
-        lines.entry(patch.source.as_deref()).or_default().push(patch);
-        // A patch with no `at` has the time at which it was recorded.
-        let may_be_undated = place.time.is_none() && (patch.kind() != "measure" || own[0].instant().is_none());
-        if may_be_undated && patch.instant().is_some() && has_the_name(patch, name) {
-            by_gist.entry((patch.gist(), None)).or_default().push_back(patch);
-        }
-        if patch.instant().is_some() || has_the_name(patch, name) || own[0].adds_a_gauge_to(patch) {
-            by_gist.entry((patch.gist(), patch.instant())).or_default().push_back(patch);
-        }
-    }
-    let mut taken: HashSet<*const Patch> = rows.values().flat_map(Row::kept).map(std::ptr::from_ref).collect();
-    for row in rows.values_mut().filter(|row| row.kept().is_empty()) {
-        let first = row.own.iter().find(|it| it.kind() == "measure").unwrap_or(&row.own[0]);
-        let gist = own[own.partition_point(|it| it.line < first.line)].gist();
-        let moved = [first.instant(), None].into_iter().find_map(|instant| {
-            let alike = by_gist.get_mut(&(gist, instant))?;
-            while alike.front().is_some_and(|it| taken.contains(&std::ptr::from_ref(*it))) {
-                alike.pop_front();
+impl<'a> Pairing<'a> {
+    /// Pairs `own` with `held`, which are of `trail`. The closest matches are made first.
+    pub fn new(own: &'a [Patch], held: &[&'a Patch], trail: &Trail) -> Self {
+        let mut pairing = Self { own, twins: vec![None; own.len()], taken: HashSet::new() };
+        let leaders = leaders(own);
+        let leading = Vec::from_iter((0..own.len()).filter(|&index| leaders[index] == index));
+        let by_source = grouped(held.iter().copied(), |it| (it.source.as_deref(), it.gist()));
+        let follow = |pairing: &mut Self| {
+            for (index, patch) in own.iter().enumerate().filter(|&(index, _)| leaders[index] != index) {
+                let beside =
+                    pairing.twins[leaders[index]].and_then(|it| by_source.get(&(it.source.as_deref(), patch.gist())));
+                let rank =
+                    |it: &Patch| (patch.repeats(it) && patch.may_be_taken_as(it)).then(|| !patch.is_covered_by(it));
+                pairing.take_best(index, beside.into_iter().flatten().copied(), rank);
             }
-            let free = alike.iter().filter(|it| !taken.contains(&std::ptr::from_ref(**it)));
-            let mut likely =
-                free.filter(|it| has_the_name(it, name) || first.is_at_the_moment_of(it) || first.adds_a_gauge_to(it));
-            likely.find_map(|it| {
-                let held = lines[&it.source.as_deref()].clone();
-                let numbered = |own: &Patch| held.iter().find_map(|it| own.numbered_as(it)).unwrap_or(own.clone());
-                let own = row.own.iter().map(numbered).collect();
-                Some(Row { own, held, has_moved: true }).filter(|row| !row.kept().is_empty())
-            })
-        });
-        if let Some(moved) = moved {
-            taken.extend(moved.kept().into_iter().map(std::ptr::from_ref));
-            *row = moved;
+        };
+        for is_dated in [true, false] {
+            for by_number in [false, true] {
+                let chosen = leading.iter().copied().filter(|&index| own[index].instant.is_some() == is_dated);
+                pairing.take_equals(chosen, held, trail, is_dated, by_number);
+            }
+        }
+        follow(&mut pairing);
+        let free = Vec::from_iter(held.iter().copied().filter(|it| !pairing.taken.contains(&it.line)));
+        let alike = grouped(free.iter().copied(), Patch::gist);
+        let odd = free.iter().copied().filter(|it| trail.is_disowned(it) || it.has_code(UNREADABLE_VALUE));
+        let odd = grouped(odd, |it| it.gist()[0]);
+        for is_loose in [false, true] {
+            for &index in &leading {
+                let patch = &own[index];
+                let rank = |held: &Patch| {
+                    let timing = Some(patch.timing(held)).filter(|&it| it != Timing::Other)?;
+                    let is_alike = if is_loose {
+                        timing == Timing::Same && patch.repeats(held)
+                            || trail.is_disowned(held) && patch.resembles(held, trail.corrections(held))
+                    } else {
+                        patch.repeats(held) && patch.may_be_taken_as(held)
+                    };
+                    is_alike.then(|| (timing, !patch.is_covered_by(held)))
+                };
+                let candidates = [alike.get(&patch.gist()), odd.get(&patch.gist()[0])];
+                pairing.take_best(index, candidates.into_iter().flatten().flatten().copied(), rank);
+            }
+        }
+        follow(&mut pairing);
+        pairing
+    }
+
+    /// Pairs those that are equal in everything, or with `by_number` in all but the number of a repeat.
+    fn take_equals(
+        &mut self,
+        chosen: impl Iterator<Item = usize>,
+        held: &[&'a Patch],
+        trail: &Trail,
+        is_dated: bool,
+        by_number: bool,
+    ) {
+        let own = self.own;
+        let time = |it: &'a Patch| (it.instant.filter(|_| is_dated), it.time().filter(|_| !is_dated));
+        let key = |it: &'a Patch, sample| (it.content(), sample, time(it));
+        // The last is taken first, and one that stands as it was recorded raises no doubt.
+        let mut free = Vec::from_iter(held.iter().copied().filter(|it| !self.taken.contains(&it.line)));
+        free.sort_by_key(|it| !trail.is_struck(it) && !trail.is_disposed(it));
+        let mut equals = grouped(free, |it| key(it, if by_number { it.repeat().0 } else { it.sample() }));
+        for index in chosen {
+            let sample = if by_number { own[index].series() } else { Some(own[index].sample()) };
+            if let (None, Some(sample)) = (self.twins[index], sample) {
+                self.twins[index] = equals.get_mut(&key(&own[index], sample)).and_then(Vec::pop);
+                self.taken.extend(self.twins[index].map(|it| it.line));
+            }
         }
     }
-    rows.into_values().collect()
+
+    /// A failure is never the twin of a pass.
+    fn take_best<R: Ord>(
+        &mut self,
+        index: usize,
+        candidates: impl Iterator<Item = &'a Patch>,
+        rank: impl Fn(&Patch) -> Option<R>,
+    ) {
+        if self.twins[index].is_none() {
+            let ranked = candidates.filter(|it| !self.taken.contains(&it.line)).filter_map(|it| Some((rank(it)?, it)));
+            let fit = ranked.filter(|(_, it)| {
+                !self.own[index].is_failure() || it.is_failure() && it.kind() == self.own[index].kind()
+            });
+            self.twins[index] = fit.min_by(|a, b| a.0.cmp(&b.0)).map(|(_, it)| it);
+            self.taken.extend(self.twins[index].map(|it| it.line));
+        }
+    }
 }

@@ -1,215 +1,369 @@
-//! What a part's history already holds of a file, and what the file adds to that.
+//! What a file adds to its parts' histories.
 //!
-//! A key shows only that a file was loaded, and not what was read from it. Nor has every earlier load a key that can be
-//! worked out, and a file may have grown or been saved anew since.
+//! A key shows only that the very same file was loaded. So each result is [counted](crate::pairing) against those that
+//! its part has. One with no twin is new. One with a twin is never saved, unless the user says that it was measured
+//! again. It is plainly the old one if it has the same time of day, or if the file has only grown or been sorted and
+//! nothing has become of the twin. Otherwise the user is asked.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use serde_json::Value;
 
 use crate::Patches;
-use crate::earlier::Patch;
-use crate::pairing;
-use crate::rework::{Reworks, Stale};
+use crate::earlier::{Patch, Timing};
+use crate::free_text::UNREAD_REMARK;
+use crate::pairing::{self, Pairing};
+use crate::trail::Trail;
 
-/// What the histories of a file's parts say of it. Each text is a `source`.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct Comparison {
-    /// A recorded value, if the parts have the file's values from the same lines of a file that may be this one, or all
-    /// that this one had before it grew.
-    pub earlier: Option<String>,
-    /// The lines of the JSON Lines, from 1, that such a file adds: those of its new rows, and its new failures.
-    pub news: BTreeSet<usize>,
-    /// Those of them that are failures which the parts do not have at all.
-    pub unheld: BTreeSet<usize>,
-    /// A patch that its part does not have as it is read now, with its line. One that is no news comes first.
-    pub missing: Option<(usize, String)>,
-    /// A patch that its part has with another time, by which no recall could miss it.
-    pub redated: Option<String>,
-    /// A recorded value, if nothing shows whether the file repeats it beside new rows, or has measured it again.
-    pub undecided: Option<String>,
-    pub stale: Vec<Stale>,
-    /// The lines whose results the parts do not have yet.
-    unsaved: BTreeSet<usize>,
+const OLD_OR_AGAIN: &str = "if it is the old one, give --only-new; if the whole file was measured again, give --again";
+const FURTHER_OR_AGAIN: &str =
+    "if it is a further sample, give --only-new; if it was measured again, load its row as a file of its own";
+
+/// What a tablet knows of parts.
+pub trait Histories {
+    type Error;
+    /// Gives `see` each line of a part's trail.
+    fn trail(&self, part: &str, see: &mut dyn FnMut(&str)) -> Result<(), Self::Error>;
+    fn reading(&self, part: &str) -> Result<Value, Self::Error>;
 }
 
-/// What is known of the whole file so far.
+/// What the histories of a file's parts say of it. Lines are those of the JSON Lines, from 1.
+#[derive(Debug, Default)]
+pub struct Comparison {
+    /// The source of a recorded result that the file repeats.
+    pub earlier: Option<String>,
+    /// The lines that repeat what is recorded.
+    pub old: BTreeSet<usize>,
+    /// The lines of the other results. In JSON Lines, only of those that their parts lack.
+    pub unsaved: BTreeSet<usize>,
+    /// Why the file can be read in two ways, and what settles that.
+    pub doubt: Option<(String, &'static str)>,
+    /// Each line that can.
+    pub doubted: BTreeSet<usize>,
+    /// The lines of new values with no date that would answer an open rework, and whether the part has had each before.
+    pub early: Vec<(usize, bool)>,
+    /// The lines of old failures that still await their disposition.
+    pub awaiting: BTreeSet<usize>,
+    /// The lines that the parts do not have as they are read now, at whatever time, with their sources.
+    pub missing: Vec<(usize, String)>,
+    /// The source of a patch that its part has with another time, by which no recall could miss it.
+    pub redated: Option<String>,
+    /// The lines that the parts have in no form.
+    pub unheld: BTreeSet<usize>,
+    /// The new sample of each line whose own was taken.
+    samples: HashMap<usize, Option<String>>,
+}
+
+/// What depends on all of a file's parts.
 #[derive(Default)]
 struct Tally {
     found: Comparison,
-    missing: Vec<(usize, String)>,
-    has_fresh_values: bool,
-    /// The lines of undated failures that were disposed of and measured again. Beside new rows, they may be new too.
-    in_doubt: Vec<usize>,
-    /// This tablet has recorded one of the values.
-    is_own: bool,
-    /// It has recorded one of them with the same time of day.
-    is_certain: bool,
-    /// What has become of the values that it recorded from a file of this name, and from each other file.
-    named: Fate,
-    others: BTreeMap<String, Fate>,
-    /// A value with no time of day that is taken for an old one although it stands on another line.
-    moved: Option<String>,
+    doubts: Vec<(usize, String, &'static str)>,
+    /// The line of each repeated result with no time of day, and the recorded name and source of its twin.
+    untimed: Vec<(usize, String, String)>,
+    /// The recorded names of the files that have a value which this one lacks.
+    others: HashSet<String>,
+    /// Repeated failures that were disposed of, and whether their characteristic was measured since.
+    settled: Vec<(usize, bool)>,
+    repeats_more: bool,
+    has_news: bool,
 }
 
-#[derive(Default)]
-struct Fate {
-    /// One that is in this file.
-    kept: Option<String>,
-    /// Any that is not.
-    has_changed: bool,
+/// A part's reading, which is asked for only if it is needed.
+struct Reading<'a, H> {
+    histories: &'a H,
+    part: String,
+    value: Option<Value>,
+}
+
+impl<H: Histories> Reading<'_, H> {
+    fn get(&mut self) -> Result<&Value, H::Error> {
+        let value = self.value.take().map_or_else(|| self.histories.reading(&self.part), Ok)?;
+        Ok(self.value.insert(value))
+    }
+
+    fn fails(&mut self, patch: &Patch) -> Result<bool, H::Error> {
+        Ok(patch.is_failure() || patch.kind() == "measure" && patch.fails_the_plan(self.get()?))
+    }
+
+    fn is_open(&mut self, finding: &str) -> Result<bool, H::Error> {
+        Ok(self.get()?["open_findings"].as_array().into_iter().flatten().any(|it| it["id"] == *finding))
+    }
 }
 
 impl Patches {
-    /// Compares a file with the histories of its parts. `trail` gives the lines of a part's trail.
-    ///
-    /// `writer` is the tablet's id. A file that only another tablet has recorded, just as it is, counts again.
-    pub fn compare<Lines: Iterator<Item = Result<String, E>>, E>(
-        &self,
-        writer: &str,
-        mut trail: impl FnMut(&str) -> Result<Lines, E>,
-    ) -> Result<Comparison, E> {
+    /// The results and notes of each part.
+    fn by_part(&self) -> Vec<Vec<Patch>> {
         let (mut parts, mut indexes) = (Vec::<Vec<Patch>>::new(), HashMap::new());
         for (line, text) in (1..).zip(self.json_lines.lines()) {
-            let Some(mut patch) =
-                Patch::parse(text).filter(|it| self.is_converted || matches!(it.kind(), "measure" | "flag"))
-            else {
-                continue;
-            };
-            patch.line = line;
+            let patch = Patch::parse(text).filter(|it| self.is_converted || matches!(it.kind(), "measure" | "flag"));
+            let Some(mut patch) = patch else { continue };
+            (patch.line, patch.sampling) = (line, self.samplings.get(line - 1).cloned().flatten());
             let index = *indexes.entry(patch.part.clone()).or_insert(parts.len());
             parts.resize_with(parts.len().max(index + 1), Vec::new);
             parts[index].push(patch);
         }
-        let mut tally = Tally::default();
-        for own in parts {
-            let (mut held, mut reworks) = (Vec::new(), Reworks::default());
-            for line in trail(&own[0].part)? {
-                let line = line?;
-                match Patch::parse(&line) {
-                    Some(patch) => held.push(patch),
-                    None => reworks.see(&line),
-                }
-            }
-            tally.found.stale.extend(reworks.stale(&own, &held));
-            if self.is_converted {
-                tally.add(&own, &held, &reworks, writer);
-            } else {
-                let mut alike = HashMap::<_, Vec<&Patch>>::new();
-                held.iter().for_each(|it| alike.entry(it.gist()).or_default().push(it));
-                let is_held = |own: &Patch| alike.get(&own.gist()).into_iter().flatten().any(|it| own.is(it));
-                tally.found.unsaved.extend(own.iter().filter(|it| !is_held(it)).map(|it| it.line));
-            }
-        }
-        Ok(tally.finish())
+        parts
     }
 
-    /// The lines of the failures that the parts lack. `reading` gives a part's reading, whose plan may fail a value.
-    pub fn failures<E>(
-        &self,
-        found: &Comparison,
-        mut reading: impl FnMut(&str) -> Result<serde_json::Value, E>,
-    ) -> Result<BTreeSet<usize>, E> {
-        let (mut failures, mut readings) = (BTreeSet::new(), HashMap::new());
-        for (line, text) in (1..).zip(self.json_lines.lines()) {
-            let Some(patch) = Patch::parse(text).filter(|_| found.unsaved.contains(&line)) else { continue };
-            if !readings.contains_key(&patch.part) {
-                readings.insert(patch.part.clone(), reading(&patch.part)?);
+    /// Compares a file with the histories of its parts.
+    ///
+    /// `writer` is the tablet's id. What only another tablet has recorded counts again, unless it was struck.
+    pub fn compare<H: Histories>(&self, writer: &str, histories: &H) -> Result<Comparison, H::Error> {
+        let mut tally = Tally::default();
+        for own in self.by_part() {
+            let (part, mut trail) = (own[0].part.clone(), Trail::default());
+            histories.trail(&part, &mut |line| trail.see(line))?;
+            tally.add(self, own, &trail, writer, &mut Reading { histories, part, value: None })?;
+        }
+        Ok(tally.finish(self))
+    }
+
+    /// Those of `lines` that fail, by themselves or by their part's plan.
+    pub fn failures<H: Histories>(&self, lines: &BTreeSet<usize>, histories: &H) -> Result<BTreeSet<usize>, H::Error> {
+        let mut failures = BTreeSet::new();
+        for own in self.by_part() {
+            let mut reading = Reading { histories, part: own[0].part.clone(), value: None };
+            for patch in own.iter().filter(|it| lines.contains(&it.line)) {
+                failures.extend(reading.fails(patch)?.then_some(patch.line));
             }
-            failures.extend((patch.is_failure() || patch.fails_the_plan(&readings[&patch.part])).then_some(line));
         }
         Ok(failures)
     }
 
-    /// Only those lines of the JSON Lines. The others are left empty, so that each keeps its number.
-    pub fn only(&self, lines: &BTreeSet<usize>) -> String {
-        let kept = (1..).zip(self.json_lines.lines()).map(|(line, text)| if lines.contains(&line) { text } else { "" });
-        kept.flat_map(|text| [text, "\n"]).collect()
+    /// Only some of the JSON Lines. The others are left empty, so that each keeps its number.
+    pub fn only(&self, found: &Comparison, is_kept: impl Fn(usize) -> bool) -> String {
+        let mut out = String::new();
+        for (line, text) in (1..).zip(self.json_lines.split_inclusive('\n')) {
+            match found.samples.get(&line) {
+                _ if !is_kept(line) => out.push('\n'),
+                None => out += text,
+                Some(sample) => {
+                    let mut patch: Value = serde_json::from_str(text).expect("it was read as a patch");
+                    patch["sample"] = sample.clone().into();
+                    out += &format!("{patch}\n");
+                }
+            }
+        }
+        out
     }
 }
 
+/// Gives each old repeat the number that it was recorded with. A new one whose number is thus taken gets one that
+/// no sample has had. Returns the numbers that change.
+fn numbers(own: &[Patch], twins: &[Option<&Patch>], trail: &Trail) -> Vec<Option<usize>> {
+    let mut highest = HashMap::<_, usize>::new();
+    let news = own.iter().zip(twins).filter(|(_, twin)| twin.is_none()).map(|(patch, _)| patch);
+    for patch in news.chain(&trail.patches) {
+        let (name, number) = patch.repeat();
+        highest.entry((patch.characteristic(), name)).and_modify(|it| *it = number.max(*it)).or_insert(number);
+    }
+    let taken: HashSet<_> = twins.iter().flatten().map(|it| (it.characteristic(), it.sample())).collect();
+    let number = |(patch, twin): (&'_ Patch, &Option<&Patch>), highest: &mut usize| match twin {
+        Some(twin) => (twin.repeat().0 == patch.series()?).then(|| twin.repeat().1),
+        None => taken.contains(&(patch.characteristic(), patch.sample())).then(|| {
+            *highest = highest.saturating_add(1);
+            *highest
+        }),
+    };
+    let mut numbers = Vec::new();
+    for (patch, twin) in own.iter().zip(twins) {
+        let highest = patch.series().map(|name| highest.entry((patch.characteristic(), name)).or_insert(1));
+        numbers.push(highest.and_then(|highest| number((patch, twin), highest)));
+    }
+    numbers
+}
+
+/// The recorded names of the files that gave a value which is not `kept`. If a name was used again for newer values
+/// of the same samples, and only those are kept, the older ones are no loss.
+fn other_files<'a>(held: &[&'a Patch], is_kept: impl Fn(&Patch) -> bool) -> HashSet<&'a str> {
+    let files = pairing::grouped(held.iter().copied().filter(|it| it.kind() == "measure"), |it| Some(it.place()?.file));
+    let is_other = |values: &[&Patch]| {
+        let (older, newer) = values.split_at(values.iter().take_while(|it| !is_kept(it)).count());
+        let [older, renewed] =
+            [older, newer].map(|them| Vec::from_iter(them.iter().map(|it| (it.characteristic(), it.sample()))));
+        let is_renewed = older.is_empty()
+            || renewed.first().is_some_and(|first| older.contains(first))
+                && HashSet::<_>::from_iter(&older).is_subset(&renewed.iter().collect());
+        !is_renewed || !newer.iter().all(|it| is_kept(it))
+    };
+    files.into_iter().filter(|(_, values)| is_other(values)).filter_map(|(file, _)| file).collect()
+}
+
 impl Tally {
-    fn add(&mut self, own: &[Patch], held: &[Patch], reworks: &Reworks, writer: &str) {
-        let name = own[0].place().map_or("", |place| place.file);
-        let has_the_name = |it: &Patch| pairing::has_the_name(it, name);
+    fn add<H: Histories>(
+        &mut self,
+        file: &Patches,
+        read: Vec<Patch>,
+        trail: &Trail,
+        writer: &str,
+        reading: &mut Reading<H>,
+    ) -> Result<(), H::Error> {
         let is_own = |it: &Patch| it.writer.as_deref().is_none_or(|its| its == writer);
-        let rows = pairing::rows(own, held, name);
-        let (mut kept, mut has_fresh_values) = (HashSet::new(), false);
-        for row in rows.iter().filter(|row| row.has_values()) {
-            let old = row.kept();
-            has_fresh_values |= old.is_empty();
-            for patch in old {
-                kept.insert(std::ptr::from_ref(patch));
-                self.is_own |= is_own(patch);
-                self.found.earlier = self.found.earlier.take().or_else(|| patch.source.clone());
-                if row.is_at_the_moment_of(patch) {
-                    self.is_certain |= is_own(patch);
-                } else if row.has_moved && is_own(patch) {
-                    self.moved = self.moved.take().or_else(|| patch.source.clone());
-                }
-            }
-        }
-        self.has_fresh_values |= has_fresh_values;
-        let mut renewed = HashSet::new();
-        for patch in held.iter().rev().filter(|it| is_own(it) && it.kind() == "measure") {
-            let Some(place) = patch.place() else { continue };
-            let is_named = has_the_name(patch);
-            let fate = if is_named { &mut self.named } else { self.others.entry(place.file.to_owned()).or_default() };
-            if kept.contains(&std::ptr::from_ref(patch)) {
-                fate.kept.clone_from(&patch.source);
-                renewed.insert((place.file, patch.subject()));
-            } else if has_fresh_values || !is_named {
-                // A log that was begun anew lacks the values of the log before it.
-                fate.has_changed |= !renewed.contains(&(place.file, patch.subject()));
-            }
-        }
-        let is_measured_elsewhere = |patch: &Patch| {
-            held.iter()
-                .rfind(|it| it.kind() == "measure" && it.is_about_the_same(patch))
-                .is_some_and(|it| !has_the_name(it))
+        // JSON Lines are events, so only a struck one at the same instant is known again.
+        let is_known = |it: &&Patch| match file.is_converted {
+            true => it.place().is_some() && (is_own(it) || trail.is_struck(it)),
+            false => trail.is_struck(it),
         };
-        for row in &rows {
-            let (own, held) = (&row.own, &row.held);
-            let is_fresh = row.has_values() && row.kept().is_empty();
-            let is_certain = held.iter().any(|it| row.is_at_the_moment_of(it));
-            self.found.news.extend(own.iter().filter(|_| is_fresh).map(|patch| patch.line));
+        let held = Vec::from_iter(trail.patches.iter().filter(is_known));
+        let Pairing { mut twins, taken, .. } = Pairing::new(&read, &held, trail);
+        // A value that fails by new limits has no twin, but the file has kept it.
+        let single =
+            pairing::grouped(read.iter().zip(&twins).filter(|(_, twin)| twin.is_none()).map(|it| it.0), Patch::gist);
+        let is_judged_anew =
+            |held: &Patch| single.get(&held.gist()).is_some_and(|them| them[0].is_failure() && !held.is_failure());
+        let others = other_files(&held, |it| taken.contains(&it.line) || is_judged_anew(it));
+        let values = || read.iter().zip(&twins).filter(|(it, _)| it.kind() == "measure");
+        let is_all_new = values().next().is_some() && values().all(|(_, twin)| twin.is_none());
+        // Flags and notes go with the values beside them.
+        let is_of_other_values = |it: &Patch| is_all_new && it.place().is_some_and(|place| others.contains(place.file));
+        for (patch, twin) in read.iter().zip(&mut twins) {
+            *twin = twin.filter(|it| file.is_converted && !is_of_other_values(it) || patch.timing(it) == Timing::Same);
+        }
+        self.others.extend(others.into_iter().map(str::to_owned));
+
+        let (leaders, numbers, mut own) = (pairing::leaders(&read), numbers(&read, &twins, trail), read.clone());
+        for (index, patch) in own.iter_mut().enumerate() {
+            numbers[leaders[index]].into_iter().for_each(|number| patch.renumber(number));
+            if patch.sample() != read[index].sample() {
+                self.found.samples.insert(patch.line, patch.sample().map(str::to_owned));
+            }
+        }
+        let free = pairing::grouped(trail.patches.iter().filter(|it| !taken.contains(&it.line)), Patch::gist);
+        let last_free = trail.patches.iter().filter(|it| it.kind() == "measure" && !taken.contains(&it.line));
+        let last_free = HashMap::<_, _>::from_iter(last_free.map(|it| (it.characteristic(), it.line)));
+        for (index, (patch, &twin)) in own.iter().zip(&twins).enumerate() {
+            self.found.old.extend(twin.map(|_| patch.line));
             // A note bears on no status, and earlier releases made none of a remark.
-            for patch in own.iter().filter(|patch| patch.kind() != "note") {
-                let source = || patch.source.clone().unwrap_or_default();
-                let same = Vec::from_iter(held.iter().filter(|it| patch.is(it) || patch.is_covered_by(it)));
-                self.missing.extend(same.is_empty().then(|| (patch.line, source())));
-                let is_settled = !is_certain && !same.is_empty() && same.iter().all(|it| reworks.is_disposed(it));
-                self.found.unsaved.extend((same.is_empty() || is_settled && is_fresh).then_some(patch.line));
-                if same.is_empty() && patch.is_failure() {
-                    self.found.news.insert(patch.line);
-                    self.found.unheld.insert(patch.line);
-                } else if is_settled && !same.iter().any(|it| has_the_name(it)) {
-                    // What another file said has been disposed of, so this one says it anew.
-                    self.found.news.insert(patch.line);
-                    self.found.unsaved.insert(patch.line);
-                } else if is_settled && patch.instant().is_none() && is_measured_elsewhere(patch) {
-                    self.in_doubt.push(patch.line);
+            if patch.kind() == "note" {
+                continue;
+            }
+            let is_recorded = self.check_record(patch, twin, free.get(&patch.gist()).map_or(&[], Vec::as_slice));
+            match (twin, twins[leaders[index]]) {
+                (Some(twin), _) => {
+                    let is_superseded = last_free.get(&patch.characteristic()).is_some_and(|&last| last > twin.line);
+                    self.judge(patch, twin, is_superseded, trail, reading)?;
                 }
-                if self.found.redated.is_none() && !held.iter().any(|it| patch.is(it)) {
-                    self.found.redated = Some(source());
+                // A further gauge or an extreme of an old value is no new measurement.
+                (None, Some(leader)) if !reading.fails(patch)? => {
+                    self.found.old.insert(patch.line);
+                    self.doubt(patch.line, leader, "but not as it is read now");
+                }
+                (None, _) => {
+                    self.has_news = true;
+                    self.found.unsaved.extend((file.is_converted || !is_recorded).then_some(patch.line));
                 }
             }
         }
+        self.check_reworks(&own, &twins, trail, reading)
     }
 
-    fn finish(mut self) -> Comparison {
-        self.found.news.extend(self.in_doubt.iter().filter(|_| self.has_fresh_values));
-        self.found.unsaved.extend(self.in_doubt.iter().filter(|_| self.has_fresh_values));
-        let has_grown = |fate: &Fate| fate.kept.clone().filter(|_| self.has_fresh_values && !fate.has_changed);
-        let is_the_file = !self.has_fresh_values || self.is_certain || has_grown(&self.named).is_some();
-        let undecided = if is_the_file {
-            self.moved.filter(|_| self.has_fresh_values)
+    /// Notes how the record differs from the file, in case the file is known by its key. Returns true if it does not.
+    fn check_record(&mut self, patch: &Patch, twin: Option<&Patch>, others: &[&Patch]) -> bool {
+        let source = || patch.source.clone().unwrap_or_default();
+        match twin.iter().chain(others).find(|it| patch.is_covered_by(it)) {
+            Some(held) if patch.instant.is_none_or(|own| Some(own) == held.instant) => return true,
+            Some(_) => self.found.redated = self.found.redated.take().or_else(|| Some(source())),
+            None => {
+                self.found.missing.push((patch.line, source()));
+                self.found.unheld.extend(twin.is_none().then_some(patch.line));
+            }
+        }
+        false
+    }
+
+    /// Notes any reason to doubt that `patch` is `twin`.
+    fn judge<H: Histories>(
+        &mut self,
+        patch: &Patch,
+        twin: &Patch,
+        is_superseded: bool,
+        trail: &Trail,
+        reading: &mut Reading<H>,
+    ) -> Result<(), H::Error> {
+        let (line, timing, source) = (patch.line, patch.timing(twin), twin.source.clone().unwrap_or(twin.part.clone()));
+        self.found.earlier.get_or_insert_with(|| source.clone());
+        let (is_struck, is_disposed) = (trail.is_struck(twin), trail.is_disposed(twin));
+        let is_failure = reading.fails(patch)?;
+        self.found.awaiting.extend((is_failure && !is_struck && !is_disposed).then_some(line));
+        let mut is_settled = false;
+        if is_struck && (timing != Timing::Same || !patch.is_covered_by(twin)) {
+            self.doubt(line, twin, "and was withdrawn, corrected or voided");
+        } else if timing == Timing::Unsure || !patch.is_covered_by(twin) {
+            self.doubt(line, twin, "but not as it is read now");
+        } else if timing == Timing::Same {
+        } else if is_disposed && !patch.has_code(UNREAD_REMARK) {
+            self.doubt(line, twin, "and has had its disposition");
+            self.settled.push((line, is_superseded));
+            is_settled = true;
         } else {
-            self.others.values().find_map(has_grown)
-        };
-        let earlier = self.found.earlier.filter(|_| is_the_file && (self.is_own || !self.missing.is_empty()));
-        let missing = self
-            .missing
-            .into_iter()
-            .min_by_key(|(line, _)| (self.found.unheld.contains(line), self.found.news.contains(line), *line));
-        Comparison { earlier, missing, undecided, ..self.found }
+            self.untimed.extend(twin.place().map(|place| (line, place.file.to_owned(), source)));
+        }
+        self.repeats_more |= !is_settled;
+        Ok(())
+    }
+
+    fn doubt(&mut self, line: usize, twin: &Patch, why: &str) {
+        let from = twin.source.as_ref().map(|source| format!("from {source}, ")).unwrap_or_default();
+        self.doubts.push((line, format!("this result is already recorded, {from}{why}"), OLD_OR_AGAIN));
+    }
+
+    /// A value with no date answers each rework that its tablet has seen, so one from an old file would close a rework
+    /// that nobody has measured. The tablet itself judges a value that has a date.
+    fn check_reworks<H: Histories>(
+        &mut self,
+        own: &[Patch],
+        twins: &[Option<&Patch>],
+        trail: &Trail,
+        reading: &mut Reading<H>,
+    ) -> Result<(), H::Error> {
+        for (id, finding) in trail.reworks() {
+            if !reading.is_open(id)? {
+                continue;
+            }
+            let is_listed = finding.kind() == "measure" && twins.iter().flatten().any(|it| it.line == finding.line);
+            for (patch, twin) in own.iter().zip(twins).filter(|(it, _)| it.characteristic() == finding.characteristic())
+            {
+                if patch.kind() != "measure" || reading.fails(patch)? {
+                    continue;
+                }
+                let is_early = patch.would_answer(finding) && patch.instant.is_none();
+                match twin {
+                    Some(twin) if patch.would_answer(finding) && patch.timing(twin) != Timing::Same => {
+                        self.doubt(patch.line, twin, "and may answer a rework");
+                    }
+                    None if is_early => {
+                        self.found.early.push((patch.line, trail.patches.iter().any(|it| patch.repeats(it))))
+                    }
+                    None if is_listed && patch.series() == Some(finding.repeat().0) => {
+                        let cause = "this value may be the answer to a rework, or a further sample".into();
+                        self.doubts.push((patch.line, cause, FURTHER_OR_AGAIN));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(mut self, file: &Patches) -> Comparison {
+        // A file that lacks some of an earlier one may have been edited, or be of a second inspection.
+        for (line, _, source) in self.untimed.into_iter().filter(|(_, name, _)| self.others.contains(name)) {
+            let cause = format!("this result is already recorded, from {source}, beside values that this file lacks");
+            self.doubts.push((line, cause, OLD_OR_AGAIN));
+        }
+        // A file that repeats nothing else reports its failures anew, unless it may be a log that has grown since.
+        if !self.repeats_more && self.settled.iter().all(|&(_, is_superseded)| is_superseded || !self.has_news) {
+            let settled = HashSet::<_>::from_iter(self.settled.iter().map(|&(line, _)| line));
+            self.found.old.retain(|line| !settled.contains(line));
+            self.doubts.retain(|(line, ..)| !settled.contains(line));
+            self.found.unsaved.extend(settled);
+            self.found.earlier = None;
+        }
+        self.found.doubted = self.doubts.iter().map(|&(line, ..)| line).collect();
+        let doubt = self.doubts.into_iter().min_by_key(|(line, _, fix)| (*fix != FURTHER_OR_AGAIN, *line));
+        self.found.doubt = doubt.map(|(line, cause, fix)| (file.locate(format!("line {line}: {cause}")), fix));
+        self.found.missing.sort();
+        self.found
     }
 }

@@ -94,6 +94,22 @@ pub(crate) struct Row {
     fields: String,
 }
 
+/// Which of a file's results a measurement belongs to. One result has a patch for each extreme and each further gauge.
+#[derive(Debug, Clone)]
+pub(crate) struct Sampling {
+    pub result: usize,
+    /// The sample as far as the file names it.
+    pub name: Option<String>,
+    /// Its place among the repeats of that name, if the file gives it no sample.
+    pub number: Option<usize>,
+}
+
+impl Sampling {
+    pub fn sample(&self) -> Option<String> {
+        joined([self.name.as_deref(), self.number.filter(|&it| it > 1).map(|it| it.to_string()).as_deref()])
+    }
+}
+
 impl Row {
     pub fn up_to_source(&self, parts: &[String], at: Option<&str>) -> String {
         let Self { kind, part, fields, .. } = self;
@@ -111,9 +127,11 @@ pub(crate) struct Sheet<'a> {
     pub options: &'a Options,
     pub warnings: &'a mut Warnings,
     pub times: Times,
-    rows: Vec<(Row, Option<When>)>,
+    rows: Vec<(Row, Option<When>, Option<Sampling>)>,
     /// The notes of remarks.
-    notes: Vec<(Row, Option<When>)>,
+    notes: Vec<(Row, Option<When>, Option<Sampling>)>,
+    /// That of the latest result.
+    sampling: Option<Sampling>,
     /// The line, part and text of each remark about a whole part that names a gauge.
     pub naming_gauges: Vec<(usize, usize, String)>,
     /// The gauges that all of each part's values rest on.
@@ -136,12 +154,13 @@ impl<'a> Sheet<'a> {
     pub fn new(options: &'a Options, warnings: &'a mut Warnings) -> Self {
         let (rows, keyed, latest, parts, repeats, measured, blanks) = Default::default();
         let (times, is_keying, size_bytes) = (Times::in_order(options.date_order), true, 0);
-        let (notes, naming_gauges, common_gauges) = Default::default();
+        let (notes, sampling, naming_gauges, common_gauges) = Default::default();
         Self {
             options,
             warnings,
             times,
             notes,
+            sampling,
             naming_gauges,
             common_gauges,
             rows,
@@ -171,14 +190,24 @@ impl<'a> Sheet<'a> {
     /// first matches a file that has only one.
     pub fn measure(&mut self, origin: Origin, text: Option<&str>, measure: Measure) -> Result<Option<String>, Error> {
         let part = self.part_index(origin)?;
-        let mut numbered = None;
-        if measure.sample.is_none() {
+        let number = measure.sample.is_none().then(|| {
             let key = (part, measure.characteristic.to_owned(), measure.feature.map(str::to_owned));
-            let count = self.repeats.entry(key).or_default();
-            *count += 1;
-            numbered = (*count > 1).then(|| count.to_string());
-        }
-        let sample = joined([measure.feature, measure.sample.or(numbered.as_deref())]);
+            *self.repeats.entry(key).and_modify(|count| *count += 1).or_insert(1)
+        });
+        let result = self.sampling.as_ref().map_or(0, |last| last.result + 1);
+        let sample =
+            self.sampling.insert(Sampling { result, name: joined([measure.feature, measure.sample]), number }).sample();
+        self.add_sample(origin, text, measure, sample)
+    }
+
+    fn add_sample(
+        &mut self,
+        origin: Origin,
+        text: Option<&str>,
+        measure: Measure,
+        sample: Option<String>,
+    ) -> Result<Option<String>, Error> {
+        let part = self.part_index(origin)?;
         let measure = Measure { sample: sample.as_deref(), ..measure };
         check_names(origin.line, [Some(measure.characteristic), measure.sample, measure.unit])?;
         match (text, measure.value, measure.verdict) {
@@ -221,8 +250,8 @@ impl<'a> Sheet<'a> {
         value: Option<Decimal>,
     ) -> Result<(), Error> {
         let keyed_gauges = of.keyed_gauges.get(..1).unwrap_or_default();
-        let measure = Measure { feature: of.sample, sample: Some(which), value, verdict: None, keyed_gauges, ..of };
-        self.measure(origin, Some(text), measure).map(drop)
+        let measure = Measure { value, verdict: None, keyed_gauges, ..of };
+        self.add_sample(origin, Some(text), measure, joined([of.sample, Some(which)])).map(drop)
     }
 
     /// Adds a note of a remark, after all other patches. The [key](crate::key) does not cover it.
@@ -241,7 +270,7 @@ impl<'a> Sheet<'a> {
                 self.warnings.at(line, format_args!("flagged as {NOT_MEASURED}: {text}"));
                 let fields = fields(&serde_json::json!({"code": NOT_MEASURED, "text": text, "characteristic": key.1}));
                 self.keyed.push((Row { line, kind: "flag", part, fields: fields.clone() }, None));
-                self.rows.push((Row { line, kind: "flag", part, fields }, None));
+                self.rows.push((Row { line, kind: "flag", part, fields }, None, None));
             } else {
                 self.warnings.at(line, format_args!("{text}, and is not recorded"));
             }
@@ -306,15 +335,16 @@ impl<'a> Sheet<'a> {
         if self.size_bytes > MAX_FILE_BYTES {
             return Err(too_large(origin.line, MAX_FILE_BYTES));
         }
-        self.rows.extend(recorded.into_iter().map(|fields| (row(fields), origin.when)));
+        let sampling = self.sampling.as_ref().filter(|_| kind == "measure");
+        self.rows.extend(recorded.into_iter().map(|fields| (row(fields), origin.when, sampling.cloned())));
         if self.is_keying {
             self.keyed.extend(keyed.into_iter().map(|fields| (row(fields), origin.keyed_time.map(str::to_owned))));
         }
         Ok(())
     }
 
-    /// Writes the patches, and returns them with what their key covers.
-    pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content), Error> {
+    /// Writes the patches, and returns them with what their key covers and the sampling of each.
+    pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content, Vec<Option<Sampling>>), Error> {
         self.settle_blanks();
         for (line, part, text) in &self.naming_gauges {
             asides::check_gauge_in(text, text, &self.gauges_of(*part)).map_err(|cause| Error::at(*line, cause))?;
@@ -325,8 +355,9 @@ impl<'a> Sheet<'a> {
         let has_repeats = self.repeats.values().any(|&count| count > 1);
         let parts: Vec<String> = self.parts.names(has_repeats, self.options, self.warnings)?.iter().map(json).collect();
         let times = self.times.settle(self.options)?;
-        let mut out = String::new();
-        for (row, when) in self.rows {
+        let (mut out, mut samplings) = (String::new(), Vec::new());
+        for (row, when, sampling) in self.rows {
+            samplings.push(sampling);
             let dated = when.map(|when| times.get(when));
             let local = dated.map(|it| &*it.text).filter(|text| time::rfc3339(text, self.options.utc_offset).is_none());
             check_names(row.line, [local])?;
@@ -337,7 +368,7 @@ impl<'a> Sheet<'a> {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }
-        Ok((out, Content::Rows(self.keyed, parts)))
+        Ok((out, Content::Rows(self.keyed, parts), samplings))
     }
 }
 

@@ -87,6 +87,9 @@ pub struct Record {
     /// Record the whole file, even if its values may have been recorded before
     #[arg(long)]
     again: bool,
+    /// Take each result that is recorded already for the old one, where the file leaves it in doubt
+    #[arg(long, conflicts_with = "again")]
+    only_new: bool,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -128,7 +131,7 @@ impl Record {
         // Only a file is the same when it comes twice. Two equal JSON lines from a script are two events.
         let is_keyed = patches.is_converted || !is_piped;
         let saving = Saving { node, patches };
-        let save = || if self.again { saving.again() } else { saving.once(is_keyed) };
+        let save = || if self.again { saving.again() } else { saving.once(is_keyed, self.only_new) };
         let Saved { answer, remark } = match progress::of_step("saving", save) {
             Ok(saved) => saved,
             Err(error) => return self.format.print_answer(Err(error), |_| Vec::new()).map(drop),

@@ -1,12 +1,12 @@
 //! Saves what a file adds to its parts' histories, and nothing twice.
 
 use crate::client::{Answer, Client, Problem};
-use crate::output::{items, words};
+use crate::output::words;
 use anyhow::{Context, Result, anyhow, bail};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
-use twinlaw_files::{Comparison, Patches, Stale};
+use twinlaw_files::{Comparison, Histories, Patches};
 use ureq::http::Method;
 
 const IF_REWORKED: &str = "if it was measured after the rework, date it or give --again";
@@ -27,108 +27,117 @@ fn has_code(error: &anyhow::Error, code: &str) -> bool {
     error.downcast_ref().is_some_and(|problem: &Problem| problem.code == code)
 }
 
+/// What a key had been used for.
+#[derive(PartialEq)]
+enum Use {
+    Nothing,
+    EmptyCall,
+    Patches,
+}
+
 impl Saving {
+    /// Saves the whole file. The first time, that leaves out the failures which were saved when it was refused.
     pub fn again(&self) -> Result<Saved> {
-        Ok(Saved { answer: Some(self.post(None, &self.patches.json_lines)?), remark: Ok(None) })
+        let is_begun =
+            self.spend(&self.key("refused"))? == Use::Patches && self.spend(&self.key("again"))? == Use::Nothing;
+        let saved = if is_begun { self.saved_at_refusal().unwrap_or_default() } else { BTreeSet::new() };
+        let rest = self.patches.only(&Comparison::default(), |line| !saved.contains(&line));
+        Ok(Saved { answer: Some(self.post(None, &rest)?), remark: Ok(None) })
+    }
+
+    /// The refusal's key is spent, so it takes only the very lines that were saved, and saves nothing.
+    fn saved_at_refusal(&self) -> Result<BTreeSet<usize>> {
+        let found = self.compare()?;
+        let lines = self.patches.only(&found, |line| found.awaiting.contains(&line));
+        let is_exact = self.post(Some(&self.key("refused")), &lines).is_ok();
+        Ok(if is_exact { found.awaiting } else { &found.awaiting - &found.doubted })
     }
 
     /// With no key the patches are events, and only one that repeats a result is kept from answering a rework.
-    pub fn once(&self, is_keyed: bool) -> Result<Saved> {
-        let Patches { key, former_keys, .. } = &self.patches;
-        let writer = words(&self.node.get("/v1/status")?.json()?["writer"]);
-        let mut found = self.patches.compare(&writer, |part| self.trail(part))?;
+    pub fn once(&self, is_keyed: bool, is_only_new: bool) -> Result<Saved> {
+        let Patches { key, former_keys, json_lines, count, .. } = &self.patches;
+        let found = self.compare()?;
+        let early = found.early.iter().find(|(_, is_repeat)| is_keyed || *is_repeat).map(|(line, _)| {
+            self.patches.locate(format!("line {line}: this value would answer a rework, but it has no date"))
+        });
         if !is_keyed {
-            found.stale.retain(|stale| stale.is_repeat);
-            return self.whole(&found, None);
+            return match early {
+                Some(cause) => self.refuse(&found, &cause, IF_REWORKED),
+                None => Ok(Saved { answer: Some(self.post(None, json_lines)?), remark: Ok(None) }),
+            };
         }
-        let save = || {
-            former_keys.iter().try_for_each(|key| self.try_key(key))?;
-            if let Some(source) = &found.undecided {
-                let cause =
-                    format!("beside new rows, this file has values that are already recorded, as from {source}");
-                let fix = "if they were measured again, give --again; if not, load a file of only the new rows";
-                return self.refuse(&found, &cause, fix);
+        for key in former_keys {
+            if self.spend(key)? == Use::Patches {
+                return self.known(&found);
             }
-            match &found.earlier {
-                None => self.whole(&found, Some(key)),
-                Some(source) if found.news.is_empty() => {
-                    self.try_key(key)?;
-                    if let Some(cause) = self.early_answer(&found, |_| true)? {
-                        return self.refuse(&found, &cause, IF_REWORKED);
-                    }
-                    bail!(
-                        "these values seem to be already recorded, from {source}, by an earlier release or from a file \
-                         that has been edited since; nothing changed, and --again records them once more"
-                    )
-                }
-                Some(source) => self.add(&found, &found.news, Some(key), source),
+        }
+        if is_only_new && found.doubt.is_some() {
+            // That ends the load which a refusal began.
+            self.spend(&self.key("again"))?;
+        }
+        let doubt = found.doubt.as_ref().filter(|_| !is_only_new);
+        if doubt.is_some() || found.old.len() == *count {
+            if self.spend(key)? == Use::Patches {
+                return self.known(&found);
             }
+            let Some((cause, fix)) = doubt else { return Ok(Saved { answer: None, remark: Ok(remark(&found)) }) };
+            return self.refuse(&found, cause, fix);
+        }
+        if let Some(cause) = early {
+            return self.refuse(&found, &cause, IF_REWORKED);
+        }
+        let news = self.patches.only(&found, |line| !found.old.contains(&line));
+        let answer = match self.post(Some(key), &news) {
+            // A refusal has used up the file's key.
+            Err(error) if has_code(&error, "key-reused") && self.spend(key)? != Use::Patches => {
+                self.post(Some(&self.key("new")), &news)
+            }
+            answer => answer,
         };
-        match save() {
-            // This is the same file, but another release or other options may have read it in another way.
-            Err(error) if has_code(&error, "key-reused") => match (&found.earlier, &found.missing) {
-                (Some(source), _) if !found.unheld.is_empty() => self.add(&found, &found.unheld, None, source),
-                (_, Some((_, source))) => Err(lacks(source, "nothing changed")),
-                (_, None) => {
-                    let remark = found.redated.map(|source| format!("{source} is recorded with another time"));
-                    Ok(Saved { answer: None, remark: Ok(remark) })
-                }
-            },
-            saved => saved,
+        match answer {
+            Err(error) if has_code(&error, "key-reused") => self.known(&found),
+            answer => Ok(Saved { answer: Some(answer?), remark: Ok(remark(&found)) }),
         }
     }
 
-    fn whole(&self, found: &Comparison, key: Option<&String>) -> Result<Saved> {
-        if let Some(cause) = self.early_answer(found, |_| true)? {
-            return self.refuse(found, &cause, IF_REWORKED);
+    /// This very file was loaded, but another release or other options may have read it in another way.
+    fn known(&self, found: &Comparison) -> Result<Saved> {
+        let failures = self.patches.failures(&found.unheld, self)?;
+        let lacking = found.missing.iter().find(|(line, _)| !failures.contains(line)).map(|(_, source)| source);
+        if failures.is_empty() {
+            let remark = found.redated.as_ref().map(|source| format!("{source} is recorded with another time"));
+            return lacking
+                .map_or(Ok(Saved { answer: None, remark: Ok(remark) }), |it| Err(lacks(it, "nothing changed")));
         }
-        Ok(Saved { answer: Some(self.post(key, &self.patches.json_lines)?), remark: Ok(None) })
-    }
-
-    /// Saves some lines of a file whose other values are recorded, from `source`.
-    fn add(&self, found: &Comparison, lines: &BTreeSet<usize>, key: Option<&String>, source: &str) -> Result<Saved> {
-        if let Some(cause) = self.early_answer(found, |line| lines.contains(&line))? {
-            return self.refuse(found, &cause, IF_REWORKED);
-        }
-        let answer = Some(self.post(key, &self.patches.only(lines))?);
-        let remark = match found.missing.as_ref().filter(|(line, _)| !lines.contains(line)) {
-            Some((_, source)) => Err(lacks(source, "only its new rows and failures were saved")),
-            None => Ok(Some(format!(
-                "the file's other values are already recorded, as from {source}; --again records them once more"
-            ))),
-        };
+        let answer = Some(self.post(None, &self.patches.only(found, |line| failures.contains(&line)))?);
+        let remark = lacking.map_or(Ok(remark(found)), |it| Err(lacks(it, "only its new failures were saved")));
         Ok(Saved { answer, remark })
     }
 
-    /// Tells of a value that would answer an open rework, and may have been measured before it.
-    fn early_answer(&self, found: &Comparison, is_saved: impl Fn(usize) -> bool) -> Result<Option<String>> {
-        for of_part in found.stale.chunk_by(|a, b| a.part == b.part) {
-            let reading = self.reading(&of_part[0].part)?;
-            let is_open = |stale: &Stale| items(&reading["open_findings"]).iter().any(|it| it["id"] == *stale.finding);
-            let passes = |stale: &Stale| is_saved(stale.line) && !stale.fails(&reading);
-            if let Some(Stale { line, .. }) = of_part.iter().find(|stale| passes(stale) && is_open(stale)) {
-                let cause = format!("line {line}: this value would answer a rework, but it has no date");
-                return Ok(Some(self.patches.locate(cause)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Fails, after saving the file's new failures. They take no key, since the rest of the file is still to be loaded.
+    /// Fails, after saving the file's new failures. They do not take the file's key, since the rest is still to be loaded.
     fn refuse(&self, found: &Comparison, cause: &str, fix: &str) -> Result<Saved> {
-        let failures = self.patches.failures(found, |part| self.reading(part))?;
+        let failures = self.patches.failures(&found.unsaved, self)?;
         if failures.is_empty() {
             bail!("{cause}; nothing changed; {fix}");
         }
-        let answer = Some(self.post(None, &self.patches.only(&failures))?);
-        Ok(Saved { answer, remark: Err(anyhow!("{cause}; only the file's new failures were saved; {fix}")) })
+        let failures = self.patches.only(found, |line| failures.contains(&line));
+        let answer = match self.post(Some(&self.key("refused")), &failures) {
+            Err(error) if has_code(&error, "key-reused") => self.post(None, &failures),
+            answer => answer,
+        };
+        Ok(Saved {
+            answer: Some(answer?),
+            remark: Err(anyhow!("{cause}; only the file's new failures were saved; {fix}")),
+        })
     }
 
-    fn reading(&self, part: &str) -> Result<Value> {
-        match self.node.post_json("/v1/reading", &json!({ "part": part })) {
-            Err(error) if has_code(&error, "no-such-part") => Ok(Value::Null),
-            answer => answer?.json(),
-        }
+    fn compare(&self) -> Result<Comparison> {
+        self.patches.compare(&words(&self.node.get("/v1/status")?.json()?["writer"]), self)
+    }
+
+    /// A further key of the file's.
+    fn key(&self, purpose: &str) -> String {
+        format!("{}-{purpose}", self.patches.key)
     }
 
     fn post(&self, key: Option<&String>, json_lines: &str) -> Result<Answer> {
@@ -137,20 +146,37 @@ impl Saving {
     }
 
     /// An empty body saves no patch, and is refused if its key was ever used for any. It uses up the key.
-    fn try_key(&self, key: &String) -> Result<()> {
-        self.post(Some(key), "")?.text().map(drop)
+    fn spend(&self, key: &String) -> Result<Use> {
+        match self.post(Some(key), "") {
+            Err(error) if has_code(&error, "key-reused") => Ok(Use::Patches),
+            answer => Ok(if answer?.json()?["repeated"] == true { Use::EmptyCall } else { Use::Nothing }),
+        }
+    }
+}
+
+impl Histories for Saving {
+    type Error = anyhow::Error;
+
+    /// A part with no history has no lines, and nor has one whose name the node will refuse.
+    fn trail(&self, part: &str, see: &mut dyn FnMut(&str)) -> Result<()> {
+        let answer = match self.node.post_json("/v1/trail", &json!({ "part": part })) {
+            Err(error) if has_code(&error, "no-such-part") || has_code(&error, "bad-input") => return Ok(()),
+            answer => answer.context("cannot tell whether the file is recorded already; --again records it anyway")?,
+        };
+        BufReader::new(answer.reader()).lines().try_for_each(|line| Ok(line.map(|line| see(&line))?))
     }
 
-    /// The lines of a part's trail. A part with no history has none, and nor has one whose name the node will refuse.
-    fn trail(&self, part: &str) -> Result<impl Iterator<Item = Result<String>> + use<>> {
-        let answer = match self.node.post_json("/v1/trail", &json!({ "part": part })) {
-            Err(error) if has_code(&error, "no-such-part") || has_code(&error, "bad-input") => None,
-            answer => {
-                Some(answer.context("cannot tell whether the file is recorded already; --again records it anyway")?)
-            }
-        };
-        Ok(answer.into_iter().flat_map(|answer| BufReader::new(answer.reader()).lines()).map(|line| Ok(line?)))
+    fn reading(&self, part: &str) -> Result<Value> {
+        match self.node.post_json("/v1/reading", &json!({ "part": part })) {
+            Err(error) if has_code(&error, "no-such-part") => Ok(Value::Null),
+            answer => answer?.json(),
+        }
     }
+}
+
+fn remark(found: &Comparison) -> Option<String> {
+    let source = found.earlier.as_ref()?;
+    Some(format!("results that are already recorded, as from {source}, are left out; --again records them once more"))
 }
 
 fn lacks(source: &str, outcome: &str) -> anyhow::Error {

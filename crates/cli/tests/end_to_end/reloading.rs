@@ -142,3 +142,49 @@ fn failures_are_saved_once_from_a_file_that_may_not_answer_a_rework() {
     site.run("record --data bay b.csv").ok();
     assert_eq!(tablet.reading("P")["open_findings"].as_array().map(Vec::len), Some(4));
 }
+
+#[test]
+fn a_result_that_may_be_old_or_new_is_refused_until_an_option_says_which() {
+    for (option, measures) in [("--only-new", 3), ("--again", 4)] {
+        let site = Site::new();
+        let tablet = site.tablet("bay", &[]);
+        site.write("a.csv", "serial,characteristic,upper,value\nP,bore,10.1,10.0\nP,depth,6,5\n");
+        site.run("record --data bay a.csv").ok();
+        site.write("a.csv", "serial,characteristic,upper,value\nP,depth,6,5\nP,bore,10.1,10.4\n");
+        for _ in 0..2 {
+            site.run("record --data bay a.csv").fails(&["a.csv:2", "--only-new", "--again"]);
+            assert_eq!(kinds(&tablet, "measure"), 3);
+        }
+        site.run(&format!("record --data bay a.csv {option}")).ok();
+        assert_eq!(kinds(&tablet, "measure"), measures, "{option}");
+        site.run("record --data bay a.csv --again").ok();
+        assert_eq!(kinds(&tablet, "measure"), measures + 2, "{option}");
+    }
+}
+
+#[test]
+fn a_value_that_is_added_to_a_log_after_a_rework_may_be_its_answer_or_a_further_sample() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    let head = "serial,characteristic,upper,value,timestamp\n";
+    let old = "P,bore,10.1,10.4,2026-03-02T08:00:00Z\n";
+    site.write("log.csv", format!("{head}{old}"));
+    site.run("record --data bay log.csv").ok();
+    site.run("follow --data bay P").ok();
+    tablet.sync(&plant).json();
+    let finding = plant.reading("P")["open_findings"][0]["id"].clone();
+    plant.accept("rework", json!({"kind": "dispose", "part": "P", "finding": finding, "verdict": "rework"}));
+    tablet.sync(&plant).json();
+    tablet.record(&[note("P", "reworked")]);
+    let trail = tablet.get("/v1/trail?part=P").text().to_owned();
+    let now: serde_json::Value = serde_json::from_str(trail.lines().last().unwrap()).unwrap();
+    let new = format!("P,bore,10.1,10.0,{}\n", now["at"].as_str().unwrap());
+    for rows in [format!("{new}{old}"), format!("{old}{new}")] {
+        site.write("log.csv", format!("{head}{rows}"));
+        site.run("record --data bay log.csv").fails(&["rework", "--only-new", "a file of its own"]);
+    }
+    site.write("answer.csv", format!("{head}{new}"));
+    site.run("record --data bay answer.csv").ok();
+    site.run("record --data bay log.csv").ok();
+    assert_eq!((kinds(&tablet, "measure"), &tablet.reading("P")["open_findings"]), (2, &json!([])));
+}

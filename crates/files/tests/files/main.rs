@@ -12,6 +12,7 @@ mod keys;
 mod qif;
 mod qif_doubts;
 mod readings;
+mod reloading;
 mod remarks;
 mod sorting;
 mod tracing;

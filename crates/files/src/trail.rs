@@ -1,0 +1,105 @@
+//! What a part's trail holds, and what has become of each result in it.
+
+use std::collections::{HashMap, HashSet};
+
+use jiff::Timestamp;
+use serde::Deserialize;
+
+use crate::earlier::Patch;
+
+/// A submission or a receipt.
+#[derive(Deserialize)]
+struct Order {
+    order: String,
+    at: Option<String>,
+    verdict: Option<String>,
+    #[serde(default)]
+    steps: Vec<Step>,
+    #[serde(default)]
+    outcomes: Vec<Outcome>,
+}
+
+#[derive(Deserialize)]
+struct Step {
+    kind: String,
+    verdict: Option<String>,
+    gauge: Option<String>,
+    #[serde(default)]
+    measurements: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct Outcome {
+    finding: Option<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct Trail {
+    pub patches: Vec<Patch>,
+    submitted: HashMap<String, Vec<Step>>,
+    /// Each disposed finding's id, and whether it was ever sent to rework or repair.
+    disposed: HashMap<String, bool>,
+    /// Where the withdrawals and fixes of each measurement stand in `patches`.
+    corrections: HashMap<String, Vec<usize>>,
+    voided: HashSet<String>,
+    /// For the last void of each gauge, how many patches precede it, and its time.
+    voided_gauges: HashMap<String, (usize, Option<i64>)>,
+}
+
+impl Trail {
+    /// Takes the next line.
+    pub fn see(&mut self, line: &str) {
+        if let Some(mut patch) = Patch::parse(line) {
+            patch.line = self.patches.len();
+            patch.target.iter().for_each(|it| self.corrections.entry(it.clone()).or_default().push(patch.line));
+            return self.patches.push(patch);
+        }
+        let Ok(order) = serde_json::from_str::<Order>(line) else { return };
+        let steps = self.submitted.entry(order.order).or_default();
+        if steps.is_empty() {
+            *steps = order.steps;
+        }
+        if order.verdict.as_deref() != Some("accepted") {
+            return;
+        }
+        let verdicts = steps.iter().filter(|step| step.kind == "dispose").filter_map(|step| step.verdict.as_deref());
+        for (finding, verdict) in order.outcomes.into_iter().filter_map(|outcome| outcome.finding).zip(verdicts) {
+            *self.disposed.entry(finding).or_default() |= matches!(verdict, "rework" | "repair");
+        }
+        let at = order.at.and_then(|at| at.parse().ok()).map(Timestamp::as_millisecond);
+        for void in steps.iter().filter(|step| step.kind == "void") {
+            self.voided.extend(void.measurements.iter().cloned());
+            self.voided_gauges.extend(void.gauge.clone().map(|gauge| (gauge, (self.patches.len(), at))));
+        }
+    }
+
+    pub fn corrections(&self, of: &Patch) -> impl Iterator<Item = &Patch> {
+        of.id.as_ref().and_then(|id| self.corrections.get(id)).into_iter().flatten().map(|&at| &self.patches[at])
+    }
+
+    /// Whether someone has said of this very value that it is wrong.
+    pub fn is_disowned(&self, patch: &Patch) -> bool {
+        self.corrections(patch).next().is_some() || patch.id.as_ref().is_some_and(|id| self.voided.contains(id))
+    }
+
+    /// Whether it may no longer count as it was recorded.
+    pub fn is_struck(&self, patch: &Patch) -> bool {
+        let void = patch.gauge().and_then(|gauge| self.voided_gauges.get(gauge));
+        self.is_disowned(patch) || void.is_some_and(|&(place, at)| patch.line < place || patch.instant < at)
+    }
+
+    /// Whether it, or a fix of it, has had a disposition.
+    pub fn is_disposed(&self, patch: &Patch) -> bool {
+        self.corrections(patch).chain([patch]).any(|it| it.id.as_ref().is_some_and(|id| self.disposed.contains_key(id)))
+    }
+
+    /// The id of each finding that was ever sent to rework or repair, with its flag or measurement.
+    pub fn reworks(&self) -> impl Iterator<Item = (&str, &Patch)> {
+        self.patches.iter().filter_map(|finding| {
+            let id = finding.id.as_deref().filter(|&id| self.disposed.get(id) == Some(&true))?;
+            let target =
+                finding.target.as_ref().and_then(|id| self.patches.iter().find(|it| it.id.as_ref() == Some(id)));
+            Some((id, target.unwrap_or(finding)))
+        })
+    }
+}

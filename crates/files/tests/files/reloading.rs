@@ -1,0 +1,301 @@
+//! What a file adds to a history that has some of it.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+use twinlaw_files::{Comparison, Histories, Loading, Options, Patches};
+
+use crate::{convert, for_part};
+
+const LOADED: &str = "2026-06-01T12:00:00.250Z";
+
+/// The lines of all trails, as a tablet would give them.
+#[derive(Default)]
+struct History(Vec<Value>);
+
+impl Histories for History {
+    type Error = ();
+
+    fn trail(&self, part: &str, see: &mut dyn FnMut(&str)) -> Result<(), ()> {
+        self.0.iter().filter(|line| line["part"] == part).for_each(|line| see(&line.to_string()));
+        Ok(())
+    }
+
+    fn reading(&self, _: &str) -> Result<Value, ()> {
+        Ok(Value::Null)
+    }
+}
+
+impl History {
+    fn push(&mut self, mut line: Value) {
+        line["id"] = self.0.len().to_string().into();
+        if line["at"].as_str().is_none_or(|at| at == "unknown") {
+            line["at"] = LOADED.into();
+        }
+        self.0.push(line);
+    }
+
+    /// Loads a file as `--only-new` does. Returns what was saved, and whether that option was needed.
+    fn load(&mut self, name: &str, text: &str) -> (Vec<Value>, bool) {
+        let patches = read(name, text);
+        let found = patches.compare("own", self).unwrap();
+        let saved = parsed(&patches.only(&found, |line| !found.old.contains(&line)));
+        saved.iter().for_each(|line| self.push(line.clone()));
+        (saved, found.doubt.is_some())
+    }
+
+    fn order(&mut self, part: &Value, step: Value, outcome: Value) {
+        let order = self.0.len().to_string();
+        self.push(json!({"kind": "submission", "part": part, "order": order, "steps": [step]}));
+        self.push(
+            json!({"kind": "receipt", "part": part, "order": order, "verdict": "accepted", "outcomes": [outcome]}),
+        );
+    }
+}
+
+fn read(name: &str, text: &str) -> Patches {
+    convert(name, text, &Options { loading: Some(Loading::here_and_now()), ..Options::default() })
+}
+
+fn parsed(json_lines: &str) -> Vec<Value> {
+    json_lines.lines().filter(|line| !line.is_empty()).map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn compare(name: &str, text: &str, held: &[&str]) -> Comparison {
+    convert(name, text, &for_part("P")).compare("own", &History(parsed(&held.join("\n")))).unwrap()
+}
+
+/// How often each measurement comes among some patches.
+fn counts<'a>(patches: impl IntoIterator<Item = &'a Value>) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for patch in patches.into_iter().filter(|patch| patch["kind"] == "measure") {
+        let at = patch["at"].as_str().filter(|&at| at != "unknown").unwrap_or(LOADED);
+        let what = format!("{} {} {} {at}", patch["part"], patch["characteristic"], patch["value"]);
+        *counts.entry(what).or_default() += 1;
+    }
+    counts
+}
+
+#[test]
+fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
+    let (mut doubts, mut failures) = (0, 0);
+    for seed in 0..120 {
+        let (random, style) = (&mut fastrand::Rng::with_seed(seed), seed % 4);
+        let is_timed = style >= 2;
+        let time = |step: usize| match style {
+            0 => String::new(),
+            1 => format!(",2026-03-{:02}", 1 + step / 8),
+            2 => format!(",2026-03-02 08:{:02}:09", step / 2),
+            _ => format!(",2026-03-02T08:{step:02}:00Z"),
+        };
+        let result = |random: &mut fastrand::Rng| {
+            let (part, value) = (random.choice(["P", "Q"]), random.choice(["10.01", "10.02", "10.03", "11.50"]));
+            format!("{},C{},G-7,10.5,{}", part.unwrap(), random.u8(1..3), value.unwrap())
+        };
+        // One row stays, since a file that repeats only disposed failures reports them anew.
+        let head = format!("Serial,Char,Gauge,USL,Value{}\n", if style == 0 { "" } else { ",Timestamp" });
+        let kept = format!("R,C1,G-8,10.5,10.00{}\n", time(0));
+        let (mut history, mut rows, mut settled) = (History::default(), Vec::<(String, String)>::new(), Vec::new());
+        for step in 0..24 {
+            let at = random.usize(..=rows.len());
+            match random.u8(..6) {
+                0 => random.shuffle(&mut rows),
+                1 if at < rows.len() => drop(rows.remove(at)),
+                2 if at < rows.len() && style < 3 => rows[at].0 = result(random),
+                _ => rows.insert(at, (result(random), time(step))),
+            }
+            let values = history.0.iter().filter(|it| it["kind"] == "measure" && it["part"] != "R");
+            if let Some(old) = random.choice(Vec::from_iter(values)).filter(|_| random.u8(..4) == 0).cloned() {
+                let (part, id) = (&old["part"], &old["id"]);
+                match random.u8(..5) {
+                    0 => history.push(json!({"kind": "correct", "part": part, "target": id})),
+                    1 => history.push(json!({"kind": "correct", "part": part, "target": id, "value": "9.77"})),
+                    2 => history.order(part, json!({"kind": "void", "gauge": "G-7"}), json!({})),
+                    3 if old["value"] == "11.50" => {
+                        history.order(part, json!({"kind": "dispose", "verdict": "no-defect"}), json!({"finding": id}));
+                    }
+                    _ => history.order(part, json!({"kind": "void", "measurements": [id]}), json!({})),
+                }
+                settled.push(old);
+            }
+            let text =
+                rows.iter().fold(format!("{head}{kept}"), |text, (result, time)| format!("{text}{result}{time}\n"));
+            let name = format!("{}.csv", random.u8(..3));
+            let (before, file) = (counts(&history.0), counts(&parsed(&read(&name, &text).json_lines)));
+            let (saved, is_in_doubt) = history.load(&name, &text);
+
+            let beyond = |(what, count): (&String, &usize)| {
+                Some((what.clone(), count.checked_sub(before.get(what).copied().unwrap_or(0)).filter(|&it| it > 0)?))
+            };
+            assert_eq!(counts(&saved), file.iter().filter_map(beyond).collect(), "seed {seed}, step {step}\n{text}");
+            let may_be_new = counts(&settled).keys().any(|what| file.get(what) >= before.get(what));
+            assert!(is_timed || is_in_doubt || !may_be_new, "seed {seed}, step {step}: no question\n{text}");
+            assert!(!is_timed || !is_in_doubt, "seed {seed}, step {step}: refused\n{text}");
+            doubts += usize::from(is_in_doubt);
+            failures += saved.iter().filter(|it| it["value"] == "11.50").count();
+        }
+    }
+    assert!(doubts > 100 && failures > 100, "{doubts} doubts and {failures} failures");
+}
+
+#[test]
+fn a_withdrawn_value_stays_so_however_its_row_is_edited() {
+    let (plain, timed) =
+        ("Serial,Char,Value\nP,A,10.013\n", "Serial,Char,Value,Timestamp\nP,A,10.013,2026-03-02 07:05:09\n");
+    let gauged = "Serial,Char,Value,Gauge,Inspector\nP,A,10.013,G-7,Ann\n";
+    for (first, second) in [
+        (plain, plain.replace("10.013", "10.01")),
+        (plain, plain.replace("10.013", "10.2")),
+        (plain, timed.into()),
+        (plain, gauged.into()),
+        (plain, "Serial,Char,Hole,Value\nP,A,left,10.013\n".into()),
+        (timed, plain.into()),
+        (timed, timed.replace("2026-03-02 07:05:09", "02.03.2026 07:05")),
+        (timed, timed.replace(" 07:05:09", "")),
+        (gauged, gauged.replace("Ann", "Bob")),
+        (gauged, gauged.replace("G-7", "G-8")),
+        (gauged, format!("Gauge: CMM-1\n{gauged}")),
+    ] {
+        let mut history = History::default();
+        history.load("a.csv", first);
+        history.push(json!({"kind": "correct", "part": "P", "target": "0", "value": "10.2"}));
+        history.push(json!({"kind": "correct", "part": "P", "target": "0"}));
+        assert_eq!(history.load("b.csv", &second).0, Vec::<Value>::new(), "{second}");
+    }
+}
+
+#[test]
+fn a_new_repeat_never_takes_the_sample_of_an_old_one() {
+    let mut history = History::default();
+    let mut samples = |rows: &[&str]| {
+        let rows = String::from_iter(rows.iter().map(|value| format!("P,A,11,{value},{value}9\n")));
+        let saved = history.load("a.csv", &format!("Serial,Char,USL,Value,Actual Max\n{rows}")).0;
+        Vec::from_iter(saved.iter().map(|patch| patch["sample"].as_str().unwrap_or("_").to_owned()))
+    };
+    assert_eq!(samples(&["10.1", "10.2"]), ["_", "max", "2", "2/max"]);
+    assert_eq!(samples(&["10.3", "10.1", "10.2"]), ["3", "3/max"]);
+    assert_eq!(samples(&["10.2", "10.4"]), ["4", "4/max"]);
+}
+
+#[test]
+fn a_failure_beside_other_values_may_be_new_although_no_disposition_is_known() {
+    let sheet = |rows: &str| format!("Serial,Char,Result\nP,thread,FAIL\n{rows}");
+    for (rows, is_in_doubt) in [("P,bore,PASS\nP,face,PASS\n", false), ("P,face,PASS\n", true)] {
+        let mut history = History::default();
+        history.load("a.csv", &sheet("P,bore,PASS\n"));
+        assert_eq!(history.load("a.csv", &sheet(rows)).1, is_in_doubt, "{rows}");
+    }
+    let mut history = History::default();
+    for value in ["1", "2"] {
+        let (saved, is_in_doubt) = history.load("a.csv", &format!("Serial,Char,Value\nP,A,{value}\nResult: FAIL\n"));
+        assert_eq!((saved.len(), is_in_doubt), (2, false));
+    }
+}
+
+#[test]
+fn a_history_shows_values_that_another_reader_took_from_the_same_lines() {
+    let held = [
+        r#"{"kind":"measure","part":"P","characteristic":"A","value":"1","source":"old.csv:2","at":"2026-03-02T10:00:00Z"}"#,
+        r#"{"kind":"measure","part":"P","characteristic":"B","value":"2","source":"old.csv:3","at":"2026-03-02T10:00:00Z"}"#,
+    ];
+    for (text, is_held) in [
+        ("Char,Value,Spec\nA,1,1 ±0.1\nB,2,\n", true),
+        ("Char,Value\nA,1\nB,2\nTest Date: 2026-03-01 08:00Z\n", true),
+        ("Char,Value\nA,1\nB,2\nDate: 2026-03-01 08:00Z\n", true),
+        // A bare date below the table may be the report's, so it does not show that the values are new.
+        ("Char,Value\nA,1\nB,2\nDate: 2026-03-03 08:00Z\n", true),
+        ("Char,Value\nA,1\nB,2\n", true),
+        ("Char,Value\nA,1\nB,2\nResult: FAIL\n", true),
+        ("Char,Value,Spec\nA,1.1,1 ±0.1\nB,3,\n", false),
+        ("Char,Value\nA,1\nB,2\nTest Date: 2026-03-03 08:00Z\n", false),
+    ] {
+        assert_eq!(compare("a.csv", text, &held).earlier, is_held.then(|| "old.csv:2".into()), "{text}");
+    }
+    assert!(compare("a.csv", "Char,Value,Spec\nA,1,1 ±0.1\nB,3,\n", &held).doubt.is_some());
+    let others = held.map(|line| line.replace('{', r#"{"writer":"other","#));
+    assert_eq!(compare("a.csv", "Char,Value\nA,1\nB,2\n", &others.each_ref().map(String::as_str)).earlier, None);
+    for name in ["old.csv", "stdin", "final.csv"] {
+        let compared = compare(name, "Char,Value\nA,1\nB,2\nResult: FAIL\n", &held);
+        assert_eq!((compared.earlier.is_some(), Vec::from_iter(compared.unsaved)), (true, vec![3]), "{name}");
+    }
+}
+
+#[test]
+fn rows_are_known_again_under_another_name_or_on_another_line() {
+    let log = |hours: &[u8]| {
+        let rows = hours.iter().map(|hour| format!("A,1.{hour},2026-03-02T0{hour}:00Z\n"));
+        format!("Char,Value,Timestamp\n{}", rows.collect::<String>())
+    };
+    let sheet = |rows: &str| format!("Char,Value\n{rows}");
+    let dfq = |first| format!("K0100 2\nK2001/1 A\nK2001/2 B\n{first}\x0f5\n");
+    for (loads, name, text, news) in [
+        (vec![log(&[1])], "b.csv", log(&[1, 2]), Ok(vec![2])),
+        (vec![log(&[1]), log(&[2])], "a.csv", log(&[2, 3]), Ok(vec![2])),
+        (vec![log(&[2, 1])], "a.csv", log(&[3, 2, 1]), Ok(vec![1])),
+        (vec![sheet("A,1\n"), sheet("A,2\n")], "a.csv", sheet("A,2\nB,3\n"), Ok(vec![2])),
+        (vec![sheet("A,1\nNote: blue crate\n")], "a.csv", sheet("A,1\nB,2\nNote: blue crate\n"), Ok(vec![2])),
+        (vec![sheet("A,1\n")], "a.csv", format!("Gauge: G-7\n{}", sheet("A,1\n")), Err(vec![])),
+        (vec![sheet("A,1\n")], "b.csv", format!("Gauge: G-7\n{}", sheet("A,1\n")), Err(vec![])),
+        (vec![sheet("A,1\n")], "b.csv", sheet("A,1\nB,2\n"), Ok(vec![2])),
+        (vec![sheet("A,1\n")], "a.csv", sheet("B,2\nA,1\n"), Ok(vec![1])),
+        (vec![sheet("A,1\nB,2\n")], "a.csv", sheet("A,3\nB,2\n"), Err(vec![1])),
+        (vec![dfq(1)], "a.dfq", dfq(2), Err(vec![1])),
+    ] {
+        let first = format!("a{}", &name[1..]);
+        let held: String = loads.iter().map(|it| convert(&first, it, &for_part("P")).json_lines).collect();
+        let found = compare(name, &text, &Vec::from_iter(held.lines()));
+        let lines = 1..=convert(name, &text, &for_part("P")).count;
+        let outcome = match found.doubt {
+            Some(_) => Err(Vec::from_iter(found.unsaved)),
+            None => Ok(Vec::from_iter(lines.filter(|line| !found.old.contains(line)))),
+        };
+        assert_eq!(outcome, news, "{name}: {text}");
+    }
+}
+
+#[test]
+fn another_file_is_not_taken_for_one_that_is_recorded() {
+    for (heading, first, second, is_held) in [
+        ("Char", "1", "11", false),
+        ("Char", "1", "1.1", false),
+        ("Char", "Thread", "Thread depth", false),
+        ("Char", "LOC1", "LOC1.X", true),
+        ("Hole", "A", "B", false),
+        ("Gauge", "G-1", "G-12", false),
+        ("Gauge", "G-1", "", true),
+        ("Inspector", "Ann", "Bob", false),
+        ("Date", "2026-03-05", "2026-03-02", false),
+    ] {
+        let named = if heading == "Char" { ("", "") } else { ("Char,", "C1,") };
+        let file = |cell| format!("{}{heading},Result\n{}{cell},PASS\n", named.0, named.1);
+        let held = convert("a.csv", file(first), &for_part("P")).json_lines;
+        assert_eq!(compare("a.csv", &file(second), &[&held]).earlier.is_some(), is_held, "{second}");
+    }
+}
+
+#[test]
+fn a_history_shows_what_a_second_load_would_add_or_change() {
+    let held = r#"{"kind":"measure","part":"P","characteristic":"A","value":"1","gauge":"G-7","source":"a.csv:2","at":"2026-03-02T10:00:00Z"}"#;
+    for (rest, missing, is_redated) in [
+        ("G-7,2026-03-02T10:00Z\n", None, false),
+        ("G-7,\n", None, false),
+        ("G-7,2026-03-02T11:00Z\n", None, true),
+        ("G-7,2026-03-02T09:00Z\n", Some("a.csv:2"), true),
+        ("G-8,\n", Some("a.csv:2"), true),
+        ("G-7,\nResult: FAIL\n", Some("a.csv:3"), true),
+    ] {
+        let compared = compare("a.csv", &format!("Char,Value,Gauge,Date\nA,1,{rest}"), &[held]);
+        assert_eq!(
+            (compared.missing.first().map(|it| &*it.1), compared.redated.is_some() || missing.is_some()),
+            (missing, is_redated),
+            "{rest}"
+        );
+    }
+}
+
+#[test]
+fn a_value_that_was_dated_by_a_signature_is_not_recorded_as_it_is_read_now() {
+    let held = r#"{"kind":"measure","part":"P","characteristic":"A","value":"1","gauge":"G-7","source":"a.csv:4 (2026-04-01)","at":"2026-04-01T00:00:00Z"}"#;
+    let compared = compare("a.csv", "Approved by: ana\nDate: 2026-04-01\nChar,Value,Gauge\nA,1,G-7\n", &[held]);
+    assert_eq!(compared.missing, [(1, "a.csv:4".into())]);
+}
