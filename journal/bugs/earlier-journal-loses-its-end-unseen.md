@@ -10,4 +10,4 @@
 
 **Test.** `a_lost_last_sector_is_reported_where_nothing_says_how_far_the_log_went_and_a_kill_is_not` in the store's `parity.rs`, and the script in `cases/disk`.
 
-**Cost.** A power loss in the middle of that release's last write may be reported as a loss. A lost sector that began exactly with a batch still leaves no trace.
+**Cost.** A power loss in the middle of that release's last write may be reported as a loss. [A later fix](last-batch-lost-with-its-parity.md) covers a sector that began with a batch.

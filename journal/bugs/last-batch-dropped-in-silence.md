@@ -16,4 +16,4 @@ store's `parity.rs`.
 **Later.** A test had passed by the luck of its seed: after a power loss, a batch that was damaged along with its parity still passed for unfinished. Now a
 commit beyond unreadable bytes is a loss if the parity's end is damaged too. My first try did not ask for the commit, and took a torn mark beside torn parity
 for a loss, which the crash tests caught. The tests are `a_last_batch_that_had_no_room_for_its_parity_is_not_lost_in_silence` and
-`a_last_batch_that_is_damaged_along_with_its_parity_is_reported_after_a_power_loss`. A power loss, lost parity and a lost commit together still leave no trace.
+`a_last_batch_that_is_damaged_along_with_its_parity_is_reported_after_a_power_loss`. [A later fix](last-batch-lost-with-its-parity.md) replaced that rule.

@@ -11,6 +11,8 @@ const PREFIX: &str = "damaged-";
 const HEEDED_PREFIX: &str = "heeded-";
 /// The same for one that says that it still does. It outlasts an operator's accepting the loss.
 const UNHEEDED_PREFIX: &str = "unheeded-";
+/// It ends the name of a loss that may be none.
+const DOUBT_SUFFIX: &str = "-maybe";
 
 /// It is on record until someone removes its file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -22,6 +24,15 @@ impl Loss {
     /// Of a log from this position on, or of a whole file from 0.
     pub fn at(place: &str, position: u64) -> Loss {
         Loss::named(&format!("{place}-{position:012x}"))
+    }
+
+    pub(crate) fn in_doubt(self) -> Loss {
+        Loss { file: self.file + DOUBT_SUFFIX }
+    }
+
+    /// Whether it is of a log's end that may never have been written or acknowledged.
+    pub fn is_in_doubt(&self) -> bool {
+        self.file.ends_with(DOUBT_SUFFIX)
     }
 
     pub(crate) fn named(name: &str) -> Loss {

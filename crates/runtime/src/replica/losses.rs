@@ -53,6 +53,14 @@ pub(super) fn forget_unreadable_indexes(disk: &dyn Disk) -> twinlaw_store::Resul
 /// A line for an operator.
 pub(crate) fn describe_loss(loss: &Loss) -> String {
     let what = match loss.place() {
+        place if loss.is_in_doubt() => &format!(
+            "the last write to the {place} may be lost, since nothing shows that it was not acknowledged. {}",
+            if place == "journal" {
+                "See if the latest patches are there"
+            } else {
+                "If so, it comes back only from another node"
+            }
+        ),
         "journal" => {
             "some saved patches cannot be read, so record them again. Later patches about the same parts have new ids"
         }

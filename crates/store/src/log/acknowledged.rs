@@ -1,64 +1,87 @@
 //! A note, in a file of its own, of how far a log has been acknowledged.
 //!
 //! Damage that reaches the end of a log looks just like a write that a crash cut short. This note tells the two apart. It
-//! is written after each commit's sync and may be behind the log, but is never ahead of it. The log's parity says the
-//! same, and is synced. So the note is synced only if the parity is behind, as on a full disk.
+//! is written after each commit's sync, and is synced before the commit is acknowledged. So it is never ahead of the log,
+//! and nothing past it was acknowledged. Without it, an end that damage could explain counts as a loss.
 
 use crate::checksum::checksum;
-use crate::disk::read_or_zeros;
+use crate::disk::{is_unreadable, read_or_zeros};
 use crate::{Disk, File, Result};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 const NOTE_BYTES: usize = 16;
 
-pub(super) fn file_name(log: &str) -> String {
+fn file_name(log: &str) -> String {
     format!("end-of-{log}")
 }
 
-fn encode(position: u64) -> Vec<u8> {
-    [position, checksum(&[], [position, 0])].map(u64::to_le_bytes).concat()
+/// The default stands for a note that is missing or cannot be read.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Note {
+    pub position: u64,
+    /// Release 0.2.0-dev never synced its note, so more may have been acknowledged.
+    pub is_synced: bool,
 }
 
-/// The position in the note, or 0 if there is no note that can be read.
-pub(super) fn read(disk: &dyn Disk, log: &str) -> Result<u64> {
-    let mut bytes = [0; NOTE_BYTES];
-    match disk.open(&file_name(log)).and_then(|file| read_or_zeros(&*file, 0, &mut bytes)) {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => return Ok(0),
-        read => read?,
-    };
-    let position = u64::from_le_bytes(*bytes.first_chunk().expect("8 of 16 bytes"));
-    Ok(if encode(position) == bytes { position } else { 0 })
+impl Note {
+    fn encode(self) -> Vec<u8> {
+        [self.position, checksum(&[], [self.position, self.is_synced.into()])].map(u64::to_le_bytes).concat()
+    }
+
+    pub fn read(disk: &dyn Disk, log: &str) -> Result<Note> {
+        let mut bytes = [0; NOTE_BYTES];
+        match disk.open(&file_name(log)).and_then(|file| read_or_zeros(&*file, 0, &mut bytes)) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {}
+            read => drop(read?),
+        }
+        let position = u64::from_le_bytes(*bytes.first_chunk().expect("8 of 16 bytes"));
+        let notes = [true, false].map(|is_synced| Note { position, is_synced });
+        Ok(notes.into_iter().find(|note| note.encode() == bytes).unwrap_or_default())
+    }
 }
 
-/// The writing side. A note that cannot be written stops nothing, since the log is right without it.
-pub(super) struct Acknowledged(Option<Arc<dyn File>>);
+/// The writing side.
+pub(super) struct Acknowledged {
+    disk: Arc<dyn Disk>,
+    name: String,
+    file: Option<Arc<dyn File>>,
+}
 
 impl Acknowledged {
-    /// Takes over the note for a log that now ends at `end`.
-    pub fn open(disk: &dyn Disk, log: &str, end: u64) -> Result<Acknowledged> {
-        let name = file_name(log);
-        if read(disk, log)? <= end {
-            let file = disk.open(&name).or_else(|_| disk.create(&name)).ok();
-            // It takes its room now, since it is needed most when there is none.
-            if let Some(file) = file.as_ref().filter(|file| file.size_bytes().is_ok_and(|size| size == 0)) {
-                let _ = file.write_at(0, &encode(0));
-            }
-            return Ok(Acknowledged(file));
+    /// Takes over the note for a log that now ends at `end`, and is durable up to there.
+    pub fn open(disk: &Arc<dyn Disk>, log: &str, end: u64) -> Result<Acknowledged> {
+        let (name, is_ahead) = (file_name(log), Note::read(&**disk, log)?.position > end);
+        let mut note = Acknowledged { file: disk.open(&name).ok(), disk: disk.clone(), name };
+        match note.save(end, || {}) {
+            // The loss has been dealt with. If the old note came back, a later torn tail would be taken for damage.
+            Err(error) if is_ahead => Err(error.into()),
+            _ => Ok(note),
         }
-        // The loss has been dealt with. If the old note came back, a later torn tail would be taken for damage.
-        let file = disk.open(&name)?;
-        file.write_at(0, &encode(end))?;
-        file.sync()?;
-        Ok(Acknowledged(Some(file)))
     }
 
-    /// For when the parity cannot show how far the log goes.
-    pub fn sync(&self) {
-        let _ = self.0.as_ref().map(|file| file.sync());
+    /// Durably notes a new end. It runs `meanwhile` in any case, and where it can, while the disk works.
+    pub fn save(&mut self, end: u64, meanwhile: impl FnOnce()) -> io::Result<()> {
+        let written = self.write(&Note { position: end, is_synced: true }.encode());
+        let syncing = written.as_ref().ok().and_then(|file| file.clone().sync_behind());
+        meanwhile();
+        match syncing {
+            Some(syncing) => syncing.join().expect("a sync does not panic"),
+            None => written?.sync(),
+        }
     }
 
-    pub fn note(&self, end: u64) {
-        let _ = self.0.as_ref().map(|file| file.write_at(0, &encode(end)));
+    fn write(&mut self, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
+        if let Some(file) = &self.file {
+            match file.write_at(0, bytes) {
+                // A part of a page that cannot be read cannot be written either.
+                Err(_) if file.read_at(0, &mut [0]).is_err_and(|error| is_unreadable(&error)) => self.file = None,
+                written => return written.map(|()| file.clone()),
+            }
+        }
+        let file = self.disk.create(&self.name)?;
+        file.write_at(0, bytes)?;
+        self.disk.sync_folder()?;
+        Ok(self.file.insert(file).clone())
     }
 }

@@ -75,7 +75,7 @@ impl Staged {
 pub(crate) struct Appender {
     pub(super) log: Arc<Log>,
     pub(super) committed: End,
-    pub(super) acknowledged: Acknowledged,
+    acknowledged: Acknowledged,
     /// Parity covers the log up to here.
     protected: u64,
     /// The end of the open batch.
@@ -108,7 +108,7 @@ impl Appender {
             }
         }
         let (end, buffer) = (scan.end, Vec::new());
-        let acknowledged = Acknowledged::open(&*log.disk, &log.name, end.position)?;
+        let acknowledged = Acknowledged::open(&log.disk, &log.name, end.position)?;
         let protected = log.take_over_parity(end.position)?;
         let mut appender = Appender {
             log,
@@ -126,23 +126,19 @@ impl Appender {
         };
         match appender.clear_litter() {
             // The first batch will try again.
-            Ok(()) | Err(Error::Full(_)) => appender.protect(u64::MAX),
+            Ok(()) | Err(Error::Full(_)) => appender.log.protect_more(&mut appender.protected, end.position, u64::MAX),
             Err(error) => return Err(error),
         }
         Ok(appender)
     }
 
-    /// Covers this many more of the committed bytes with parity. They stand without it, and the next commit tries again.
-    pub(super) fn protect(&mut self, size_bytes: u64) {
-        if self.log.disk.is_overlay() {
-            return;
-        }
-        let end = self.committed.position.min(self.protected.max(self.log.start()).saturating_add(size_bytes));
-        if let Err(error) = self.log.protect(&mut self.protected, end) {
-            tracing::debug!(%error, log = self.log.name, "the parity is behind its log");
-        }
-        if self.protected < self.committed.position {
-            self.acknowledged.sync();
+    /// Notes how far the log is durable, and covers this many more of its bytes with parity. They stand without either,
+    /// and the next commit tries again.
+    pub(super) fn acknowledge(&mut self, size_bytes: u64) {
+        let end = self.committed.position;
+        if let Err(error) = self.acknowledged.save(end, || self.log.protect_more(&mut self.protected, end, size_bytes))
+        {
+            tracing::debug!(%error, log = self.log.name, "the note of its end is behind a log");
         }
     }
 
@@ -335,9 +331,8 @@ impl Appender {
         let batch_bytes = self.end.position - self.committed.position;
         self.committed = self.end;
         if !std::mem::take(&mut self.is_in_memory) {
-            self.acknowledged.note(self.end.position);
             self.mark();
-            self.protect(batch_bytes + ARREARS_BYTES_MAX);
+            self.acknowledge(batch_bytes + ARREARS_BYTES_MAX);
         }
         Ok(self.committed)
     }

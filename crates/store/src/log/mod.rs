@@ -29,8 +29,8 @@ use crate::{Error, Loss, Result};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 /// Stands in each file's name, where no damage to the bytes can change it.
 const FORMAT: &str = "v1";
@@ -72,10 +72,10 @@ pub(crate) struct Log {
     pub has_refused_batch: Arc<AtomicBool>,
     /// How far an earlier process had acknowledged it, at least.
     acknowledged: u64,
-    /// Nothing shows how far that was, as in a folder of release 0.1.0.
+    /// Nothing shows that it was no further, as in a folder of an earlier release.
     has_unknown_end: bool,
-    /// The end of its parity could not be read, and may have shown more.
-    has_damaged_parity: bool,
+    /// Where a scan has found an end that may or may not have been acknowledged.
+    doubtful_from: OnceLock<u64>,
     /// What is committed after this is only in memory. It is `u64::MAX` if the disk has all.
     saved_end: AtomicU64,
     /// By position; none for one that is lost. Readers share the lock, so that none waits for one of low priority.
@@ -92,9 +92,8 @@ fn digest_of(file: &dyn File) -> Result<u64> {
 
 impl Log {
     fn open(disk: Arc<dyn Disk>, name: &str) -> Result<Arc<Log>> {
-        let (mut files, names) = (BTreeMap::new(), disk.list()?);
-        let has_note = names.contains(&acknowledged::file_name(name));
-        for file in names {
+        let mut files = BTreeMap::new();
+        for file in disk.list()? {
             let Some((format, start)) = file.strip_prefix(&format!("{name}.")).and_then(|rest| rest.split_once('.'))
             else {
                 continue;
@@ -105,10 +104,11 @@ impl Log {
                 Err(_) => continue,
             };
         }
+        let note = acknowledged::Note::read(&*disk, name)?;
         let mut log = Log {
-            acknowledged: acknowledged::read(&*disk, name)?,
-            has_unknown_end: false,
-            has_damaged_parity: false,
+            acknowledged: note.position,
+            has_unknown_end: !note.is_synced,
+            doubtful_from: OnceLock::new(),
             saved_end: AtomicU64::new(u64::MAX),
             disk,
             name: name.to_owned(),
@@ -123,8 +123,6 @@ impl Log {
             dictionaries: RwLock::default(),
         };
         log.acknowledged = log.acknowledged.max(log.protected_end(u64::MAX)?);
-        log.has_unknown_end = !has_note && log.acknowledged == 0;
-        log.has_damaged_parity = log.has_lost_protected_end()?;
         log.check_readable().map(|()| Arc::new(log))
     }
 
@@ -235,9 +233,14 @@ impl Log {
         Ok(pieces)
     }
 
+    pub fn loss_at(&self, position: u64) -> Loss {
+        let loss = Loss::at(&self.name, position);
+        if self.doubtful_from.get() == Some(&position) { loss.in_doubt() } else { loss }
+    }
+
     /// Puts a stretch that could not be read on record as lost, with a copy for a person to look at, and names that file.
     pub fn set_aside(&self, range: Range<u64>) -> Result<String> {
-        let loss = Loss::at(&self.name, range.start);
+        let loss = self.loss_at(range.start);
         self.losses.fetch_add(1, Ordering::SeqCst);
         loss.record(&*self.disk)?;
         match self.copy_out(&loss.file, range) {

@@ -135,17 +135,6 @@ impl Parity {
         Ok(0)
     }
 
-    /// Whether one of the last slots is damaged, so that the file may have been committed further than they say.
-    pub fn has_lost_end(&self) -> io::Result<bool> {
-        let count = self.slots.size_bytes()? / SLOT_BYTES;
-        for number in count.saturating_sub(1) / GROUPS * GROUPS..count {
-            if Slot::decode(&read_padded(&*self.slots, number * SLOT_BYTES, SLOT_BYTES as usize)?.0, number).is_none() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Covers these committed bytes, and whatever else their slots lack before them. Says whether it wrote anything.
     pub fn extend(&self, bytes: Range<u64>) -> io::Result<bool> {
         let (blocks, mut has_written) = (blocks_of(bytes.clone()), false);

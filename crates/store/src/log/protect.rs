@@ -34,10 +34,6 @@ impl Log {
         Ok(Some(parity.end()?).filter(|end| *end > 0).map_or(0, |end| start + end))
     }
 
-    pub(super) fn has_lost_protected_end(&self) -> Result<bool> {
-        Ok(self.parity_at(u64::MAX)?.map_or(Ok(false), |(_, parity)| parity.has_lost_end())?)
-    }
-
     /// The positions before the first file, if a file that held them has gone and has left its parity.
     pub fn lost_start(&self) -> Result<Option<Range<u64>>> {
         let prefix = format!("{PREFIX}{}.{}.", self.name, super::FORMAT);
@@ -106,8 +102,18 @@ impl Log {
         Ok(kept[last] + covered_bytes / STRETCH_BYTES * STRETCH_BYTES)
     }
 
+    /// As [`Log::protect`], for this many bytes at most, and as far as the disk allows.
+    pub(super) fn protect_more(&self, protected: &mut u64, end: u64, size_bytes: u64) {
+        let end = end.min(self.start().max(*protected).saturating_add(size_bytes));
+        if !self.disk.is_overlay()
+            && let Err(error) = self.protect(protected, end)
+        {
+            tracing::debug!(%error, log = self.name, "the parity is behind its log");
+        }
+    }
+
     /// Durably covers the committed bytes from `protected` up to `end`, and moves it as far as that has been done.
-    pub(super) fn protect(&self, protected: &mut u64, end: u64) -> Result<()> {
+    fn protect(&self, protected: &mut u64, end: u64) -> Result<()> {
         *protected = self.start().max(*protected);
         while *protected < end {
             let (start, parity) = self.parity_at(*protected)?.map_or_else(|| self.new_parity(*protected), Ok)?;

@@ -107,12 +107,8 @@ impl<'a> Scan<'a> {
         self.stopped_at = position;
         let acknowledged = Some(self.log.acknowledged).filter(|end| *end > self.next && self.limit == u64::MAX);
         let mut damage_end = self.log.mark_after(position)?.or(acknowledged);
-        // A power loss tears a batch or the parity of the one before, and never both.
-        if damage_end.is_none() && self.log.has_damaged_parity && self.limit == u64::MAX {
-            damage_end = self.log.first_after(Header::COMMIT, position)?.map(|at| at + Header::COMMIT.record_bytes());
-        }
         if damage_end.is_none() && self.log.has_unknown_end && self.limit == u64::MAX {
-            damage_end = self.log.doubtful_end(position, !records.is_empty())?;
+            damage_end = self.log.doubtful_end(position)?.inspect(|_| _ = self.log.doubtful_from.set(self.next));
         }
         Ok(Err(damage_end.map_or(Ending::Tail, |end| Ending::Damage(self.next..end))))
     }
@@ -129,27 +125,24 @@ impl Log {
         if is_readable { Ok(()) } else { Err(Error::Unreadable(self.file_name(start))) }
     }
 
-    /// Where the log ends, if a lost sector could be why there is no record at `position`. A process that is killed leaves
-    /// whole records, or a file that ends within one. A power loss can look like damage, and is then taken for it.
-    fn doubtful_end(&self, position: u64, is_in_batch: bool) -> Result<Option<u64>> {
+    /// Where the log ends, if lost sectors could hide a commit at or after `position`, where there is no record. A process
+    /// that is killed leaves whole records, or a file that ends within one. A power loss can look like damage, and so can
+    /// the room after a batch that happens to end with a sector.
+    fn doubtful_end(&self, position: u64) -> Result<Option<u64>> {
         let Some((start, _)) = self.file_at(position)? else { return Ok(None) };
-        let rest_bytes = self.size_of(position..u64::MAX)?;
+        let (offset, rest_bytes) = (position - start, self.size_of(position..u64::MAX)?);
         let is_doubtful = if rest_bytes == self.room_bytes(position..u64::MAX)? {
-            is_in_batch && rest_bytes > 0 && (position - start).is_multiple_of(SECTOR_BYTES)
+            // Only the last byte of a header is never zero.
+            offset.next_multiple_of(SECTOR_BYTES) - offset < HEADER_BYTES as u64
         } else {
-            let record = self.records_within(position..position + 1)?.pop();
-            rest_bytes >= HEADER_BYTES as u64 && record.is_none_or(|record| record.end - position <= rest_bytes)
+            self.records_within(position..position + 1)?.pop().is_none_or(|record| record.end - position <= rest_bytes)
         };
-        Ok(is_doubtful.then_some(position + rest_bytes))
-    }
-
-    fn mark_after(&self, position: u64) -> Result<Option<u64>> {
-        self.first_after(Header::MARK, position)
+        Ok((is_doubtful && rest_bytes >= Header::COMMIT.record_bytes()).then_some(position + rest_bytes))
     }
 
     /// Searches byte by byte, since the lengths that lead from record to record cannot be trusted past damage.
-    fn first_after(&self, header: Header, position: u64) -> Result<Option<u64>> {
-        let (word, record_bytes) = (header.word().to_le_bytes(), header.record_bytes());
+    fn mark_after(&self, position: u64) -> Result<Option<u64>> {
+        let (word, record_bytes) = (Header::MARK.word().to_le_bytes(), Header::MARK.record_bytes());
         let mut from = position + 1;
         loop {
             let end =
@@ -162,7 +155,7 @@ impl Log {
             }
             let bytes = self.raw(from..to)?.unwrap_or_default();
             let is_it = |&(at, window): &(u64, &[u8])| {
-                window[..HEADER_BYTES] == word && header.is_sound(at, 0, &window[frame::HEADER_BYTES..])
+                window[..HEADER_BYTES] == word && Header::MARK.is_sound(at, 0, &window[frame::HEADER_BYTES..])
             };
             if let Some((at, _)) = (from..).zip(bytes.windows(record_bytes as usize)).find(is_it) {
                 return Ok(Some(at));

@@ -60,10 +60,9 @@ impl Appender {
         self.log.remember(start, file);
         self.log.saved_end.store(u64::MAX, SeqCst);
         (self.on_disk, self.littered) = (None, true);
-        self.acknowledged.note(end);
         // This writes the mark. If it fails, the next batch tries again.
         let _ = self.clear_litter();
-        self.protect(end - from);
+        self.acknowledge(end - from);
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use crate::disk::Temporaries;
 use crate::log::{Batch, Ending, Kind, Record, Scan};
 use crate::packs::Packs;
 use crate::suffix::SuffixId;
-use crate::{Disk, Error, Loss, Options, Outcome, Result, Shelf, Source, Spool, Store};
+use crate::{Disk, Error, Options, Outcome, Result, Shelf, Source, Spool, Store};
 use bytes::Bytes;
 use std::ops::Range;
 use std::sync::Arc;
@@ -67,7 +67,7 @@ impl Salvage {
     ) -> Result<Salvage> {
         let (log, mut salvage, mut waiting) = (&*packs.log, Salvage::default(), Vec::new());
         let spool = || Spool::new(temporaries.clone(), options.large_suffix_bytes / 16);
-        Loss::at("log", damage.start).record(disk)?;
+        log.loss_at(damage.start).record(disk)?;
         let mut steps = Survey::new(packs, damage.start, u64::MAX, options)?;
         if disk.free_bytes().is_none_or(|free| steps.fits_twice(free)) {
             steps = Survey::default();

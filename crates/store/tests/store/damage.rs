@@ -239,7 +239,10 @@ fn what_looks_like_a_torn_tail_is_reported_and_kept() {
     scribble(&scene.disk, "log", size_bytes - 14);
     // A write that is cut short is never noted as acknowledged, and gets no parity.
     names(&scene.disk, "parity-").iter().for_each(|name| scene.disk.remove(name).unwrap());
-    scene.disk.create("end-of-log").unwrap();
+    let earlier = scene.disk.snapshot();
+    earlier.open(&names(&earlier, "log.")[0]).unwrap().truncate(scene.positions[4].0).unwrap();
+    drop(open(&earlier));
+    scene.disk.create("end-of-log").unwrap().write_at(0, &earlier.map("end-of-log").unwrap()).unwrap();
     assert_eq!(open(&scene.disk).recovery().torn_bytes, size_bytes - scene.positions[4].0);
     let (kept, pack) = (scene.disk.map("torn-log").unwrap(), scene.packs[4].bytes());
     assert!(kept.windows(pack.len()).any(|window| window == pack));

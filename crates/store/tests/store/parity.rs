@@ -224,3 +224,54 @@ fn a_last_batch_that_is_damaged_along_with_its_parity_is_reported_after_a_power_
         assert_eq!(journal(&disk).0.gaps().len(), 1);
     }
 }
+
+#[test]
+fn a_last_batch_is_reported_after_a_power_loss_whatever_else_is_lost_with_its_commit() {
+    let (sound, records) = written(&[700, 5000]);
+    for lost in [&["parity-"][..], &["parity-", "end-of-"]] {
+        for is_removed in [false, true].repeat(10) {
+            let disk = sound.snapshot();
+            disk.power_loss();
+            for name in lost.iter().flat_map(|prefix| names(&disk, prefix)) {
+                if is_removed { disk.remove(&name).unwrap() } else { disk.lose(&name, 0..usize::MAX, false) }
+            }
+            disk.lose(&file(&disk), 5632..6144, false);
+            let (opened, found) = journal(&disk);
+            assert_eq!((opened.gaps().len(), &found[..]), (1, &records[..1]));
+            assert_eq!(Loss::all(&disk).unwrap()[0].is_in_doubt(), lost.len() == 2);
+        }
+    }
+}
+
+#[test]
+fn a_last_batch_of_an_earlier_release_is_reported_though_it_began_with_the_sector_that_is_lost() {
+    // The first commit ends at each place from 14 bytes before a sector to its start.
+    for size in 462..=476 {
+        let (sound, records) = written(&[size, 100]);
+        for has_stale_note in [false, true] {
+            let disk = as_of_the_first_release(&sound);
+            if has_stale_note {
+                // As release 0.2.0-dev wrote it, with no sync.
+                let end = size as u64 + 36;
+                let sum = [xxhash_rust::xxh3::xxh3_64(&[]), end, 0].map(u64::to_le_bytes).concat();
+                let note = [end, xxhash_rust::xxh3::xxh3_64(&sum)].map(u64::to_le_bytes).concat();
+                disk.create("end-of-journal").unwrap().write_at(0, &note).unwrap();
+            }
+            disk.lose(&file(&disk), 512..1024, false);
+            let (opened, found) = journal(&disk);
+            assert_eq!((opened.gaps().len(), &found[..]), (1, &records[..1]), "{size}");
+        }
+    }
+}
+
+#[test]
+fn room_that_begins_with_a_sector_is_no_loss_where_the_end_is_noted() {
+    let (disk, records) = written(&[20_000]);
+    for size in 0..512 {
+        let (disk, mut records) = (disk.snapshot(), records.clone());
+        records.push(vec![1; size]);
+        journal(&disk).0.append(&records[1..]).unwrap();
+        disk.power_loss();
+        assert_whole(&disk, &records);
+    }
+}
