@@ -1,9 +1,10 @@
-"""`MRB hold` in an attribute of a QIF part's manufacturing record is dropped.
+"""`MRB hold` in the description or an attribute of a QIF part's manufacturing record is dropped.
 
-Promises K12 and K15, rank 2. docs/files.md says that such a failure refuses the file, even in a field that does not matter.
-Of `ManufacturingProcessTraceabilities`, only the descriptions are searched. The file loads with no warning, and S1 is released.
+Promises K12 and K15, rank 1. docs/files.md says that such a failure refuses the file, even in a field that does not matter.
+A `ManufacturingProcessTraceability` is taken for an inspection's traceability, whose texts are remarks, and so nothing searches
+it. Each file loads with no warning, and its part is released.
 
-Right: the file is refused, or the part is flagged. With CONTROL=1 the words are the record's `Description`.
+Right: each file is refused, or its part is flagged. With CONTROL=1 the words are an attribute of the component's traceability.
 """
 
 # expect: fail
@@ -15,16 +16,20 @@ import sheets
 import twin
 
 ATTRIBUTE = '<Attributes n="1"><AttributeStr name="Disposition" value="MRB hold"/></Attributes>'
-PROCESS = f"""<ManufacturingProcessTraceabilities n="1"><ManufacturingProcessTraceability id="40">
-{"<Description>MRB hold</Description>" if CONTROL else ATTRIBUTE}
+TEXTS = {"described": "<Description>MRB hold</Description>", "labelled": ATTRIBUTE}
+PROCESS = """<ManufacturingProcessTraceabilities n="1"><ManufacturingProcessTraceability id="40">{}
 </ManufacturingProcessTraceability></ManufacturingProcessTraceabilities>"""
 
 
 def case(shop: sheets.Shop) -> None:
-    shop.order(twin.plan("S1"))
-    made = "<Traceability><ManufacturingProcessId>40</ManufacturingProcessId></Traceability>"
-    record(shop, "cmm.qif", document(characteristic(), results("S1", component=made), PROCESS))
-    shop.must_not_release("S1", "its file says MRB hold")
+    for part, text in TEXTS.items():
+        own, process = (ATTRIBUTE, "") if CONTROL else ("", text)
+        made = f"<Traceability>{own}<ManufacturingProcessId>40</ManufacturingProcessId></Traceability>"
+        shop.order(twin.plan(part))
+        record(shop, f"{part}.qif", document(characteristic(), results(part, component=made), PROCESS.format(process)))
+        shop.plant.order({"kind": "release", "part": part})
+    released = [part for part in TEXTS if shop.status(part) == "released"]
+    sheets.expect(not released, f"released, although the file says MRB hold: {', '.join(released)}")
 
 
 sheets.run(case)
