@@ -5,7 +5,6 @@ use crate::driver::pool::lower_priority;
 use crate::{Code, Component, Error, Replica, Result};
 use serde::Serialize;
 use std::collections::BTreeSet;
-use twinlaw_history::Basis;
 use twinlaw_laws::Status;
 use twinlaw_store::Cursor;
 
@@ -66,21 +65,16 @@ impl Reader<'_> {
         parts.iter().filter_map(|part| self.status(part).transpose()).collect()
     }
 
-    /// The journal's writes count from the start of a life, so a tablet's cursor names that.
-    fn life(&self) -> String {
-        hex::encode(self.replica.nonce)
-    }
-
-    /// A later life must be able to tell whether it still has the journal's patches. So while there are any, a cursor
-    /// also has the number of all entries, and the last entry of the lane that was written last.
+    /// The journal's writes count from the start of a life, so a tablet's cursor names that. A later life must be able to
+    /// tell whether it still has the journal's patches. So while there are any, a cursor also has the number of all entries.
     fn cursor(&self, stored: Cursor, write: u64) -> String {
         let Some(journal) = self.journal() else { return stored.to_string() };
-        let lanes = journal.unsealed.lanes.iter().filter_map(|(part, lane)| Some((lane.write, part, lane.last?)));
-        let proof = lanes.max().map_or_else(String::new, |(_, part, last)| {
-            let entries = self.snapshot.entries() + self.unsealed_entries();
-            format!("~{entries}~{}~{}", hex::encode(part), Basis::from_iter([last]))
-        });
-        format!("{stored}~{}~{write}{proof}", self.life())
+        let cursor = format!("{stored}~{}~{write}", self.replica.life());
+        if journal.unsealed.lanes.is_empty() {
+            return cursor;
+        }
+        self.replica.remember_life(journal);
+        format!("{cursor}~{}", self.snapshot.entries() + self.unsealed_entries())
     }
 
     /// The store's cursor, and the journal's last write that the caller has seen.
@@ -89,26 +83,16 @@ impl Reader<'_> {
         let fields = Vec::from_iter(text.split('~'));
         let stored = fields[0].parse().map_err(|_| bad())?;
         match fields[1..] {
-            [life, write] | [life, write, _, _, _] if life == self.life() => {
+            [life, write] | [life, write, _] if life == self.replica.life() => {
                 Ok((stored, write.parse().map_err(|_| bad())?))
             }
             [] | [_, _] => Ok((stored, 0)),
-            [_, _, entries, part, last] => {
-                let part = hex::decode(part).ok().and_then(|part| String::from_utf8(part).ok());
-                let ((entries, part), last) = entries.parse().ok().zip(part).zip(last.parse().ok()).ok_or_else(bad)?;
-                self.still_has(entries, &part, &last)?.then_some((stored, 0)).ok_or_else(stale_cursor)
+            [life, _, entries] => {
+                let entries = entries.parse().map_err(|_| bad())?;
+                let has_kept = self.journal().is_some_and(|journal| self.replica.has_kept(journal, life, entries));
+                has_kept.then_some((stored, 0)).ok_or_else(stale_cursor)
             }
             _ => Err(bad()),
-        }
-    }
-
-    fn still_has(&self, entries: u64, part: &str, last: &Basis) -> Result<bool> {
-        if self.journal().is_none_or(|journal| journal.opened_entries < entries) {
-            return Ok(false);
-        }
-        match self.state(part, Some(last), |_, _| ()) {
-            Err(error) if error.kind() == Code::BasisNotHeld => Ok(false),
-            found => Ok(found?.is_some()),
         }
     }
 }

@@ -10,6 +10,7 @@ mod excerpt;
 mod heads_file;
 mod history_hash;
 mod lane_heads;
+mod lives;
 mod loose;
 mod losses;
 mod notes;
@@ -136,7 +137,7 @@ impl Replica {
         let (notes, losses) = (notes::read(&*disk)?, Loss::all(&*disk)?);
         losses.iter().for_each(|loss| tracing::error!("{}", describe_loss(loss)));
         let busy_bytes = if is_tablet { options.cache_bytes * BUSY_CACHE_FACTOR } else { 0 };
-        Ok(Replica {
+        let replica = Replica {
             tablet,
             nonce: seed.to_be_bytes(),
             ready: AtomicBool::new(is_tablet),
@@ -158,7 +159,9 @@ impl Replica {
             options,
             disk,
             store,
-        })
+        };
+        replica.end_earlier_lives();
+        Ok(replica)
     }
 
     pub fn identity(&self) -> &Identity {

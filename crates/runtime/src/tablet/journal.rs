@@ -28,6 +28,8 @@ pub(crate) struct Journal {
     pub writes: u64,
     /// The entries that it and the store had when it was opened, some of them perhaps twice.
     pub opened_entries: u64,
+    /// Whether it had lost records when it was opened, or gave patches new ids.
+    pub was_damaged: bool,
     /// `writes` at the last rest.
     pub(super) rested_writes: u64,
     /// The end of the log when it was last seen to have no twin of an unsealed run.
@@ -55,15 +57,16 @@ impl Journal {
         let read = || {
             let (mut file, records) = RecordFile::open(disk.clone(), FILE)?;
             let Recovered { unsealed, moved, has_sealed } = recover(life, records, file.gaps(), snapshot)?;
-            if moved.is_some() || !file.gaps().is_empty() {
+            let was_damaged = moved.is_some() || !file.gaps().is_empty();
+            if was_damaged {
                 // The new ids must be the same at every later start, since patches will build on them.
                 file.replace(&encoded(&unsealed.records()?))?;
             } else if has_sealed {
                 warn_if_kept(file.replace(&encoded(&unsealed.records()?)));
             }
-            Result::<_>::Ok((file, unsealed, moved))
+            Result::<_>::Ok((file, unsealed, moved, was_damaged))
         };
-        let (file, unsealed, moved) = match read() {
+        let (file, unsealed, moved, was_damaged) = match read() {
             Err(error) if error.kind() == Code::DiskFull => {
                 reserve.release();
                 read()?
@@ -83,6 +86,7 @@ impl Journal {
                 size_bytes,
                 writes: 1,
                 opened_entries: snapshot.entries() + entries,
+                was_damaged,
                 rested_writes: 0,
                 no_twins_at: Cell::default(),
             },

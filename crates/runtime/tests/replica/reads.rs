@@ -265,6 +265,29 @@ fn a_tablet_refuses_a_cursor_that_has_seen_patches_which_a_restore_took() {
 }
 
 #[test]
+fn a_tablet_tells_a_restore_from_restarts_whatever_it_has_recorded_since() {
+    for is_backed_up_after_a_cursor in [false, true] {
+        let site = Site::new();
+        let tablet = site.tablet();
+        record(&tablet, &[count("Z")]);
+        let early = is_backed_up_after_a_cursor.then(|| tablet.changes(None, 9).unwrap().cursor);
+        let restored = site.copy(&tablet);
+        record(&tablet, &[count("B")]);
+        let late = tablet.changes(None, 9).unwrap().cursor;
+        let tablet = site.restart(tablet);
+        let after_restart = tablet.changes(Some(&late), 9).unwrap().cursor;
+        let tablet = site.restart(site.restart(tablet));
+        record(&restored, &[count("Y"), count("X")]);
+        let restored = site.restart(restored);
+        for cursor in [&late, &after_restart] {
+            assert!(tablet.changes(Some(cursor), 9).is_ok());
+            assert_eq!(restored.changes(Some(cursor), 9).unwrap_err().status(), 409);
+        }
+        assert!(early.iter().all(|cursor| restored.changes(Some(cursor), 9).is_ok()));
+    }
+}
+
+#[test]
 fn the_cache_comes_back_to_its_bound_and_a_larger_lane_still_reads() {
     const BOUND_BYTES: usize = 100_000;
     let site = Site::new();
