@@ -6,8 +6,6 @@ Promise L18, rank 2. docs/recalls.md says that a value counts if it is dated aft
 Right: the sheet is refused, or P is released. With CONTROL=1 the form does not show its approval.
 """
 
-# expect: fail
-
 from _bench import CONTROL, recall_and_end, record
 
 import sheets

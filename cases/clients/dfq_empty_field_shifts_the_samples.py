@@ -7,8 +7,6 @@ part is released, and its reworked hole was never measured. A CSV file with the 
 Right: the part is not released. With CONTROL=1 the gap is an empty K0001.
 """
 
-# expect: fail
-
 import time
 
 from _bench import CONTROL, load, record

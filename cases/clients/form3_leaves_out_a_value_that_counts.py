@@ -7,8 +7,6 @@ tooling lacks G-7. As one value states no unit, the results also lack the greate
 Right: the form has G-7 and 10.04, as the reading counts them. With CONTROL=1 the old value comes first.
 """
 
-# expect: fail
-
 import csv
 
 from _bench import CONTROL, recall_and_end

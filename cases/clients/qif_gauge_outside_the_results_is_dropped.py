@@ -6,8 +6,6 @@ device of the plan that the results refer to. Each file loads with no word of G-
 Right: each file is refused, or the recall makes its part an escape. With CONTROL=1 G-7 is the `Name` of the file's own device.
 """
 
-# expect: fail
-
 from _bench import CONTROL, record
 from _qif import characteristic, device, document, results
 

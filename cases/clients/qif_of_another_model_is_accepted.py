@@ -7,8 +7,6 @@ Mitutoyo's public sample of a first article has this shape.
 Right: the file is refused. With CONTROL=1 the component has an `AsmPathId`.
 """
 
-# expect: fail
-
 from _bench import CONTROL, record
 from _qif import characteristic, document, results
 

@@ -6,8 +6,6 @@ new, and that of its `MeasuredPointSet` is old. `record` reads the set's device 
 Right: the file is refused, or the value is void. With CONTROL=1 the old time is that of the measured feature.
 """
 
-# expect: fail
-
 from _bench import CONTROL, recall_and_end, record
 from _qif import characteristic, device, document, results
 

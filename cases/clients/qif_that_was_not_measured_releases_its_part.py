@@ -6,8 +6,6 @@ Promise K15, rank 1. The inspection, the component and the measurement all say N
 Right: the file is refused, or the part is flagged. With CONTROL=1 the status is SYSERROR.
 """
 
-# expect: fail
-
 from _bench import CONTROL, record
 from _qif import characteristic, document, results
 

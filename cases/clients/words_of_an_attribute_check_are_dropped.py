@@ -6,8 +6,6 @@ attribute has no defects in K0021, and `NOK` in K0001. Each is saved as a bare p
 Right: each file is refused, or its part is not released. With CONTROL=1 the words are a remark on the same value.
 """
 
-# expect: fail
-
 from _bench import CONTROL, record
 from _qif import characteristic, document, results
 

@@ -10,4 +10,4 @@
 
 **Test.** `a_date_of_signing_is_no_time_of_measuring`. One of its rows expected the later of two dates, and was changed.
 
-**Cost.** An old date of approval on a blank form dates its values too early. `--ignore` leaves it out.
+**Cost.** An old date of approval on a blank form dated its values too early, until [a later fix](approval-of-a-form-dated-its-values.md).

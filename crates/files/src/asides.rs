@@ -17,6 +17,7 @@ const BEARING: &str = "tol tolerance tolerances limit limits unit units inch inc
     imperial scale offset deviation deviations result status verdict disposition serial sn ser";
 /// Beside a number, these name a gauge, a piece or a day.
 const NUMBERED: &str = "gauge gauges gage gages instrument equipment tool cmm part piece pn date";
+const PROSE_WORDS: usize = 3;
 const DENIALS: &str = "no not non never bad false nicht nein";
 
 /// As in `gauge G-7`, `gage 12`, `used G-7`, `G-7 gauge` and `Bore (G-7)`, but not `pin gauge 0.25`.
@@ -101,8 +102,23 @@ pub(crate) fn check_name(name: &str, text: &str) -> Result<(), String> {
     Ok(())
 }
 
+/// A lot is known by a code. Prose in its place says something else, whatever its words.
+pub(crate) fn check_lot(name: &str, text: &str) -> Result<(), String> {
+    let is_a_word =
+        |token: &&str| token.chars().filter(|c| c.is_alphabetic()).count() > 1 && !token.contains(char::is_numeric);
+    if text.split_whitespace().filter(is_a_word).count() < PROSE_WORDS {
+        return Ok(());
+    }
+    let label = words::split(name).into_iter().filter(|word| !listed("no nr number id code", word)).collect::<String>();
+    if listed("lot batch heat lotnumber", &label) || name == "K0006" {
+        return Err(format!("{name} holds {}, which is more than a code; {}", quoted(text), or_ignore(name)));
+    }
+    Ok(())
+}
+
 /// For a field that is known not to matter.
 pub(crate) fn check_harmless(name: &str, text: &str) -> Result<(), String> {
+    check_lot(name, text)?;
     check_name(name, text)?;
     check_gauge_in(name, text, &[])?;
     match remarks::any_value(text) {

@@ -5,6 +5,7 @@
 
 mod asides;
 mod callout;
+mod descriptions;
 mod dfq;
 mod earlier;
 mod fits;

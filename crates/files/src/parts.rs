@@ -96,6 +96,8 @@ pub(crate) struct Parts {
     /// Each part with the line where it first stands, in the file's order.
     listed: Vec<(Part, usize)>,
     indexes: HashMap<Part, usize>,
+    /// The part numbers that the file has without saying whose they are. A part with none must be of one of them.
+    pub designs: Vec<(usize, String)>,
 }
 
 impl Parts {
@@ -140,7 +142,9 @@ impl Parts {
             // A model's number may be only a title, such as `Wing rib`, which a pattern with a number need not repeat.
             let is_numbered = pattern.contains(SERIAL) && pattern.contains(char::is_numeric);
             let is_compared = |number: &&str| number.contains(char::is_numeric) || !is_numbered;
-            if let Some(number) = part.number.as_deref().filter(is_compared)
+            let is_other = |(_, number): &(usize, String)| has_other_number(&name, serial, number);
+            let design = self.designs.first().filter(|_| part.number.is_none() && self.designs.iter().all(is_other));
+            if let Some(number) = part.number.as_deref().or(design.map(|it| &*it.1)).filter(is_compared)
                 && !options.rename
                 && !pattern.contains(NUMBER)
                 && pattern != SERIAL

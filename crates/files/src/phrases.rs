@@ -125,13 +125,14 @@ static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is fixed")
 });
 
-/// The name of a firm, a site or a design, as in `Corvane Aero` and `Lyon report`.
+/// The name of a firm, as in `Corvane Aero`. Nothing shows that the `Lyon` of `Lyon Report` is a name, and `Leak` is not.
 static PROPER_NAME: LazyLock<Regex> = LazyLock::new(|| {
     let name = r"(?<name>(?:\p{Lu}[\p{L}&'.]*\s+){1,3}?)";
     let firm = r"(?:aero|aerospace|aviation|engineering|machining|manufacturing|precision|industries|gmbh|ag|inc|ltd|llc|corp|plant)\b\.?";
-    let paper = r"(?<paper>(?:first article |final |dimensional )?(?:inspection|report)\b)";
-    Regex::new(&format!(r"^\s*{name}(?i:(?:{firm}\s*)+|{paper})")).expect("the pattern is fixed")
+    Regex::new(&format!(r"^\s*{name}(?i:(?:{firm}\s*)+)")).expect("the pattern is fixed")
 });
+static PIN: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i)\bpin\s+gau?ge\s*([0-9]*[.,][0-9]+)").expect("the pattern is fixed"));
 
 /// Writes out each `<name>` of a phrase.
 pub(crate) fn expanded(phrase: &str) -> String {
@@ -214,13 +215,17 @@ pub(crate) fn tokens(text: &str, beside: Measure) -> String {
 
 /// Whether all of a remark is understood, and says nothing against the result beside it.
 pub(crate) fn is_harmless(text: &str, beside: Measure) -> bool {
-    words::is_nothing(text) || REMARK.is_match(&tokens(text, beside))
+    // A pin that goes in shows the hole to be at least so wide.
+    let fits = |size| beside.limits.upper.or(beside.value).is_none_or(|widest| !number::less(widest, size));
+    let has_fitting_pins =
+        || PIN.captures_iter(text).all(|it| number::parse(&it[1].replace(',', ".")).is_some_and(fits));
+    words::is_nothing(text) || REMARK.is_match(&tokens(text, beside)) && has_fitting_pins()
 }
 
 /// The same for text with no label, which may also name the report and whose it is.
 pub(crate) fn is_a_title(text: &str) -> bool {
     let named = PROPER_NAME.captures(text).filter(|found| !trouble::may_be_a_statement(&found["name"]));
-    let rest = if named.is_some() { PROPER_NAME.replace(text, "$paper") } else { text.into() };
+    let rest = if named.is_some() { PROPER_NAME.replace(text, "") } else { text.into() };
     let rest = rest.trim_matches(|c: char| c.is_whitespace() || "-=*#_".contains(c));
     TITLE.is_match(&tokens(rest, Measure::default()).replace(": ", "; "))
 }

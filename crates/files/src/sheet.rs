@@ -5,10 +5,12 @@ use std::collections::{HashMap, HashSet};
 use serde::Serialize;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
 
+use crate::descriptions::Descriptions;
+use crate::free_text::UNREAD_REMARK;
 use crate::key::{Content, Keyed};
 use crate::number::{Decimal, Limits, as_text};
 use crate::parts::Parts;
-use crate::report::{Warnings, quoted};
+use crate::report::{Warnings, or_ignore, quoted};
 use crate::time::{Times, When};
 use crate::words::Verdict;
 use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, time};
@@ -130,6 +132,7 @@ pub(crate) struct Sheet<'a> {
     rows: Vec<(Row, Option<When>, Option<Sampling>)>,
     /// The notes of remarks.
     notes: Vec<(Row, Option<When>, Option<Sampling>)>,
+    pub descriptions: Descriptions,
     /// That of the latest result.
     sampling: Option<Sampling>,
     /// The line, part and text of each remark about a whole part that names a gauge.
@@ -141,7 +144,7 @@ pub(crate) struct Sheet<'a> {
     is_keying: bool,
     /// Where the patches of the last two measurements start in `rows`.
     latest: [usize; 2],
-    parts: Parts,
+    pub parts: Parts,
     /// How many results each part, characteristic and feature has had.
     repeats: HashMap<(usize, String, Option<String>), usize>,
     measured: HashSet<(usize, String)>,
@@ -154,12 +157,13 @@ impl<'a> Sheet<'a> {
     pub fn new(options: &'a Options, warnings: &'a mut Warnings) -> Self {
         let (rows, keyed, latest, parts, repeats, measured, blanks) = Default::default();
         let (times, is_keying, size_bytes) = (Times::in_order(options.date_order), true, 0);
-        let (notes, sampling, naming_gauges, common_gauges) = Default::default();
+        let (notes, descriptions, sampling, naming_gauges, common_gauges) = Default::default();
         Self {
             options,
             warnings,
             times,
             notes,
+            descriptions,
             sampling,
             naming_gauges,
             common_gauges,
@@ -277,6 +281,29 @@ impl<'a> Sheet<'a> {
         }
     }
 
+    fn settle_descriptions(&mut self) {
+        let flagged = self.rows.iter().filter(|(row, ..)| row.kind == "flag").map(|(row, ..)| row.line);
+        let flagged = HashSet::<_>::from_iter(flagged);
+        for odd in std::mem::take(&mut self.descriptions).odd() {
+            if !self.options.ignores(&odd.text) && !flagged.contains(&odd.line) {
+                let text = format!("the file describes it as {}, and other parts otherwise", quoted(&odd.text));
+                self.warnings.at(
+                    odd.line,
+                    format_args!("flagged as {UNREAD_REMARK}: {text}; another time, {}", or_ignore(&odd.text)),
+                );
+                let fields = flag_fields(UNREAD_REMARK, Some(&odd.characteristic), &text);
+                self.rows.push((Row { line: odd.line, kind: "flag", part: odd.part, fields }, odd.when, None));
+            }
+        }
+    }
+
+    /// Leaves out places among the repeats of a characteristic, so that those after them keep their samples.
+    pub fn skip(&mut self, origin: Origin, characteristic: &str, places: usize) -> Result<(), Error> {
+        let part = self.part_index(origin)?;
+        *self.repeats.entry((part, characteristic.to_owned(), None)).or_default() += places;
+        Ok(())
+    }
+
     pub fn flag(&mut self, origin: Origin, code: &str, characteristic: Option<&str>, text: &str) -> Result<(), Error> {
         self.warnings.at(origin.line, format_args!("flagged as {code}: {text}"));
         let flag = flag_fields(code, characteristic, text);
@@ -346,6 +373,7 @@ impl<'a> Sheet<'a> {
     /// Writes the patches, and returns them with what their key covers and the sampling of each.
     pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content, Vec<Option<Sampling>>), Error> {
         self.settle_blanks();
+        self.settle_descriptions();
         for (line, part, text) in &self.naming_gauges {
             asides::check_gauge_in(text, text, &self.gauges_of(*part)).map_err(|cause| Error::at(*line, cause))?;
         }

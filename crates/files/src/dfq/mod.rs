@@ -6,7 +6,7 @@ mod keys;
 mod pieces;
 mod tracing;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use characteristics::Characteristic;
 use fields::{Field, File, Value};
@@ -38,7 +38,20 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     let serials = pieces::serials(&file, serial_key, options)?;
     let (mut pieces, mut remarked) = (HashSet::new(), HashSet::new());
     let mut tracing = Tracing::default();
-    for (value, serial) in file.values.iter().zip(serials).filter(|(value, _)| !is_filler(value)) {
+    // The places with no result since each piece's last result. An empty field has one, and a filler has not.
+    let mut gaps = HashMap::<_, usize>::new();
+    let mut only_serials = HashMap::new();
+    for (value, &serial) in file.values.iter().zip(&serials).filter(|(value, _)| !is_filler(value)) {
+        let only = only_serials.entry(value.characteristic).or_insert(serial);
+        *only = only.filter(|_| *only == serial);
+    }
+    for (value, serial) in file.values.iter().zip(serials) {
+        if is_filler(value) {
+            let serial = serial.or(only_serials.get(&value.characteristic).copied().flatten());
+            *gaps.entry((value.characteristic, serial)).or_default() +=
+                usize::from(value.get(ATTRIBUTE) == Some("255"));
+            continue;
+        }
         let characteristic = &characteristics[&value.characteristic];
         let part = characteristic.part;
         let (number, by) = (file.text(PART_NUMBER, part), file.text(INSPECTOR, part));
@@ -48,7 +61,10 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
             let cause = format!("the value has the event {}, which only a catalogue explains", quoted(event));
             return Err(Error::at(value.line, format_args!("{cause}; {}", or_ignore(&keys::name(EVENT)))));
         }
-        record(&file, value, origin, &trace, characteristic, sheet)?;
+        sheet.skip(origin, &characteristic.name, gaps.remove(&(value.characteristic, serial)).unwrap_or(0))?;
+        if !record(&file, value, origin, &trace, characteristic, sheet)? {
+            gaps.insert((value.characteristic, serial), 1);
+        }
         let result = Measure {
             characteristic: &characteristic.name,
             value: value.get(VALUE).and_then(decimal).filter(|_| !file.is_counted(value.characteristic)),
@@ -60,6 +76,11 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let names = [NAME[0], SHORT_NAME].into_iter().filter_map(|key| file.text(key, value.characteristic));
         callout::check_names(result, names, options).map_err(|cause| Error::at(value.line, cause))?;
         sheet.described(origin, result, file.text(NAME[1], value.characteristic))?;
+        let in_words = value.get(VALUE).and_then(filled).filter(|&text| decimal(text).is_none());
+        let has_none = value.get(DEFECTS).and_then(decimal).is_some_and(|count| number::sign(count).is_eq());
+        if let Some(text) = in_words.filter(|_| file.is_counted(value.characteristic) && has_none) {
+            sheet.keyed_if(false, |sheet| sheet.remark_on(origin, result, Text::Remark, text))?;
+        }
         if let Some(text) = value.get(TEXT).filter(|&text| text != "0") {
             sheet.remark_on(origin, result, Text::Remark, text)?;
         }
@@ -122,6 +143,7 @@ fn check_remarks(file: &File) -> Result<(), Error> {
     Ok(())
 }
 
+/// Returns false if the value only became a flag, and so took no sample.
 fn record(
     file: &File,
     value: &Value,
@@ -129,7 +151,7 @@ fn record(
     trace: &Trace,
     required: &Characteristic,
     sheet: &mut Sheet,
-) -> Result<(), Error> {
+) -> Result<bool, Error> {
     let index = value.characteristic;
     let text = value.get(VALUE).and_then(filled);
     let measure = Measure {
@@ -141,7 +163,7 @@ fn record(
     };
     let mut unclear = |cause: &str| {
         let text = format!("the value {} {cause}", quoted(text.unwrap_or_default()));
-        sheet.flag(origin, UNCLEAR_STATUS, Some(measure.characteristic), &text)
+        sheet.flag(origin, UNCLEAR_STATUS, Some(measure.characteristic), &text).map(|()| false)
     };
     if let Some(attribute) = value.get(ATTRIBUTE).filter(|&attribute| attribute != "0") {
         return unclear(&format!("is marked with attribute {}", quoted(attribute)));
@@ -155,7 +177,7 @@ fn record(
             Some(sign) if sign.is_eq() => (!is_of_none).then_some(Verdict::Pass),
             _ => return unclear("is of an attribute check, but has no count of defects"),
         };
-        return sheet.measure(origin, None, Measure { verdict, ..measure }).map(drop);
+        return sheet.measure(origin, None, Measure { verdict, ..measure }).map(|_| true);
     }
     if matches!(file.text(TYPE, index), Some("3" | "4")) {
         return unclear("is a class from a catalogue");
@@ -173,5 +195,7 @@ fn record(
     let fails =
         |number| required.scrap.exclude(number) || callout::is_wider_than_named_zone(number, required.limits, names);
     let verdict = (has_defects || number.is_some_and(fails)).then_some(Verdict::Fail);
-    sheet.measure(origin, text, Measure { value: number, verdict, unit: file.text(UNIT, index), ..measure }).map(drop)
+    sheet
+        .measure(origin, text, Measure { value: number, verdict, unit: file.text(UNIT, index), ..measure })
+        .map(|_| true)
 }

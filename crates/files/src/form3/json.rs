@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+use jiff::Timestamp;
 use serde::Deserialize;
 
 use crate::Error;
@@ -21,6 +22,15 @@ pub(super) struct Reading {
     pub unjudged: BTreeSet<String>,
     #[serde(default)]
     pub voided: BTreeMap<String, Voided>,
+    #[serde(default)]
+    voided_gauges: Vec<VoidedGauge>,
+}
+
+#[derive(Deserialize)]
+struct VoidedGauge {
+    gauge: String,
+    before: Option<String>,
+    recalled: bool,
 }
 
 #[derive(Deserialize)]
@@ -81,6 +91,7 @@ pub(super) struct Entry {
     pub verdict: Option<String>,
     pub unit: Option<String>,
     kind: String,
+    at: Option<String>,
     sample: Option<String>,
     target: Option<String>,
     order: Option<String>,
@@ -96,6 +107,7 @@ struct Step {
     kind: String,
     verdict: Option<String>,
     gauge: Option<String>,
+    recall: Option<String>,
     #[serde(default)]
     measurements: Vec<String>,
 }
@@ -146,7 +158,7 @@ impl Trail {
 
     /// A characteristic's measurements that count, each with its corrected value. Where the trail alone does not show
     /// which those are, there are more than the reading has.
-    pub fn counting(&self, name: &str, summary: &Summary) -> Vec<(&Entry, Option<&str>)> {
+    pub fn counting(&self, name: &str, summary: &Summary, reading: &Reading) -> Vec<(&Entry, Option<&str>)> {
         let own = || self.by_characteristic.get(name).into_iter().flatten().map(|&at| (at, &self.entries[at]));
         let mut values = BTreeMap::new();
         for (at, entry) in own() {
@@ -159,6 +171,7 @@ impl Trail {
             }
         }
         if values.len() as u64 > summary.count {
+            let unvoided = values.clone();
             let accepted = self.entries.iter().filter(|it| it.verdict.as_deref() == Some("accepted"));
             let orders: HashSet<_> = accepted.map(|receipt| &receipt.order).collect();
             let submissions = self.entries.iter().enumerate().filter(|(_, it)| orders.contains(&it.order));
@@ -166,9 +179,22 @@ impl Trail {
             for (voided_at, void) in steps.filter(|(_, step)| step.kind == "void") {
                 values.retain(|&at, _| {
                     let Entry { id, gauge, .. } = &self.entries[at];
-                    let is_by_its_gauge = at < voided_at && gauge.is_some() && *gauge == void.gauge;
+                    // The void of a recall may be written long after values that count.
+                    let is_by_its_gauge =
+                        void.recall.is_none() && at < voided_at && gauge.is_some() && *gauge == void.gauge;
                     *id == summary.id || !is_by_its_gauge && !void.measurements.contains(id)
                 });
+            }
+            let instant = |text: &Option<String>| text.as_ref()?.parse::<Timestamp>().ok();
+            for void in &reading.voided_gauges {
+                values.retain(|&at, _| {
+                    let Entry { id, gauge, at, .. } = &self.entries[at];
+                    let is_old = void.recalled || instant(at) < instant(&void.before);
+                    *id == summary.id || gauge.as_ref() != Some(&void.gauge) || !is_old
+                });
+            }
+            if (values.len() as u64) < summary.count {
+                values = unvoided;
             }
         }
         values.into_iter().map(|(at, value)| (&self.entries[at], value)).collect()

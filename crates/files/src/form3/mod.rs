@@ -106,7 +106,8 @@ fn cells(
     states: &HashMap<&str, Vec<&str>>,
 ) -> Result<[String; 8], Error> {
     let last = row.summary.map(|summary| trail.entry(&summary.id)).transpose()?;
-    let counting = name.zip(row.summary).map(|(name, summary)| trail.counting(name, summary)).unwrap_or_default();
+    let counting =
+        name.zip(row.summary).map(|(name, summary)| trail.counting(name, summary, reading)).unwrap_or_default();
     // A rework that is still open has the state `OPEN` too.
     let is_answered = |id: &str| states[id].iter().all(|state| matches!(*state, "rework" | "repair"));
     let reworked = row.findings.iter().filter(|id| is_answered(id)).map(|id| trail.entry(id));

@@ -67,6 +67,10 @@ pub(super) fn check(root: Element, options: &Options) -> Result<(), Error> {
             harmless(element, options).map_err(|cause| element.error(cause))?;
         }
     }
+    let planned = root.at(others[0]).filter(|it| !options.ignores(it.tag()) && !options.ignores("Attributes"));
+    for element in planned.into_iter().flat_map(|trace| trace.list("Attributes")) {
+        attribute(element, options).map_err(|cause| element.error(cause))?;
+    }
     let sections = others.into_iter().chain(["Results", "ManufacturingProcessTraceabilities"]);
     for element in
         sections.filter(|tag| !options.ignores(tag)).flat_map(|tag| root.at(tag)).flat_map(Element::descendants)

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use super::document::Element;
 use super::schema;
+use crate::plan::PartNumbers;
 use crate::report::quoted;
 use crate::sheet::Origin;
 use crate::{Error, Options};
@@ -51,6 +52,14 @@ impl<'a> Components<'a> {
             "these results name no component, and are not the only ones; if all are of one piece, give --same-piece",
         ))
     }
+}
+
+/// The part numbers of a document's designs, with their lines.
+pub(super) fn numbers(root: Element) -> PartNumbers {
+    let designs = root.list("Product/PartSet").chain(root.list("Product/AssemblySet"));
+    let numbers = designs.filter_map(|design| Some((design.line(), design.text_at("ModelNumber")?.to_owned())));
+    // A model's number may be only a title, such as `Wing rib`.
+    numbers.filter(|(_, number)| number.contains(char::is_numeric)).collect()
 }
 
 fn model<'a>(path: Element<'a>) -> Option<&'a str> {

@@ -167,6 +167,13 @@ impl<'a> Element<'a> {
         self.node.descendants().skip(1).filter(Node::is_element).map(move |node| Self { node, ..self })
     }
 
+    /// The root of its document, and those of the other files that were read.
+    pub fn documents(self) -> impl Iterator<Item = Self> {
+        let mut others = Vec::from_iter(self.document.others.values().flatten().copied());
+        others.sort_by_key(|other| other.name);
+        [self.document].into_iter().chain(others).map(Document::root)
+    }
+
     pub fn parent(self) -> Option<Self> {
         self.node.parent_element().map(|node| Self { node, ..self })
     }

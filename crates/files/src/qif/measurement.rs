@@ -6,6 +6,7 @@ use super::schema;
 use super::status::{self, Status};
 use super::tracing::Trace;
 use super::zone::{OVERALL, SEGMENTS, Zone};
+use crate::free_text::Text;
 use crate::number::{self, Limits};
 use crate::report::quoted;
 use crate::sheet::{self, Measure, NOT_MEASURED, Origin, Sheet, UNCLEAR_STATUS};
@@ -56,7 +57,7 @@ impl<'a> Measurement<'a, '_> {
             )));
         }
 
-        let (gauges, keyed_gauges) = self.trace.gauges(element, &required.devices)?;
+        let (gauges, keyed_gauges) = self.trace.gauges(element, &required.devices, self.options)?;
         let (feature, gauges, keyed_gauges) = (self.feature(), &gauges[..], &keyed_gauges[..]);
         let measure = Measure {
             characteristic,
@@ -73,6 +74,11 @@ impl<'a> Measurement<'a, '_> {
         callout::check_names(result, texts, self.options).map_err(|cause| element.error(cause))?;
         sheet.described(origin, result, required.descriptions.iter().copied())?;
         sheet.keyed_if(false, |sheet| sheet.described(origin, result, self.feature_texts()))?;
+
+        let word = element.text_at("Value").filter(|_| required.quantity == "Attribute" && !result.fails());
+        if let Some(word) = word.filter(|_| self.verdict_in_words().is_none()) {
+            sheet.keyed_if(false, |sheet| sheet.remark_on(origin, result, Text::Remark, word))?;
+        }
 
         let overall = OVERALL_VALUES.into_iter().find_map(|tag| element.at(tag));
         if let Some(overall) = overall.filter(|_| !required.is_per_unit) {
@@ -112,7 +118,14 @@ impl<'a> Measurement<'a, '_> {
     fn status(&self, of: Element, sheet: &mut Sheet) -> Result<Option<Verdict>, Error> {
         match Status::of(of.at("Status")) {
             Status::Judged(verdict) => return Ok(Some(verdict)),
-            Status::Unjudged => {}
+            Status::NotMeasured
+                if of.children().any(|it| it.tag().ends_with("Value") || it.tag().ends_with("Deviation")) =>
+            {
+                let (text, about) =
+                    ("the measurement has a value, but its status is NOT_MEASURED", &*self.required.characteristic);
+                sheet.keyed_if(false, |sheet| sheet.flag(self.origin, UNCLEAR_STATUS, Some(about), text))?;
+            }
+            Status::Unjudged | Status::NotMeasured => {}
             Status::Unclear(word) => {
                 let text = format!("the measurement's status is {}", quoted(word));
                 sheet.flag(self.origin, UNCLEAR_STATUS, Some(&self.required.characteristic), &text)?;

@@ -59,9 +59,6 @@ pub(crate) fn plan(
                 rows.push((item.line(), line(required.name_of(zone), None, zone.limits, zone.words(required.kind))));
             }
         }
-        let designs = root.list("Product/PartSet").chain(root.list("Product/AssemblySet"));
-        let numbers = designs.filter_map(|design| Some((design.line(), design.text_at("ModelNumber")?.to_owned())));
-        // A model's number may be only a title, such as `Wing rib`.
-        Ok((rows, numbers.filter(|(_, number)| number.contains(char::is_numeric)).collect()))
+        Ok((rows, components::numbers(root)))
     })
 }

@@ -34,6 +34,7 @@ pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Resul
     root.at("Results").map(|results| schema::ALL_RESULTS.check(results, options)).transpose()?;
     let (requirements, components, said, measured, coverage) = Default::default();
     let mut reader = Reader { sheet, options, requirements, components, said, measured, coverage, root };
+    root.documents().for_each(|root| reader.sheet.parts.designs.extend(components::numbers(root)));
     let components: Vec<_> = root.list("Results/ActualComponentSets").flat_map(Element::children).collect();
     let only_component = if let [only] = components[..] { Some(only) } else { None };
     for results in root.list("Results/MeasurementResultsSet") {
@@ -127,6 +128,10 @@ impl<'a> Reader<'a, '_, '_> {
             }
             Status::Unclear(word) if is_news(UNCLEAR_STATUS) => {
                 self.sheet.flag(origin, UNCLEAR_STATUS, None, &format!("the inspection's status is {}", quoted(word)))
+            }
+            Status::NotMeasured if self.measured.contains(&piece) && is_news("not measured") => {
+                let text = "the part has measurements, but its status is NOT_MEASURED";
+                self.sheet.keyed_if(false, |sheet| sheet.flag(origin, UNCLEAR_STATUS, None, text))
             }
             Status::Judged(Verdict::Pass) if !self.measured.contains(&piece) && is_news("passed") => {
                 self.sheet.note(origin, "the part passed inspection; the file gives no measurements")

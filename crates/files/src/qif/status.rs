@@ -8,6 +8,8 @@ use crate::{Options, asides};
 pub(super) enum Status<'a> {
     Judged(Verdict),
     Unjudged,
+    /// So no value may stand beside it.
+    NotMeasured,
     /// The machine had trouble, or used a word of its own.
     Unclear(&'a str),
 }
@@ -17,7 +19,8 @@ impl<'a> Status<'a> {
     pub fn of(status: Option<Element<'a>>) -> Self {
         match status.and_then(|status| status.children().next().unwrap_or(status).text()) {
             None | Some("NOT_ANALYZED" | "BASIC_OR_TED" | "UNDEFINED") => Self::Unjudged,
-            Some("UNKNOWN" | "NOT_CALCULATED" | "NOT_MEASURED") => Self::Unjudged,
+            Some("UNKNOWN" | "NOT_CALCULATED") => Self::Unjudged,
+            Some("NOT_MEASURED") => Self::NotMeasured,
             Some(word) => words::verdict(word).map_or(Self::Unclear(word), Self::Judged),
         }
     }

@@ -1,11 +1,14 @@
 //! With which devices and when a QIF measurement was made, wherever the file says so.
 
+use jiff::Timestamp;
+
 use super::document::Element;
 use crate::gauges::GAUGES_MAX;
-use crate::report::or_ignore;
+use crate::report::{or_ignore, quoted};
 use crate::sheet::Sheet;
+use crate::table::{self, Field};
 use crate::time::{Stated, When};
-use crate::{Error, Options, words};
+use crate::{Error, Options, asides, words};
 
 const DEVICES: &str = "MeasurementDeviceIds";
 
@@ -17,8 +20,10 @@ pub(super) struct Inspection<'a, 'o> {
     devices: Vec<Element<'a>>,
     /// Those of all its features, for a measurement that names no feature.
     of_features: Vec<Element<'a>>,
-    /// The file's list of devices, unless the user has said that it does not matter.
+    /// The list of devices in the file, or else in its plan, unless the user has said that it does not matter.
     resources: Option<Element<'a>>,
+    /// The set of points that was taken first. A value may have been worked out from it much later.
+    first_points: Option<Element<'a>>,
 }
 
 pub(super) struct Trace<'a> {
@@ -50,12 +55,16 @@ impl<'a, 'o> Inspection<'a, 'o> {
         let of_points =
             results.list("MeasuredPointSets").flat_map(|set| [set.at("MeasurementDeviceId"), set.at("SensorId")]);
         let of_traces = traces.into_iter().flatten().flat_map(|trace| trace.list(DEVICES));
+        let mut resources = root.documents().filter_map(|root| root.at("MeasurementResources/MeasurementDevices"));
+        let stamped = results.list("MeasuredPointSets").filter(|set| set.text_at("TimeStamp").is_some());
         Ok(Self {
             options,
             traces,
             devices: targets(of_traces.chain(of_points.flatten()))?,
             of_features: targets(results.list("MeasuredFeatures").flat_map(|feature| feature.list(DEVICES)))?,
-            resources: root.at("MeasurementResources/MeasurementDevices").filter(|it| !options.ignores(it.tag())),
+            resources: resources.find(|it| it.children().next().is_some()).filter(|it| !options.ignores(it.tag())),
+            first_points: stamped
+                .min_by_key(|set| set.text_at("TimeStamp").map(|text| (text.parse::<Timestamp>().ok(), text))),
         })
     }
 
@@ -74,11 +83,16 @@ impl<'a, 'o> Inspection<'a, 'o> {
         };
         let span = ["InspectionStart", "InspectionEnd"];
         let of_component = component.and_then(|component| component.at("Traceability"));
-        let levels = [
+        let mut levels = [
             of(&Vec::from_iter(stamped.iter().copied().map(Some)), &["TimeStamp"]),
             of(&[self.traces[0], of_component], &span),
             of(&self.traces[1..], &span),
         ];
+        let lists = stamped.iter().flat_map(|feature| feature.list("PointList"));
+        let mut points = Vec::from_iter(targets(lists.filter(|id| id.target().is_ok()))?.into_iter().map(Some));
+        points.extend(points.is_empty().then_some(self.first_points));
+        let first = levels.iter().position(|level| !level.is_empty()).unwrap_or(0);
+        levels[first].extend(of(&points, &["TimeStamp"]).into_iter().filter(|_| !stamped.is_empty()));
         sheet.times.add(line, &levels.each_ref().map(Vec::as_slice))
     }
 
@@ -115,6 +129,7 @@ impl<'a> Trace<'a> {
         &self,
         measurement: Element<'a>,
         allowed: &[Element<'a>],
+        options: &Options,
     ) -> Result<(Vec<&'a str>, Vec<&'a str>), Error> {
         let own: Vec<_> = measurement.list(DEVICES).take(GAUGES_MAX + 1).collect();
         let devices = if own.is_empty() { allowed } else { &own }.iter().map(|id| id.target());
@@ -129,6 +144,31 @@ impl<'a> Trace<'a> {
             }
         }
         let names = devices.iter().flat_map(|device| [device.text_at("Name"), device.text_at("SerialNumber")]);
-        Ok((names.flatten().filter(|name| !words::is_nothing(name)).collect(), keyed))
+        let names = Vec::from_iter(names.flatten().filter(|name| !words::is_nothing(name)));
+        devices.iter().try_for_each(|&device| check_device(device, &names, options))?;
+        Ok((names, keyed))
     }
+}
+
+/// Refuses a device that is known by more than `names`, since a recall under that name would miss the part.
+fn check_device(device: Element, names: &[&str], options: &Options) -> Result<(), Error> {
+    if let Some(text) = device.text_at("Description").filter(|_| !options.ignores("Description")) {
+        let is_a_code = !text.contains(' ') && text.contains(char::is_numeric);
+        let text = if is_a_code { &format!("gauge {text}") } else { text };
+        asides::check_gauge_in("Description", text, names).map_err(|cause| device.error(cause))?;
+    }
+    for attribute in device.list("Attributes").filter(|_| !options.ignores("Attributes")) {
+        let Some((name, text)) = attribute.attribute("name").zip(attribute.attribute("value")) else { continue };
+        let is_an_id = matches!(table::field_of_label(name), Some(Field::Gauge | Field::Part))
+            || words::split(name).iter().any(|word| words::listed("id no number asset inventory", word));
+        if is_an_id
+            && !options.ignores(name)
+            && !words::is_nothing(text)
+            && !names.iter().any(|it| words::has_name(it, text))
+        {
+            let cause = format!("the device is also known as {}; make that its Name or SerialNumber", quoted(text));
+            return Err(attribute.error(format_args!("{cause}; {}", or_ignore(name))));
+        }
+    }
+    Ok(())
 }

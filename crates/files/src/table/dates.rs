@@ -1,9 +1,10 @@
 //! Which of a sheet's dates say when a row was measured.
 //!
 //! A form is signed after it is filled in. So a date that may be a signature's never dates a value by itself.
-//! It may also be the day on which the work began, so it does make any other date earlier.
+//! It may also be the day on which the work began, so it does make any other date earlier. That of an approval does not,
+//! where the file says when the inspection was.
 
-use super::fields::Field;
+use super::fields::{Field, Heading};
 use super::labels::{self, Label};
 use super::row::Row;
 use crate::sheet::Sheet;
@@ -14,15 +15,14 @@ pub(super) struct Dates {
     /// The labels below the last row that say what their time is of.
     closing: Vec<(String, String)>,
     /// The others. They can only make a time earlier.
-    bounds: Vec<(String, String)>,
+    bounds: Vec<Label>,
     /// So can the last day that a row gave, since a merged cell gives it only once.
     above: Vec<(String, String)>,
 }
 
 impl Dates {
     pub fn below(closing: Vec<Label>) -> Self {
-        let (bare, named): (Vec<_>, Vec<_>) = closing.into_iter().partition(|label| label.is_bare);
-        let bounds = bare.into_iter().map(|label| (label.name, label.value)).collect();
+        let (bounds, named): (Vec<_>, Vec<_>) = closing.into_iter().partition(|label| label.is_bare);
         Self { closing: named.into_iter().map(|label| (label.name, label.value)).collect(), bounds, above: Vec::new() }
     }
 
@@ -43,9 +43,11 @@ impl Dates {
         let labelled = row.labels.all(Field::At).map(|label| (&*label.name, &*label.value));
         let mut labelled = Vec::from_iter(labelled.chain(self.closing.iter().map(|it| (&*it.0, &*it.1))));
         let has_day = |stated: &Stated| time::day_of(stated.1).is_some();
-        let signed = row.labels.signed.iter().map(|label| (&*label.name, &*label.value));
-        let signed = signed.chain(self.bounds.iter().map(|it| (&*it.0, &*it.1))).chain(beside.iter().copied());
         let dated = Vec::from_iter(own.iter().chain(&labelled).copied().filter(has_day));
+        let is_named = |name: &str| !time::is_an_end(name) && !labels::is_a_bare_time(&Heading::of(name), options);
+        let signed = row.labels.signed.iter().chain(&self.bounds);
+        let signed = signed.filter(|label| !label.is_of_an_approval || !dated.iter().any(|it| is_named(it.0)));
+        let signed = signed.map(|label| (&*label.name, &*label.value)).chain(beside.iter().copied());
         let (beside, signed) = (bounds(beside.iter().copied(), &dated), bounds(signed, &dated));
         if labelled.iter().any(has_day) {
             labelled.extend(self.above.iter().map(|it| (&*it.0, &*it.1)));

@@ -28,6 +28,8 @@ const DESIGNS: &str = "description name partdescription";
 /// A bare date near a word that starts so may be that of a signature, and much later than the values.
 const SIGNING: &str = "signat signed signoff approv review releas authori prepar creat generat export print checked \
     verified accepted witness stamp unterschrift freigabe freigegeben";
+/// Results are approved only after they are taken. So an earlier date of approval is that of the blank form.
+const APPROVING: [&str; 6] = ["approv", "review", "releas", "authori", "freigabe", "freigegeben"];
 /// A label, and also a value of others, as in `Equipment,CMM`.
 const CMM: &str = "cmm";
 const MAX_PIECE_LABELS: usize = 100;
@@ -44,6 +46,8 @@ pub(super) struct Label {
     is_repeat: bool,
     /// It is a time that does not say of what, such as `Date`.
     pub is_bare: bool,
+    /// It is bare, and comes straight after the label of an approval.
+    pub is_of_an_approval: bool,
 }
 
 /// What the labels so far say of the rows below them.
@@ -64,6 +68,8 @@ pub(super) struct Labels {
     pub has_rows: bool,
     /// Something since the last row of results tells of [`SIGNING`].
     is_signing: bool,
+    /// The last label tells of [`APPROVING`].
+    is_approving: bool,
     /// The labels that `--column` names, as they have come.
     named: Vec<String>,
     /// The lines that give the part a fail.
@@ -186,7 +192,7 @@ impl Labels {
 
     pub fn a_row_follows(&mut self) {
         self.has_time_within |= self.has_rows && self.all(At).any(|label| label.is_fresh);
-        (self.has_rows, self.is_signing) = (true, false);
+        (self.has_rows, self.is_signing, self.is_approving) = (true, false, false);
         self.values.iter_mut().chain(&mut self.keyed).chain(&mut self.signed).for_each(|label| label.is_fresh = false);
     }
 
@@ -237,6 +243,8 @@ impl Labels {
         }
         let field = field_of(label, options);
         self.see(label);
+        let is_approving = words::split(label).iter().any(|word| APPROVING.iter().any(|it| word.starts_with(it)));
+        let follows_an_approval = std::mem::replace(&mut self.is_approving, is_approving);
         let is_bare = field == Some(At) && is_a_bare_time(&heading, options);
         // A form has a line, such as `__/__/____`, where nobody has written its date.
         let is_a_line = |value: &str| field == Some(At) && value.chars().all(|c| "_./-: ".contains(c));
@@ -284,6 +292,7 @@ impl Labels {
                     is_fresh: true,
                     is_repeat: false,
                     is_bare,
+                    is_of_an_approval: is_bare && follows_an_approval,
                 };
                 if matches!(field, Gauge | At) && (is_given || heading.is_keyed(field)) {
                     keep_first(&mut self.keyed, &label);

@@ -174,6 +174,10 @@ pub(super) fn record(
     let descriptions = [Field::Description, Field::Requirement, Field::Feature, Field::Detail, Field::Piece];
     let descriptions = descriptions.into_iter().flat_map(|field| row.all(field)).map(|(_, text)| text);
     sheet.described(origin, Measure { value, ..measure }, descriptions)?;
+    if row.headings.has(Field::Description) && !(Measure { value, ..measure }).fails() {
+        let (part, text) = (sheet.part_index(origin)?, row.all(Field::Description).next());
+        sheet.descriptions.add(origin, part, measure, text.map_or("", |(_, text)| text));
+    }
     row.all(Field::Remark)
         .try_for_each(|(_, text)| sheet.remark_on(origin, Measure { value, ..measure }, Text::Remark, text))
 }

@@ -171,6 +171,9 @@ impl<'a> Row<'a> {
         for (at, text) in [Field::Gauge, Field::By, Field::Sample].into_iter().flat_map(|field| self.all(field)) {
             asides::check_name(&self.headings.title(at), text).map_err(|cause| self.error(cause))?;
         }
+        for (at, text) in self.all(Field::Piece) {
+            asides::check_lot(&self.headings.title(at), text).map_err(|cause| self.error(cause))?;
+        }
         let is_unread = |&at: &usize| {
             let text = self.cells.get(at).and_then(filled).filter(|text| !words::is_nothing(text));
             // Data frames write their row numbers first, under no heading.

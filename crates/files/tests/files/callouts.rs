@@ -151,7 +151,14 @@ fn limits_in_a_name_a_negative_zone_and_trouble_in_other_words_stop_the_part() {
     ] {
         assert_twins("a.csv", text, bad, good);
     }
+    // This may be a name or a zone, so a value that only the zone would fail is neither passed nor failed.
+    assert_refused("a.csv", "Char,Value,Status\nPosition 1.2,3,Pass\n", &for_part("S1"), "--ignore");
+    assert_twins("a.csv", "Char,Value,Status\nPosition 1.2,1.1,@\n", "Fail", "Pass");
     let dfq = "K0100 1\nK1201 CMM\nK1802 @\nK2001/1 A\nK2111/1 2\nK2401/1 probe\nK0001/1 1.5\n";
     assert_twins("a.dfq", dfq, "gesperrt", "frei");
-    assert_eq!(fields(&convert("a.dfq", dfq.replace("K1802 @\n", ""), &for_part("P")), "gauge"), ["CMM", "probe"]);
+    // The shop's field is a remark, so it is recorded too.
+    for (text, remark) in [("@", "flag _"), ("frei", "note _")] {
+        let patches = convert("a.dfq", dfq.replace('@', text), &for_part("P"));
+        assert_eq!(fields(&patches, "kind gauge"), ["measure CMM", "measure probe", remark]);
+    }
 }

@@ -1,3 +1,5 @@
+use twinlaw_files::Options;
+
 use crate::{alone, csv, dfq, for_part, qif};
 
 #[test]
@@ -7,7 +9,10 @@ fn a_damaged_file_gives_patches_that_a_node_takes_or_an_error() {
         ["\"", ",", ";", "\n", "\r", "0", "9", "-", ".", "E", "/", "é", "\u{feff}", "\x0f", "\x14", "(", ")", ""];
     let mut random = fastrand::Rng::with_seed(1);
     for (name, text) in [("a.csv", csv::CLEAN.to_owned()), ("a.dfq", dfq), ("a.qif", qif::ordinary())] {
-        let mut read = 0;
+        // The first two are of other part numbers, so they need --rename.
+        let renamed = |part| Options { rename: true, ..for_part(part) };
+        let options = [renamed("P/{serial}"), renamed("P-{serial}"), for_part("PN-9/{serial}")];
+        let mut read = [0; 3];
         for _ in 0..10_000 {
             let mut text = text.clone();
             for _ in 0..random.usize(1..4) {
@@ -15,13 +20,13 @@ fn a_damaged_file_gives_patches_that_a_node_takes_or_an_error() {
                 let end = text.ceil_char_boundary(start + random.usize(..3));
                 text.replace_range(start..end, random.choice(pieces).unwrap());
             }
-            let Ok(patches) = twinlaw_files::patches(name, text.as_bytes(), &for_part("PN-9/{serial}"), &alone) else {
-                continue;
-            };
-            read += 1;
-            let drafts = twinlaw_laws::parse_patches(patches.json_lines.as_bytes());
-            assert_eq!(drafts.map(|drafts| drafts.len()).map_err(|error| error.to_string()), Ok(patches.count));
+            for (options, read) in options.iter().zip(&mut read) {
+                let Ok(patches) = twinlaw_files::patches(name, text.as_bytes(), options, &alone) else { break };
+                *read += 1;
+                let drafts = twinlaw_laws::parse_patches(patches.json_lines.as_bytes());
+                assert_eq!(drafts.map(|drafts| drafts.len()).map_err(|error| error.to_string()), Ok(patches.count));
+            }
         }
-        assert!(read > 100, "{name}: only {read} damaged files got as far as patches");
+        assert!(read.iter().all(|&it| it > 100), "{name}: only {read:?} damaged files got as far as patches");
     }
 }

@@ -83,3 +83,12 @@ fn the_usual_fields_of_an_export_load() {
         8.0\x140\x1402.03.2026/07:05:09\x140\x14#L4\x140\x143\x142\x14\x140\x0f20\x140\nK0053/0 WO-1\nK0014/0 S1\n";
     assert_eq!(read(rest, "kind part value"), ["measure S1 8.0", "measure S1 20"]);
 }
+
+#[test]
+fn a_place_with_no_result_keeps_its_sample() {
+    for (attribute, sample) in [("255", "2"), ("2", "2"), ("256", "_")] {
+        let text = format!("K0100 1\nK1014 S1\nK2001/1 C1\nK0001/1 0\nK0002/1 {attribute}\nK0001/1 10\n");
+        let patches = crate::convert("a.dfq", text, &crate::for_part("S1"));
+        assert_eq!(crate::fields(&patches, "sample").last().unwrap(), sample, "{attribute}");
+    }
+}

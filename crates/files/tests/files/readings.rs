@@ -145,7 +145,8 @@ fn limits_in_a_name_are_kept_or_refuse_a_value_that_they_would_fail() {
         let file = file.replace('@', limits);
         assert_refused(name, &file, &for_part("S1"), &format!("--ignore {limits:?}"));
         let kinds = fields(&convert(name, &file, &ignoring(limits, for_part("S1"))), "kind");
-        assert_eq!(Vec::from_iter(kinds.iter().filter(|&kind| kind != "note")), ["measure"]);
+        // A remark is always recorded.
+        assert_eq!(kinds, if file.contains("Note") { &["measure", "note"][..] } else { &["measure"] }, "{file}");
     }
     assert_eq!(plan("Char,Description\nWall 1.2 MIN,web\n").unwrap(), ["1.2 null true"]);
 }

@@ -221,6 +221,16 @@ fn a_history_shows_values_that_another_reader_took_from_the_same_lines() {
 }
 
 #[test]
+fn a_date_below_the_table_shows_new_values_only_if_it_is_the_inspections() {
+    let held = r#"{"kind":"measure","part":"P","characteristic":"A","value":"1","source":"old.csv:2","at":"2026-03-02T10:00:00Z"}"#;
+    for (label, at, is_new) in [("Date", "unknown", false), ("Inspection Date", "2026-03-03T08:00:00Z", true)] {
+        let text = format!("Char,Value\nA,1\n{label}: 2026-03-03 08:00Z\n");
+        assert_eq!(crate::fields(&convert("a.csv", &text, &for_part("P")), "at"), [at]);
+        assert_eq!(compare("a.csv", &text, &[held]).old.is_empty(), is_new, "{label}");
+    }
+}
+
+#[test]
 fn rows_are_known_again_under_another_name_or_on_another_line() {
     let log = |hours: &[u8]| {
         let rows = hours.iter().map(|hour| format!("A,1.{hour},2026-03-02T0{hour}:00Z\n"));

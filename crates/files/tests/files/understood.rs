@@ -124,6 +124,10 @@ fn a_date_of_signing_is_no_time_of_measuring() {
         assert_eq!(all("a.csv", &text, &in_utc(), "at"), "unknown", "{text}");
     }
     for text in [
+        format!("Inspection Date: 2026-03-02\nApproved by: ana\nDate: 2019-01-01\n{TABLE}"),
+        format!("Inspection Date: 2026-03-02\n{TABLE}Reviewed by: ana\nDate: 2019-01-01\n"),
+        format!("Inspection Date: 2026-04-01\nApproved by: ana\nInspector: bo\nDate: 2026-03-02\n{TABLE}"),
+        format!("End Date: 2026-04-01\nApproved by: ana\nDate: 2026-03-02\n{TABLE}"),
         format!("Inspection Date: 2026-03-02\nApproved by: ana\nDate: 2026-04-01\n{TABLE}"),
         format!("Date: 2026-03-02\nPrepared by: ana\nEnd Date: 2026-04-01\n{TABLE}"),
         format!("Date: 2026-03-02\nPrepared by: ana\nEnd Date: 2026-03-02 16:00\n{TABLE}"),
@@ -181,4 +185,41 @@ fn harmless_phrases_do_not_add_up_to_a_failure() {
     assert_heard(&remarks(), &texts, true);
     let files = [column("Comment"), format!("{DFQ}K0009/1 @\n")];
     assert_heard(&files, &["none", "max 10.1", "major characteristic", "No cracks, burrs or dents"], false);
+}
+
+#[test]
+fn a_word_before_report_is_not_taken_for_a_name() {
+    let title = [format!("@\n{TABLE}"), format!("Title: @\n{TABLE}")];
+    assert_heard(&title, &["Partial Inspection", "Leak Report", "Partial First Article Inspection"], true);
+    assert_heard(&title, &["Final Inspection Report", "Corvane Aero Inspection Report"], false);
+}
+
+#[test]
+fn a_pin_that_is_wider_than_the_hole_may_be_is_heard() {
+    let files = [column("Comment"), "Char,Value,Comment\nC1,10.0,\"@\"\n".into()];
+    assert_heard(&files, &["pin gauge 10.5, ok", "pin gage 10,5"], true);
+    assert_heard(&files, &["pin gauge 9.95, ok"], false);
+}
+
+#[test]
+fn prose_in_place_of_a_lot_is_heard_whatever_its_words() {
+    let lot = qif("</InspectionTraceability>", "<LotNumber>@</LotNumber>");
+    let files = [column("Lot"), column("Batch"), format!("Heat No: @\n{TABLE}"), format!("{DFQ}K0006/1 @\n"), lot];
+    assert_heard(&files, &["4711 mix-up with mild steel"], true);
+    assert_heard(&files, &["4711", "AB 4711-C", "4711 Boehler"], false);
+}
+
+#[test]
+fn a_description_that_other_parts_do_not_share_is_heard_whatever_its_words() {
+    for (texts, flagged) in [
+        (["M8 thread", "M8 thread torn", "M8 thread"], &["S1"][..]),
+        (["", "", "deep gouge"], &["S2"]),
+        (["M8 thread", "", ""], &[]),
+        (["Seat 1", "seat 2", "Seat 3"], &[]),
+    ] {
+        let rows = String::from_iter((0..).zip(texts).map(|(serial, text)| format!("S{serial},C1,{text},10\n")));
+        let patches = convert("a.csv", format!("Serial,Char,Description,Value\n{rows}"), &Options::default());
+        let patches = fields(&patches, "kind part");
+        assert_eq!(Vec::from_iter(patches.iter().filter_map(|it| it.strip_prefix("flag "))), flagged, "{texts:?}");
+    }
 }

@@ -1,0 +1,54 @@
+//! A description belongs to a characteristic, so it is the same for each part. Words that only a few parts have are
+//! about those parts, whatever they are.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use crate::number::Limits;
+use crate::sheet::{Measure, Origin};
+use crate::time::When;
+use crate::{phrases, words};
+
+/// A part number, a characteristic, a feature and limits.
+type Subject = (Option<String>, String, Option<String>, String);
+
+pub(crate) struct Described {
+    pub line: usize,
+    pub when: Option<When>,
+    pub part: usize,
+    pub characteristic: String,
+    pub text: String,
+}
+
+#[derive(Default)]
+pub(crate) struct Descriptions(HashMap<Subject, Vec<Described>>);
+
+impl Descriptions {
+    pub fn add(&mut self, origin: Origin, part: usize, result: Measure, text: &str) {
+        let Limits { lower, upper } = result.limits;
+        let (characteristic, owned) = (result.characteristic.to_owned(), |it: Option<&str>| it.map(str::to_owned));
+        let subject =
+            (owned(origin.number), characteristic.clone(), owned(result.feature), format!("{lower:?} {upper:?}"));
+        let described = Described { line: origin.line, when: origin.when, part, characteristic, text: text.to_owned() };
+        self.0.entry(subject).or_default().push(described);
+    }
+
+    /// Those with a word that at most half of the parts have, in the file's order.
+    pub fn odd(self) -> Vec<Described> {
+        let mut odd = Vec::new();
+        for mut rows in self.0.into_values().filter(|rows| rows.iter().any(|it| it.text != rows[0].text)) {
+            // A merged cell gives its text only once.
+            if !rows[0].text.is_empty() {
+                rows.retain(|it| !it.text.is_empty());
+            }
+            let words =
+                |it: &Described| words::split(&it.text).into_iter().filter(|word| !word.contains(char::is_numeric));
+            let mut parts = HashMap::<_, HashSet<_>>::new();
+            rows.iter().for_each(|it| words(it).for_each(|word| _ = parts.entry(word).or_default().insert(it.part)));
+            let count = rows.iter().map(|it| it.part).collect::<BTreeSet<_>>().len();
+            let is_odd = |it: &Described| words(it).any(|word| parts[&word].len() * 2 <= count);
+            odd.extend(rows.into_iter().filter(|it| is_odd(it) && !phrases::is_harmless(&it.text, Measure::default())));
+        }
+        odd.sort_by_key(|it| it.line);
+        odd
+    }
+}

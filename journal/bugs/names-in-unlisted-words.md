@@ -1,0 +1,24 @@
+# A name reported a failure in unlisted words
+
+**Found by** a tester, a model.
+
+**How it showed.** `thread torn` as a description, or prose as a lot, loaded with no flag. `pin, sherardized` was flagged. The titles `Partial Inspection` and `Leak Report`, and the remark `pin gauge 10.5, ok`, passed too.
+
+**Cause.** Names are judged by lists of words. Any capitalised word before `Report` was taken for a firm, and a pin of any size for a method.
+
+**Fix.** A description is flagged if the file's other parts do not share its words. A lot must be a code. Only a word such as `Ltd` shows a firm. A pin may not be wider than the upper limit, or with none the value.
+
+**Test.** The last four tests in `understood.rs`.
+
+**Cost.** `Lyon Report` needs `--ignore`. Two designs in one file that share a characteristic's name and limits, and give no part numbers, are flagged.
+
+**What stays open.** A lone description or operation. The two files of each pair differ only in one word that is on no list, so no reader without a dictionary of all trades and languages can tell them apart:
+
+| a good part | a bad part |
+| --- | --- |
+| `Serial,Char,Description,Value` / `P,C1,thread runout,10.00` | `Serial,Char,Description,Value` / `P,C1,thread tearout,10.00` |
+| `Operation: drill in bore` above the table | `Operation: gouge in bore` above the table |
+| `P,C1,"pin, sherardized",10.00` | `P,C1,"pin, oxidized",10.00` |
+
+The first two pairs pass and the third is flagged. Flagging every description that is not understood would stop nearly every ordinary file. This is the limit on free text in `docs/guarantees.md`.
+`name_reports_a_failure_in_unlisted_words` and `description_of_an_unlisted_process_is_flagged` stay marked.

@@ -1,0 +1,13 @@
+# QIF gauges and times outside the results were dropped
+
+**Found by** a tester, a model.
+
+**How it showed.** A recall missed a gauge that was named in a device's description or attribute, or only in the plan. Points from before a recall gave a value that counted.
+
+**Cause.** Only the results' own file, a device's name and serial number, and the stamps of measurements and features were read.
+
+**Fix.** The plan's devices stand in if the results list none. A further code of a device refuses the file, and the attributes of `PreInspectionTraceability` are checked as others are. A set of points dates the values that rest on it.
+
+**Test.** `qif_gauge_outside_the_results_is_dropped` and `qif_points_from_before_a_recall_count` in `cases/clients`.
+
+**Cost.** A value that names no set of points takes the time of its inspection's earliest set.
