@@ -7,8 +7,6 @@ the real piece is released.
 Right: each file is refused. With CONTROL=1 the serial is empty.
 """
 
-# expect: fail
-
 from _bench import CONTROL, record
 from _qif import characteristic, document, results
 

@@ -7,8 +7,6 @@ it. Each file loads with no warning, and its part is released.
 Right: each file is refused, or its part is flagged. With CONTROL=1 the words are an attribute of the component's traceability.
 """
 
-# expect: fail
-
 from _bench import CONTROL, record
 from _qif import characteristic, document, results
 

@@ -6,11 +6,13 @@
 
 **Cause.** Names are judged by lists of words. Any capitalised word before `Report` was taken for a firm, and a pin of any size for a method.
 
-**Fix.** A description is flagged if the file's other parts do not share its words. A lot must be a code. Only a word such as `Ltd` shows a firm. A pin may not be wider than the upper limit, or with none the value.
+**Fix.** A description is flagged if the file's other parts do not share its words. A lot must be a code. A defect, or a word such as `Partial`, is no firm. A pin may not be wider than the upper limit, or with none the value.
 
 **Test.** The last four tests in `understood.rs`.
 
-**Cost.** `Lyon Report` needs `--ignore`. Two designs in one file that share a characteristic's name and limits, and give no part numbers, are flagged.
+**Cost.** Two designs in one file that share a characteristic's name and limits, and give no part numbers, are flagged.
+
+**What did not work.** Taking only a word such as `Ltd` as the sign of a firm refused the ordinary title `Lyon report`. So titles too go by a list.
 
 **What stays open.** A lone description or operation. The two files of each pair differ only in one word that is on no list, so no reader without a dictionary of all trades and languages can tell them apart:
 

@@ -125,11 +125,15 @@ static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is fixed")
 });
 
-/// The name of a firm, as in `Corvane Aero`. Nothing shows that the `Lyon` of `Lyon Report` is a name, and `Leak` is not.
+/// These say that an inspection was not whole, or not the last word.
+const EXTENTS: &str = "partial delta limited reduced interim preliminary provisional draft skip";
+
+/// The name of a firm, a site or a design, as in `Corvane Aero` and `Lyon report`.
 static PROPER_NAME: LazyLock<Regex> = LazyLock::new(|| {
     let name = r"(?<name>(?:\p{Lu}[\p{L}&'.]*\s+){1,3}?)";
     let firm = r"(?:aero|aerospace|aviation|engineering|machining|manufacturing|precision|industries|gmbh|ag|inc|ltd|llc|corp|plant)\b\.?";
-    Regex::new(&format!(r"^\s*{name}(?i:(?:{firm}\s*)+)")).expect("the pattern is fixed")
+    let paper = r"(?<paper>(?:first article |final |dimensional )?(?:inspection|report)\b)";
+    Regex::new(&format!(r"^\s*{name}(?i:(?:{firm}\s*)+|{paper})")).expect("the pattern is fixed")
 });
 static PIN: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?i)\bpin\s+gau?ge\s*([0-9]*[.,][0-9]+)").expect("the pattern is fixed"));
@@ -224,8 +228,10 @@ pub(crate) fn is_harmless(text: &str, beside: Measure) -> bool {
 
 /// The same for text with no label, which may also name the report and whose it is.
 pub(crate) fn is_a_title(text: &str) -> bool {
-    let named = PROPER_NAME.captures(text).filter(|found| !trouble::may_be_a_statement(&found["name"]));
-    let rest = if named.is_some() { PROPER_NAME.replace(text, "") } else { text.into() };
+    let is_a_word = |word: &String| [WORDS[0].1, EXTENTS].iter().any(|list| words::listed(list, word));
+    let is_a_name = |name: &str| !trouble::may_be_a_statement(name) && !words::split(name).iter().any(is_a_word);
+    let named = PROPER_NAME.captures(text).filter(|found| is_a_name(&found["name"]));
+    let rest = if named.is_some() { PROPER_NAME.replace(text, "$paper") } else { text.into() };
     let rest = rest.trim_matches(|c: char| c.is_whitespace() || "-=*#_".contains(c));
     TITLE.is_match(&tokens(rest, Measure::default()).replace(": ", "; "))
 }

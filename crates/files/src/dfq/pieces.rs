@@ -6,7 +6,7 @@ use super::fields::{File, Value};
 use super::keys::{self, PART_NUMBER, PART_SERIAL, PIECE, PIECE_NUMBER, SERIAL};
 use crate::report::{or_ignore, quoted};
 use crate::table::Field;
-use crate::{Error, Options, parts};
+use crate::{Error, Options, parts, words};
 
 /// K0014, unless `--column part=K0055` or the like names another field of a value.
 pub(super) fn serial_key(options: &Options) -> Result<u16, Error> {
@@ -16,12 +16,17 @@ pub(super) fn serial_key(options: &Options) -> Result<u16, Error> {
     key.ok_or_else(|| Error::new("--column part= needs a field of a value, such as K0055"))
 }
 
+/// Programs write 0 or `N/A` for none.
+fn real(serial: Option<&str>) -> Option<&str> {
+    serial.filter(|&text| !matches!(text, "0" | "#") && !words::is_nothing(text))
+}
+
 /// Each value's serial number, in the file's order.
 pub(super) fn serials<'a>(file: &File<'a>, key: u16, options: &Options) -> Result<Vec<Option<&'a str>>, Error> {
     let part_of = |value: &Value| file.parts[&value.characteristic];
     let (mut given, mut seen, mut has_repeats) = (HashMap::<_, HashSet<_>>::new(), HashSet::new(), HashSet::new());
     for value in &file.values {
-        given.entry(part_of(value)).or_default().extend(value.get(key));
+        given.entry(part_of(value)).or_default().extend(real(value.get(key)));
         if !seen.insert(value.characteristic) {
             has_repeats.insert(part_of(value));
         }
@@ -30,14 +35,14 @@ pub(super) fn serials<'a>(file: &File<'a>, key: u16, options: &Options) -> Resul
     let (mut marks, mut first_parts) = (HashMap::new(), HashMap::new());
     let serials = file.values.iter().map(|value| {
         let part = part_of(value);
-        let (given, of_part) = (&given[&part], file.text(PART_SERIAL, part));
+        let (given, of_part) = (&given[&part], real(file.text(PART_SERIAL, part)));
         let refuse = |cause: &str| Err(Error::at(value.line, cause));
         if let Some(other) = of_part.filter(|other| !given.is_empty() && !given.contains(other)) {
             let name = keys::name(PART_SERIAL);
             return refuse(&format!("{name} names the piece {}, and no value does; {}", quoted(other), or_ignore(&name)));
         }
-        if value.get(key).is_some() || super::is_filler(value) {
-            return Ok(value.get(key));
+        if real(value.get(key)).is_some() || super::is_filler(value) {
+            return Ok(real(value.get(key)));
         }
         match (given.iter().next(), given.len()) {
             // Machines often give the serial with one value only. With one value of each kind, there is one piece.

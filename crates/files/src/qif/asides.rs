@@ -9,6 +9,8 @@ use crate::{Error, Options, asides, trouble, words};
 /// The elements whose attributes are remarks, by the end of their tags.
 const REMARKED: [&str; 5] =
     ["CharacteristicMeasurement", "MeasurementResults", "ActualComponent", "InspectionTraceability", "Traceability"];
+const PROCESSES: &str = "ManufacturingProcessTraceabilities";
+const PROCESS: &str = "ManufacturingProcessTraceability";
 /// Each of these is one text.
 const LEAVES: &str = "Value MinValue MaxValue Bonus SerialNumber TimeStamp NonConformanceDesignator DatumsOk Error \
     InspectionStart InspectionEnd ReportPreparationDate FeatureName CharacteristicStatusEnum InspectionStatusEnum";
@@ -59,7 +61,7 @@ pub(super) fn check(root: Element, options: &Options) -> Result<(), Error> {
         };
         checked.map_err(|cause| element.error(cause))?;
     }
-    let others = ["PreInspectionTraceability", "MeasurementResources", "Product", "Features"];
+    let others = ["PreInspectionTraceability", "MeasurementResources", "Product", "Features", PROCESSES];
     for section in others.into_iter().filter(|tag| !options.ignores(tag)).flat_map(|tag| root.at(tag)) {
         let is_searched =
             |it: &Element| it.tag() == "Attributes" || it.parent().is_some_and(|it| it.tag() == others[0]);
@@ -71,13 +73,13 @@ pub(super) fn check(root: Element, options: &Options) -> Result<(), Error> {
     for element in planned.into_iter().flat_map(|trace| trace.list("Attributes")) {
         attribute(element, options).map_err(|cause| element.error(cause))?;
     }
-    let sections = others.into_iter().chain(["Results", "ManufacturingProcessTraceabilities"]);
+    let sections = others.into_iter().chain(["Results"]);
     for element in
         sections.filter(|tag| !options.ignores(tag)).flat_map(|tag| root.at(tag)).flat_map(Element::descendants)
     {
         let (tag, parent) = (element.tag(), element.parent().map_or("", Element::tag));
         // The readers of measurements take up the others, and a notable event is only one that may happen.
-        let is_read = REMARKED.iter().any(|end| parent.ends_with(end))
+        let is_read = REMARKED.iter().any(|end| parent.ends_with(end)) && parent != PROCESS
             || parent.ends_with("Event")
             || parent.ends_with("FeatureItem");
         if let Some(text) = element.text().filter(|_| tag == "Description" && !is_read && !options.ignores(tag)) {

@@ -7,7 +7,7 @@ use super::schema;
 use crate::plan::PartNumbers;
 use crate::report::quoted;
 use crate::sheet::Origin;
-use crate::{Error, Options};
+use crate::{Error, Options, words};
 
 type Identity<'a> = (&'a str, usize);
 
@@ -26,7 +26,7 @@ impl<'a> Components<'a> {
     /// Two components get one name only if they have one serial and one place in the product.
     pub fn piece(&mut self, component: Element<'a>, options: &Options) -> Result<Piece<'a>, Error> {
         schema::COMPONENT.check(component, options)?;
-        let serial = component.text_at("SerialNumber");
+        let serial = component.text_at("SerialNumber").filter(|serial| !words::is_nothing(serial));
         // The product may be in a file that is not at hand, which matters only if the serial comes twice.
         let path = component.at("AsmPathId").and_then(|id| id.target().ok());
         let piece = (serial, path.and_then(model).filter(|model| serial.is_some() || model.contains(char::is_numeric)));

@@ -188,10 +188,10 @@ fn harmless_phrases_do_not_add_up_to_a_failure() {
 }
 
 #[test]
-fn a_word_before_report_is_not_taken_for_a_name() {
+fn a_defect_or_an_extent_before_report_is_not_taken_for_a_name() {
     let title = [format!("@\n{TABLE}"), format!("Title: @\n{TABLE}")];
     assert_heard(&title, &["Partial Inspection", "Leak Report", "Partial First Article Inspection"], true);
-    assert_heard(&title, &["Final Inspection Report", "Corvane Aero Inspection Report"], false);
+    assert_heard(&title, &["Final Inspection Report", "Corvane Aero Inspection Report", "Lyon report"], false);
 }
 
 #[test]

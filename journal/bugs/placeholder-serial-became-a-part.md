@@ -1,0 +1,13 @@
+# A placeholder for a serial became a part
+
+**Found by** a tester, a model.
+
+**How it showed.** A failing QIF or DFQ file with the serial `N/A` or 0 was saved under that name, and the real piece was released.
+
+**Cause.** Only the CSV reader knew the placeholders.
+
+**Fix.** They are no serial in any format, so the file needs `--part`.
+
+**Test.** `cases/clients/placeholder_serial_becomes_a_part.py`.
+
+**Cost.** A DFQ piece whose serial really is 0 needs `--part`.
