@@ -5,8 +5,6 @@ Two plants hold a photo. While both run, one loses 200 kB of it, which is more t
 Right: within 20 s that plant serves the photo again. With CONTROL=1 it loses one sector, which parity restores.
 """
 
-# expect: fail
-
 from _disk import CONTROL, SECTOR, records, stop
 
 import twin

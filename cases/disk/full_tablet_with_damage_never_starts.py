@@ -7,8 +7,6 @@ Right: the crack, which is sound in the journal, reaches the plant. Wrong: the t
 room is made. With CONTROL=1 the disk does not fill.
 """
 
-# expect: fail
-
 import os
 
 from _disk import CONTROL, lose_sector, records, serve, stop

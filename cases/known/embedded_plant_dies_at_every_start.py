@@ -6,8 +6,6 @@ embeds a plant. It also makes one index segment unreadable, by `pread` and by `m
 Right: within three starts the plant reads its part. With CONTROL=1 the signal is caught.
 """
 
-# expect: fail
-
 import os
 
 import _faults

@@ -6,8 +6,6 @@ restores, and its index is deleted. Another program takes all the room, so that 
 Right: it runs, and serves what it can read. With CONTROL=1 it keeps its index.
 """
 
-# expect: fail
-
 import os
 
 import _faults

@@ -1,4 +1,4 @@
-# An embedded tablet died at every start
+# An embedded node died at every start
 
 **Found by** a model, by reading.
 
@@ -6,9 +6,11 @@
 
 **Cause.** Nothing else noticed the sector before it was mapped.
 
-**Fix.** A tablet's start reads its index and catalogue, and makes them again if the disk reports a lost sector.
+**Fix.** Each start reads the index and the catalogue, and makes them again if the disk reports a lost sector.
 
-**Test.** `a_tablet_makes_an_index_with_an_unreadable_sector_again_before_it_maps_it` in the runtime's `wide_damage.rs`.
+**Test.** `a_node_makes_an_index_with_an_unreadable_sector_again_before_it_maps_it` in the runtime's `wide_damage.rs`.
 
-**Cost.** A tablet's start reads up to 256 MiB of each. An embedded plant, or a larger index, is not covered: see
+**Cost.** A start reads all of both. Under `twinlaw serve`, which catches the signal, it reads up to 256 MiB of each.
+
+**Later.** At first only tablets did that, and only up to that size. The `known` tester, a model, showed it for a plant in
 `cases/known/embedded_plant_dies_at_every_start.py`.

@@ -17,7 +17,8 @@ sealed one with the same content and time, which is why the ids are kept.
 In an earlier release's journal, a second model then ruled out two kinds of false match: a run's first entry, and anything after a lost batch whose remains show the header of
 an unsealed run. Two faults are open there, each with a script in `cases/disk/`:
 
-- `twin_of_a_sealed_patch_is_dropped`. If the header's own sector is lost, and all the run's later patches equal the end of a sealed run, times included, they are taken for
-  sealed. Keeping them would count sealed patches twice, which is far likelier. This is new with the fix.
+- `short_twin_of_a_sealed_run_is_dropped`. If the header's own sector is lost, and all the run's later patches equal the end of a sealed run, times included, they are taken for
+  sealed. Keeping them would count sealed patches twice, which is far likelier. This is new with the fix. A third model ruled out a run whose start is too long for the lost
+  bytes, and `twin_of_a_sealed_patch_is_dropped` guards all three rules. Where the lost sector could hold that start, nothing that is left tells the two apart.
 - `earlier_journal_loses_a_withdrawals_target`. The target's id is a hash over the lost bytes, so it cannot be worked out. To guess the only measurement that is left would
   withdraw a failing value whenever the real target was in the lost batch. So the part is flagged.

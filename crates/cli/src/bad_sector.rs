@@ -27,6 +27,7 @@ pub fn forget_indexes_on_bus_error(store: &Path) -> io::Result<()> {
         }
         std::process::abort();
     };
+    twinlaw_runtime::Replica::rely_on_bus_error_handler();
     // SAFETY: the action allocates nothing, takes no lock and cannot panic. `unlink`, `poll`, `write` and `abort` are signal-safe.
     unsafe { signal_hook_registry::register(Signal::BUS.as_raw(), stop) }.map(drop)
 }

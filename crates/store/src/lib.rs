@@ -26,7 +26,7 @@ mod suffix;
 mod upkeep;
 
 pub use admit::{Admitted, Batch, Commit, Missing, Outcome, Prepared, Writer};
-pub use disk::{Disk, File, MemoryDisk, Overlay, RealDisk, is_unreadable, read_file, replace_file};
+pub use disk::{Disk, File, MemoryDisk, Overlay, RealDisk, StandIn, is_unreadable, read_file, replace_file};
 pub use error::{Damage, Error, Result};
 pub use log::{Gap, LogPosition, RecordFile};
 pub use loss::Loss;

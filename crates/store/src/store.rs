@@ -45,7 +45,7 @@ pub struct Store {
     latest: RwLock<Snapshot>,
     /// How many times in a row a damaged record has kept the index from being rebuilt.
     stalls: AtomicU64,
-    /// A damaged pack holds up its chain, and no peer has a copy.
+    /// Only a cut can undo some damage, and history or a photo waits for that.
     has_given_up: AtomicBool,
     cuts: Mutex<Cuts>,
 }
@@ -273,6 +273,12 @@ impl Store {
         }
     }
 
+    /// A peer may have what was in a damaged record that no copy can mend in place, such as a photo. It is fetched once that
+    /// record has been cut out, so the store will soon [ask for that](Store::is_stuck), if there is room.
+    pub fn give_up_on_unsealed(&self) {
+        self.has_given_up.fetch_or(self.damage().iter().any(|damage| damage.pack.is_none()), Relaxed);
+    }
+
     /// A cut moves the rest of the log to the shelf and back. A plant that could not finish that would not start again, so
     /// it goes on serving what it can read. A tablet with damage can deliver nothing, so it has nothing to lose.
     ///
@@ -300,11 +306,13 @@ impl Store {
     }
 
     /// Whether the store must be opened again, which cuts a damaged record out of the log. No peer has mended that record,
-    /// and either its chain waits for it, or commits do because a damaged index must be rebuilt from it.
+    /// and either its chain or its photos wait for it, or commits do because a damaged index must be rebuilt from it.
+    /// It also must if it lies on a [`StandIn`], and the disk has more room now.
     pub fn is_stuck(&self) -> bool {
         let stalls = self.stalls.load(Relaxed);
         (self.has_given_up.load(Relaxed) && self.maintainer.try_lock().is_some_and(|maintainer| maintainer.abandoned))
             || stalls >= MAX_STALLS
+            || self.disk.awaited_bytes().is_some_and(|awaited| self.disk.free_bytes() >= Some(awaited))
             || (stalls > 0 && self.damage().iter().any(|damage| damage.pack.is_none()))
     }
 

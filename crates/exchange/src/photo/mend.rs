@@ -17,9 +17,16 @@ fn damaged(node: &Node) -> Vec<ChainTip> {
     node.host().store().damage().into_iter().filter_map(|damage| damage.pack).collect()
 }
 
+fn linked_plants(node: &Node) -> Vec<LinkId> {
+    node.link_ids(|link| link.greeted && link.peer.role() == Role::Plant)
+}
+
 impl Mender {
     /// A damaged pack to download. [`Mender::on_answered`] must follow.
     pub fn next(&mut self, node: &mut Node) -> Option<Want> {
+        if !linked_plants(node).is_empty() {
+            node.host().store().give_up_on_unsealed();
+        }
         let damaged = damaged(node);
         self.asked.retain(|pack, _| damaged.contains(pack));
         let (writer, tip) = node.rng().choice(damaged).filter(|_| self.asking.is_none())?;
@@ -34,7 +41,7 @@ impl Mender {
         if !damaged(node).contains(&pack) {
             return true;
         }
-        let plants = node.link_ids(|link| link.greeted && link.peer.role() == Role::Plant);
+        let plants = linked_plants(node);
         if problem.is_none() && plants.contains(&link) {
             let asked = self.asked.entry(pack).or_default();
             asked.retain(|link| node.link(*link).is_some());

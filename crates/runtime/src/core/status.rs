@@ -67,7 +67,7 @@ impl Recovery {
             cut_at: others.iter().find(|loss| loss.place() == "log").map(Loss::position),
             repaired_bits: replica.store().repaired_bits(),
             journal: replica.journal_losses()?,
-            losses: others.iter().map(describe_loss).collect(),
+            losses: others.iter().map(describe_loss).chain(replica.want_of_room()).collect(),
         })
     }
 }

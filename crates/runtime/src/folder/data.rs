@@ -106,19 +106,24 @@ impl DataFolder {
     }
 
     pub(super) fn replica_on(&self, disk: Arc<dyn Disk>) -> crate::Result<Replica> {
+        let (identity, seed, options) = self.new_life()?;
+        Replica::open(disk, identity, seed, options)
+    }
+
+    fn new_life(&self) -> Result<(Identity, u64, Options), FolderError> {
         let identity = self.identity()?;
         let seed = u64::from_le_bytes(*files::random_bytes().first_chunk().expect("8 of 32 bytes"));
         let options = Options::new(&identity, seed);
-        Replica::open(disk, identity, seed, options)
+        Ok((identity, seed, options))
     }
 
     /// Opens the node's history to run it. This alone recovers from a crash and repairs damage, and it puts on record
     /// whatever it has to give up.
     pub fn open_replica(&self) -> crate::Result<Replica> {
-        let is_plant = self.identity()?.role() == Role::Plant;
+        let (identity, seed, options) = self.new_life()?;
         let disk = Arc::new(RealDisk::open(&self.store_path())?);
-        let births = Births::of(&self.store_path()).filter(|_| is_plant);
-        let replica = self.replica_on(disk)?;
+        let births = Births::of(&self.store_path()).filter(|_| identity.role() == Role::Plant);
+        let replica = Replica::start(disk, identity, seed, options)?;
         spare::keep(&self.path);
         let mark = mark::read(&self.path)?;
         replica.settle_provenance(mark)?;

@@ -1,10 +1,12 @@
 //! What a node has lost from its disk, and what follows from that.
 
-use super::Replica;
+use super::{Options, Replica};
 use crate::{Code, Error, Result};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use twinlaw_exchange::{Provenance, STANDING_NOTE};
-use twinlaw_history::Role;
-use twinlaw_store::{Disk, Loss, is_unreadable};
+use twinlaw_history::{Identity, Role};
+use twinlaw_store::{Disk, Loss, StandIn, is_unreadable};
 
 /// A folder has a file that starts with one of these only if a start has made all of its logs.
 const SIGNS_OF_USE: [&str; 4] = ["notes", "work-list", "index.checkpoint", "parity-"];
@@ -20,15 +22,17 @@ pub(super) fn record_missing_logs(disk: &dyn Disk, role: Role) -> Result<()> {
 
 /// The files that are mapped, by the start of their names, each kind with the file that lists them.
 const MAPPED: [(&str, &str); 2] = [("index.segment.", "index.checkpoint"), ("catalogue.segment.", "catalogue")];
-/// A start reads this much of each kind at most. That is far more than a tablet with a work list has.
-const PROBED_BYTES_MAX: u64 = 256 << 20;
+/// How much of each kind a start reads. It is the whole process's, as the handler of a signal is.
+static PROBED_BYTES_MAX: AtomicU64 = AtomicU64::new(u64::MAX);
+/// The same where a bad page costs only one death. That is far more than a tablet with a work list has.
+const QUICKLY_PROBED_BYTES: u64 = 256 << 20;
 
-/// A mapped page that the disk cannot read ends the process, and a program that embeds a tablet would meet it at every start.
+/// A mapped page that the disk cannot read ends the process, and a program that embeds a node would meet it at every start.
 /// So the files are read first, and made again from the log if that fails.
 pub(super) fn forget_unreadable_indexes(disk: &dyn Disk) -> twinlaw_store::Result<()> {
     let (files, mut buffer) = (disk.list()?, vec![0; 64 << 10]);
     for (prefix, list) in MAPPED.into_iter().filter(|(_, list)| files.iter().any(|file| file == list)) {
-        let mut left_bytes = PROBED_BYTES_MAX;
+        let mut left_bytes = PROBED_BYTES_MAX.load(Ordering::Relaxed);
         let mut read = |name: &String| {
             let file = disk.open(name)?;
             let size_bytes = file.size_bytes()?.min(left_bytes);
@@ -49,6 +53,9 @@ pub(super) fn forget_unreadable_indexes(disk: &dyn Disk) -> twinlaw_store::Resul
     }
     Ok(())
 }
+
+const NO_ROOM: &str =
+    "the disk had no room to repair the store, so this node runs on a repair in memory, and saves nothing";
 
 /// A line for an operator.
 pub(crate) fn describe_loss(loss: &Loss) -> String {
@@ -78,6 +85,33 @@ pub(crate) fn describe_loss(loss: &Loss) -> String {
 }
 
 impl Replica {
+    /// Says that this process removes the lists of mapped files if it dies of `SIGBUS`, so a start need not read them all.
+    pub fn rely_on_bus_error_handler() {
+        PROBED_BYTES_MAX.store(QUICKLY_PROBED_BYTES, Ordering::Relaxed);
+    }
+
+    /// As [`Replica::open`], for a node that is to run. If the disk has no room for its recovery, that is done in memory.
+    /// The node then serves and delivers what it has, and refuses to save anything.
+    pub fn start(disk: Arc<dyn Disk>, identity: Identity, seed: u64, options: Options) -> Result<Replica> {
+        let open = |disk| Replica::open(disk, identity.clone(), seed, options.clone());
+        // A try that runs out of room may have finished the cut.
+        match open(disk.clone())
+            .or_else(|error| if error.kind() == Code::DiskFull { open(disk.clone()) } else { Err(error) })
+        {
+            Err(error) if error.kind() == Code::DiskFull => {
+                tracing::error!(%error, "{NO_ROOM}");
+                let stand_in = Arc::new(StandIn::new(disk));
+                open(stand_in.clone()).inspect(|_| stand_in.close())
+            }
+            opened => opened,
+        }
+    }
+
+    /// A line for an operator, if that is how it was started.
+    pub fn want_of_room(&self) -> Option<String> {
+        self.disk.awaited_bytes().map(|bytes| format!("{NO_ROOM}. It tries again once {bytes} bytes are free"))
+    }
+
     /// What this or an earlier start has lost, and no operator has accepted.
     pub fn losses(&self) -> Result<Vec<Loss>> {
         let may_have = self.had_losses || self.store.losses_found() > 0;

@@ -116,9 +116,7 @@ impl Replica {
             }
         };
         losses::record_missing_logs(&*disk, identity.role())?;
-        if identity.role() == Role::Tablet {
-            losses::forget_unreadable_indexes(&*disk)?;
-        }
+        losses::forget_unreadable_indexes(&*disk)?;
         let open_store = || Store::open(disk.clone(), options.store.clone());
         let store = match open_store() {
             // A tablet that cannot start cannot deliver, so it uses the room that it keeps for sealing.
@@ -129,7 +127,7 @@ impl Replica {
         }?;
         store.set_holding(work_list::holding(&work_list));
         let is_tablet = identity.role() == Role::Tablet;
-        let open_tablet = || Tablet::open(disk.clone(), &identity, seed.to_be_bytes(), &store);
+        let open_tablet = || Tablet::open(disk.clone(), &identity, &store);
         // Reading the journal may be what finds that the index is damaged.
         let open_tablet =
             || open_tablet().or_else(|_| store.maintain().map_err(Error::from).and_then(|()| open_tablet()));

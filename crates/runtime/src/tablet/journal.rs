@@ -1,17 +1,20 @@
 //! The file that makes a patch durable before it is sealed.
 
 use super::recover::{Recovered, recover};
+use super::rescue;
 use super::reserve::Reserve;
 use super::unsealed::{Record, Unsealed};
 use crate::replica::possible_twins;
 use crate::{Code, Error, Result};
 use std::cell::Cell;
 use std::sync::Arc;
+use twinlaw_history::Identity;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Nonce, WriterId};
-use twinlaw_store::{Disk, LogPosition, Overlay, RecordFile, Snapshot};
+use twinlaw_store::{Disk, LogPosition, Overlay, RecordFile, Snapshot, Store};
 
 const FILE: &str = "journal";
+/// An empty file. It says that a plant may have the journal's patches, though the log has no seal of them.
+const OFFERED: &str = "offered";
 /// With this, no shift can pass the limits of a suffix. One call of the greatest size fits in an empty journal.
 const SIZE_BYTES_MAX: u64 = 384 << 20;
 /// A run's header costs as much disk as 300 bytes of patches do.
@@ -20,6 +23,8 @@ const EARLY_RUN_BYTES: u64 = 4 << 10;
 pub(crate) struct Journal {
     pub(super) file: RecordFile,
     pub(super) reserve: Reserve,
+    disk: Arc<dyn Disk>,
+    is_offered: bool,
     pub unsealed: Unsealed,
     entries: u64,
     /// The bytes of the file's records that the store does not have yet.
@@ -40,6 +45,10 @@ fn encoded(records: &[Record]) -> Vec<Vec<u8>> {
     records.iter().map(Record::to_cbor).collect()
 }
 
+fn leave_sign(disk: &dyn Disk) -> twinlaw_store::Result<()> {
+    Ok(disk.create(OFFERED).and_then(|_| disk.sync_folder())?)
+}
+
 /// A later seal drops them, and until then a start passes over them.
 fn warn_if_kept(dropped: twinlaw_store::Result<()>) {
     if let Err(error) = dropped {
@@ -48,16 +57,24 @@ fn warn_if_kept(dropped: twinlaw_store::Result<()>) {
 }
 
 impl Journal {
+    /// Unless it `may_move` patches to new ids, it fails as on a full disk where it would have to.
     pub(super) fn open(
         disk: Arc<dyn Disk>,
-        life: (WriterId, Nonce),
-        snapshot: &Snapshot,
+        identity: &Identity,
+        store: &Store,
+        may_move: bool,
     ) -> Result<(Journal, Vec<String>)> {
         let mut reserve = Reserve::new(disk.clone());
+        let is_offered = disk.open(OFFERED).is_ok();
         let read = || {
             let (mut file, records) = RecordFile::open(disk.clone(), FILE)?;
-            let Recovered { unsealed, moved, has_sealed } = recover(life, records, file.gaps(), snapshot)?;
-            let was_damaged = moved.is_some() || !file.gaps().is_empty();
+            let Recovered { unsealed, moved, has_sealed, to_shelve } =
+                recover(identity.id(), records, file.gaps(), store, is_offered)?;
+            if moved.is_some() && !may_move {
+                return Err(Error::new(Code::DiskFull, rescue::NO_ROOM));
+            }
+            let was_damaged = moved.is_some() || !to_shelve.is_empty() || !file.gaps().is_empty();
+            rescue::shelve(store, identity, to_shelve)?;
             if was_damaged {
                 // The new ids must be the same at every later start, since patches will build on them.
                 file.replace(&encoded(&unsealed.records()?))?;
@@ -81,11 +98,13 @@ impl Journal {
             Journal {
                 file,
                 reserve,
+                disk,
+                is_offered,
                 unsealed,
                 entries,
                 size_bytes,
                 writes: 1,
-                opened_entries: snapshot.entries() + entries,
+                opened_entries: store.snapshot().entries() + entries,
                 was_damaged,
                 rested_writes: 0,
                 no_twins_at: Cell::default(),
@@ -155,6 +174,11 @@ impl Journal {
         Ok(())
     }
 
+    /// For a seal that is only in memory. The patches must be delivered even if the disk has no room for the sign.
+    pub(super) fn note_offered(&mut self) {
+        self.is_offered = self.is_offered || leave_sign(&*self.disk).is_ok();
+    }
+
     /// Forgets everything, now that the store has it. The file keeps it until [`Journal::drop_sealed`].
     pub(super) fn forget(&mut self) {
         (self.unsealed, self.entries, self.size_bytes) = (Unsealed::default(), 0, 0);
@@ -170,13 +194,20 @@ impl Journal {
             self.reserve.release();
             emptied = self.file.clear();
         }
+        if emptied.is_ok() && self.is_offered {
+            self.is_offered = self.disk.remove(OFFERED).is_err();
+        }
         warn_if_kept(emptied);
     }
 
     /// Returns what writes all that is unsealed now as a new journal on another disk.
     pub fn copy(&self) -> Result<impl FnOnce(Arc<dyn Disk>) -> Result<()> + use<>> {
         let records = encoded(&self.unsealed.records()?);
-        Ok(move |disk| Ok(RecordFile::open(disk, FILE)?.0.replace(&records)?))
+        Ok(move |disk: Arc<dyn Disk>| {
+            // This life goes on, and may deliver them.
+            (!records.is_empty()).then(|| leave_sign(&*disk)).transpose()?;
+            Ok(RecordFile::open(disk, FILE)?.0.replace(&records)?)
+        })
     }
 
     /// Mends what can be mended of its file, and then reads that as the next start would.

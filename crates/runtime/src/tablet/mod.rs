@@ -29,7 +29,7 @@ use crate::{Code, Error, Replica, Result};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use twinlaw_history::{Identity, Nonce};
+use twinlaw_history::Identity;
 use twinlaw_store::{Disk, Store};
 
 /// What a tablet has and a plant does not.
@@ -55,15 +55,16 @@ pub(crate) struct Tablet {
 }
 
 impl Tablet {
-    pub fn open(disk: Arc<dyn Disk>, identity: &Identity, nonce: Nonce, store: &Store) -> Result<Tablet> {
+    pub fn open(disk: Arc<dyn Disk>, identity: &Identity, store: &Store) -> Result<Tablet> {
         // A tablet that cannot start cannot deliver the rest.
         let unrescued = match rescue::rescue(store, identity) {
             Err(error) if error.kind() == Code::DiskFull => Some(rescue::NO_ROOM.to_owned()),
             rescued => rescued.map(|()| None)?,
         };
+        // The causes of a patch may be among what has not been rescued yet.
+        let (journal, mut changes) = Journal::open(disk.clone(), identity, store, unrescued.is_none())?;
         let snapshot = store.snapshot();
         let joined = Mutex::new(joined::read(&*disk, &snapshot));
-        let (journal, mut changes) = Journal::open(disk, (identity.id(), nonce), &snapshot)?;
         changes.extend(unrescued);
         Ok(Tablet {
             // If the store cannot tell, sealing will report why.

@@ -8,7 +8,7 @@ use crate::Result;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Body, Entry, Flag, Patch};
 use twinlaw_history::{EffectId, EntryId, Header, Nonce, Run, RunBuilder, WriterId};
-use twinlaw_store::{LogPosition, Snapshot};
+use twinlaw_store::{Gap, LogPosition, Snapshot};
 
 /// Bytes of one run, with no gap among them.
 pub(super) struct Piece {
@@ -28,6 +28,8 @@ pub(super) struct Piece {
 #[derive(Default)]
 pub(super) struct Joined {
     pub runs: Vec<Run>,
+    /// The last ids of those that have the ids that they were saved under, and that a lost batch may have marked as sealed.
+    pub may_have_left: BTreeSet<EntryId>,
     /// The ids that entries have in `runs`, by the prints of the different ones that they were saved under.
     renamed: BTreeMap<Print, EntryId>,
     /// The entries after a gap that have no prints, by the ids that they have in `runs`. They may have been saved under others.
@@ -47,25 +49,32 @@ impl Joined {
         (writer, nonce): (WriterId, Nonce),
         part: &str,
         pieces: Vec<Piece>,
-        (gaps, snapshot): (usize, &Snapshot),
+        gaps: &[Gap],
+        (snapshot, shelved): (&Snapshot, &[Run]),
     ) -> Result<Joined> {
         let is_whole = pieces.iter().all(|piece| piece.has_header);
         let stored =
             if is_whole { Vec::new() } else { snapshot.load(part, &snapshot.lane(part, LogPosition::default())?)? };
-        let own = Vec::from_iter(stored.iter().filter(|run| run.writer() == writer));
+        let own = Vec::from_iter(stored.iter().filter(|run| run.writer() == writer).chain(shelved));
         // A seal takes the whole journal, so what is sealed comes first, and in the order of the store.
         let (mut joined, mut sealed_to) = (Joined::default(), Some((0, 0)));
         let mut pieces = pieces.into_iter().peekable();
         while let Some(piece) = pieces.next() {
+            let (before, after) = gaps.split_at(piece.gaps_before);
+            let may_have_left = piece.may_be_sealed && after.iter().any(|gap| gap.may_cancel);
             if piece.has_header {
                 let index = own.iter().position(|run| run.bytes().starts_with(&piece.bytes));
                 sealed_to = index.map(|index| (index, piece.bytes.len()));
-                joined.runs.push(Run::parse(writer, piece.bytes.into())?);
+                let run = Run::parse(writer, piece.bytes.into())?;
+                joined.may_have_left.extend(may_have_left.then_some(run.last().id));
+                joined.runs.push(run);
                 continue;
             }
-            let ends_run = pieces.peek().map_or(gaps, |next| next.gaps_before) == piece.gaps_before;
-            if let Some(end) =
-                sealed_to.filter(|_| piece.may_be_sealed).and_then(|from| find(&own, from, &piece, ends_run))
+            let ends_run = pieces.peek().map_or(gaps.len(), |next| next.gaps_before) == piece.gaps_before;
+            let lost_bytes = before.iter().fold(0, |sum, gap| gap.size_bytes.saturating_add(sum));
+            if let Some(end) = sealed_to
+                .filter(|_| piece.may_be_sealed)
+                .and_then(|from| find(&own, from, &piece, (lost_bytes, ends_run)))
             {
                 sealed_to = Some(end);
                 joined.runs.push(own[end.0].clone());
@@ -92,6 +101,7 @@ impl Joined {
                     (Run::parse(writer, [RunBuilder::new(writer, &header).bytes(), &piece.bytes].concat().into())?, 0)
                 }
             };
+            joined.may_have_left.extend((may_have_left && sure > 0).then_some(run.last().id));
             let ids = run.entries().skip(sure as usize).map(|(at, _)| at.id);
             if piece.prints.is_empty() {
                 joined.doubtful.extend(ids);
@@ -101,7 +111,8 @@ impl Joined {
             joined.runs.push(run);
         }
         if !joined.doubtful.is_empty() {
-            joined.known = stored.iter().chain(&joined.runs).flat_map(Run::entries).map(|(at, _)| at.id).collect();
+            joined.known =
+                stored.iter().chain(shelved).chain(&joined.runs).flat_map(Run::entries).map(|(at, _)| at.id).collect();
         }
         Ok(joined)
     }
@@ -140,8 +151,9 @@ impl Joined {
     }
 }
 
-/// Where the piece ends in the first run that has it, at or after `from`. A run's first entry is in its header's record.
-fn find(own: &[&Run], from: Place, piece: &Piece, ends_run: bool) -> Option<Place> {
+/// Where the piece ends in the first run that has it, at or after `from`. A run's first entry is in its header's record, and
+/// what the journal no longer shows of the run must have had room in the lost batches.
+fn find(own: &[&Run], from: Place, piece: &Piece, (lost_bytes, ends_run): (u64, bool)) -> Option<Place> {
     let entries = &piece.bytes[..];
     own.iter().enumerate().skip(from.0).find_map(|(index, run)| {
         let starts = run
@@ -150,6 +162,7 @@ fn find(own: &[&Run], from: Place, piece: &Piece, ends_run: bool) -> Option<Plac
         let (start, _) = starts.zip(run.entries()).skip(1).find(|(start, (at, _))| {
             let rest = &run.bytes()[*start..];
             (index, *start) >= from
+                && (start - if index == from.0 { from.1 } else { 0 }) as u64 <= lost_bytes
                 && piece.prints.first().is_none_or(|first| *first == print(&at.id))
                 && if ends_run { rest == entries } else { rest.starts_with(entries) }
         })?;

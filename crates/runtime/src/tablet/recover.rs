@@ -1,17 +1,19 @@
 //! Reading the journal of an earlier life, also where it or the log under it was damaged.
 //!
 //! An entry's id covers all that it builds on. Where some of that is lost, the entry is kept all the same, on top of
-//! what is left, and so gets another id. Dropping it instead could hide a failing measurement.
+//! what is left, and so gets another id. Dropping it instead could hide a failing measurement. But an entry that may have
+//! been sealed keeps its id, since it would count twice if a plant had it already.
 
 use super::keys::Memo;
 use super::pieces::{Joined, Piece};
 use super::unsealed::{Record, Unsealed, UnsealedLane};
 use crate::{Error, Result};
+use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Body, Entry, Patch};
-use twinlaw_history::{Basis, EffectId, EntryId, Header, Nonce, Position, Run, RunBuilder, WriterId};
-use twinlaw_store::{Gap, LogPosition, Snapshot};
+use twinlaw_history::{Basis, EffectId, EntryId, Header, Pack, Position, Run, RunBuilder, WriterId};
+use twinlaw_store::{Gap, LogPosition, Snapshot, Store};
 
 /// Parts that the report names.
 const NAMED_MAX: usize = 20;
@@ -27,6 +29,8 @@ pub(super) struct Recovered {
     pub moved: Option<String>,
     /// The journal also has runs that the store has.
     pub has_sealed: bool,
+    /// Runs that lack a cause, and that a plant may have, though no seal of them is left here. They are not in `unsealed`.
+    pub to_shelve: Vec<Run>,
 }
 
 /// Where each entry that got a new id now is, by its old id.
@@ -34,15 +38,23 @@ type Moves = BTreeMap<EntryId, Position>;
 
 /// A crash between a seal's commit and the journal's reset leaves both with the same things. The store's stand.
 pub(super) fn recover(
-    (writer, nonce): (WriterId, Nonce),
+    writer: WriterId,
     records: Vec<Vec<u8>>,
     gaps: &[Gap],
-    snapshot: &Snapshot,
+    store: &Store,
+    is_offered: bool,
 ) -> Result<Recovered> {
+    let snapshot = &store.snapshot();
+    let shelved = if records.is_empty() { BTreeMap::new() } else { shelved_runs(writer, store)? };
+    let shelved = |part: &str| shelved.get(part).map_or(&[][..], Vec::as_slice);
+    // For headers that a gap has taken. Reading the same journal again must give the same ids.
+    let read = gaps.iter().map(|gap| gap.copy.as_bytes()).chain(records.iter().map(Vec::as_slice));
+    let read = read.take_while(|_| !gaps.is_empty());
+    let nonce = *read.fold(Sha256::new(), Sha256::chain_update).finalize().first_chunk().expect("8 of 32 bytes");
     let (mut unsealed, mut lanes) = (Unsealed::default(), BTreeMap::<String, Vec<Piece>>::new());
     // A seal takes the whole journal, so nothing is sealed that follows an unsealed run.
     let mut sealed_gaps = 0;
-    while sealed_gaps < gaps.len() && !begins_unsealed_run(&gaps[sealed_gaps], writer, snapshot)? {
+    while sealed_gaps < gaps.len() && !begins_unsealed_run(&gaps[sealed_gaps], writer, snapshot, shelved)? {
         sealed_gaps += 1;
     }
     for (index, record) in records.iter().enumerate() {
@@ -76,9 +88,9 @@ pub(super) fn recover(
             Record::Key { key, memo } => unsealed.keys.extend(snapshot.memo(&key.0)?.is_none().then_some((key, memo))),
         }
     }
-    let (mut moved, mut moves, mut has_sealed) = (Vec::new(), Moves::new(), false);
+    let (mut moved, mut moves, mut has_sealed, mut to_shelve) = (Vec::new(), Moves::new(), false, Vec::new());
     for (part, pieces) in lanes {
-        let mut joined = Joined::new((writer, nonce), &part, pieces, (gaps.len(), snapshot))?;
+        let mut joined = Joined::new((writer, nonce), &part, pieces, gaps, (snapshot, shelved(&part)))?;
         let (mut lane, mut flag) = (UnsealedLane::default(), None);
         lane.write = 1;
         for mut run in std::mem::take(&mut joined.runs) {
@@ -88,6 +100,14 @@ pub(super) fn recover(
             }
             let mut parents = held_parents(&run, &lane, snapshot)?;
             let lacks_parent = parents.len() < run.parents().len();
+            if lacks_parent && shelved(&part).iter().any(|sealed| sealed.count_through(run.last()).is_some()) {
+                has_sealed = true;
+                continue;
+            }
+            if lacks_parent && (is_offered || joined.may_have_left.contains(&run.last().id)) {
+                to_shelve.push(run);
+                continue;
+            }
             if lacks_parent || !gaps.is_empty() {
                 parents.extend(lane.last.filter(|_| lacks_parent));
                 let last = run.last();
@@ -114,14 +134,34 @@ pub(super) fn recover(
         memo.spans.iter_mut().for_each(|span| span.last = moves.get(&span.last.id).copied().unwrap_or(span.last));
         *bytes = memo.to_cbor().into();
     }
-    Ok(Recovered { unsealed, moved: (!moved.is_empty()).then(|| new_ids(&moved)), has_sealed })
+    Ok(Recovered { unsealed, moved: (!moved.is_empty()).then(|| new_ids(&moved)), has_sealed, to_shelve })
+}
+
+/// The tablet's own runs that wait on its shelf for a cause, by part.
+fn shelved_runs(writer: WriterId, store: &Store) -> Result<BTreeMap<String, Vec<Run>>> {
+    let mut runs = BTreeMap::<_, Vec<_>>::new();
+    for pack in store.shelf().list().into_iter().flat_map(|suffix| store.shelf().packs_of(suffix.id)) {
+        let pack = Pack::parse(pack?, store.options().fleet)?;
+        if pack.seal().is_none_or(|seal| seal.writer == writer) {
+            for run in pack.items()?.into_iter().filter_map(|item| item.into_run()).filter(|run| run.writer() == writer)
+            {
+                runs.entry(run.part().to_owned()).or_default().push(run);
+            }
+        }
+    }
+    Ok(runs)
 }
 
 /// Whether what is left of a lost batch shows the start of a run that the store does not have.
-fn begins_unsealed_run(gap: &Gap, writer: WriterId, snapshot: &Snapshot) -> Result<bool> {
+fn begins_unsealed_run<'a>(
+    gap: &Gap,
+    writer: WriterId,
+    snapshot: &Snapshot,
+    shelved: impl Fn(&str) -> &'a [Run],
+) -> Result<bool> {
     for (part, start) in gap.beginnings.iter().filter_map(|bytes| Record::start_of_run(bytes)) {
         let stored = snapshot.load(&part, &snapshot.lane(&part, LogPosition::default())?)?;
-        if !stored.iter().any(|run| run.writer() == writer && run.bytes().starts_with(start)) {
+        if !stored.iter().chain(shelved(&part)).any(|run| run.writer() == writer && run.bytes().starts_with(start)) {
             return Ok(true);
         }
     }

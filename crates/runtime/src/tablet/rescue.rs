@@ -39,6 +39,11 @@ pub(super) fn rescue(store: &Store, identity: &Identity) -> Result<()> {
     Ok(())
 }
 
+/// Durably seals runs that lack a cause as a shift of their own.
+pub(super) fn shelve(store: &Store, identity: &Identity, runs: Vec<Run>) -> Result<()> {
+    Rescue { store, identity, open: Vec::new() }.seal_on_shelf(runs, &[])
+}
+
 /// What cannot be rescued stays on the shelf, and must not keep the tablet from delivering the rest.
 fn unless_invalid(rescued: Result<()>) -> Result<()> {
     match rescued {
@@ -166,14 +171,18 @@ impl Rescue<'_> {
         if !ready.is_empty() {
             self.seal_in_log(ready)?;
         }
-        if deferred.is_empty() {
-            return Ok(self.store.shelf().remove(&[id])?);
+        self.seal_on_shelf(deferred, &[id])
+    }
+
+    fn seal_on_shelf(&self, runs: Vec<Run>, replaced: &[Hash]) -> Result<()> {
+        if runs.is_empty() {
+            return Ok(self.store.shelf().remove(replaced)?);
         }
         // A first pack must never be the one that waits.
         let (tip, mut shift) = (self.seal_in_log(Vec::new())?, self.store.spool());
-        let packs = seal_suffix(self.identity, Some(tip), deferred.into_iter().map(Item::Run), false)?;
+        let packs = seal_suffix(self.identity, Some(tip), runs.into_iter().map(Item::Run), false)?;
         packs.iter().try_for_each(|pack| shift.append_pack(pack.bytes()))?;
-        self.settle(shift, &[id])
+        self.settle(shift, replaced)
     }
 
     /// The runs' causes must be held.

@@ -85,6 +85,7 @@ impl Replica {
             // something is made in memory, and the journal keeps its records until the log has it.
             let in_memory = occasion == Occasion::Exchange
                 && has_work(journal, self.identity.id(), &self.store().snapshot()).unwrap_or(true);
+            in_memory.then(|| journal.note_offered());
             sealed = self.commit_journal(journal, witnesses, occasion, in_memory);
         }
         if let Ok((_, is_open)) = sealed {

@@ -6,6 +6,7 @@ mod excerpts;
 mod gauges;
 mod journal;
 mod losses;
+mod no_room;
 mod random;
 mod reads;
 mod recalls;

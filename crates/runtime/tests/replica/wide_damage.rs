@@ -6,14 +6,14 @@ use twinlaw_history::{Domain, PhotoId, Role};
 use twinlaw_runtime::*;
 use twinlaw_store::Disk;
 
-const LOG: &str = "log.v1.000000000000";
+pub const LOG: &str = "log.v1.000000000000";
 
 fn noise(seed: u64, size: usize) -> String {
     let mut rng = fastrand::Rng::with_seed(seed);
     (0..size).map(|_| rng.alphanumeric()).collect()
 }
 
-fn note(part: &str, seed: u64, size: usize) -> Value {
+pub fn note(part: &str, seed: u64, size: usize) -> Value {
     json!({"kind": "note", "part": part, "text": noise(seed, size)})
 }
 
@@ -22,7 +22,7 @@ fn photo(part: &str, seed: u64) -> Value {
     json!({"kind": "note", "part": part, "text": "see the photo", "attachment": attachment})
 }
 
-fn log_end(node: &Replica) -> usize {
+pub fn log_end(node: &Replica) -> usize {
     node.store().snapshot().log_bytes() as usize
 }
 
@@ -33,7 +33,7 @@ fn lose_sector(site: &Site, node: Node, file: &str, at: usize) -> Node {
 }
 
 /// Hands over the log and then the shelf, each checked as a peer's. Returns how many suffixes lack a cause.
-fn deliver(tablet: &Replica, plant: &Replica) -> usize {
+pub fn deliver(tablet: &Replica, plant: &Replica) -> usize {
     send(tablet, plant);
     let shelf = tablet.store().shelf();
     let shelved = shelf.list().into_iter().map(|it| verified(plant, shelf.load(it.id).unwrap().unwrap()));
@@ -43,7 +43,7 @@ fn deliver(tablet: &Replica, plant: &Replica) -> usize {
 
 /// A tablet that seals at every larger call, and whose log starts with a long lane that it has fetched. Also gives the
 /// middle of that lane.
-fn following(site: &Site) -> (Node, Node, usize) {
+pub fn following(site: &Site) -> (Node, Node, usize) {
     let (plant, other) = (site.plant(), site.tablet());
     let tablet = site.node(Role::Tablet, |options| options.journal_bytes = 10_000);
     record(&other, &[note("A", 1, 5000)]);
@@ -158,6 +158,59 @@ fn delivered_patches_do_not_come_again() {
 }
 
 #[test]
+fn delivered_patches_count_once_though_the_journal_loses_its_end_and_the_log_their_causes() {
+    for (loses_seal, loses_header) in [(false, false), (true, false), (false, true)] {
+        let site = Site::new();
+        let (plant, tablet, middle) = following(&site);
+        let (first, fetched_end) = (batch_to_lose(&tablet, "A"), log_end(&tablet));
+        (0..2).for_each(|_| _ = record(&tablet, &[count("A")]));
+        record(&tablet, &[note("B", 2, 1000)]);
+        send(&tablet, &plant);
+        let end = journal_end(&tablet);
+        tablet.disk.lose(JOURNAL, end - 100..end + 1, false);
+        loses_header.then(|| tablet.disk.lose(JOURNAL, first..first + 512, false));
+        loses_seal.then(|| tablet.disk.lose(LOG, fetched_end..fetched_end + 512, false));
+        let tablet = site.restart(lose_sector(&site, tablet, LOG, middle));
+        assert_eq!(
+            (deliver(&tablet, &plant), plant.entries(), &read(&plant, "A")["counters"]["n"]),
+            (0, 5, &"2".into())
+        );
+    }
+}
+
+#[test]
+fn patches_that_left_from_a_full_disk_or_in_another_life_count_once_though_their_causes_are_lost_here() {
+    for is_restored in [false, true] {
+        let site = Site::new();
+        let (plant, tablet, middle) = following(&site);
+        record(&tablet, &[count("A"), note("A", 2, 5000)]);
+        let backup = twinlaw_store::MemoryDisk::new(1);
+        tablet.backup(std::sync::Arc::new(backup.clone())).unwrap();
+        tablet.disk.reserve(0).unwrap();
+        tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+        send(&tablet, &plant);
+        assert!(tablet.store().has_unsaved());
+        is_restored.then(|| tablet.disk.restore(&backup));
+        let tablet = lose_sector(&site, tablet, LOG, middle);
+        assert_eq!((deliver(&tablet, &plant), plant.entries()), (0, 3));
+        record(&tablet, &[count("B")]);
+        tablet.seal(Vec::new()).unwrap();
+        assert!(tablet.disk.open("offered").is_err());
+    }
+}
+
+#[test]
+fn unsent_patches_arrive_under_their_ids_though_the_journal_loses_its_end_and_the_log_their_causes() {
+    let site = Site::new();
+    let (plant, tablet, middle) = following(&site);
+    let id = record(&tablet, &[count("A")])[0];
+    let at = batch_to_lose(&tablet, "B");
+    tablet.disk.lose(JOURNAL, at..usize::MAX, false);
+    let tablet = site.restart(lose_sector(&site, tablet, LOG, middle));
+    assert_eq!((deliver(&tablet, &plant), plant.entries(), has(&plant, "A", id)), (0, 2, true));
+}
+
+#[test]
 fn a_withdrawal_an_untag_and_a_key_follow_their_patches_to_new_ids() {
     let site = Site::new();
     let (plant, tablet, middle) = following(&site);
@@ -185,7 +238,7 @@ fn a_tablet_that_has_lost_both_copies_of_its_work_list_starts() {
     assert_eq!((tablet.entries(), &*tablet.work_list()), (1, &WorkList::Parts([].into())));
 }
 
-const JOURNAL: &str = "journal.v1.000000000000";
+pub const JOURNAL: &str = "journal.v1.000000000000";
 
 fn journal_end(node: &Node) -> usize {
     node.disk.map(JOURNAL).unwrap().iter().rposition(|byte| *byte != 0).unwrap()
@@ -212,7 +265,7 @@ fn drop_prints(tablet: &Node) {
 }
 
 /// Records a large note in a batch of its own, and gives a place in the middle of that batch.
-fn batch_to_lose(tablet: &Node, part: &str) -> usize {
+pub fn batch_to_lose(tablet: &Node, part: &str) -> usize {
     record(tablet, &[note(part, 9, 4000)]);
     journal_end(tablet) - 2000
 }
@@ -292,11 +345,15 @@ fn a_lost_batch_of_another_part_changes_no_id_and_raises_no_flag() {
 
 #[test]
 fn a_patch_after_a_lost_batch_is_kept_though_a_sealed_one_has_the_same_bytes() {
-    // Without prints, the twin's place in its run or what is left of the lost header must show that it is not sealed.
-    for (has_prints, is_first, loses_header) in [(true, false, true), (false, true, true), (false, false, false)] {
+    // Without prints, the twin's place in its run, the size of the lost batch or what is left of its header must show that
+    // it is not sealed.
+    let (short, long) = (Some(measure("A", "1.5")), Some(note("A", 8, 5000)));
+    for (has_prints, before, loses_header) in
+        [(true, &short, true), (false, &None, true), (false, &short, false), (false, &long, true)]
+    {
         let site = Site::new();
         let tablet = site.tablet();
-        (!is_first).then(|| record(&tablet, &[measure("A", "1.5")]));
+        before.iter().for_each(|patch| _ = record(&tablet, std::slice::from_ref(patch)));
         record(&tablet, &[count("A")]);
         tablet.seal(Vec::new()).unwrap();
         let at = batch_to_lose(&tablet, "A");
@@ -324,17 +381,20 @@ fn a_tablet_with_little_room_ends_and_delivers_the_long_shift_that_follows_its_d
 }
 
 #[test]
-fn a_tablet_makes_an_index_with_an_unreadable_sector_again_before_it_maps_it() {
+fn a_node_makes_an_index_with_an_unreadable_sector_again_before_it_maps_it() {
     let site = Site::new();
-    let tablet = site.node(Role::Tablet, |options| options.store.checkpoint_bytes = 1);
+    let [tablet, plant] =
+        [Role::Tablet, Role::Plant].map(|it| site.node(it, |options| options.store.checkpoint_bytes = 1));
     record(&tablet, &[count("A")]);
-    tablet.seal(Vec::new()).unwrap();
-    tablet.store().maintain().unwrap();
-    let tablet = site.restart(tablet);
-    assert_eq!(tablet.store().recovery().replayed_bytes, 0);
-    tablet.disk.lose("index.segment.0", 0..512, true);
-    let tablet = site.restart(tablet);
-    assert_eq!(tablet.store().recovery().replayed_bytes, log_end(&tablet) as u64);
+    send(&tablet, &plant);
+    for node in [tablet, plant] {
+        node.store().maintain().unwrap();
+        let node = site.restart(node);
+        assert_eq!(node.store().recovery().replayed_bytes, 0);
+        node.disk.lose("index.segment.0", 0..512, true);
+        let node = site.restart(node);
+        assert_eq!(node.store().recovery().replayed_bytes, log_end(&node) as u64);
+    }
 }
 
 #[test]

@@ -352,3 +352,24 @@ fn a_connected_tablet_is_asked_again_for_lanes_that_a_failed_sync_did_not_save()
     world.run_for(60_000);
     assert_eq!(carried(&world, south), 1);
 }
+
+#[test]
+fn a_running_plant_gets_a_damaged_photo_back_from_a_peer() {
+    let (mut world, [hurt, sound]) = fleet();
+    world.options(hurt).store.checkpoint_bytes = 1;
+    let tablet = world.add_tablet("tablet", &[sound]);
+    let photo = photograph(&mut world, tablet, 1);
+    world.run_until_quiet();
+    // The first start makes a checkpoint, so the second reads none of the photo.
+    for _ in 0..2 {
+        world.restart(hurt);
+        world.run_until_quiet();
+    }
+    world.disk(hurt).lose_parity();
+    world.disk(hurt).lose("log.v1.000000000000", 100_000..100_512, false);
+    assert!(!has_photo(&world, hurt, photo));
+    // A real node opens its store again by itself.
+    assert!(world.run_until(60_000, |world| world.replica(hurt).store().is_stuck()));
+    world.restart(hurt);
+    assert!(world.run_until(60_000, |world| has_photo(world, hurt, photo)));
+}

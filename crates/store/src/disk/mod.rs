@@ -4,6 +4,7 @@ mod memory;
 mod overlay;
 mod real;
 mod small;
+mod stand_in;
 mod temporary;
 mod unreadable;
 
@@ -11,6 +12,7 @@ pub use memory::MemoryDisk;
 pub use overlay::Overlay;
 pub use real::RealDisk;
 pub use small::{read_file, replace_file};
+pub use stand_in::StandIn;
 pub(crate) use temporary::{Temporaries, Temporary};
 pub use unreadable::is_unreadable;
 pub(crate) use unreadable::{PAGE_BYTES, SECTOR_BYTES, read_or_zeros};
@@ -56,6 +58,11 @@ pub trait Disk: Send + Sync {
     /// Whether it is an [`Overlay`], so that nothing which is written lasts.
     fn is_overlay(&self) -> bool {
         false
+    }
+
+    /// If it is a [`StandIn`]: the free room at which the disk itself is worth another try.
+    fn awaited_bytes(&self) -> Option<u64> {
+        None
     }
 
     /// Says that damage to this file has been undone.

@@ -24,6 +24,29 @@ pub struct Gap {
     pub copy: String,
     /// The first bytes of its records, as far as they can be found. No checksum vouches for them.
     pub beginnings: Vec<Vec<u8>>,
+    /// Its records had no more than this.
+    pub size_bytes: u64,
+    /// It may have had the note that drops all earlier records.
+    pub may_cancel: bool,
+}
+
+impl Gap {
+    /// Of which nothing is known.
+    fn new(after_records: usize, copy: String) -> Gap {
+        Gap { after_records, copy, beginnings: Vec::new(), size_bytes: u64::MAX, may_cancel: true }
+    }
+
+    fn set_aside(after_records: usize, log: &Log, damage: Range<u64>) -> Result<Gap> {
+        let (copy, records) = (log.set_aside(damage.clone())?, log.records_within(damage.clone())?);
+        let data = records.iter().filter(|record| record.kind == Kind::Data);
+        Ok(Gap {
+            beginnings: data.map(|record| beginning(log, record)).collect::<Result<_>>()?,
+            size_bytes: damage.end - damage.start,
+            may_cancel: records.last().is_none_or(|last| last.end != damage.end)
+                || records.iter().any(|record| record.kind == Kind::Note),
+            ..Gap::new(after_records, copy)
+        })
+    }
 }
 
 impl RecordFile {
@@ -32,32 +55,43 @@ impl RecordFile {
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> Result<(RecordFile, Vec<Vec<u8>>)> {
         let damaged = || Error::DamagedFile(name.to_owned());
         let (log, copies) = Log::open_past_losses(&disk, name, true)?;
-        let mut gaps =
-            Vec::from_iter(copies.into_iter().map(|copy| Gap { after_records: 0, copy, beginnings: Vec::new() }));
+        let mut gaps = Vec::from_iter(copies.into_iter().map(|copy| Gap::new(0, copy)));
         let mut scan = Scan::new(&log, End { position: log.start(), digest: 0 });
-        let (mut records, mut cancelled_end) = (Vec::new(), 0);
+        let (mut records, mut cancelled_end, mut damage, mut is_damaged) = (Vec::new(), 0, Vec::new(), false);
         loop {
             match scan.next_batch()? {
                 Ok(batch) => {
                     for record in batch.records {
                         match record.kind {
-                            Kind::Note => (records, gaps, cancelled_end) = (Vec::new(), Vec::new(), record.position),
+                            // Damage to what it cancels is no loss.
+                            Kind::Note => {
+                                (records, gaps, damage, cancelled_end) =
+                                    (Vec::new(), Vec::new(), Vec::new(), record.position)
+                            }
                             _ => records.push(record.payload(&log)?.ok_or_else(damaged)?),
                         }
                     }
                 }
                 Err(Ending::Tail) => break,
                 Err(Ending::Damage(range)) => {
-                    let (copy, beginnings) = (log.set_aside(range.clone())?, beginnings(&log, range.clone())?);
-                    gaps.push(Gap { after_records: records.len(), copy, beginnings });
                     scan.skip(&range);
+                    damage.push((records.len(), range));
+                    is_damaged = true;
                 }
             }
+        }
+        for (after_records, range) in damage {
+            gaps.push(Gap::set_aside(after_records, &log, range)?);
         }
         log.keep_tail(scan.end)?;
         let mut appender = Appender::recover(log.clone(), &scan)?;
         let _ = appender.drop_before(cancelled_end);
-        Ok((RecordFile { appender, size_bytes: size_of_all(&records)?, gaps }, records))
+        let mut file = RecordFile { appender, size_bytes: size_of_all(&records)?, gaps };
+        if is_damaged && file.gaps.is_empty() {
+            // If this fails, the next start passes over the damage again.
+            let _ = file.replace(&records);
+        }
+        Ok((file, records))
     }
 
     /// What could not be read when the file was opened. It stays in the file until [`RecordFile::replace`].
@@ -120,15 +154,12 @@ impl RecordFile {
     }
 }
 
-/// Each is shorter than a sector, so the zeros of a lost one can only be at its end, and are left out.
-fn beginnings(log: &Log, damage: Range<u64>) -> Result<Vec<Vec<u8>>> {
-    let beginning = |record: &Record| {
-        let start = record.position + HEADER_BYTES as u64;
-        let mut bytes = log.raw(start..record.end.min(start + SECTOR_BYTES - 1))?.unwrap_or_default();
-        bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
-        Ok(bytes)
-    };
-    log.records_within(damage)?.iter().filter(|record| record.kind == Kind::Data).map(beginning).collect()
+/// It is shorter than a sector, so the zeros of a lost one can only be at its end, and are left out.
+fn beginning(log: &Log, record: &Record) -> Result<Vec<u8>> {
+    let start = record.position + HEADER_BYTES as u64;
+    let mut bytes = log.raw(start..record.end.min(start + SECTOR_BYTES - 1))?.unwrap_or_default();
+    bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
+    Ok(bytes)
 }
 
 fn append_all(appender: &mut Appender, records: &[impl AsRef<[u8]>]) -> Result<()> {

@@ -275,3 +275,14 @@ fn room_that_begins_with_a_sector_is_no_loss_where_the_end_is_noted() {
         assert_whole(&disk, &records);
     }
 }
+
+#[test]
+fn damage_to_records_that_were_dropped_is_no_loss_and_does_not_stay() {
+    let (disk, _) = written(&[5000]);
+    let (mut open, name) = (journal(&disk).0, file(&disk));
+    open.clear().and_then(|()| open.append(&[b"later"])).unwrap();
+    disk.lose_parity();
+    disk.lose(&name, 1024..1536, false);
+    assert_whole(&disk, &[b"later".to_vec()]);
+    assert!(Loss::all(&disk).unwrap().is_empty() && file(&disk) != name);
+}

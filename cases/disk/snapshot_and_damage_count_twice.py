@@ -1,15 +1,16 @@
 """A patch that a plant has counts once, whatever the tablet loses later (P8, L20, O12; rank 2).
 
-A tablet fetches a lane, counts 1 there, and delivers that. Its journal keeps the sealed record, and a later one that cancels it.
-The journal's last sector is lost, and so is the sector of the log with the fetched lane, each with its parity.
+A tablet fetches a lane, counts 1 there, and delivers that. Its store is put back to a copy from before the delivery, which leaves no
+trace. The sector of the log with the fetched lane is lost, with its parity.
 
 Right: the counter reads 1. Wrong: the tablet takes the count for unsent, gives it a new id, and every node reads 2.
-With CONTROL=1 the journal loses nothing.
+With CONTROL=1 the store is not put back.
 """
 
 # expect: fail
 
 import os
+import shutil
 
 from _disk import CONTROL, lose_sector, records
 
@@ -23,13 +24,15 @@ with twin.fleet() as fleet:
     tablet.follow("P")
     tablet.sync(plant)
     tablet.record([{"kind": "count", "part": "P", "counter": "n", "delta": 1}])
-    tablet.record([{"kind": "note", "part": "Q", "text": os.urandom(1000).hex()}])
-    tablet.sync(plant)
     tablet.kill()
+    shutil.copytree(tablet.data / "store", fleet.root / "image")
+    tablet.start().sync(plant)
+    tablet.kill()
+    if not CONTROL:
+        shutil.rmtree(tablet.data / "store")
+        shutil.copytree(fleet.root / "image", tablet.data / "store")
     log, at, size, _ = max(records(tablet), key=lambda record: record[2])
     lose_sector(log, at + size // 2)
-    if not CONTROL:
-        lose_sector(*records(tablet, "journal")[-1][:2])
     tablet.start()
     for _ in range(2):
         attempt(lambda: tablet.sync(plant))

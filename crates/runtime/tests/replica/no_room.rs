@@ -1,0 +1,63 @@
+//! A node starts though its disk has no room to cut damage out of its log.
+
+use crate::site::*;
+use crate::wide_damage::*;
+use std::sync::Arc;
+use twinlaw_runtime::*;
+
+fn start_on_a_full_disk(site: &Site, node: &Node) -> Replica {
+    node.disk.power_loss();
+    twinlaw_store::Disk::reserve(&node.disk, 0).unwrap();
+    node.disk.set_capacity(Some(node.disk.used_bytes()));
+    let started =
+        Replica::start(Arc::new(node.disk.clone()), node.identity().clone(), site.next(), node.options.clone());
+    started.inspect(|replica| replica.set_ready(true)).unwrap()
+}
+
+#[test]
+fn a_tablet_delivers_each_patch_once_and_acknowledges_nothing_that_only_memory_has() {
+    for loses_header in [false, true] {
+        let site = Site::new();
+        let (plant, tablet, middle) = following(&site);
+        record(&tablet, &[count("B"), note("B", 2, 12_000)]);
+        let first = batch_to_lose(&tablet, "A");
+        record(&tablet, &[count("A"), count("B")]);
+        tablet.disk.lose_parity();
+        tablet.disk.lose(LOG, middle..middle + 512, false);
+        loses_header.then(|| tablet.disk.lose(JOURNAL, first..first + 512, false));
+        let check = |life: &Replica| {
+            assert_eq!((deliver(life, &plant), plant.entries()), (0, 6 - u64::from(loses_header)));
+            assert_eq!(["A", "B"].map(|part| read(&plant, part)["counters"]["n"].clone()), ["1", "2"]);
+        };
+        for _ in 0..2 {
+            let life = start_on_a_full_disk(&site, &tablet);
+            check(&life);
+            assert!(life.want_of_room().is_some() && !life.losses().unwrap().is_empty() && !life.store().is_stuck());
+            // Room that appears is of use only to the next start.
+            tablet.disk.set_capacity(Some(1 << 30));
+            assert_eq!(life.record(&lines(&[count("A")]), None, NOW_MS).unwrap_err().kind(), Code::DiskFull);
+            assert!(life.set_work_list(WorkList::All).is_err() && life.store().is_stuck());
+        }
+        check(&site.restart(tablet));
+    }
+}
+
+#[test]
+fn a_plant_with_no_index_reads_what_is_on_both_sides_of_the_damage_and_takes_no_order() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant(), site.tablet());
+    site.accept(&plant, &[hold("A", "H")]);
+    let before = log_end(&plant);
+    record(&tablet, &[note("B", 1, 5000)]);
+    send(&tablet, &plant);
+    let middle = before.midpoint(log_end(&plant));
+    site.accept(&plant, &[hold("C", "H")]);
+    plant.disk.lose_parity();
+    plant.disk.lose(LOG, middle..middle + 512, false);
+    let life = start_on_a_full_disk(&site, &plant);
+    assert_eq!(["A", "C"].map(|part| read(&life, part)["status"].clone()), ["held", "held"]);
+    assert!(life.store().losses_found() > 0);
+    let ticked = life.tick(input(vec![site.order(&[hold("D", "H")])]));
+    assert!(ticked.is_err_and(|error| error.kind() == Code::DiskFull));
+    assert_eq!(site.restart(plant).entries(), life.entries());
+}

@@ -1,0 +1,113 @@
+//! Memory in place of a disk that has no room for a start.
+//!
+//! The start recovers on an [`Overlay`], so the folder stays as it is, and a later start can do the same again. Then the
+//! stand-in is closed, and refuses every write as a full disk would. So nothing is acknowledged that only memory has.
+
+use super::{Disk, File, Overlay};
+use bytes::Bytes;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+/// The most that a start may write to memory.
+const WRITTEN_BYTES_MAX: u64 = 1 << 30;
+/// Another start is worth trying once the free room has doubled, and grown by this much.
+const MORE_ROOM_BYTES: u64 = 1 << 20;
+
+pub struct StandIn {
+    below: Arc<dyn Disk>,
+    overlay: Overlay,
+    allowance: Arc<Allowance>,
+    /// What the disk had when that proved too little.
+    free_bytes: u64,
+}
+
+/// The bytes that may still be written.
+struct Allowance(AtomicU64);
+
+impl Allowance {
+    fn take(&self, size_bytes: u64) -> io::Result<()> {
+        let taken = self.0.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(size_bytes));
+        taken.map(drop).map_err(|_| io::Error::new(ErrorKind::StorageFull, "the node needs room to repair its store"))
+    }
+}
+
+struct Handle(Arc<dyn File>, Arc<Allowance>);
+
+impl StandIn {
+    pub fn new(below: Arc<dyn Disk>) -> StandIn {
+        let (overlay, allowance) = (Overlay::new(below.clone()), Arc::new(Allowance(WRITTEN_BYTES_MAX.into())));
+        StandIn { free_bytes: below.free_bytes().unwrap_or(0), below, overlay, allowance }
+    }
+
+    /// Must come before anything is acknowledged.
+    pub fn close(&self) {
+        self.allowance.0.store(0, SeqCst);
+    }
+
+    fn handle(&self, file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(Handle(file, self.allowance.clone()))
+    }
+}
+
+impl Disk for StandIn {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.handle(self.overlay.open(name)?))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.allowance.take(1)?;
+        Ok(self.handle(self.overlay.create(name)?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.allowance.take(1).and_then(|()| self.overlay.rename(from, to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.overlay.open(name).and(self.allowance.take(1)).and_then(|()| self.overlay.remove(name))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.overlay.list()
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.below.free_bytes().filter(|_| self.allowance.0.load(SeqCst) == 0)
+    }
+
+    fn map(&self, name: &str) -> io::Result<Bytes> {
+        self.overlay.map(name)
+    }
+
+    fn awaited_bytes(&self) -> Option<u64> {
+        Some(self.free_bytes.saturating_mul(2).saturating_add(MORE_ROOM_BYTES))
+    }
+}
+
+impl File for Handle {
+    fn size_bytes(&self) -> io::Result<u64> {
+        self.0.size_bytes()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.1.take(bytes.len() as u64).and_then(|()| self.0.write_at(offset, bytes))
+    }
+
+    /// Undoing a refused batch takes this.
+    fn truncate(&self, size_bytes: u64) -> io::Result<()> {
+        self.0.truncate(size_bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,17 @@
+# A node with damage and a full disk did not start
+
+**Found by** testers of disks, models.
+
+**How it showed.** A tablet exited at every start, with a sound crack in its journal. So did a plant that had lost its index too.
+
+**Cause.** A start that meets damage must cut the log, and a cut needs room.
+
+**Fix.** If the disk has none, the same recovery runs on a `StandIn`, which keeps every change in memory. It then refuses every write, as a full disk does, so nothing is
+acknowledged that only memory has. A tablet seals in memory and delivers. The node starts again by itself once there is more room. The header that replaces a lost one
+now takes its nonce from the journal's bytes, so that each such start gives the same ids.
+
+**Test.** The runtime's `no_room.rs`, and the scripts `full_tablet_with_damage_never_starts` and `full_plant_without_its_index`.
+
+**Cost.** Such a start may write up to 1 GiB to memory, which is enough for some 200 MB of log after the damage. Past that it fails as before. It also tries the disk twice first.
+
+**What else was thought of.** Serving only what lies before the damage needs no memory. But a lone plant would then answer without its later holds.
