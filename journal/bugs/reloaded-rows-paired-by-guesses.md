@@ -15,6 +15,6 @@ A new repeat never takes the sample of an old row in its file.
 
 **Cost.** A second inspection with no time of day that repeats one result needs `--again`. It was saved whole before, but it has the same bytes as an edited sheet, so the tests that expected that now expect the refusal.
 A second inspection that repeats every result of the first, with no time of day, is taken for the first, with a warning. A file that repeats nothing but a disposed failure saves it anew, which is the safe side.
-Results that are not recorded exactly are compared with each of the part's equal values that no row has taken.
+A new result with no time of day is compared with each of its part's equal values that no row has taken.
 
 **What did not work.** A first version left out equal passing values with only a warning. That dropped real values of a second inspection.

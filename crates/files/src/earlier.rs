@@ -1,10 +1,13 @@
 //! Whether a patch in a part's history is one that a file gives, perhaps read in another way.
 
+use std::collections::HashMap;
+
 use jiff::Timestamp;
 use jiff::tz::Offset;
 use serde::Deserialize;
 
 use crate::number::{self, Decimal, Limits};
+use crate::pairing::grouped;
 use crate::sheet::{Sampling, UNREADABLE_VALUE, joined};
 use crate::{UtcOffset, time, words};
 
@@ -76,6 +79,40 @@ pub(crate) enum Timing {
     /// They differ, but the recorded one may be in another zone, or be only the time of its load.
     Unsure,
     Other,
+}
+
+/// Recorded patches by their time, so that a long log is not compared row by row with another.
+pub(crate) struct Timeline<'a> {
+    /// Those with a time of day in their source, and those with no time there, each in order.
+    local: Vec<&'a Patch>,
+    exact: Vec<&'a Patch>,
+    others: Vec<&'a Patch>,
+    by_text: HashMap<Option<&'a str>, Vec<&'a Patch>>,
+}
+
+impl<'a> Timeline<'a> {
+    pub fn new(mut patches: Vec<&'a Patch>) -> Self {
+        patches.sort_by_key(|it| it.instant);
+        let (timed, others): (Vec<&Patch>, _) = patches.into_iter().partition(|it| it.has_a_moment());
+        let (local, exact): (Vec<&Patch>, _) = timed.into_iter().partition(|it| it.time().is_some());
+        Self { by_text: grouped(local.iter().copied(), Patch::time), local, exact, others }
+    }
+
+    /// Those whose time may be that of `own`.
+    pub fn near(&self, own: &'a Patch) -> impl Iterator<Item = &'a Patch> {
+        let from =
+            |patches: &[&Patch], ms: i64| patches.partition_point(|it| it.instant < own.instant.map(|at| at + ms));
+        let (local, exact) = match (own.has_a_moment(), own.time()) {
+            (false, _) => (&self.local[..], 0),
+            (true, None) => (&self.local[..], from(&self.exact, 0)),
+            (true, Some(_)) => (
+                &self.local[from(&self.local, -MINUTE_MS)..from(&self.local, MINUTE_MS)],
+                from(&self.exact, -ZONES_APART_MS),
+            ),
+        };
+        let alike = self.by_text.get(&own.time()).map_or(&[][..], Vec::as_slice);
+        [local, &self.exact[exact..], &self.others, alike].into_iter().flatten().copied()
+    }
 }
 
 /// Whether two texts may stand for one thing. One that is not given may stand for anything.
@@ -150,6 +187,10 @@ impl Patch {
     /// The text of a time that does not give its own offset.
     pub fn time(&self) -> Option<&str> {
         self.place()?.time
+    }
+
+    fn has_a_moment(&self) -> bool {
+        self.instant.is_some() && self.span_ms < DAY_MS
     }
 
     pub fn is_failure(&self) -> bool {

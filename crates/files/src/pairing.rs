@@ -4,7 +4,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use crate::earlier::{Patch, Timing};
+use crate::earlier::{Patch, Timeline, Timing};
 use crate::sheet::UNREADABLE_VALUE;
 use crate::trail::Trail;
 
@@ -59,7 +59,8 @@ impl<'a> Pairing<'a> {
         }
         follow(&mut pairing);
         let free = Vec::from_iter(held.iter().copied().filter(|it| !pairing.taken.contains(&it.line)));
-        let alike = grouped(free.iter().copied(), Patch::gist);
+        let alike = grouped(free.iter().copied(), Patch::gist).into_iter();
+        let alike = HashMap::<_, _>::from_iter(alike.map(|(gist, patches)| (gist, Timeline::new(patches))));
         let odd = free.iter().copied().filter(|it| trail.is_disowned(it) || it.has_code(UNREADABLE_VALUE));
         let odd = grouped(odd, |it| it.gist()[0]);
         for is_loose in [false, true] {
@@ -75,8 +76,8 @@ impl<'a> Pairing<'a> {
                     };
                     is_alike.then(|| (timing, !patch.is_covered_by(held)))
                 };
-                let candidates = [alike.get(&patch.gist()), odd.get(&patch.gist()[0])];
-                pairing.take_best(index, candidates.into_iter().flatten().flatten().copied(), rank);
+                let near = alike.get(&patch.gist()).into_iter().flat_map(|it| it.near(patch));
+                pairing.take_best(index, near.chain(odd.get(&patch.gist()[0]).into_iter().flatten().copied()), rank);
             }
         }
         follow(&mut pairing);

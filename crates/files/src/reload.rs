@@ -229,7 +229,7 @@ impl Tally {
                 self.found.samples.insert(patch.line, patch.sample().map(str::to_owned));
             }
         }
-        let free = pairing::grouped(trail.patches.iter().filter(|it| !taken.contains(&it.line)), Patch::gist);
+        let free = pairing::grouped(trail.patches.iter().filter(|it| !taken.contains(&it.line)), Patch::content);
         let last_free = trail.patches.iter().filter(|it| it.kind() == "measure" && !taken.contains(&it.line));
         let last_free = HashMap::<_, _>::from_iter(last_free.map(|it| (it.characteristic(), it.line)));
         for (index, (patch, &twin)) in own.iter().zip(&twins).enumerate() {
@@ -238,7 +238,7 @@ impl Tally {
             if patch.kind() == "note" {
                 continue;
             }
-            let is_recorded = self.check_record(patch, twin, free.get(&patch.gist()).map_or(&[], Vec::as_slice));
+            let is_recorded = self.check_record(patch, twin, free.get(&patch.content()).map_or(&[], Vec::as_slice));
             match (twin, twins[leaders[index]]) {
                 (Some(twin), _) => {
                     let is_superseded = last_free.get(&patch.characteristic()).is_some_and(|&last| last > twin.line);
