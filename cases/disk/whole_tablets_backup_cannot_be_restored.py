@@ -7,8 +7,6 @@ and is backed up. To check the backup, `restore` opens it. That seals an empty f
 Right: the restored tablet has the crack. Wrong: `restore` refuses the only copy of it. With CONTROL=1 the shift is not given back.
 """
 
-# expect: fail
-
 import shutil
 import time
 

@@ -6,8 +6,6 @@ fails as it lists the tokens for its warnings. So it never says that the others 
 Right: `backup` fails or `restore` succeeds. With CONTROL=1 no sector is lost.
 """
 
-# expect: fail
-
 from _tools import CONTROL, text
 
 import twin

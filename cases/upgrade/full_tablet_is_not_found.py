@@ -7,7 +7,6 @@ Right: `twinlaw sync` delivers the crack. Wrong: `sync` and `send` say that no n
 With CONTROL=1 the disk does not fill.
 """
 
-# expect: fail
 # run: by hand
 
 import contextlib

@@ -6,10 +6,13 @@
 
 **Cause.** A tablet had come to admit such shifts at each start, so the opened backup held more than its manifest named.
 
-**Fix.** `restore` takes a tablet's backup that opens with more entries than that. Each file is still checked against its hash.
+**Fix.** `restore` opens the backup without that step, and compares its entries and hash with the manifest exactly.
 
-**Test.** `cases/disk/sound_backup_cannot_be_restored.py`.
+**Test.** `cases/disk/sound_backup_cannot_be_restored.py`, `whole_tablets_backup_cannot_be_restored.py` beside it, and
+`a_backup_is_held_to_its_manifest_though_a_start_would_admit_a_shift_from_its_shelf` in the runtime's `wide_damage.rs`.
 
-**Cost.** The history's hash is not compared for such a backup.
+**Cost.** None.
 
 **What else was tried.** Opening the copy once more before the manifest is written would not help backups that exist already.
+The first fix took any backup of a tablet that opened with more entries. That left its hash unchecked, and a later tester and the simulator both found a sound one that
+it still refused: the start had sealed an empty pack, which changes only the hash.

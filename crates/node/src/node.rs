@@ -149,6 +149,8 @@ async fn run_once(
     let server = Server::bind(&settings.api, &settings.api_security, &folder)?;
     let running = Running { api: server.local_address(), listen, pid: std::process::id() };
 
+    // Opening the store takes any room that is left, and commands cannot deliver from a node that they cannot find.
+    drop(running.draft(&settings.data));
     let replica = Arc::new(folder.open_replica()?);
     let mut published = match replica.with_reserve(|| running.publish(&settings.data)) {
         // A node that cannot start cannot hand over what only it has.

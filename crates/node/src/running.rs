@@ -43,15 +43,18 @@ impl Running {
 
     /// The caller holds the folder's lock. The file is whole and locked before it has its name.
     pub(crate) fn publish(&self, folder: &Path) -> Result<Published, FolderError> {
-        let (draft, path) = (folder.join(DRAFT), folder.join(FILE));
-        let locked = File::options().write(true).create(true).truncate(false).open(&draft).and_then(|mut file| {
-            let text = serde_json::to_vec(self)?;
-            file.lock()?;
-            file.write_all(&text)?;
-            file.set_len(text.len() as u64)?;
-            fs::rename(&draft, &path).map(|()| file)
-        });
+        let path = folder.join(FILE);
+        let locked = self.draft(folder).and_then(|file| fs::rename(folder.join(DRAFT), &path).map(|()| file));
         Ok(Published { _locked: locked.map_err(FolderError::at(&path))?, folder: folder.to_owned() })
+    }
+
+    /// Takes the room that publishing needs. The file is locked.
+    pub(crate) fn draft(&self, folder: &Path) -> std::io::Result<File> {
+        let mut file = File::options().write(true).create(true).truncate(false).open(folder.join(DRAFT))?;
+        let text = serde_json::to_vec(self)?;
+        file.lock()?;
+        file.write_all(&text)?;
+        file.set_len(text.len() as u64).map(|()| file)
     }
 
     /// Clears what a crash left, for those who wait for the file to appear. The caller holds the folder's lock.

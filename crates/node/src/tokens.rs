@@ -192,16 +192,18 @@ impl Tokens {
 
     /// The named tokens, by name.
     pub fn list(&self) -> Result<Vec<Listed>, FolderError> {
-        let listed =
-            |(caller, path): (_, PathBuf)| Listed { caller, suspended: path.extension() == Some(SUSPENDED.as_ref()) };
-        let mut tokens: Vec<_> = self.files()?.into_iter().map(listed).collect();
-        tokens.sort_by(|a, b| a.caller.name.cmp(&b.caller.name));
-        Ok(tokens)
+        self.each()?.into_iter().collect()
     }
 
-    fn files(&self) -> Result<Vec<(Caller, PathBuf)>, FolderError> {
-        let with_path = |path: PathBuf| Ok((read(&path).map_err(FolderError::at(&path))?, path));
-        folder::list_folder(&self.folder)?.into_iter().map(with_path).collect()
+    /// The same, after an error for each file that cannot be read.
+    pub fn each(&self) -> Result<Vec<Result<Listed, FolderError>>, FolderError> {
+        let listed = |path: PathBuf| {
+            let caller = read(&path).map_err(FolderError::at(&path))?;
+            Ok(Listed { caller, suspended: path.extension() == Some(SUSPENDED.as_ref()) })
+        };
+        let mut tokens = Vec::from_iter(folder::list_folder(&self.folder)?.into_iter().map(listed));
+        tokens.sort_by_cached_key(|token| token.as_ref().ok().map(|token| token.caller.name.clone()));
+        Ok(tokens)
     }
 }
 

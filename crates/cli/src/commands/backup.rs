@@ -67,13 +67,16 @@ impl Restore {
             "the owner's token is new, since the old one may have been replaced after the backup: it is in `api-token`"
                 .to_owned(),
         ]);
-        let tokens = Tokens::open(&DataFolder::open(&self.target.data)?)?.list()?;
-        output::warn(tokens.iter().map(|token| {
-            format!(
+        let tokens = Tokens::open(&DataFolder::open(&self.target.data)?)?.each()?;
+        output::warn(tokens.into_iter().map(|token| match token {
+            Ok(token) => format!(
                 "token {:?} is suspended, since it may have been removed after the backup: if it is still wanted, run \
                  `twinlaw token resume`",
                 token.caller.name
-            )
+            ),
+            Err(error) => {
+                format!("a token was damaged before the backup, so remove its file and add it again: {error}")
+            }
         }));
         self.target.format.print(&json!(manifest), |manifest| describe("restored and verified", manifest))
     }

@@ -5,7 +5,7 @@
 use super::files::{self, API_TOKEN, ENROLMENT};
 use super::{DataFolder, FolderError};
 use crate::replica::describe_loss;
-use crate::{Code, Error, Replica, Result};
+use crate::{BackedUp, Code, Error, Replica, Result};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
@@ -123,16 +123,13 @@ impl DataFolder {
             take(file, is_history(file.0))?;
         }
         let disk = Arc::new(RealDisk::open(&self.store_path())?);
-        let replica = DataFolder { path: source.to_owned() }.replica_on(disk)?;
+        let (identity, _, options) = DataFolder { path: source.to_owned() }.new_life()?;
+        let held = BackedUp { entries: manifest.entries, history_hash: manifest.history_hash };
+        let replica = Replica::open_backup(disk, identity, options, &held)?;
         let verification = replica.verify(&mut |step| report(step.stage, step.done, step.total))?;
         // A false receipt is part of the history, and no fault of the copy.
         if let Some(fault) = verification.faults.first() {
             return Err(Error::new(Code::Damaged, format!("the backup's history is not sound: {fault}")));
-        }
-        // As a tablet opens, it admits those of its own shifts that were only on its shelf.
-        let has_grown = replica.role() == twinlaw_history::Role::Tablet && replica.entries() > manifest.entries;
-        if !has_grown && (replica.entries(), replica.history_hash()?) != (manifest.entries, manifest.history_hash) {
-            return Err(Error::new(Code::Damaged, "the backup does not hold the history that its manifest names"));
         }
         let is_kept = |name: &PathBuf| !is_history(name) && name != Path::new(API_TOKEN);
         manifest.files.iter().filter(|(name, _)| is_kept(name)).try_for_each(|file| take(file, true))?;

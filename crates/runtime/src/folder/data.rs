@@ -10,7 +10,7 @@ use std::time::Duration;
 use twinlaw_exchange::Provenance;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Enrolment, Identity, Invalid, PublicKey, Role, SecretKey};
-use twinlaw_store::{Disk, RealDisk};
+use twinlaw_store::RealDisk;
 
 /// A killed process keeps its lock until its memory has been freed, so a restart waits up to two seconds for it.
 const LOCK_TRIES: u32 = 200;
@@ -105,12 +105,7 @@ impl DataFolder {
         files::read_identity(&self.path)
     }
 
-    pub(super) fn replica_on(&self, disk: Arc<dyn Disk>) -> crate::Result<Replica> {
-        let (identity, seed, options) = self.new_life()?;
-        Replica::open(disk, identity, seed, options)
-    }
-
-    fn new_life(&self) -> Result<(Identity, u64, Options), FolderError> {
+    pub(super) fn new_life(&self) -> Result<(Identity, u64, Options), FolderError> {
         let identity = self.identity()?;
         let seed = u64::from_le_bytes(*files::random_bytes().first_chunk().expect("8 of 32 bytes"));
         let options = Options::new(&identity, seed);

@@ -31,7 +31,8 @@ impl DataFolder {
             None => Arc::new(MemoryDisk::new(0)),
         };
         let overlay = Arc::new(Overlay::new(disk));
-        let replica = self.replica_on(overlay.clone())?;
+        let (identity, seed, options) = self.new_life()?;
+        let replica = Replica::open(overlay.clone(), identity, seed, options)?;
         replica.settle_provenance(mark)?;
         Ok(Stopped { replica, overlay, _lock })
     }

@@ -33,7 +33,7 @@ pub(crate) use view::View;
 
 use crate::plant::FoldedLane;
 use crate::recall::Catalogue;
-use crate::tablet::{Brief, Tablet, work_list};
+use crate::tablet::{Brief, Rescue, Tablet, rescue, work_list};
 use crate::{Code, Error, Result, WorkList};
 use parking_lot::Mutex;
 use sha2::Digest;
@@ -108,6 +108,26 @@ impl Replica {
     /// Opens or makes a node's data on `disk`. `seed` must be new at each start: it keeps a restored or cloned node's
     /// entries apart from those of its other lives.
     pub fn open(disk: Arc<dyn Disk>, identity: Identity, seed: u64, options: Options) -> Result<Replica> {
+        Replica::open_and(rescue, disk, identity, seed, options)
+    }
+
+    /// Opens a copy of a backup in order to check it, and fails unless it has the history that was backed up. So a tablet
+    /// leaves its own shifts on its shelf, which a start would admit.
+    pub fn open_backup(disk: Arc<dyn Disk>, identity: Identity, options: Options, held: &BackedUp) -> Result<Replica> {
+        let copy = Replica::open_and(|_, _| Ok(()), disk, identity, 0, options)?;
+        if (copy.entries(), copy.history_hash()?) != (held.entries, held.history_hash) {
+            return Err(Error::new(Code::Damaged, "the backup does not hold the history that its manifest names"));
+        }
+        Ok(copy)
+    }
+
+    fn open_and(
+        rescue: Rescue,
+        disk: Arc<dyn Disk>,
+        identity: Identity,
+        seed: u64,
+        options: Options,
+    ) -> Result<Replica> {
         let work_list = match identity.role() {
             Role::Plant => WorkList::All,
             Role::Tablet => work_list::read(&*disk)?,
@@ -127,7 +147,7 @@ impl Replica {
         }?;
         store.set_holding(work_list::holding(&work_list));
         let is_tablet = identity.role() == Role::Tablet;
-        let open_tablet = || Tablet::open(disk.clone(), &identity, &store);
+        let open_tablet = || Tablet::open(disk.clone(), &identity, &store, rescue);
         // Reading the journal may be what finds that the index is damaged.
         let open_tablet =
             || open_tablet().or_else(|_| store.maintain().map_err(Error::from).and_then(|()| open_tablet()));

@@ -23,6 +23,7 @@ pub use work_list::WORK_LIST_PARTS_MAX;
 
 pub(crate) use brief::Brief;
 pub(crate) use journal::Journal;
+pub(crate) use rescue::rescue;
 pub(crate) use unsealed::UnsealedLane;
 
 use crate::{Code, Error, Replica, Result};
@@ -54,10 +55,13 @@ pub(crate) struct Tablet {
     joined: Mutex<joined::Joined>,
 }
 
+/// What a tablet does with its shelf, before it reads its journal.
+pub(crate) type Rescue = fn(&Store, &Identity) -> Result<()>;
+
 impl Tablet {
-    pub fn open(disk: Arc<dyn Disk>, identity: &Identity, store: &Store) -> Result<Tablet> {
+    pub fn open(disk: Arc<dyn Disk>, identity: &Identity, store: &Store, rescue: Rescue) -> Result<Tablet> {
         // A tablet that cannot start cannot deliver the rest.
-        let unrescued = match rescue::rescue(store, identity) {
+        let unrescued = match rescue(store, identity) {
             Err(error) if error.kind() == Code::DiskFull => Some(rescue::NO_ROOM.to_owned()),
             rescued => rescued.map(|()| None)?,
         };

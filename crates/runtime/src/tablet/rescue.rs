@@ -29,7 +29,7 @@ struct Rescue<'a> {
 }
 
 /// It goes by what is on the shelf, so the next start finishes whatever a crash or an earlier release has left undone.
-pub(super) fn rescue(store: &Store, identity: &Identity) -> Result<()> {
+pub(crate) fn rescue(store: &Store, identity: &Identity) -> Result<()> {
     let mut rescue = Rescue { store, identity, open: Vec::new() };
     rescue.in_order()?.into_iter().try_for_each(|id| unless_invalid(rescue.look_at(id)))?;
     for Shift { parts, mut spool, tip } in std::mem::take(&mut rescue.open) {

@@ -444,3 +444,20 @@ fn a_run_whose_header_is_lost_takes_nothing_from_the_header_of_the_run_before() 
         assert_eq!(counts(&lose_sector(&site, tablet, JOURNAL, at)), [seen_first, !seen_first]);
     }
 }
+
+#[test]
+fn a_backup_is_held_to_its_manifest_though_a_start_would_admit_a_shift_from_its_shelf() {
+    let site = Site::new();
+    let tablet = site.tablet();
+    let other_life = site.copy(&tablet);
+    record(&other_life, &[count("A")]);
+    tablet.store().shelf().put(&[&offer(&other_life, &tablet)]).unwrap();
+    let disk = twinlaw_store::MemoryDisk::new(1);
+    let held = tablet.backup(std::sync::Arc::new(disk.clone())).unwrap();
+    let (identity, options) = (tablet.identity(), &tablet.options);
+    let opens = |held| {
+        Replica::open_backup(std::sync::Arc::new(disk.snapshot()), identity.clone(), options.clone(), &held).is_ok()
+    };
+    assert!(!opens(BackedUp { history_hash: Default::default(), ..held }) && opens(held.clone()));
+    assert_eq!(site.open(disk, identity.clone(), options.clone()).entries(), held.entries + 1);
+}
