@@ -124,10 +124,7 @@ The second verifier, written from the docs alone, then found two more by trying 
 - A frame could declare a window of 2 GiB, which libzstd accepts on 64-bit machines and is built to refuse on 32-bit ones.
   The format now has its own limit.
 
-Still open: a lane finds a parent in the middle of a run by a scan of its runs. Honest writers make those only after a
-restore, but an enrolled writer could make many, at a cost that grows with their square. With 30,000 of them a plant took 20 s of processor time, against 0.3 s:
-see `cases/known/parents_inside_runs_take_their_square.py`. A list of such entries in the lane did not lessen that, and was dropped. The time goes to admission, where
-`Causes::entry_obstacle` passes over the suffix's runs for each parent.
+Parents in the middle of runs once [cost their square](bugs/parents-inside-runs-take-their-square.md).
 
 ## Roots
 

@@ -299,7 +299,7 @@ The new faults found four bugs: [a hole at the last mark](bugs/hole-where-the-la
 Two kinds of failure are left, and neither is excused. A tablet whose list has grown is served nothing while it shows a run that plants have only on their shelves. That is about one seed in a thousand, and the failure says
 "the work list has grown". In one seed of 4,000, two connected tablets went on asking each other for a lane, though no plant had anything stranded, so traffic never died down. That is not traced.
 The first kind has since been [narrowed to the parts that joined](bugs/grown-list-gets-no-holds.md), and what is left of it is excused and counted. The second is [traced and fixed](bugs/refused-answer-is-sent-for-ever.md).
-A third showed once in 1,200 seeds, and is open. A plant asked a carrier at each sync for the causes of a shelved shift, which the carrier lacked too. So a sync with nothing missing took two round trips, and P7 allows one.
+A third showed once in 1,200 seeds, and is [fixed](bugs/carrier-is-asked-for-causes-at-each-sync.md). A plant asked a carrier at each sync for the causes of a shelved shift, which the carrier lacked too. So a sync with nothing missing took two round trips, and P7 allows one.
 
-One more was seen once, with a fault that is not in the seeds, and is not traced to its end. A second carrier let go of a photo that no plant had, after a plant had called an earlier seal of its writer safe.
-The photo of a later seal may have been put in the earlier parcel. The writer and the first carrier showed no sign of having lost it.
+One more was seen once, with a fault that is not in the seeds. A second carrier let go of a photo that no plant had, after a plant had called an earlier seal of its writer safe.
+[Scripts found several ways to that](bugs/carrier-drops-a-photo-of-another-pack.md), but the seed is gone, so it is not known which it took. The writer and the first carrier showed no sign of having lost it.

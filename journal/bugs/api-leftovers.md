@@ -10,5 +10,6 @@ Models noted each while fixing its neighbour. None had a script. The tests are i
 
 **Cost.** One `stat` for each 128 KiB that a named token downloads.
 
-A flipped bit in the writer of a pack other than its first still gives 503 `deferred`, and not 422. Without that writer's key, it cannot be told from a sound pack of a writer whose enrolment has yet
-to come. A false height that is far off looks like a missing cause in the same way. Nothing was changed. `cases/known/invalid_pack_is_deferred.py` shows both.
+**Later.** A flipped bit in the writer of a later pack, and a false height that was far off, gave 503 `deferred`, and not 422. A pack of an unknown writer is now refused if the seal before it is another writer's.
+A shift's missing parent is looked for in the whole lane, which costs a pass over that lane's index at each deferral. A tick's is not, since that would slow every busy lane.
+The store's tests have `a_pack_of_an_unknown_writer_that_follows_another_writers_seal_is_refused` and `a_false_height_in_a_shift_is_refused_however_far_off_it_is`. Each failed before.

@@ -13,5 +13,7 @@ since a reset there may still deliver all that was on its way.
 
 **Cost.** A statement of over 32 KiB takes a round trip more, and the peer keeps up to 128 MiB of them for an hour. Three messages.
 
-**Also tried, or left.** A plan comes again after each break while later runs cite it, so such a download is slow, but it ends. The plant's fingerprints of the lanes that differ at a first contact are still one message,
-of 8 bytes a lane: see `cases/tablets/fingerprints_never_resume.py`.
+**Also tried, or left.** A plan comes again after each break while later runs cite it, so such a download is slow, but it ends.
+
+**Later.** The plant's fingerprints at a first contact were one message, of 8 bytes a lane. They now come in pages, which the tablet keeps in memory. On the next link it sends the sum of those in place of its own, so
+the plant repeats only the groups that it had not sent, or that have changed. The test is `fingerprints_go_on_after_a_break`.

@@ -12,6 +12,6 @@
 
 **Cost.** Such a file repeats the packs from before the restore.
 
-**Later.** Another writer's shorter branch was sent as its last pack only, every time. A frontier now gives a locator of each chain in which its node has a gap, so the next file has the rest.
-The test is `a_file_mends_the_gap_that_the_last_one_showed_in_another_writers_shorter_branch`. The first `receive` still fails, and names the missing cause. Locators of all chains would spare that,
-but would make every frontier over ten times as long, and every file repeat about as much as its receiver is ahead.
+**Later.** Another writer's shorter branch was sent as its last pack only, every time. A frontier now has 4 bytes of some seals before each tip, each an eighth further back than the last.
+So the first file has the whole branch. The tests are `one_file_has_all_of_another_writers_shorter_branch` and `a_file_repeats_little_of_a_chain_in_which_its_receiver_is_further_on`.
+A frontier grows by up to about 1 kB a chain, and reads that many seals. A first fix gave a locator only for a chain with a gap, so the first `receive` failed. A file now repeats at most an eighth of the packs by which its receiver is ahead.

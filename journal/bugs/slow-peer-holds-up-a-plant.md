@@ -14,5 +14,7 @@ starts with a window of 512 KiB. Letting both transfers run to their ends would 
 **Test.** `slow_peers` in the simulator's tests. One of them bounds the waste where every line is slow, and fails if the patience does not grow. Its first form, with four peers, could not show that.
 
 **Cost.** A plant whose own line is slow fetches some bytes more than once: for a log of 3.1 MB it took 6.5 MB from 4 peers, where I had guessed under twice. From 19 it took 17.7 MB, against 11.6 MB before, of which 8 MB were comparisons.
-A long stream takes a few more round trips to reach its full window. Photos
-still stay with the peer that began to send them: see `cases/plants/photo_stays_with_a_slow_peer.py`.
+A long stream takes a few more round trips to reach its full window.
+
+**Later.** Photos stayed with the peer that began to send them. A fetch on a slow link now claims no photo against a quick link, and is cancelled once all its photos have come.
+The test is `a_photo_that_a_slow_peer_began_to_send_comes_from_a_quick_one`.

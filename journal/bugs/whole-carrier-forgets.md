@@ -14,3 +14,6 @@ note is lost. A work-list tablet also passes on a chain in its log when a tablet
 
 **Cost.** The note has a new layout, and the earlier ones are still read. After a sudden stop, what came from a plant in the last seconds is offered
 and counted as unsent until the next sync with a plant.
+
+**Later.** The tester `operator`, a model, found that a carrier which an earlier release had made forget stayed so after the upgrade. Such marks are no longer taken to cover any of the log, so each tablet's chain
+in it is `unsent` until the first sync with a plant. The test is `cases/upgrade/forgetful_carrier_stays_so.py`.

@@ -23,6 +23,7 @@ mod note;
 mod photo;
 mod problem;
 mod referral;
+mod revoked;
 mod roster;
 mod safe;
 mod seam;

@@ -203,6 +203,8 @@ pub(crate) struct Hello {
     pub start: u64,
     /// The history hash of a whole-history node; none from a work-list node.
     pub whole: Option<Hash>,
+    /// From a tablet, a digest of its loose lanes, which it states in no other way. It is 0 with none.
+    pub loose: u64,
     /// The link is for one exchange only.
     pub once: bool,
     /// The sender is a tablet that would follow a [`Message::Referral`].
@@ -213,7 +215,7 @@ pub(crate) struct Hello {
     pub listen: Option<String>,
     pub offers: Vec<Offer>,
 }
-cbor_struct!(Hello { start, whole, once, may_be_referred, is_new, standing, listen, offers });
+cbor_struct!(Hello { start, whole, loose, once, may_be_referred, is_new, standing, listen, offers });
 
 /// One node of the trie of tips.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -9,7 +9,7 @@ use twinlaw_history::{ChainFrontier, Hash, Identity, PlanId, Position, Refusal, 
 use twinlaw_laws::RECALLS;
 use twinlaw_store::{Disk, LogPosition, Missing, RunPlace, Snapshot, Spool, Store, Verified};
 
-pub use crate::transfer::source::photos_with;
+pub use crate::transfer::source::uncited_photos;
 
 /// The largest message that a link must carry.
 pub const MESSAGE_BYTES_MAX: usize = 8 << 20;

@@ -224,12 +224,11 @@ fn a_revoked_plants_later_receipts_are_held_and_no_plant_waits_for_it() {
         (lyon.accept(&key, hold("kept", &key))["copies"] == 2).then_some(())
     });
     converge(&[&lyon, &rogue]);
+    drop(rogue);
     site.run("revoke fleet --name rogue --data lyon").ok();
-    rogue.sync(&lyon).is_problem(502, "unreachable", &["revoked"]);
-    eventually("the rogue has stopped", || (rogue.status()["ready"] == false).then_some(()));
 
-    // It takes an order only where no plant can tell it that it is revoked.
-    drop((rogue, lyon));
+    // It takes an order only while no plant has told it that it is revoked.
+    drop(lyon);
     let rogue = site.serve("rogue", "--start-alone");
     rogue.accept("late", revise("doubtful"));
     site.run("send --data rogue --output late").ok();
@@ -237,6 +236,8 @@ fn a_revoked_plants_later_receipts_are_held_and_no_plant_waits_for_it() {
     site.run("receive --data lyon late").ok();
     lyon.await_status("doubtful", "held");
     assert_eq!(lyon.reading("trusted")["status"], "in-work");
+    rogue.sync(&lyon).is_problem(502, "unreachable", &["revoked"]);
+    eventually("the rogue has stopped", || (rogue.status()["ready"] == false).then_some(()));
 
     drop(lyon);
     let lyon = site.serve("lyon", "");

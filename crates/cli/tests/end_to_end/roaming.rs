@@ -66,8 +66,9 @@ fn a_deferred_suffix_does_not_spoil_a_plants_file() {
     let ((_lyon, graz, _tablet), island) = (stranded(&site), site.plant("island", &[]));
     graz.accept("k2", hold("R", "H-1"));
     site.run("send --data graz --output history").ok();
-    site.run("receive --data island history").ok();
+    site.run("receive --data island history").fails(&["a cause is missing", "lacked nothing and are admitted"]);
     assert_eq!(island.reading("R"), graz.reading("R"));
+    assert_eq!(island.status()["shelved"], 1);
 }
 
 #[test]

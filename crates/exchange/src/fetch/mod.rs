@@ -20,7 +20,7 @@ mod tests;
 mod wants;
 
 pub(crate) use lag::is_too_far_to_pull;
-pub(crate) use pace::is_slow;
+pub(crate) use pace::{gives_way, is_slow};
 pub(crate) use stream::{Behind, Next, Streamed};
 pub(crate) use wants::Haste;
 

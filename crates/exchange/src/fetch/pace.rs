@@ -21,7 +21,7 @@ pub(crate) fn is_slow(node: &Node, id: LinkId) -> bool {
 }
 
 /// Whether what comes over `slow` must not keep `other` from bringing the same.
-pub(super) fn gives_way(node: &Node, slow: LinkId, other: LinkId) -> bool {
+pub(crate) fn gives_way(node: &Node, slow: LinkId, other: LinkId) -> bool {
     is_slow(node, slow) && !is_slow(node, other) && node.link(other).is_some_and(|link| link.mesh)
 }
 

@@ -132,10 +132,13 @@ impl Follower {
             Ok((statement::pages(host, lanes, stated)?, summed, host.incoming(peer, digest), closed, doubted))
         };
         node.job(Class::Bulk, state, move |follower: &mut Self, node, stated: Result<_, Deferral>| match stated {
-            Ok((pages, summed, incoming, closed, doubted)) if node.links().contains_key(&id) => {
+            Ok((pages, mut summed, incoming, closed, doubted)) if node.links().contains_key(&id) => {
                 closed.inspect(|list| follower.note_closed(list));
                 let kept = incoming.kept().rchunks(KEPT_MAX).next().unwrap_or_default().to_vec();
-                let ask = Ask { since, saved, kept, salt: summed.salt, sums: summed.sums(), doubted, has_grown };
+                summed.differed = follower.memory_for(peer).differed.clone();
+                let (salt, sums) = (summed.salt, summed.sums());
+                let restates = !sums.is_empty() && !summed.differed.is_empty();
+                let ask = Ask { since, saved, kept, salt, sums, restates, doubted, has_grown };
                 follower.downloads.begin(id, peer, incoming, summed, node.now_ms());
                 follower.state_lanes(node, id, hops, pages, Question::Ask(ask));
             }
@@ -177,7 +180,7 @@ impl Follower {
     pub fn on_response(&mut self, node: &mut Node, id: LinkId, response: Response) -> Result<(), &'static str> {
         let (downloads, now_ms) = (&mut self.downloads, node.now_ms());
         match response {
-            Response::Differ(groups) => self.on_differ(node, id, &groups),
+            Response::Differ(groups, is_last) => self.on_differ(node, id, &groups, is_last),
             Response::Piece(bytes, is_last) => downloads.on_piece(id, &bytes, is_last, now_ms),
             Response::Doubted(runs) => downloads.on_doubted(id, runs, now_ms),
             Response::Pause => downloads.on_pause(id, now_ms),
@@ -199,8 +202,20 @@ impl Follower {
         }
     }
 
-    fn on_differ(&mut self, node: &mut Node, id: LinkId, groups: &[(u32, Bytes)]) -> Result<(), &'static str> {
-        let lanes = self.downloads.take_summed(id, node.now_ms())?.differing(groups);
+    fn on_differ(
+        &mut self,
+        node: &mut Node,
+        id: LinkId,
+        groups: &[(u32, Bytes)],
+        is_last: bool,
+    ) -> Result<(), &'static str> {
+        let (peer, summed) = self.downloads.summed(id, node.now_ms())?;
+        let added = summed.add(groups);
+        self.memory_for(peer).differed.extend(added);
+        if !is_last {
+            return Ok(());
+        }
+        let lanes = self.downloads.take_summed(id, node.now_ms())?.differing();
         let hops = self.next_hops(node, id);
         node.job(
             Class::Bulk,
@@ -314,7 +329,8 @@ impl Follower {
                 self.note_closed(&list);
                 self.on_level_with_whole(node, &list);
             }
-            if !carried.is_empty() && node.tablet_at(id).is_some() && node.links()[&id].peer_whole {
+            let may_have_loose = |link: &Link| link.peer_whole || link.peer_loose != 0;
+            if !carried.is_empty() && node.tablet_at(id).is_some() && may_have_loose(&node.links()[&id]) {
                 self.events.push(Event::Carries(id, carried.iter().map(|(_, suffix)| *suffix).collect()));
             }
             self.drop_if_read(node, carried);

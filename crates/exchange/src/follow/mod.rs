@@ -53,6 +53,8 @@ struct Memory {
     saved: Option<Saved>,
     /// For the sums in its statements, until one is answered.
     salt: Option<u64>,
+    /// What has come of its fingerprints under that salt.
+    differed: statement::Differed,
     used_ms: u64,
 }
 
@@ -357,6 +359,7 @@ impl Follower {
             self.closed.take_if(|closed| answer.is_some() && !Arc::ptr_eq(closed, &list));
             let sequel = if is_early && !moved.is_empty() { Sequel::Restate } else { Sequel::Nothing };
             (memory.token, memory.salt) = (Some((token, list)), None);
+            memory.differed.clear();
             memory.moved.extend(moved.into_iter().filter(|_| is_early));
             self.failed.extend(refusal.is_some().then_some(link));
             return Some(refusal.map_or(sequel, Sequel::Failed));

@@ -146,6 +146,11 @@ impl Downloads {
         Ok(download)
     }
 
+    pub fn summed(&mut self, link: LinkId, now_ms: u64) -> Result<(WriterId, &mut Summed), &'static str> {
+        let Download { peer, summed, .. } = self.open(link, now_ms)?;
+        Ok((*peer, summed.as_mut().ok_or("lanes were compared twice")?))
+    }
+
     pub fn take_summed(&mut self, link: LinkId, now_ms: u64) -> Result<Summed, &'static str> {
         self.open(link, now_ms)?.summed.take().ok_or("lanes were compared twice")
     }

@@ -7,7 +7,7 @@ use crate::watch::fingerprint::{self, Fingerprint, GROUP_LANES, NO_FINGERPRINT, 
 use crate::watch::message::{Change, PAGE_LANES_MAX, Page, Stated};
 use crate::{Deferral, Host, LaneRequest, WorkList};
 use bytes::Bytes;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Up to this many lanes in which the tablet holds something get locators at once. Sums are far shorter, but cost a round
 /// trip if any lane differs.
@@ -16,23 +16,43 @@ const LOCATED_LANES_MAX: usize = 64;
 const PAGE_POSITIONS: usize = 100_000;
 const NAME_POSITIONS: usize = PAGE_POSITIONS.div_ceil(PAGE_LANES_MAX);
 
+/// A peer's fingerprints, for each group of lanes in which they have differed.
+pub(super) type Differed = BTreeMap<u32, Bytes>;
+
 /// The lanes that a statement has only summed.
 #[derive(Default)]
 pub(super) struct Summed {
     pub salt: u64,
     parts: Vec<String>,
     fingerprints: Vec<Fingerprint>,
+    /// Also from earlier links.
+    pub differed: Differed,
 }
 
 impl Summed {
+    /// Where the peer's own are known, it is asked only whether they still hold. Any that do not, it sends again.
     pub fn sums(&self) -> Vec<u64> {
-        self.fingerprints.chunks(GROUP_LANES).map(fingerprint::sum).collect()
+        let ours = self.fingerprints.chunks(GROUP_LANES).zip(0..);
+        ours.map(|(ours, group)| fingerprint::sum(self.differed.get(&group).map_or(ours, |it| it.as_chunks().0)))
+            .collect()
+    }
+
+    /// Takes in one page of the peer's fingerprints.
+    pub fn add(&mut self, groups: &[(u32, Bytes)]) -> impl Iterator<Item = (u32, Bytes)> + use<> {
+        let is_sound = |(group, theirs): &&(u32, Bytes)| {
+            (*group as usize) < self.parts.len().div_ceil(GROUP_LANES)
+                && theirs.len() <= size_of::<[Fingerprint; GROUP_LANES]>()
+        };
+        let sound =
+            Vec::from_iter(groups.iter().filter(is_sound).map(|(group, it)| (*group, Bytes::copy_from_slice(it))));
+        self.differed.extend(sound.clone());
+        sound.into_iter()
     }
 
     /// The lanes whose fingerprints differ from the peer's.
-    pub fn differing(&self, groups: &[(u32, Bytes)]) -> Vec<(String, Change)> {
+    pub fn differing(&self) -> Vec<(String, Change)> {
         let mut is_different = vec![false; self.parts.len()];
-        for (group, theirs) in groups {
+        for (group, theirs) in &self.differed {
             let ours =
                 self.fingerprints.iter().zip(&mut is_different).skip((*group as usize).saturating_mul(GROUP_LANES));
             for (index, (ours, is_different)) in ours.take(GROUP_LANES).enumerate() {
@@ -120,11 +140,12 @@ mod tests {
     #[test]
     fn only_lanes_that_differ_are_stated_again_whatever_the_peer_sends() {
         let (parts, fingerprints) = (1..=40).map(|n| (format!("P{n}"), [n; 8])).unzip();
-        let summed = Summed { salt: 0, parts, fingerprints };
+        let mut summed = Summed { parts, fingerprints, ..Summed::default() };
         let mut second = summed.fingerprints[GROUP_LANES..].to_vec();
         second[1] = NO_FINGERPRINT;
         second.pop();
         let groups = [(1, second.into_flattened().into()), (u32::MAX, Bytes::new())];
-        assert_eq!(summed.differing(&groups), ["P34", "P40"].map(|part| (part.to_owned(), Change::Moved)));
+        assert_eq!(summed.add(&groups).count(), 1);
+        assert_eq!(summed.differing(), ["P34", "P40"].map(|part| (part.to_owned(), Change::Moved)));
     }
 }

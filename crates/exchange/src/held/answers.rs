@@ -86,9 +86,7 @@ impl Held {
         let Some((tablet, link)) = node.tablet_at(id).zip(node.link(id)) else {
             return outcome.map(|it| if line().all(Waiting::is_given_up) { Outcome::Shelved(None) } else { it });
         };
-        let is_unasked = |it: &Waiting| {
-            it.lacks_support() && it.asked_ms((tablet, link.peer_start)).is_none_or(|ms| ms < link.opened_ms)
-        };
+        let is_unasked = |it: &Waiting| it.lacks_support() && it.is_unasked(link, 0);
         let has_lost_some = is_after_gap || line().any(Waiting::lacks_support);
         let is_over = line().all(Waiting::is_given_up) || (has_lost_some && node.role() == Role::Tablet);
         Some(if line().any(is_unasked) {

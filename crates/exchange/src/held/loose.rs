@@ -1,4 +1,6 @@
 //! Loose lanes: runs with proofs, held without their packs until the log has all their entries.
+//!
+//! A tablet that goes from the whole history to a work list keeps them so, since they may be half of an order or a shift.
 
 use super::Held;
 use super::survey::is_loose;
@@ -54,6 +56,11 @@ impl Loose {
         self.lanes.get(&id).map(|(_, since_ms)| *since_ms)
     }
 
+    /// It changes when they do, and is 0 with none.
+    pub fn digest(&self) -> u64 {
+        self.lanes.keys().fold(0, |digest, id| xxhash_rust::xxh3::xxh3_64_with_seed(&id.0, digest))
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes
     }
@@ -69,10 +76,7 @@ impl Held {
 
     /// Ticks are judged against loose lanes too, so a plant releases no part while they show a failure for it.
     pub(super) fn hold_loose(&mut self, node: &Node, lanes: Arc<Verified>) {
-        if !node.is_whole() {
-            // The work list changed meanwhile, and a work-list tablet admits lanes.
-            self.reread(lanes);
-        } else if let Some((held, _)) = self.loose.lanes.get_mut(&lanes.id()) {
+        if let Some((held, _)) = self.loose.lanes.get_mut(&lanes.id()) {
             // The copy that was staged first may have been damaged since. Ticks must never find neither.
             self.room.by_part.add(&lanes);
             self.room.by_part.remove(&std::mem::replace(held, lanes));

@@ -167,6 +167,11 @@ impl Held {
         self.copies.has_copied(link)
     }
 
+    /// For a tablet's hello.
+    pub fn loose_digest(&self) -> u64 {
+        self.loose.digest()
+    }
+
     pub fn shelf(&self) -> &shelf::Shelf {
         &self.shelf
     }

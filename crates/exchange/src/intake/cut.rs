@@ -2,6 +2,7 @@
 //! whose cause is gone cannot keep another out of the history, or drag it into an adoption.
 
 use crate::Host;
+use crate::transfer::source::is_bare;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::{Enrolment, Item, Pack, PackBuilder, WriterId};
@@ -37,14 +38,20 @@ struct Share {
     introduced: Vec<WriterId>,
 }
 
-/// A photo goes with the first seal that cites it, since it is let go with its parcel. Other unsealed packs go with the
-/// seal after them, or with the last.
+/// A photo goes with the first seal that cites it, since it is let go with its parcel. It also stays with a [bare](is_bare)
+/// pack that it follows. Other unsealed packs go with the seal after them, or with the last.
 fn shares(host: &dyn Host, suffix: &Verified) -> Result<Vec<Share>, Error> {
     let mut shares = Vec::from_iter(suffix.seals().iter().map(|_| Share::default()));
     let (citers, mut next, last) = (suffix.photo_citers(), 0, shares.len() - 1);
+    let (photos, mut before) = (BTreeSet::from_iter(suffix.photo_indexes()), None);
     for index in 0..suffix.pack_count() {
-        if let Some(citers) = citers.get(&index) {
-            citers.iter().for_each(|seal| shares[*seal].extras.push(index));
+        let bare = match &before {
+            Some(pack) if photos.contains(&index) && is_bare(pack)? => Some(next - 1),
+            _ => None,
+        };
+        let seals = Vec::from_iter(citers.get(&index).into_iter().flatten().copied().chain(bare));
+        if !seals.is_empty() {
+            seals.into_iter().for_each(|seal| shares[seal].extras.push(index));
             continue;
         }
         let (pack, share) =
@@ -54,6 +61,7 @@ fn shares(host: &dyn Host, suffix: &Verified) -> Result<Vec<Share>, Error> {
         }
         share.packs.push(index);
         next += usize::from(pack.seal().is_some());
+        before = Some(pack);
     }
     // A pack may stand in a suffix twice. What came with it the second time goes with the first.
     let mut first = BTreeMap::new();

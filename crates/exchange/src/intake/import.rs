@@ -7,6 +7,9 @@ use std::sync::Arc;
 use twinlaw_history::{Hash, Item, Pack, PackBuilder, Role};
 use twinlaw_store::{self as store, Missing, Verified};
 
+const LANES: &str = "it has runs without their packs, which could show half of an order or a shift. A file from \
+                     `send --causes` or `export` is for `twinlaw adopt` at a plant";
+
 /// What became of a suffix.
 pub(crate) enum Fate {
     Admitted(Arc<Verified>, u64),
@@ -120,6 +123,7 @@ pub(super) fn import(host: &dyn Host, arrivals: Vec<Arc<Arrival>>, whole: bool, 
             verified = arrival.verify(host.store());
         }
         let fate = match verified {
+            Ok(suffix) if !whole && suffix.has_unsealed_runs() => Ok(Fate::Failed(Problem::Refused(LANES.to_owned()))),
             Ok(suffix) if whole || suffix.seals().iter().all(|seal| seal.role == Role::Root) => {
                 batch.push(suffix);
                 continue;

@@ -51,6 +51,8 @@ pub(crate) struct Link {
     /// A hello that waits for this node to be able to answer it, or bulk that came before the hello.
     early: Vec<Message>,
     pub peer_start: u64,
+    /// See [`Hello::loose`].
+    pub peer_loose: u64,
     pub peer_whole: bool,
     pub peer_ready: bool,
     /// Both ends are plants, and the link is not for one exchange only.
@@ -87,6 +89,7 @@ impl Link {
             spoke: false,
             early: Vec::new(),
             peer_start: 0,
+            peer_loose: 0,
             peer_whole: false,
             peer_ready: false,
             mesh: false,
@@ -112,6 +115,7 @@ impl Link {
         (self.peer_ready, self.peer_whole, self.vouch.theirs) =
             (hello.standing.ready, hello.whole.is_some(), hello.standing);
         self.once |= hello.once;
+        self.peer_loose = hello.loose;
         self.mesh = own == Role::Plant && self.peer.role() == Role::Plant && !self.once;
     }
 

@@ -6,6 +6,7 @@ mod mend;
 #[cfg(test)]
 mod tests;
 
+use crate::fetch::{gives_way, is_slow};
 use crate::held::Held;
 use crate::intake::Origin;
 use crate::message::{ChainTip, Outcome, TransferId};
@@ -74,6 +75,11 @@ pub(crate) struct Photos {
 impl Photos {
     pub fn is_fetching_on(&self, link: LinkId) -> bool {
         self.fetches.values().any(|fetch| fetch.link == link)
+    }
+
+    /// Whose photos a transfer brings, if it was asked for one writer's.
+    pub fn writer_of(&self, transfer: TransferId) -> Option<WriterId> {
+        self.fetches.get(&transfer)?.writer
     }
 
     pub fn expect(&mut self, link: LinkId, writer: WriterId) {
@@ -170,8 +176,13 @@ impl Photos {
     pub fn any(&self, node: &mut Node, link: LinkId) -> Option<Fetch> {
         let (from, snapshot) = (PhotoId(std::array::from_fn(|_| node.rng().u8(..))), node.snapshot());
         let wrapped = snapshot.wanted_photos(PhotoId::default()).take_while(|id| *id < from);
-        let ids = self.unclaimed(snapshot.wanted_photos(from).chain(wrapped).take(MESH_BATCH_PHOTOS).collect());
-        let fetching = self.fetches.values().filter(|fetch| fetch.writer.is_none()).count();
+        // What comes over a slow link holds up no other link.
+        let counts = |fetch: &&Fetch| !gives_way(node, fetch.link, link);
+        let fetches = self.fetches.values().filter(counts);
+        let claimed: BTreeSet<_> = fetches.clone().flat_map(|fetch| &fetch.ids).collect();
+        let wanted = snapshot.wanted_photos(from).chain(wrapped).take(MESH_BATCH_PHOTOS);
+        let ids = Vec::from_iter(wanted.filter(|id| !claimed.contains(id)));
+        let fetching = fetches.filter(|fetch| fetch.writer.is_none()).count();
         let is_due = !ids.is_empty() && fetching < MESH_FETCHES_MAX && node.link(link).is_some();
         is_due.then_some(Fetch { link, ids, writer: None, reply: None })
     }
@@ -183,9 +194,14 @@ impl Photos {
         }
     }
 
-    fn unclaimed(&self, wanted: Vec<PhotoId>) -> Vec<PhotoId> {
-        let claimed: BTreeSet<_> = self.fetches.values().flat_map(|fetch| &fetch.ids).collect();
-        wanted.into_iter().filter(|id| !claimed.contains(id)).collect()
+    /// The transfers on slow links whose photos have all come by another way.
+    pub fn overtaken(&self, node: &Node) -> Vec<TransferId> {
+        let is_overtaken = |fetch: &Fetch| {
+            fetch.writer.is_none()
+                && is_slow(node, fetch.link)
+                && fetch.ids.iter().all(|id| node.view().holds_photo(*id).unwrap_or(false))
+        };
+        self.fetches.iter().filter(|(_, fetch)| is_overtaken(fetch)).map(|(transfer, _)| *transfer).collect()
     }
 
     /// A connected tablet's history may have come by way of a plant that then lost the photos with its disk.
@@ -235,7 +251,7 @@ fn likeliest_holder(node: &Node) -> Option<LinkId> {
     linked.min_by_key(|(_, link)| link.peer.role()).map(|(id, _)| *id)
 }
 
-/// Admits the photos that came in a deferred suffix. They have no causes, and the suffix may leave the shelf unread
+/// Admits the photos that came in a suffix for the shelf. They have no causes, and the suffix may leave the shelf unread
 /// once its sealed packs have come by another way.
 pub(crate) fn admit_attached(host: &dyn Host, suffix: &Verified) -> Result<(), store::Error> {
     let mut photos = host.store().spool();

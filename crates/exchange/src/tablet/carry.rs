@@ -7,7 +7,7 @@ use crate::note::Hint;
 use crate::{Commit, Host, LinkId, Node, Problem};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::{Hash, Role, Tip, WriterId};
+use twinlaw_history::{Hash, Role, SealNumber, Tip, WriterId};
 use twinlaw_store::{SealFacts, Snapshot, Verified};
 
 const NOTE: &str = "marks";
@@ -26,6 +26,8 @@ pub(crate) struct Carrier {
     unsorted: BTreeMap<Hash, u64>,
     /// The tip whose next outcome on each link says nothing of its photos.
     photos_awaited: BTreeMap<LinkId, ChainTip>,
+    /// The tips whose photos a plant is asking for. True if one has come since, of which its answer says nothing.
+    photos_asked: BTreeMap<(LinkId, ChainTip), bool>,
     note: Hint,
     /// When the marks may next be saved.
     rested_ms: u64,
@@ -77,6 +79,20 @@ impl Carrier {
 
     pub fn on_awaits_photos(&mut self, link: LinkId, tip: ChainTip) {
         self.photos_awaited.insert(link, tip);
+        self.photos_asked.insert((link, tip), false);
+    }
+
+    /// Photos of this writer's seals from this number on may have come. Plants that asked for them earlier went without.
+    pub fn on_photos_came(&mut self, writer: WriterId, from: SealNumber) {
+        let is_affected = |tip: Tip| tip.number >= from;
+        let asked = self.photos_asked.iter_mut().filter(|((_, (of, tip)), _)| *of == writer && is_affected(*tip));
+        asked.for_each(|(_, is_outdated)| *is_outdated = true);
+        for mark in self.marks.delivered.shelved.get_mut(&writer).into_iter().flatten() {
+            if is_affected(mark.tip) && std::mem::take(&mut mark.has_photos) {
+                self.note.on_changed();
+                self.rested_ms = 0;
+            }
+        }
     }
 
     pub fn problem(&self) -> Option<&Problem> {
@@ -102,6 +118,9 @@ impl Carrier {
 
     /// [`Carrier::on_admitted`] follows, unless the tablet stops first.
     pub fn on_commit(&mut self, node: &Node, commit: &Commit) {
+        if commit.suffix.seals().iter().any(|seal| seal.role == Role::Root) && self.marks.forget_revoked(node.view()) {
+            self.note.on_changed();
+        }
         if commit.suffix.seals().iter().any(|seal| is_passed_on(node, seal)) {
             self.unsorted.insert(commit.suffix.id(), commit.range.start.0);
         }
@@ -160,6 +179,7 @@ impl Carrier {
         due.map(|tip| self.hand(&log, tip)).collect()
     }
 
+    /// Returns the seal through which the chain may be let go.
     pub fn on_plant_outcome(
         &mut self,
         node: &Node,
@@ -167,11 +187,12 @@ impl Carrier {
         link: LinkId,
         (writer, tip): ChainTip,
         outcome: &Outcome,
-    ) {
+    ) -> Option<Tip> {
         let (log, mut is_changed) = (node.snapshot(), false);
         let awaits_photos = self.photos_awaited.remove(&link) == Some((writer, tip));
         let is_saved = !matches!(outcome, Outcome::Problem(_));
-        let has_photos = is_saved && !awaits_photos;
+        let is_outdated = !awaits_photos && self.photos_asked.remove(&(link, (writer, tip))) == Some(true);
+        let has_photos = is_saved && !awaits_photos && !is_outdated;
         let is_logged = log.holds_seal(writer, tip).unwrap_or(false);
         if writer == node.me() && is_logged {
             self.problem = match outcome {
@@ -187,14 +208,20 @@ impl Carrier {
             let floor = if matches!(outcome, Outcome::Held { .. }) { None } else { held.shelf().floor(writer, tip) };
             is_changed |= self.mark_shelved(held, writer, Stretch { tip, floor, has_photos });
         }
-        is_changed |= match *outcome {
-            Outcome::Held { safe } => safe.is_some_and(|safe| self.mark_safe((writer, safe), &log)),
+        let safe = if let Outcome::Held { safe } = *outcome { safe.filter(|_| !is_outdated) } else { None };
+        is_changed |= match outcome {
+            Outcome::Held { .. } => safe.is_some_and(|safe| self.mark_safe((writer, safe), &log)),
             // The plants that had it may have lost it, so it is offered again until two have it once more.
             _ => self.marks.safe.extract_if(.., |safe| *safe == (writer, tip)).count() > 0,
         };
+        let (plant, Delivered { logged, shelved }) = (node.links()[&link].peer.id(), &self.marks.delivered);
+        if is_saved && (logged.contains_key(&writer) || shelved.contains_key(&writer)) {
+            is_changed |= self.marks.answered_by.insert(writer, plant) != Some(plant);
+        }
         if is_changed {
             self.note.on_changed();
         }
+        safe
     }
 
     /// False if that changes nothing.
@@ -246,6 +273,7 @@ impl Carrier {
     pub fn sweep(&mut self, node: &mut Node, shelved: impl FnOnce() -> Vec<Offer>) {
         let now_ms = node.now_ms();
         self.photos_awaited.retain(|link, _| node.link(*link).is_some());
+        self.photos_asked.retain(|(link, _), _| node.link(*link).is_some());
         if self.note.is_due() && (now_ms >= self.rested_ms || node.links().is_empty()) {
             self.rested_ms = now_ms + node.tuning().delivered_save_ms;
             let marks = self.marks_to_save(node);

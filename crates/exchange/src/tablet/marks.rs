@@ -43,6 +43,8 @@ pub(super) struct Marks {
     pub delivered: Delivered,
     /// Each other tablet's pack before this position of the log came from a plant, or has been put into `delivered`.
     pub sorted: u64,
+    /// The plant that last saved each chain in `delivered`.
+    pub answered_by: BTreeMap<WriterId, WriterId>,
 }
 
 struct Saved {
@@ -50,8 +52,9 @@ struct Saved {
     logged: Vec<(WriterId, Reached)>,
     shelved: Vec<(WriterId, Vec<Stretch>)>,
     sorted: u64,
+    answered_by: Vec<(WriterId, WriterId)>,
 }
-cbor_struct!(Saved { safe, logged, shelved, sorted });
+cbor_struct!(Saved { safe, logged, shelved, sorted, answered_by });
 
 /// The marks as the second release wrote them.
 struct SecondMarks {
@@ -69,24 +72,32 @@ struct FirstMarks {
 }
 cbor_struct!(FirstMarks { safe, passing, saved });
 
-fn read_earlier(bytes: &[u8], me: WriterId, log: &Snapshot) -> Option<Marks> {
+/// Those releases could forget a chain that was to be passed on, so none of the log counts as sorted.
+fn read_earlier(bytes: &[u8], me: WriterId) -> Option<Marks> {
     let SecondMarks { safe, passing, own } = SecondMarks::from_cbor(bytes).ok().or_else(|| {
         let FirstMarks { safe, passing, saved } = FirstMarks::from_cbor(bytes).ok()?;
         Some(SecondMarks { safe, passing, own: Reached { packs: Vec::from_iter(saved), photos: Vec::new() } })
     })?;
     let logged = passing.into_iter().map(|writer| (writer, Reached::default())).chain([(me, own)]).collect();
-    Some(Marks { safe, delivered: Delivered { logged, shelved: BTreeMap::new() }, sorted: log.position().0 })
+    let delivered = Delivered { logged, shelved: BTreeMap::new() };
+    Some(Marks { safe, delivered, sorted: 0, answered_by: BTreeMap::new() })
 }
 
 impl Marks {
     /// From the note, and from what the log has got since that was saved. It may have come from a tablet.
     pub fn load(note: Option<&[u8]>, me: WriterId, log: &Snapshot) -> Marks {
-        let saved =
-            note.and_then(|bytes| Saved::from_cbor(bytes).ok()).map(|Saved { safe, logged, shelved, sorted }| {
+        let saved = note.and_then(|bytes| Saved::from_cbor(bytes).ok()).map(
+            |Saved { safe, logged, shelved, sorted, answered_by }| {
                 let (logged, shelved) = (logged.into_iter().collect(), shelved.into_iter().collect());
-                Marks { safe, delivered: Delivered { logged, shelved }, sorted }
-            });
-        let mut marks = saved.or_else(|| read_earlier(note?, me, log)).unwrap_or_default();
+                Marks {
+                    safe,
+                    delivered: Delivered { logged, shelved },
+                    sorted,
+                    answered_by: answered_by.into_iter().collect(),
+                }
+            },
+        );
+        let mut marks = saved.or_else(|| read_earlier(note?, me)).unwrap_or_default();
         marks.delivered.logged.entry(me).or_default();
         for (writer, tips) in log.all_tips().filter(|(writer, _)| *writer != me && is_tablet(log, *writer)) {
             let is_sorted = |tip: &Tip| matches!(log.seal_position(writer, *tip), Ok(Some(at)) if at.0 < marks.sorted);
@@ -95,13 +106,26 @@ impl Marks {
                 marks.delivered.logged.entry(writer).or_insert(Reached { photos: packs.clone(), packs });
             }
         }
+        marks.forget_revoked(log);
         marks
+    }
+
+    /// Nothing will be taken from a revoked plant, so what it saved is unsent again. False if that changes nothing.
+    pub fn forget_revoked(&mut self, log: &Snapshot) -> bool {
+        let forgotten = Vec::from_iter(self.answered_by.extract_if(.., |_, plant| log.is_revoked(*plant)));
+        for (writer, _) in &forgotten {
+            let safe = Vec::from_iter(self.safe.iter().filter(|(of, _)| of == writer).map(|(_, tip)| *tip));
+            self.delivered.logged.entry(*writer).and_modify(|it| *it = Reached { packs: safe.clone(), photos: safe });
+            self.delivered.shelved.remove(writer);
+        }
+        !forgotten.is_empty()
     }
 
     pub fn to_save(&self) -> impl Codec + use<> {
         let Delivered { logged, shelved } = self.delivered.clone();
         let (logged, shelved) = (Vec::from_iter(logged), Vec::from_iter(shelved));
-        Saved { safe: self.safe.clone(), logged, shelved, sorted: self.sorted }
+        let answered_by = Vec::from_iter(self.answered_by.clone());
+        Saved { safe: self.safe.clone(), logged, shelved, sorted: self.sorted, answered_by }
     }
 }
 

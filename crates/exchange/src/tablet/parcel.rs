@@ -15,6 +15,9 @@ pub(crate) fn carry(host: &dyn Host, suffix: Arc<Verified>) -> Result<Vec<(Arc<V
     let admitted = if decrees.is_empty() { Vec::new() } else { host.admit(&decrees).unwrap_or_default() };
     let is_held = |index| matches!(admitted.get(index), Some(crate::Admit::Admitted { .. } | crate::Admit::Known));
     parcels.extend(decrees.into_iter().enumerate().filter(|(index, _)| !is_held(*index)).map(|(_, parcel)| parcel));
+    // A parcel is let go at a plant's word, which covers only the photos that its packs cite.
+    let mut with_uncited = parcels.iter().filter(|parcel| parcel.has_uncited_photos());
+    with_uncited.try_for_each(|parcel| crate::photo::admit_attached(host, parcel))?;
     host.store().shelf().put(&parcels.iter().map(|parcel| &**parcel).collect::<Vec<_>>())?;
     if !parcels.iter().any(|parcel| parcel.id() == suffix.id()) {
         // An earlier release shelved it uncut.

@@ -1,8 +1,9 @@
-//! Putting the packs of a tablet's file into a causal order.
+//! Putting the packs of a file into a causal order.
 //!
 //! A file is admitted whole, so each cause must come before its effects. A plant's log is in such an order. A tablet's
 //! packs are not: they build on lanes whose own packs are on its shelf, or came later.
 
+use super::source::is_bare;
 use foldhash::{HashMap, HashSet};
 use std::collections::VecDeque;
 use twinlaw_history::{Domain, FleetId, Item, Pack};
@@ -16,8 +17,8 @@ fn name(id: &[u8; 32]) -> Name {
 }
 
 struct Outline {
-    offset: u64,
-    size_bytes: usize,
+    /// The offset and size of a pack, and of the photos that go with it though it does not cite them.
+    spans: Vec<(u64, usize)>,
     brings: Vec<Name>,
     needs: Vec<Name>,
 }
@@ -43,13 +44,21 @@ fn outline(pack: &Pack) -> Result<(Vec<Name>, Vec<Name>), Error> {
 /// Where each pack is in `spool`, with its length before it, in an order in which each follows the causes that the
 /// spool has. A pack is only ever moved later, so it still follows its writer's enrolment.
 pub(crate) fn sort(spool: &Spool, fleet: FleetId) -> Result<Vec<(u64, usize)>, Error> {
-    let (mut packs, mut seals, mut offset) = (Vec::new(), HashSet::default(), 0);
+    let (mut packs, mut offset) = (Vec::<Outline>::new(), 0);
+    let (mut places, mut bare) = (HashMap::default(), None);
     for bytes in spool.packs() {
         let pack = Pack::parse(bytes?, fleet)?;
         let ((brings, needs), size_bytes) = (outline(&pack)?, size_of::<u32>() + pack.bytes().len());
+        let is_photo = matches!(pack.first_item()?, Some(Item::Photo(_)));
         // A tablet may have one pack in its log and in several suffixes on its shelf.
-        if pack.seal().is_none_or(|seal| seals.insert(seal.id())) {
-            packs.push(Outline { offset, size_bytes, brings, needs });
+        let first = pack.seal().map(|seal| *places.entry(seal.id()).or_insert(packs.len()));
+        if let Some(Outline { spans, .. }) = bare.filter(|_| is_photo).and_then(|index| packs.get_mut(index)) {
+            spans.push((offset, size_bytes));
+        } else {
+            bare = first.filter(|_| is_bare(&pack).unwrap_or(false));
+            if first.is_none_or(|first| first == packs.len()) {
+                packs.push(Outline { spans: vec![(offset, size_bytes)], brings, needs });
+            }
         }
         offset += size_bytes as u64;
     }
@@ -71,5 +80,5 @@ pub(crate) fn sort(spool: &Spool, fleet: FleetId) -> Result<Vec<(u64, usize)>, E
     // Packs that wait for each other still go, and the receiver says what is missing.
     let mut stuck: Vec<_> = waiting.into_values().flatten().collect();
     stuck.sort_unstable();
-    Ok(order.into_iter().chain(stuck).map(|index| (packs[index].offset, packs[index].size_bytes)).collect())
+    Ok(order.into_iter().chain(stuck).flat_map(|index| packs[index].spans.clone()).collect())
 }

@@ -3,12 +3,12 @@
 use crate::Host;
 use crate::held::is_causes;
 use bytes::Bytes;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::iter;
 use std::sync::Arc;
 use twinlaw_history::{Domain, FleetId, Hash, Item, Pack, PackBuilder, PhotoId, Role, Tip, WriterId};
-use twinlaw_store::{Error, LoggedPack, Shelved, Snapshot, Spool};
+use twinlaw_store::{Error, LoggedPack, Shelved, Snapshot, Source, Spool};
 
 /// A piece of a suffix, and whether it is the last. An empty one that is not says that the next is still being made.
 pub(crate) type Piece = (Bytes, bool);
@@ -43,11 +43,11 @@ pub(crate) fn spool(spool: Arc<Spool>) -> Pieces {
     }))
 }
 
-/// What goes before each pack of a chain.
+/// What goes with each pack of a chain.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Extras {
     Nothing,
-    /// The photos of repeated calls. A whole-history tablet may lack the packs that cite them, and so never ask.
+    /// The photos of repeated calls. The receiver may lack the packs that cite them, and so never ask.
     UncitedPhotos,
     /// Its writer's enrolment and all its photos, for a node that cannot fetch anything later.
     All,
@@ -69,20 +69,27 @@ fn chains_with(
     let mut introduced = false;
     Box::new(shifts(snapshot.clone(), chains).flat_map(move |pack| -> Pieces {
         let Ok(pack) = pack else { return Box::new(pack.err().map(Err).into_iter()) };
-        let own = framed(pack.bytes.clone(), !pack.more);
-        match extras {
-            Extras::Nothing => return Box::new(own.into_iter()),
-            Extras::UncitedPhotos => {
-                let ids = items_of(&pack, fleet).and_then(|items| uncited_photos(&pack, &items, &snapshot));
-                return Box::new(fallible(ids.map(|ids| photos(snapshot.clone(), fleet, ids, false))).chain(own));
-            }
-            Extras::All => {}
+        if extras == Extras::Nothing {
+            return Box::new(framed(pack.bytes, !pack.more).into_iter());
+        }
+        // They follow their pack, as in the log of its writer, so that the receiver can tell whose they are.
+        let uncited = match uncited_photos(&pack, &snapshot) {
+            Ok(uncited) => uncited,
+            Err(error) => return Box::new(iter::once(Err(error))),
+        };
+        let end = (!uncited.is_empty() && !pack.more).then(|| Ok((Bytes::new(), true)));
+        let own = framed(pack.bytes.clone(), !pack.more && end.is_none()).into_iter();
+        let uncited = uncited.into_iter().filter(&mut is_due).collect();
+        let own = own.chain(photos(snapshot.clone(), fleet, uncited, false)).chain(end);
+        if extras == Extras::UncitedPhotos {
+            return Box::new(own);
         }
         let enrolment = snapshot.enrolment(pack.writer).filter(|_| !std::mem::replace(&mut introduced, pack.more));
         let enrolment =
             enrolment.map(|enrolment| fallible(unsealed(fleet, &Item::Enrolment((*enrolment).clone()), false)));
         let snapshot = snapshot.clone();
-        let due = photos_with(&pack, &snapshot).map(|ids| ids.into_iter().filter(&mut is_due).collect());
+        let items = Pack::parse(pack.bytes, fleet).and_then(|pack| pack.items()).map_err(Error::from);
+        let due = items.map(|items| cited_photos(&items).into_iter().filter(&mut is_due).collect());
         let attached = fallible(due.map(|ids| photos(snapshot, fleet, ids, false)));
         Box::new(enrolment.into_iter().flatten().chain(attached).chain(own))
     }))
@@ -116,26 +123,23 @@ fn cited_photos(items: &[Item]) -> Vec<PhotoId> {
     cited.map(|(id, _)| *id).collect::<BTreeSet<_>>().into_iter().collect()
 }
 
-/// The photos that must travel with a pack of the log: those that it cites, or those that a tablet committed after a pack
-/// with no runs. These are from repeated calls, and the packs of an earlier life cite them.
-pub fn photos_with(pack: &LoggedPack, log: &Snapshot) -> Result<Vec<PhotoId>, Error> {
-    let items = items_of(pack, log.fleet())?;
-    Ok([cited_photos(&items), uncited_photos(pack, &items, log)?].concat())
+/// Whether the photos that follow this pack, in a suffix or a commit, are those of its writer's repeated calls.
+pub(crate) fn is_bare(pack: &Pack) -> Result<bool, Error> {
+    let is_run = |item: &Item| item.run().is_some();
+    Ok(pack.seal().is_some() && !pack.first_item()?.as_ref().is_some_and(is_run) && !pack.items()?.iter().any(is_run))
 }
 
-fn items_of(pack: &LoggedPack, fleet: FleetId) -> Result<Vec<Item>, Error> {
-    Ok(Pack::parse(pack.bytes.clone(), fleet)?.items()?)
-}
-
-fn uncited_photos(pack: &LoggedPack, items: &[Item], log: &Snapshot) -> Result<Vec<PhotoId>, Error> {
+/// The photos that must travel with a pack of the log that does not cite them. A tablet commits them after a pack with no
+/// runs. They are from repeated calls, and the packs of an earlier life cite them.
+pub fn uncited_photos(pack: &LoggedPack, log: &Snapshot) -> Result<Vec<PhotoId>, Error> {
     let mut photos = Vec::new();
-    if items.iter().any(|item| item.run().is_some())
-        || log.enrolment(pack.writer).is_none_or(|it| it.role() != Role::Tablet)
+    if log.enrolment(pack.writer).is_none_or(|it| it.role() != Role::Tablet)
+        || !is_bare(&Pack::parse(pack.bytes.clone(), log.fleet())?)?
     {
         return Ok(photos);
     }
-    for next in log.packs_between(pack.position..log.position()).skip(1) {
-        let next = Pack::parse(next?.1, log.fleet())?;
+    for next in log.rest_of_commit(pack.position) {
+        let next = Pack::parse(next?, log.fleet())?;
         if !matches!(next.first_item()?, Some(Item::Photo(_))) {
             break;
         }
@@ -193,38 +197,62 @@ pub(crate) fn shelf(host: Arc<dyn Host>, ids: Vec<Hash>) -> Pieces {
     Box::new(loaded.flat_map(|loaded| fallible(loaded.map(|loaded| spool(Arc::new(loaded))))))
 }
 
-/// Writes, as one suffix, the packs of `chains` beyond their locators, and those on a tablet's shelf. With them go their
+/// Adds the packs on the shelf to `out`, and returns the photos that they cite. One that came after its suffix is in the log.
+fn append_shelf(host: &dyn Host, out: &mut Spool) -> Result<BTreeSet<PhotoId>, Error> {
+    let (store, fleet, mut cited) = (host.store(), host.identity().fleet(), BTreeSet::new());
+    let (log, mut introduced) = (store.snapshot(), BTreeSet::new());
+    for spool in store.shelf().list().iter().filter_map(|shelved| store.shelf().load(shelved.id).transpose()) {
+        let spool = Arc::new(spool?);
+        let is_read = |suffix| log.holds_entries(&suffix).unwrap_or(false);
+        let is_adopted = || store.verify(spool.clone(), Source::Peer).is_ok_and(is_read);
+        // No node takes loose lanes from a file, and what a plant has adopted is in its log.
+        if is_causes(host, &spool) || (host.identity().role() == Role::Plant && is_adopted()) {
+            continue;
+        }
+        for pack in spool.packs() {
+            let pack = Pack::parse(pack?, fleet)?;
+            // One that came over a link has no enrolment.
+            let writer = pack.seal().map(|seal| seal.writer).filter(|writer| introduced.insert(*writer));
+            if let Some(enrolment) = writer.and_then(|writer| log.enrolment(writer)) {
+                let pieces = unsealed(fleet, &Item::Enrolment(enrolment.clone()), false)?;
+                pieces.into_iter().try_for_each(|piece| out.append(&piece?.0))?;
+            }
+            out.append_pack(pack.bytes())?;
+            cited.extend(cited_photos(&pack.items()?));
+        }
+    }
+    Ok(cited)
+}
+
+/// Writes, as one suffix, the packs of the log beyond the receiver's locators, and those on the shelf. With them go their
 /// photos, once each, and those that the receiver has `lacked` for packs that it has. Returns its size in bytes.
 pub fn write_suffix(
     host: Arc<dyn Host>,
-    wanted: &[(WriterId, Vec<Tip>)],
+    theirs: &BTreeMap<WriterId, Vec<Tip>>,
     lacked: &[PhotoId],
     out: &mut dyn Write,
 ) -> Result<u64, Error> {
-    let (snapshot, fleet) = (host.store().snapshot(), host.identity().fleet());
-    let mut lacked = BTreeSet::from_iter(lacked.iter().copied());
-    let mut written = lacked.clone();
-    let logged = chains_with(snapshot.clone(), fleet, wanted, Extras::All, move |photo| written.insert(*photo));
-    if host.identity().role() == Role::Plant {
-        return write(photos(snapshot, fleet, Vec::from_iter(lacked), false).chain(logged), out);
+    let (fleet, is_plant) = (host.identity().fleet(), host.identity().role() == Role::Plant);
+    let (mut unordered, mut lacked) = (host.store().outgoing_spool(), BTreeSet::from_iter(lacked.iter().copied()));
+    // A plant admits from its shelf at any moment, so its log is looked at later.
+    if is_plant {
+        lacked.extend(append_shelf(&*host, &mut unordered)?);
     }
-    let mut unordered = host.store().outgoing_spool();
-    logged.into_iter().try_for_each(|piece| unordered.append(&piece?.0))?;
-    for spool in
-        host.store().shelf().list().iter().filter_map(|shelved| host.store().shelf().load(shelved.id).transpose())
-    {
-        // A tablet that follows everything, or did until now, may hold causes, which no node takes from a file.
-        let Some(spool) = Some(spool?).filter(|spool| !is_causes(&*host, spool)) else { continue };
-        for pack in spool.packs() {
-            let pack = pack?;
-            unordered.append_pack(&pack)?;
-            // A photo that came after its suffix is in the log.
-            lacked.extend(cited_photos(&Pack::parse(pack, fleet)?.items()?));
-        }
-    }
-    photos(snapshot, fleet, Vec::from_iter(lacked), false).try_for_each(|piece| unordered.append(&piece?.0))?;
+    let (snapshot, mut written) = (host.store().snapshot(), lacked.clone());
+    let locator = |(writer, _)| (writer, theirs.get(&writer).cloned().unwrap_or_default());
+    let wanted = Vec::from_iter(snapshot.all_tips().map(locator));
+    let mut logged = chains_with(snapshot.clone(), fleet, &wanted, Extras::All, move |photo| written.insert(*photo));
+    let in_order: Pieces = if is_plant {
+        Box::new(photos(snapshot, fleet, Vec::from_iter(lacked), false).chain(logged))
+    } else {
+        logged.try_for_each(|piece| unordered.append(&piece?.0))?;
+        lacked.extend(append_shelf(&*host, &mut unordered)?);
+        photos(snapshot, fleet, Vec::from_iter(lacked), false).try_for_each(|piece| unordered.append(&piece?.0))?;
+        Box::new(iter::empty())
+    };
     let places = super::causal::sort(&unordered, fleet)?;
-    write(places.into_iter().map(|(offset, size_bytes)| Ok((unordered.read(offset, size_bytes)?, false))), out)
+    let sorted = places.into_iter().map(|(offset, size_bytes)| Ok((unordered.read(offset, size_bytes)?, false)));
+    write(in_order.chain(sorted), out)
 }
 
 /// Writes a suffix that is already made, and returns its size in bytes.

@@ -171,7 +171,7 @@ impl Answers {
         serving.state = match made.next {
             Next::Step(stage) => State::Idle(stage),
             Next::Query(request, query) => {
-                out.push(query);
+                out.extend(query);
                 State::AwaitsReply(request)
             }
             Next::End(None) => State::Ending(Ending::Level(serving.token)),

@@ -12,6 +12,8 @@ use twinlaw_store::Snapshot;
 
 /// The stated lanes that one step looks up.
 const SURVEY_LANES: usize = 8 * GROUP_LANES;
+/// The groups in one [`Response::Differ`], which then has about 8 KiB.
+const DIFFER_GROUPS: usize = 32;
 /// The lanes in one [`Response::Behind`], and the positions that it gives for each.
 const BEHIND_LANES_MAX: usize = 4_096;
 const SHARED_POSITIONS_MAX: usize = 8;
@@ -41,15 +43,16 @@ pub(super) struct Survey {
     parts: Vec<String>,
     salt: u64,
     sums: Vec<u64>,
+    restates: bool,
     groups_done: usize,
     differing: Vec<(u32, Bytes)>,
 }
 
 impl Survey {
     /// None unless there is one sum for each group.
-    pub fn new(parts: Vec<String>, salt: u64, sums: Vec<u64>) -> Option<Survey> {
+    pub fn new(parts: Vec<String>, salt: u64, sums: Vec<u64>, restates: bool) -> Option<Survey> {
         let is_sound = parts.len() <= fingerprint::SUMMED_LANES_MAX && parts.len().div_ceil(GROUP_LANES) == sums.len();
-        (is_sound && parts.is_sorted()).then(|| Survey { parts, salt, sums, ..Survey::default() })
+        (is_sound && parts.is_sorted()).then(|| Survey { parts, salt, sums, restates, ..Survey::default() })
     }
 
     /// Returns whether all groups have been compared.
@@ -108,8 +111,8 @@ pub(super) enum Stage {
 /// What comes after a step.
 pub(super) enum Next {
     Step(Stage),
-    /// The tablet is to be sent this, and the request waits for its reply.
-    Query(Box<Request>, Response),
+    /// The tablet is to be sent these, and the request waits for its reply.
+    Query(Box<Request>, Vec<Response>),
     /// With none, the answer is whole.
     End(Option<Ending>),
 }
@@ -153,8 +156,9 @@ impl Stage {
                     return Ok(Next::Step(Stage::Asked(request)));
                 }
                 let differing = std::mem::take(&mut request.survey.differing);
-                if !differing.is_empty() {
-                    return Ok(Next::Query(request, Response::Differ(differing)));
+                if !differing.is_empty() || request.survey.restates {
+                    let pages = differing.chunks(DIFFER_GROUPS).map(|page| Response::Differ(page.to_vec(), false));
+                    return Ok(Next::Query(request, pages.chain([Response::Differ(Vec::new(), true)]).collect()));
                 }
                 request.restate(Vec::new());
                 if let Some(partial) = request.partial.take() {
@@ -162,7 +166,7 @@ impl Stage {
                 }
                 if let Some(behind) = request.behind.as_mut().filter(|behind| !behind.is_empty()) {
                     let lanes = behind.split_off(behind.len().saturating_sub(BEHIND_LANES_MAX));
-                    return Ok(Next::Query(request, Response::Behind(lanes)));
+                    return Ok(Next::Query(request, vec![Response::Behind(lanes)]));
                 }
                 let exposed = request.lanes.iter().filter(|lane| request.exposed.contains(&lane.part));
                 *doubted = doubt::doubted(host, &request.snapshot, exposed)?;

@@ -51,7 +51,8 @@ cbor_enum!(Question, "a question about lanes" {
 #[derive(Debug, Clone)]
 pub(crate) enum Response {
     /// For each group whose [sum](Ask::sums) differs, its number and the sender's fingerprints of its lanes.
-    Differ(Vec<(u32, Bytes)>),
+    /// They come in pages, and the flag marks the last.
+    Differ(Vec<(u32, Bytes)>, bool),
     /// The next bytes of a chunk. The flag marks its last.
     Piece(Bytes, bool),
     Pause,
@@ -70,7 +71,7 @@ pub(crate) enum Response {
     Kept(Vec<bool>),
 }
 cbor_enum!(Response, "a response about lanes" {
-    0 => Differ(groups), 1 => Piece(bytes, last), 2 => Pause, 3 => End(ending), 4 => Changed, 5 => Doubted(runs),
+    0 => Differ(groups, last), 1 => Piece(bytes, last), 2 => Pause, 3 => End(ending), 4 => Changed, 5 => Doubted(runs),
     6 => More, 7 => Behind(lanes), 8 => Kept(flags),
 });
 
@@ -85,13 +86,16 @@ pub(crate) struct Ask {
     /// For the lanes that are [`Change::Summed`], the salt of their fingerprints and each group's sum of those.
     pub salt: u64,
     pub sums: Vec<u64>,
+    /// Some sums are of the peer's own fingerprints, which came over a link that broke. So the tablet has lanes to
+    /// [state again](Question::Restated) even if none of the sums differs.
+    pub restates: bool,
     /// To a tablet, from one whose list is not closed: the ends of its runs whose packs may have more for that list.
     /// None if they are too many to name.
     pub doubted: Option<Lanes>,
     /// To a plant: there may be such runs, so it must ask about the lanes in which it is [behind](Response::Behind).
     pub has_grown: bool,
 }
-cbor_struct!(Ask { since, saved, kept, salt, sums, doubted, has_grown });
+cbor_struct!(Ask { since, saved, kept, salt, sums, restates, doubted, has_grown });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) enum Ending {

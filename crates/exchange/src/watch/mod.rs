@@ -192,12 +192,13 @@ impl Watches {
     fn on_ask(
         &mut self,
         asker: &Asker<'_>,
-        Ask { since, saved, kept, salt, sums, doubted, has_grown }: Ask,
+        Ask { since, saved, kept, salt, sums, restates, doubted, has_grown }: Ask,
     ) -> Result<(), &'static str> {
         let &Asker { link, owner, listens, view, source, now_ms } = asker;
         let Statement { lanes: statement, mut size_bytes } = self.statements.remove(&link).unwrap_or_default();
         let summed = statement.iter().filter(|lane| lane.change == Change::Summed).map(|lane| lane.part.clone());
-        let survey = Survey::new(summed.collect(), salt, sums).ok_or("a work list's sums do not match its lanes")?;
+        let survey =
+            Survey::new(summed.collect(), salt, sums, restates).ok_or("a work list's sums do not match its lanes")?;
         if self.answers.is_serving(link) || kept.len() > KEPT_MAX {
             return Err("lanes were asked for twice at once, or past a limit");
         }

@@ -4,8 +4,7 @@ use crate::intake::{Fate, Imported, Origin, Source};
 use crate::message::{Message, Outcome};
 use crate::{Exchange, Problem};
 use std::collections::BTreeSet;
-use twinlaw_history::Hash;
-use twinlaw_history::Role;
+use twinlaw_history::{Hash, Role, SealNumber};
 use twinlaw_store::Verified;
 
 impl Exchange {
@@ -58,6 +57,11 @@ impl Exchange {
             Fate::Admitted(suffix, entries) => {
                 self.on_held(&suffix, origin, entries);
                 self.on_admitted(&suffix, origin);
+                if let Some(Source::Transfer(transfer)) = source
+                    && let Some(writer) = self.photos.writer_of(transfer)
+                {
+                    self.carrier.on_photos_came(writer, SealNumber(0));
+                }
                 Ok(Imported { outcome: "admitted", entries })
             }
             Fate::Known(suffix) => {
@@ -71,6 +75,11 @@ impl Exchange {
                     writers.into_iter().for_each(|writer| self.settle_owed(writer));
                     self.follower.follow_carried(&mut self.node, parcel, *is_read, origin.link);
                     self.carrier.on_carried(origin.link.is_some());
+                    if let Some(seal) = parcel.seals().first().filter(|_| source != Some(Source::Shelf))
+                        && parcel.photo_indexes().next().is_some()
+                    {
+                        self.carrier.on_photos_came(seal.writer, seal.tip.number);
+                    }
                     self.witnesses.note(&mut self.node, parcel, origin);
                 }
                 Ok(Imported { outcome: "carried", entries: parcels.iter().map(|(parcel, _)| parcel.entries()).sum() })

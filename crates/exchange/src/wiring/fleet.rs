@@ -17,9 +17,9 @@ impl Exchange {
         self.roster.is_gone(id)
     }
 
-    /// Whether a plant has ended a link since this start by saying that this node is revoked.
+    /// Whether a plant has ended a link by saying that this node is revoked.
     pub fn was_told_revoked(&self) -> bool {
-        self.was_told_revoked
+        self.told.is_revoked()
     }
 
     /// The name of a plant that has been linked to the fleet.

@@ -21,14 +21,24 @@ impl Exchange {
         self.held.note_log_at_hello(&self.node, id);
         let (offers, standing) = (self.opening_offers(id, theirs), self.vouching.standing_for(&self.node, id));
         let whole = self.node.is_whole().then(|| self.node.chains(|chains| chains.history_hash()));
+        let loose = if self.node.role == Role::Tablet { self.held.loose_digest() } else { 0 };
         let may_be_referred = self.may_be_referred(id);
         let is_new = self.follower.is_new_to(self.node.links[&id].peer.id(), &self.node.list);
         let link = self.node.links.get_mut(&id).expect("the caller found the link");
         (link.spoke, link.may_be_referred, link.vouch.ours) = (true, may_be_referred, standing);
         let listen = link.ends.listen.clone().or_else(|| self.node.config.advertise.clone());
         let listen = listen.filter(|_| link.peer.role() == Role::Plant && !link.once);
-        let hello =
-            Hello { start: self.node.start, whole, once: link.once, may_be_referred, is_new, standing, listen, offers };
+        let hello = Hello {
+            start: self.node.start,
+            whole,
+            loose,
+            once: link.once,
+            may_be_referred,
+            is_new,
+            standing,
+            listen,
+            offers,
+        };
         self.node.send(id, &Message::Hello { version: PROTOCOL_VERSION, hello });
     }
 

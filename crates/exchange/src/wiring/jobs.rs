@@ -35,6 +35,7 @@ parts! {
     dialler: crate::dial::Dialler,
     carrier: crate::tablet::Carrier,
     needs: crate::needs::Needs,
+    told: crate::revoked::Told,
     watches: crate::watch::Watches,
 }
 

@@ -3,7 +3,7 @@
 use crate::link::Link;
 use crate::message::Message;
 use crate::{Command, Ends, Exchange, LinkId, Output, PlantLink, Problem};
-use twinlaw_history::Enrolment;
+use twinlaw_history::{Enrolment, Role};
 
 /// Ends the last words to a revoked peer. A tablet shows them in its status, since no retry will help.
 pub(super) const IS_REVOKED: &str = " is revoked";
@@ -76,10 +76,15 @@ impl Exchange {
         }
     }
 
+    /// A revoked plant can pass nothing on, so no tablet may take what it saves for delivered.
     pub(super) fn close_if_revoked(&mut self, id: LinkId) {
-        let peer = &self.node.links[&id].peer;
-        if self.node.snapshot().is_revoked(peer.id()) {
+        let (peer, log) = (&self.node.links[&id].peer, self.node.snapshot());
+        let is_for_tablet = (self.node.role, peer.role()) == (Role::Plant, Role::Tablet);
+        if log.is_revoked(peer.id()) {
             self.close(id, &format!("{}{IS_REVOKED}", peer.name()));
+        } else if is_for_tablet && (self.told.is_revoked() || log.is_revoked(self.node.me)) {
+            let me = self.node.host.identity().enrolment().name();
+            self.close(id, &format!("{me} is a revoked plant, and can pass nothing on: sync with another"));
         }
     }
 

@@ -63,9 +63,13 @@ impl Exchange {
             let reason = crate::status::shorten(reason);
             let own = self.node.host.identity().enrolment().name();
             if link.peer.role() == Role::Plant && reason.strip_suffix(IS_REVOKED) == Some(own) {
-                self.was_told_revoked = true;
+                let plant = link.peer.id();
                 if self.node.role == Role::Tablet {
                     self.carrier.set_problem(crate::Problem::Refused(reason.clone()));
+                } else {
+                    self.told.on_told(&mut self.node, plant);
+                    let tablets = self.node.link_ids(|link| link.peer.role() == Role::Tablet);
+                    tablets.into_iter().for_each(|id| self.close_if_revoked(id));
                 }
             }
             self.hang_up(id, &format!("the peer said: {reason}"));

@@ -62,8 +62,7 @@ pub struct Exchange {
     safe: safe::Safe,
     lone: lone::Lone,
     roster: roster::Roster,
-    /// No node gives a revoked one history, so a plant's word is all that it gets.
-    was_told_revoked: bool,
+    told: crate::revoked::Told,
     /// None at a tablet.
     touch: Option<Box<crate::touch::Touch>>,
     /// None at a tablet.
@@ -105,7 +104,7 @@ impl Exchange {
             safe: Default::default(),
             lone: Default::default(),
             roster: roster::Roster::load(host),
-            was_told_revoked: false,
+            told: crate::revoked::Told::load(host),
             touch: None,
             arrears: None,
             censuses: Default::default(),

@@ -154,11 +154,11 @@ impl Exchange {
         if !durable {
             self.carrier.on_news();
         }
-        if self.node.role == Role::Tablet && from_plant {
-            self.carrier.on_plant_outcome(&self.node, &self.held, id, (writer, tip), &outcome);
-            if let Outcome::Held { safe: Some(safe) } = outcome {
-                self.held.release(writer, safe);
-            }
+        if self.node.role == Role::Tablet
+            && from_plant
+            && let Some(safe) = self.carrier.on_plant_outcome(&self.node, &self.held, id, (writer, tip), &outcome)
+        {
+            self.held.release(writer, safe);
         }
     }
 }

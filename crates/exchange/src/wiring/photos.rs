@@ -31,6 +31,9 @@ impl Exchange {
 
     pub(super) fn sweep_photos(&mut self) {
         let Some(link) = self.photos.sweep(&mut self.node) else { return };
+        for transfer in self.photos.overtaken(&self.node) {
+            self.cancel(transfer, Problem::Unreachable("a quicker peer had the same".to_owned()));
+        }
         self.fetch_photos(|it| it.photos.any_if_rested(&mut it.node, link, &it.rests));
         self.mend(link);
     }

@@ -37,9 +37,9 @@ impl Exchange {
             Want::Pack { writer, tip } => Box::new(move || source::pack(&snapshot, writer, tip)),
             Want::Chains { mut chains, shelf } => {
                 let carrier = !self.node.links[&id].peer_whole;
-                let extras = match (carrier, self.node.role, self.node.links[&id].peer.role()) {
-                    (true, ..) => Extras::All,
-                    (false, Role::Tablet, Role::Tablet) => Extras::UncitedPhotos,
+                let extras = match (carrier, self.node.role) {
+                    (true, _) => Extras::All,
+                    (false, Role::Tablet) => Extras::UncitedPhotos,
                     _ => Extras::Nothing,
                 };
                 let mut shelved = Vec::new();

@@ -2,7 +2,7 @@
 
 use super::host::Host;
 use crate::{FrontierFile, Replica, Result};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::sync::Arc;
 use twinlaw_exchange::LaneRequest;
@@ -11,8 +11,8 @@ use twinlaw_history::{Item, Pack, Role, Tip};
 /// What goes in a suffix file.
 #[derive(Debug, Clone)]
 pub enum Contents {
-    /// All that this node keeps whole: a whole-history node's history, or a tablet's own packs, those it carries and
-    /// the root's. Any node can admit it, whatever it held before.
+    /// All that this node keeps whole: a whole-history node's history and what it has deferred, or a tablet's own packs,
+    /// those it carries and the root's.
     Everything,
     /// The same, less what the node that wrote this frontier file had.
     Beyond(FrontierFile),
@@ -31,21 +31,9 @@ impl Replica {
             Contents::Beyond(frontier) => Some(frontier),
             Contents::Causes { after } => return self.write_causes(*after, out),
         };
-        let (snapshot, mut chains) = (self.store().snapshot(), Vec::new());
-        for (writer, ours) in snapshot.all_tips() {
-            let mut held = theirs.and_then(|frontier| frontier.chains.get(&writer)).cloned().unwrap_or_default();
-            // A receiver that is further on most likely has all of this chain. Its last pack goes all the same, so
-            // that a fork is reported as a missing cause and not passed over. One that is further on in this node's own
-            // chain has another life's branch, and may lack any of this one. So may one whose frontier shows such a gap.
-            if let Some(locator) = theirs.and_then(|frontier| frontier.gaps.get(&writer)) {
-                held.extend(locator);
-            } else if writer != self.identity().id()
-                && ours.len() == 1
-                && held.iter().any(|tip| tip.number > ours[0].number)
-            {
-                held.extend(snapshot.locator(writer)?.into_iter().filter(|tip| *tip != ours[0]));
-            }
-            chains.push((writer, held));
+        let (snapshot, mut chains) = (self.store().snapshot(), BTreeMap::new());
+        for (frontier, writer) in theirs.iter().flat_map(|it| it.chains.keys().map(move |writer| (it, *writer))) {
+            chains.insert(writer, frontier.shared_with(&snapshot, writer)?);
         }
         let lacked = theirs.map_or(&[][..], |frontier| &frontier.photos_missing);
         Ok(twinlaw_exchange::write_suffix(Arc::new(Host(self.clone())), &chains, lacked, out)?)

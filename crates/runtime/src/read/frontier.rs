@@ -4,8 +4,11 @@ use super::Reader;
 use crate::{Code, Error, Replica, Result, WorkList};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use twinlaw_history::{Basis, FleetId, Hash, PhotoId, Role, Tip, Trusted, WriterId};
+use twinlaw_history::{Basis, FleetId, Hash, PhotoId, Role, SealNumber, Tip, Trusted, WriterId};
 use twinlaw_store::{LogPosition, Snapshot};
+
+/// Two seals that are taken for each other make `receive` fail for a missing cause.
+const SAMPLE_BYTES: usize = 4;
 
 /// It names the runs in the packs of `chains`, and the entries under `lanes`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,9 +23,10 @@ pub struct FrontierFile {
     /// The photos that the packs of `chains` cite and that the node lacked. They are no part of the history hash.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub photos_missing: Vec<PhotoId>,
-    /// For each chain of which the node had a pack without the one before it, some of the seals that it held.
+    /// For each tip of `chains`, the first bytes of some seals before it, in hex. They show a node that lacks the tip where
+    /// its own branch parts from that one. They are no part of the history hash.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub gaps: BTreeMap<WriterId, Vec<Tip>>,
+    pub earlier: BTreeMap<WriterId, Vec<String>>,
     /// What a plant had on its shelf or had adopted, by writer. Only a revocation needs it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub beyond_tips: BTreeMap<WriterId, Trusted>,
@@ -56,41 +60,59 @@ impl Replica {
         }
         let photos_missing =
             reader.snapshot.wanted_photos(PhotoId::default()).take_while(|_| !chains.is_empty()).collect();
-        let gaps = if chains.is_empty() { BTreeMap::new() } else { self.gaps(&reader.snapshot)? };
+        let mut earlier = BTreeMap::new();
+        for (writer, tips) in &chains {
+            let samples = tips.iter().map(|tip| samples(&reader.snapshot, *writer, *tip));
+            earlier.insert(*writer, samples.collect::<Result<_>>()?);
+        }
         Ok(FrontierFile {
             fleet: self.identity.fleet(),
             history_hash,
             chains,
             lanes,
             photos_missing,
-            gaps,
+            earlier,
             beyond_tips,
             stale,
             unheard: BTreeMap::new(),
         })
     }
+}
 
-    fn gaps(&self, log: &Snapshot) -> Result<BTreeMap<WriterId, Vec<Tip>>> {
-        let (shelf, mut previous, mut gaps) = (self.store().shelf(), BTreeMap::new(), BTreeMap::new());
-        // A suffix that cannot be read is as good as not held.
-        for spool in shelf.list().iter().filter_map(|shelved| shelf.load(shelved.id).ok()?) {
-            for head in spool.heads(log.fleet()).flatten() {
-                previous.extend(head.seal().map(|seal| ((seal.writer, seal.tip()), seal.previous_tip())));
-            }
-        }
-        for (writer, tip) in previous.iter().filter_map(|((writer, _), before)| Some((*writer, (*before)?))) {
-            if !gaps.contains_key(&writer)
-                && !previous.contains_key(&(writer, tip))
-                && !log.holds_seal(writer, tip).unwrap_or(false)
-            {
-                gaps.insert(writer, log.locator(writer)?);
-            }
-        }
-        Ok(gaps)
-    }
+/// The numbers of the seals that a frontier has samples of, from the tip back. Each step is an eighth of the way so far, so a
+/// file repeats at most an eighth of what its receiver is ahead by.
+fn sampled(tip: Tip) -> impl Iterator<Item = SealNumber> {
+    let behind = std::iter::successors(Some(1), |behind: &u64| behind.checked_add(1 + behind / 8));
+    behind.map_while(move |behind| tip.number.0.checked_sub(behind).filter(|number| *number > 0).map(SealNumber))
+}
+
+fn sample(seal: Option<Tip>) -> String {
+    hex::encode(&seal.map_or([0; 32], |seal| seal.id.0)[..SAMPLE_BYTES])
+}
+
+fn samples(log: &Snapshot, writer: WriterId, tip: Tip) -> Result<String> {
+    sampled(tip).map(|number| Ok(sample(log.ancestor(writer, tip, number)?))).collect()
 }
 
 impl FrontierFile {
+    /// The latest seals of a chain in this log that its node is known to have had.
+    pub(crate) fn shared_with(&self, log: &Snapshot, writer: WriterId) -> Result<Vec<Tip>> {
+        let theirs = self.chains.get(&writer).map_or(&[][..], Vec::as_slice);
+        let mut shared = theirs.to_vec();
+        for (tip, samples) in theirs.iter().zip(self.earlier.get(&writer).into_iter().flatten()) {
+            for ours in if log.holds_seal(writer, *tip)? { Vec::new() } else { log.tips(writer) } {
+                for (number, theirs) in sampled(*tip).zip(samples.as_bytes().chunks(2 * SAMPLE_BYTES)) {
+                    let seal = log.ancestor(writer, ours, number)?;
+                    if seal.is_some() && sample(seal).as_bytes() == theirs {
+                        shared.extend(seal);
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(shared)
+    }
+
     /// Checks that the node holds every chain as far as this names it. Otherwise a lane could lack a run unnoticed.
     pub(super) fn check(&self, reader: &Reader<'_>) -> Result<()> {
         if self.fleet != reader.replica.identity.fleet() {

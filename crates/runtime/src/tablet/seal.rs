@@ -138,7 +138,7 @@ impl Replica {
         let more = occasion == Occasion::Limit && weight_bytes < self.options.shift_bytes;
         let cited = items.iter().filter_map(Item::run).flat_map(|run| &run.summary().photos).map(|(id, _)| *id);
         let cited = BTreeSet::from_iter(cited);
-        // A photo that no patch here cites travels with a pack that has no runs. See `photos_with`.
+        // A photo that no patch here cites travels with a pack that has no runs. See `uncited_photos`.
         let needs_bare_pack = !items.is_empty() && unsealed.photos.keys().any(|id| !cited.contains(id));
         items.extend(witnesses.iter().cloned().map(Item::Witness));
         let mut packs = seal_suffix(&self.identity, previous, items, more || needs_bare_pack)?;

@@ -2,7 +2,7 @@
 
 use crate::{Replica, Result};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_exchange::{Delivered, Reached, photos_with};
+use twinlaw_exchange::{Delivered, Reached, uncited_photos};
 use twinlaw_history::{Domain, Hash, Item, Pack, PhotoId, Role, Tip, WriterId};
 use twinlaw_store::{Snapshot, Spool, Store};
 
@@ -61,9 +61,7 @@ impl Chain {
                 is_saved |= snapshot.descends(writer, *saved, pack.tip()?)?;
             }
             let items = Pack::parse(pack.bytes.clone(), snapshot.fleet())?.items()?;
-            if entries_in(&items) == 0 {
-                self.photos.extend(photos_with(&pack, snapshot)?);
-            }
+            self.photos.extend(uncited_photos(&pack, snapshot)?);
             self.entries += if is_saved { 0 } else { entries_in(&items) };
             self.photos.extend(cited_in(&items));
         }

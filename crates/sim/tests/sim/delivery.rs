@@ -2,7 +2,9 @@
 
 mod between_tablets;
 mod carriers;
+mod photos;
 mod resuming;
+mod revoked;
 
 use serde_json::json;
 use twinlaw_history::{Domain, PhotoId};
@@ -18,6 +20,10 @@ pub fn fleet<const N: usize>() -> (World, [NodeId; N]) {
     let plants = std::array::from_fn(|n| if n == 0 { first } else { world.add_plant(&format!("plant-{n}"), &[first]) });
     world.run_until_quiet();
     (world, plants)
+}
+
+fn tablets<const N: usize>(world: &mut World) -> [NodeId; N] {
+    std::array::from_fn(|n| world.add_tablet(&format!("tablet-{n}"), &[]))
 }
 
 /// A note on part A with a photo that does not compress.
@@ -224,6 +230,26 @@ fn a_file_has_the_photos_of_packs_that_its_receiver_got_without_them() {
 }
 
 #[test]
+fn a_plants_file_has_the_shifts_that_it_has_deferred_until_they_are_adopted() {
+    use crate::split_fleet::{ADOPTED_MS, cycles, with_orphans};
+    for is_adopted in [false, true] {
+        let mut fleet = with_orphans();
+        let photo = photograph(&mut fleet.world, fleet.tablet, 1);
+        fleet.hand_over(fleet.tablet, fleet.south);
+        let mut receiver = fleet.north;
+        if is_adopted {
+            fleet.destroy_north();
+            fleet.world.run_for(ADOPTED_MS);
+            receiver = fleet.world.add_plant("apart", &[]);
+            fleet.world.run_until_quiet();
+        }
+        let world = &mut fleet.world;
+        world.import(receiver, &file_for(world, fleet.south, receiver)).unwrap();
+        assert!(cycles(world, receiver, "B") == "1" && has_photo(world, receiver, photo));
+    }
+}
+
+#[test]
 fn a_restored_tablets_file_has_all_of_its_shorter_branch() {
     let (mut world, [plant]) = fleet();
     let tablet = world.add_tablet("tablet", &[]);
@@ -242,23 +268,43 @@ fn a_restored_tablets_file_has_all_of_its_shorter_branch() {
 }
 
 #[test]
-fn a_file_mends_the_gap_that_the_last_one_showed_in_another_writers_shorter_branch() {
+fn one_file_has_all_of_another_writers_shorter_branch() {
+    for common in [0, 2] {
+        let (mut world, [here, there]) = fleet();
+        world.cut(here, there);
+        let tablet = world.add_tablet("tablet", &[]);
+        for _ in 0..common {
+            world.record(tablet, COUNT).unwrap();
+            [here, there].iter().for_each(|plant| _ = world.sync(tablet, *plant).unwrap());
+        }
+        let backup = world.run_backup(tablet);
+        for (plant, shifts) in [(there, 25), (here, 3)] {
+            world.restore(tablet, &backup);
+            world.start(tablet).unwrap();
+            for _ in 0..shifts {
+                world.record(tablet, COUNT).unwrap();
+                world.sync(tablet, plant).unwrap();
+            }
+        }
+        world.import(there, &file_for(&world, here, there)).unwrap();
+        assert_eq!(world.read(there, "A").unwrap()["counters"]["cycles"], (28 + common).to_string());
+    }
+}
+
+#[test]
+fn a_file_repeats_little_of_a_chain_in_which_its_receiver_is_further_on() {
     let (mut world, [here, there]) = fleet();
     world.cut(here, there);
     let tablet = world.add_tablet("tablet", &[]);
-    let backup = world.run_backup(tablet);
-    for (plant, shifts) in [(there, 5), (here, 3)] {
-        world.restore(tablet, &backup);
-        world.start(tablet).unwrap();
-        for _ in 0..shifts {
-            world.record(tablet, COUNT).unwrap();
-            world.sync(tablet, plant).unwrap();
-        }
+    for shift in 0..60 {
+        world.record(tablet, COUNT).unwrap();
+        [there, here][..if shift < 30 { 2 } else { 1 }].iter().for_each(|it| _ = world.sync(tablet, *it).unwrap());
+        let (spool, writer) =
+            (world.spool(there, &file_for(&world, here, there)).unwrap(), world.identity(tablet).id());
+        let heads = spool.heads(world.identity(tablet).fleet()).map(Result::unwrap);
+        let repeated = heads.filter(|head| head.seal().is_some_and(|seal| seal.writer == writer)).count();
+        assert!(repeated <= usize::saturating_sub(shift, 29) / 8, "{repeated} packs after shift {shift}");
     }
-    assert!(world.import(there, &file_for(&world, here, there)).is_err());
-    world.import(there, &file_for(&world, here, there)).unwrap();
-    world.run_for(1_000);
-    assert_eq!(world.read(there, "A").unwrap()["counters"]["cycles"], "8");
 }
 
 #[test]

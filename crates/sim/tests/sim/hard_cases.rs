@@ -27,7 +27,7 @@ fn accept(world: &mut World, plant: NodeId, key: &str, steps: &[Value]) {
 }
 
 /// A root's first pack, as a suffix.
-fn decree(root: &Identity, decree: Decree) -> Vec<u8> {
+pub fn decree(root: &Identity, decree: Decree) -> Vec<u8> {
     let mut suffix = Vec::new();
     seal_suffix(root, None, vec![Item::Decree(decree)], false).unwrap()[0].append_to(&mut suffix);
     suffix

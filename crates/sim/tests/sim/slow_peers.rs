@@ -120,3 +120,33 @@ fn a_start_does_not_wait_for_a_slow_peers_copy_of_what_is_stuck() {
         assert!(world.run_until(15_000, |world| is_ready(world, plants[3])), "seed {seed}");
     }
 }
+
+#[test]
+fn a_photo_that_a_slow_peer_began_to_send_comes_from_a_quick_one() {
+    use base64::Engine;
+    let mut world = World::new(1);
+    let mut plants = world.add_sites(&[(Site(0), 4)]);
+    world.run_until_quiet();
+    let (behind, tablet) = (plants.pop().unwrap(), world.add_tablet("tablet", &[]));
+    plants.iter().for_each(|plant| world.cut(*plant, behind));
+    let mut bytes = vec![0; 2_000_000];
+    fastrand::Rng::with_seed(1).fill(&mut bytes);
+    let attachment =
+        json!({"name": "a.jpg", "type": "image/jpeg", "base64": base64::prelude::BASE64_STANDARD.encode(bytes)});
+    let note = json!({"kind": "note", "part": "P", "text": "see", "attachment": attachment});
+    world.record(tablet, &note.to_string()).unwrap();
+    world.sync(tablet, plants[0]).unwrap();
+    world.run_for(10_000);
+    world.set_rate(plants[0], behind, SLOW);
+    world.heal_between(plants[0], behind);
+    assert!(world.run_until(30_000, |world| world.read(behind, "P").is_ok()));
+    world.run_for(5_000);
+    world.heal();
+    let lacks = |world: &World| world.replica(behind).store().snapshot().wanted_photos(Default::default()).count();
+    assert_eq!(lacks(&world), 1);
+    assert!(world.run_until(15_000, |world| lacks(world) == 0));
+    world.run_for(15_000);
+    let before = world.bytes_sent_between(plants[0], behind);
+    world.run_for(10_000);
+    assert!(world.bytes_sent_between(plants[0], behind) - before < 50_000, "the slow peer still sends it");
+}

@@ -1,15 +1,16 @@
 //! Whether each cause of a suffix is held, or comes earlier in the suffix. Of suffixes that were joined, each *member*
 //! is judged by itself, and may also build on the members that have been taken.
 
+use super::inside::Search;
 use super::lanes::{Citations, Survey};
 use super::seals::Seals;
 use super::{Missing, Outcome};
 use crate::index::Keys;
 use crate::suffix::{Facts, Mention, RunFacts};
 use crate::{Holding, Result, Snapshot, Verified};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use std::ops::Range;
-use twinlaw_history::{Invalid, PlanId, Position, Run};
+use twinlaw_history::{Invalid, PlanId, Position, Role};
 
 /// A whole-history node's frontier is its seal chains, so it holds no run that they do not name.
 pub(super) fn unsealed_run(facts: &Facts) -> Option<Outcome> {
@@ -47,6 +48,8 @@ pub(super) struct Causes<'a> {
     is_taken: Vec<bool>,
     /// Those in the members that have been taken.
     plans: HashSet<PlanId>,
+    /// By part, all the entries that may have to be looked for in the middle of runs. None until one is.
+    sought: Option<HashMap<&'a str, Search<'a>>>,
 }
 
 impl<'a> Causes<'a> {
@@ -59,8 +62,17 @@ impl<'a> Causes<'a> {
     ) -> Result<Self> {
         let (facts, mut doubtful) = (suffix.facts(), Vec::new());
         let (cited, is_taken) = (Citations::find(held, facts, &seals.wanted, holding)?, vec![false; seals.gaps.len()]);
-        let causes =
-            Causes { held, suffix, seals, holding, cited, doubtful: Vec::new(), is_taken, plans: <_>::default() };
+        let causes = Causes {
+            held,
+            suffix,
+            seals,
+            holding,
+            cited,
+            doubtful: Vec::new(),
+            is_taken,
+            plans: <_>::default(),
+            sought: None,
+        };
         for lane in facts.runs.chunk_by(|a, b| a.row.key() == b.row.key()) {
             for run in lane.iter().filter(|run| seals.wanted[run.pack()]) {
                 let parents = facts.parents(run).iter().zip(&survey.parent_held[run.parents.start as usize..]);
@@ -101,9 +113,9 @@ impl<'a> Causes<'a> {
         if let Some((other, seal)) = self.seals.after[packs.clone()].iter().flatten().find(|it| !self.is_taken[it.0]) {
             return Ok(Some((Outcome::Deferred(seal.clone()), Some(*other))));
         }
-        let from = &self.doubtful[self.doubtful.partition_point(|need| need.citer.0 < packs.start)..];
-        for need in from.iter().take_while(|need| need.citer.0 < packs.end) {
-            if let Some(obstacle) = self.entry_obstacle(need)? {
+        let [first, end] = [packs.start, packs.end].map(|pack| self.doubtful.partition_point(|it| it.citer.0 < pack));
+        for index in first..end {
+            if let Some(obstacle) = self.entry_obstacle(self.doubtful[index])? {
                 return Ok(Some(obstacle));
             }
         }
@@ -111,8 +123,8 @@ impl<'a> Causes<'a> {
     }
 
     fn mention_obstacle(&mut self, packs: Range<usize>) -> Result<Option<Obstacle>> {
-        let (facts, mut plans) = (self.suffix.facts(), HashSet::default());
-        for (index, pack) in packs.filter(|index| self.seals.wanted[*index]).map(|index| (index, &facts.packs[index])) {
+        let (facts, seals, mut plans) = (self.suffix.facts(), self.seals, HashSet::default());
+        for (index, pack) in packs.filter(|index| seals.wanted[*index]).map(|index| (index, &facts.packs[index])) {
             // A pack is admitted at once, so a plan may stand anywhere in the pack that cites it.
             plans.extend(pack.mentions.iter().filter_map(|(_, mention)| match mention {
                 Mention::Plan(plan) => Some(*plan),
@@ -124,9 +136,11 @@ impl<'a> Causes<'a> {
                         return Ok(Some((Outcome::Deferred(Missing::Plan(*plan)), None)));
                     }
                     Mention::NamedBasis(part, basis) if self.holding == Holding::Whole => {
-                        for &entry in basis.positions().iter().filter(|entry| !self.cited.has_entry(part, entry)) {
+                        for &entry in basis.positions() {
                             let need = Need { part, entry, citer: (index, *item), is_parent: false };
-                            if let Some(obstacle) = self.entry_obstacle(&need)? {
+                            if !self.cited.has_entry(part, &entry)
+                                && let Some(obstacle) = self.entry_obstacle(need)?
+                            {
                                 return Ok(Some(obstacle));
                             }
                         }
@@ -165,41 +179,53 @@ impl<'a> Causes<'a> {
         level.filter(move |run| Keys::same_id(run.row.print(), print))
     }
 
-    /// Looks for an entry everywhere, also in the middle of runs.
-    fn entry_obstacle(&self, need @ &Need { part, entry, citer, is_parent }: &Need<'_>) -> Result<Option<Obstacle>> {
-        let facts = self.suffix.facts();
+    fn search(&mut self, part: &'a str) -> &mut Search<'a> {
+        let Causes { suffix, doubtful, cited, .. } = self;
+        let all = self.sought.get_or_insert_with(|| {
+            let mut all = HashMap::<_, Search<'a>>::default();
+            doubtful.iter().for_each(|need| all.entry(need.part).or_default().entries.push(need.entry));
+            for (_, mention) in suffix.facts().packs.iter().flat_map(|pack| &pack.mentions) {
+                let Mention::NamedBasis(part, basis) = mention else { continue };
+                let named = basis.positions().iter().filter(|entry| !cited.has_entry(part, entry));
+                named.for_each(|entry| all.entry(part).or_default().entries.push(*entry));
+            }
+            for Search { entries, .. } in all.values_mut() {
+                entries.sort_unstable();
+                entries.dedup();
+            }
+            all
+        });
+        all.entry(part).or_default()
+    }
+
+    /// Looks everywhere for an entry that ends no held run, also in the middle of runs.
+    fn entry_obstacle(&mut self, need @ Need { part, entry, citer, is_parent }: Need<'a>) -> Result<Option<Obstacle>> {
+        let (held, suffix, facts) = (self.held, self.suffix, self.suffix.facts());
         let lane = facts.lane(part);
         let missing = || Outcome::Deferred(Missing::Entry { part: part.to_owned(), position: entry });
         let refused = |reason| (Outcome::Refused(facts.refusal(citer.0, Some(citer.1), reason)), None);
         // An entry in the middle of an order's run is its submission.
-        let inside = |run: &Run| {
-            (is_parent && run.summary().key.is_some() && run.last() != entry)
-                .then(|| refused(Invalid::SubmissionAsParent))
-        };
-        let ending = self.ending(lane, need);
-        if ending.clone().any(|run| self.may_use(need, run)) {
+        let inside = |is_order: bool| (is_parent && is_order).then(|| refused(Invalid::SubmissionAsParent));
+        let ending = self.ending(lane, &need);
+        if ending.clone().any(|run| self.may_use(&need, run)) {
             return Ok(None);
         }
+        let spanning = self.search(part).in_suffix(suffix, part, entry)?;
+        if let Some((_, is_order)) = spanning.iter().find(|(run, _)| self.may_use(&need, run)) {
+            return Ok(inside(*is_order));
+        }
         let mut bringers = ending.filter(|run| self.seals.wanted[run.pack()]).map(|run| self.member_of(run.pack()));
-        let earlier = lane.iter().filter(|run| self.may_use(need, run));
-        let spanning =
-            earlier.clone().filter(|run| (run.row.first_height()..run.row.number()).contains(&entry.height.0));
-        if let Some(other) = bringers.find(|member| *member != self.member_of(citer.0))
-            && spanning.clone().next().is_none()
-        {
+        if let Some(other) = bringers.find(|member| *member != self.member_of(citer.0)) {
             return Ok(Some((missing(), Some(other))));
         }
-        match self.held.find(part, entry)? {
-            Some(place) if place.last_height == entry.height => return Ok(None),
-            Some(place) => return Ok(self.held.load(part, &[place])?.first().and_then(inside)),
-            None => {}
-        }
-        if let Some(run) = self.suffix.load(spanning.collect())?.iter().find(|run| run.count_through(entry).is_some()) {
-            return Ok(inside(run));
+        if let Some(is_order) = self.search(part).in_log(held, part, entry)? {
+            return Ok(inside(is_order));
         }
         let print = facts.keys.print(&entry.id.0);
-        let false_height = earlier.into_iter().any(|run| Keys::same_id(run.row.print(), print))
-            || self.held.ends_run_at_another_height(part, entry)?;
+        let author = facts.packs[citer.0].seal.map(|seal| seal.writer);
+        let is_tick = suffix.seals().iter().any(|seal| Some(seal.writer) == author && seal.role == Role::Plant);
+        let false_height = lane.iter().any(|run| self.may_use(&need, run) && Keys::same_id(run.row.print(), print))
+            || held.ends_run_at_another_height(part, entry, is_tick)?;
         Ok(Some(if false_height { refused(Invalid::Broken("a cause has a false height")) } else { (missing(), None) }))
     }
 }

@@ -3,6 +3,7 @@
 mod apply;
 mod batch;
 mod causes;
+mod inside;
 mod lanes;
 mod plan;
 mod prepared;

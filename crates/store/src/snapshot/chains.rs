@@ -114,21 +114,28 @@ impl Snapshot {
     pub fn locator(&self, writer: WriterId) -> Result<Vec<Tip>> {
         let Some(chain) = self.chain(writer) else { return Ok(Vec::new()) };
         let mut locator = chain.tips();
-        for (index, branch) in chain.branches.iter().enumerate() {
+        for branch in &chain.branches {
             let behind =
                 (0..u64::BITS).map_while(|power| branch.tip.number.0.checked_sub(1 << power).filter(|&n| n > 0));
             for number in behind {
-                let branch = chain.ancestor_branch(index, SealNumber(number));
-                match self.seal_at(self.branch_positions(writer, branch, number, number)?[0]) {
-                    // The exchange that a locator starts is also what mends a damaged pack.
-                    Err(Error::Damaged(_)) => {}
-                    seal => locator.extend(seal?.map(|seal| seal.tip())),
-                }
+                locator.extend(self.ancestor(writer, branch.tip, SealNumber(number))?);
             }
         }
         locator.sort_unstable();
         locator.dedup();
         Ok(locator)
+    }
+
+    /// The seal with this number on the way to a held one. None if its pack is damaged, since the exchange that asks for it
+    /// may be what mends that.
+    pub fn ancestor(&self, writer: WriterId, tip: Tip, number: SealNumber) -> Result<Option<Tip>> {
+        let branch = self.branch_of(writer, tip)?.filter(|_| (1..=tip.number.0).contains(&number.0));
+        let Some((chain, branch)) = self.chain(writer).zip(branch) else { return Ok(None) };
+        let branch = chain.ancestor_branch(branch, number);
+        match self.seal_at(self.branch_positions(writer, branch, number.0, number.0)?[0]) {
+            Err(Error::Damaged(_)) => Ok(None),
+            seal => Ok(seal?.map(|seal| seal.tip())),
+        }
     }
 
     /// The pack under a seal, if it is held.

@@ -98,6 +98,24 @@ impl Snapshot {
         })
     }
 
+    /// The packs after the one at `position` that were committed with it. It ends after an error.
+    pub fn rest_of_commit(&self, position: LogPosition) -> impl Iterator<Item = Result<Bytes>> + use<'_> {
+        let mut next = Some(position);
+        std::iter::from_fn(move || {
+            while let Some(at) = next.take().filter(|at| *at < self.position()) {
+                let (header, payload) = match self.record(at) {
+                    Ok(record) => record,
+                    Err(error) => return Some(Err(error)),
+                };
+                next = (header != Header::COMMIT).then(|| LogPosition(at.0 + header.record_bytes()));
+                if header.kind.is_data() && at != position {
+                    return Some(Ok(payload.into()));
+                }
+            }
+            None
+        })
+    }
+
     /// Where the first sealed pack after `position` is, or else the log's end. The index tells, so it leads past damage.
     pub fn next_sealed_after(&self, position: LogPosition) -> Result<LogPosition> {
         let mut next = self.position();

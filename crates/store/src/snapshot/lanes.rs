@@ -3,10 +3,12 @@
 use crate::index::{ALL_NUMBERS, Keys, Row, Topic};
 use crate::{Error, LogPosition, Result, Snapshot};
 use foldhash::HashSet;
+use std::collections::BTreeMap;
 use twinlaw_history::{Frame, Height, Position, Proof, Run, limits};
 
 const MAX_ABSENT_ENTRIES: usize = 4096;
-/// How far from its claimed height a missing entry is looked for, to tell a false height from a late cause.
+/// How far from its claimed height a tick's missing entry is looked for, to tell a false height from a late cause. Ticks
+/// often come before their causes, and their lanes may be long. A shift's is looked for in the whole lane.
 const FALSE_HEIGHT_REACH: u64 = 4096;
 
 /// Where a run is in the log. Places order as the log does, which is a causal order.
@@ -17,6 +19,18 @@ pub struct RunPlace {
     pub item: u32,
     pub last_height: Height,
     pub entries: u32,
+}
+
+/// Whether a run has the height of one of these ascending entries before its end.
+pub(crate) fn spans(run: &Row, sought: &[Position]) -> bool {
+    let first = sought.get(sought.partition_point(|entry| entry.height.0 < run.first_height()));
+    first.is_some_and(|entry| entry.height.0 < run.number())
+}
+
+/// Those of these ascending entries that a run has before its end.
+pub(crate) fn inside(run: &Run, sought: &[Position]) -> impl Iterator<Item = Position> {
+    let entries = run.entries().map(|(entry, _)| entry);
+    entries.filter(|entry| *entry != run.last() && sought.binary_search(entry).is_ok())
 }
 
 impl RunPlace {
@@ -104,29 +118,45 @@ impl Snapshot {
         if let Some(place) = self.run_ending_with(part, entry)? {
             return Ok(Some(place));
         }
-        let (sought, higher) = self.unsearched(part, entry)?;
-        for place in higher.iter().filter(|row| row.first_height() <= entry.height.0).map(RunPlace::of) {
-            if self.load(part, &[place])?.iter().any(|run| run.count_through(entry).is_some()) {
-                return Ok(Some(place));
+        Ok(self.find_inside(part, &[entry])?.remove(&entry).map(|(place, _)| place))
+    }
+
+    /// For each of these ascending entries that is in the middle of a run: the first such run, and whether it is an order's.
+    pub(crate) fn find_inside(&self, part: &str, sought: &[Position]) -> Result<BTreeMap<Position, (RunPlace, bool)>> {
+        let (higher, mut reader, mut found) = (self.unsearched(part, sought)?, self.run_reader(), BTreeMap::new());
+        for place in higher.iter().filter(|row| spans(row, sought)).map(RunPlace::of) {
+            if found.len() == sought.len() {
+                break;
+            }
+            if let Some(run) = reader.run(part, &place)? {
+                for entry in inside(&run, sought) {
+                    found.entry(entry).or_insert((place, run.summary().key.is_some()));
+                }
             }
         }
         if !higher.is_empty() {
-            let mut absent = self.shared.absent.lock();
+            let (key, mut absent) = (self.keys().key(Topic::Run, part.as_bytes()), self.shared.absent.lock());
             if absent.len() >= MAX_ABSENT_ENTRIES {
                 absent.clear();
             }
-            absent.insert(sought, self.position());
+            let lacked = sought.iter().filter(|entry| !found.contains_key(entry)).take(MAX_ABSENT_ENTRIES);
+            lacked.for_each(|entry| _ = absent.insert((key, *entry), self.position()));
         }
-        Ok(None)
+        Ok(found)
     }
 
     /// Only a run's bytes can show an entry in its middle. A deferred suffix asks for the same entry again and again, so
-    /// each run is loaded for it once. These runs end above the entry, and have not been.
-    fn unsearched(&self, part: &str, entry: Position) -> Result<((u64, Position), Vec<Row>)> {
-        let (name, height) = (part.as_bytes(), entry.height.0);
-        let sought = (self.keys().key(Topic::Run, name), entry);
-        let searched = self.shared.absent.lock().get(&sought).copied().unwrap_or_default();
-        Ok((sought, self.rows(Topic::Run, name, height + 1..=height + limits::RUN_ENTRIES as u64, searched)?))
+    /// each run is loaded for it once. These runs end above one of the ascending entries, and have not been.
+    fn unsearched(&self, part: &str, sought: &[Position]) -> Result<Vec<Row>> {
+        let (key, absent) = (self.keys().key(Topic::Run, part.as_bytes()), self.shared.absent.lock());
+        let searched = sought.iter().map(|entry| absent.get(&(key, *entry)).copied().unwrap_or_default()).min();
+        drop(absent);
+        let (reach, mut rows) = (limits::RUN_ENTRIES as u64, Vec::new());
+        for near in sought.chunk_by(|a, b| b.height.0 - a.height.0 <= reach) {
+            let heights = near[0].height.0 + 1..=near[near.len() - 1].height.0 + reach;
+            rows.extend(self.rows(Topic::Run, part.as_bytes(), heights, searched.unwrap_or_default())?);
+        }
+        Ok(rows)
     }
 
     /// As [`Snapshot::holds`], but from the index alone. It is also true of an entry that may be in the middle of a run,
@@ -134,7 +164,7 @@ impl Snapshot {
     pub fn may_hold(&self, cause: &crate::Missing) -> Result<bool> {
         let crate::Missing::Entry { part, position } = cause else { return self.holds(cause) };
         Ok(self.run_ending_with(part, *position)?.is_some()
-            || self.unsearched(part, *position)?.1.iter().any(|row| row.first_height() <= position.height.0))
+            || self.unsearched(part, &[*position])?.iter().any(|row| spans(row, &[*position])))
     }
 
     /// The index of the first of a suffix's runs, from `from` on, that is an order which this log lacks. It reads the
@@ -148,10 +178,11 @@ impl Snapshot {
         })
     }
 
-    pub(crate) fn ends_run_at_another_height(&self, part: &str, entry: Position) -> Result<bool> {
+    pub(crate) fn ends_run_at_another_height(&self, part: &str, entry: Position, is_for_tick: bool) -> Result<bool> {
         let (height, print) = (entry.height.0, self.keys().print(&entry.id.0));
         let near = height.saturating_sub(FALSE_HEIGHT_REACH)..=height + FALSE_HEIGHT_REACH;
-        let rows = self.rows(Topic::Run, part.as_bytes(), near, LogPosition(0))?;
+        let heights = if is_for_tick { near } else { ALL_NUMBERS };
+        let rows = self.rows(Topic::Run, part.as_bytes(), heights, LogPosition(0))?;
         Ok(rows.iter().any(|row| Keys::same_id(row.print(), print) && row.number() != height))
     }
 }

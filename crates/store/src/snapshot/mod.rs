@@ -10,6 +10,7 @@ mod things;
 pub use chains::LoggedPack;
 pub use feed::{Changes, Cursor, NotACursor};
 pub use lanes::RunPlace;
+pub(crate) use lanes::{inside, spans};
 pub use reader::RunReader;
 pub use things::Witnessed;
 

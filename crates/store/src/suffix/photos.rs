@@ -7,6 +7,17 @@ use twinlaw_history::PhotoId;
 impl Verified {
     /// Those that it cites and does not bring, in ascending order.
     pub fn absent_photos(&self) -> Vec<PhotoId> {
+        let (cited, brought) = self.photos();
+        cited.difference(&brought).copied().collect()
+    }
+
+    /// Whether it brings one that it does not cite.
+    pub fn has_uncited_photos(&self) -> bool {
+        let (cited, brought) = self.photos();
+        !brought.is_subset(&cited)
+    }
+
+    fn photos(&self) -> (BTreeSet<PhotoId>, BTreeSet<PhotoId>) {
         let (mut cited, mut brought) = (BTreeSet::new(), BTreeSet::new());
         for (_, mention) in self.facts().packs.iter().flat_map(|pack| &pack.mentions) {
             match mention {
@@ -15,6 +26,6 @@ impl Verified {
                 _ => {}
             }
         }
-        cited.difference(&brought).copied().collect()
+        (cited, brought)
     }
 }

@@ -62,6 +62,10 @@ impl Verified {
         !self.seals().is_empty() && self.seals().len() == self.facts().packs.len()
     }
 
+    pub fn has_unsealed_runs(&self) -> bool {
+        self.facts().packs.iter().any(|pack| pack.seal.is_none() && pack.first_run.is_some())
+    }
+
     pub(crate) fn facts(&self) -> &Facts {
         &self.0.facts
     }
@@ -91,10 +95,15 @@ impl Verified {
 
     /// Its unsealed packs that bring photos and no runs.
     pub fn photo_packs(&self) -> impl Iterator<Item = Result<bytes::Bytes>> {
+        self.photo_indexes().map(|index| self.pack_bytes(index))
+    }
+
+    /// The indexes of those.
+    pub fn photo_indexes(&self) -> impl Iterator<Item = usize> {
         let packs = self.facts().packs.iter().enumerate();
         let loose = packs.filter(|(_, pack)| pack.seal.is_none() && pack.first_run.is_none());
         let photos = loose.filter(|(_, pack)| pack.mentions.iter().any(|(_, it)| matches!(it, Mention::Photo(_))));
-        photos.map(|(index, _)| self.pack_bytes(index))
+        photos.map(|(index, _)| index)
     }
 
     /// For each unsealed pack with photos that its sealed packs cite: the pack's index, and the index among

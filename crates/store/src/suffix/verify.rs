@@ -132,7 +132,12 @@ impl Verifier {
 
     fn pack(&mut self, pack: &Pack, source: Source) -> Result<()> {
         let author = match (pack.own_enrolment()?, pack.seal()) {
-            (None, Some(seal)) => Some(enrolment(&self.held, &self.enrolments, seal.writer)?.clone()),
+            (None, Some(seal)) => match enrolment(&self.held, &self.enrolments, seal.writer) {
+                Err(_) if seal.previous_tip().is_some_and(|tip| self.is_anothers(seal.writer, tip)) => {
+                    return Err(pack.head().refuse(None, Invalid::Broken("a seal follows another writer's")).into());
+                }
+                author => Some(author?.clone()),
+            },
             (own, _) => own,
         };
         self.begin(pack)?;
@@ -148,6 +153,13 @@ impl Verifier {
             item.check_sealer(Some(own.role())).map_err(|reason| pack.head().refuse(Some(index), reason))?;
             self.item(pack, index, item)
         })
+    }
+
+    /// Whether this seal is known to be of another writer. Then no enrolment that is yet to come can make a pack after it valid.
+    fn is_anothers(&self, writer: WriterId, tip: Tip) -> bool {
+        let mut others = self.held.enrolments().map(Enrolment::id).filter(|other| *other != writer);
+        self.seals.iter().any(|seal| seal.tip == tip && seal.writer != writer)
+            || others.any(|other| self.held.holds_seal(other, tip).unwrap_or(false))
     }
 
     fn item(&mut self, pack: &Pack, index: u32, item: Item) -> Result<()> {

@@ -238,3 +238,45 @@ fn thousands_of_runs_on_one_part_are_told_from_those_held() {
     admit(&store, &first.seal(longer));
     assert_eq!(store.snapshot().entries(), 4 * RUNS + 2 * RUNS / 500);
 }
+
+#[test]
+fn a_false_height_in_a_shift_is_refused_however_far_off_it_is() {
+    let ((_, store), mut tablet) = (fresh(), tablet(1));
+    let parent = tablet.patches("a", &[], 3);
+    let liar = tablet.patches("a", &[Position { height: Height(1_000_000), ..parent.last() }], 1);
+    admit(&store, &tablet.seal([parent]));
+    assert!(refusal(&store, [&tablet.seal([liar])]).to_string().contains("false height"));
+}
+
+#[test]
+fn a_pack_of_an_unknown_writer_that_follows_another_writers_seal_is_refused() {
+    let ((_, store), mut tablet) = (fresh(), tablet(1));
+    let runs = [(); 2].map(|()| tablet.patches("a", &[], 1));
+    let [first, second] = runs.map(|run| tablet.seal([run]));
+    let (mut bytes, writer) = (second.bytes().to_vec(), second.seal().unwrap().writer);
+    let at = bytes.windows(32).position(|it| it == writer.0).unwrap();
+    bytes[at] ^= 2;
+    let flipped = twinlaw_history::Pack::parse(bytes.into(), store.snapshot().fleet()).unwrap();
+    let verify =
+        |packs: &[&twinlaw_history::Pack]| store.verify_packs(packs.iter().copied(), twinlaw_store::Source::Peer).err();
+    assert!(matches!(verify(&[&flipped]), Some(twinlaw_store::Error::Missing(_))), "nothing shows it yet");
+    assert!(matches!(verify(&[&first, &flipped]), Some(twinlaw_store::Error::Refused(_))));
+    admit(&store, &first);
+    assert!(matches!(verify(&[&flipped]), Some(twinlaw_store::Error::Refused(_))));
+}
+
+#[test]
+fn each_of_many_parents_inside_runs_is_looked_for_in_the_suffix_and_in_the_log() {
+    let ((_, store), mut tablet) = (fresh(), tablet(1));
+    let [held, brought, lacked] = [(); 3].map(|()| tablet.patches("a", &[], 9));
+    admit(&store, &tablet.seal([held.clone()]));
+    let inside = |run: &twinlaw_history::Run| Vec::from_iter(run.entries().map(|(position, _)| position));
+    let parents = [inside(&held), inside(&brought)].concat();
+    let children = Vec::from_iter(parents.iter().map(|parent| tablet.patches("a", &[*parent], 2)));
+    let orphan = tablet.patches("a", &inside(&lacked)[4..5], 1);
+    let missing = |position| Outcome::Deferred(Missing::Entry { part: "a".to_owned(), position });
+    let offer_runs = |runs: &[&[_]]| offer(&store, [&tablet.clone().seal(runs.concat())]);
+    assert_eq!(offer_runs(&[&children, std::slice::from_ref(&brought)]), missing(inside(&brought)[0]));
+    assert_eq!(offer_runs(&[std::slice::from_ref(&brought), &children, &[orphan]]), missing(inside(&lacked)[4]));
+    assert_eq!(offer_runs(&[&[brought], &children]), Outcome::Ready);
+}

@@ -98,7 +98,7 @@ fn wants_that_are_never_taken_in_leave_room_for_others() {
         let mut peer = Peer::greeted(&enrol(&site, &format!("stingy-{number}")), &plant);
         peer.send(&statement("P", 0));
         peer.send(&message(QUESTION, 1, |w| {
-            _ = w.array(2).uint(1).array(7).null().null().array(0).uint(0).array(0).array(0).bool(false)
+            _ = w.array(2).uint(1).array(8).null().null().array(0).uint(0).array(0).bool(false).array(0).bool(false)
         }));
         peer.expect(QUESTION + 1);
         stingy.push(peer);

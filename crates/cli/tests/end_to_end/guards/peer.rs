@@ -55,9 +55,10 @@ pub fn message(kind: u64, fields: usize, write: impl FnOnce(&mut Writer<'_>)) ->
 pub fn hello(whole: bool) -> Vec<u8> {
     message(HELLO, 2, |w| {
         w.uint(3)
-            .array(8)
+            .array(9)
             .uint(fastrand::u64(..))
             .put(&whole.then(made_up_id))
+            .uint(0)
             .bool(false)
             .bool(false)
             .bool(false)

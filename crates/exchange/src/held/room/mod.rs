@@ -10,7 +10,7 @@ pub use deferred::Deferred;
 pub(crate) use stage::Stage;
 pub(crate) use stretches::Gapless;
 pub use waiting::name_of;
-pub(crate) use waiting::{Waiting, key_of};
+pub(crate) use waiting::{Asked, Waiting, key_of};
 
 use crate::LinkId;
 use crate::held::ahead::Start;
@@ -127,8 +127,13 @@ impl Room {
         }
     }
 
-    pub fn note_asked(&mut self, key: &ChainTip, tablet: Start, now_ms: u64) {
-        self.waiting.entry(*key).and_modify(|waiting| _ = waiting.asked_ms.insert(tablet, now_ms));
+    pub fn note_asked(&mut self, key: &ChainTip, tablet: Start, asked: Asked) {
+        self.waiting.entry(*key).and_modify(|waiting| _ = waiting.asked.insert(tablet, asked));
+    }
+
+    /// What tablets gave has been lost.
+    pub fn forget_asked(&mut self) {
+        self.waiting.values_mut().for_each(|waiting| waiting.asked.clear());
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&ChainTip, &Waiting)> {
@@ -177,7 +182,7 @@ impl Room {
             suffix,
             missing,
             stage: if shelved { Stage::Shelved } else { Stage::InMemory },
-            asked_ms: BTreeMap::new(),
+            asked: BTreeMap::new(),
             unfilled_by: Vec::new(),
             origin,
             since_ms: times.now_ms,
@@ -193,8 +198,7 @@ impl Room {
             }
             new.origin = if origin.keep { origin } else { old.origin };
             new.ask_ms = if new.missing == old.missing { old.ask_ms } else { new.ask_ms };
-            (new.since_ms, new.asked_ms, new.unfilled_by) =
-                (old.since_ms, old.asked_ms.clone(), old.unfilled_by.clone());
+            (new.since_ms, new.asked, new.unfilled_by) = (old.since_ms, old.asked.clone(), old.unfilled_by.clone());
         } else if !shelved && (self.unshelved_bytes >= ROOM_BYTES_MAX || self.unshelved.len() >= ROOM_SUFFIXES_MAX) {
             return false;
         }

@@ -3,18 +3,27 @@
 use super::Stage;
 use crate::held::ahead::Start;
 use crate::intake::Origin;
+use crate::link::Link;
 use crate::message::ChainTip;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::{Hash, Role};
 use twinlaw_store::{Missing, Verified};
 
+#[derive(Clone, Copy)]
+pub(crate) struct Asked {
+    pub at_ms: u64,
+    /// At a plant, the digest of the tablet's loose lanes, if it gave all that it had. It states any run that its log gets
+    /// later, so no sync need ask it again until that digest changes.
+    pub gave: Option<u64>,
+}
+
 pub(crate) struct Waiting {
     pub(super) suffix: Arc<Verified>,
     pub(super) missing: Missing,
     pub(super) stage: Stage,
-    /// The starts of tablets that were asked for its causes, and when. A clone may have what its twin lacks.
-    pub(super) asked_ms: BTreeMap<Start, u64>,
+    /// The starts of tablets that were asked for its causes, and how. A clone may have what its twin lacks.
+    pub(super) asked: BTreeMap<Start, Asked>,
     /// The latest starts of tablets that were asked for the packs of a gap before it, and did not have them.
     pub unfilled_by: Vec<u64>,
     pub origin: Origin,
@@ -41,8 +50,11 @@ impl Waiting {
         self.stage
     }
 
-    pub fn asked_ms(&self, tablet: Start) -> Option<u64> {
-        self.asked_ms.get(&tablet).copied()
+    /// Whether the tablet on this link has yet to be asked for its causes, or was last asked before `since_ms`.
+    pub fn is_unasked(&self, link: &Link, since_ms: u64) -> bool {
+        self.asked.get(&(link.peer.id(), link.peer_start)).is_none_or(|asked| {
+            asked.at_ms < since_ms.max(link.opened_ms) && !(link.once && asked.gave == Some(link.peer_loose))
+        })
     }
 
     /// It is durable, and a tablet may have a cause of it that this node does not.

@@ -24,9 +24,9 @@ fn is_damaged(host: &dyn Host, suffix: &Verified) -> bool {
     matches!(host.store().verify(suffix.spool().clone(), store::Source::Peer), Err(store::Error::Refused(_)))
 }
 
-fn load(host: &dyn Host, id: Hash, suspect: Option<Arc<Verified>>, is_whole: bool) -> store::Result<Option<Loaded>> {
+fn load(host: &dyn Host, id: Hash, suspect: Option<Arc<Verified>>) -> store::Result<Option<Loaded>> {
     match host.store().shelf().load(id)? {
-        Some(spool) if is_whole && is_causes(host, &spool) => {
+        Some(spool) if is_causes(host, &spool) => {
             host.store().verify(spool, store::Source::Peer).map(Loaded::Causes).map(Some)
         }
         Some(spool) => Ok(Some(Loaded::Packs(spool))),
@@ -56,6 +56,7 @@ impl Held {
             self.room.remove(&key);
         } else if self.loose.all().any(|lanes| Arc::ptr_eq(lanes, suffix)) {
             self.drop_loose(suffix.id());
+            self.room.forget_asked();
         }
         self.forget_if_removed(node, suffix.id());
         self.copies.forget_seen(suffix);
@@ -86,13 +87,12 @@ impl Held {
             return node.stir_silent_links();
         }
         let group = Vec::from_iter(shelf.current.iter().map(|id| (*id, shelf.suspects.remove(id))));
-        let is_whole = node.is_whole();
         let load_group = move |host: &dyn Host| {
             let (mut rest, mut all, mut size_bytes) = (group.into_iter(), Vec::new(), 0);
             while size_bytes < GROUP_BYTES
                 && let Some((id, suspect)) = rest.next()
             {
-                let loaded = load(host, id, suspect, is_whole);
+                let loaded = load(host, id, suspect);
                 size_bytes += if let Ok(Some(Loaded::Packs(spool))) = &loaded { spool.len() } else { GROUP_BYTES };
                 all.push((id, loaded));
             }

@@ -331,3 +331,34 @@ fn tablets_that_meet_at_random_never_show_half_of_anything() {
     }
     assert!(whole > 1_000, "too little was shown to tell");
 }
+
+#[test]
+fn half_an_order_is_not_taken_from_a_file_of_causes() {
+    let (mut world, [plant]) = fleet();
+    let (narrow, wide) = (following(&mut world, &["A"]), following(&mut world, &["A", "B"]));
+    world.order(plant, HOLD_BOTH).unwrap();
+    world.sync(narrow, plant).unwrap();
+    count(&mut world, narrow, "A");
+    let mut causes = Vec::new();
+    world.replica(narrow).write_suffix(&Contents::Causes { after: None }, &mut causes).unwrap();
+    let imported = world.import(wide, &causes);
+    assert_eq!(held(&world, wide), [false; 2]);
+    assert!(imported.unwrap_err().detail().contains("twinlaw adopt"));
+}
+
+#[test]
+fn half_an_order_is_not_taken_from_the_loose_lanes_of_a_tablet_that_followed_everything() {
+    let (mut world, [plant]) = fleet();
+    let [narrow, whole] = [&["A"][..], &[]].map(|parts| following(&mut world, parts));
+    world.set_work_list(whole, WorkList::All).unwrap();
+    world.order(plant, HOLD_BOTH).unwrap();
+    world.sync(narrow, plant).unwrap();
+    count(&mut world, narrow, "A");
+    _ = world.sync(narrow, whole);
+    world.follow(whole, &["A", "B"]).unwrap();
+    world.run_for(5_000);
+    assert_eq!(held(&world, whole), [false; 2]);
+    world.sync(whole, plant).unwrap();
+    world.run_for(5_000);
+    assert_eq!((held(&world, whole), unsent(&mut world, whole)), ([true; 2], 0));
+}

@@ -3,10 +3,6 @@
 use super::*;
 use crate::split_fleet::{count, cycles, hold};
 
-fn tablets<const N: usize>(world: &mut World) -> [NodeId; N] {
-    std::array::from_fn(|n| world.add_tablet(&format!("tablet-{n}"), &[]))
-}
-
 #[test]
 fn a_carrier_takes_the_photo_of_a_pack_that_it_got_without_it() {
     let (mut world, [plant]) = fleet();
@@ -259,4 +255,74 @@ fn the_photo_of_a_shift_that_a_plant_cannot_admit_is_unsent_just_until_that_plan
         assert_eq!(unsent(world, tablet), 0);
         assert!(has_photo(world, fleet.west, photo));
     }
+}
+
+#[test]
+fn nothing_stays_unsent_after_a_tablet_has_gone_from_the_whole_history_to_a_list() {
+    for n in 0..64 {
+        let [from_plant, from_writer, is_deferred, restarts, has_two, is_listed] =
+            [0, 1, 2, 3, 4, 5].map(|bit| n >> bit & 1 > 0);
+        let (mut world, [plant, other]) = fleet();
+        let [writer, whole] = tablets(&mut world);
+        if !has_two {
+            world.kill(other);
+        }
+        world.set_work_list(whole, WorkList::All).unwrap();
+        world.follow(writer, &["A"]).unwrap();
+        if is_deferred {
+            world.order(plant, HOLD).unwrap();
+            world.sync(writer, plant).unwrap();
+        }
+        photograph(&mut world, writer, 1);
+        if from_writer {
+            _ = world.sync(writer, whole);
+        }
+        if from_plant {
+            [writer, whole].iter().for_each(|tablet| _ = world.sync(*tablet, plant).unwrap());
+        }
+        if restarts {
+            world.restart(whole);
+        }
+        world.follow(whole, if is_listed { &["A", "B"] } else { &["B"] }).unwrap();
+        world.run_for(1_000);
+        world.sync(whole, plant).unwrap();
+        assert_eq!(unsent(&mut world, whole), 0, "{n:06b}");
+        world.sync(writer, whole).unwrap();
+        world.sync(whole, plant).unwrap();
+        assert_eq!(unsent(&mut world, whole), 0, "{n:06b}, handed again");
+    }
+}
+
+#[test]
+fn a_carrier_is_not_asked_at_each_sync_for_causes_that_it_lacks_too() {
+    let mut fleet = crate::split_fleet::with_orphans();
+    let (writer, north, south, world) = (fleet.tablet, fleet.north, fleet.south, &mut fleet.world);
+    let [carrier] = tablets(world);
+    let mut file = Vec::new();
+    world.replica(writer).write_suffix(&Contents::Everything, &mut file).unwrap();
+    world.import(carrier, &file).unwrap();
+    world.sync(carrier, south).unwrap();
+    for wait_ms in [1_000, 60_000] {
+        world.run_for(wait_ms);
+        assert_eq!(world.sync(carrier, south).unwrap().round_trips, 1);
+    }
+    // The plant still gets them once the carrier has them.
+    world.cut(carrier, north);
+    world.sync(carrier, writer).unwrap();
+    world.sync(carrier, south).unwrap();
+    assert_eq!(carried(world, south), 2);
+}
+
+#[test]
+fn loose_lanes_are_passed_on_by_a_tablet_that_has_gone_to_a_list() {
+    let mut fleet = crate::split_fleet::with_orphans();
+    let (writer, south, world) = (fleet.tablet, fleet.south, &mut fleet.world);
+    let [whole, carrier] = tablets(world);
+    world.set_work_list(whole, WorkList::All).unwrap();
+    _ = world.sync(writer, whole);
+    world.follow(whole, &["A", "B"]).unwrap();
+    world.sync(whole, carrier).unwrap();
+    assert_eq!(world.read(carrier, "A").unwrap()["status"], "held");
+    world.sync(whole, south).unwrap();
+    assert_eq!(carried(world, south), 2);
 }

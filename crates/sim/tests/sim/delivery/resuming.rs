@@ -47,3 +47,33 @@ fn causes_go_on_after_a_break() {
     world.record(tablet, COUNT).unwrap();
     sync_through_breaks(&mut world, tablet, plant, |world| carried(world, plant) == 2);
 }
+
+#[test]
+fn fingerprints_go_on_after_a_break() {
+    let (mut world, [plant]) = fleet();
+    let tablet = world.add_tablet("tablet", &[]);
+    let parts = Vec::from_iter((0..6_000).map(|serial| format!("SN-{serial:05}")));
+    let counts = parts.iter().map(|part| json!({"kind": "count", "part": part, "counter": "n", "delta": 1}));
+    world.record(tablet, &String::from_iter(counts.map(|count| format!("{count}\n")))).unwrap();
+    world.set_work_list(tablet, WorkList::Parts(parts.iter().cloned().collect())).unwrap();
+    world.sync(tablet, plant).unwrap();
+    let held = Vec::from_iter(parts.iter().step_by(32));
+    let steps = Vec::from_iter(held.iter().map(|part| json!({"kind": "hold", "part": part, "ref": "H", "text": "x"})));
+    world.order(plant, &json!({"key": "k", "by": "quality", "steps": steps}).to_string()).unwrap();
+    world.restart(plant);
+    world.run_until_quiet();
+    // The fingerprints take 48 kB, and the link has the time for 18.
+    world.set_rate(plant, tablet, 6);
+    let is_level = |_: &u8| {
+        let sync = world.begin_sync(tablet, plant);
+        world.run_for(3_000);
+        // What is on its way never comes.
+        world.cut(tablet, plant);
+        let is_level = world.wait(sync).is_ok();
+        world.run_for(30_000);
+        world.heal();
+        is_level
+    };
+    assert!(matches!((1..=10).find(is_level), Some(3..)));
+    assert!(held.iter().all(|part| world.read(tablet, part).unwrap()["status"] == "held"));
+}

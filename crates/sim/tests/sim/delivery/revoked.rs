@@ -1,0 +1,74 @@
+//! What a revoked plant has does not count as delivered.
+
+use super::*;
+use crate::hard_cases::decree;
+use crate::split_fleet::{count, cycles};
+use twinlaw_history::Decree;
+
+fn revoke(world: &mut World, at: NodeId, plant: NodeId) {
+    let revoke = decree(world.root(), Decree::Revoke { writer: world.identity(plant).id(), last: None });
+    world.import(at, &revoke).unwrap();
+    world.run_for(10_000);
+}
+
+#[test]
+fn a_plant_that_knows_that_it_is_revoked_takes_nothing_from_a_tablet() {
+    for is_told in [false, true] {
+        let (mut world, [good, revoked]) = fleet();
+        let (offline, connected) = (world.add_tablet("offline", &[]), world.add_tablet("connected", &[revoked]));
+        world.run_until_quiet();
+        if is_told {
+            revoke(&mut world, good, revoked);
+        } else {
+            // It holds the decree, and so would the tablet that is linked.
+            world.kill(connected);
+            revoke(&mut world, revoked, revoked);
+            world.start(connected).unwrap();
+        }
+        for tablet in [offline, connected] {
+            count(&mut world, tablet, "A");
+            world.run_for(5_000);
+            assert_eq!(unsent(&mut world, tablet), 1);
+            let error = world.sync(tablet, revoked).unwrap_err();
+            assert!(error.detail().contains("revoked"), "{error}");
+            assert_eq!(unsent(&mut world, tablet), 1);
+        }
+    }
+}
+
+#[test]
+fn a_plant_remembers_that_it_was_told_that_it_is_revoked() {
+    let (mut world, [good, revoked]) = fleet();
+    revoke(&mut world, good, revoked);
+    world.kill(good);
+    world.config(revoked).start_alone = true;
+    world.restart(revoked);
+    world.run_for(10_000);
+    assert!(world.order(revoked, HOLD).unwrap_err().detail().contains("it is revoked"));
+}
+
+#[test]
+fn what_only_a_revoked_plant_has_is_unsent_again() {
+    for is_delivered_again in [false, true] {
+        let (mut world, [good, revoked]) = fleet();
+        world.cut(good, revoked);
+        let [writer, carrier, messenger] = tablets(&mut world);
+        count(&mut world, writer, "A");
+        world.sync(writer, carrier).unwrap();
+        revoke(&mut world, good, revoked);
+        world.sync(messenger, good).unwrap();
+        for tablet in [writer, carrier] {
+            world.sync(tablet, revoked).unwrap();
+            assert_eq!(unsent(&mut world, tablet), 0, "neither knows yet");
+            world.run_until_quiet();
+            world.restart(tablet);
+        }
+        for tablet in [writer, carrier] {
+            world.sync(tablet, if is_delivered_again { good } else { messenger }).unwrap();
+            assert_eq!(unsent(&mut world, tablet), u64::from(!is_delivered_again));
+            world.restart(tablet);
+            assert!(is_delivered_again || unsent(&mut world, tablet) == 1);
+        }
+        assert_eq!(cycles(&world, good, "A") == "1", is_delivered_again);
+    }
+}
