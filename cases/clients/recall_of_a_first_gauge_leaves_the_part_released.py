@@ -8,8 +8,6 @@ number is two gauges, so a recall by its name changes nothing. The same holds fo
 Right: each released part becomes an escape, and no other is released. With CONTROL=1 the second gauge is recalled.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load
 
 import sheets

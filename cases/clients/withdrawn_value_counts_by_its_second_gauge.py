@@ -6,8 +6,6 @@ inspector withdraws the measurement that the reading shows, with no warning, and
 Right: the part is not released, or the withdrawal warns of the copy. With CONTROL=1 the device has only a name.
 """
 
-# expect: fail
-
 import json
 
 from _bench import CONTROL, load

@@ -6,7 +6,6 @@ plant is upgraded. Nothing is measured again. It needs `cc` and TWINLAW_PREVIOUS
 Right: the release is rejected. With CONTROL=1 the plant's clock is right.
 """
 
-# expect: fail
 # run: by hand
 
 import _faults

@@ -8,8 +8,6 @@ Right: P is an escape, and a new release is rejected. Wrong: there is no finding
 With CONTROL=1 the plant's clock is right when it ends the release.
 """
 
-# expect: fail
-
 import os
 from datetime import UTC, datetime, timedelta
 

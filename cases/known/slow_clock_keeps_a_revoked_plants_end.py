@@ -7,8 +7,6 @@ too. South is revoked with nothing trusted. North's end has the earlier date, so
 Right: the value is void, and P is not released. With CONTROL=1 north's clock is right.
 """
 
-# expect: fail
-
 import time
 
 from _clock import Clock

@@ -6,8 +6,6 @@ gauge on P. The tablet syncs, and then loads the file.
 Right: the release is rejected. With CONTROL=1 the plant's clock is right.
 """
 
-# expect: fail
-
 import time
 
 from _clock import Clock

@@ -7,8 +7,6 @@ neither order, and the laws take the worst of the copies.
 Right: both stay released. Wrong: both are escapes. This follows docs/laws.md to the letter. With CONTROL=1 the tablet syncs first.
 """
 
-# expect: fail
-
 from _repeats import CONTROL, agreed, backup, call, restore
 
 import twin

@@ -7,8 +7,6 @@ for the measurement. The value's second fix is spent, and the verdict's is not. 
 Right: P reads 10.04. Wrong: it reads 10.00, at every node and in both verifiers. With CONTROL=1 there is no call for the verdict.
 """
 
-# expect: fail
-
 from _repeats import CONTROL, agreed, backup, call, restore
 
 import twin

@@ -8,8 +8,6 @@ Right: the finding stays open, and the release is rejected. Wrong: it is closed,
 With CONTROL=1 the value is dated years ago.
 """
 
-# expect: fail
-
 from _repeats import CONTROL, agreed, call
 
 import twin

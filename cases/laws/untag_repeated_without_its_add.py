@@ -7,8 +7,6 @@ have the same `at`. One lists the add and the other nothing, so together they li
 Right: P has no tag. Wrong: the tag is back, at the plant and in both verifiers. With CONTROL=1 the `untag` has no `at`.
 """
 
-# expect: fail
-
 from _repeats import CONTROL, agreed, backup, call, restore
 
 import twin

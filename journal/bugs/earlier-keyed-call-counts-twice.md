@@ -13,6 +13,12 @@ same place.
 
 **Cost.** A folded lane keeps about 64 bytes for each run, and for each patch that is no measurement.
 
-**What did not work.** An old call that took several runs in one lane is matched only in its first. Release 0.1.0 wrote nothing of the key into
-history, so its call and a repeat are byte for byte two honest calls that say the same, which must both count.
-`cases/known/earlier_keyed_call_counts_twice.py` shows that.
+**What did not work.** At first, an old call that took several runs in one lane was matched only in its first. Places now count from the least height of the
+unmarked runs: see `a_call_that_took_several_runs_under_laws_2_counts_once_with_its_repeat`. If two lives both saved it under laws 2, the repeat matches only the lower.
+
+Release 0.1.0 wrote nothing of the key into history, and the backup is from before its memo. So no node can tell these two apart:
+
+1. The tablet saves +10 under the key `a`, syncs and is restored. It gets +10 under `a` again. The total must be 10.
+2. The tablet saves +10 under the key `b`, syncs and is restored. It gets +10 under `a`. The total must be 20.
+
+`cases/known/earlier_keyed_call_counts_twice.py` shows the first.

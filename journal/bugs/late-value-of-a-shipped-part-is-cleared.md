@@ -10,4 +10,4 @@ The tester of laws 3, a model, found it.
 
 **Test.** `cases/laws/late_value_of_a_shipped_part_is_cleared.py`, and the model in the laws' tests.
 
-**Cost.** Such a value that fails makes an escape. The end's time is from a plant's clock, so a slow one still lets through values dated between its reading, or the release if later, and the true end.
+**Cost.** Such a value that fails makes an escape. The end's time was from a plant's clock, which took [another fix](slow-clock-lets-an-unloaded-file-count.md).

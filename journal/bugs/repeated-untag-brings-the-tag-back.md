@@ -10,4 +10,4 @@ The tester of laws 3, a model, found it.
 
 **Test.** `cases/laws/repeated_untag_brings_the_tag_back.py`.
 
-**Cost.** If the repeat ties on `at` and its tablet holds no copy of the add, the two still agree on nothing and the tag comes back. Nothing shows which was first, and taking the union would let a repeat undo later work.
+**Cost.** None. It left [a tablet that holds no copy of the add](untag-repeated-without-its-add.md).

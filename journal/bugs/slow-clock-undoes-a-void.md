@@ -12,6 +12,4 @@
 
 **Cost.** New values that were loaded before the tablet heard of the void cannot be loaded again either.
 
-**What did not work.** A later file that was never loaded still counts: `cases/known/unloaded_file_outlives_a_slow_void.py`. Its history is byte for
-byte that of a new file after a void with a right clock. Going by when the tablet heard of the void would strike both, as for a recall. That was not
-built.
+**What did not work.** A later file that was never loaded still counted. That took [the tablet's own clock](slow-clock-lets-an-unloaded-file-count.md).

@@ -18,25 +18,40 @@ struct Named {
 impl Patches {
     /// Gives the time `unknown` to each value by a gauge that has none, as the other formats do. A node would take it to be
     /// measured just now, and so after any recall. The keys stay as they are.
-    pub fn mark_undated(&mut self) {
+    ///
+    /// The `events` of a script may still answer a rework.
+    pub fn mark_undated(&mut self, events: bool) {
+        let at = if events { AFTER_REWORK } else { UNKNOWN };
         if !self.is_converted {
-            let marked = |line: &str| as_undated(line).unwrap_or_else(|| line.to_owned()) + "\n";
-            self.json_lines = self.json_lines.lines().map(marked).collect();
+            self.json_lines = redated(&self.json_lines, at, |fields, own| {
+                own == "null" && fields.get("gauge").is_some_and(|gauge| gauge.get() != "null")
+            });
         }
+    }
+
+    /// The same lines, for a user who says that their undated values were measured after the rework.
+    pub fn after_rework(json_lines: &str) -> String {
+        redated(json_lines, AFTER_REWORK, |_, own| own == UNKNOWN)
     }
 }
 
-fn as_undated(patch: &str) -> Option<String> {
-    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(patch).ok()?;
-    fields.get("gauge").filter(|gauge| gauge.get() != "null")?;
-    match fields.get("at").map(|at| at.get()) {
-        None => Some(format!("{},\"at\":\"unknown\"}}", patch.strip_suffix('}')?)),
-        Some(at @ "null") => {
-            let (before, rest) = patch.split_at(at.as_ptr().addr() - patch.as_ptr().addr());
-            Some(format!("{before}\"unknown\"{}", &rest[at.len()..]))
+const UNKNOWN: &str = "\"unknown\"";
+const AFTER_REWORK: &str = "\"after-rework\"";
+
+/// Gives `at` to the patches that are picked by their fields and their own `at`. Both are JSON.
+fn redated(json_lines: &str, at: &str, picks: impl Fn(&BTreeMap<String, &RawValue>, &str) -> bool) -> String {
+    let changed = |patch: &str| {
+        let fields: BTreeMap<String, &RawValue> = serde_json::from_str(patch).ok()?;
+        match fields.get("at").map(|own| own.get()) {
+            own if !picks(&fields, own.unwrap_or("null")) => None,
+            None => Some(format!("{},\"at\":{at}}}", patch.strip_suffix('}')?)),
+            Some(own) => {
+                let (before, rest) = patch.split_at(own.as_ptr().addr() - patch.as_ptr().addr());
+                Some(format!("{before}{at}{}", &rest[own.len()..]))
+            }
         }
-        Some(_) => None,
-    }
+    };
+    json_lines.lines().map(|line| changed(line).unwrap_or_else(|| line.to_owned()) + "\n").collect()
 }
 
 /// Gives `--part` to each patch that has none.

@@ -20,12 +20,13 @@ mod version;
 
 pub use ancestry::{Since, since};
 pub use deep::{Deep, deep};
-pub use input::{BadInput, Draft, Order, Place, Warning, mark_as_keyed, meet_recalls, parse_patches, seen_for};
+pub use input::{BadInput, Draft, Heard, Order, Place, Warning, mark_as_keyed, meet_recalls, parse_patches, seen_for};
 pub use ordered::{Answer, Archive, Check, JudgeError, Judgement, LaneWrite, Lanes, Rejudge, Stamp, judge, judge_by};
 pub use ordered::{Turn, turn_of};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};
 pub use past::{Past, Way};
 pub use state::{
-    Life, MissingPlan, Plans, RECALLS, Recall, ReplayError, State, Status, order_of, place_in_call, replay, replay_at,
+    Life, MissingPlan, Plans, RECALLS, Recall, ReplayError, State, Status, end_mark, order_of, place_in_call, replay,
+    replay_at,
 };
 pub use version::{Laws, UnknownLaws};

@@ -84,7 +84,7 @@ def parse(writer: Id, data: bytes) -> Run:
         parents = fields.basis(parents_value)
         require(len(parents) <= PARENTS_MAX, "too many parents")
         seen = frozenset(fields.ids(seen_value))
-        mark = min((id for id in seen if id[:8] == nonce and id[16:28] == bytes(12)), default=None)
+        mark = min((id for id in seen if id[:8] == nonce and id[24:28] == bytes(4)), default=None)
 
     hasher = hashlib.sha256(hashes.prefix("e") + writer + cbor.encode(header))
     found: list[Entry] = []

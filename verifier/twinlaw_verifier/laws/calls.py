@@ -1,6 +1,6 @@
 """Patches that were saved more than once: laws.md, "Repeated calls"."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 
 from ..format.fields import Id
 from ..format.patches import Correct, Flag, Note, Patch, Untag
@@ -20,30 +20,55 @@ def _content(entry: Entry) -> Hashable:
     return patch.tag if isinstance(patch, Untag) else None if isinstance(patch, Note) else patch
 
 
-def _slot(entry: Entry, *, is_mixed: bool) -> Hashable:
-    """What a patch shares with its copies. None if it can have none."""
+def saving(entry: Entry) -> bytes:
+    """Its generation in two bytes, and then its time of saving."""
+    return (entry.call_mark or bytes(32))[16:24]
+
+
+def is_late(entry: Entry, copies: Iterable[Entry]) -> bool:
+    def date(of: Entry) -> int:
+        assert isinstance(of.body, Patch)
+        return of.body.at
+
+    return any(saving(it)[:2] < saving(entry)[:2] and date(it) <= date(entry) for it in copies)
+
+
+def _said(entry: Entry) -> Hashable:
+    """What a patch shares with its copies, apart from its place. None if it can have none."""
     assert isinstance(entry.body, Patch)
-    mark, kind = entry.call_mark, type(entry.body.content).__name__
-    if (mark is None and not is_mixed) or (content := _content(entry)) is None:
-        return None
-    place = int.from_bytes((mark or b"")[28:], "big") + entry.index
-    if mark is None or is_mixed:
-        return entry.writer, entry.nonce, place, kind, content
-    return entry.writer, mark[:16], place, kind
+    content, kind = _content(entry), type(entry.body.content).__name__
+    return None if content is None else (entry.writer, entry.nonce, kind, content)
+
+
+def _place(entry: Entry, mark: Id) -> int:
+    return int.from_bytes(mark[28:], "big") + entry.index
+
+
+def _in_call(entry: Entry, mark: Id) -> Hashable:
+    assert isinstance(entry.body, Patch)
+    return entry.writer, mark[:16], _place(entry, mark), type(entry.body.content).__name__
 
 
 class Calls:
     """Patches come with the sign 1, and go with -1."""
 
     def __init__(self) -> None:
-        self._slots = Bags[Hashable, Id]()
+        self._in_call = Bags[Hashable, Id]()
+        self._at_place = Bags[Hashable, Id]()
+        self._at_height = Bags[Hashable, Id]()
         self._marked = Bags[Hashable, bool]()
+        self._unmarked_starts = Bags[Hashable, int]()
 
     def change(self, entry: Entry, sign: int) -> None:
-        self._marked.change((entry.writer, entry.nonce), entry.call_mark is not None, sign)
-        for is_mixed in (False, True):
-            if (slot := _slot(entry, is_mixed=is_mixed)) is not None:
-                self._slots.change(slot, entry.id, sign)
+        life, mark, said = (entry.writer, entry.nonce), entry.call_mark, _said(entry)
+        self._marked.change(life, mark is not None, sign)
+        if mark is None:
+            self._unmarked_starts.change(life, entry.height - entry.index, sign)
+        if said is not None and mark is None:
+            self._at_height.change((said, entry.height), entry.id, sign)
+        elif said is not None and mark is not None:
+            self._at_place.change((said, _place(entry, mark)), entry.id, sign)
+            self._in_call.change(_in_call(entry, mark), entry.id, sign)
 
     def is_mixed(self, entry: Entry) -> bool:
         """Whether some runs with its writer and nonce have a call mark, and others have none."""
@@ -51,5 +76,11 @@ class Calls:
 
     def copies(self, entry: Entry) -> list[Id]:
         """With the patch itself."""
-        slot = _slot(entry, is_mixed=self.is_mixed(entry))
-        return [entry.id] if slot is None else list(self._slots[slot])
+        mark, is_mixed = entry.call_mark, self.is_mixed(entry)
+        if (mark is None and not is_mixed) or (said := _said(entry)) is None:
+            return [entry.id]
+        if mark is not None and not is_mixed:
+            return list(self._in_call[_in_call(entry, mark)])
+        lowest = min(self._unmarked_starts[entry.writer, entry.nonce])
+        place = entry.height - lowest if mark is None else _place(entry, mark)
+        return [*self._at_place[said, place], *self._at_height[said, lowest + place]]

@@ -11,6 +11,7 @@ from ..format.patches import Correct, Flag, Measure, Patch, Tag
 from ..format.plans import Line
 from ..format.records import Decimal, Verdict
 from ..format.runs import Entry
+from .calls import is_late
 from .cursors import Cursor
 from .effects import NEEDS_ANSWER
 from .gauges import Voiding
@@ -79,17 +80,34 @@ class Evidence:
         found = patches_of(filter(None, [self._cursor.patches.get(id)]), Tag)
         return [id, *(copy.id for entry, _ in found for copy in self.copies(entry))]
 
-    @cached_property
-    def _all_seen(self) -> frozenset[Id]:
-        return frozenset().union(*{entry.seen for entry in self._cursor.patches.values()})
+    def _originals(self, entry: Entry) -> list[Entry]:
+        """Its copies that are not late, by position."""
+        copies = self.copies(entry)
+        return sorted((it for it in copies if not is_late(it, copies)), key=lambda it: it.position)
 
-    def _is_spent(self, fix: Entry) -> bool:
-        earlier = (copy for copy in self.copies(fix) if copy.position < fix.position)
-        return any(copy.id in self._all_seen for copy in earlier)
+    def _fixes(self, entry: Entry) -> list[Correct]:
+        """Those of a measurement and of its copies, each once and in their order."""
+        corrections = (it for copy in self.copies(entry) for it in self._corrections[copy.id])
+        fixes = {it.id: (self._originals(it), fix) for it, fix in corrections if is_fix(fix)}
+        last = {id: originals[-1].id for id, (originals, _) in fixes.items()}
+        waiting = sorted(set(last.values()), key=lambda id: fixes[id][0][-1].position)
+        has_copies, ordered = len(waiting) < len(fixes), []
 
-    def _fixes(self, target: Id) -> list[tuple[Entry, Correct]]:
-        found = self._corrections[target]
-        return [(entry, fix) for entry, fix in found if is_fix(fix) and not self._is_spent(entry)]
+        def is_free(id: Id) -> bool:
+            seen = (last[it] for copy in fixes[id][0] for it in copy.seen if it in last)
+            return not any(it != id and it in waiting for it in seen)
+
+        while has_copies and waiting:
+            ordered.append(next(filter(is_free, waiting), waiting[0]))
+            waiting.remove(ordered[-1])
+        return [fixes[id][1] for id in ordered + waiting]
+
+    def sight_of_releases(self, entry: Entry) -> frozenset[Id]:
+        """What says which releases it saw end. A fix goes by its target."""
+        targets = (self._cursor.patches.get(fix.target) for _, fix in patches_of([entry], Correct))
+        for target, _ in patches_of(filter(None, targets), Measure) if self._laws >= 3 else ():
+            return self._originals(target)[0].seen
+        return entry.seen
 
     def measure(self, id: Id) -> Measure | None:
         found = patches_of(filter(None, [self._patches.get(id)]), Measure)
@@ -114,20 +132,22 @@ class Evidence:
 
     def _corrected(self, entry: Entry, own: Measure) -> Measurement:
         value, verdict = own.value, own.verdict
-        for _, fix in self._fixes(entry.id):
+        for fix in (fixes := self._fixes(entry)):
             value = value if fix.value is None else fix.value
             verdict = fix.verdict
-        is_fixed = any(is_fix(fix) for _, fix in self._corrections[entry.id])
-        return Measurement(entry, own, value, verdict, self._shared_fate(entry, own), is_fixed)
+        return Measurement(entry, own, value, verdict, self._shared_fate(entry, own), bool(fixes))
 
     def _shared_fate(self, entry: Entry, own: Measure) -> Fate:
         if len(copies := self.copies(entry)) == 1:
             return self._fate(entry, own)
-        fixed = [(fix.position, copy.id) for copy in copies for fix, _ in self._fixes(copy.id)]
-        first = min(copies, key=lambda copy: copy.position)
-        if entry.id != (max(fixed)[1] if fixed else first.id):
+        if entry.id != self._originals(entry)[0].id:
             return Fate.REPEAT
-        fates = (self._fate(copy, measure) for copy, measure in patches_of(copies, Measure))
+        fates = (
+            fate
+            for copy, measure in patches_of(copies, Measure)
+            if (fate := self._fate(copy, measure)) is not Fate.VOIDED_BY_GAUGE
+            or not is_late(copy, copies)
+        )
         return min(fates, key=lambda fate: fate.value)
 
     def _fate(self, entry: Entry, own: Measure) -> Fate:
@@ -173,24 +193,25 @@ class Evidence:
     def _own_lines(self, measurement: Measurement) -> list[Line]:
         return list(self._lines(measurement.own.characteristic, measurement.entry.seen).values())
 
-    def breaks(self, measure: Measure, value: Decimal | None, seen: frozenset[Id]) -> list[Break]:
-        """What `value` fails, as a value of `measure`."""
+    def breaks(self, measure: Measure, value: Decimal | None, entry: Entry) -> list[Break]:
+        """What `value` fails, as a value that `entry` gives for `measure`."""
         found = [broken(measure, value, None, None)]
-        lines = self._lines(measure.characteristic, seen | self._shipped(seen))
+        shipped = self._shipped(self.sight_of_releases(entry))
+        lines = self._lines(measure.characteristic, entry.seen | shipped)
         for plan, line in lines.items():
             found.append(broken(line, value, measure.unit, plan))
         return list(filter(None, found))
 
     def _fail(
-        self, measure: Measure | None, result: Measure | Correct | Measurement, seen: frozenset[Id]
+        self, measure: Measure | None, result: Measure | Correct | Measurement, entry: Entry
     ) -> bool:
         """Whether the value and verdict of `result` fail for `measure`."""
         if result.verdict is Verdict.FAIL:
             return True
-        return measure is not None and bool(self.breaks(measure, result.value, seen))
+        return measure is not None and bool(self.breaks(measure, result.value, entry))
 
     def passes(self, measurement: Measurement) -> bool:
-        return not self._fail(measurement.own, measurement, measurement.entry.seen)
+        return not self._fail(measurement.own, measurement, measurement.entry)
 
     def is_judged(self, measurement: Measurement) -> bool:
         return measurement.judges_itself or any(map(has_limits, self._own_lines(measurement)))
@@ -221,13 +242,22 @@ class Evidence:
         counting = self.counting.get(line.characteristic, [])
         voided = self.voided.get(line.characteristic, []) if self._laws >= 2 else []
         met = {each.own.sample for each in counting if each.meets(line)}
-        return not met or bool({each.own.sample for each in voided} - {None} - met)
+        is_met = any(each.meets(line) and self._suffices(each) for each in counting)
+        return not is_met or not all(self._is_replaced(each, met) for each in voided)
+
+    def _suffices(self, measurement: Measurement) -> bool:
+        return self._laws < 3 or not measurement.is_companion
+
+    def _is_replaced(self, voided: Measurement, samples: set[str | None]) -> bool:
+        """`samples` are those of the measurements that could replace it."""
+        takes_any = voided.own.sample is None and self._laws < 3
+        return bool(samples) if takes_any else voided.own.sample in samples
 
     def _is_unreplaced(self, characteristic: str) -> bool:
         """For a characteristic that the plan has no line for."""
         samples = {each.own.sample for each in self.counting.get(characteristic, [])}
         return any(
-            not samples if each.own.sample is None else each.own.sample not in samples
+            not self._is_replaced(each, samples)
             for each in self.voided[characteristic]
             if each.fate is Fate.VOIDED_BY_GAUGE and each.judges_itself
         )
@@ -240,7 +270,7 @@ class Evidence:
         if isinstance(patch, Measure) or (isinstance(patch, Correct) and is_fix(patch)):
             measure = self.measure(patch.target) if isinstance(patch, Correct) else patch
             disposed = self._effects.standing_dispositions(entry.id)
-            if disposed or self._fail(measure, patch, entry.seen):
+            if disposed or self._fail(measure, patch, entry):
                 return Finding(entry, patch, measure)
         return None
 
@@ -270,9 +300,13 @@ class Evidence:
 
     def is_left_to_a_copy(self, id: Id) -> bool:
         entry, disposed = self._cursor.patches[id], self._effects.standing_dispositions
-        return not disposed(id) and any(
-            disposed(copy.id) or (copy.position < entry.position and self._finding(copy))
-            for copy in self.copies(entry)
+        copies = self.copies(entry)
+        return not disposed(id) and (
+            is_late(entry, copies)
+            or any(disposed(copy.id) for copy in copies)
+            or any(
+                it.position < entry.position and self._finding(it) for it in self._originals(entry)
+            )
         )
 
     def _is_open(self, finding: Finding) -> bool:
@@ -299,7 +333,7 @@ class Evidence:
         """For each id, the measurements that saw it and can answer, in a group for each `seen`."""
         by_sight = defaultdict[frozenset[Id], list[Measurement]](list)
         for measurement in filter(self._can_answer, self.measurements):
-            sights = (copy.seen for copy in self.copies(measurement.entry))
+            sights = (copy.seen for copy in self._originals(measurement.entry))
             by_sight[frozenset.intersection(*sights)].append(measurement)
         found: dict[Id, list[dict[str, list[Measurement]]]] = {}
         for seen, measurements in by_sight.items():
@@ -310,7 +344,9 @@ class Evidence:
 
     def _is_answered(self, finding: Finding, effect: Id) -> bool:
         return finding.characteristic is not None and any(
-            finding.measure is None or finding.measure.sample == answer.own.sample
+            self._suffices(answer)
+            if finding.measure is None
+            else finding.measure.sample == answer.own.sample
             for group in self._answers.get(effect, [])
             for answer in group.get(finding.characteristic, [])
         )

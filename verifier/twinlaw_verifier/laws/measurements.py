@@ -1,5 +1,6 @@
 """One measurement with its corrections, and what a limit makes of it: laws.md, "Measurements"."""
 
+import re
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -69,6 +70,11 @@ class Measurement:
     @property
     def judges_itself(self) -> bool:
         return self.verdict is not None or has_limits(self.own)
+
+    @property
+    def is_companion(self) -> bool:
+        last = (self.own.sample or "").rpartition("/")[2]
+        return last != "gauge 1" and re.fullmatch("gauge [0-9]+", last) is not None
 
     def meets(self, line: Line) -> bool:
         return self.value is not None or not has_limits(line)

@@ -4,9 +4,10 @@ from collections import defaultdict
 
 from ..format import hashes, lanes
 from ..format.fields import Id, basis_text
-from ..format.patches import Correct, Count, Flag, Patch, Tag, Untag
+from ..format.patches import Correct, Count, Flag, Tag, Untag
 from ..format.runs import Entry
 from . import canonical
+from .calls import saving
 from .evidence import Finding, patches_of
 from .measurements import Measurement
 from .states import State
@@ -142,17 +143,16 @@ def _finding(state: State, finding: Finding) -> dict[str, object]:
     if (measure := finding.measure) is not None and not isinstance(patch, Flag):
         shown.update(sample=measure.sample, unit=measure.unit)
         if state.laws >= 2:
-            breaks = state.evidence.breaks(measure, patch.value, entry.seen)
+            breaks = state.evidence.breaks(measure, patch.value, entry)
             shown.update(lower=measure.lower, upper=measure.upper, breaks=breaks)
     return canonical.present(shown)
 
 
 def _listed(state: State, untag: Entry) -> set[tuple[str, Id]]:
-    """What all of its earliest copies list, under one id or another."""
-    lists = defaultdict[int, list[set[tuple[str, Id]]]](list)
+    """What all of its copies that were saved first list, under one id or another."""
+    lists = defaultdict[bytes, list[set[tuple[str, Id]]]](list)
     for copy, patch in patches_of(state.evidence.copies(untag), Untag):
-        assert isinstance(copy.body, Patch)
-        lists[copy.body.at].append({(patch.tag, id) for id in patch.adds})
+        lists[saving(copy)].append({(patch.tag, id) for id in patch.adds})
     earliest = lists[min(lists)]
     return {
         (tag, id)

@@ -73,7 +73,9 @@ class State:
             return True
         if self.laws >= 2 and self.unjudged_at(release):
             return True
-        sights = [finding.entry.seen for finding in self.evidence.open_findings.values()]
+        sights = [
+            self.evidence.sight_of_releases(it.entry) for it in self.evidence.open_findings.values()
+        ]
         sights += [hold.saw for hold in self.effects.open_holds(self.laws).values()]
         if release in self.effects.live_releases():
             return len(sights) > 0

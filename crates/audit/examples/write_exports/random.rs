@@ -81,14 +81,15 @@ impl Story {
                 self.world.record(tablet, part, &patches);
             }
             10..21 => self.order(plant, may_lie),
-            21..36 => {
+            21..35 => {
                 let other = self.pick(&[NORTH, SOUTH, NORTH, SOUTH, ANA, BO]);
                 let (from, to) = self.pick(&[(tablet, plant), (plant, tablet), (other, plant), (other, tablet)]);
                 if from != to {
                     self.world.pass(from, to);
                 }
             }
-            36 if self.one_in(2) => self.repeat(tablet, part),
+            35 | 36 if self.one_in(2) => self.repeat(tablet, part),
+            35 => self.repeat_corrections(tablet, part),
             36 => self.restore(tablet, part),
             37 if self.one_in(4) => {
                 let last = self.world.nodes[tablet].tip.filter(|_| self.rng.bool());
@@ -144,14 +145,49 @@ impl Story {
         let (backup, plant, key) =
             (self.world.nodes[tablet].clone(), self.pick(&PLANTS), self.rng.u64(..).to_be_bytes());
         for has_mark in [!self.one_in(3), true] {
-            *self.world.node(tablet) = Node { nonce: self.rng.u64(..).to_be_bytes(), ..backup.clone() };
+            self.begin_life(tablet, &backup, plant);
             for is_the_call in [false, true, false] {
                 let (life, other) = (self.world.nodes[tablet].nonce, [self.patch(tablet, part)]);
                 self.world.node(tablet).nonce = if is_the_call { key } else { life };
                 let patches = if is_the_call { &call[..] } else { &other };
-                let run = self.world.run_of_call(tablet, part, patches, (is_the_call && has_mark).then_some(key));
-                self.world.seal(tablet, vec![twinlaw_history::Item::Run(run)], false);
+                for patches in patches.chunks(if has_mark { 4 } else { self.rng.usize(2..=4) }) {
+                    let run = self.world.run_of_call(tablet, part, patches, (is_the_call && has_mark).then_some(key));
+                    self.world.seal(tablet, vec![twinlaw_history::Item::Run(run)], false);
+                }
                 self.world.node(tablet).nonce = life;
+            }
+            self.world.pass(tablet, plant);
+        }
+    }
+
+    /// From a backup or as a clone, and with or without a sync.
+    fn begin_life(&mut self, tablet: &'static str, backup: &Node, plant: &str) {
+        let (nonce, generation) = (self.rng.u64(..).to_be_bytes(), self.rng.u16(..2));
+        *self.world.node(tablet) = Node { nonce, generation, ..backup.clone() };
+        if self.one_in(3) {
+            self.world.pass(plant, tablet);
+        }
+    }
+
+    /// Two lives each save a value and some of its corrections, with a key for each.
+    fn repeat_corrections(&mut self, tablet: &'static str, part: &str) {
+        let (backup, plant, key) = (self.world.nodes[tablet].clone(), self.pick(&PLANTS), self.rng.u64(..u64::MAX - 9));
+        let mut calls = vec![measure("C1", "1.5")];
+        calls.extend(["1.1", "1.2", "1.3"].map(|value| json!({"kind": "correct", "text": "typo", "value": value})));
+        calls.push(json!({"kind": "correct", "text": "checked", "verdict": "pass"}));
+        for _ in 0..2 {
+            self.begin_life(tablet, &backup, plant);
+            self.rng.shuffle(&mut calls[1..3]);
+            let mut target = Value::Null;
+            for mut patch in calls.clone() {
+                let own_key = key + patch["value"].as_str().map_or(0, |value| value[2..].parse().unwrap());
+                if !target.is_null() {
+                    patch["target"] = target.clone();
+                }
+                let patch = if !target.is_null() && self.one_in(4) { note("other work") } else { patch };
+                let run = self.world.run_of_call(tablet, part, &[patch], Some(own_key.to_be_bytes()));
+                target = if target.is_null() { run.last().id.to_string().into() } else { target };
+                self.world.seal(tablet, vec![twinlaw_history::Item::Run(run)], false);
             }
             self.world.pass(tablet, plant);
         }
@@ -200,7 +236,7 @@ impl Story {
                 let fields = json!({"gauge": "G-4", "sample": "2", "verdict": verdict, "lower": "1", "upper": "2"});
                 let patch = self.maybe(measure(characteristic, value), 4, fields);
                 let patch = self.maybe(patch, 8, json!({"at": "2020-12-01T08:00:00Z", "sample": "3"}));
-                let patch = self.maybe(patch, 10, json!({"at": "unknown"}));
+                let patch = self.maybe(patch, 10, json!({"at": "unknown", "sample": "gauge 2"}));
                 self.maybe(patch, 500 / self.trouble, json!({"unit": "in", "characteristic": "unplanned"}))
             }
         }

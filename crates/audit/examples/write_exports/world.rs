@@ -8,8 +8,8 @@ use twinlaw_audit::Sighting;
 use twinlaw_history::entry::{Entry, Plan, Time};
 use twinlaw_history::*;
 use twinlaw_laws::{
-    Judgement, Lanes, Laws, Order, RECALLS, Since, Stamp, State, judge_by, mark_as_keyed, meet_recalls, parse_patches,
-    seen_for,
+    Heard, Judgement, Lanes, Laws, Order, RECALLS, Since, Stamp, State, judge_by, mark_as_keyed, meet_recalls,
+    parse_patches, seen_for,
 };
 
 pub const NORTH: &str = "plant-north";
@@ -22,6 +22,8 @@ pub struct Node {
     pub identity: Identity,
     pub tip: Option<Tip>,
     pub nonce: Nonce,
+    /// How many backups lie between it and its first folder.
+    pub generation: u16,
     pub lanes: BTreeMap<String, Lane>,
 }
 
@@ -43,7 +45,10 @@ impl World {
     pub fn new() -> World {
         let root = Identity::found(SecretKey::from_seed([1; 32]));
         let (plans, photos, proofs, seals, sightings, root_packs) = Default::default();
-        let nodes = BTreeMap::from([("root", Node { identity: root, tip: None, nonce: [0; 8], lanes: [].into() })]);
+        let nodes = BTreeMap::from([(
+            "root",
+            Node { identity: root, tip: None, nonce: [0; 8], generation: 0, lanes: [].into() },
+        )]);
         let mut world = World {
             laws: Laws::One,
             nodes,
@@ -64,7 +69,7 @@ impl World {
     pub fn enrol(&mut self, root: &str, name: &'static str, role: Role) {
         let seed = self.nodes.len() as u8 + 1;
         let identity = self.identity(root).enrol_with_secret(SecretKey::from_seed([seed; 32]), name, role).unwrap();
-        self.nodes.insert(name, Node { identity, tip: None, nonce: [seed; 8], lanes: [].into() });
+        self.nodes.insert(name, Node { identity, tip: None, nonce: [seed; 8], generation: 0, lanes: [].into() });
     }
 
     pub fn identity(&self, name: &str) -> &Identity {
@@ -125,9 +130,9 @@ impl World {
         };
         let mut drafts: Vec<_> = patches.iter().map(draft).collect();
         if self.laws >= Laws::Three {
-            meet_recalls(&mut drafts, &self.state(&self.lane(name, RECALLS)), |_| Time::default(), now);
+            meet_recalls(&mut drafts, &self.state(&self.lane(name, RECALLS)), &Heard::new(|_| Time::default()), now);
         }
-        key.into_iter().for_each(|nonce| mark_as_keyed(&mut drafts, nonce));
+        key.into_iter().for_each(|nonce| mark_as_keyed(&mut drafts, nonce, node.generation, now));
         let seen = seen_for(&state, &drafts);
         let header = Header { part: part.into(), nonce: key.unwrap_or(node.nonce), parents: lane.heads(), seen };
         let mut run = RunBuilder::new(node.identity.id(), &header);

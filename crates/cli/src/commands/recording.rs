@@ -108,7 +108,7 @@ impl Record {
         let of_part =
             Options { part, loading, rename, same_piece, date_order, gauge_list, blank_gauge, ..Options::default() };
         let mut patches = self.source.convert(of_part, twinlaw_files::patches)?;
-        patches.mark_undated();
+        patches.mark_undated(is_piped);
         output::warn(&patches.warnings);
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
         patches.json_lines = super::short_ids::in_patches(connect, std::mem::take(&mut patches.json_lines))?;

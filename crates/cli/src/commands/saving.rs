@@ -42,7 +42,7 @@ impl Saving {
             self.spend(&self.key("refused"))? == Use::Patches && self.spend(&self.key("again"))? == Use::Nothing;
         let saved = if is_begun { self.saved_at_refusal().unwrap_or_default() } else { BTreeSet::new() };
         let rest = self.patches.only(&Comparison::default(), |line| !saved.contains(&line));
-        Ok(Saved { answer: Some(self.post(None, &rest)?), remark: Ok(None) })
+        Ok(Saved { answer: Some(self.post(None, &Patches::after_rework(&rest))?), remark: Ok(None) })
     }
 
     /// The refusal's key is spent, so it takes only the very lines that were saved, and saves nothing.

@@ -15,7 +15,7 @@ pub struct Sketch<'a> {
     pub fails_itself: bool,
     /// It has a verdict or a limit of its own.
     pub judges_itself: bool,
-    pub has_sample: bool,
+    pub sample: Option<&'a [u8]>,
 }
 
 impl<'a> Sketch<'a> {
@@ -36,16 +36,16 @@ impl<'a> Sketch<'a> {
         let (_kind, at_ms, _person) = (r.uint()?, r.int()?, text(r, true)?);
         let (characteristic, value) = (r.text_bytes()?, decimal(r, true)?);
         let (gauge, unit) = (text(r, fields > 5)?, text(r, fields > 6)?);
-        let (mut fails_itself, mut judges_itself, mut has_sample) = (false, false, false);
+        let (mut fails_itself, mut judges_itself, mut sample) = (false, false, None);
         if fields > 7 {
             let verdict = Option::<super::Verdict>::decode(r)?;
-            has_sample = text(r, fields > 8)?.is_some();
+            sample = text(r, fields > 8)?;
             let limits = (decimal(r, fields > 9)?, decimal(r, fields > 10)?);
             let _source = text(r, fields > 11)?;
             judges_itself = verdict.is_some() || limits != (None, None);
             fails_itself = verdict == Some(super::Verdict::Fail) || value.is_some_and(|value| value.is_outside(limits));
         }
-        Ok(Sketch { at_ms, characteristic, value, gauge, unit, fails_itself, judges_itself, has_sample })
+        Ok(Sketch { at_ms, characteristic, value, gauge, unit, fails_itself, judges_itself, sample })
     }
 }
 
@@ -87,7 +87,7 @@ mod tests {
             let expected = Sketch {
                 at_ms: -1,
                 judges_itself: measure.verdict.is_some() || has(5) || has(6),
-                has_sample: has(4),
+                sample: measure.sample.map(str::as_bytes),
                 characteristic: "Ø17".as_bytes(),
                 value: measure.value,
                 gauge: measure.gauge.map(str::as_bytes),

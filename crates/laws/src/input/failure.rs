@@ -6,10 +6,11 @@ use std::fmt::Write;
 use twinlaw_history::EffectId;
 use twinlaw_history::entry::{Decimal, Measure};
 
-/// The measurement and what it breaks, if it fails by itself or by a plan. Its run has `saw`.
-pub(super) fn describe(measure: &Measure<'_>, state: &State, saw: &[EffectId]) -> Option<String> {
+/// The measurement and what it breaks, if it fails by itself or by a plan. Its run has `saw`, and it follows the
+/// ends of the releases in `ended`.
+pub(super) fn describe(measure: &Measure<'_>, state: &State, [saw, ended]: [&[EffectId]; 2]) -> Option<String> {
     let (decisions, unit) = (&state.decisions, measure.unit.map(str::as_bytes));
-    let revisions = decisions.revisions_that_can_fail(saw);
+    let revisions = decisions.revisions_that_can_fail(saw, ended);
     let lines = revisions.filter_map(|revision| revision.plan.get(measure.characteristic));
     let mut lines = lines.filter(|line| breaks(line, measure.value, unit)).peekable();
     if lines.peek().is_none() && !state.trial_of(measure).fails {

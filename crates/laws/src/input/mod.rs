@@ -1,6 +1,7 @@
 //! The JSON that users send: patches as JSON Lines, and orders.
 
 mod failure;
+mod heard;
 mod object;
 mod order;
 mod patch;
@@ -8,6 +9,7 @@ mod seen;
 mod timing;
 mod warning;
 
+pub use heard::Heard;
 pub use order::Order;
 pub use patch::{Draft, parse_patches};
 pub use seen::{mark_as_keyed, seen_for};

@@ -1,7 +1,8 @@
 use super::object::{Object, Value, quoted};
 use super::timing::{Recalled, Taken};
-use super::{BadInput, Fault, Place, without_byte_order_mark};
+use super::{BadInput, Fault, Heard, Place, without_byte_order_mark};
 use crate::State;
+use crate::state::Saving;
 use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
 use std::sync::Arc;
 use twinlaw_history::cbor::{Reader, Writer};
@@ -21,7 +22,7 @@ const KINDS: &[(&str, &[&str])] = &[
 ];
 
 /// A well-formed patch that is not yet in a run.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone)]
 pub struct Draft {
     /// Its line in the input, counted from 1.
     pub line: usize,
@@ -34,8 +35,10 @@ pub struct Draft {
     /// Its date has not come. [`meet_recalls`](crate::meet_recalls) finds this and the next.
     pub(super) is_ahead: bool,
     pub(super) recalled: Option<Arc<Recalled>>,
-    /// Its keyed call's nonce and digest, and its place among that call's drafts for its part.
-    pub(super) call: Option<(Nonce, [u8; 8], u32)>,
+    /// Of its own lane. With none, only the times of receipts are held against its date.
+    pub heard: Option<Heard>,
+    /// Its keyed call's nonce, digest and saving, and its place among that call's drafts for its part.
+    pub(super) call: Option<(Nonce, [u8; 8], Saving, u32)>,
     reads_state: bool,
 }
 
@@ -85,7 +88,18 @@ impl Draft {
         let mut encoded = Vec::with_capacity(64);
         Patch { at, by, source, body }.encode(&mut Writer::new(&mut encoded));
         let photo = attachment.map(|attachment| attachment.photo).zip(bytes);
-        Ok(Draft { line, part, photo, encoded, taken, is_ahead: false, recalled: None, call: None, reads_state })
+        Ok(Draft {
+            line,
+            part,
+            photo,
+            encoded,
+            taken,
+            is_ahead: false,
+            recalled: None,
+            heard: None,
+            call: None,
+            reads_state,
+        })
     }
 
     /// Whether the lane's earlier patches, those of the same request too, must be folded before [`Draft::patch`].
@@ -170,8 +184,10 @@ fn delta(value: &Value<'_>) -> Result<i64, Fault> {
 
 /// Keeps the instant, to the millisecond below.
 fn time(text: &str) -> Result<Taken, &'static str> {
-    if text == "unknown" {
-        return Ok(Taken::Unknown);
+    match text {
+        "unknown" => return Ok(Taken::Unknown),
+        "after-rework" => return Ok(Taken::AfterRework),
+        _ => {}
     }
     let instant: jiff::Timestamp = text.parse().map_err(|_| "expected RFC 3339, such as \"2027-01-05T14:30:00Z\"")?;
     let ms = instant.as_nanosecond().div_euclid(1_000_000).try_into().ok();

@@ -3,10 +3,10 @@
 use super::Draft;
 use super::timing::Sight;
 use crate::State;
-use crate::state::{SEEN_MAX, SHORT_LIST_MAX, UNDATED, ascending, call_mark};
+use crate::state::{SEEN_MAX, SHORT_LIST_MAX, Saving, UNDATED, ascending, call_mark};
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::cbor::Writer;
-use twinlaw_history::entry::{Body, Correction, Patch};
+use twinlaw_history::entry::{Body, Correction, Patch, Time};
 use twinlaw_history::{Domain, EffectId, Nonce};
 
 /// A new run also lists what the drafts after its first need: of at most this many, until it has this many ids for them.
@@ -15,14 +15,19 @@ const IDS_AHEAD_MAX: usize = 64;
 
 /// Makes `drafts` those of one keyed call, whose runs have `nonce` and no other call's patches. If another life of the
 /// tablet saves the same call, the laws then count it once.
-pub fn mark_as_keyed(drafts: &mut [Draft], nonce: Nonce) {
+///
+/// It is saved at `now`, in a folder that is `generation` backups away from the tablet's first.
+pub fn mark_as_keyed(drafts: &mut [Draft], nonce: Nonce, generation: u16, now: Time) {
     let mut parts = BTreeMap::<_, Vec<_>>::new();
     (0..).zip(&*drafts).for_each(|(index, draft)| parts.entry(&draft.part).or_default().push(index));
     for indexes in Vec::from_iter(parts.into_values()) {
         let mut content = Vec::new();
         indexes.iter().for_each(|index: &usize| drafts[*index].write_for_digest(&mut content));
         let digest = *Domain::Key.hash(&content).first_chunk().expect("8 of 32 bytes");
-        (0..).zip(indexes).for_each(|(place, index)| drafts[index].call = Some((nonce, digest, place)));
+        // Only an `untag` needs the time. Without it, two lives that write the same on one basis give the same ids.
+        let is_untag = |draft: &Draft| draft.reads_state() && matches!(draft.decoded().body, Body::Untag { .. });
+        let saving = Saving::new(generation, indexes.iter().any(|index| is_untag(&drafts[*index])).then_some(now));
+        (0..).zip(indexes).for_each(|(place, index)| drafts[index].call = Some((nonce, digest, saving, place)));
     }
 }
 
@@ -44,7 +49,7 @@ pub fn seen_for<'a>(state: &State, drafts: impl IntoIterator<Item = &'a Draft>) 
     seen.retain(|id| !barred.contains(id) && !first.precedes_rework(id, state));
     seen.truncate(SEEN_MAX);
     seen.extend((first.follows_no_end() && first.is_by_a_gauge()).then_some(UNDATED));
-    seen.extend(first.call.map(|(nonce, digest, place)| call_mark(nonce, digest, place)));
+    seen.extend(first.call.map(|(nonce, digest, saving, place)| call_mark(nonce, digest, saving, place)));
     ascending(seen).collect()
 }
 
@@ -90,13 +95,16 @@ impl Draft {
         if self.reads_state()
             && let Body::Correct(Correction { target, .. }) = self.decoded().body
         {
-            return Sight { follows: Vec::from_iter(state.evidence.keyed_fix_to_replace(&target)), barred: Vec::new() };
+            return Sight { follows: state.evidence.fixes_to_replace(state.laws(), &target), barred: Vec::new() };
         }
         if state.decisions.reworks.is_empty() && !self.may_meet_a_void(state) {
             return Sight::default();
         }
         let Body::Measure(measure) = &self.decoded().body else { return Sight::default() };
         let mut sight = self.sight(measure, state);
+        let (follows, barred) = self.sight_of_end_marks();
+        sight.follows.extend(follows);
+        sight.barred.extend(barred);
         // The open run may have left out its gauge's marks, or a rework, for another value's sake.
         let marks = state.voids_of(measure).into_iter().flat_map(|voids| voids.marks());
         sight.follows.extend(Vec::from_iter(marks.filter(|id| !sight.barred.contains(id))));

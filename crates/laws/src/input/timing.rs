@@ -5,7 +5,7 @@
 //! only for a value that it knows to have been taken later, and judges that by its own clock alone. So no wrong clock at
 //! a plant makes a value count.
 
-use super::Draft;
+use super::{Draft, Heard};
 use crate::state::{GaugeVoids, UNDATED};
 use crate::{Laws, State};
 use std::collections::BTreeMap;
@@ -29,6 +29,8 @@ pub(super) enum Taken {
     At(Time),
     /// It says that its time is unknown.
     Unknown,
+    /// The same, but it is after the reworks that its tablet holds.
+    AfterRework,
 }
 
 /// What a tablet knows of one gauge's recalls from the lane [`RECALLS`](crate::RECALLS).
@@ -39,34 +41,37 @@ pub(super) struct Recalled {
     cut_off: Option<Time>,
     /// The ends that must be seen, by their recalls' ids, each with when the tablet heard of it.
     heard: BTreeMap<EffectId, Time>,
+    /// The [marks](crate::end_mark) of the orders that gave those ends, likewise.
+    end_marks: Vec<(EffectId, Time)>,
     /// When it heard of the last of those that go by dates alone.
     heard_of_the_rest: Option<Time>,
 }
 
 impl Recalled {
-    fn of(gauge: &str, recalls: &State, heard: impl Fn(&EffectId) -> Time) -> Option<Recalled> {
+    fn of(gauge: &str, recalls: &State, heard: &Heard) -> Option<Recalled> {
         let mut found = None;
         for recall in recalls.recalls_of(gauge) {
             let found = found.get_or_insert_with(Recalled::default);
             found.cut_off = found.cut_off.max(recall.end.map(|end| end.at));
             match recall.end {
                 None => found.is_open = true,
-                Some(end) if end.must_be_seen => _ = found.heard.insert(recall.id, heard(&recall.id)),
-                Some(_) => found.heard_of_the_rest = found.heard_of_the_rest.max(Some(heard(&recall.id))),
+                Some(end) if end.must_be_seen => _ = found.heard.insert(recall.id, heard.of(&recall.id)),
+                Some(_) => found.heard_of_the_rest = found.heard_of_the_rest.max(Some(heard.of(&recall.id))),
             }
         }
-        found
+        let end_marks = recalls.decisions.recalls.end_marks(gauge).map(|mark| (mark, heard.of(&mark))).collect();
+        Some(Recalled { end_marks, ..found? })
     }
 }
 
 /// Holds the drafts that a tablet is about to save at `now` against the fleet's recalls, whose lane is in the state
-/// `recalls`. `heard` gives the time, by the same clock, at which the tablet first held a recall's end.
-pub fn meet_recalls(drafts: &mut [Draft], recalls: &State, heard: impl Fn(&EffectId) -> Time, now: Time) {
+/// `recalls`. `heard` is of that lane, and by the same clock.
+pub fn meet_recalls(drafts: &mut [Draft], recalls: &State, heard: &Heard, now: Time) {
     let (mut gauges, has_recalls) = (BTreeMap::<String, _>::new(), recalls.recalls().next().is_some());
     for draft in drafts {
         draft.is_ahead = matches!(draft.taken, Taken::At(at) if at.unix_ms() - now.unix_ms() > AHEAD_MS_MAX);
         if has_recalls && let Body::Measure(Measure { gauge: Some(gauge), .. }) = draft.decoded().body {
-            let of_gauge = || Recalled::of(gauge, recalls, &heard).map(Arc::new);
+            let of_gauge = || Recalled::of(gauge, recalls, heard).map(Arc::new);
             draft.recalled = gauges.entry(gauge.to_owned()).or_insert_with(of_gauge).clone();
         }
     }
@@ -82,6 +87,16 @@ pub(super) struct Sight {
 }
 
 impl Draft {
+    /// Whether it is a measurement with a date of its own, and so needs [`Draft::heard`].
+    pub fn is_dated(&self) -> bool {
+        matches!(self.taken, Taken::At(_)) && matches!(self.decoded().body, Body::Measure(_))
+    }
+
+    /// Whether a date is no earlier than when the tablet heard of a turning point of its lane.
+    fn had_heard(&self, at: Time, id: &EffectId) -> bool {
+        self.heard.as_ref().is_none_or(|heard| second(at) >= second(heard.of(id)))
+    }
+
     /// A date that has not come says no more than none.
     fn when(&self) -> Taken {
         if self.is_ahead { Taken::Unknown } else { self.taken }
@@ -89,7 +104,12 @@ impl Draft {
 
     /// Whether its date says nothing of when it was taken.
     fn is_undated(&self) -> bool {
-        self.when() == Taken::Unknown
+        matches!(self.when(), Taken::Unknown | Taken::AfterRework)
+    }
+
+    /// Whether it may be from before a rework that its tablet holds.
+    fn may_be_early(&self) -> bool {
+        matches!(self.taken, Taken::At(_) | Taken::Unknown)
     }
 
     /// Whether its run needs the undated mark. An end that goes by dates may have had a slow clock, and nothing else strikes
@@ -104,24 +124,30 @@ impl Draft {
         let has_mark =
             |measure: &Measure<'_>| state.voids_of(measure).is_some_and(|voids| voids.marks().next().is_some());
         let has_reworks = !state.decisions.reworks.is_empty();
-        matches!(self.taken, Taken::At(_))
+        self.may_be_early()
             && (has_reworks || !state.decisions.voided_gauges.is_empty())
             && matches!(&self.decoded().body, Body::Measure(measure) if has_reworks || has_mark(measure))
     }
 
-    /// False if its date is false, or before the rework.
+    /// False if its date is unknown, false, or before the rework.
     pub(super) fn follows_rework(&self, rework: &EffectId, state: &State) -> bool {
-        let Taken::At(at) = self.taken else { return true };
-        !self.is_ahead && second(at) >= second(state.time_of_rework(rework))
+        match self.when() {
+            Taken::Now | Taken::AfterRework => true,
+            Taken::At(at) => second(at) >= second(state.time_of_rework(rework)) && self.had_heard(at, rework),
+            Taken::Unknown => false,
+        }
     }
 
     /// Whether it is known to be about the part as it was after a release ended. A fix is about the time of its target.
     pub(super) fn follows_end_of(&self, release: &EffectId, state: &State) -> bool {
         match (self.decoded().body, self.when()) {
-            (Body::Measure(_), Taken::At(at)) => Some(second(at)) >= state.decisions.time_of_end(release).map(second),
-            (Body::Measure(_), Taken::Unknown) => false,
-            (Body::Correct(Correction { target, .. }), _) => state.evidence.subject(&target).is_some_and(|target| {
-                state.evidence.views[state.evidence.origin(target).1 as usize].binary_search(release).is_ok()
+            (Body::Measure(_), Taken::At(at)) => {
+                Some(second(at)) >= state.decisions.time_of_end(release).map(second) && self.had_heard(at, release)
+            }
+            (Body::Measure(_), Taken::Unknown | Taken::AfterRework) => false,
+            (Body::Correct(Correction { target, .. }), _) => state.evidence.row_of(&target).is_some_and(|target| {
+                let target = state.evidence.standing(state.laws(), state.evidence.row(target));
+                state.evidence.views[target.view as usize].binary_search(release).is_ok()
             }),
             _ => true,
         }
@@ -129,14 +155,20 @@ impl Draft {
 
     /// Whether `id` is a rework that this is a value from before, whether or not that still waits.
     pub(super) fn precedes_rework(&self, id: &EffectId, state: &State) -> bool {
-        matches!(self.taken, Taken::At(_))
+        self.may_be_early()
             && state.decisions.reworks.contains_key(id)
             && matches!(self.decoded().body, Body::Measure(_))
             && !self.follows_rework(id, state)
     }
 
-    /// Whether its date is no later than that of a value which a void of its gauge has struck. The void's own time may be from a
-    /// slow clock.
+    /// Whether it is dated before the tablet heard of the last void of its gauge.
+    fn precedes_news_of_void(&self, measure: &Measure<'_>, state: &State) -> bool {
+        let mark = state.voids_of(measure).and_then(|voids| voids.mark(state.laws()));
+        matches!((self.taken, mark), (Taken::At(at), Some((mark, _))) if !self.had_heard(at, &mark))
+    }
+
+    /// Whether its date is no later than that of a value which a void of its gauge has struck. The instrument's clock may be
+    /// ahead of the tablet's.
     fn is_among_voided(&self, measure: &Measure<'_>, state: &State) -> bool {
         let Some(voids) = state.voids_of(measure).filter(|_| state.laws() >= Laws::Three) else { return false };
         matches!(self.taken, Taken::At(at) if Some(at) >= voids.before(state.laws()) && Some(at) <= state.latest_voided(measure))
@@ -156,16 +188,31 @@ impl Draft {
         let mut sight = Sight::default();
         let in_lane = voids.into_iter().flat_map(|voids| voids.ends_to_see());
         for recall in heard.into_iter().flat_map(BTreeMap::keys).copied().chain(in_lane) {
-            let follows = match self.when() {
-                Taken::Now => true,
-                Taken::At(at) => heard.and_then(|heard| heard.get(&recall)).is_some_and(|heard| at >= *heard),
-                Taken::Unknown => false,
-            };
+            let follows = self.follows_news(heard.and_then(|heard| heard.get(&recall)));
             if follows { sight.follows.push(recall) } else { sight.barred.push(recall) }
         }
-        let missed = voids.filter(|_| self.is_undated() || self.is_among_voided(measure, state));
+        let is_early = || self.precedes_news_of_void(measure, state) || self.is_among_voided(measure, state);
+        let missed = voids.filter(|_| self.is_undated() || is_early());
         sight.barred.extend(missed.into_iter().flat_map(|it| it.marks()));
         sight
+    }
+
+    /// The [marks](crate::end_mark) that it follows, and the others. They bear on it only after a revocation.
+    pub(super) fn sight_of_end_marks(&self) -> (Vec<EffectId>, Vec<EffectId>) {
+        let (mut follows, mut barred) = (Vec::new(), Vec::new());
+        for (mark, heard) in self.recalled.iter().flat_map(|recalled| &recalled.end_marks) {
+            if self.follows_news(Some(heard)) { follows.push(*mark) } else { barred.push(*mark) }
+        }
+        (follows, barred)
+    }
+
+    /// For the end of a recall, with when that came in the lane of the recalls if it has.
+    fn follows_news(&self, heard: Option<&Time>) -> bool {
+        match self.when() {
+            Taken::Now => true,
+            Taken::At(at) => heard.is_some_and(|heard| at >= *heard),
+            Taken::Unknown | Taken::AfterRework => false,
+        }
     }
 
     /// Values of its gauge that are dated before this are void.
@@ -180,7 +227,7 @@ impl Draft {
             Taken::At(at) => at,
             // It is taken after each void that its writer has seen, so a slow clock must not make it void.
             Taken::Now => self.cut_off(measure, state).map_or(now, |cut_off| cut_off.max(now)),
-            Taken::Unknown => now,
+            Taken::Unknown | Taken::AfterRework => now,
         }
     }
 
@@ -203,7 +250,7 @@ impl Draft {
         }
         match self.taken {
             Taken::Now => None,
-            Taken::Unknown => {
+            Taken::Unknown | Taken::AfterRework => {
                 self.cut_off(measure, state).map(|_| "was voided or recalled, and this value has no date")
             }
             Taken::At(at) if Some(at) < self.cut_off(measure, state) => {
@@ -214,6 +261,9 @@ impl Draft {
             }
             Taken::At(_) if self.is_among_voided(measure, state) => {
                 Some("was voided, and so was a value of this date or a later one")
+            }
+            Taken::At(_) if self.precedes_news_of_void(measure, state) => {
+                Some("was voided, and this tablet heard of that after this value's date")
             }
             Taken::At(_) if !is_barred() && !self.follows_no_end() => None,
             Taken::At(_) => Some("was recalled, and this tablet heard of the recall's end after this value's date"),

@@ -27,7 +27,7 @@ pub enum Warning {
     #[error("nothing judges {characteristic:?} of part {part:?}: its line has no limits, so give the value a verdict")]
     Unjudged { part: String, characteristic: String },
     #[error(
-        "part {part:?}: this value of {characteristic:?} is dated before its rework or in the future, so it does not answer that"
+        "part {part:?}: this value of {characteristic:?} is not known to have been taken after this tablet heard of its rework, so it does not answer that"
     )]
     BeforeRework { part: String, characteristic: String },
     #[error("tag {tag:?} of part {part:?} was added by more tablets than one untag can list: untag it again")]
@@ -56,7 +56,10 @@ impl Draft {
         };
         let mut ended = state.decisions.standing_releases(true);
         ended.retain(|release| self.follows_end_of(release, state));
-        if let Some(failure) = measure.and_then(|measure| failure::describe(&measure, state, saw.unwrap_or(&ended))) {
+        let of_releases =
+            saved.map(|it| &*state.evidence.views[state.evidence.view_of_releases(state.laws(), it) as usize]);
+        let sight = [saw.unwrap_or_default(), of_releases.unwrap_or(&ended)];
+        if let Some(failure) = measure.and_then(|measure| failure::describe(&measure, state, sight)) {
             return Ok(Some(Warning::Fails { part: part(), failure }));
         }
         if let Body::Measure(measure @ Measure { gauge: Some(gauge), .. }) = &body {
@@ -84,7 +87,7 @@ impl Draft {
                 }
                 None => return Ok(Some(Warning::UnknownTarget { part: part(), target })),
                 Some(Subject::Measurement(_)) => {
-                    let is_withdrawn = state.evidence.amendments.get(&target).is_some_and(|it| it.withdrawn);
+                    let is_withdrawn = state.evidence.amendments_of(state.laws(), &target).any(|it| it.withdrawn);
                     // A withdrawal that is saved has itself withdrawn its target.
                     if is_withdrawn && (id.is_none() || measure.is_some()) {
                         return Ok(Some(Warning::WithdrawnTarget { part: part(), target }));

@@ -40,6 +40,9 @@ pub(crate) struct Assessment {
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Tally {
     pub counts: Counts,
+    pub with_no_sample: Counts,
+    /// Of those that can meet a line by themselves.
+    pub sufficient: Counts,
     /// How many of its samples have lost each [`Demand`](samples::Demand).
     pub lost_samples: [u32; 3],
     /// Those that count and that nothing judges, though something must.
@@ -115,7 +118,7 @@ impl Assessment {
                 touched.push(Subject::Measurement(index));
             }
             let (value, verdict) = evidence.corrected(laws, row);
-            if evidence.amendments.contains_key(&row.position.id) {
+            if (value, verdict) != (row.value, row.verdict) {
                 examined = examiner.examine(row, value, verdict, row.view);
             }
             let (fate, tally) = (examiner.fate(row), &mut tallies[row.characteristic as usize]);
@@ -126,8 +129,13 @@ impl Assessment {
                 lapsed: (fate == Fate::VoidedByGauge && examined.judges_itself).into(),
             };
             tally.counts.adjust(counts, step);
+            if !examiner.is_companion(row) {
+                tally.sufficient.adjust(counts, step);
+            }
             if row.sample != NONE {
                 samples.adjust((row.characteristic, row.sample), counts, step, &mut tally.lost_samples);
+            } else {
+                tally.with_no_sample.adjust(counts, step);
             }
             if fate != Fate::Counts {
                 continue;
@@ -155,7 +163,7 @@ impl Assessment {
     pub fn review(&mut self, examiner: &mut Examiner<'_>, subjects: Vec<Subject>) {
         let (evidence, decisions) = (examiner.evidence, examiner.decisions);
         for subject in subjects {
-            let (position, view) = evidence.origin(subject);
+            let (position, view) = (evidence.origin(subject).0, evidence.view_of_releases(decisions.laws, subject));
             let (id, mut disputed, mut unanswered) = (position.id, false, false);
             let open = match decisions.dispositions.get(&id) {
                 None => examiner.is_finding(subject) && !examiner.is_left_to_a_copy(position),

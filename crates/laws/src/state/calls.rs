@@ -2,7 +2,8 @@
 //!
 //! A tablet that is offline cannot know that another of its lives took the call, and the patches get new ids. So each run
 //! of a keyed call has a *call mark* in its `seen`, which names the call and the place in it of the run's first patch.
-//! Patches at one place of one call are *copies*, and under laws 3 they count as one.
+//! Patches at one place of one call are *copies*, and under laws 3 they count as one. The mark also has a [`Saving`], which
+//! may show which of them was the repeat.
 //!
 //! The release with laws 2 gave such a run its key's nonce, and no mark. Only a marked run with that nonce shows that it
 //! is a key's. The nonce is then *mixed*, and its patches are copies if they say the same at the same place.
@@ -13,15 +14,33 @@ use super::tags::{Life, Tags};
 use crate::Laws;
 use indexmap::map::Entry;
 use std::mem::{Discriminant, discriminant};
-use twinlaw_history::entry::{Decimal, Verdict};
-use twinlaw_history::{EffectId, EntryId, Height, Nonce, Run, WriterId};
+use twinlaw_history::entry::{Decimal, Time, Verdict};
+use twinlaw_history::{EffectId, EntryId, Height, Nonce, Position, Run, WriterId};
 
 /// A writer, with a key's nonce and the digest of what that call wrote to the lane.
 pub(super) type Call = (WriterId, [u8; 16]);
 
+/// When a tablet saved a call. The copies of one call are in this order.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Saving {
+    /// How many backups lie between the tablet's first folder and this one.
+    pub generation: u16,
+    /// By the tablet's clock, or zero.
+    unix_ms: [u8; 6],
+}
+
+impl Saving {
+    pub fn new(generation: u16, at: Option<Time>) -> Saving {
+        let unix_ms = at.map_or(0, |at| at.unix_ms().max(0)).to_be_bytes();
+        Saving { generation, unix_ms: *unix_ms.last_chunk().expect("6 of 8 bytes") }
+    }
+}
+
 /// The mark of a run whose first patch is at `place` among those that its call wrote to the lane.
-pub(crate) fn call_mark(nonce: Nonce, digest: [u8; 8], place: u32) -> EffectId {
-    EffectId([&nonce[..], &digest, &[0; 12], &place.to_be_bytes()].concat().try_into().expect("these are 32 bytes"))
+pub(crate) fn call_mark(nonce: Nonce, digest: [u8; 8], saving: Saving, place: u32) -> EffectId {
+    let fields =
+        [&nonce[..], &digest, &saving.generation.to_be_bytes(), &saving.unix_ms, &[0; 4], &place.to_be_bytes()];
+    EffectId(fields.concat().try_into().expect("these are 32 bytes"))
 }
 
 /// The place of a run's first patch among those that its keyed call wrote to the lane, if it has a call mark.
@@ -35,15 +54,18 @@ pub(super) struct Marked {
     /// Where the mark is in `seen`.
     pub index: usize,
     pub call: Call,
+    saving: Saving,
     /// Of the run's first patch.
     pub place: u64,
 }
 
 impl Marked {
     pub fn find((writer, nonce): &Life, seen: &[EffectId]) -> Option<Marked> {
-        let index = seen.iter().position(|id| id.0[..8] == *nonce && id.0[16..28] == [0; 12])?;
-        let (call, place) = (seen[index].0.first_chunk()?, seen[index].0.last_chunk()?);
-        Some(Marked { index, call: (*writer, *call), place: u32::from_be_bytes(*place).into() })
+        let index = seen.iter().position(|id| id.0[..8] == *nonce && id.0[24..28] == [0; 4])?;
+        let (call, rest) = seen[index].0.split_first_chunk()?;
+        let (generation, rest) = rest.split_first_chunk()?;
+        let saving = Saving { generation: u16::from_be_bytes(*generation), unix_ms: *rest.first_chunk()? };
+        Some(Marked { index, call: (*writer, *call), saving, place: u32::from_be_bytes(*rest.last_chunk()?).into() })
     }
 }
 
@@ -93,13 +115,14 @@ enum Slot {
     OfMixedNonce(u32, u64, u32),
 }
 
-/// A run's nonce and call by their indexes, and the place of a patch at some height.
+/// A run's nonce and call by their indexes, and the place of a patch at some height. With no call, that is the height.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Placed {
     life: u32,
     call: Option<u32>,
     place: u64,
     height: Height,
+    pub saving: Saving,
 }
 
 impl Placed {
@@ -128,11 +151,19 @@ impl Stretch {
 }
 
 /// The runs of one writer and nonce.
-#[derive(Debug, Clone)]
-enum Runs {
-    /// Whether they have marks, and their patches.
-    Alike(bool, Vec<Stretch>),
-    Mixed,
+#[derive(Debug, Clone, Default)]
+struct Runs {
+    stretches: Vec<Stretch>,
+    has_marks: bool,
+    /// The least height in those with no mark. Their places count from there.
+    lowest_unmarked: Option<Height>,
+}
+
+impl Runs {
+    /// `None` unless the nonce is mixed.
+    fn mixed_from(&self) -> Option<Height> {
+        self.lowest_unmarked.filter(|_| self.has_marks)
+    }
 }
 
 #[derive(Debug, Clone, Default)]
@@ -148,6 +179,8 @@ pub(crate) struct Calls {
     copies: IndexMap<Slot, Vec<Saved>>,
     /// The index among those of each subject and tag.
     by_id: IndexMap<EntryId, u32>,
+    /// Of each subject whose generation is not 0.
+    generations: IndexMap<EntryId, u16>,
     /// It grows whenever those change, and is 0 if there have been none.
     repeats: usize,
 }
@@ -163,48 +196,67 @@ impl Evidence {
     pub(super) fn place_run(&mut self, life: &Life, marked: Option<Marked>, height: Height) -> Placed {
         let call = marked.map(|marked| self.calls.calls.insert_full(marked.call).0 as u32);
         let entry = self.calls.lives.entry(*life);
-        let (index, runs) = (entry.index() as u32, entry.or_insert(Runs::Alike(call.is_some(), Vec::new())));
-        if matches!(runs, Runs::Alike(are_marked, _) if *are_marked != call.is_some())
-            && let Runs::Alike(_, stretches) = std::mem::replace(runs, Runs::Mixed)
-        {
-            self.calls.repeats += 1;
-            for (call, (place, saved)) in
-                stretches.iter().flat_map(|it| (0..it.count).map(|index| (it.call, it.get(index))))
-            {
-                call.and_then(|call| self.calls.copies.get_mut(&Slot::of_call(call, place, saved)))
-                    .into_iter()
-                    .for_each(Vec::clear);
-                self.match_by_content(index, place, saved);
-            }
+        let (index, runs) = (entry.index() as u32, entry.or_default());
+        let before = runs.mixed_from();
+        match marked {
+            Some(_) => runs.has_marks = true,
+            None => runs.lowest_unmarked = Some(runs.lowest_unmarked.map_or(height, |known| known.min(height))),
         }
-        Placed { life: index, call, place: marked.map_or(0, |marked| marked.place), height }
+        if runs.mixed_from() != before {
+            self.match_afresh(index, before.is_some());
+        }
+        let (place, saving) = marked.map_or((height.0, Saving::default()), |marked| (marked.place, marked.saving));
+        Placed { life: index, call, place, height, saving }
     }
 
-    /// Takes in a run's patch at `height`.
+    /// For a nonce that has just become mixed, or whose places have moved.
+    #[cold]
+    fn match_afresh(&mut self, life: u32, was_mixed: bool) {
+        let Calls { lives, firsts, copies, by_id, repeats, .. } = &mut self.calls;
+        *repeats += 1;
+        if was_mixed {
+            let is_its = |slot: &Slot| matches!(slot, Slot::OfMixedNonce(of, ..) if *of == life);
+            firsts.retain(|slot, _| !is_its(slot));
+            copies.iter_mut().filter(|(slot, _)| is_its(slot)).for_each(|(_, set)| set.clear());
+            by_id.retain(|_, set| !copies[*set as usize].is_empty());
+        }
+        for stretch in lives[life as usize].stretches.clone() {
+            for (place, saved) in (0..stretch.count).map(|index| stretch.get(index)) {
+                let by_mark = stretch.call.and_then(|it| self.calls.copies.get_mut(&Slot::of_call(it, place, saved)));
+                by_mark.into_iter().for_each(Vec::clear);
+                self.match_by_content(life, stretch.call, place, saved);
+            }
+        }
+    }
+
+    /// Takes in a run's patch at `position`.
     #[inline]
-    pub(super) fn place_patch(&mut self, run: Placed, height: Height, new: Saved) {
-        let place = run.place + (height.0 - run.height.0);
-        let Runs::Alike(_, stretches) = &mut self.calls.lives[run.life as usize] else {
-            return self.match_by_content(run.life, place, new);
-        };
+    pub(super) fn place_patch(&mut self, run: Placed, position: Position, new: Saved) {
+        let place = run.place + (position.height.0 - run.height.0);
+        if run.saving.generation > 0 && new.subject().is_some() {
+            self.calls.generations.insert(position.id, run.saving.generation);
+        }
+        let runs = &mut self.calls.lives[run.life as usize];
         let is_measurement = matches!(new, Saved::Subject(Subject::Measurement(_)));
-        match stretches
-            .last_mut()
-            .filter(|it| is_measurement && it.call == run.call && it.get(it.count) == (place, new))
-        {
+        let last = runs.stretches.last_mut();
+        match last.filter(|it| is_measurement && it.call == run.call && it.get(it.count) == (place, new)) {
             Some(stretch) => stretch.count += 1,
             None => {
-                stretches.push(Stretch { call: run.call, place, first: new, count: 1 });
+                runs.stretches.push(Stretch { call: run.call, place, first: new, count: 1 });
                 self.calls.stretches += 1;
             }
         }
-        if let Some(call) = run.call {
+        if runs.mixed_from().is_some() {
+            self.match_by_content(run.life, run.call, place, new);
+        } else if let Some(call) = run.call {
             self.fill(Slot::of_call(call, place, new), new);
         }
     }
 
     #[cold]
-    fn match_by_content(&mut self, life: u32, place: u64, saved: Saved) {
+    fn match_by_content(&mut self, life: u32, call: Option<u32>, place: u64, saved: Saved) {
+        let lowest = self.calls.lives[life as usize].lowest_unmarked.filter(|_| call.is_none());
+        let place = place - lowest.map_or(0, |height| height.0);
         let content = match saved {
             Saved::Subject(Subject::Measurement(index)) => {
                 let it = self.row(index);
@@ -237,7 +289,8 @@ impl Evidence {
         let ids = [first, new].map(|it| it.subject().map(|subject| self.origin(subject).0.id).or(it.tag_id()));
         let set = self.calls.copies.entry(slot);
         self.calls.by_id.extend(ids.into_iter().flatten().map(|id| (id, set.index() as u32)));
-        set.or_insert_with(|| vec![first]).push(new);
+        let set = set.or_default();
+        set.extend(set.is_empty().then_some(first).into_iter().chain([new]));
         self.calls.repeats += 1;
     }
 }
@@ -257,6 +310,10 @@ impl Calls {
     pub fn copies_of(&self, laws: Laws, id: &EntryId) -> &[Saved] {
         let index = if self.repeats > 0 && laws >= Laws::Three { self.by_id.get(id) } else { None };
         index.map_or(&[], |index| &self.copies[*index as usize])
+    }
+
+    pub(super) fn generation(&self, id: &EntryId) -> u16 {
+        self.generations.get(id).copied().unwrap_or(0)
     }
 
     /// The counts that add nothing: of each set of copies, all but the least.
@@ -286,6 +343,7 @@ impl Calls {
             + self.contents.len() * 160
             + self.counters.len() * 64
             + self.firsts.len() * 96
+            + self.generations.len() * 56
             + self.repeats * 192
     }
 }

@@ -153,7 +153,7 @@ impl Decisions {
                     end.iter().for_each(|end| self.recalls.end(*recall, *end));
                 }
             }
-            (Action::Recall { gauge, text }, _) => self.recalls.begin(id, gauge, text),
+            (Action::Recall { gauge, text }, _) => self.recalls.order(effect, gauge, text),
             (Action::EndRecall { gauge, text }, Outcome::RecallEnded { recalls }) => {
                 self.recalls.compare_copy(effect, recalls, gauge, text);
                 let end = RecallEnd { at: effect.at, must_be_seen: effect.laws >= Laws::Three };
@@ -324,7 +324,7 @@ pub(super) fn one_for_each_plan<'a>(
     revisions.into_iter()
 }
 
-fn keep_earliest(times: &mut Map<EffectId, Time>, id: EffectId, at: Time) {
+pub(super) fn keep_earliest(times: &mut Map<EffectId, Time>, id: EffectId, at: Time) {
     times.insert(id, times.get(&id).map_or(at, |known| at.min(*known)));
 }
 

@@ -43,12 +43,11 @@ pub(crate) struct Row {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Fix {
     pub position: Position,
+    pub at: Time,
     pub target: EntryId,
     pub value: Option<Decimal>,
     pub verdict: Option<Verdict>,
     pub view: u32,
-    /// It is of a keyed call, so it may be saved again.
-    pub is_keyed: bool,
 }
 
 /// All the corrections of one measurement.
@@ -57,6 +56,10 @@ pub(crate) struct Amendment {
     pub fixes: Vec<u32>,
     pub withdrawn: bool,
     pub last: Option<LastFixes>,
+    /// One is of a keyed call, so it may be saved again.
+    pub has_keyed_fix: bool,
+    /// The latest fixes that no other has listed.
+    pub unlisted: Vec<EffectId>,
 }
 
 /// What one gauge measured.
@@ -71,6 +74,7 @@ pub(crate) struct GaugeUse {
 #[derive(Debug, Clone)]
 pub(crate) struct Flagged {
     pub position: Position,
+    pub at: Time,
     pub characteristic: u32,
     pub view: u32,
     pub code: Box<str>,
@@ -155,17 +159,17 @@ impl Evidence {
         let view = origin.view;
         let saved = match &patch.body {
             Body::Measure(measure) => Saved::Subject(self.measure(position, patch.at, measure, view)),
-            Body::Flag(flag) => Saved::Subject(self.flag(position, flag, view)),
-            Body::Correct(correction) => Saved::Subject(self.correct(position, correction, origin)?),
+            Body::Flag(flag) => Saved::Subject(self.flag(position, patch.at, flag, view)),
+            Body::Correct(correction) => Saved::Subject(self.correct(position, patch.at, correction, origin)?),
             Body::Note { .. } => return None,
             Body::Tag { tag } => Saved::Tag(self.tags.add(tag, &origin.life, position), position.id),
-            Body::Untag { tag, adds } => Saved::Untag(self.tags.remove(tag, patch.at, adds)),
+            Body::Untag { tag, adds } => Saved::Untag(self.tags.remove(tag, origin.placed.saving, adds)),
             Body::Count { counter, delta } => {
                 self.count(counter, *delta);
                 self.calls.count(counter, *delta)
             }
         };
-        self.place_patch(origin.placed, position.height, saved);
+        self.place_patch(origin.placed, position, saved);
         saved.subject()
     }
 
@@ -225,13 +229,14 @@ impl Evidence {
         }) as u32
     }
 
-    fn flag(&mut self, position: Position, flag: &Flag<'_>, view: u32) -> Subject {
+    fn flag(&mut self, position: Position, at: Time, flag: &Flag<'_>, view: u32) -> Subject {
         self.other_bytes += 512 + flag.code.len() + flag.text.len();
         if let Some(reference) = flag.reference {
             self.flags_by_reference.entry(reference.into()).or_default().insert(position.id);
         }
         let flagged = Flagged {
             position,
+            at,
             characteristic: flag.characteristic.map_or(NONE, |name| self.characteristic(name)),
             view,
             code: flag.code.into(),
@@ -242,7 +247,13 @@ impl Evidence {
         Subject::Flag(self.flags.insert_full(position.id, flagged).0 as u32)
     }
 
-    fn correct(&mut self, position: Position, correction: &Correction<'_>, origin: &Origin) -> Option<Subject> {
+    fn correct(
+        &mut self,
+        position: Position,
+        at: Time,
+        correction: &Correction<'_>,
+        origin: &Origin,
+    ) -> Option<Subject> {
         let Correction { target, value, verdict, .. } = *correction;
         self.other_bytes += 400;
         let amendment = self.amendments.entry(target).or_default();
@@ -250,10 +261,9 @@ impl Evidence {
             amendment.withdrawn = true;
             return None;
         }
-        let fix = Fix { position, target, value, verdict, view: origin.view, is_keyed: origin.placed.is_marked() };
+        let fix = Fix { position, at, target, value, verdict, view: origin.view };
         let index = self.fixes.insert_full(position.id, fix).0 as u32;
-        amendment.fixes.push(index);
-        amendment.last = LastFixes::with(amendment.last, &fix);
+        amendment.add(index, &fix, &self.views[fix.view as usize], origin.placed.is_marked());
         Some(Subject::Fix(index))
     }
 

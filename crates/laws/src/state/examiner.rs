@@ -2,8 +2,9 @@
 
 use super::decisions::Decisions;
 use super::evidence::{Evidence, IndexMap, NONE, Row, Subject};
+use super::samples::is_companion;
 use super::trial::{Trial, breaks};
-use std::cmp::Reverse;
+use crate::Laws;
 use twinlaw_history::entry::{Characteristic, Decimal, Plan, Verdict};
 use twinlaw_history::{EffectId, EntryId, Position};
 
@@ -58,33 +59,38 @@ impl<'a> Examiner<'a> {
     }
 
     #[inline]
+    pub fn is_companion(&self, row: &Row) -> bool {
+        self.decisions.laws >= Laws::Three
+            && self.evidence.label(row.sample).is_some_and(|it| is_companion(it.as_bytes()))
+    }
+
+    #[inline]
     pub fn fate(&self, row: &Row) -> Fate {
         if self.evidence.calls.repeats() == 0 { self.own_fate(row) } else { self.shared_fate(row) }
     }
 
-    /// Of a measurement's copies, the one that was fixed last stands for all, or else the first. What strikes any strikes it.
+    /// What strikes any copy strikes the one that stands for all, unless it only missed a void because it is late.
     #[cold]
     fn shared_fate(&self, row: &Row) -> Fate {
-        let last_fix = |copy: &Row| Some(self.evidence.last_fixes(self.decisions.laws, &copy.position.id)?.verdict.0);
-        let copies = || self.copies(&row.position.id).filter_map(|copy| self.evidence.measurement(copy));
-        match copies().max_by_key(|copy| (last_fix(copy), Reverse(copy.position))) {
-            Some(standing) if standing.position != row.position => Fate::Repeat,
-            _ => copies().map(|copy| self.own_fate(copy)).fold(self.own_fate(row), Fate::min),
+        let (evidence, laws) = (self.evidence, self.decisions.laws);
+        if evidence.standing(laws, row).position != row.position {
+            return Fate::Repeat;
         }
+        let fates = evidence.copies(laws, &row.position.id).filter_map(|copy| {
+            let fate = self.own_fate(evidence.measurement(copy)?);
+            (fate != Fate::VoidedByGauge || !evidence.is_late(laws, copy)).then_some(fate)
+        });
+        fates.fold(self.own_fate(row), Fate::min)
     }
 
-    /// None unless the patch was saved more than once.
-    fn copies(&self, id: &EntryId) -> impl Iterator<Item = Subject> + Clone + use<'a> {
-        self.evidence.copies(self.decisions.laws, id)
-    }
-
-    /// Whether a finding is left to another of its copies: to one that was disposed of, or else to an earlier one.
+    /// Whether a finding is left to another of its copies: it is late, or another was disposed of or is an earlier finding.
     pub fn is_left_to_a_copy(&mut self, position: Position) -> bool {
-        let Examiner { evidence, decisions, .. } = *self;
+        let (evidence, decisions, laws) = (self.evidence, self.decisions, self.decisions.laws);
         let is_disposed = |position: Position| decisions.dispositions.contains_key(&position.id);
-        self.copies(&position.id).any(|copy| {
-            let other = evidence.origin(copy).0;
-            !is_disposed(position) && (is_disposed(other) || (other < position && self.is_finding(copy)))
+        evidence.copies(laws, &position.id).any(|copy| {
+            let (other, is_late) = (evidence.origin(copy).0, evidence.is_late(laws, copy));
+            let takes_it = if is_late { other == position } else { other < position && self.is_finding(copy) };
+            !is_disposed(position) && (is_disposed(other) || takes_it)
         })
     }
 
@@ -108,7 +114,19 @@ impl<'a> Examiner<'a> {
     /// Judges a value and verdict that a writer with `view` gave for the measurement `row`.
     #[inline]
     pub fn examine(&mut self, row: &Row, value: Option<Decimal>, verdict: Option<Verdict>, view: u32) -> Trial {
+        self.examine_as(row, (value, verdict), [view; 2])
+    }
+
+    /// The second view says which releases it saw end.
+    #[inline]
+    fn examine_as(
+        &mut self,
+        row: &Row,
+        (value, verdict): (Option<Decimal>, Option<Verdict>),
+        [view, of_releases]: [u32; 2],
+    ) -> Trial {
         let (evidence, sight) = (self.evidence, self.sight(view));
+        let bound = if of_releases == view { sight } else { self.sight(of_releases) };
         let mut trial = Trial::new(value, verdict, evidence.limits_of(row));
         for (plan, is_in_force) in &self.sights[sight].plans {
             let key = (std::ptr::from_ref(*plan).addr(), row.characteristic);
@@ -118,7 +136,7 @@ impl<'a> Examiner<'a> {
             }
         }
         let mut shipped =
-            self.sights[sight].shipped.iter().filter_map(|plan| plan.get(evidence.name(row.characteristic)));
+            self.sights[bound].shipped.iter().filter_map(|plan| plan.get(evidence.name(row.characteristic)));
         trial.fails |= shipped.any(|line| breaks(line, value, evidence.label(row.unit).map(str::as_bytes)));
         trial
     }
@@ -142,8 +160,9 @@ impl<'a> Examiner<'a> {
             }
             (Subject::Fix(index), row) => {
                 let fix = &evidence.fixes[index as usize];
+                let views = [fix.view, evidence.view_of_releases(self.decisions.laws, subject)];
                 fix.verdict == Some(Verdict::Fail)
-                    || row.is_some_and(|row| self.examine(row, fix.value, fix.verdict, fix.view).fails)
+                    || row.is_some_and(|row| self.examine_as(row, (fix.value, fix.verdict), views).fails)
             }
         }
     }
@@ -151,14 +170,16 @@ impl<'a> Examiner<'a> {
     /// The reworks that `row` answers, if it counts and passes.
     #[inline]
     pub fn reworks_seen_by(&mut self, row: &Row) -> impl Iterator<Item = &Rework> {
-        let (sight, sample) = (self.sight(row.view), row.sample);
-        let (evidence, copies) = (self.evidence, self.copies(&row.position.id));
+        let (sight, sample, answers_a_flag) = (self.sight(row.view), row.sample, !self.is_companion(row));
+        let (evidence, copies) = (self.evidence, self.evidence.originals(self.decisions.laws, &row.position.id));
         // A copy that was saved after a rework was measured before it, if another copy was.
         let all_saw = move |effect| {
             copies.clone().all(|copy| evidence.views[evidence.origin(copy).1 as usize].binary_search(effect).is_ok())
         };
         let reworks = self.sights[sight].reworks.get(&row.characteristic).into_iter().flatten();
-        reworks.filter(move |rework| rework.sample.is_none_or(|wanted| wanted == sample) && all_saw(&rework.effect))
+        reworks.filter(move |rework| {
+            rework.sample.map_or(answers_a_flag, |wanted| wanted == sample) && all_saw(&rework.effect)
+        })
     }
 
     #[inline]

@@ -1,69 +1,108 @@
 //! What a measurement's fixes make of it.
 //!
 //! The last by position wins. But a keyed call that is repeated after a restore saves an old fix again, perhaps above
-//! the one that replaced it. So a fix's run lists the keyed fix that it replaces, and later copies of that change nothing.
+//! the one that replaced it. So a fix's run lists the fixes that it replaces, and it comes after all of their copies.
 
-use super::calls::Saved;
-use super::evidence::{Evidence, Fix, Row, Subject};
+use super::evidence::{Amendment, Evidence, Fix, Row};
 use crate::Laws;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Decimal, Verdict};
 use twinlaw_history::{EffectId, EntryId, Position};
+
+/// The most fixes of one measurement that a new one lists. Only writers that are apart leave more than one to list.
+const REPLACED_MAX: usize = 32;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct LastFixes {
     /// Of the last that has a value.
     value: Option<(Position, Decimal)>,
     /// Of the last.
-    pub verdict: (Position, Option<Verdict>),
+    verdict: (Position, Option<Verdict>),
 }
 
 impl LastFixes {
-    pub(super) fn with(known: Option<LastFixes>, fix: &Fix) -> Option<LastFixes> {
+    fn with(known: Option<LastFixes>, fix: &Fix) -> Option<LastFixes> {
         let (value, verdict) = (fix.value.map(|value| (fix.position, value)), (fix.position, fix.verdict));
         let known = known.unwrap_or(LastFixes { value, verdict });
         Some(LastFixes { value: known.value.max(value), verdict: known.verdict.max(verdict) })
     }
 }
 
-impl Evidence {
-    /// A subject's copies, with itself among them, or none if it was saved once. Fixes are copies only if their targets are.
-    pub fn copies(&self, laws: Laws, id: &EntryId) -> impl Iterator<Item = Subject> + Clone + use<'_> {
-        let saved = self.calls.copies_of(laws, id);
-        let target = saved.first().and_then(|_| self.fixes.get(id)).map(|fix| fix.target);
-        saved.iter().filter_map(Saved::subject).filter(move |copy| {
-            let (Some(target), Subject::Fix(index)) = (target, copy) else { return true };
-            let other = self.fixes[*index as usize].target;
-            let mut of_target = self.calls.copies_of(laws, &target).iter().filter_map(Saved::subject);
-            other == target || of_target.any(|copy| self.origin(copy).0.id == other)
-        })
+impl Amendment {
+    /// Takes in the fix with this index, whose run has `seen`.
+    pub(super) fn add(&mut self, index: u32, fix: &Fix, seen: &[EffectId], is_keyed: bool) {
+        self.fixes.push(index);
+        self.last = LastFixes::with(self.last, fix);
+        self.has_keyed_fix |= is_keyed;
+        self.unlisted.retain(|id| seen.binary_search(id).is_err());
+        self.unlisted.drain(..self.unlisted.len().saturating_sub(REPLACED_MAX - 1));
+        self.unlisted.push(EffectId(fix.position.id.0));
     }
+}
 
-    #[inline]
-    pub fn last_fixes(&self, laws: Laws, target: &EntryId) -> Option<LastFixes> {
-        let amendment = self.amendments.get(target)?;
-        if self.calls.repeats() == 0 {
-            return amendment.last;
-        }
-        let is_spent = |fix: &Fix| {
-            let mut copies = self.copies(laws, &fix.position.id).map(|copy| self.origin(copy).0);
-            copies.any(|copy| copy < fix.position && self.mentioned.contains(&EffectId(copy.id.0)))
-        };
-        let fixes = amendment.fixes.iter().map(|index| &self.fixes[*index as usize]);
-        fixes.filter(|fix| !is_spent(fix)).fold(None, LastFixes::with)
+impl Evidence {
+    /// Those of a measurement and its copies.
+    pub fn amendments_of(&self, laws: Laws, target: &EntryId) -> impl Iterator<Item = &Amendment> + use<'_> {
+        let target = *target;
+        let others = self.copies(laws, &target).map(|copy| self.origin(copy).0.id).filter(move |id| *id != target);
+        others.chain([target]).filter_map(|id| self.amendments.get(&id))
     }
 
     /// A measurement's value and verdict after its corrections.
     #[inline]
     pub fn corrected(&self, laws: Laws, row: &Row) -> (Option<Decimal>, Option<Verdict>) {
-        match self.last_fixes(laws, &row.position.id) {
-            Some(last) => (last.value.map(|(_, value)| value).or(row.value), last.verdict.1),
-            None => (row.value, row.verdict),
+        let uncorrected = (row.value, row.verdict);
+        if self.calls.repeats() > 0 {
+            let fixes = self.fixes_in_order(laws, &row.position.id).into_iter();
+            return fixes.fold(uncorrected, |(value, _), fix| (fix.value.or(value), fix.verdict));
         }
+        let last = self.amendments.get(&row.position.id).and_then(|amendment| amendment.last);
+        last.map_or(uncorrected, |last| (last.value.map(|(_, value)| value).or(row.value), last.verdict.1))
     }
 
-    /// What the run of a new fix of `target` must list.
-    pub fn keyed_fix_to_replace(&self, target: &EntryId) -> Option<EffectId> {
-        let last = self.amendments.get(target)?.last?.verdict.0.id;
-        self.fixes[&last].is_keyed.then_some(EffectId(last.0))
+    /// The fixes of a measurement and its copies, each once.
+    #[cold]
+    fn fixes_in_order(&self, laws: Laws, target: &EntryId) -> Vec<&Fix> {
+        let all = self.amendments_of(laws, target).flat_map(|it| &it.fixes).map(|index| &self.fixes[*index as usize]);
+        // Copies go by the last of them that is not late.
+        let last_original = |fix: &Fix| {
+            self.originals(laws, &fix.position.id).map(|copy| self.origin(copy).0).max().unwrap_or(fix.position)
+        };
+        let places: BTreeMap<_, _> = all.map(|fix| (fix.position.id, last_original(fix))).collect();
+        let mut replaced: BTreeMap<_, _> = places.values().map(|place| (*place, BTreeSet::new())).collect();
+        if replaced.len() < places.len() {
+            for (id, place) in &places {
+                let fix = self.subject(id).filter(|fix| !self.is_late(laws, *fix));
+                let seen = fix.into_iter().flat_map(|fix| &self.views[self.origin(fix).1 as usize]);
+                let others = seen.filter_map(|id| places.get(&EntryId(id.0))).filter(|other| *other != place);
+                replaced.entry(*place).or_default().extend(others);
+            }
+        }
+        Vec::from_iter(in_order(replaced).into_iter().map(|place| &self.fixes[&place.id]))
     }
+
+    /// What the run of a new fix of `target` must list. It is nothing unless one of them may be saved again.
+    pub fn fixes_to_replace(&self, laws: Laws, target: &EntryId) -> Vec<EffectId> {
+        let is_needed = self.amendments_of(laws, target).any(|it| it.has_keyed_fix);
+        self.amendments_of(laws, target).filter(|_| is_needed).flat_map(|it| it.unlisted.iter().copied()).collect()
+    }
+}
+
+/// Takes the least that waits for none of the rest, again and again. If all wait, it takes the least.
+fn in_order(mut waiting: BTreeMap<Position, BTreeSet<Position>>) -> Vec<Position> {
+    let (mut order, mut waiters) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (later, earlier) in &waiting {
+        earlier.iter().for_each(|earlier| waiters.entry(*earlier).or_default().push(*later));
+    }
+    let mut free: BTreeSet<_> = waiting.iter().filter(|(_, earlier)| earlier.is_empty()).map(|(it, _)| *it).collect();
+    while let Some(next) = free.pop_first().or_else(|| waiting.keys().next().copied()) {
+        waiting.remove(&next);
+        order.push(next);
+        for later in waiters.remove(&next).unwrap_or_default() {
+            if waiting.get_mut(&later).is_some_and(|earlier| earlier.remove(&next) && earlier.is_empty()) {
+                free.insert(later);
+            }
+        }
+    }
+    order
 }

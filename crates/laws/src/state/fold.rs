@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use twinlaw_history::entry::{
     Action, Body, Characteristic, Entry, Law, Outcome, Patch, Plan, Receipt, Step, Submission, Time, Voided, effect_id,
 };
-use twinlaw_history::{Basis, EffectId, EntryId, Height, Lane, LaneRun, PlanId, Position, Run};
+use twinlaw_history::{Basis, EffectId, Height, Lane, LaneRun, PlanId, Position, Run};
 
 /// Finds a plan by its id.
 pub trait Plans: Fn(&PlanId) -> Option<Arc<Plan>> {}
@@ -160,9 +160,6 @@ impl State {
         let mut assessment = self.take_derived().assessment.into_inner();
         let (evidence, decisions) = (Patches::to_mut(&mut self.evidence), &*self.decisions);
         let (repeats, origin) = (evidence.calls.repeats(), evidence.begin(life, seen, first_height));
-        // Sight of a fix may spend its later copies.
-        let has_copies = |id: &EffectId| !evidence.calls.copies_of(decisions.laws, &EntryId(id.0)).is_empty();
-        assessment.take_if(|_| repeats > 0 && seen.iter().any(has_copies));
         // Rows from here on are weighed at the end, with the earlier ones that a correction took out.
         let first_new = evidence.rows.len() as u32;
         let (mut corrected, mut touched) = (std::collections::BTreeSet::new(), Vec::new());

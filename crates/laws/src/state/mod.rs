@@ -7,6 +7,7 @@
 mod assessment;
 mod calls;
 mod collections;
+mod copies;
 mod decisions;
 mod early;
 mod evidence;
@@ -29,14 +30,14 @@ mod trial;
 mod values;
 mod voids;
 
-pub(crate) use calls::call_mark;
 pub use calls::place_in_call;
+pub(crate) use calls::{Saving, call_mark};
 pub(crate) use decisions::{Effect, Release};
 pub(crate) use evidence::{Evidence, Limits, Subject};
 pub(crate) use fold::effects_of;
 pub use fold::{MissingPlan, Plans, ReplayError, order_of, replay, replay_at};
 pub(crate) use recalls::UNDATED;
-pub use recalls::{RECALLS, Recall};
+pub use recalls::{RECALLS, Recall, end_mark};
 pub(crate) use sight::{SEEN_MAX, SHORT_LIST_MAX};
 pub use status::Status;
 pub use tags::Life;

@@ -3,10 +3,10 @@
 //! A part is read by its own lane, so plants copy each recall into the lanes that it covers, as a void. What is known of
 //! a recall only grows, and it is copied both ways: a void that has outlived its recall, or that recall's end, puts it back.
 
-use super::decisions::update;
+use super::decisions::{keep_earliest, update};
 use super::evidence::NONE;
 use super::register::unite;
-use super::{Effect, SortedMap, SortedSet, State};
+use super::{Effect, Map, SortedMap, SortedSet, State};
 use crate::Laws;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Action, RecallEnd, Time, Voided};
@@ -18,6 +18,12 @@ pub const RECALLS: &str = "twinlaw/recalls";
 /// In a run's `seen`, this says that its measurements' dates are unknown or false. They follow no recall's end, not even
 /// one that goes by dates alone and that their writer had not heard of.
 pub(crate) const UNDATED: EffectId = EffectId([0xff; 32]);
+
+/// Names one copy of an `end-recall`, by its effect id and its time. A value that follows it lists this, and so stays good
+/// if another plant that ended the same recall is revoked.
+pub fn end_mark(end: EffectId, at: Time) -> EffectId {
+    EffectId(Domain::Effect.hash(&[&end.0[..], &at.unix_ms().to_be_bytes()].concat()))
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Recall<'a> {
@@ -47,7 +53,11 @@ pub(crate) struct Recalls {
     begun: SortedMap<EffectId, (String, String)>,
     /// By the gauge of any copy.
     by_gauge: SortedMap<String, SortedSet<EffectId>>,
+    /// The time of each `recall`'s earliest copy.
+    begun_at: Map<EffectId, Time>,
     ends: SortedMap<EffectId, RecallEnd>,
+    /// The [`end_mark`]s of laws 3, by gauge.
+    end_marks: SortedMap<String, SortedSet<EffectId>>,
     end_copies: SortedMap<EffectId, EndCopies>,
 }
 
@@ -63,6 +73,11 @@ struct EndCopies {
 }
 
 impl Recalls {
+    pub fn order(&mut self, recall: &Effect, gauge: &str, text: &str) {
+        keep_earliest(&mut self.begun_at, recall.id, recall.at);
+        self.begin(recall.id, gauge, text);
+    }
+
     pub fn begin(&mut self, id: EffectId, gauge: &str, text: &str) {
         let new = (gauge.to_owned(), text.to_owned());
         update(&mut self.by_gauge, &new.0, |ids| ids.insert(id));
@@ -79,6 +94,9 @@ impl Recalls {
     /// retry ended. Lanes may have that end by now, and cannot lose it, so the gauge is recalled anew.
     pub fn compare_copy(&mut self, end: &Effect, recalls: &[EffectId], gauge: &str, text: &str) {
         let (pair, by_all) = ((gauge.to_owned(), text.to_owned()), recalls.to_vec());
+        if end.laws >= Laws::Three {
+            update(&mut self.end_marks, &pair.0, |marks| marks.insert(end_mark(end.id, end.at)));
+        }
         let first = || EndCopies { by_any: Vec::new(), by_all, least: pair.clone(), has_laws_3: false };
         let mut copies = self.end_copies.get(&end.id).cloned().unwrap_or_else(first);
         unite(&mut copies.by_any, recalls);
@@ -96,7 +114,14 @@ impl Recalls {
     }
 
     fn get(&self, id: &EffectId) -> Option<Recall<'_>> {
-        self.begun.get(id).map(|(gauge, text)| Recall { id: *id, gauge, text, end: self.ends.get(id).copied() })
+        // An end that is dated before its recall is from a wrong clock, so it cannot go by dates.
+        let is_false = |end: &RecallEnd| Some(&end.at) < self.begun_at.get(id);
+        let end = self.ends.get(id).map(|end| RecallEnd { must_be_seen: end.must_be_seen || is_false(end), ..*end });
+        self.begun.get(id).map(|(gauge, text)| Recall { id: *id, gauge, text, end })
+    }
+
+    pub fn end_marks(&self, gauge: &str) -> impl Iterator<Item = EffectId> {
+        self.end_marks.get(gauge).into_iter().flat_map(SortedSet::iter).copied()
     }
 }
 

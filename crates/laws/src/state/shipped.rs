@@ -30,8 +30,9 @@ impl Decisions {
         self.shipments().filter(binds).map(|(_, revision)| revision)
     }
 
-    /// A revision for each plan that can fail a value in a run with `seen`, by the plan's id.
-    pub fn revisions_that_can_fail(&self, seen: &[EffectId]) -> impl Iterator<Item = &Revision> {
-        one_for_each_plan(self.revisions_that_judge(seen).chain(self.revisions_shipped(seen)))
+    /// A revision for each plan that can fail a value in a run with `seen`, by the plan's id. It saw the ends of the
+    /// releases in `ended`.
+    pub fn revisions_that_can_fail(&self, seen: &[EffectId], ended: &[EffectId]) -> impl Iterator<Item = &Revision> {
+        one_for_each_plan(self.revisions_that_judge(seen).chain(self.revisions_shipped(ended)))
     }
 }

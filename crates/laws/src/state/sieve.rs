@@ -11,6 +11,7 @@ use super::calls::{Call, Marked};
 use super::decisions::{Decisions, Effect};
 use super::evidence::IndexMap;
 use super::patches::{Patches, life_of, patch};
+use super::samples::is_companion;
 use super::trial::{breaks, has_limits};
 use super::{Life, State, ascending};
 use std::borrow::Cow;
@@ -45,8 +46,7 @@ impl Mesh<'_> {
     /// Whether it may be what a void took from a release, or what replaces that, in a way that a mark cannot show.
     #[inline]
     fn bears_on_a_void(&self, measure: &Sketch<'_>) -> bool {
-        (measure.has_sample && !self.decisions.voided_gauges.is_empty())
-            || (measure.judges_itself && !self.counts(measure))
+        !self.decisions.voided_gauges.is_empty() && (measure.sample.is_some() || !self.counts(measure))
     }
 }
 
@@ -72,7 +72,7 @@ impl Passed {
         })
     }
 
-    /// Whether a measurement has a value that the plans pass, and answers no rework. If it also counts, it is marked.
+    /// Whether a measurement has a value that the plans pass, counts, and answers no rework. It is then marked.
     #[inline]
     fn takes(&mut self, measure: &Sketch<'_>, mesh: &Mesh<'_>) -> bool {
         let Mesh { places, reworked, .. } = mesh;
@@ -101,9 +101,12 @@ impl Passed {
             }
             met = Some((place, line));
         }
-        let Some((place, line)) = met.filter(|_| !mesh.bears_on_a_void(measure)) else { return false };
-        let mark = &mut self.lines[place].1[line];
-        *mark = *mark || mesh.counts(measure);
+        let Some((place, line)) =
+            met.filter(|_| !mesh.bears_on_a_void(measure) && !measure.sample.is_some_and(is_companion))
+        else {
+            return false;
+        };
+        self.lines[place].1[line] = true;
         true
     }
 }

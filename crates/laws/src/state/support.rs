@@ -1,5 +1,6 @@
 //! Whether the measurements support a release: what is unmeasured, and what nothing has judged.
 
+use super::assessment::Tally;
 use super::samples::Demand;
 use super::trial::{Trial, has_limits};
 use super::{Release, State};
@@ -15,8 +16,8 @@ impl State {
             let demand = if has_limits(line) { Demand::Value } else { Demand::Measurement };
             let index = self.evidence.characteristics.get_index_of(line.name.as_str());
             let tally = index.map(|index| self.assessment().tally(index as u32)).unwrap_or_default();
-            !(tally.counts.meet(demand) || self.evidence.passed.contains(&line.name))
-                || (self.laws() > Laws::One && tally.lost_samples[demand as usize] > 0)
+            !(tally.sufficient.meet(demand) || self.evidence.passed.contains(&line.name))
+                || (self.laws() > Laws::One && self.has_lost(&line.name, &tally, demand))
         });
         let may_have_lapsed = self.laws() > Laws::One && !self.decisions.voided_gauges.is_empty();
         let lapsed = may_have_lapsed.then(|| self.lapsed()).into_iter().flatten();
@@ -26,12 +27,15 @@ impl State {
 
     /// The characteristics that lost a measurement with its own verdict or limits to a gauge's void.
     fn lapsed(&self) -> impl Iterator<Item = &str> {
-        let lapsed = self.characteristics().filter(|(name, index)| {
-            let tally = self.assessment().tally(*index);
-            (tally.counts.lost(Demand::Replacement) && !self.evidence.passed.contains(name))
-                || tally.lost_samples[Demand::Replacement as usize] > 0
-        });
-        lapsed.map(|(name, _)| name)
+        let has_lapsed = |name, index| self.has_lost(name, &self.assessment().tally(index), Demand::Replacement);
+        self.characteristics().filter(move |(name, index)| has_lapsed(name, *index)).map(|(name, _)| name)
+    }
+
+    /// Whether a void has left some sample of a characteristic with nothing that meets `demand`. Before laws 3, any sample
+    /// replaces a measurement that had none.
+    fn has_lost(&self, name: &str, tally: &Tally, demand: Demand) -> bool {
+        let rest = if self.laws() >= Laws::Three { tally.with_no_sample } else { tally.counts };
+        tally.lost_samples[demand as usize] > 0 || (rest.lost(demand) && !self.evidence.passed.contains(name))
     }
 
     /// The characteristics with a counting value that nothing judges, though something must.

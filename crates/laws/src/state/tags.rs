@@ -4,12 +4,12 @@
 //! saw that life's earlier ones too. Under laws 2 they go with it, and an `untag` need list only the last of each life.
 
 use super::ascending;
+use super::calls::Saving;
 use super::evidence::IndexSet;
 use crate::Laws;
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::entry::Time;
 use twinlaw_history::{EntryId, Height, Nonce, Position, WriterId};
 
 /// A writer from one start to the next.
@@ -35,7 +35,7 @@ pub(crate) struct Tags {
     live: BTreeSet<(u32, u32, Position)>,
     /// All that was folded, for when an `untag` turns out to be a repeat.
     adds: Vec<(u32, u32, Position)>,
-    untags: Vec<(u32, Time, Vec<EntryId>)>,
+    untags: Vec<(u32, Saving, Vec<EntryId>)>,
     other_bytes: usize,
 }
 
@@ -67,11 +67,11 @@ impl Tags {
     }
 
     /// Returns the `untag`'s index.
-    pub fn remove(&mut self, name: &str, at: Time, adds: &[EntryId]) -> u32 {
+    pub fn remove(&mut self, name: &str, saving: Saving, adds: &[EntryId]) -> u32 {
         let tag = self.intern(name);
         self.list(tag, adds);
         self.other_bytes += 64 + size_of_val(adds);
-        self.untags.push((tag, at, adds.to_vec()));
+        self.untags.push((tag, saving, adds.to_vec()));
         self.untags.len() as u32 - 1
     }
 
@@ -84,15 +84,15 @@ impl Tags {
     }
 
     /// The same, where each of these sets of `untag`s is one. A repeat may list adds that came after the call, so a set lists
-    /// only what all of its earliest copies do, under that id or one of the add's `other_ids`.
+    /// only what all the copies that were saved first do, under that id or one of the add's `other_ids`.
     pub fn with_each_once(&self, repeated: &[Vec<u32>], other_ids: impl Fn(&EntryId) -> Vec<EntryId>) -> Tags {
         let mut once = Tags { names: self.names.clone(), ..Tags::default() };
         self.adds.iter().for_each(|(tag, life, position)| once.insert(*tag, *life, *position));
         let mut untags = Vec::from_iter(self.untags.iter().map(Some));
         for set in repeated {
             let mut copies = Vec::from_iter(set.iter().filter_map(|index| untags[*index as usize].take()));
-            let Some((tag, first_at, _)) = copies.iter().min_by_key(|(_, at, _)| *at).copied() else { continue };
-            copies.retain(|(_, at, _)| at == first_at);
+            let Some((tag, first, _)) = copies.iter().min_by_key(|(_, saving, _)| *saving).copied() else { continue };
+            copies.retain(|(_, saving, _)| saving == first);
             let is_agreed = |add: &EntryId| {
                 let others = other_ids(add);
                 let lists = |adds: &[EntryId]| others.iter().chain([add]).any(|id| adds.binary_search(id).is_ok());

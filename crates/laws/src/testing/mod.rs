@@ -3,5 +3,5 @@
 mod random;
 mod site;
 
-pub use random::{History, PARTS};
+pub use random::{Circumstances, History, PARTS};
 pub use site::Site;

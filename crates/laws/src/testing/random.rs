@@ -2,9 +2,10 @@ use super::Site;
 use crate::{Laws, Order, RECALLS};
 use fastrand::Rng;
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use twinlaw_history::entry::{Action, Body, Entry, Law, Patch, Time};
-use twinlaw_history::{OrderId, RunBuilder, WriterId};
+use twinlaw_history::{Basis, EntryId, OrderId, RunBuilder, WriterId};
 
 /// The parts of a random history. They are few, so that writers clash.
 pub const PARTS: [&str; 4] = ["P-0", "P-1", "P-2", "Ü/3"];
@@ -19,11 +20,22 @@ pub struct History {
     pub whole: Site,
     /// Each writer, as it was left.
     pub sites: Vec<Site>,
+    /// Of each patch that a tablet was given.
+    pub circumstances: BTreeMap<EntryId, Circumstances>,
     rng: Rng,
     /// Each order with the plant that took it.
     orders: Vec<(OrderId, String, usize)>,
     /// Bases that some plant read, with the plant and the part.
     bases: Vec<(usize, &'static str, String)>,
+}
+
+/// What a patch's ancestors and its own fields do not show.
+#[derive(Debug, Clone)]
+pub struct Circumstances {
+    /// As it was sent.
+    pub at: Option<String>,
+    /// What its tablet held of the lane of the recalls.
+    pub recalls: Basis,
 }
 
 impl History {
@@ -37,7 +49,8 @@ impl History {
     pub fn random_by(seed: u64, actions: usize, plants: &[WriterId], tablets: &[WriterId]) -> History {
         let sites = plants.iter().chain(tablets).map(|writer| Site::new(*writer)).collect();
         let (whole, rng) = (Site::default(), Rng::with_seed(seed));
-        let mut history = History { whole, sites, rng, orders: Vec::new(), bases: Vec::new() };
+        let mut history =
+            History { whole, sites, circumstances: BTreeMap::new(), rng, orders: Vec::new(), bases: Vec::new() };
         // How busy the parts and how frequent the syncs are differs from seed to seed.
         let (parts, syncs) = (history.rng.usize(1..=PARTS.len()), history.rng.u32(2..12));
         // In some, one plant has not been upgraded.
@@ -103,7 +116,11 @@ impl History {
 
     fn record(&mut self, tablet: usize, patches: &[Value]) {
         let lines: Vec<_> = patches.iter().map(Value::to_string).collect();
-        self.write(tablet, |site| _ = site.record(&lines.join("\n")));
+        let (mut ids, recalls) = (Vec::new(), self.sites[tablet].heads(RECALLS));
+        self.write(tablet, |site| ids = site.record(&lines.join("\n")));
+        let of =
+            |patch: &Value| Circumstances { at: patch["at"].as_str().map(str::to_owned), recalls: recalls.clone() };
+        self.circumstances.extend(ids.into_iter().zip(patches.iter().map(of)));
     }
 
     fn order(&mut self, plant: usize, steps: Vec<Value>) {
@@ -218,11 +235,12 @@ impl History {
         let (name, tag) = (self.pick(&CHARACTERISTICS), self.pick(&["wip", "rush"]));
         let value = self.pick(&["5", "5.0", "5.00", "4.5", "6.0", "6.5", "7.0001", "-0.25"]);
         let (verdict, reference) = (self.pick(&["pass", "pass", "fail"]), self.pick(&["N1", "N2", "N3"]));
-        let at = self.pick(&["2020-12-01T08:00:00Z", "2020-12-01T08:00:00Z", "unknown"]);
+        let at = self.pick(&["2020-12-01T08:00:00Z", "after-rework", "unknown"]);
+        let sample = self.pick(&[json!(2), json!(2), json!("gauge 2")]);
         let mut patch = match self.rng.u8(..16) {
             0..7 => json!({
                 "kind": "measure", "characteristic": name, "value": value, "verdict": self.rarely(5, verdict),
-                "gauge": self.pick(&[json!("G1"), json!("G2"), Value::Null]), "sample": self.rarely(5, 2),
+                "gauge": self.pick(&[json!("G1"), json!("G2"), Value::Null]), "sample": self.rarely(4, sample),
                 "unit": self.pick(&[json!("in"), json!("mm"), json!("mm"), Value::Null, Value::Null]),
                 "lower": self.rarely(8, "4.6"), "upper": self.rarely(8, "6.0"),
                 "at": self.rarely(6, at),

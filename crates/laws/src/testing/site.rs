@@ -1,5 +1,5 @@
 use crate::{
-    Answer, Archive, Draft, Lanes, Laws, Order, RECALLS, Since, Stamp, State, Status, judge_by, mark_as_keyed,
+    Answer, Archive, Draft, Heard, Lanes, Laws, Order, RECALLS, Since, Stamp, State, Status, judge_by, mark_as_keyed,
     meet_recalls, parse_patches, reading, seen_for, since,
 };
 use std::collections::BTreeMap;
@@ -13,6 +13,10 @@ use twinlaw_history::{Basis, EntryId, Header, Lane, Nonce, PhotoId, PlanId, Run,
 pub struct Site {
     pub writer: WriterId,
     pub nonce: Nonce,
+    /// How many backups lie between it and its writer's first folder.
+    pub generation: u16,
+    /// How far its clock is ahead.
+    pub ahead_ms: i64,
     /// What it reads and judges by. It must be set before the site holds anything.
     pub laws: Laws,
     /// Every run that it holds, in a causal order. An order's runs are next to each other.
@@ -57,8 +61,8 @@ impl Site {
     pub fn record_call(&mut self, json_lines: &str, key: Option<Nonce>) -> Vec<EntryId> {
         let (mut drafts, mut ids) = (parse_patches(json_lines.as_bytes()).expect("well-formed patches"), Vec::new());
         // It takes itself to have heard of each recall's end at once.
-        meet_recalls(&mut drafts, &self.state(RECALLS), |_| Time::default(), self.now());
-        key.into_iter().for_each(|nonce| mark_as_keyed(&mut drafts, nonce));
+        meet_recalls(&mut drafts, &self.state(RECALLS), &Heard::new(|_| Time::default()), self.now());
+        key.into_iter().for_each(|nonce| mark_as_keyed(&mut drafts, nonce, self.generation, self.now()));
         self.photos.extend(drafts.iter().filter_map(|draft| draft.photo.clone()));
         let mut rest = &drafts[..];
         while let Some(first) = rest.first() {
@@ -128,7 +132,7 @@ impl Site {
     }
 
     fn now(&self) -> Time {
-        Time::saturating_from_unix_ms(1_800_000_000_000 + self.log.len() as i64 * 250)
+        Time::saturating_from_unix_ms(1_800_000_000_000 + self.ahead_ms + self.log.len() as i64 * 250)
     }
 }
 

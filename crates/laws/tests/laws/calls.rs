@@ -177,3 +177,100 @@ fn a_call_that_was_saved_under_laws_2_counts_once_with_its_repeat_but_not_with_o
         }
     }
 }
+
+/// A life of `site` from a backup that is made now. Its clock is later than that of what `site` goes on to do.
+fn backup(site: &Site) -> Site {
+    let mut restored = site.clone();
+    (restored.generation, restored.ahead_ms) = (site.generation + 1, site.ahead_ms + 60_000);
+    restored
+}
+
+#[test]
+fn an_untag_with_its_own_date_removes_what_its_first_copy_did() {
+    let tag = json!({"kind": "tag", "tag": "wip"});
+    let untag = [with(with(tag.clone(), "kind", "untag"), "at", "2020-01-01T09:00:00Z")];
+    // A clone has only its clock to show that it is the later, and a backup needs none.
+    for (generation, ahead_ms) in [(0, 60_000), (1, -60_000)] {
+        for (tagged_life, expected) in [(0, json!([])), (1, json!(["wip"]))] {
+            let mut lives = [revised(), revised()];
+            (lives[1].generation, lives[1].ahead_ms) = (generation, ahead_ms);
+            lives[tagged_life].patch(tag.clone());
+            lives.iter_mut().for_each(|life| _ = call(life, &untag));
+            let [mut first, second] = lives;
+            first.learn(&second);
+            assert_eq!(first.reading(P)["tags"], expected);
+        }
+    }
+}
+
+#[test]
+fn any_share_of_a_values_corrections_can_be_repeated() {
+    let changes = [("value", "1.1"), ("value", "1.2"), ("value", "1.3"), ("verdict", "pass")];
+    // Each bit of `repeated` is a call. The first correction has no key, and so is never sent again.
+    for (repeated, notes, generation) in (0..32).flat_map(|it| [0, 9].map(|notes| (it % 16, notes, it / 16))) {
+        let mut lives = [revised(), backup(&revised())];
+        lives[1].generation = generation;
+        (0..notes).for_each(|_| _ = lives[1].patch(count(1)));
+        let mut target = EntryId::default();
+        for (index, life) in lives.iter_mut().enumerate() {
+            let is_sent = |step: u8| index == 0 || repeated >> step & 1 == 1;
+            target = if is_sent(0) { call(life, &[measure("1.5")])[0] } else { target };
+            for (step, (field, to)) in (0..).zip(changes).filter(|(step, _)| index == 0 || *step > 0 && is_sent(*step))
+            {
+                let fix = with(json!({"kind": "correct", "target": target, "text": "misread"}), field, to);
+                life.record_call(&about_p(fix).to_string(), (step > 0).then_some([step; 8]));
+            }
+        }
+        let [mut site, restored] = lives;
+        site.learn(&restored);
+        let shown = &site.reading(P)["measurements"]["C1"];
+        let shown = json!([shown["count"], shown["value"], shown["verdict"]]);
+        assert_eq!(shown, json!([1, "1.3", "pass"]), "{repeated:04b}, {notes} notes, generation {generation}");
+    }
+}
+
+#[test]
+fn a_repeat_from_a_backup_misses_no_order_that_the_first_copy_saw() {
+    let orders = |failure| [dispose(failure, "rework"), json!({"kind": "void", "gauge": "G", "text": "worn"})];
+    for (order, is_seen_first) in [(0, true), (0, false), (1, true), (1, false)] {
+        // Neither a clock alone nor a backup alone shows which is the repeat.
+        for (generation, ahead_ms, is_late) in [(1, 60_000, true), (0, 60_000, false), (1, -60_000, false)] {
+            let mut site = revised();
+            let failure = site.patch(with(measure(["3", "1.5"][order]), "gauge", "G"));
+            let mut lives = [site.clone(), site];
+            (lives[1].generation, lives[1].ahead_ms) = (generation, ahead_ms);
+            lives[usize::from(!is_seen_first)].accept(orders(failure)[order].clone());
+            lives.iter_mut().for_each(|life| _ = call(life, &[with(measure("1.5"), "gauge", "G")]));
+            let [mut site, restored] = lives;
+            site.learn(&restored);
+            assert_eq!(site.submit([release()]).is_accepted(), is_seen_first && is_late, "{order}, {ahead_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_repeat_from_a_backup_is_not_held_to_a_plan_that_the_first_copy_saw_replaced() {
+    let mut site = released();
+    let mut restored = backup(&site);
+    site.accept(revise("4"));
+    [&mut site, &mut restored].into_iter().for_each(|life| _ = call(life, &[measure("3")]));
+    site.learn(&restored);
+    site.accept(release());
+}
+
+#[test]
+fn a_call_that_took_several_runs_under_laws_2_counts_once_with_its_repeat() {
+    let (mut old, mut restored) = (revised(), revised());
+    old.nonce = KEY;
+    let patches = [count(1), json!({"kind": "note", "text": "t"}), count(10), count(10)];
+    patches.iter().for_each(|patch| _ = old.patch(patch.clone()));
+    call(&mut restored, &patches);
+    old.learn(&restored);
+    let mut backwards = twinlaw_laws::State::default();
+    old.log
+        .iter()
+        .rev()
+        .for_each(|run| backwards.fold(run, 0..run.count(), &|id: &_| old.plans.get(id).cloned()).unwrap());
+    assert_eq!(old.reading(P)["counters"]["cycles"], "21");
+    assert_eq!(twinlaw_laws::reading(&backwards, P, &old.heads(P)), old.reading_bytes(P));
+}

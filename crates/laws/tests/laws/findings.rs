@@ -230,3 +230,65 @@ fn a_value_answers_a_rework_only_if_its_date_is_after_it() {
         }
     }
 }
+
+#[test]
+fn a_value_with_no_date_answers_a_rework_only_if_it_says_so() {
+    // A long list of reworks is kept in another way.
+    for reworks in [1, 40] {
+        let mut site = revised();
+        let failures = Vec::from_iter((0..reworks).map(|_| site.patch(measure("3"))));
+        failures.iter().for_each(|failure| site.accept(dispose(failure, "rework")));
+        let beside = [with(measure("1.5"), "sample", "other"), with(measure("1.5"), "at", "unknown")];
+        site.record(&beside.map(|it| about_p(it).to_string()).join("\n"));
+        assert_eq!(site.open_findings(), failures);
+        site.patch(with(measure("1.5"), "at", "after-rework"));
+        assert_eq!(site.open_findings(), []);
+    }
+}
+
+#[test]
+fn a_correction_is_bound_as_its_target_is_whether_or_not_its_writer_holds_that() {
+    for (is_measured_after_the_end, status) in [(true, Status::InWork), (false, Status::Escape)] {
+        let mut site = released();
+        let before = site.patch(measure("1.5"));
+        site.accept(revise("4"));
+        let mut corrector = peer(&site, 2);
+        let target = if is_measured_after_the_end { site.patch(measure("3")) } else { before };
+        corrector.patch(json!({"kind": "correct", "target": target, "text": "misread", "value": "3.5"}));
+        site.learn(&corrector);
+        assert_eq!(site.status(P), status);
+    }
+}
+
+#[test]
+fn a_voided_value_with_no_sample_is_not_replaced_by_one_with_a_sample() {
+    for characteristic in ["C1", "unplanned"] {
+        let value = with(with(measure("1.5"), "characteristic", characteristic), "verdict", "pass");
+        let mut site = revised();
+        if characteristic != "C1" {
+            site.patch(measure("1.5"));
+        }
+        site.patch(with(value.clone(), "gauge", "G"));
+        site.patch(with(with(value.clone(), "gauge", "H"), "sample", "gauge 2"));
+        site.accept(release());
+        site.accept(json!({"kind": "void", "gauge": "G", "text": "worn"}));
+        assert_eq!([site.status(P), by_laws(Laws::Two, &site).status(P)], [Status::Escape, Status::Released]);
+        site.patch(value);
+        assert_eq!(site.status(P), Status::Released);
+    }
+}
+
+#[test]
+fn what_is_recorded_for_a_further_gauge_supports_nothing_by_itself() {
+    for (sample, further) in [(None, "gauge 2"), (Some("hole A"), "hole A/gauge 10")] {
+        let mut site = revised();
+        let flag = site.patch(json!({"kind": "flag", "code": "burr", "text": "edge", "characteristic": "C1"}));
+        site.accept(dispose(flag, "rework"));
+        site.patch(with(measure("1.5"), "sample", further));
+        let shown = site.patch(with(measure("1.5"), "sample", sample));
+        site.accept(release());
+        site.patch(json!({"kind": "correct", "target": shown, "text": "another piece"}));
+        assert_eq!((site.open_findings(), &site.reading(P)["releases"][0]["unmeasured"]), (vec![flag], &json!(["C1"])));
+        assert_eq!(by_laws(Laws::Two, &site).status(P), Status::Released);
+    }
+}

@@ -3,14 +3,15 @@
 //! The kernel learns what a writer saw from its bytes: `seen`, `adds`, `replaces`, `ends` and `changes`. The model
 //! ignores those and asks the graph whether one entry is an ancestor of another, so it tests the writers too. From a
 //! receipt it takes only the verdict, the finding or hold that a `ref` resolved to, and the moves that a move replaced.
+//! The history's maker tells it what `at` a patch was sent with, and what its tablet held of the recalls.
 
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::entry::*;
 use twinlaw_history::{Basis, EffectId, EntryId, Lane, Position};
-use twinlaw_laws::testing::Site;
-use twinlaw_laws::{Archive, Laws, Since};
+use twinlaw_laws::testing::{History, Site};
+use twinlaw_laws::{Archive, Laws, RECALLS, Since};
 
 /// A patch, a join, a submission, a rejected receipt, or one step of an accepted receipt.
 struct Event<'a> {
@@ -18,8 +19,10 @@ struct Event<'a> {
     /// Of a receipt.
     at: Time,
     patch: Option<Patch<'a>>,
-    /// Only for the ends of recalls, which its writer saw in another lane, and for values that may be older than their patches.
-    seen: &'a [EffectId],
+    /// What a patch was sent with for its `at`: a date from years before any order, `unknown` or `after-rework`.
+    sent_at: Option<&'a str>,
+    /// The recalls that a patch's tablet knew from their own lane to have an end that must be seen.
+    heard: BTreeSet<EffectId>,
     step: Option<(EffectId, Step, Outcome)>,
     /// The indexes of all the events before it.
     past: View,
@@ -35,7 +38,8 @@ pub struct Model<'a> {
 }
 
 impl<'a> Model<'a> {
-    pub fn new(laws: Laws, lane: &'a Lane, whole: &'a Site) -> Self {
+    pub fn new(laws: Laws, lane: &'a Lane, history: &'a History) -> Self {
+        let whole = &history.whole;
         let mut model = Model { laws, part: lane.runs()[0].run.part(), whole, events: Vec::new() };
         for run in lane.runs().iter().map(|held| &held.run) {
             let (mut past, mut submitted) = (model.under(&run.header().parents), None);
@@ -59,12 +63,14 @@ impl<'a> Model<'a> {
                     past.insert(twin);
                     continue;
                 }
+                let given = history.circumstances.get(&position.id);
                 for step in steps {
                     model.events.push(Event {
                         position,
                         at,
                         patch: patch.clone(),
-                        seen: &run.header().seen,
+                        sent_at: given.and_then(|given| given.at.as_deref()),
+                        heard: given.map(|given| ends_to_see(whole, &given.recalls)).unwrap_or_default(),
                         step,
                         past: past.clone(),
                     });
@@ -166,6 +172,10 @@ impl<'a> Model<'a> {
             .collect()
     }
 
+    fn is_companion(&self, m: &Measure<'_>) -> bool {
+        self.laws >= Laws::Three && m.sample == Some("gauge 2")
+    }
+
     fn is_judged(&self, m: &Measure<'_>, views: &[&View]) -> bool {
         judges_itself(m) || self.lines(views, m.characteristic).iter().any(|line| line.lower.or(line.upper).is_some())
     }
@@ -178,20 +188,30 @@ impl<'a> Model<'a> {
         !self.is_judged(m, views) && !is_excused
     }
 
-    /// A fix goes by its target. The bytes of a value with no date show that only in its `seen`.
-    fn follows_end(&self, event: &Event<'_>, release: EffectId) -> bool {
+    /// A fix goes by its target. Before laws 3 its writer must have held that.
+    fn follows_end(&self, event: &Event<'_>, release: EffectId, now: &View) -> bool {
+        let target = |view: &View, fix: &Correction<'_>| {
+            let mut patches = self.patches(view).into_iter();
+            patches.find(|(it, body)| it.position.id == fix.target && matches!(body, Body::Measure(_))).map(|it| it.0)
+        };
+        if let Some(Body::Correct(fix)) = event.patch.as_ref().map(|patch| &patch.body)
+            && let Some(target) = target(now, fix).filter(|_| self.laws >= Laws::Three)
+        {
+            return self.follows_end(target, release, now);
+        }
         self.releases(&event.past).get(&release) == Some(&true)
             && match event.patch.as_ref().map(|patch| &patch.body) {
-                Some(Body::Measure(_)) => !is_from_an_old_file(event) && event.seen.contains(&release),
-                Some(Body::Correct(fix)) => (event.past.iter().map(|index| &self.events[*index]))
-                    .any(|it| it.position.id == fix.target && self.follows_end(it, release)),
+                Some(Body::Measure(_)) => event.sent_at.is_none(),
+                Some(Body::Correct(fix)) => {
+                    target(&event.past, fix).is_some_and(|it| self.follows_end(it, release, now))
+                }
                 _ => true,
             }
     }
 
     /// By the plans that it names, those in force, and those of each standing release that it did not see end.
     fn fails(&self, m: &Measure<'_>, event: &Event<'_>, now: &View) -> bool {
-        let binds = |id| self.releases(now).contains_key(&id) && !self.follows_end(event, id);
+        let binds = |id| self.releases(now).contains_key(&id) && !self.follows_end(event, id, now);
         self.breaks(m, &[&event.past, now])
             || (self.laws >= Laws::Three
                 && self.copies(now, &is_kind("release")).iter().any(|copy| self.breaks(m, &[copy.3]) && binds(copy.0)))
@@ -233,9 +253,10 @@ impl<'a> Model<'a> {
         voids.clone().any(|(what, voided_at)| match what {
             Voided::Gauge(name) => self.laws > Laws::One && Some(&**name) == gauge && at < voided_at,
             Voided::Recalled { gauge: name, recall, end: Some(end) } => {
-                let missed_it = self.laws >= Laws::Three
-                    && (end.must_be_seen && !event.seen.contains(recall)
-                        || event.seen.iter().any(|id| id.0 == [0xff; 32]));
+                let tells_of_it = |step: &Step, _: &Outcome| end_in_void(step) == Some(*recall);
+                let was_heard = event.heard.contains(recall)
+                    || (event.sent_at.is_none() && !self.ids(&event.past, &tells_of_it).is_empty());
+                let missed_it = self.laws >= Laws::Three && (end.must_be_seen && !was_heard || is_undated(event));
                 let gives_way = |other: &Voided| match other {
                     Voided::Recalled { recall: it, end: Some(other), .. } if it == recall && other.must_be_seen => {
                         !end.must_be_seen || other.at < end.at
@@ -269,8 +290,7 @@ impl<'a> Model<'a> {
             }
             let by_id = |step: &Step, _: &Outcome| matches!(&step.action, Action::Void { what: Voided::Measurements(ids), .. } if ids.contains(&event.position.id));
             let by_gauge = |step: &Step, _: &Outcome| matches!(&step.action, Action::Void { what: Voided::Gauge(gauge), .. } if Some(&**gauge) == m.gauge);
-            let is_undated = event.seen.iter().any(|id| id.0 == [0xff; 32]);
-            let followed = if is_undated { BTreeSet::new() } else { self.ids(&event.past, &by_gauge) };
+            let followed = if is_undated(event) { BTreeSet::new() } else { self.ids(&event.past, &by_gauge) };
             let missed_a_void = self.ids(view, &by_gauge) != followed;
             let is_too_early = self.is_too_early(view, m.gauge, event);
             Some((*event, m, [!self.ids(view, &by_id).is_empty(), missed_a_void || is_too_early]))
@@ -320,9 +340,9 @@ impl<'a> Model<'a> {
                 let is_answered = |rework: &EffectId| {
                     counting.iter().any(|(answer, m)| {
                         Some(m.characteristic) == name
-                            && sample.is_none_or(|sample| sample == m.sample)
+                            && sample.map_or(!self.is_companion(m), |sample| sample == m.sample)
                             && self.ids(&answer.past, &is_kind("dispose")).contains(rework)
-                            && !is_from_an_old_file(answer)
+                            && matches!(answer.sent_at, None | Some("after-rework"))
                             && !self.fails(m, answer, view)
                             && (self.laws == Laws::One || self.is_judged(m, &[&answer.past, view]))
                             && (m.value.is_some()
@@ -368,20 +388,22 @@ impl<'a> Model<'a> {
 
     fn unmeasured(&self, view: &View, plans_of: &View) -> bool {
         let counting = self.counting(view);
-        let is_met = |name: &str, sample: Option<&str>, needs_value: bool| {
+        let is_met = |name: &str, sample: Option<Option<&str>>, needs_value: bool| {
             counting.iter().any(|(_, m)| {
                 m.characteristic == name
-                    && (sample.is_none() || m.sample == sample)
+                    && sample.map_or(!self.is_companion(m), |sample| m.sample == sample)
                     && (m.value.is_some() || !needs_value)
             })
         };
-        let meets = |line: &Characteristic, sample: Option<&str>| {
+        let meets = |line: &Characteristic, sample: Option<Option<&str>>| {
             is_met(&line.name, sample, line.lower.or(line.upper).is_some())
         };
-        let is_lost = |(_, m, voided): &(_, Measure<'_>, [bool; 2])| match &self.lines(&[plans_of], m.characteristic)[..]
+        // Before laws 3, any sample replaces a measurement that had none.
+        let same = |sample| (self.laws >= Laws::Three || Option::is_some(&sample)).then_some(sample);
+        let is_lost = |(_, m, voided): &(_, Measure<'a>, [bool; 2])| match &self.lines(&[plans_of], m.characteristic)[..]
         {
-            [] => *voided == [false, true] && judges_itself(m) && !is_met(m.characteristic, m.sample, false),
-            lines => *voided != [false; 2] && lines.iter().any(|line| line.required && !meets(line, m.sample)),
+            [] => *voided == [false, true] && judges_itself(m) && !is_met(m.characteristic, same(m.sample), false),
+            lines => *voided != [false; 2] && lines.iter().any(|line| line.required && !meets(line, same(m.sample))),
         };
         let plans = self.revisions(plans_of);
         plans.values().flat_map(|plan| plan.characteristics()).any(|line| line.required && !meets(line, None))
@@ -449,9 +471,9 @@ impl<'a> Model<'a> {
                         && self.counting(view).iter().any(|(event, m)| {
                             self.is_unjudged(m, &[&event.past, view])
                                 && (self.is_unjudged(m, &[copy.3]) || self.breaks(m, &[copy.3]))
-                                && !self.follows_end(event, copy.0)
+                                && !self.follows_end(event, copy.0, view)
                         }))
-                    || findings.iter().any(|(event, _)| !self.follows_end(event, copy.0))
+                    || findings.iter().any(|(event, _)| !self.follows_end(event, copy.0, view))
                     || holds.iter().any(|hold| self.releases(hold.3).get(&copy.0) != Some(&true))
             });
         let statuses = [
@@ -545,9 +567,30 @@ impl<'a> Model<'a> {
     }
 }
 
-/// Random histories date some values years before any order.
-fn is_from_an_old_file(event: &Event<'_>) -> bool {
-    event.patch.as_ref().is_some_and(|patch| patch.at.unix_ms() < 1_700_000_000_000)
+fn is_undated(event: &Event<'_>) -> bool {
+    matches!(event.sent_at, Some("unknown" | "after-rework"))
+}
+
+/// The recall to which a void gives an end that must be seen.
+fn end_in_void(step: &Step) -> Option<EffectId> {
+    let Action::Void { what: Voided::Recalled { recall, end, .. }, .. } = &step.action else { return None };
+    end.is_some_and(|end| end.must_be_seen).then_some(*recall)
+}
+
+/// The recalls that have such an end at a basis of their lane.
+fn ends_to_see(whole: &Site, basis: &Basis) -> BTreeSet<EffectId> {
+    let (lane, mut ended) =
+        (whole.lane(RECALLS).unwrap_or_default().at(basis).unwrap().runs().to_vec(), BTreeSet::new());
+    for run in lane.iter().map(|held| &held.run).filter(|run| Laws::of(run) >= Laws::Three) {
+        let Some((submission, receipt)) = twinlaw_laws::order_of(run) else { continue };
+        for (step, outcome) in submission.steps.iter().zip(receipt.outcomes) {
+            match outcome {
+                Outcome::RecallEnded { recalls } => ended.extend(recalls),
+                _ => ended.extend(end_in_void(step)),
+            }
+        }
+    }
+    ended
 }
 
 fn judges_itself(m: &Measure<'_>) -> bool {

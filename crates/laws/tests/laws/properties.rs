@@ -247,10 +247,11 @@ fn a_read_that_is_a_little_behind_folds_little() {
 fn the_kernel_agrees_with_the_model() {
     let (mut statuses, mut reasons, mut contests) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     for seed in seeds(500) {
-        let (whole, mut rng) = (History::random(seed, 70).whole, Rng::with_seed(seed));
+        let (history, mut rng) = (History::random(seed, 70), Rng::with_seed(seed));
+        let whole = &history.whole;
         reasons.extend(whole.log.iter().filter_map(|run| Answer::of(run)?.reason()));
-        for (part, lane) in lanes(&whole) {
-            let models = Laws::ALL.map(|laws| Model::new(laws, &lane, &whole));
+        for (part, lane) in lanes(whole) {
+            let models = Laws::ALL.map(|laws| Model::new(laws, &lane, &history));
             let model_of = |laws: Laws| &models[laws.number() as usize - 1];
             for basis in [lane.heads(), any_basis(&lane, &mut rng), any_basis(&lane, &mut rng)] {
                 let (state, heads) = replay_at(&lane, &basis, &|id: &_| whole.plan(id)).unwrap();
@@ -322,7 +323,7 @@ fn lie(run: &Run, orders: &[OrderId], lane: &Lane, rng: &mut Rng) -> Option<Run>
         // Most claim to be of one keyed call, so that patches of every kind are taken for copies.
         let mut mark = EffectId::default();
         mark.0[..8].copy_from_slice(&run.header().nonce);
-        mark.0[31] = rng.u8(..3);
+        (mark.0[17], mark.0[23], mark.0[31]) = (rng.u8(..3) / 2, rng.u8(..2), rng.u8(..3));
         let seen = if rng.bool() { effects(rng) } else { run.header().seen.clone() };
         let seen = BTreeSet::from_iter(seen.into_iter().chain((rng.u8(..4) > 0).then_some(mark))).into_iter().collect();
         let mut lie = RunBuilder::new(run.writer(), &Header { seen, ..run.header().clone() });

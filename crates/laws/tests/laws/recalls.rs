@@ -293,8 +293,20 @@ fn an_end_of_laws_2_strikes_a_value_that_is_dated_before_its_tablet_heard_of_it(
     let is_covered = |at| {
         let value = about_p(with(by_gauge(), "at", twinlaw_laws::time_text(minute(at)))).to_string();
         let mut drafts = twinlaw_laws::parse_patches(value.as_bytes()).unwrap();
-        twinlaw_laws::meet_recalls(&mut drafts, &recalls, |_| minute(60), minute(120));
+        twinlaw_laws::meet_recalls(&mut drafts, &recalls, &twinlaw_laws::Heard::new(move |_| minute(60)), minute(120));
         recalls.recalls().all(|it| it.covers(minute(at), &twinlaw_laws::seen_for(&site.state(P), &drafts)))
     };
     assert_eq!([30, 90].map(is_covered), [true, false]);
+}
+
+#[test]
+fn an_end_of_laws_2_that_is_dated_before_its_recall_must_be_seen() {
+    for (ahead_ms, must_be_seen) in [(0, false), (-3_600_000, true)] {
+        let mut site = by_laws(Laws::Two, &revised());
+        site.accept(recall("recall"));
+        site.ahead_ms = ahead_ms;
+        site.accept(recall("end-recall"));
+        let recalls = by_laws(Laws::Three, &site).state(RECALLS);
+        assert_eq!(recalls.recalls().next().unwrap().end.unwrap().must_be_seen, must_be_seen);
+    }
 }

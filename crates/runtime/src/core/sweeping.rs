@@ -62,12 +62,11 @@ impl Sweeping {
 }
 
 impl Core {
-    /// A tablet writes no voids. It only notes when it hears of a recall's end.
+    /// A tablet writes no voids. It only notes when it hears of orders.
     pub(super) fn listen_for_recalls(&mut self) {
-        if self.replica.take_news_of_recalls() {
+        if let Some(position) = self.replica.take_news_of_orders() {
             let wall_ms = self.now.wall_ms;
-            // After an error, recording tries again and reports it.
-            self.job(Class::Heavy, move |replica| _ = replica.hear_recalls(wall_ms), |_, ()| {});
+            self.job(Class::Heavy, move |replica| replica.hear_orders(position, wall_ms), |_, ()| {});
         }
     }
 

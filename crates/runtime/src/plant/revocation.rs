@@ -9,7 +9,7 @@ mod remedies;
 use super::WaitingOrder;
 use crate::replica::possible_twins;
 use crate::{Code, Commit, Error, Replica, Result};
-use remedies::{AUTHORITY, TrustedEnds, ends_in, orders_about};
+use remedies::{AUTHORITY, End, TrustedEnds, ends_in, orders_about};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -169,8 +169,9 @@ fn trusted_ends(snapshot: &Snapshot, decrees: &[Decree]) -> Result<TrustedEnds> 
         for trust in trusts.iter().filter(|trust| trust.writer == run.writer()) {
             is_trusted &= trust.covers(&run, proof.as_ref().map(|proof| proof.seal.tip()))?;
         }
-        for (_, recalls, at) in ends_in(&run).into_iter().filter(|_| is_trusted) {
-            recalls.into_iter().for_each(|id| _ = ends.entry(id).and_modify(|it| *it = at.min(*it)).or_insert(at));
+        for End { recalls, at, mark, .. } in ends_in(&run).into_iter().filter(|_| is_trusted) {
+            let end = (at, mark);
+            recalls.into_iter().for_each(|id| _ = ends.entry(id).and_modify(|it| *it = end.min(*it)).or_insert(end));
         }
     }
     Ok(ends)

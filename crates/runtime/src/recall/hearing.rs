@@ -1,44 +1,57 @@
-//! What a tablet knows of the fleet's recalls.
+//! What a tablet knows of the fleet's recalls, and when it heard of orders.
 //!
-//! A value counts after a recall only if its tablet had heard of the end. So every tablet follows the lane of the recalls,
-//! and notes by its own clock when each end came, for the values that bring dates of their own.
+//! A value counts after a recall only if its tablet had heard of the end, so every tablet follows the lane of the recalls. For
+//! values that bring dates of their own, it notes by its own clock how far its log had come whenever orders arrived.
 
 use crate::{Commit, Replica, Result, WorkList};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use twinlaw_history::EffectId;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::Time;
-use twinlaw_laws::{RECALLS, State};
+use twinlaw_laws::{Heard, RECALLS, State};
+use twinlaw_store::{LogPosition, Snapshot};
 
-const NOTE: &str = "recall-ends";
+const NOTE: &str = "heard";
+/// An order that came a while ago may seem to have come later, by at most this fraction of that while.
+const PRECISION: i64 = 256;
+/// A call that is saved after a sync may have the earlier time by this much, with no change to the clock.
+const OVERTAKEN_MS_MAX: i64 = 60_000;
+
+/// Positions that the log had reached, each with a time by which it had. Both ascend.
+type Timeline = Vec<(u64, Time)>;
 
 #[derive(Default)]
 pub(crate) struct Hearing {
     /// A work list, and the same with the lane of the recalls.
     followed: Mutex<Option<[Arc<WorkList>; 2]>>,
-    /// The lane has not changed since this start's last [`Replica::hear_recalls`].
+    /// No order has come since this start's last [`Replica::take_news_of_orders`].
     is_current: AtomicBool,
-    /// Its lock is taken after the journal's.
-    heard: Mutex<Heard>,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct Heard {
-    /// The lane of the recalls.
-    pub state: State,
-    /// When each end came, by its recall's id.
-    pub ends: Arc<BTreeMap<EffectId, Time>>,
-    /// No end came after this.
-    latest: Time,
+    /// `None` until it is read from its note. Its lock is taken after the journal's.
+    timeline: Mutex<Option<Arc<Timeline>>>,
 }
 
 impl Hearing {
     pub fn on_commit(&self, commit: &Commit) {
-        self.is_current.fetch_and(!commit.suffix.touches(RECALLS), Ordering::AcqRel);
+        self.is_current.fetch_and(!commit.suffix.has_orders(), Ordering::AcqRel);
     }
+}
+
+/// The timeline with one more point. A point that is left out only makes orders seem to have come later.
+fn extended(timeline: &Timeline, (position, now): (u64, Time)) -> Timeline {
+    let mut points = Timeline::new();
+    let last = (timeline.last().map_or(position, |last| last.0.max(position)), now);
+    // A clock that was fast when an order came must not void dated values until that time.
+    for point in timeline.iter().copied().filter(|(_, at)| *at < now).chain([last]) {
+        let is_near = |(_, at): &(u64, Time)| {
+            (point.1.unix_ms() - at.unix_ms()).saturating_mul(PRECISION) <= now.unix_ms() - point.1.unix_ms()
+        };
+        if points.iter().nth_back(1).is_some_and(is_near) {
+            points.pop();
+        }
+        points.push(point);
+    }
+    points
 }
 
 impl Replica {
@@ -54,39 +67,66 @@ impl Replica {
         known.get_or_insert_with(|| [list.clone(), Arc::new(with_recalls())])[1].clone()
     }
 
-    /// Whether [`Replica::hear_recalls`] is due. It says so once for each change.
-    pub(crate) fn take_news_of_recalls(&self) -> bool {
-        self.tablet.is_some() && !self.hearing().is_current.swap(true, Ordering::AcqRel)
+    /// How far its log has come, if [`Replica::hear_orders`] is due. It says so once for each change.
+    pub(crate) fn take_news_of_orders(&self) -> Option<LogPosition> {
+        let is_due = self.tablet.is_some() && !self.hearing().is_current.swap(true, Ordering::AcqRel);
+        is_due.then(|| self.store().snapshot().position())
     }
 
-    /// Notes that the ends of recalls which are new to a tablet had come by `now_ms`. Recording does so too, but then
-    /// the values that it is given were taken before that.
-    pub fn hear_recalls(&self, now_ms: i64) -> Result<()> {
-        let Some(tablet) = &self.tablet else { return Ok(()) };
-        let _journal = tablet.journal.lock();
-        self.heard(Time::saturating_from_unix_ms(now_ms)).map(drop)
+    /// Notes that a tablet's log had reached `position` by `now_ms`. A value that is dated earlier follows none of the
+    /// orders that came since the last such note.
+    pub fn hear_orders(&self, position: LogPosition, now_ms: i64) {
+        self.timeline(position.0, Time::saturating_from_unix_ms(now_ms));
     }
 
-    /// The caller holds the journal's lock.
-    pub(crate) fn heard(&self, now: Time) -> Result<Heard> {
-        let state = self.with_brief(RECALLS, &self.store().snapshot(), |brief| Ok(brief.state.clone()))?;
+    fn timeline(&self, position: u64, now: Time) -> Arc<Timeline> {
         let hearing = self.hearing();
-        let mut heard = hearing.heard.lock();
-        // A clock that was fast when an end came must not void dated values until that time.
-        if state.entries() != heard.state.entries() || now < heard.latest {
-            let saved = self.long_note(NOTE).and_then(|note| Vec::<(EffectId, Time)>::from_cbor(&note).ok());
-            let known: BTreeMap<_, _> = saved.into_iter().flatten().chain((*heard.ends).clone()).collect();
-            let ended = state.recalls().filter(|recall| recall.end.is_some());
-            let ends = Vec::from_iter(ended.map(|it| (it.id, known.get(&it.id).map_or(now, |at| now.min(*at)))));
-            // Without the note, the next start takes the ends for new. That voids more values, and never fewer.
-            let noted =
-                if ends.is_empty() { self.set_note(NOTE, None) } else { self.set_long_note(NOTE, &ends.to_cbor()) };
-            if let Err(error) = noted {
-                tracing::warn!(%error, "cannot note when the ends of recalls came");
+        let mut held = hearing.timeline.lock();
+        let timeline = held.get_or_insert_with(|| Arc::new(self.saved_timeline().unwrap_or_default()));
+        let (reached, at) = timeline.last().copied().unwrap_or_default();
+        if position > reached || (reached > 0 && at.unix_ms() - now.unix_ms() > OVERTAKEN_MS_MAX) {
+            // News that was overtaken by earlier news must not look like a clock that went back.
+            let is_overtaken = (0..=OVERTAKEN_MS_MAX).contains(&(at.unix_ms() - now.unix_ms()));
+            *timeline = Arc::new(extended(timeline, (position, if is_overtaken { at } else { now })));
+            let note = (self.store().snapshot().cursor().to_string(), Vec::clone(timeline)).to_cbor();
+            // Without the note, the next start takes the orders for new. That voids more values, and never fewer.
+            if let Err(error) = self.set_note(NOTE, Some(&note)) {
+                tracing::warn!(%error, "cannot note when orders came");
             }
-            let latest = ends.iter().map(|(_, at)| *at).max().unwrap_or_default();
-            *heard = Heard { state, ends: Arc::new(ends.into_iter().collect()), latest };
         }
-        Ok(heard.clone())
+        timeline.clone()
+    }
+
+    /// None if the log has been cut since, so that its positions mean something else.
+    fn saved_timeline(&self) -> Option<Timeline> {
+        let (cursor, timeline) = <(String, Timeline)>::from_cbor(&self.note(NOTE)?).ok()?;
+        self.store().snapshot().continues(&cursor.parse().ok()?).ok()?.then_some(timeline)
+    }
+
+    /// A lane's orders, and when they came. What has no note yet came at `now`. The caller holds the journal's lock.
+    pub(crate) fn heard(&self, part: &str, snapshot: &Snapshot, now: Time) -> Result<(State, Heard)> {
+        let (state, arrivals) = self.with_brief(part, snapshot, |it| Ok((it.state.clone(), it.arrivals.clone())))?;
+        let timeline = self.timeline(0, now);
+        let when = move |id: &_| {
+            let next = arrivals.get(id).map(|at| timeline.partition_point(|(reached, _)| *reached <= at.0));
+            next.and_then(|next| timeline.get(next)).map_or(now, |(_, at)| *at)
+        };
+        Ok((state, Heard::new(when)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timeline_stays_short_and_moves_no_order_earlier_or_much_later() {
+        let at = |position: u64| Time::saturating_from_unix_ms(position as i64 * 1000);
+        let timeline = (1..=5000).fold(Timeline::new(), |timeline, it| extended(&timeline, (it, at(it))));
+        assert!(timeline.len() < 2000, "{}", timeline.len());
+        for position in 1..=5000 {
+            let (_, heard) = timeline[timeline.partition_point(|(reached, _)| *reached < position)];
+            assert!((at(position)..=at(position + (5000 - position) / PRECISION as u64)).contains(&heard));
+        }
     }
 }

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use twinlaw_history::Hash;
 use twinlaw_store::{Disk, Snapshot, Source, Store};
 
+const GENERATION_NOTE: &str = "generation";
+
 /// What a copy holds, by its own account.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct BackedUp {
@@ -15,6 +17,11 @@ pub struct BackedUp {
 }
 
 impl Replica {
+    /// How many backups lie between a tablet's first folder and this one. It helps to tell a keyed call from its repeat.
+    pub(crate) fn generation(&self) -> u16 {
+        self.note(GENERATION_NOTE).and_then(|note| note.first_chunk().copied()).map_or(0, u16::from_be_bytes)
+    }
+
     /// Copies all that it held before the call into an empty folder, which then opens as this node. It fails if any of
     /// that cannot be read.
     pub fn backup(&self, target: Arc<dyn Disk>) -> Result<BackedUp> {
@@ -37,6 +44,10 @@ impl Replica {
         copy.copy_work_list(&list, joined)?;
         let mut notes = self.notes.lock().clone();
         notes.retain(|key, _| !super::UNCOPIED_NOTES.contains(&key.as_str()));
+        if self.tablet.is_some() {
+            let generation = self.generation().saturating_add(1);
+            notes.insert(GENERATION_NOTE.to_owned(), generation.to_be_bytes().to_vec().into());
+        }
         notes.iter().try_for_each(|(key, value)| copy.set_note(key, Some(value)))?;
         let mut has_moved = false;
         for suffix in shelved {

@@ -5,13 +5,13 @@
 
 use crate::replica::{Cached, load_in_batches};
 use crate::{Replica, Result};
-use foldhash::HashSet;
 use foldhash::fast::FixedState;
+use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use twinlaw_history::entry::Law;
-use twinlaw_history::{Basis, LaneRun, Nonce, Position, Run};
+use twinlaw_history::{Basis, EffectId, LaneRun, Nonce, Position, Run};
 use twinlaw_laws::State;
 use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
@@ -28,6 +28,8 @@ pub(crate) struct Brief {
     pub last: Option<RunPlace>,
     /// The orders are folded into it, and the patches only counted.
     pub state: State,
+    /// Where each of its [turning points](State::turning_points) first is in the log.
+    pub arrivals: Arc<HashMap<EffectId, LogPosition>>,
     /// The nonces of this tablet's own runs, from any of its lives.
     own_nonces: HashSet<Nonce>,
 }
@@ -73,13 +75,17 @@ impl Brief {
             self.state.pass_over(run.count().into());
             return Ok(());
         }
-        replica.fold(&mut self.state, &LaneRun { run, held: 0, parents: Box::default() })
+        replica.fold(&mut self.state, &LaneRun { run: run.clone(), held: 0, parents: Box::default() })?;
+        for id in self.state.turning_points(&run) {
+            Arc::make_mut(&mut self.arrivals).entry(id).or_insert(place.position);
+        }
+        Ok(())
     }
 }
 
 impl Cached for Brief {
     fn size_bytes(&self) -> usize {
-        self.state.size_bytes() + self.heads.len() * 96 + self.own_nonces.capacity() * 9
+        self.state.size_bytes() + self.heads.len() * 96 + self.own_nonces.capacity() * 9 + self.arrivals.capacity() * 41
     }
 
     fn is_short(&self, _: usize) -> bool {

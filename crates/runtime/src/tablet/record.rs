@@ -10,7 +10,7 @@ use serde::Serialize;
 use std::sync::atomic::Ordering;
 use twinlaw_history::EntryId;
 use twinlaw_history::entry::Time;
-use twinlaw_laws::{Draft, mark_as_keyed, meet_recalls, parse_patches};
+use twinlaw_laws::{Draft, mark_as_keyed, parse_patches};
 
 /// The most bytes of JSON Lines in one call.
 pub const RECORD_BYTES_MAX: usize = 256 << 20;
@@ -69,8 +69,9 @@ impl Replica {
         }
         let key = key.map(|key| Key::new(key, json_lines)).transpose()?;
         let mut drafts = parse_patches(json_lines)?;
-        key.iter().for_each(|key| mark_as_keyed(&mut drafts, key.mark()));
-        let call = Call { drafts, key, now: Time::saturating_from_unix_ms(now_ms), size_bytes: json_lines.len() };
+        let now = Time::saturating_from_unix_ms(now_ms);
+        key.iter().for_each(|key| mark_as_keyed(&mut drafts, key.mark(), self.generation(), now));
+        let call = Call { drafts, key, now, size_bytes: json_lines.len() };
         let write = |calls| writes(calls).into_iter().flat_map(|calls| self.write(tablet, calls)).collect();
         let recorded = tablet.calls.submit(call, write)?;
         if !recorded.repeated {
@@ -81,16 +82,8 @@ impl Replica {
 
     fn write(&self, tablet: &Tablet, calls: Vec<Call>) -> Vec<Result<Recorded>> {
         let mut journal = tablet.journal.lock();
-        // If the recalls cannot be read, no value says that it follows an end, and it is saved all the same.
-        let now = calls.iter().map(|call| call.now).max().unwrap_or_default();
-        let heard = self.heard(now).inspect_err(|error| tracing::warn!(%error, "cannot read the recalls"));
-        let heard = heard.unwrap_or_default();
         let mut stage = Stage::new(self, &journal.unsealed);
-        let add = |mut call: Call| {
-            meet_recalls(&mut call.drafts, &heard.state, |id| heard.ends.get(id).copied().unwrap_or(now), call.now);
-            stage.add(call)
-        };
-        let answers: Vec<_> = calls.into_iter().map(add).collect();
+        let answers: Vec<_> = calls.into_iter().map(|call| stage.add(call)).collect();
         let (change, records) = stage.finish();
         let saved = journal.append(change, &records);
         tablet.needs_seal.fetch_or(!journal.unsealed.is_empty(), Ordering::Release);

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::entry::{Entry, Time};
 use twinlaw_history::{Basis, EntryId, Header, Nonce, Position, limits};
-use twinlaw_laws::{Draft, Warning, place_in_call, seen_for};
+use twinlaw_laws::{Draft, Heard, RECALLS, Warning, meet_recalls, place_in_call, seen_for};
 use twinlaw_store::Snapshot;
 
 /// The most different warnings that one answer lists.
@@ -73,7 +73,28 @@ impl<'a> Stage<'a> {
         self.change.lanes.get(part).or_else(|| self.saved.lanes.get(part))
     }
 
+    /// Tells the drafts of the fleet's recalls, and of when this tablet heard of their lanes' orders.
+    fn brief_drafts(&self, Call { drafts, now, .. }: &mut Call) -> Result<()> {
+        let (replica, now) = (self.replica, *now);
+        // If the recalls cannot be read, no value says that it follows an end, and it is saved all the same.
+        let (recalls, heard) = replica.heard(RECALLS, &self.snapshot, now).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot read the recalls");
+            (Default::default(), Heard::new(move |_| now))
+        });
+        meet_recalls(drafts, &recalls, &heard, now);
+        let mut lanes = BTreeMap::<_, Vec<_>>::new();
+        for Draft { part, heard, .. } in drafts.iter_mut().filter(|draft| draft.is_dated()) {
+            lanes.entry(&*part).or_default().push(heard);
+        }
+        for (part, drafts) in lanes.into_iter().take(CALL_PARTS_MAX) {
+            let (_, heard) = replica.heard(part, &self.snapshot, now)?;
+            drafts.into_iter().for_each(|of_draft| *of_draft = Some(heard.clone()));
+        }
+        Ok(())
+    }
+
     pub fn add(&mut self, mut call: Call) -> Result<Recorded> {
+        self.brief_drafts(&mut call)?;
         if let Some(memo) = call.key.map(|key| self.memo(key)).transpose()?.flatten() {
             let recorded = self.repeat(&call.drafts, memo)?;
             return self.keep_lost_photos(&mut call.drafts).map(|()| recorded);

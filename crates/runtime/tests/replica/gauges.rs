@@ -149,6 +149,11 @@ fn a_release_waits_for_a_deferred_recall_only_if_the_part_rests_on_that_gauge() 
     assert_eq!(gists(&tick(&plant, orders[..1].to_vec())), ["missing-measurement"]);
 }
 
+/// As a running tablet does after a sync.
+fn hear(tablet: &Replica, now_ms: i64) {
+    tablet.hear_orders(tablet.store().snapshot().position(), now_ms);
+}
+
 #[test]
 fn a_slow_clock_at_the_plant_brings_back_no_value_that_was_delivered_or_offline_or_in_a_file() {
     let site = Site::new();
@@ -158,7 +163,7 @@ fn a_slow_clock_at_the_plant_brings_back_no_value_that_was_delivered_or_offline_
     ["recall", "end-recall"].into_iter().for_each(|kind| accept_at(&site, &plant, recall(kind), -60));
 
     fetch(&loader, &plant, &[RECALLS]);
-    loader.hear_recalls(NOW_MS).unwrap();
+    hear(&loader, NOW_MS);
     let loader = site.restart(loader);
     let dated =
         |part, ms| by_gauge(part, &twinlaw_laws::time_text(twinlaw_history::entry::Time::saturating_from_unix_ms(ms)));
@@ -404,7 +409,7 @@ fn a_tablet_remembers_when_it_heard_of_more_ends_than_its_notes_could_hold() {
         site.accept(&plant, &[step("end-recall")]);
     }
     fetch(&tablet, &plant, &[RECALLS]);
-    tablet.hear_recalls(NOW_MS).unwrap();
+    hear(&tablet, NOW_MS);
     let tablet = site.restart(tablet);
     let warnings =
         tablet.record(&lines(&[by_gauge("A", "2027-01-15T08:00:01Z")]), None, NOW_MS + 60_000).unwrap().warnings;
@@ -442,4 +447,40 @@ fn a_rejected_order_does_not_make_a_name_known() {
     assert_eq!(errors(), [Some(Code::NoSuchPart); 2]);
     site.accept(&plant, &[revise("typo")]);
     assert_eq!(errors(), [None; 2]);
+}
+
+#[test]
+fn a_dated_value_follows_a_void_a_rework_or_a_releases_end_only_from_when_its_tablet_heard_of_it() {
+    for (taken_ms, statuses) in [(-1000, ["missing-measurement", "open-finding", "open-finding"]), (0, ["accepted"; 3])]
+    {
+        let site = Site::new();
+        let (plant, tablet) = (site.plant(), site.tablet());
+        let parts = ["void", "rework", "end"];
+        site.accept(&plant, &parts.map(revise));
+        let earlier = lines(&[measure("rework", "3"), measure("end", "1.5")]);
+        let failure = tablet.record(&earlier, None, NOW_MS - 7_200_000).unwrap().ids[0];
+        send(&tablet, &plant);
+        let line = json!({ "characteristic": "C1", "upper": "4" });
+        let steps = [
+            release("end"),
+            json!({ "kind": "revise", "part": "end", "revision": "B", "characteristics": [line] }),
+            json!({ "kind": "void", "part": "void", "gauge": "G", "text": "worn" }),
+            json!({ "kind": "dispose", "part": "rework", "finding": failure, "verdict": "rework" }),
+        ];
+        steps.into_iter().for_each(|step| accept_at(&site, &plant, step, -60));
+        fetch(&tablet, &plant, &parts);
+        hear(&tablet, NOW_MS);
+        site.accept(&plant, &[hold("other", "H")]);
+        fetch(&tablet, &plant, &["other"]);
+        hear(&tablet, NOW_MS + 30_000);
+
+        let tablet = site.restart(tablet);
+        let at = twinlaw_laws::time_text(twinlaw_history::entry::Time::saturating_from_unix_ms(NOW_MS + taken_ms));
+        let mut values = parts.map(|part| by_gauge(part, &at));
+        values[2]["value"] = "3".into();
+        let warnings = tablet.record(&lines(&values), None, NOW_MS + 60_000).unwrap().warnings;
+        assert_eq!(warnings.len(), if taken_ms < 0 { 3 } else { 0 }, "{warnings:?}");
+        send(&tablet, &plant);
+        assert_eq!(gists(&tick(&plant, parts.map(|part| site.order(&[release(part)])).to_vec())), statuses);
+    }
 }

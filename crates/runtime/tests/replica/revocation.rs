@@ -236,3 +236,26 @@ fn a_recall_that_a_trusted_plant_also_ended_strikes_only_what_came_before_that_e
     assert_eq!(gists(&tick(&plant, releases.to_vec())), ["missing-measurement", "accepted"]);
     assert!(plant.recalls().unwrap().iter().all(|recall| recall.ended.is_some()));
 }
+
+#[test]
+fn no_clock_keeps_a_value_that_followed_only_a_revoked_plants_end() {
+    let site = Site::new();
+    let (plant, revoked, tablet) = (site.plant(), site.plant(), site.tablet());
+    let step = |kind: &str| json!({ "kind": kind, "gauge": "G", "text": "drift" });
+    site.accept(&plant, &[step("recall"), revise("early"), revise("late")]);
+    send(&plant, &revoked);
+    site.accept(&revoked, &[step("end-recall")]);
+    plant.tick(TickInput { now_ms: NOW_MS - 60_000, ..input(vec![site.order(&[step("end-recall")])]) }).unwrap();
+    send(&revoked, &plant);
+    for (part, source) in [("early", &revoked), ("late", &plant)] {
+        fetch(&tablet, source, &[twinlaw_laws::RECALLS]);
+        let value = json!({ "kind": "measure", "part": part, "characteristic": "C1", "value": "1.5", "gauge": "G" });
+        tablet.record(&lines(&[value]), None, NOW_MS + 1_000).unwrap();
+    }
+    send(&tablet, &plant);
+    let writer = revoked.identity().id();
+    revoke(&site, &plant, writer);
+    tick(&plant, orders_after(&plant, writer, None));
+    let releases = ["early", "late"].map(|part| site.order(&[release(part)]));
+    assert_eq!(gists(&tick(&plant, releases.to_vec())), ["missing-measurement", "accepted"]);
+}

@@ -89,6 +89,10 @@ impl Verified {
         self.facts().has_voids_of_recalls
     }
 
+    pub fn has_orders(&self) -> bool {
+        self.facts().runs.iter().any(|run| run.is_ordered())
+    }
+
     pub fn cites_photos(&self) -> bool {
         self.mentions().any(|mention| matches!(mention, Mention::CitedPhoto(..)))
     }

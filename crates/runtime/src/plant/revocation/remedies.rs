@@ -1,28 +1,38 @@
 //! The orders that take the trust out of one run.
 
 use crate::{Result, WaitingOrder};
-use std::collections::BTreeMap;
-use twinlaw_history::entry::{Action, Body, Entry, Outcome, Patch, RecallEnd, Step, Time, Voided};
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::entry::{Action, Body, Entry, Outcome, Patch, RecallEnd, Step, Time, Voided, effect_id};
 use twinlaw_history::{Domain, EffectId, Run};
-use twinlaw_laws::{Order, RECALLS, order_of};
+use twinlaw_laws::{Laws, Order, RECALLS, end_mark, order_of};
 
 /// Stands for the person and the token in these orders.
 pub(super) const AUTHORITY: &str = "revocation";
 
-/// By recall, when a trusted order first ended it.
-pub(super) type TrustedEnds = BTreeMap<EffectId, Time>;
+/// An accepted `end-recall`.
+pub(super) struct End {
+    gauge: String,
+    pub recalls: Vec<EffectId>,
+    pub at: Time,
+    /// What values that follow it list. They list none for an end of laws 2.
+    pub mark: Option<EffectId>,
+}
 
-/// Each accepted `end-recall` of a run: its gauge, the recalls that it ended, and when.
-pub(super) fn ends_in(run: &Run) -> Vec<(String, Vec<EffectId>, Time)> {
+/// By recall, the time and the mark of the trusted order that first ended it.
+pub(super) type TrustedEnds = BTreeMap<EffectId, (Time, Option<EffectId>)>;
+
+pub(super) fn ends_in(run: &Run) -> Vec<End> {
     let accepted = order_of(run).filter(|(_, receipt)| run.part() == RECALLS && receipt.rejection.is_none());
     let Some((submission, receipt)) = accepted else { return Vec::new() };
-    let end = |step| match step {
-        (Step { action: Action::EndRecall { gauge, .. }, .. }, Outcome::RecallEnded { recalls }) => {
-            Some((gauge, recalls, receipt.at))
+    let (order, at) = (submission.order_id(RECALLS), receipt.at);
+    let end = |((index, step), outcome): ((u32, &Step), Outcome)| match (&step.action, outcome) {
+        (Action::EndRecall { gauge, .. }, Outcome::RecallEnded { recalls }) => {
+            let mark = (Laws::of(run) >= Laws::Three).then(|| end_mark(effect_id(&order, index), at));
+            Some(End { gauge: gauge.clone(), recalls, at, mark })
         }
         _ => None,
     };
-    submission.steps.into_iter().zip(receipt.outcomes).filter_map(end).collect()
+    submission.indexed_steps().zip(receipt.outcomes).filter_map(end).collect()
 }
 
 /// Its first `trusted` entries stay so. A run that is only `doubted` may have been sealed before a trusted seal. Its part is
@@ -72,19 +82,25 @@ pub(super) fn orders_about<'e>(
     Ok(orders.collect())
 }
 
-/// An end cannot be taken back, so its gauge is recalled anew. If a trusted order ended the same recalls, the new one comes
-/// with that order's time for an end, and strikes only what the untrusted end let count before it.
-fn recalls_anew(run: &Run, ends: Vec<(String, Vec<EffectId>, Time)>, trusted: &TrustedEnds, text: &str) -> Vec<Action> {
+/// An end cannot be taken back, so its gauge is recalled anew. If trusted orders ended the same recalls, the new one has ended
+/// already. It is named by the mark of such an order, and so strikes only the values that are not known to follow that.
+fn recalls_anew(run: &Run, ends: Vec<End>, trusted: &TrustedEnds, text: &str) -> Vec<Action> {
     let mut gauges = BTreeMap::<_, (Time, Vec<_>)>::new();
-    ends.into_iter().for_each(|(gauge, recalls, at)| gauges.entry(gauge).or_insert((at, Vec::new())).1.extend(recalls));
+    ends.into_iter().for_each(|end| gauges.entry(end.gauge).or_insert((end.at, Vec::new())).1.extend(end.recalls));
     let anew = |(gauge, (untrusted_at, recalls)): (String, (Time, Vec<_>))| {
-        let Some(times) = recalls.iter().map(|id| trusted.get(id).copied()).collect::<Option<Vec<_>>>() else {
-            return Some(Action::Recall { gauge, text: text.to_owned() });
+        let Some(ends) = recalls.iter().map(|id| trusted.get(id).copied()).collect::<Option<BTreeSet<_>>>() else {
+            return vec![Action::Recall { gauge, text: text.to_owned() }];
         };
-        let at = times.into_iter().max().filter(|at| *at > untrusted_at)?;
-        let recall = EffectId(Domain::Effect.hash(&[&run.last().id.0, gauge.as_bytes()].concat()));
-        let what = Voided::Recalled { gauge, recall, end: Some(RecallEnd { at, must_be_seen: false }) };
-        Some(Action::Void { what, text: text.to_owned() })
+        let marked = ends.iter().filter_map(|(at, mark)| Some(((*mark)?, RecallEnd { at: *at, must_be_seen: true })));
+        let by_date = ends.iter().rfind(|(at, mark)| mark.is_none() && *at > untrusted_at).map(|(at, _)| {
+            let recall = EffectId(Domain::Effect.hash(&[&run.last().id.0, gauge.as_bytes()].concat()));
+            (recall, RecallEnd { at: *at, must_be_seen: false })
+        });
+        let void = |(recall, end)| {
+            let what = Voided::Recalled { gauge: gauge.clone(), recall, end: Some(end) };
+            Action::Void { what, text: text.to_owned() }
+        };
+        marked.chain(by_date).map(void).collect()
     };
-    gauges.into_iter().filter_map(anew).collect()
+    gauges.into_iter().flat_map(anew).collect()
 }

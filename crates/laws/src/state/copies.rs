@@ -1,0 +1,62 @@
+//! What the copies of one measurement, fix or flag amount to.
+//!
+//! A copy is *late* if it was saved from a later backup than another, and is dated no earlier. It is then the repeat, and what
+//! its writer had or had not seen says nothing of the patch. A wrong clock alone makes no copy late.
+
+use super::calls::Saved;
+use super::evidence::{Evidence, Row, Subject};
+use crate::Laws;
+use twinlaw_history::EntryId;
+use twinlaw_history::entry::Time;
+
+impl Evidence {
+    /// A subject's copies, with itself among them, or none if it was saved once. Fixes are copies only if their targets are.
+    pub fn copies(&self, laws: Laws, id: &EntryId) -> impl Iterator<Item = Subject> + Clone + use<'_> {
+        let saved = self.calls.copies_of(laws, id);
+        let target = saved.first().and_then(|_| self.fixes.get(id)).map(|fix| fix.target);
+        saved.iter().filter_map(Saved::subject).filter(move |copy| {
+            let (Some(target), Subject::Fix(index)) = (target, copy) else { return true };
+            let other = self.fixes[*index as usize].target;
+            let mut of_target = self.calls.copies_of(laws, &target).iter().filter_map(Saved::subject);
+            other == target || of_target.any(|copy| self.origin(copy).0.id == other)
+        })
+    }
+
+    /// Those that are not late.
+    pub fn originals(&self, laws: Laws, id: &EntryId) -> impl Iterator<Item = Subject> + Clone + use<'_> {
+        self.copies(laws, id).filter(move |copy| !self.is_late(laws, *copy))
+    }
+
+    pub fn is_late(&self, laws: Laws, subject: Subject) -> bool {
+        let generation = |subject| self.calls.generation(&self.origin(subject).0.id);
+        let is_earlier = |copy| generation(copy) < generation(subject) && self.date(copy) <= self.date(subject);
+        generation(subject) > 0 && self.copies(laws, &self.origin(subject).0.id).any(is_earlier)
+    }
+
+    fn date(&self, subject: Subject) -> Time {
+        match subject {
+            Subject::Measurement(index) => self.row(index).at,
+            Subject::Fix(index) => self.fixes[index as usize].at,
+            Subject::Flag(index) => self.flags[index as usize].at,
+        }
+    }
+
+    /// The copy of a measurement that stands for all: the first that is not late.
+    #[inline]
+    pub fn standing<'a>(&'a self, laws: Laws, row: &'a Row) -> &'a Row {
+        if self.calls.repeats() == 0 {
+            return row;
+        }
+        let originals = self.originals(laws, &row.position.id).filter_map(|copy| self.measurement(copy));
+        originals.min_by_key(|copy| copy.position).unwrap_or(row)
+    }
+
+    /// The view that says which ends of releases a subject follows. A fix is about the part as it was when its target was
+    /// measured, and its own writer may not have held that.
+    pub fn view_of_releases(&self, laws: Laws, subject: Subject) -> u32 {
+        match (subject, self.measurement(subject).filter(|_| laws >= Laws::Three)) {
+            (Subject::Fix(_), Some(target)) => self.standing(laws, target).view,
+            _ => self.origin(subject).1,
+        }
+    }
+}
