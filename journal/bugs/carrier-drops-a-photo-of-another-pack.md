@@ -13,7 +13,7 @@
 The photo of a repeated call also stopped at a whole-history tablet, and did not reach a plant that lacked the pack which cites it. And a photo that came after a plant had asked for it was not `unsent`.
 
 **Fix.** A carrier puts each photo that its parcel does not cite into its log. A repeated call's photo is one that follows its pack in the same commit. It follows that pack on every link from a tablet, and in files and parcels.
-A photo that comes later makes the plant's answer count for the packs only.
+A photo that comes later makes the plant's answer count for the packs only, also at a whole-history tablet.
 
 **Test.** The simulator's `delivery/photos.rs`. Each of its tests failed before.
 

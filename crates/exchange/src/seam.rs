@@ -30,6 +30,10 @@ pub trait Host: Send + Sync {
     fn on_list_fetched(&self, _list: &Arc<WorkList>) -> bool {
         false
     }
+    /// The same for the `rest` of a list, of which a plant has refused some parts.
+    fn on_rest_fetched(&self, _list: &Arc<WorkList>, _rest: &WorkList) -> bool {
+        false
+    }
     fn save_list_fetched(&self) {}
     /// The list without the parts that have joined it, if it [has grown](Host::has_list_grown).
     fn list_before_growth(&self) -> Option<WorkList> {

@@ -1,7 +1,7 @@
 //! The questions and jobs of a fetch on one link.
 
 use super::receiving::{Fetched, Next};
-use super::{Event, Follower, Locators, Request, Sequel, carried, parts, statement, token};
+use super::{Event, Follower, Locators, Refusal, Request, Sequel, carried, parts, statement, token};
 use crate::held::Lanes;
 use crate::link::{Link, encode};
 use crate::message::Message;
@@ -11,6 +11,7 @@ use crate::watch::fragments::Long;
 use crate::watch::message::{Ask, Ending, Page, Question, Response};
 use crate::{Channel, Class, Commit, Deferral, Host, LinkId, Node, Problem, WorkList};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_history::{Role, WriterId};
 use twinlaw_store::Verified;
@@ -186,6 +187,11 @@ impl Follower {
             Response::Pause => downloads.on_pause(id, now_ms),
             Response::End(ending) => downloads.on_end(id, ending, now_ms),
             Response::Behind(lanes) => self.on_behind(node, id, lanes),
+            Response::Halved(parts) => {
+                downloads.on_query(id, now_ms)?;
+                self.fetch_on(id).into_iter().for_each(|fetch| fetch.halved = Some(parts.clone()));
+                Ok(())
+            }
             Response::Kept(kept) => {
                 let questions = downloads.take_held_statement(id, now_ms)?.questions(kept);
                 self.send_statement(node, id, self.next_hops(node, id), questions);
@@ -233,8 +239,7 @@ impl Follower {
 
     fn on_behind(&mut self, node: &mut Node, id: LinkId, lanes: Lanes) -> Result<(), &'static str> {
         self.downloads.on_query(id, node.now_ms())?;
-        let fetches = self.peers.values_mut().filter_map(|memory| memory.fetch.as_mut());
-        fetches.filter(|fetch| fetch.link == id).for_each(|fetch| fetch.is_behind = true);
+        self.fetch_on(id).into_iter().for_each(|fetch| fetch.is_behind = true);
         let (hops, list) = (self.next_hops(node, id), self.list_fetched_on(id).unwrap_or(node.list()).clone());
         node.job(
             Class::Bulk,
@@ -305,20 +310,40 @@ impl Follower {
         });
     }
 
-    /// Asks a plant that has refused a grown list for the parts that were on it before. False if this is not the time.
-    fn ask_for_settled(&mut self, node: &mut Node, id: LinkId, refusal: &Problem, is_early: bool) -> bool {
-        let is_due = refusal.delay().is_some() && self.closed.is_none() && self.fetches().next().is_none();
+    /// Asks a plant that has refused a grown list for all but those of the `halved` parts that have joined it. Without those,
+    /// any part may be one. False if this is not the time.
+    fn ask_for_rest(
+        &mut self,
+        node: &mut Node,
+        id: LinkId,
+        problem: &Problem,
+        halved: Option<Vec<String>>,
+        is_early: bool,
+    ) -> bool {
+        let is_due = problem.delay().is_some() && self.closed.is_none() && self.fetches().next().is_none();
         let Some(peer) = node.link(id).filter(|_| is_due && !node.is_whole()).map(|link| link.peer.id()) else {
             return false;
         };
-        let Some(list) = node.host().list_before_growth().map(Arc::new) else { return false };
-        let request = self.begin_after(Some(refusal.clone()), id, peer, &list, is_early, node.now_ms());
+        let Some(settled) = node.host().list_before_growth() else { return false };
+        let (of, halved) = (node.list().clone(), halved.map(BTreeSet::from_iter));
+        let is_served = |part: &&String| settled.follows(part) || halved.as_ref().is_some_and(|it| !it.contains(*part));
+        let list = Arc::new(WorkList::Parts(parts(&of).iter().filter(is_served).cloned().collect()));
+        let refusal = Some(Refusal { problem: problem.clone(), of });
+        let request = self.begin_after(refusal, id, peer, &list, is_early, node.now_ms());
         request.map(|request| self.ask_for_lanes(node, id, peer, request, true)).is_some()
     }
 
     fn on_lanes_fetched(&mut self, node: &mut Node, id: LinkId, Fetched { peer, ending, admitted }: Fetched) {
         let fetch = self.peers.get(&peer).and_then(|memory| memory.fetch.as_ref()).filter(|fetch| fetch.link == id);
         let (is_behind, is_early) = fetch.map_or((false, false), |it| (it.is_behind, it.is_early));
+        // The plant knew nothing of a later list.
+        let halved = fetch.filter(|it| Arc::ptr_eq(&it.list, node.list())).and_then(|it| it.halved.clone());
+        if let Some((rest, refusal)) = fetch.and_then(|it| Some((&it.list, it.refusal.as_ref()?)))
+            && matches!(ending, Ending::Level(_))
+            && node.host().on_rest_fetched(&refusal.of, rest)
+        {
+            node.job(Class::Bulk, |host| host.save_list_fetched(), |_: &mut Self, _, ()| {});
+        }
         let answered = fetch.filter(|it| matches!(ending, Ending::Level(_)) && it.refusal.is_none());
         let answered = answered.map(|it| (it.list.clone(), it.carried.clone()));
         let Some(sequel) = self.end(id, peer, ending, admitted.map(|(suffix, _)| suffix)) else { return };
@@ -336,7 +361,7 @@ impl Follower {
             self.drop_if_read(node, carried);
         }
         let problem = if let Sequel::Failed(problem) = &sequel { Some(problem) } else { None };
-        if problem.is_some_and(|problem| is_behind && self.ask_for_settled(node, id, problem, is_early)) {
+        if problem.is_some_and(|problem| is_behind && self.ask_for_rest(node, id, problem, halved, is_early)) {
             return;
         }
         self.events.push(Event::Fetched(id, problem.cloned()));

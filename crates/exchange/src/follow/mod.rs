@@ -80,9 +80,18 @@ struct Fetch {
     answers: Vec<(Hash, Vec<String>)>,
     /// The plant has said that it is behind in some lanes, so it may refuse a list that has grown.
     is_behind: bool,
-    /// It has refused, and this fetch leaves out the parts that have joined. It runs alone: an answer for the whole list
-    /// must be judged by all that this one brings.
-    refusal: Option<Problem>,
+    /// It is about to, and has named the only parts that could show half of something.
+    halved: Option<Vec<String>>,
+    /// It has refused, and this fetch leaves out those of the parts that have joined. It runs alone: an answer for the whole
+    /// list must be judged by all that this one brings.
+    refusal: Option<Refusal>,
+}
+
+#[derive(Clone)]
+struct Refusal {
+    problem: Problem,
+    /// The whole list.
+    of: Arc<WorkList>,
 }
 
 /// What to ask a peer for.
@@ -183,6 +192,10 @@ impl Follower {
 
     fn fetches(&self) -> impl Iterator<Item = &Fetch> {
         self.peers.values().filter_map(|memory| memory.fetch.as_ref())
+    }
+
+    fn fetch_on(&mut self, link: LinkId) -> Option<&mut Fetch> {
+        self.peers.values_mut().filter_map(|memory| memory.fetch.as_mut()).find(|fetch| fetch.link == link)
     }
 
     fn list_fetched_on(&self, link: LinkId) -> Option<&Arc<WorkList>> {
@@ -291,7 +304,7 @@ impl Follower {
 
     fn begin_after(
         &mut self,
-        refusal: Option<Problem>,
+        refusal: Option<Refusal>,
         link: LinkId,
         peer: WriterId,
         list: &Arc<WorkList>,
@@ -318,6 +331,7 @@ impl Follower {
             is_early,
             answers: Vec::new(),
             is_behind: false,
+            halved: None,
             refusal,
         };
         let (since, before) =
@@ -362,7 +376,7 @@ impl Follower {
             memory.differed.clear();
             memory.moved.extend(moved.into_iter().filter(|_| is_early));
             self.failed.extend(refusal.is_some().then_some(link));
-            return Some(refusal.map_or(sequel, Sequel::Failed));
+            return Some(refusal.map_or(sequel, |refusal| Sequel::Failed(refusal.problem)));
         }
         // A peer that did apply a change of list will not honour the old token, so after a break it is safe to keep.
         memory.token.take_if(|_| !matches!(ending, Ending::Failed(Problem::Unreachable(_))));

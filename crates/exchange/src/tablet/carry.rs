@@ -95,6 +95,21 @@ impl Carrier {
         }
     }
 
+    /// A photo that this writer's packs cite has come from a tablet, by itself.
+    pub fn on_photo_fetched(&mut self, node: &Node, writer: WriterId) {
+        self.on_photos_came(writer, SealNumber(0));
+        let (tips, Marks { safe, delivered, .. }) = (node.snapshot().tips(writer), &mut self.marks);
+        // A plant that is offered any pack of the chain asks for all its photos.
+        let is_delivered =
+            delivered.logged.get(&writer).is_none_or(|it| tips.iter().all(|tip| it.photos.contains(tip)));
+        if node.role() == Role::Tablet && !tips.is_empty() && is_delivered {
+            delivered.logged.insert(writer, Reached { packs: tips, photos: Vec::new() });
+            safe.retain(|(of, _)| *of != writer || writer == self.me);
+            self.note.on_changed();
+            self.rested_ms = 0;
+        }
+    }
+
     pub fn problem(&self) -> Option<&Problem> {
         self.problem.as_ref()
     }

@@ -242,7 +242,7 @@ mod tests {
                 step: Step { chunks: vec![chunk], ..Step::default() },
                 ahead: Vec::new(),
                 shared: Vec::new(),
-                doubted: Vec::new(),
+                notice: None,
             },
             Vec::new(),
         );

@@ -3,17 +3,22 @@
 //! A tablet has most runs without their packs, and a run does not say which other lanes its pack writes to. So unless the
 //! tablet has fetched every lane on the asker's list together, it can answer only for packs that it has whole.
 //!
-//! An asker whose list has grown has such runs too. Any node that lacks them may be behind in the asker's other lanes.
+//! An asker whose list has grown has such runs too. Any node that lacks them may be behind in the asker's other lanes. A plant
+//! that has their ticks or shifts on its shelf knows which lanes those are.
 
-use crate::held::Lanes;
+use crate::held::{Deferred, Lanes};
 use crate::{Deferral, Delay, Host, LaneRequest};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use twinlaw_history::{Item, Pack, Position};
-use twinlaw_store::{Result, Snapshot, Store};
+use twinlaw_store::{Result, Snapshot, Store, Verified};
 
 /// They go in one message, in which each run and each lane takes up to `ITEM_BYTES` besides the lane's name.
 const BYTES_MAX: usize = crate::MESSAGE_BYTES_MAX / 2;
 const ITEM_BYTES: usize = 48;
+
+/// Runs, by their parts and ends.
+type Ends<'a> = BTreeSet<(&'a str, Position)>;
 
 /// The ends of the runs that these requests may get, and that are in no pack which this tablet has whole.
 pub(crate) fn doubted<'a>(
@@ -54,47 +59,89 @@ pub(super) struct Partial {
     pub is_whole: bool,
     /// It has all that a tick or shift writes to the asker's list, if it has any of that.
     pub is_covered: bool,
+    /// The ticks and shifts that a plant has deferred and that may have those runs, each with its parts on the list.
+    pub shelved: Vec<(Arc<Verified>, Vec<String>)>,
+}
+
+/// Why a list is not served.
+pub(super) struct Refusal {
+    pub reason: Deferral,
+    /// The only parts that could show half of something, if they are known.
+    pub parts: Option<Vec<String>>,
 }
 
 impl Partial {
-    pub fn at_plant(runs: Option<Lanes>) -> Partial {
-        Partial { runs, listed: BTreeSet::new(), is_whole: true, is_covered: true }
+    pub fn at_plant(runs: Option<Lanes>, deferred: &Deferred, is_listed: impl Fn(&str) -> bool) -> Partial {
+        let touching = runs.iter().flatten().flat_map(|(part, _)| deferred.touching(part));
+        let sealed = BTreeMap::from_iter(touching.filter(|it| !it.seals().is_empty()).map(|it| (it.id(), it)));
+        let listed = |suffix: &Verified| suffix.parts().filter(|part| is_listed(part)).map(str::to_owned).collect();
+        let shelved = sealed.into_values().map(|suffix| (suffix.clone(), listed(&suffix))).collect();
+        Partial { runs, listed: BTreeSet::new(), is_whole: true, is_covered: true, shelved }
     }
 
     /// Refuses an answer that could put an old lane beside part of a newer tick or shift.
-    pub fn check(&self, host: &dyn Host, log: &Snapshot, lanes: &[LaneRequest]) -> Result<(), Deferral> {
+    pub fn check(&self, host: &dyn Host, log: &Snapshot, lanes: &[LaneRequest]) -> Result<Option<Refusal>, Deferral> {
         let mut is_at_stake = self.is_whole;
         for lane in lanes.iter().filter(|lane| self.listed.contains(&lane.part)) {
             is_at_stake = is_at_stake || !host.wanted(log, lane)?.is_empty();
         }
-        let lacked = match &self.runs {
-            _ if !is_at_stake => None,
-            Some(runs) => self.first_lacked(host, log, runs)?.map(|part| format!("part {part:?}")),
-            None => Some("its parts".to_owned()),
+        let (lacked, parts) = match &self.runs {
+            _ if !is_at_stake => return Ok(None),
+            Some(runs) => match self.halved(self.lacked(host, log, runs)?, log)? {
+                Some((part, parts)) => (format!("part {part:?}"), parts),
+                None => return Ok(None),
+            },
+            None => ("its parts".to_owned(), None),
         };
-        let Some(lacked) = lacked else { return Ok(()) };
         let peer = host.identity().enrolment().name();
         let reason = format!(
             "the work list has grown, and {peer} is not known to be as far on in {lacked} as the tablet that asks, so its \
              lanes could show half of an order or shift: sync again once {peer} has caught up, or with a plant that has. \
              If that part is deferred or stranded at every plant, have it adopted, or drop it from the list"
         );
-        Err(Deferral { delay: Delay::Other, reason })
+        let fits = |parts: &Vec<String>| parts.iter().map(|part| part.len() + ITEM_BYTES).sum::<usize>() <= BYTES_MAX;
+        Ok(Some(Refusal { reason: Deferral { delay: Delay::Other, reason }, parts: parts.filter(fits) }))
     }
 
-    /// A part in which this node is not as far on as these runs. A tablet that follows everything must have their packs.
-    fn first_lacked<'a>(&self, host: &dyn Host, log: &Snapshot, runs: &'a Lanes) -> Result<Option<&'a str>, Deferral> {
+    /// Those of these runs that this node lacks. A tablet that follows everything must have their packs.
+    fn lacked<'a>(&self, host: &dyn Host, log: &Snapshot, runs: &'a Lanes) -> Result<Ends<'a>, Deferral> {
+        let mut lacked = Ends::new();
         for (part, ends) in runs {
             let lane = LaneRequest { part: part.clone(), ..LaneRequest::default() };
             let needs_packs = self.is_whole && !self.is_covered;
             let fetched = if needs_packs { fetched_runs(host, log, &lane)? } else { BTreeSet::new() };
             for end in ends {
                 if fetched.contains(end) || log.run_ending_with(part, *end)?.is_none() {
-                    return Ok(Some(part));
+                    lacked.insert((part, *end));
                 }
             }
         }
-        Ok(None)
+        Ok(lacked)
+    }
+
+    /// None if the asker has all that the ticks and shifts of these runs write to its list. Otherwise the part of one run for
+    /// which that may not be so, and the parts that all such write to, if they are known.
+    fn halved(&self, lacked: Ends<'_>, log: &Snapshot) -> Result<Option<(String, Option<Vec<String>>)>> {
+        let (mut unknown, mut first, mut halved) = (lacked.clone(), None, BTreeSet::new());
+        for (suffix, parts) in &self.shelved {
+            let (mut shown, mut lacks_some) = (None, false);
+            for (part, end) in suffix.run_ends(parts)? {
+                if lacked.contains(&(part, end)) {
+                    unknown.remove(&(part, end));
+                    shown = Some(part);
+                } else {
+                    lacks_some = lacks_some || log.run_ending_with(part, end)?.is_none();
+                }
+            }
+            if shown.is_some() && lacks_some {
+                first = first.or(shown);
+                halved.extend(parts.iter().cloned());
+            }
+        }
+        Ok(match unknown.first() {
+            Some((part, _)) => Some(((*part).to_owned(), None)),
+            None => first.map(|part| (part.to_owned(), Some(Vec::from_iter(halved)))),
+        })
     }
 }
 

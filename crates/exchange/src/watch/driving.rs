@@ -2,6 +2,7 @@
 
 use super::message::{Ending, Question, Response};
 use super::{Action, Asker, Event, Source, Watches};
+use crate::held::Deferred;
 use crate::link::encode;
 use crate::message::Message;
 use crate::wiring::Node;
@@ -35,6 +36,7 @@ impl Watches {
         id: LinkId,
         question: Question,
         closed: Option<&WorkList>,
+        deferred: &Deferred,
     ) -> Result<(), &'static str> {
         let Some(link) = node.link(id) else { return Ok(()) };
         let (hops, owner, listens) = (link.hops, (link.peer.id(), link.peer_start), !link.once);
@@ -51,7 +53,7 @@ impl Watches {
             Source::Tablet { closed, is_whole: node.is_whole() }
         };
         self.on_question(
-            &Asker { link: id, owner, listens, view: node.view(), source, now_ms: node.now_ms() },
+            &Asker { link: id, owner, listens, view: node.view(), source, deferred, now_ms: node.now_ms() },
             question,
         )
     }

@@ -57,6 +57,10 @@ impl Watch {
         self.parts.iter().filter(|part| ***part != *RECALLS)
     }
 
+    pub fn has_part(&self, part: &str) -> bool {
+        part != RECALLS && self.parts.contains(part)
+    }
+
     pub fn is_covered_by(&self, closed: Option<&WorkList>) -> bool {
         closed.is_some_and(|closed| self.parts().all(|part| closed.follows(part)))
     }
@@ -64,7 +68,7 @@ impl Watch {
     /// Those of these lanes that are parts on the list.
     pub fn listed(&self, lanes: &[LaneRequest]) -> BTreeSet<String> {
         let requested = lanes.iter().map(|lane| &lane.part);
-        requested.filter(|part| *part != RECALLS && self.parts.contains(part.as_str())).cloned().collect()
+        requested.filter(|part| self.has_part(part)).cloned().collect()
     }
 }
 
@@ -141,6 +145,10 @@ impl Lists {
         self.owners.insert(to, slot);
         self.watch(slot).id = id;
         self.watch(slot).listener.take()
+    }
+
+    pub fn of(&self, owner: Owner) -> Option<&Watch> {
+        self.slots[*self.owners.get(&owner)?].as_ref()
     }
 
     pub fn watch(&mut self, slot: usize) -> &mut Watch {

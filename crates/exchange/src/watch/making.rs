@@ -122,19 +122,20 @@ pub(super) struct Made {
     pub step: Step,
     pub ahead: Ahead,
     pub shared: Lanes,
-    pub doubted: Lanes,
+    /// It goes before the step's chunks, and before the ending.
+    pub notice: Option<Response>,
 }
 
 impl Stage {
     pub fn step(self, host: &dyn Host) -> Made {
-        let (mut step, mut ahead, mut shared, mut doubted) = Default::default();
-        let next = self.try_step(host, &mut step, &mut ahead, &mut shared, &mut doubted);
+        let (mut step, mut ahead, mut shared, mut notice) = Default::default();
+        let next = self.try_step(host, &mut step, &mut ahead, &mut shared, &mut notice);
         Made {
             next: next.unwrap_or_else(|reason| Next::End(Some(Ending::Failed(Problem::deferred(reason))))),
             step,
             ahead,
             shared,
-            doubted,
+            notice,
         }
     }
 
@@ -144,7 +145,7 @@ impl Stage {
         step: &mut Step,
         ahead: &mut Ahead,
         shared: &mut Lanes,
-        doubted: &mut Lanes,
+        notice: &mut Option<Response>,
     ) -> Result<Next, Deferral> {
         let mut answer = match self {
             Stage::Answering(answer) => answer,
@@ -161,15 +162,20 @@ impl Stage {
                     return Ok(Next::Query(request, pages.chain([Response::Differ(Vec::new(), true)]).collect()));
                 }
                 request.restate(Vec::new());
-                if let Some(partial) = request.partial.take() {
-                    partial.check(host, &request.snapshot, &request.lanes)?;
+                if let Some(partial) = request.partial.take()
+                    && let Some(refusal) = partial.check(host, &request.snapshot, &request.lanes)?
+                {
+                    let has_asked_all = request.behind.as_ref().is_some_and(Vec::is_empty);
+                    *notice = refusal.parts.filter(|_| has_asked_all).map(Response::Halved);
+                    return Err(refusal.reason);
                 }
                 if let Some(behind) = request.behind.as_mut().filter(|behind| !behind.is_empty()) {
                     let lanes = behind.split_off(behind.len().saturating_sub(BEHIND_LANES_MAX));
                     return Ok(Next::Query(request, vec![Response::Behind(lanes)]));
                 }
                 let exposed = request.lanes.iter().filter(|lane| request.exposed.contains(&lane.part));
-                *doubted = doubt::doubted(host, &request.snapshot, exposed)?;
+                let doubted = doubt::doubted(host, &request.snapshot, exposed)?;
+                *notice = (!doubted.is_empty()).then_some(Response::Doubted(doubted));
                 let Some(answer) = host.answer(request.snapshot, request.lanes, request.kept)? else {
                     return Ok(Next::End(Some(Ending::Afresh)));
                 };

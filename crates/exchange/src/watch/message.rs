@@ -69,10 +69,12 @@ pub(crate) enum Response {
     Behind(Lanes),
     /// True for each of those [hashes](Question::Hashes) whose fragment the sender has.
     Kept(Vec<bool>),
+    /// From a plant, before it refuses a list that has grown: no part but these could show half of a tick or shift.
+    Halved(Vec<String>),
 }
 cbor_enum!(Response, "a response about lanes" {
     0 => Differ(groups, last), 1 => Piece(bytes, last), 2 => Pause, 3 => End(ending), 4 => Changed, 5 => Doubted(runs),
-    6 => More, 7 => Behind(lanes), 8 => Kept(flags),
+    6 => More, 7 => Behind(lanes), 8 => Kept(flags), 9 => Halved(parts),
 });
 
 /// Asks for what is missing from a work list. The statement before it is the whole list, or its changes since `since`.

@@ -27,6 +27,7 @@ mod tests;
 
 pub(crate) use flow::WINDOW_BYTES;
 
+use crate::held::Deferred;
 use crate::{Commit, LinkId, Problem, WorkList};
 use answers::{Answers, Stepped};
 use lists::{Lists, Owner};
@@ -69,6 +70,7 @@ struct Asker<'a> {
     /// The history that the marks reflect. Answers are cut from it, so all of a tick's runs are sent or none.
     view: &'a Snapshot,
     source: Source<'a>,
+    deferred: &'a Deferred,
     now_ms: u64,
 }
 
@@ -147,7 +149,9 @@ impl Watches {
                 return is_awaited.then_some(()).ok_or("lanes were restated unasked");
             }
             Question::Doubted(runs) => {
-                let partial = Some(doubt::Partial::at_plant(runs));
+                let watch = self.lists.of(asker.owner);
+                let is_listed = |part: &str| watch.is_some_and(|watch| watch.has_part(part));
+                let partial = Some(doubt::Partial::at_plant(runs, asker.deferred, is_listed));
                 let is_awaited = self.answers.on_reply(link, 0, |request| request.partial = partial);
                 return is_awaited.then_some(()).ok_or("runs were named unasked");
             }
@@ -194,7 +198,7 @@ impl Watches {
         asker: &Asker<'_>,
         Ask { since, saved, kept, salt, sums, restates, doubted, has_grown }: Ask,
     ) -> Result<(), &'static str> {
-        let &Asker { link, owner, listens, view, source, now_ms } = asker;
+        let &Asker { link, owner, listens, view, source, now_ms, .. } = asker;
         let Statement { lanes: statement, mut size_bytes } = self.statements.remove(&link).unwrap_or_default();
         let summed = statement.iter().filter(|lane| lane.change == Change::Summed).map(|lane| lane.part.clone());
         let survey =
@@ -226,7 +230,7 @@ impl Watches {
         let partial = match source {
             Source::Tablet { closed, is_whole } if doubted.as_ref().is_none_or(|runs| !runs.is_empty()) => {
                 let (listed, is_covered) = (watch.listed(&lanes), watch.is_covered_by(closed));
-                Some(doubt::Partial { runs: doubted, listed, is_whole, is_covered })
+                Some(doubt::Partial { runs: doubted, listed, is_whole, is_covered, shelved: Vec::new() })
             }
             _ => None,
         };
@@ -256,9 +260,7 @@ impl Watches {
             self.lists.note_behind(owner, std::mem::take(&mut stepped.made.shared));
             self.lists.withhold(owner, unproven);
             self.actions.extend((!ahead.is_empty()).then_some(Action::Tell(Event::Ahead(stepped.link, ahead))));
-            let doubted = std::mem::take(&mut stepped.made.doubted);
-            self.actions
-                .extend((!doubted.is_empty()).then_some(Action::Send(stepped.link, Response::Doubted(doubted))));
+            self.actions.extend(stepped.made.notice.take().map(|notice| Action::Send(stepped.link, notice)));
         }
         self.answering(stepped.link, |answers, out| answers.on_step(stepped, out));
     }

@@ -20,6 +20,7 @@ fn ask(watches: &mut Watches, link: u64, questions: &[Question]) -> Result<Optio
         listens: false,
         view: &empty_snapshot(),
         source: Source::Plant,
+        deferred: &Default::default(),
         now_ms: 0,
     };
     questions.iter().try_for_each(|question| watches.on_question(&asker, question.clone()))?;

@@ -4,7 +4,7 @@ use crate::intake::{Fate, Imported, Origin, Source};
 use crate::message::{Message, Outcome};
 use crate::{Exchange, Problem};
 use std::collections::BTreeSet;
-use twinlaw_history::{Hash, Role, SealNumber};
+use twinlaw_history::{Hash, Role};
 use twinlaw_store::Verified;
 
 impl Exchange {
@@ -60,7 +60,7 @@ impl Exchange {
                 if let Some(Source::Transfer(transfer)) = source
                     && let Some(writer) = self.photos.writer_of(transfer)
                 {
-                    self.carrier.on_photos_came(writer, SealNumber(0));
+                    self.carrier.on_photo_fetched(&self.node, writer);
                 }
                 Ok(Imported { outcome: "admitted", entries })
             }

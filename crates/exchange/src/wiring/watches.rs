@@ -17,7 +17,7 @@ impl Exchange {
 
     pub(super) fn on_question(&mut self, id: LinkId, question: Question) -> Result<(), &'static str> {
         self.take_commits();
-        self.watches.hear(&mut self.node, id, question, self.follower.closed_list())?;
+        self.watches.hear(&mut self.node, id, question, self.follower.closed_list(), &self.held.deferred_by_part())?;
         self.act_on_watches();
         Ok(())
     }

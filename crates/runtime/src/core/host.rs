@@ -90,6 +90,10 @@ impl twinlaw_exchange::Host for Host {
         self.0.on_list_fetched(list)
     }
 
+    fn on_rest_fetched(&self, list: &Arc<WorkList>, rest: &WorkList) -> bool {
+        self.0.on_rest_fetched(list, rest)
+    }
+
     fn save_list_fetched(&self) {
         self.0.save_joined();
     }

@@ -16,7 +16,7 @@ pub(crate) type Joined = Option<Arc<Growth>>;
 pub(crate) struct Growth {
     /// The parts that have joined, and of which the tablet already held something, of whatever age.
     pub held: BTreeSet<String>,
-    /// The parts that have been on the list all along.
+    /// The parts that have been on the list all along, or that a plant has served since.
     pub settled: BTreeSet<String>,
 }
 
@@ -87,12 +87,24 @@ impl Replica {
         tablet.joined.lock().take_if(|_| Arc::ptr_eq(list, &self.followed())).is_some()
     }
 
+    /// The same for some of those lanes, which then no longer count as having joined.
+    pub(crate) fn on_rest_fetched(&self, list: &Arc<WorkList>, rest: &WorkList) -> bool {
+        let (Some(tablet), WorkList::Parts(rest)) = (&self.tablet, rest) else { return false };
+        let mut joined = tablet.joined.lock();
+        let Some(growth) = joined.as_mut().filter(|_| Arc::ptr_eq(list, &self.followed())) else { return false };
+        let settled = BTreeSet::from_iter(rest.iter().filter(|part| *part != twinlaw_laws::RECALLS).cloned());
+        let is_news = !settled.is_subset(&growth.settled);
+        if is_news {
+            *growth = Arc::new(Growth { held: &growth.held - rest, settled });
+        }
+        is_news
+    }
+
     pub(crate) fn save_joined(&self) {
         let Some(tablet) = &self.tablet else { return };
         let _turn = tablet.following.lock();
-        if self.joined().is_none() {
-            let _ = write(&*self.disk, &None);
-        }
+        // What stays on the disk only makes the next start doubt more parts.
+        let _ = write(&*self.disk, &self.joined());
     }
 
     /// Gives a new backup this node's list, and what had joined it.

@@ -81,17 +81,28 @@ impl Checker {
         self.left_behind()
     }
 
-    /// The parts for which plants refuse this tablet's grown list: it shows a run there that they have only on their
-    /// shelves. It must have all the same what they have for the parts that were on its list before.
+    /// The parts for which plants refuse this tablet's grown list. It shows a run there that they have only on their shelves,
+    /// and either they lack that run's pack, or its tick or shift has more for the list. Only parts that have joined may
+    /// wait, and if the pack is there, only those that it writes to.
     pub fn parts_that_hold_back(&self, world: &World, tablet: NodeId) -> BTreeSet<String> {
         let (replica, held, plant) = (world.replica(tablet), &self.machines[&tablet].holdings, self.first_plant());
-        let Some(before) = replica.list_before_growth() else { return BTreeSet::new() };
+        let (Some(before), list) = (replica.list_before_growth(), replica.work_list()) else { return BTreeSet::new() };
         let lacks = |holdings: &Holdings, run: &RunFacts| run.ids.iter().any(|id| !holdings.things.contains(&id.0));
         let shelved: HashSet<_> = plant.shelved_with_causes().flat_map(|pack| pack.ids()).collect();
         let is_shelved = |run: &RunFacts| lacks(plant, run) && run.ids.iter().any(|id| shelved.contains(id));
-        let runs = held.runs().filter(|run| replica.work_list().follows(&run.part) && is_shelved(run));
-        let parts = BTreeSet::from_iter(runs.map(|run| run.part.clone()));
-        let lacked = plant.runs().find(|run| !parts.is_empty() && before.follows(&run.part) && lacks(held, run));
+        let (mut parts, mut halved, mut is_unknown) = (BTreeSet::new(), BTreeSet::new(), false);
+        for run in held.runs().filter(|run| list.follows(&run.part) && is_shelved(run)) {
+            let shift = plant.shift_on_shelf_with(run);
+            let listed = || shift.iter().flatten().filter(|run| list.follows(&run.part));
+            if shift.is_none() || listed().any(|run| lacks(plant, run) && lacks(held, run)) {
+                parts.insert(run.part.clone());
+                halved.extend(listed().map(|run| run.part.clone()));
+                is_unknown |= shift.is_none();
+            }
+        }
+        let is_due =
+            |part: &String| before.follows(part) || (list.follows(part) && !is_unknown && !halved.contains(part));
+        let lacked = plant.runs().find(|run| !parts.is_empty() && is_due(&run.part) && lacks(held, run));
         let lacked = lacked.map(|run| &run.part);
         demand!("convergence", lacked.is_none(), "{tablet} has a grown list, and is not served even {lacked:?}");
         parts

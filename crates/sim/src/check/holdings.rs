@@ -106,6 +106,13 @@ impl Holdings {
         self.shelf.values().filter(move |packs| packs.iter().filter(ends).count() > 1).map(Vec::as_slice)
     }
 
+    /// The runs of a shelved tick or shift that has this one.
+    pub fn shift_on_shelf_with(&self, run: &RunFacts) -> Option<Vec<&RunFacts>> {
+        let sealed = self.shelf.values().map(|packs| packs.iter().filter(|pack| pack.seal.is_some()));
+        let mut shifts = sealed.map(|packs| Vec::from_iter(packs.flat_map(|pack| &pack.runs)));
+        shifts.find(|runs| runs.iter().any(|it| it.ids == run.ids))
+    }
+
     /// In the log or on the shelf.
     pub fn has_on_disk(&self, seal: SealId) -> bool {
         self.seals.contains(&seal) || self.shelved().any(|pack| pack.id() == Some(seal))

@@ -193,6 +193,17 @@ impl Verified {
         self.load(facts.lane(part).iter().filter(|run| facts.part(run) == part).collect())
     }
 
+    /// The part and the last entry of each of its runs in these parts. Each pack is read once.
+    pub fn run_ends<'a>(&self, parts: &'a [String]) -> Result<Vec<(&'a str, twinlaw_history::Position)>> {
+        let (facts, mut runs) = (self.facts(), Vec::new());
+        for part in parts {
+            runs.extend(facts.lane(part).iter().filter(|run| facts.part(run) == part).map(|run| (run, part.as_str())));
+        }
+        runs.sort_unstable_by_key(|(run, _)| run.place());
+        let loaded = self.load(runs.iter().map(|(run, _)| *run).collect())?;
+        Ok(runs.iter().zip(loaded).map(|((_, part), run)| (*part, run.last())).collect())
+    }
+
     /// These runs, in the suffix's order.
     pub(crate) fn load(&self, runs: Vec<&RunFacts>) -> Result<Vec<Run>> {
         let mut places: Vec<_> = runs.into_iter().map(RunFacts::place).collect();

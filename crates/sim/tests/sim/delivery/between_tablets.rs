@@ -362,3 +362,46 @@ fn half_an_order_is_not_taken_from_the_loose_lanes_of_a_tablet_that_followed_eve
     world.run_for(5_000);
     assert_eq!((held(&world, whole), unsent(&mut world, whole)), ([true; 2], 0));
 }
+
+/// The plant has deferred a shift on A and B for good, and has holds on B and C. The tablet shows that shift on A.
+fn with_a_deferred_shift(list: &[&str]) -> (World, NodeId, NodeId) {
+    let (mut world, [gone, plant]) = fleet();
+    world.cut(gone, plant);
+    let [writer, tablet] = [&["X"][..], list].map(|parts| following(&mut world, parts));
+    world.order(gone, &hold("X")).unwrap();
+    world.sync(writer, gone).unwrap();
+    ["A", "B", "X"].iter().for_each(|part| count(&mut world, writer, part));
+    [writer, tablet].iter().for_each(|tablet| _ = world.sync(*tablet, gone).unwrap());
+    world.kill(gone);
+    world.sync(writer, plant).unwrap_err();
+    ["B", "C"].iter().for_each(|part| _ = world.order(plant, &hold(part)).unwrap());
+    (world, plant, tablet)
+}
+
+#[test]
+fn a_part_that_joins_a_list_is_served_unless_a_shift_that_the_plant_has_deferred_has_more_for_it() {
+    for (before, after) in [(&["A"][..], &["A", "C"][..]), (&["A", "B"], &["A", "B", "C"])] {
+        let (mut world, plant, tablet) = with_a_deferred_shift(before);
+        world.follow(tablet, after).unwrap();
+        world.sync(tablet, plant).unwrap();
+        assert_eq!(world.read(tablet, "C").unwrap()["status"], "held");
+    }
+}
+
+#[test]
+fn only_the_parts_that_a_deferred_shift_writes_to_wait() {
+    let (mut world, plant, tablet) = with_a_deferred_shift(&["A", "C"]);
+    count(&mut world, tablet, "C");
+    world.replica(tablet).seal(Vec::new()).unwrap();
+    world.follow(tablet, &["A"]).unwrap();
+    world.follow(tablet, &["A", "B", "C"]).unwrap();
+    assert_eq!(world.replica(tablet).unsynced_parts(), ["C"]);
+    for _ in 0..2 {
+        assert_eq!(world.sync(tablet, plant).unwrap_err().kind(), Code::Deferred);
+        assert_eq!(world.read(tablet, "C").unwrap()["status"], "held");
+        assert!(world.read(tablet, "B").is_err(), "it would show half of the shift");
+        world.run_for(1_000);
+        world.restart(tablet);
+        assert!(world.replica(tablet).unsynced_parts().is_empty());
+    }
+}

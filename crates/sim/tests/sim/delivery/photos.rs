@@ -167,3 +167,18 @@ fn a_photo_that_comes_while_a_plant_is_asking_for_it_is_not_let_go() {
         assert!(has_photo(&world, north, photo), "it came after {after_ms} ms");
     }
 }
+
+#[test]
+fn a_photo_that_a_whole_history_tablet_gets_after_its_pack_is_unsent_and_passed_on() {
+    let (mut world, [plant]) = fleet();
+    let [writer, whole] = tablets(&mut world);
+    world.set_work_list(whole, WorkList::All).unwrap();
+    let photo = photograph(&mut world, writer, 1);
+    world.import(plant, &without_photos(&everything(&world, writer))).unwrap();
+    world.sync(whole, plant).unwrap();
+    world.sync(writer, whole).unwrap();
+    assert_eq!(unsent(&mut world, whole), 1);
+    world.follow(whole, &["B"]).unwrap();
+    world.sync(whole, plant).unwrap();
+    assert!(has_photo(&world, plant, photo) && unsent(&mut world, whole) == 0);
+}
