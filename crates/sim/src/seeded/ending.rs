@@ -35,6 +35,7 @@ impl Run {
         self.finish_agenda();
         tracing::info!(ms = self.world.now_ms(), "the faults are over");
         self.converge();
+        self.strike_a_calm_fleet();
         self.world.nodes().for_each(|node| self.check.on_disk_failing(node, false));
         self.find_flipped_bits();
         self.try_stopped_releases();
@@ -65,10 +66,21 @@ impl Run {
         }
     }
 
-    fn finish_agenda(&mut self) {
+    pub(super) fn finish_agenda(&mut self) {
         while let Some(((due_ms, _), _)) = self.agenda.last_key_value() {
             self.run_for(due_ms - self.world.now_ms());
         }
+    }
+
+    /// Amid other faults, these seldom get as far as they mean to.
+    fn strike_a_calm_fleet(&mut self) {
+        if self.one_in(3) && self.roll_back_beside_a_keeper().is_some() {
+            self.check.tally.add("fault: rollback in a calm fleet", 1);
+        } else if self.one_in(16) {
+            self.release_past_a_copied_failure();
+        }
+        self.finish_agenda();
+        self.converge();
     }
 
     /// A tablet acknowledges patches, and then something else takes all the room on its disk.

@@ -337,23 +337,50 @@ impl Run {
         Replacement { disk, kept: self.check.kept(node), is_image, age }
     }
 
-    /// A plant takes an order while one other is away. It is then put back to before that, and so are some of the
-    /// rest. Those that were not go out of its reach.
-    fn roll_back_beside_a_keeper(&mut self) -> Option<()> {
-        let plant = self.awake(self.plants.clone())?;
+    /// Takes an image of the node's disk, and returns what puts it back.
+    pub(super) fn take_image(&mut self, node: NodeId) -> impl FnOnce(&mut Run) + use<> {
+        let image = self.copy_disk(node, true);
+        move |run| run.replace_disk(node, image)
+    }
+
+    /// A plant takes an order while all but two of its keepers are away. It is then put back to before that, and so is
+    /// one of the two. The other may be put back or wiped as well. Whoever still has the order goes out of reach.
+    pub(super) fn roll_back_beside_a_keeper(&mut self) -> Option<()> {
+        let (plant, all) = (self.awake(self.plants.clone())?, Vec::from_iter(self.world.nodes()));
+        let log = self.world.replica(plant).store().snapshot();
+        let list = log.keepers(self.world.identity(plant).id()).unwrap_or_default();
         let mut others = Vec::from_iter(self.plants.iter().copied().filter(|it| *it != plant));
         self.rng.shuffle(&mut others);
-        let (away, others) = others.split_first().filter(|(_, rest)| rest.len() >= 2)?;
-        let (spared, struck) = others.split_at(self.rng.usize(1..others.len()));
-        let (spared, away_ms) = (spared.to_vec(), self.rng.u64(500..3_000));
-        let images = Vec::from_iter(struck.iter().chain([&plant]).map(|it| (*it, self.copy_disk(*it, true))));
-        let all = Vec::from_iter(self.world.nodes());
-        self.cut_off(*away, &all, away_ms);
+        others.sort_by_key(|it| !list.contains(&self.world.identity(*it).id()));
+        let ([first, second, away @ ..], rest) = others.split_at_checked(list.len().max(3))? else { return None };
+        let mut disks = vec![(plant, self.copy_disk(plant, true)), (*first, self.copy_disk(*first, true))];
+        let mut spared = self.tablets.clone();
+        match self.rng.u8(..4) {
+            0 => disks.push((*second, self.copy_disk(*second, true))),
+            1 | 2 if !rest.is_empty() => disks.push((*second, Replacement::empty())),
+            _ => spared.push(*second),
+        }
+        for (index, other) in rest.iter().copied().enumerate() {
+            if index == 0 || self.rng.bool() {
+                spared.push(other);
+            } else {
+                disks.push((other, self.copy_disk(other, true)));
+            }
+        }
+        let (away_ms, outage_ms) = (self.rng.u64(500..3_000), self.rng.u64(8_000..20_000));
+        // The end of a shorter cut would heal the longer one too.
+        let near = Vec::from_iter(all.iter().copied().filter(|it| !spared.contains(it)));
+        let away = away.to_vec();
+        for keeper in &away {
+            self.cut_off(*keeper, &near, away_ms);
+            self.cut_off(*keeper, &spared, away_ms + outage_ms);
+        }
         self.order_new(plant, vec![serde_json::json!({"kind": "hold", "part": "P0", "ref": "H", "text": "wait"})]);
         self.later(away_ms - 1, move |run| {
-            let outage_ms = run.rng.u64(8_000..20_000);
-            spared.into_iter().for_each(|it| run.cut_off(it, &all, outage_ms));
-            images.into_iter().for_each(|(node, image)| run.replace_disk(node, image));
+            // A cut only holds up what was sent.
+            away.iter().for_each(|keeper| near.iter().for_each(|it| run.world.drop_connections(*keeper, *it)));
+            spared.into_iter().for_each(|it| run.cut_off(it, &near, outage_ms));
+            disks.into_iter().for_each(|(node, disk)| run.replace_disk(node, disk));
         });
         Some(())
     }

@@ -144,7 +144,33 @@ impl Run {
         let is_other =
             |(it, tablet): &(&Batch, NodeId)| id(it.tablet) == id(*tablet) && (it.is_forgotten || it.tablet != *tablet);
         let (batch, tablet) = self.rng.choice(Vec::from_iter(pairs.filter(is_other)))?;
-        let batch = Batch { tablet, ids: None, is_forgotten: false, ..batch.clone() };
+        self.record_copy(batch.clone(), tablet)
+    }
+
+    /// A failure is saved before and after a restore. An order disposes of another, and the next tries to release the part.
+    pub(super) fn release_past_a_copied_failure(&mut self) -> Option<()> {
+        let (tablet, plant) = (self.awake(self.tablets.clone())?, self.awake(self.plants.clone())?);
+        let (put_back, part) = (self.take_image(tablet), "copied");
+        let failure = self.failure(part);
+        self.record_new(tablet, vec![failure], Vec::new());
+        let batch = self.work.calls.last().filter(|it| it.has_key)?.clone();
+        self.converge();
+        put_back(self);
+        self.finish_agenda();
+        self.record_copy(batch, tablet)?;
+        let other = json!({"kind": "flag", "part": part, "code": "dent", "text": "seen", "ref": "other"});
+        self.record_new(tablet, vec![other], Vec::new());
+        self.converge();
+        let dispose = json!({"kind": "dispose", "part": part, "finding": "other", "verdict": "use-as-is"});
+        self.order_as_is(plant, json!({"steps": [dispose]}));
+        self.converge();
+        self.order_release(plant, part);
+        self.check.tally.add("releases tried against a copied failure", 1);
+        Some(())
+    }
+
+    fn record_copy(&mut self, batch: Batch, tablet: NodeId) -> Option<()> {
+        let batch = Batch { tablet, ids: None, is_forgotten: false, ..batch };
         self.awake([tablet])?;
         self.check.allow_copy_of_call(batch.number);
         self.work.calls.push(batch);

@@ -20,7 +20,9 @@ impl Theme {
     pub(super) fn has(self, action: &str) -> bool {
         let faults: &[&str] = match self {
             Theme::Clones => &["clone", "wipe", "restore"],
-            Theme::Losses => &["wipe", "restore", "lost cause", "lost lane", "stranded tick"],
+            Theme::Losses => {
+                &["wipe", "restore", "rollback beside a keeper", "lost cause", "lost lane", "stranded tick"]
+            }
             Theme::Disks => {
                 &["failing writes", "failed fsync", "full disk", "flipped bit", "lost sector", "power loss in a job"]
             }

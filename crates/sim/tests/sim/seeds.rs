@@ -9,6 +9,7 @@ const EXERCISED: &[&str] = &[
     "fault: damage past repair",
     "fault: lost cause",
     "fault: lost sector",
+    "fault: rollback in a calm fleet",
     "invalid suffixes refused",
     "orders accepted",
     "orders acknowledged with copies",
