@@ -74,10 +74,13 @@ impl Run {
 
     /// Amid other faults, these seldom get as far as they mean to.
     fn strike_a_calm_fleet(&mut self) {
-        if self.one_in(3) && self.roll_back_beside_a_keeper().is_some() {
+        // Only a fleet of over five has a plant that is no keeper.
+        if (self.plants.len() > 5 || self.one_in(3)) && self.roll_back_beside_a_keeper().is_some() {
             self.check.tally.add("fault: rollback in a calm fleet", 1);
         } else if self.one_in(16) {
             self.release_past_a_copied_failure();
+        } else if self.one_in(16) {
+            self.back_up_a_returned_shift();
         }
         self.finish_agenda();
         self.converge();

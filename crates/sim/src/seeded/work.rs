@@ -8,6 +8,8 @@ use twinlaw_history::{Decree, Item, Tip, WriterId, seal_suffix};
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Code, Contents, WorkList};
 
+const RETURN_MS: u64 = 9_000;
+
 /// Each with its weight.
 pub(super) const ACTIONS: &[(usize, Action)] = &[
     (14, ("work: record", Run::record)),
@@ -141,8 +143,25 @@ impl Run {
 
     fn back_up(&mut self) -> Option<()> {
         let node = self.awake(self.world.nodes()).filter(|node| self.is_sound(*node))?;
-        self.check.check_backup(&self.world, node, &self.world.run_backup(node));
+        self.check.check_backup(&self.world, node);
         Some(())
+    }
+
+    /// A carrier gives a restored tablet its own shift back, and the tablet is then backed up.
+    pub(super) fn back_up_a_returned_shift(&mut self) -> Option<()> {
+        let tablet = self.awake(self.tablets.clone()).filter(|it| self.is_sound(*it))?;
+        let carrier = self.awake(Vec::from_iter(self.tablets.iter().copied().filter(|it| *it != tablet)))?;
+        let (put_back, failure) = (self.take_image(tablet), self.failure("returned"));
+        // So that the shift stays with the carrier.
+        self.plants.clone().into_iter().for_each(|plant| self.cut_off(plant, &[tablet, carrier], RETURN_MS));
+        self.record_new(tablet, vec![failure], Vec::new());
+        self.sync(tablet, carrier);
+        self.run_for(RETURN_MS / 3);
+        put_back(self);
+        self.run_for(RETURN_MS / 3);
+        self.sync(tablet, carrier);
+        self.run_for(RETURN_MS / 3 - 1);
+        self.is_sound(tablet).then(|| self.check.check_backup(&self.world, tablet))
     }
 
     fn import(&mut self, file: &[u8]) -> Option<()> {
