@@ -14,7 +14,7 @@ could explain is recorded as a possible loss, with all that follows from a real 
 **Test.** `a_last_batch_is_reported_after_a_power_loss_whatever_else_is_lost_with_its_commit` and
 `a_last_batch_of_an_earlier_release_is_reported_though_it_began_with_the_sector_that_is_lost`, in the store's `parity.rs`. A third test there guards against false alarms.
 
-**Cost.** A third fsync for each commit, which runs at the same time as the second. In an earlier release's folder, the zeros after a sound batch that ends at or just before a sector's end are, byte for byte,
+**Cost.** A third fsync for each commit. In an earlier release's folder, the zeros after a sound batch that ends at or just before a sector's end are, byte for byte,
 a lost batch. So up to 4 sound logs in 512 get a false alarm at the upgrade.
 
-**What else was thought of.** Doubting every end beside damaged parity needs no fsync. But a plain power loss tears parity too, and would have raised false alarms.
+**What else was tried.** A thread for that fsync, to overlap it with the parity's, saved no time and doubled the system's share of the processor. Doubting every end beside damaged parity needs no fsync. But a plain power loss tears parity too, and would have raised false alarms.

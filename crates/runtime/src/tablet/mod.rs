@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use twinlaw_history::Identity;
-use twinlaw_store::{Disk, Store};
+use twinlaw_store::{Disk, Loss, Store};
 
 /// What a tablet has and a plant does not.
 pub(crate) struct Tablet {
@@ -69,7 +69,9 @@ impl Tablet {
         let (journal, mut changes) = Journal::open(disk.clone(), identity, store, unrescued.is_none())?;
         let snapshot = store.snapshot();
         let joined = Mutex::new(joined::read(&*disk, &snapshot));
-        changes.extend(unrescued);
+        // With no loss, the shelf has only whole shifts of another life, which travel from there.
+        let is_cut = Loss::all(&*disk)?.iter().any(|loss| loss.place() == "log");
+        changes.extend(unrescued.filter(|_| is_cut));
         Ok(Tablet {
             // If the store cannot tell, sealing will report why.
             needs_seal: AtomicBool::new(seal::has_work(&journal, identity.id(), &snapshot).unwrap_or(true)),

@@ -53,22 +53,16 @@ impl Acknowledged {
     pub fn open(disk: &Arc<dyn Disk>, log: &str, end: u64) -> Result<Acknowledged> {
         let (name, is_ahead) = (file_name(log), Note::read(&**disk, log)?.position > end);
         let mut note = Acknowledged { file: disk.open(&name).ok(), disk: disk.clone(), name };
-        match note.save(end, || {}) {
+        match note.save(end) {
             // The loss has been dealt with. If the old note came back, a later torn tail would be taken for damage.
             Err(error) if is_ahead => Err(error.into()),
             _ => Ok(note),
         }
     }
 
-    /// Durably notes a new end. It runs `meanwhile` in any case, and where it can, while the disk works.
-    pub fn save(&mut self, end: u64, meanwhile: impl FnOnce()) -> io::Result<()> {
-        let written = self.write(&Note { position: end, is_synced: true }.encode());
-        let syncing = written.as_ref().ok().and_then(|file| file.clone().sync_behind());
-        meanwhile();
-        match syncing {
-            Some(syncing) => syncing.join().expect("a sync does not panic"),
-            None => written?.sync(),
-        }
+    /// Durably notes a new end.
+    pub fn save(&mut self, end: u64) -> io::Result<()> {
+        self.write(&Note { position: end, is_synced: true }.encode())?.sync()
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<Arc<dyn File>> {

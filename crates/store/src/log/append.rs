@@ -136,10 +136,10 @@ impl Appender {
     /// and the next commit tries again.
     pub(super) fn acknowledge(&mut self, size_bytes: u64) {
         let end = self.committed.position;
-        if let Err(error) = self.acknowledged.save(end, || self.log.protect_more(&mut self.protected, end, size_bytes))
-        {
+        if let Err(error) = self.acknowledged.save(end) {
             tracing::debug!(%error, log = self.log.name, "the note of its end is behind a log");
         }
+        self.log.protect_more(&mut self.protected, end, size_bytes);
     }
 
     /// What is committed, and has not been dropped.
