@@ -9,10 +9,12 @@ from outcome import given
 
 
 @contextlib.contextmanager
-def small_tablet(fleet: twin.Fleet, size: str = "24m") -> Iterator[twin.Node]:
+def small_tablet(fleet: twin.Fleet, size: str = "24m", inodes: int = 10_000) -> Iterator[twin.Node]:
     disk = fleet.root / "disk"
     disk.mkdir()
-    mounted = subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", disk], check=False)
+    mounted = subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", f"size={size},nr_inodes={inodes}", "tmpfs", disk], check=False
+    )
     given(not mounted.returncode, "cannot mount")
     tablet = twin.Node(disk / "small")
     try:

@@ -10,8 +10,9 @@
 acknowledged that only memory has. A tablet seals in memory and delivers. The node starts again by itself once there is more room. The header that replaces a lost one
 now takes its nonce from the journal's bytes, so that each such start gives the same ids.
 
-**Test.** The runtime's `no_room.rs`, and the scripts `full_tablet_with_damage_never_starts` and `full_plant_without_its_index`.
+**Test.** The runtime's `no_room.rs`, and the scripts `full_tablet_with_damage_never_starts`, `damaged_tablet_out_of_inodes` and `full_plant_without_its_index`.
 
 **Cost.** Such a start may write up to 1 GiB to memory, which is enough for some 200 MB of log after the damage. Past that it fails as before. It also tries the disk twice first.
 
-**What else was thought of.** Serving only what lies before the damage needs no memory. But a lone plant would then answer without its later holds.
+**What else was tried.** My first fix waited only for more free bytes, so a tablet that had run out of inodes never tried again.
+Serving only what lies before the damage needs no memory. But a lone plant would then answer without its later holds.

@@ -312,7 +312,7 @@ impl Store {
         let stalls = self.stalls.load(Relaxed);
         (self.has_given_up.load(Relaxed) && self.maintainer.try_lock().is_some_and(|maintainer| maintainer.abandoned))
             || stalls >= MAX_STALLS
-            || self.disk.awaited_bytes().is_some_and(|awaited| self.disk.free_bytes() >= Some(awaited))
+            || self.disk.has_more_room()
             || (stalls > 0 && self.damage().iter().any(|damage| damage.pack.is_none()))
     }
 

@@ -109,7 +109,7 @@ impl Replica {
 
     /// A line for an operator, if that is how it was started.
     pub fn want_of_room(&self) -> Option<String> {
-        self.disk.awaited_bytes().map(|bytes| format!("{NO_ROOM}. It tries again once {bytes} bytes are free"))
+        self.disk.is_stand_in().then(|| format!("{NO_ROOM}. Make room, and it tries again by itself"))
     }
 
     /// What this or an earlier start has lost, and no operator has accepted.

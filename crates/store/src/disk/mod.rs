@@ -60,9 +60,13 @@ pub trait Disk: Send + Sync {
         false
     }
 
-    /// If it is a [`StandIn`]: the free room at which the disk itself is worth another try.
-    fn awaited_bytes(&self) -> Option<u64> {
-        None
+    fn is_stand_in(&self) -> bool {
+        false
+    }
+
+    /// Whether it is a [`StandIn`], and the disk itself is worth another try.
+    fn has_more_room(&self) -> bool {
+        false
     }
 
     /// Says that damage to this file has been undone.

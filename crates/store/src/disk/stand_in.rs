@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 const WRITTEN_BYTES_MAX: u64 = 1 << 30;
 /// Another start is worth trying once the free room has doubled, and grown by this much.
 const MORE_ROOM_BYTES: u64 = 1 << 20;
+/// It also is once the disk takes this many new files, if it did not.
+const PROBED_FILES: usize = 16;
 
 pub struct StandIn {
     below: Arc<dyn Disk>,
@@ -20,6 +22,7 @@ pub struct StandIn {
     allowance: Arc<Allowance>,
     /// What the disk had when that proved too little.
     free_bytes: u64,
+    took_files: bool,
 }
 
 /// The bytes that may still be written.
@@ -37,7 +40,13 @@ struct Handle(Arc<dyn File>, Arc<Allowance>);
 impl StandIn {
     pub fn new(below: Arc<dyn Disk>) -> StandIn {
         let (overlay, allowance) = (Overlay::new(below.clone()), Arc::new(Allowance(WRITTEN_BYTES_MAX.into())));
-        StandIn { free_bytes: below.free_bytes().unwrap_or(0), below, overlay, allowance }
+        StandIn {
+            free_bytes: below.free_bytes().unwrap_or(0),
+            took_files: takes_files(&*below),
+            below,
+            overlay,
+            allowance,
+        }
     }
 
     /// Must come before anything is acknowledged.
@@ -84,9 +93,22 @@ impl Disk for StandIn {
         self.overlay.map(name)
     }
 
-    fn awaited_bytes(&self) -> Option<u64> {
-        Some(self.free_bytes.saturating_mul(2).saturating_add(MORE_ROOM_BYTES))
+    fn is_stand_in(&self) -> bool {
+        true
     }
+
+    fn has_more_room(&self) -> bool {
+        self.below.free_bytes().is_some_and(|free| free.saturating_sub(MORE_ROOM_BYTES) / 2 > self.free_bytes)
+            || (!self.took_files && takes_files(&*self.below))
+    }
+}
+
+/// The free bytes say nothing of inodes or quotas.
+fn takes_files(disk: &dyn Disk) -> bool {
+    let names = Vec::from_iter((0..PROBED_FILES).map(|number| format!("{}probe-{number}", super::temporary::PREFIX)));
+    let takes = names.iter().all(|name| disk.create(name).and_then(|file| file.write_at(0, &[0])).is_ok());
+    names.iter().for_each(|name| drop(disk.remove(name)));
+    takes
 }
 
 impl File for Handle {
