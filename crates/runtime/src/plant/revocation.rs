@@ -35,6 +35,8 @@ pub struct RevocationOrders {
     pub orders: Vec<WaitingOrder>,
     /// Something could not be read, so there may be more.
     pub trouble: Option<Error>,
+    /// A trusted seal has not come, so there may be more once it has.
+    awaits_a_seal: bool,
 }
 
 impl RevocationOrders {
@@ -85,14 +87,14 @@ impl Replica {
     pub fn search_for_revoked_entries(&self) -> RevocationOrders {
         let snapshot = self.store().snapshot();
         let found = search(&snapshot, snapshot.decrees(), None);
-        if found.orders.is_empty() && found.trouble.is_none() {
+        if found.orders.is_empty() && found.trouble.is_none() && !found.awaits_a_seal {
             self.revoking().searched.fetch_max(snapshot.position().0 + 1, Ordering::AcqRel);
         }
         found
     }
 }
 
-/// Whether a revocation calls for an order in one of these lanes. It reads them whole.
+/// Whether a revocation calls for an order in one of these lanes. It reads them whole. It fails if that cannot be told yet.
 pub(super) fn is_owed_an_order(snapshot: &Snapshot, parts: BTreeSet<&str>) -> Result<bool> {
     let found = search(snapshot, snapshot.decrees(), Some(&parts));
     found.trouble.map_or(Ok(!found.orders.is_empty()), Err)
@@ -119,8 +121,9 @@ fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>
     });
     let in_lanes = match in_lanes.transpose() {
         Ok(in_lanes) => in_lanes,
-        Err(error) => return RevocationOrders { orders: Vec::new(), trouble: Some(error) },
+        Err(error) => return RevocationOrders { trouble: Some(error), ..Default::default() },
     };
+    let latest: BTreeMap<_, _> = decrees.iter().filter_map(Decree::revocation).collect();
     for (writer, trusted) in decrees.iter().filter_map(Decree::revocation) {
         let trust = match Trust::new(snapshot, writer, &trusted) {
             Ok(trust) => trust,
@@ -129,6 +132,12 @@ fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>
                 continue;
             }
         };
+        // A later revocation trusts less, and so ends the wait for a seal that is lost.
+        if trust.awaited.is_some() && latest[&writer] == trusted {
+            found.awaits_a_seal = true;
+            let runs = in_lanes.iter().flatten().filter(|(run, _)| run.writer() == writer);
+            runs.for_each(|(run, seal)| found.add(trust.require_known(run, *seal).map(|()| Vec::new())));
+        }
         let adopted = snapshot.adopted(writer).unwrap_or_else(|error| {
             found.add(Err(error.into()));
             Vec::new()
@@ -225,6 +234,18 @@ impl<'a> Trust<'a> {
             }
         }
         Ok(false)
+    }
+
+    /// Fails if a run may lead up to the trusted seal that is awaited, and may be of another branch.
+    fn require_known(&self, run: &Run, seal: Tip) -> Result<()> {
+        let Some(awaited) = self.awaited.filter(|awaited| seal.number < *awaited) else { return Ok(()) };
+        let (part, writer) = (run.part(), self.writer);
+        let detail = format!(
+            "part {part:?} has entries by the revoked writer {writer}, and this plant lacks the last trusted seal, number \
+             {}, which says whether they are trusted. Bring that pack. If it is lost, revoke again with --last-seal",
+            awaited.0
+        );
+        if self.covers(run, Some(seal))? { Ok(()) } else { Err(Error::new(Code::Deferred, detail)) }
     }
 
     /// How many leading entries of `run` are also in a trusted run.

@@ -183,7 +183,11 @@ fn a_gauge_whose_recall_a_revoked_plant_ended_is_recalled_anew() {
 }
 
 fn revoke(site: &Site, plant: &Replica, writer: WriterId) {
-    let (decree, mut spool) = (Item::Decree(Decree::Revoke { writer, last: None }), plant.store().spool());
+    revoke_after(site, plant, writer, None);
+}
+
+fn revoke_after(site: &Site, plant: &Replica, writer: WriterId, last: Option<Tip>) {
+    let (decree, mut spool) = (Item::Decree(Decree::Revoke { writer, last }), plant.store().spool());
     seal_suffix(&site.root, None, vec![decree], false)
         .unwrap()
         .iter()
@@ -258,4 +262,30 @@ fn no_clock_keeps_a_value_that_followed_only_a_revoked_plants_end() {
     tick(&plant, orders_after(&plant, writer, None));
     let releases = ["early", "late"].map(|part| site.order(&[release(part)]));
     assert_eq!(gists(&tick(&plant, releases.to_vec())), ["missing-measurement", "accepted"]);
+}
+
+#[test]
+fn nothing_is_released_on_what_may_not_lead_up_to_a_trusted_seal_that_has_not_come() {
+    for does_it_come in [false, true] {
+        let site = Site::new();
+        let (plant, tablet, sound) = (site.plant(), site.tablet(), site.tablet());
+        let (writer, fork) = (tablet.identity().id(), site.copy(&tablet));
+        site.accept(&plant, &[revise("forked"), revise("other")]);
+        let tips = ["A", "B"].map(|part| {
+            record(&tablet, &[measure(part, "1.5")]);
+            tablet.seal(Vec::new()).unwrap().unwrap().tip
+        });
+        for (life, part) in [(&fork, "forked"), (&sound, "other")] {
+            record(life, &[measure(part, "1.5")]);
+            send(life, &plant);
+        }
+        revoke_after(&site, &plant, writer, Some(tips[1]));
+        assert_eq!(ids(&plant.search_for_revoked_entries().orders), []);
+        let releases = ["forked", "other"].map(|part| site.order(&[release(part)]));
+        assert_eq!(gists(&tick(&plant, releases.to_vec())), ["deferred", "accepted"]);
+
+        if does_it_come { _ = send(&tablet, &plant) } else { revoke(&site, &plant, writer) }
+        tick(&plant, plant.search_for_revoked_entries().orders);
+        assert_eq!(gists(&tick(&plant, releases[..1].to_vec())), ["missing-measurement"]);
+    }
 }
