@@ -284,7 +284,11 @@ fn nothing_is_released_on_what_may_not_lead_up_to_a_trusted_seal_that_has_not_co
         let releases = ["forked", "other"].map(|part| site.order(&[release(part)]));
         assert_eq!(gists(&tick(&plant, releases.to_vec())), ["deferred", "accepted"]);
 
-        if does_it_come { _ = send(&tablet, &plant) } else { revoke(&site, &plant, writer) }
+        if does_it_come {
+            _ = send(&tablet, &plant)
+        } else {
+            revoke(&site, &plant, writer)
+        }
         tick(&plant, plant.search_for_revoked_entries().orders);
         assert_eq!(gists(&tick(&plant, releases[..1].to_vec())), ["missing-measurement"]);
     }
