@@ -151,9 +151,20 @@ impl Run {
     pub(super) fn back_up_a_returned_shift(&mut self) -> Option<()> {
         let tablet = self.awake(self.tablets.clone()).filter(|it| self.is_sound(*it))?;
         let carrier = self.awake(Vec::from_iter(self.tablets.iter().copied().filter(|it| *it != tablet)))?;
-        let (put_back, failure) = (self.take_image(tablet), self.failure("returned"));
+        let plant = self.awake(self.plants.clone())?;
+        self.world.follow(carrier, &["shared"]).ok()?;
+        self.order_as_is(
+            plant,
+            serde_json::json!({"steps": [{"kind": "hold", "part": "shared", "ref": "H", "text": "wait"}]}),
+        );
+        self.finish_calls(1);
+        self.converge();
         // So that the shift stays with the carrier.
         self.plants.clone().into_iter().for_each(|plant| self.cut_off(plant, &[tablet, carrier], RETURN_MS));
+        // It takes no lanes from a carrier that follows only one of its parts, so the shift will be only on its shelf.
+        self.world.follow(tablet, &["shared", "own"]).ok()?;
+        self.look_at_all();
+        let (put_back, failure) = (self.take_image(tablet), self.failure("returned"));
         self.record_new(tablet, vec![failure], Vec::new());
         self.sync(tablet, carrier);
         self.run_for(RETURN_MS / 3);
