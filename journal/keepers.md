@@ -226,5 +226,9 @@ Seed 9032518 was the stated limit of snapshots: a wiped plant heard only one who
 ## Keepers that are all gone
 
 A revoked or retired keeper counted as having every new list, and a start did not wait for it. When such keepers were a whole quorum, nobody was left to lead an old disk to the next list. In seed 10076929 a restored plant
-whose only keeper had left was ready at once, without an order that had two copies. A quorum now needs one keeper that is not gone. If all are gone, the list is treated as the empty one: a majority of the fleet must have the next, and a start
-must hear half.
+whose only keeper had left was ready at once, without an order that had two copies. [The present rule](bugs/retired-keeper-counts-twice.md) counts no such keeper.
+
+## Three keepers lost at once
+
+Such a plant says `copies: 1` until one is back or all three are retired. No rule removes that in a fleet of five. An old disk that hears those three must start, since one dead plant stops no start, and none of them has a later order.
+In a fleet of eight or more, a majority of the fleet could take a new list in their place, if every start also had to hear half of the fleet. Then a site that is cut off could not restart, and would take no holds. A true `copies: 1` is the lesser harm, so this was not built.

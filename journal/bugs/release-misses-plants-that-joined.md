@@ -11,3 +11,8 @@ The tester `known`, a model, showed this listed limit on real processes. In a sp
 **Cost.** No plant joins during an even split, or joins a fleet of two while one is down.
 
 **What else was tried.** A strict majority for releases would not have been enough, since each side could take in plants of its own.
+
+**Why the wait cannot be narrower.** The first scripts of [the straggler](wiped-plant-meets-a-straggler.md) and of [the abandoned branch](abandoned-branch-names-the-keepers.md) have a plant join a fleet of two while one is off, so they can no longer be set up.
+Neither the first plant nor the new one can tell that from a split. In a split the other plant is half of the fleet as it knows it, so it releases. If the new plant were ready, two of three could have a hold that this release misses.
+So half may release, or half may take in a plant, but not both. Release 0.2.0-dev promised the first. A tie-break would give both to the half with the founder, but the other plant of two could then release nothing while the founder was down.
+The scripts in `cases/known` let those plants join with `--start-alone`, and are otherwise the same.

@@ -95,6 +95,8 @@ struct Said {
     introduced: bool,
     ready: bool,
     vouches: bool,
+    /// The peer has said on this link that it is ready.
+    is_peer_ready: bool,
     /// The peer's own tips, from when it was ready.
     awaited: Option<Vec<Tip>>,
 }
@@ -150,7 +152,7 @@ impl Vouching {
         if tips.len() > TIPS_MAX {
             return Err("a plant named too many tips of its own");
         }
-        self.open.entry(id).and_modify(|said| said.awaited = Some(tips));
+        self.open.entry(id).and_modify(|said| (said.awaited, said.is_peer_ready) = (Some(tips), true));
         Ok(())
     }
 
@@ -174,7 +176,10 @@ impl Vouching {
             self.note.1.insert(peer.name().to_owned());
             self.unbroken.insert(peer.name().to_owned());
         }
-        let (vouches, is_unbroken) = (self.vouches_for(peer.name()), self.unbroken.contains(peer.name()));
+        // A peer that is starting fetches only what this plant held at its hello. That may be less than it has come to
+        // vouch for since, through a link to the peer's last start.
+        let may_vouch = said.is_peer_ready || link.vouch.ours.is_unbroken;
+        let (vouches, is_unbroken) = (may_vouch && self.vouches_for(peer.name()), self.unbroken.contains(peer.name()));
         // What the peer held when the link opened is not what it became ready with.
         let outdated = !ready && link.peer_ready && !link.vouch.theirs.established && link.opening.caught_up;
         if outdated && node.now_ms() >= link.opened_ms + node.tuning().outdated_hello_ms {

@@ -7,7 +7,7 @@
 //! tick whose cause it lacks.
 
 use super::Core;
-use super::keepers::{majority, quorum};
+use super::keepers::{majority, may_keep, quorum};
 use super::revoked::REVOKED;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_exchange::{Class, KnownPlant, Provenance, Standing, TOUCH_MS};
@@ -211,6 +211,19 @@ impl Core {
         lists
     }
 
+    /// Why any plant that may keep this one's ticks could be the only one that is left with its latest list.
+    fn why_no_list_leads(&self, lists: &[Vec<WriterId>]) -> Option<&'static str> {
+        let gone = |list: &[WriterId]| list.iter().filter(|id| self.exchange.is_gone(**id)).count();
+        if lists.iter().any(|list| gone(list) >= quorum(list.len())) {
+            return Some("the keepers that could name its latest keepers are revoked or retired");
+        }
+        // A plant declares keepers as soon as it can. A majority had that list, but snapshots may have taken it from some.
+        let has_run = self.exchange.is_established()
+            || self.replica.provenance() == Provenance::Lost
+            || !self.replica.store().snapshot().tips(self.replica.identity().id()).is_empty();
+        (lists.is_empty() && has_run).then_some("it has run before, and finds no list of its keepers")
+    }
+
     /// The plants without which a tick that was answered with copies could be missed.
     fn unheard_plants(&self) -> Option<String> {
         let (lists, me) = (self.own_lists(), self.replica.identity().enrolment());
@@ -233,6 +246,10 @@ impl Core {
         }
         if let Some(cause) = self.exchange.own_missing_cause() {
             return Some(format!("waiting for {}, which may have a cause of its own ticks: {cause}", listed(unheard)));
+        }
+        let allowed = Vec::from_iter(unheard.iter().copied().filter(|name| may_keep(&self.config.keepers, name)));
+        if let Some(why) = self.why_no_list_leads(&lists).filter(|_| !allowed.is_empty()) {
+            return Some(format!("waiting for {}, since {why}", listed(allowed)));
         }
         for list in &lists {
             let keepers = unrevoked(list);

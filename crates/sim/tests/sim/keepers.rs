@@ -420,3 +420,149 @@ fn retired_keepers_alone_do_not_hand_over_to_a_list_that_an_old_disk_would_miss(
     keepers[2..].iter().for_each(|gone| kill_and_retire(&mut world, plant, *gone));
     assert!(world.order(plant, &hold("second")).unwrap().copies >= 2);
 }
+
+fn keepers_of(world: &World, plant: NodeId) -> Vec<NodeId> {
+    let list = world.replica(plant).store().snapshot().keepers(world.identity(plant).id()).unwrap().to_vec();
+    world.nodes().filter(|it| list.contains(&world.identity(*it).id())).collect()
+}
+
+/// The plant keeps one keeper in reach, and the others are cut off.
+fn assert_no_copy_rests_on_retired_keepers<const N: usize>() {
+    for (retired, is_wiped) in (1..N - 1).flat_map(|count| [(count, true), (count, false)]) {
+        let (mut world, plant, others) = fleet::<N>();
+        let (image, near, away) = (world.backup(plant), others[0], &others[1..]);
+        world.isolate(away);
+        world.run_for(10_000);
+        away[..retired].iter().for_each(|it| retire(&mut world, plant, *it));
+        world.run_for(3_000);
+        let copies = world.order(plant, &hold("second")).unwrap().copies;
+        world.kill(near);
+        if is_wiped {
+            world.wipe(plant)
+        } else {
+            world.restore(plant, &image)
+        }
+        world.heal();
+        start_and_settle(&mut world, &[plant]);
+        assert!(copies == 1 || !is_ready(&world, plant), "{retired} retired, and {copies} copies");
+    }
+}
+
+#[test]
+fn a_retired_keeper_that_may_return_is_no_part_of_a_quorum() {
+    assert_no_copy_rests_on_retired_keepers::<3>();
+    assert_no_copy_rests_on_retired_keepers::<4>();
+}
+
+#[test]
+fn orders_go_on_while_three_lost_keepers_are_retired_in_turn_and_then_have_copies_again() {
+    let (mut world, plant, [near, lost @ ..]) = fleet::<4>();
+    lost.iter().for_each(|it| world.kill(*it));
+    for (gone, copies) in lost.into_iter().zip([1, 1, 2]) {
+        world.run_for(3_000);
+        retire(&mut world, plant, gone);
+        let sent_ms = world.now_ms();
+        assert_eq!(world.order(plant, &hold(&format!("at-{sent_ms}"))).unwrap().copies, copies);
+        assert!(world.now_ms() < sent_ms + 1_000, "an order waits for no quorum that cannot be had");
+    }
+    world.run_until_quiet();
+    assert_eq!(keepers_of(&world, plant), [near]);
+}
+
+#[test]
+fn a_keepers_replacement_is_part_of_a_quorum_only_if_it_has_the_list() {
+    for is_cut_off in [true, false] {
+        let (mut world, plant, [near, replaced, far]) = fleet();
+        world.isolate(&[replaced, far]);
+        world.kill(replaced);
+        world.run_for(10_000);
+        let name = world.identity(replaced).enrolment().name().to_owned();
+        let new = world.enrol(&name, Role::Plant);
+        world.set_peers(new, &[plant]);
+        world.cut(new, far);
+        if is_cut_off {
+            // It is linked, and saves nothing.
+            world.start(new).unwrap();
+            world.slow_down(new, 600_000);
+            world.run_for(3_000);
+            assert_eq!(world.order(plant, &hold("second")).map_or(1, |it| it.copies), 1);
+        } else {
+            start_and_settle(&mut world, &[new]);
+            assert_eq!(world.order(plant, &hold("second")).unwrap().copies, 3);
+            assert!([near, new].iter().all(|it| keepers_of(&world, plant).contains(it)));
+        }
+    }
+}
+
+#[test]
+fn an_old_disk_hears_every_plant_if_the_keepers_that_had_its_next_list_are_retired() {
+    let (mut world, plant, others) = fleet::<7>();
+    let (image, old) = (world.backup(plant), keepers_of(&world, plant));
+    let fresh = Vec::from_iter(others.into_iter().filter(|it| !old.contains(it)));
+    world.isolate(&old[2..]);
+    world.run_for(10_000);
+    old[..2].iter().for_each(|it| world.kill(*it));
+    world.run_for(10_000);
+    assert!(world.order(plant, &hold("second")).unwrap().copies >= 3);
+    fresh.iter().for_each(|it| world.kill(*it));
+    world.restore(plant, &image);
+    world.heal();
+    start_and_settle(&mut world, &[plant]);
+    old[..2].iter().for_each(|it| retire(&mut world, plant, *it));
+    world.run_for(20_000);
+    assert!(!is_ready(&world, plant));
+    fresh.iter().for_each(|it| world.start(*it).unwrap());
+    assert!(world.run_until(20_000, |world| is_ready(world, plant)));
+    assert_eq!(world.read(plant, "second").unwrap()["status"], "held");
+}
+
+#[test]
+fn a_wiped_plant_that_finds_no_list_does_not_go_by_a_plant_that_was_rolled_back() {
+    let (mut world, rolled_back, [holder, behind]) = fleet();
+    let image = world.backup(rolled_back);
+    let plant = world.enrol("new", Role::Plant);
+    world.set_peers(plant, &[rolled_back]);
+    world.isolate(&[behind]);
+    start_and_settle(&mut world, &[plant]);
+    assert_eq!(world.order(plant, &hold("second")).unwrap().copies, 3);
+    world.kill(holder);
+    world.wipe(plant);
+    world.restore(rolled_back, &image);
+    world.heal();
+    start_and_settle(&mut world, &[rolled_back, plant]);
+    assert_waits_for(&mut world, plant, holder, "second");
+}
+
+/// The keeper comes to vouch through a link to the plant's last start, whose end it has yet to notice.
+#[test]
+fn a_keeper_that_vouches_late_does_not_count_for_what_it_held_before() {
+    for seen_ms in [600, 1_000, 1_500] {
+        let (mut world, plant, [keeper, holder]) = fleet();
+        world.config(plant).keepers = vec![world.identity(keeper).enrolment().name().to_owned()];
+        world.restart(plant);
+        world.run_until_quiet();
+        let (image, backup) = (world.backup(plant), world.run_backup(keeper));
+        for number in 0..100 {
+            assert_eq!(world.order(plant, &hold(&format!("part-{number}"))).unwrap().copies, 2);
+        }
+        world.run_until_quiet();
+        world.restore(keeper, &backup);
+        world.isolate(&[holder]);
+        world.set_rate(plant, keeper, 5);
+        world.config(keeper).start_alone = true;
+        world.start(keeper).unwrap();
+        world.run_for(seen_ms);
+        world.crash(plant);
+        world.set_rate(plant, keeper, 100_000);
+        world.restore(plant, &image);
+        world.start(plant).unwrap();
+        world.run_for(3_000);
+        world.set_rate(keeper, plant, 1);
+        world.heal_between(keeper, holder);
+        if !world.run_until(20_000, |world| is_ready(world, plant)) {
+            world.heal();
+            assert!(world.run_until(120_000, |world| is_ready(world, plant)));
+        }
+        assert_eq!(world.read(plant, "part-99").unwrap()["status"], "held", "{seen_ms}");
+    }
+}

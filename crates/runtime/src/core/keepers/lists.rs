@@ -3,6 +3,9 @@
 //! An old disk names an old list. So a new list takes effect only when a quorum of each list before it has the tick that
 //! declares it, and a start that believes any earlier list is led to the latest. An empty disk names none, so the first
 //! list follows the *empty list*, which stands for the whole fleet and whose quorum is a majority.
+//!
+//! A keeper that is revoked or retired may be running all the same, and an old disk may hear it and know nothing of that.
+//! So it is never taken to have a tick, and a quorum is no smaller for it while enough keepers are left to make one.
 
 use super::Core;
 use super::reach::Neighbour;
@@ -32,7 +35,7 @@ pub(in crate::core) fn majority(plants: usize) -> usize {
 }
 
 /// Whether `--keeper` allows the plant of this name.
-pub(super) fn may_keep(allowed: &[String], name: &str) -> bool {
+pub(in crate::core) fn may_keep(allowed: &[String], name: &str) -> bool {
     allowed.is_empty() || allowed.iter().any(|named| named == name)
 }
 
@@ -64,17 +67,13 @@ pub(super) struct Lists {
     names_outgoing: bool,
     /// After `--start-alone`, the next list follows none.
     waived: bool,
-    /// The plants that the empty list stands for, while it matters.
-    fleet: List,
+    /// The other plants, while a list in force has too few keepers left for a quorum.
+    pub fleet: List,
 }
 
 impl Lists {
-    pub fn members<'a>(&'a self, list: &'a [WriterId]) -> &'a [WriterId] {
-        if list.is_empty() { &self.fleet } else { list }
-    }
-
     /// Those that a new list must follow.
-    fn in_force(&self) -> impl Iterator<Item = &List> {
+    pub fn in_force(&self) -> impl Iterator<Item = &List> {
         self.now.outgoing.iter().chain([&self.now.keepers]).filter(|_| !self.waived)
     }
 
@@ -120,14 +119,9 @@ impl Core {
     }
 
     pub(super) fn count_fleet(&mut self) {
-        // Nobody is left of such a list to lead an old disk on, so the whole fleet must.
-        let mut outgoing = std::mem::take(&mut self.plant.keepers.lists.now.outgoing);
-        outgoing.iter_mut().filter(|list| self.are_all_gone(list)).for_each(Vec::clear);
-        self.plant.keepers.lists.now.outgoing = outgoing;
-        if self.plant.keepers.lists.in_force().any(|list| self.are_all_gone(list)) {
-            let writer = |known| if let KnownPlant::Writer(id) = known { Some(id) } else { None };
-            self.plant.keepers.lists.fleet = self.known_plants().into_iter().filter_map(writer).collect();
-        }
+        let is_needed = self.plant.keepers.lists.in_force().any(|list| self.left_of(list).len() < quorum(list.len()));
+        let known = if is_needed { self.known_plants() } else { BTreeSet::new() };
+        self.plant.keepers.lists.fleet = known.into_iter().filter_map(KnownPlant::writer).collect();
     }
 
     /// The best plants that could keep a tick now, and those of the latest list that could. Each has the best first.
@@ -155,23 +149,27 @@ impl Core {
         (able, current)
     }
 
-    /// A plant that is revoked, retired, or replaced by a new enrolment of its name, will never be heard again.
+    /// A plant that is revoked, retired, or replaced by a new enrolment of its name, has no place in a new list.
     fn is_gone(&self, id: WriterId) -> bool {
-        self.exchange.is_gone(id) || self.plant.keepers.reach.is_replaced(id)
+        self.exchange.is_gone(id) || self.plant.keepers.reach.successor(id) != id
     }
 
-    fn are_all_gone(&self, list: &[WriterId]) -> bool {
-        list.iter().all(|id| self.is_gone(*id))
+    /// Those of these plants that count. A start hears a replacement in place of the plant that it replaces.
+    fn left_of(&self, plants: &[WriterId]) -> BTreeSet<WriterId> {
+        let successors = plants.iter().map(|id| self.plant.keepers.reach.successor(*id));
+        successors.filter(|id| !self.exchange.is_gone(*id)).collect()
     }
 
-    /// Whether a quorum of `list` passes `test`. Nothing waits for a plant that is gone, but a start cannot hear one
-    /// either, so some other must pass.
+    /// Whether a quorum of `list` passes `test`. If too few keepers are left for one, all of those must pass, and so
+    /// must a majority of the other plants.
     pub(super) fn has_quorum(&self, list: &[WriterId], test: impl Fn(WriterId) -> bool) -> bool {
-        let list = if self.are_all_gone(list) { &[] } else { list };
-        let members = self.plant.keepers.lists.members(list);
-        let needed = if list.is_empty() { majority(members.len()) } else { quorum(members.len()) };
-        members.iter().any(|id| test(*id) && !self.is_gone(*id))
-            && members.iter().filter(|id| test(**id) || self.is_gone(**id)).nth(needed - 1).is_some()
+        let passing = |plants: &BTreeSet<WriterId>| plants.iter().filter(|id| test(**id)).count();
+        let (left, needed) = (self.left_of(list), quorum(list.len()));
+        if left.len() >= needed {
+            return passing(&left) >= needed;
+        }
+        let fleet = self.left_of(&self.plant.keepers.lists.fleet);
+        passing(&left) == left.len() && passing(&fleet) >= majority(fleet.len())
     }
 
     /// Whether a tick could count as copied now, under the latest list or a new one, with the plants that pass `test`.

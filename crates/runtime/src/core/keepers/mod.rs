@@ -9,7 +9,7 @@ mod lists;
 mod lives;
 mod reach;
 
-pub(super) use lists::{Declaration, majority, quorum};
+pub(super) use lists::{Declaration, majority, may_keep, quorum};
 
 use super::Core;
 use answers::Uncopied;
@@ -79,8 +79,14 @@ impl Keepers {
             keepers.sort_by_key(|id| (cost(id).is_none(), cost(id)));
             keepers.truncate(quorum(keepers.len()) + 1);
         }
-        let outgoing = outgoing.iter().flat_map(|list| self.lists.members(list));
-        outgoing.chain(&self.stand_ins).copied().chain(keepers).collect()
+        self.handing_over().chain(self.stand_ins.iter().copied()).chain(keepers).collect()
+    }
+
+    /// The plants whose word can let the latest list take effect.
+    fn handing_over(&self) -> impl Iterator<Item = WriterId> {
+        let Lists { now: Declaration { outgoing, .. }, fleet, .. } = &self.lists;
+        let fleet = fleet.iter().filter(|_| !outgoing.is_empty());
+        outgoing.iter().flatten().chain(fleet).map(|id| self.reach.successor(*id))
     }
 
     pub fn uncopied(&self) -> usize {
@@ -160,9 +166,10 @@ impl Core {
 
     fn look_at_plants(&mut self) {
         let (keepers, allowed) = (&mut self.plant.keepers, &self.config.keepers);
-        let may_keep = |name: &str| lists::may_keep(allowed, name);
-        let (links, counted) = (self.exchange.plants(), self.exchange.counted_plants());
-        let relinked = keepers.reach.look(links, counted, may_keep, self.now.steady_ms);
+        let (exchange, may_keep) = (&self.exchange, |name: &str| may_keep(allowed, name));
+        let plants = keepers.lists.in_force().flatten().chain(exchange.counted_plants().keys());
+        let named = plants.filter_map(|id| Some((*id, exchange.plant_name(*id)?)));
+        let relinked = keepers.reach.look(exchange.plants(), named, may_keep, self.now.steady_ms);
         // A keeper that comes back may have lost its disk, so what it said before no longer counts.
         let stays = |keeper: &WriterId| !relinked.contains(keeper) && keepers.reach.get(*keeper).is_some();
         keepers.kept.retain(|(keeper, ..), _| stays(keeper));
@@ -199,7 +206,7 @@ impl Core {
             0 => 1 + usize::from(!on_disk.is_empty() && self.exchange.has_shared_causes(tick.1)),
             admitted => 1 + admitted,
         };
-        let quorate = lists.now.outgoing.is_empty() && on_disk.len() >= quorum(lists.now.keepers.len());
+        let quorate = lists.now.outgoing.is_empty() && self.has_quorum(&lists.now.keepers, |id| on_disk.contains(&id));
         Holders { on_disk, quorate, copies }
     }
 
@@ -224,9 +231,8 @@ impl Core {
             (keepers.ticks.back().map(|tip| self.own(*tip)), keepers.lists.declared_in.map(|tip| self.own(tip)));
         let passed_over = keepers.late.iter().copied().chain(keepers.reach.failed());
         let mut asks: BTreeSet<_> = passed_over.filter_map(|keeper| Some((keeper, latest?))).collect();
-        let outgoing = keepers.lists.now.outgoing.iter().flat_map(|list| keepers.lists.members(list));
         let unanswered = |(keeper, tick): &(WriterId, Tick)| !self.has(*keeper, *tick);
-        asks.extend(outgoing.filter_map(|keeper| Some((*keeper, declared_in?))).filter(unanswered));
+        asks.extend(keepers.handing_over().filter_map(|keeper| Some((keeper, declared_in?))).filter(unanswered));
         let ask_ms = self.config.tuning.keepers_ask_ms;
         let ticks: BTreeSet<_> = keepers.uncopied.waiting_since(now_ms.saturating_sub(ask_ms / 2)).collect();
         // A chain's last tick answers for those before it, unless it has forked.

@@ -38,8 +38,8 @@ pub(super) struct Reach {
     failed: BTreeSet<PlantStart>,
     /// The best start of each plant.
     plants: BTreeMap<WriterId, Neighbour>,
-    /// Plants in whose place a new enrolment of the same name is linked.
-    replaced: BTreeSet<WriterId>,
+    /// Plants in whose place a new enrolment of the same name is linked, each with that one.
+    replaced: BTreeMap<WriterId, WriterId>,
 }
 
 impl Reach {
@@ -47,11 +47,11 @@ impl Reach {
     pub fn look<'a>(
         &mut self,
         links: impl Iterator<Item = PlantLink<'a>>,
-        counted: &BTreeMap<WriterId, String>,
+        named: impl Iterator<Item = (WriterId, &'a str)>,
         may_keep: impl Fn(&str) -> bool,
         now_ms: u64,
     ) -> BTreeSet<WriterId> {
-        let (before, mut names) = (std::mem::take(&mut self.starts), BTreeSet::new());
+        let (before, mut names) = (std::mem::take(&mut self.starts), BTreeMap::new());
         for link in links {
             let (id, name) = (link.enrolment.id(), link.enrolment.name());
             let PlantLink { start, round_trip_ms, responsive, ready, busy, greeted_ms, .. } = link;
@@ -73,11 +73,11 @@ impl Reach {
                     stays_ms,
                 },
             );
-            names.insert(name);
+            names.insert(name, id);
         }
         let linked = BTreeSet::from_iter(self.starts.keys().map(|(id, _)| *id));
-        let is_replaced = |(id, name): &(&WriterId, &String)| !linked.contains(id) && names.contains(&name[..]);
-        self.replaced = counted.iter().filter(is_replaced).map(|(id, _)| *id).collect();
+        let absent = named.filter(|(id, _)| !linked.contains(id));
+        self.replaced = absent.filter_map(|(id, name)| Some((id, *names.get(name)?))).collect();
         let mut changed = BTreeSet::new();
         for (start, old) in before {
             if self.starts.get(&start).is_none_or(|new| new.greeted_ms != old.greeted_ms) {
@@ -131,7 +131,8 @@ impl Reach {
         self.plants.values()
     }
 
-    pub fn is_replaced(&self, id: WriterId) -> bool {
-        self.replaced.contains(&id)
+    /// The enrolment that is linked in this one's place, or else this one.
+    pub fn successor(&self, id: WriterId) -> WriterId {
+        self.replaced.get(&id).copied().unwrap_or(id)
     }
 }
