@@ -7,8 +7,6 @@ new plant needs over half. A hold there is then on four plants of seven, and the
 Right: the replacement waits, or the other side does not release. With CONTROL=1 the new plant has another name.
 """
 
-# expect: fail
-
 import time
 
 import _starts

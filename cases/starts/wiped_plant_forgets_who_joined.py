@@ -7,8 +7,6 @@ joiners. So four plants of nine take themselves for four of seven, and release o
 Right: they do not release the part. With CONTROL=1 that plant keeps its disk.
 """
 
-# expect: fail
-
 import time
 
 import _starts

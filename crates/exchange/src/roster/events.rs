@@ -1,5 +1,6 @@
 //! How the roster follows links and the history, and is saved and passed on.
 
+use super::listing::FormerMember;
 use super::{Listing, Member, Roster};
 use crate::message::Message;
 use crate::{Class, Commit, Host, LinkId, Node, note};
@@ -7,10 +8,13 @@ use twinlaw_history::{Enrolment, Role, WriterId};
 
 const NOTE: &str = "roster";
 
+fn is_linked(node: &Node, id: WriterId) -> bool {
+    node.plants().any(|plant| plant.peer.id() == id)
+}
+
 impl Roster {
     pub fn load(host: &dyn Host) -> Roster {
-        // The note that came with peer protocol 2 has only the members.
-        let saved = note::read(host, NOTE).or_else(|| note::read::<Vec<Member>>(host, NOTE).map(Listing::from));
+        let saved = note::read(host, NOTE).or_else(|| note::read::<Vec<FormerMember>>(host, NOTE).map(Listing::from));
         Roster::new(host.identity().enrolment().name(), saved.unwrap_or_default())
     }
 
@@ -22,38 +26,40 @@ impl Roster {
         known: Vec<WriterId>,
     ) -> Result<(), String> {
         // A plant of which only history has come does not count, but it is asked for missing packs.
-        let enrolled = enrolled.map(|it| Member { id: it.id(), name: it.name().to_owned(), turns: 0 });
+        let enrolled = enrolled.map(|it| Member::new(it.id(), it.name()));
         // After a lost disk, a start may wait for a keeper of which it knows only the id. So may any start for
         // a plant whose address has come, and no more.
         let declared = node.view().enrolments().flat_map(|it| node.view().declarations(it.id()));
         let keepers = declared.flat_map(|(_, lists)| lists.iter().flatten()).chain(&known);
-        let keepers = keepers.map(|id| Member { id: *id, name: String::new(), turns: 0 });
+        let keepers = keepers.map(|id| Member::new(*id, ""));
         let (members, mut retired) = (Vec::from_iter(enrolled.chain(keepers).chain(self.members())), Vec::new());
         for name in names {
             let is_named = |it: &&Member| (it.name == *name && !name.is_empty()) || format!("{:.12}", it.id) == *name;
-            let (linked, absent): (Vec<_>, Vec<_>) = members
-                .iter()
-                .filter(is_named)
-                .cloned()
-                .partition(|it| it.id == node.me() || node.plants().any(|plant| plant.peer.id() == it.id));
+            let (linked, absent): (Vec<_>, Vec<_>) =
+                members.iter().filter(is_named).cloned().partition(|it| it.id == node.me() || is_linked(node, it.id));
             match (linked.is_empty(), absent.is_empty()) {
                 (true, true) => return Err(format!("this plant knows of no plant named {name:?}")),
                 (false, true) => return Err(format!("{name:?} is linked to this plant now: stop it first")),
                 _ => retired.extend(absent),
             }
         }
-        self.merge(retired.clone());
-        self.ordered.extend(retired.iter().map(|member| member.id));
-        retired.into_iter().for_each(|member| self.retire(member.id));
+        let ids = Vec::from_iter(retired.iter().map(|member| member.id));
+        self.merge(retired);
+        self.ordered.extend(&ids);
+        self.retire(&ids, |id| is_linked(node, id));
         Ok(())
     }
 
-    pub fn start(&mut self, node: &Node, addresses: Vec<(WriterId, String)>) {
+    pub fn start(&mut self, node: &Node, addresses: Vec<(WriterId, String)>, is_established: bool) {
         if node.role() == Role::Plant && node.host().note(NOTE).is_none() {
             // Release 0.1.0 kept only the plants' addresses.
-            let name = |id| node.view().enrolment(id).map_or("", |enrolment| enrolment.name()).to_owned();
-            let members = addresses.into_iter().map(|(id, _)| Member { id, name: name(id), turns: 0 });
+            let name = |id| node.view().enrolment(id).map_or("", |enrolment| enrolment.name());
+            let members = addresses.into_iter().map(|(id, _)| Member::new(id, name(id)));
             self.merge(members.collect());
+        }
+        if let Some(own) = self.members.get_mut(&node.me()).filter(|_| !is_established) {
+            // Its hello says so, and to a stranger its list must say the same.
+            own.is_joining = true;
         }
         self.take_revocations(node);
     }
@@ -74,17 +80,15 @@ impl Roster {
     /// Two plants have greeted each other.
     pub fn on_greeted(&mut self, node: &Node, id: LinkId) {
         let (link, own) = (&node.links()[&id], node.host().identity().enrolment());
-        self.on_linked(own.id(), own.name());
-        // A stranger that has been ready may have worked apart, and so never joined with the consent of a majority.
-        if link.vouch.ours.established && link.vouch.theirs.established && !self.members.contains_key(&link.peer.id()) {
-            self.earlier.insert(self.unretired(), None);
-        }
-        self.on_linked(link.peer.id(), link.peer.name());
+        self.on_linked(own.id(), own.name(), link.vouch.ours.established, own.id());
+        self.on_linked(link.peer.id(), link.peer.name(), link.vouch.theirs.established, own.id());
     }
 
     pub fn advance(&mut self, node: &mut Node) {
         if node.host().is_ready() {
             self.ordered.clear();
+            self.recall_plants();
+            self.on_established(node.me(), |id| is_linked(node, id));
         }
         if let Some(news) = self.take_news(node.now_ms()) {
             node.send_to_plants(&Message::Roster(news));

@@ -3,15 +3,21 @@
 //! History cannot say who they are, since it also has the ticks of sites with no link. So each plant keeps a list in a
 //! note, and gives it to every plant that it meets. Two lists merge in any order to the same result.
 //!
-//! A retired plant may come back on one side of a split, unknown to the other, and so may one that has worked apart. So that
-//! also leaves the sets of plants that counted before it. They are saved and passed on with it, until half of each has been heard.
+//! A plant that joins needs over half of the fleet to hear of it. Any other can be added on one side of a split, unknown to
+//! the other: a retired plant that comes back, a stranger that has already been ready, or one that was told to start alone. So
+//! each of those leaves the sets of plants that counted before it. They are saved and passed on, until half of each has been heard.
 
 mod events;
+mod listing;
+mod meeting;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use listing::{Listing, Member};
+
+use listing::{Members, sets_of};
 use std::collections::{BTreeMap, BTreeSet};
-use twinlaw_history::{WriterId, cbor_struct, limits};
+use twinlaw_history::{WriterId, limits};
 
 /// The most plants that are listed.
 const MEMBERS_MAX: usize = 4_096;
@@ -20,44 +26,10 @@ const TELL_MS: u64 = 200;
 /// How long a note that could not be saved rests.
 const SAVE_RETRY_MS: u64 = 1_000;
 
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) struct Member {
-    pub id: WriterId,
-    /// Empty until some plant can tell it.
-    pub name: String,
-    /// How often it has been retired or has come back. It is retired while this is odd.
-    pub turns: u32,
-}
-cbor_struct!(Member { id, name, turns });
-
-impl Member {
-    fn is_retired(&self) -> bool {
-        self.turns % 2 == 1
-    }
-
-    fn label(&self) -> String {
-        if self.name.is_empty() { format!("{:.12}", self.id) } else { self.name.clone() }
-    }
-}
-
-/// A plant's whole list, or its latest changes.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub(crate) struct Listing {
-    members: Vec<Member>,
-    earlier: Vec<Vec<WriterId>>,
-}
-cbor_struct!(Listing { members, earlier });
-
-impl From<Vec<Member>> for Listing {
-    fn from(members: Vec<Member>) -> Self {
-        Listing { members, earlier: Vec::new() }
-    }
-}
-
 #[derive(Debug)]
 pub(crate) struct Roster {
     own_name: String,
-    members: BTreeMap<WriterId, Member>,
+    members: Members,
     revoked: BTreeSet<WriterId>,
     /// The other plants that count, with their names. A replacement has the name of the plant that it replaces.
     counted: BTreeMap<WriterId, String>,
@@ -66,6 +38,10 @@ pub(crate) struct Roster {
     earlier: BTreeMap<Vec<WriterId>, Option<u64>>,
     /// The plants that an operator has retired here while this list may be old.
     ordered: BTreeSet<WriterId>,
+    /// The fleet knew this plant before its disk was lost or restored, and it has yet to meet over half of the others.
+    has_forgotten: bool,
+    /// The plants whose whole lists have come since the start.
+    met: BTreeSet<WriterId>,
     untold: BTreeSet<WriterId>,
     tell_ms: u64,
     is_saved: bool,
@@ -83,6 +59,8 @@ impl Roster {
             has_changed: true,
             earlier: saved.earlier.into_iter().map(|plants| (plants, None)).collect(),
             ordered: BTreeSet::new(),
+            has_forgotten: saved.has_forgotten,
+            met: BTreeSet::new(),
             untold: BTreeSet::new(),
             tell_ms: 0,
             is_saved: true,
@@ -95,6 +73,11 @@ impl Roster {
 
     pub fn counted(&self) -> &BTreeMap<WriterId, String> {
         &self.counted
+    }
+
+    /// The names under which a plant counts that has been ready.
+    pub fn joined(&self) -> BTreeSet<&String> {
+        self.counted.iter().filter(|(id, _)| !self.members[id].is_joining).map(|(_, name)| name).collect()
     }
 
     /// Whether the plants that count may have changed since the last call.
@@ -140,118 +123,115 @@ impl Roster {
     }
 
     fn listing_of(&self, members: Vec<Member>) -> Listing {
-        Listing { members, earlier: self.earlier.keys().cloned().collect() }
+        Listing { members, earlier: self.earlier.keys().cloned().collect(), has_forgotten: self.has_forgotten }
     }
 
-    fn unretired(&self) -> Vec<WriterId> {
-        self.members.values().filter(|member| !member.is_retired()).map(|member| member.id).collect()
+    /// A side that this plant was not on, and that is at most half of the plants, has no majority that it could miss.
+    fn keep_earlier(&mut self, sets: impl IntoIterator<Item = Vec<WriterId>>, me: WriterId) {
+        for plants in sets {
+            let counted = plants.iter().filter(|id| self.counted.contains_key(id)).count();
+            let matters = plants.contains(&me) || 2 * counted > self.joined().len() + 1;
+            if matters && self.earlier.insert(plants, None).is_none() {
+                (self.is_saved, self.has_changed) = (false, true);
+            }
+        }
     }
 
     /// Takes in what another plant has sent. A link can outlast its plant by seconds, so only a plant itself says that it
     /// is back. It hears of its retirement too.
     pub fn hear(&mut self, listing: Listing, me: WriterId) {
-        self.take_in(listing, vec![self.unretired()], me);
+        self.take_in(listing.members, listing.earlier, sets_of(&self.members).into(), me);
     }
 
     /// `sides` are the sets that have counted until now, which a return leaves behind.
-    fn take_in(&mut self, Listing { members, mut earlier }: Listing, mut sides: Vec<Vec<WriterId>>, me: WriterId) {
+    fn take_in(
+        &mut self,
+        members: Vec<Member>,
+        mut earlier: Vec<Vec<WriterId>>,
+        mut sides: Vec<Vec<WriterId>>,
+        me: WriterId,
+    ) {
         let is_back =
             |it: &Member| !it.is_retired() && it.turns > self.members.get(&it.id).map_or(0, |ours| ours.turns);
         let mut has_return = members.iter().any(is_back);
-        let has_stranger = members.iter().any(|it| !self.members.contains_key(&it.id));
+        let strangers = || members.iter().filter(|it| !self.members.contains_key(&it.id));
+        let (has_stranger, has_ready_stranger) = (strangers().next().is_some(), strangers().any(|it| !it.is_joining));
+        let has_joined = self.members.get(&me).is_some_and(|own| !own.is_joining);
+        let before = (has_joined && has_ready_stranger).then(|| sets_of(&self.members));
+        self.has_forgotten |= self.members.get(&me).is_some_and(|own| own.is_joining)
+            && members.iter().any(|it| it.id == me && !it.is_joining);
         self.merge(members);
         if let Some(own) = self.members.get(&me).filter(|own| own.is_retired()).cloned() {
             has_return = true;
-            sides.push(self.unretired());
-            self.set(Member { turns: own.turns.saturating_add(1), ..own });
+            sides.extend(sets_of(&self.members));
+            self.set(own.after_turns(1));
+        } else {
+            earlier.extend(before.into_iter().flatten());
         }
         if has_return {
             earlier.append(&mut sides);
         }
         if has_return || has_stranger {
-            self.earlier.extend(earlier.into_iter().map(|plants| (plants, None)));
+            self.keep_earlier(earlier, me);
         }
     }
 
     fn merge(&mut self, members: Vec<Member>) {
-        for mut member in members.into_iter().filter(|member| member.name.len() <= limits::NAME_BYTES) {
-            match self.members.get(&member.id) {
-                Some(ours) => {
-                    member.turns = member.turns.max(ours.turns);
-                    member.name = member.name.max(ours.name.clone());
-                }
+        for member in members.into_iter().filter(|member| member.name.len() <= limits::NAME_BYTES) {
+            let member = match self.members.get(&member.id) {
+                Some(ours) => ours.merged(&member),
                 None if self.members.len() >= MEMBERS_MAX => continue,
-                None => {}
-            }
+                None => member,
+            };
             if self.members.get(&member.id) != Some(&member) {
                 self.set(member);
             }
         }
     }
 
-    /// Takes in the whole list of a plant that has just been linked.
-    ///
-    /// If one of the two has retired the other, they have been apart, and each side may have retired the plants of the
-    /// other. Those are not gone. So the retirements that only one list has then stand only if the plants that it counts
-    /// are over half of those that either does. Otherwise they count again, in the same change that brings this one back.
-    pub fn meet(&mut self, Listing { members: mut theirs, earlier }: Listing, me: WriterId, peer: WriterId) {
-        // A list that has nothing new for the other is only an old state of that one, and stands for no side.
-        let ours = self.members();
-        let has_news = |list: &[Member], other: &[Member]| {
-            let other = BTreeMap::from_iter(other.iter().map(|it| (it.id, it.turns)));
-            list.iter().any(|it| other.get(&it.id) < Some(&it.turns))
-        };
-        let is_outlived = theirs.iter().any(|it| it.id == me && it.is_retired()) && !has_news(&ours, &theirs);
-        if is_outlived && !std::mem::take(&mut self.earlier).is_empty() {
-            // The fleet has retired this plant and gone on. Its own set takes the place of these.
-            (self.is_saved, self.has_changed) = (false, true);
+    /// A hello can outlast its plant too, so this brings no retired plant back. Nor does it end a joining, since only a
+    /// list says how that went.
+    fn on_linked(&mut self, id: WriterId, name: &str, is_established: bool, me: WriterId) {
+        let is_joining = !is_established || self.members.contains_key(&id);
+        self.take_in(vec![Member { is_joining, ..Member::new(id, name) }], Vec::new(), Vec::new(), me);
+    }
+
+    /// This plant has been ready. If it `is_linked` to under half of those that have, it has not had their consent, and
+    /// comes as one that returns.
+    fn on_established(&mut self, me: WriterId, is_linked: impl Fn(WriterId) -> bool) {
+        let Some(mut own) = self.members.get(&me).filter(|own| own.is_joining).cloned() else { return };
+        if 2 * self.joined_among(is_linked) < self.joined().len() {
+            self.keep_earlier(sets_of(&self.members), me);
+            own = own.after_turns(2);
         }
-        let sides = [(&ours, &theirs), (&theirs, &ours)].into_iter().filter(|(list, other)| has_news(list, other));
-        let unretired = |list: &[Member]| list.iter().filter(|it| !it.is_retired()).map(|it| it.id).collect();
-        let sides = sides.map(|(list, _)| unretired(list)).collect();
-        // The operator knew of a return that this list had missed.
-        let is_overtaken = |it: &&Member| {
-            let ours = self.members.get(&it.id).filter(|_| self.ordered.contains(&it.id) && it.id != peer);
-            !it.is_retired() && ours.is_some_and(|ours| ours.is_retired() && ours.turns < it.turns)
-        };
-        for member in Vec::from_iter(theirs.iter().filter(is_overtaken).cloned()) {
-            self.ordered.remove(&member.id);
-            self.merge(vec![Member { turns: member.turns + 1, ..member }]);
+        self.set(Member { is_joining: false, ..own });
+    }
+
+    fn joined_among(&self, is_among: impl Fn(WriterId) -> bool) -> usize {
+        let among = self.counted.iter().filter(|(id, _)| !self.members[id].is_joining && is_among(**id));
+        BTreeSet::from_iter(among.map(|(_, name)| name)).len()
+    }
+
+    /// Whether it may have been one of a majority that let plants join, and has met no other of that majority.
+    pub fn may_miss_plants(&self) -> bool {
+        self.has_forgotten
+    }
+
+    /// For a plant that is ready.
+    fn recall_plants(&mut self) {
+        let has_met_most = |others: usize| others == 0 || 2 * self.joined_among(|id| self.met.contains(&id)) > others;
+        if self.has_forgotten && has_met_most(self.joined().len()) {
+            (self.has_forgotten, self.is_saved) = (false, false);
         }
-        let turns = |member: &Member| (member.id, member.turns);
-        let lists: [BTreeMap<_, _>; 2] =
-            [self.members.values().map(turns).collect(), theirs.iter().map(turns).collect()];
-        // Whether that list retires a plant of which the other has an earlier word.
-        let is_retired_by = |side: usize, id: &WriterId| {
-            let turns = lists[side].get(id).zip(lists[1 - side].get(id));
-            turns.is_some_and(|(own, other)| own % 2 == 1 && other % 2 == 0 && own > other)
-        };
-        if is_retired_by(0, &peer) || is_retired_by(1, &me) {
-            let counted = lists.each_ref().map(|list| {
-                let counted = list.iter().filter(|(id, turns)| *turns % 2 == 0 && !self.revoked.contains(id));
-                BTreeSet::from_iter(counted.map(|(id, _)| *id))
-            });
-            let all = counted[0].union(&counted[1]).count();
-            for side in [0, 1].into_iter().filter(|side| 2 * counted[*side].len() <= all) {
-                let retired = lists[side].iter().filter(|(id, _)| is_retired_by(side, id));
-                theirs.extend(retired.map(|(id, turns)| Member {
-                    id: *id,
-                    name: String::new(),
-                    turns: turns.saturating_add(1),
-                }));
+    }
+
+    fn retire(&mut self, plants: &[WriterId], is_linked: impl Fn(WriterId) -> bool) {
+        let forced = self.members.values().filter(|it| it.is_forced_out() && !self.revoked.contains(&it.id)).count();
+        let is_agreed = 2 * (self.joined_among(is_linked) + 1) > self.joined().len() + 1 + forced;
+        for id in plants {
+            if let Some(member) = self.members.get(id).filter(|member| !member.is_retired()) {
+                self.set(Member { is_agreed, ..member.after_turns(1) });
             }
-        }
-        self.take_in(Listing { members: theirs, earlier }, sides, me);
-    }
-
-    /// A hello can outlast its plant too, so this brings no retired plant back.
-    pub fn on_linked(&mut self, id: WriterId, name: &str) {
-        self.merge(vec![Member { id, name: name.to_owned(), turns: 0 }]);
-    }
-
-    pub fn retire(&mut self, id: WriterId) {
-        if let Some(member) = self.members.get(&id).filter(|member| !member.is_retired()) {
-            self.set(Member { turns: member.turns + 1, ..member.clone() });
         }
     }
 

@@ -10,7 +10,7 @@ fn names(roster: &Roster) -> Vec<&str> {
 
 fn fleet() -> Roster {
     let mut roster = Roster::new("own", Listing::default());
-    ["own", "a", "b", "c"].into_iter().zip(0..).for_each(|(name, byte)| roster.on_linked(id(byte), name));
+    ["own", "a", "b", "c"].into_iter().zip(0..).for_each(|(name, byte)| roster.on_linked(id(byte), name, false, id(0)));
     roster
 }
 
@@ -19,9 +19,9 @@ fn a_plant_counts_until_it_is_revoked_or_retired_and_never_counts_itself() {
     let mut roster = fleet();
     assert_eq!(names(&roster), ["a", "b", "c"]);
     roster.on_revoked(id(1));
-    roster.retire(id(2));
+    roster.retire(&[id(2)], |_| false);
     roster.hear(fleet().listing(), id(0));
-    roster.on_linked(id(2), "b");
+    roster.on_linked(id(2), "b", true, id(0));
     assert_eq!(names(&roster), ["c"]);
     assert_eq!([1, 2, 3].map(|byte| roster.is_gone(id(byte))), [true, true, false]);
 }
@@ -29,8 +29,8 @@ fn a_plant_counts_until_it_is_revoked_or_retired_and_never_counts_itself() {
 #[test]
 fn a_retired_plant_counts_again_everywhere_once_any_plant_is_linked_to_it() {
     let (mut here, mut there) = (fleet(), fleet());
-    here.retire(id(2));
-    here.retire(id(3));
+    here.retire(&[id(2)], |_| false);
+    here.retire(&[id(3)], |_| false);
     there.hear(here.listing(), id(2));
     here.hear(there.listing(), id(0));
     assert_eq!([names(&here), names(&there)], [["a", "b"]; 2]);

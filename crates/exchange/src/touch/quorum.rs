@@ -14,7 +14,7 @@ struct Plant {
     heard_ms: Option<u64>,
     /// As of when it has said that it has yet to be ready with its disk.
     waiting_ms: Option<u64>,
-    /// No tick of it is known, so it may still be waiting to join.
+    /// No tick of it is known, or no list says that it has been ready, so it may still be waiting to join.
     is_joining: bool,
 }
 

@@ -122,7 +122,7 @@ impl Exchange {
         exchange.held.load_shelf(&mut exchange.node);
         exchange.follower.load_tokens(&mut exchange.node);
         exchange.downloads.start(&mut exchange.node);
-        exchange.roster.start(&exchange.node, exchange.dialler.addresses());
+        exchange.roster.start(&exchange.node, exchange.dialler.addresses(), exchange.is_established());
         exchange.touch = crate::touch::Touch::start(&exchange.node);
         exchange.start_arrears();
         exchange

@@ -291,8 +291,10 @@ impl Core {
         // not know the whole fleet. That stays so when a plant answers there, until it has been heard too.
         let is_doubted = self.plant.start.doubts_fleet && established < 2;
         let all_known = addresses.len() <= unheard.len() - addresses.len() && !is_doubted;
-        // One that may be joining needs over half. The other half of a split could not know that it counts.
-        let is_member = self.exchange.is_established() || !lists.is_empty();
+        // One that may be joining needs over half. The other half of a split could not know that it counts. That goes
+        // for one that replaces a plant which no longer counts, too.
+        let counts = self.own_declarations().iter().any(|it| !it.lists.is_empty() && !self.exchange.is_gone(it.plant));
+        let is_member = self.exchange.is_established() || (counts && !lists.is_empty());
         let snapshot = self.replica.store().snapshot();
         let ticked = snapshot.plants_with_ticks();
         let joining = heard.iter().filter(|(name, it)| !it.established && !ticked.contains(&***name)).count();

@@ -2,6 +2,7 @@
 
 use crate::keepers::{fleet, hold, is_ready};
 use serde_json::json;
+use twinlaw_history::Role;
 use twinlaw_runtime::{Code, Contents};
 use twinlaw_sim::{NodeId, World};
 
@@ -486,11 +487,28 @@ fn a_retirement_at_a_plant_with_an_old_list_outlasts_a_return_that_the_list_had_
 #[test]
 fn a_plant_that_returns_with_an_empty_disk_brings_back_no_plant_that_was_closed() {
     let (mut world, lyon, [graz, first, second]) = fleet::<3>();
+    for (plant, name) in [(first, "other-1"), (second, "other-2"), (graz, "other-0")] {
+        world.kill(plant);
+        world.run_for(10_000);
+        retire(&mut world, lyon, name);
+    }
+    world.wipe(graz);
+    world.start(graz).unwrap();
+    assert!(world.run_until(20_000, |world| is_ready(world, graz)));
+    assert_releases(&mut world, lyon, "A");
+}
+
+/// The last plant looks just like a site that has gone on alone.
+#[test]
+fn plants_that_the_last_one_retired_together_are_awaited_until_they_are_retired_again() {
+    let (mut world, lyon, [graz, first, second]) = fleet::<3>();
     [graz, first, second].into_iter().for_each(|plant| world.kill(plant));
     world.run_for(10_000);
     ["other-0", "other-1", "other-2"].into_iter().for_each(|name| retire(&mut world, lyon, name));
     world.wipe(graz);
     world.start(graz).unwrap();
+    assert!(!world.run_until(20_000, |world| is_ready(world, graz)));
+    ["other-1", "other-2"].into_iter().for_each(|name| retire(&mut world, lyon, name));
     assert!(world.run_until(20_000, |world| is_ready(world, graz)));
     assert_releases(&mut world, lyon, "A");
 }
@@ -519,4 +537,178 @@ fn two_plants_join_together_beside_a_dead_one_of_three() {
     assert!(world.run_until(20_000, |world| joiners.iter().all(|it| is_ready(world, *it))));
     world.run_for(5_000);
     assert_releases(&mut world, plant, "A");
+}
+
+/// One plant of three is cut off, and the other two hold a part.
+fn minority_of_three() -> (World, NodeId, [NodeId; 2], serde_json::Value) {
+    let (mut world, lyon, others) = fleet::<2>();
+    let release = releasable(&mut world, lyon, "A");
+    world.run_until_quiet();
+    world.isolate(&[lyon]);
+    world.order(others[0], &hold("A")).unwrap();
+    (world, lyon, others, release)
+}
+
+fn enrol_apart(world: &mut World, name: &str, peers: &[NodeId], apart_from: [NodeId; 2]) -> NodeId {
+    let plant = world.enrol(name, Role::Plant);
+    apart_from.into_iter().for_each(|other| world.cut(plant, other));
+    world.set_peers(plant, peers);
+    plant
+}
+
+#[test]
+fn a_site_that_is_first_heard_of_through_an_empty_plant_makes_no_half_of_a_minority() {
+    // The empty plant meets either of the two first, or both at once.
+    for late in [None, Some(0), Some(1)] {
+        let (mut world, lyon, others, release) = minority_of_three();
+        let site = enrol_apart(&mut world, "site", &[], others);
+        world.start(site).unwrap();
+        world.order(site, &hold("B")).unwrap();
+        let new = enrol_apart(&mut world, "new", &[lyon, site], others);
+        world.cut(lyon, site);
+        late.iter().for_each(|late| world.cut(new, [lyon, site][*late]));
+        world.start(new).unwrap();
+        for (one, other) in late.map(|late| (new, [lyon, site][late])).into_iter().chain([(lyon, site)]) {
+            world.run_for(2_000);
+            world.heal_between(one, other);
+        }
+        world.run_for(60_000);
+        assert!(world.knows_of(lyon, site));
+        [lyon, site].into_iter().for_each(|plant| assert_is_not_released(&mut world, plant, &release));
+        world.heal();
+        world.run_for(60_000);
+        assert_releases(&mut world, site, "C");
+    }
+}
+
+#[test]
+fn a_plant_that_is_started_alone_beside_a_minority_makes_no_half_of_it() {
+    let (mut world, lyon, others, release) = minority_of_three();
+    let new = enrol_apart(&mut world, "new", &[lyon], others);
+    world.start(new).unwrap();
+    world.run_for(10_000);
+    world.kill(new);
+    world.config(new).start_alone = true;
+    world.start(new).unwrap();
+    world.order(new, &hold("B")).unwrap();
+    world.run_for(10_000);
+    [lyon, new].into_iter().for_each(|plant| assert_is_not_released(&mut world, plant, &release));
+    world.heal();
+    world.run_for(60_000);
+    assert_releases(&mut world, new, "C");
+}
+
+fn name_of(world: &World, plant: NodeId) -> String {
+    world.identity(plant).enrolment().name().to_owned()
+}
+
+/// The last of five plants has no link. The fleet retires it, and it retires the fleet.
+fn fleet_and_site() -> (World, [NodeId; 4], NodeId, serde_json::Value) {
+    let (mut world, lyon, [a, b, c, site]) = fleet::<4>();
+    let release = releasable(&mut world, lyon, "A");
+    world.run_until_quiet();
+    world.isolate(&[site]);
+    world.run_for(10_000);
+    for (at, gone) in [(lyon, site), (site, lyon), (site, a), (site, b), (site, c)] {
+        let gone = name_of(&world, gone);
+        retire(&mut world, at, &gone);
+    }
+    world.run_for(2_000);
+    (world, [lyon, a, b, c], site, release)
+}
+
+#[test]
+fn a_wiped_plant_does_not_believe_a_site_that_has_retired_the_fleet() {
+    let (mut world, [lyon, others @ ..], site, _) = fleet_and_site();
+    world.order(lyon, &hold("A")).unwrap();
+    world.wipe(lyon);
+    world.heal();
+    world.isolate(&others);
+    world.set_peers(lyon, &[others[0], site]);
+    world.start(lyon).unwrap();
+    world.run_for(60_000);
+    assert!(world.knows_of(lyon, site) && !is_ready(&world, lyon));
+    world.heal();
+    assert!(world.run_until(60_000, |world| is_ready(world, lyon)));
+    assert_eq!(world.read(lyon, "A").unwrap()["status"], "held");
+}
+
+#[test]
+fn two_sides_that_meet_through_newcomers_do_not_retire_each_other() {
+    let (mut world, old, site, release) = fleet_and_site();
+    let [second, new] = [("second", site), ("new", old[0])].map(|(name, peer)| {
+        let plant = world.enrol(name, Role::Plant);
+        world.set_peers(plant, &[peer]);
+        plant
+    });
+    world.isolate(&[site, second]);
+    for (plant, part) in [(second, "B"), (new, "C")] {
+        world.start(plant).unwrap();
+        assert!(world.run_until(60_000, |world| is_ready(world, plant)));
+        world.order(plant, &hold(part)).unwrap();
+    }
+    world.run_for(10_000);
+    world.isolate(&old);
+    world.order(old[0], &hold("A")).unwrap();
+    world.heal_between(new, second);
+    world.set_peers(second, &[site, new]);
+    world.restart(second);
+    world.run_for(60_000);
+    assert!(world.knows_of(new, second));
+    assert_is_not_released(&mut world, new, &release);
+}
+
+#[test]
+fn a_site_that_returns_to_one_plant_stops_no_release_at_the_others() {
+    let (mut world, plants, site, _) = fleet_and_site();
+    world.heal_between(plants[0], site);
+    world.run_for(60_000);
+    assert_eq!(world.replica(site).entries(), world.replica(plants[0]).entries());
+    plants.into_iter().zip(["B", "C", "D", "E"]).for_each(|(plant, part)| assert_releases(&mut world, plant, part));
+}
+
+#[test]
+fn a_closed_plant_that_is_switched_on_brings_back_none_that_a_majority_has_retired() {
+    let (mut world, lyon, [_, closed @ ..]) = fleet::<4>();
+    for gone in closed {
+        world.kill(gone);
+        world.run_for(10_000);
+        let gone = name_of(&world, gone);
+        retire(&mut world, lyon, &gone);
+    }
+    world.start(closed[0]).unwrap();
+    world.run_for(20_000);
+    assert_releases(&mut world, lyon, "A");
+}
+
+#[test]
+fn a_wiped_plant_that_let_others_join_makes_no_majority_of_those_that_missed_it() {
+    let (mut world, mover, others) = fleet::<6>();
+    let release = releasable(&mut world, mover, "A");
+    world.run_until_quiet();
+    let few = keepers_of(&world, mover)[..3].to_vec();
+    let holder = others.into_iter().find(|it| !few.contains(it)).unwrap();
+    for name in ["first", "second"] {
+        let new = world.enrol(name, Role::Plant);
+        world.isolate(&few);
+        world.set_peers(new, &[holder]);
+        world.start(new).unwrap();
+        assert!(world.run_until(60_000, |world| is_ready(world, new)));
+        world.order(new, &hold(name)).unwrap();
+    }
+    world.wipe(mover);
+    world.run_for(60_000);
+    few.iter().for_each(|it| world.heal_between(*it, mover));
+    world.isolate(&[&few[..], &[mover]].concat());
+    world.order(holder, &hold("A")).unwrap();
+    world.set_peers(mover, &few);
+    world.start(mover).unwrap();
+    for _ in 0..2 {
+        assert!(world.run_until(60_000, |world| is_ready(world, mover)));
+        [few[0], mover].into_iter().for_each(|plant| assert_is_not_released(&mut world, plant, &release));
+        world.restart(mover);
+    }
+    world.heal();
+    world.run_for(60_000);
+    assert_releases(&mut world, mover, "B");
 }
