@@ -1,0 +1,46 @@
+"""A retired plant is not awaited (O14, C16). Rank 2, on the safe side.
+
+Under the previous release, three plants of five are closed and retired, one after the other. The last two are upgraded. Somebody
+switches the first closed plant on. That release did not note which retirements were agreed, so none is taken to be. The other closed
+plants count again, and the two refuse every release until those are retired once more.
+
+Right: a release is accepted. With CONTROL=1 the closed plant stays off.
+"""
+
+# expect: fail
+# run: by hand
+
+import time
+
+import _starts
+from _starts import CONTROL
+
+import twin
+from entries import release, revise
+from outcome import attempt, given, said, verdict
+from releases import earlier_release
+
+with _starts.fleet() as fleet:
+    with earlier_release("TWINLAW_PREVIOUS"):
+        plant, other, *closed = fleet.plants(5)
+        time.sleep(2)
+        plant.order(revise("P"), revise("Q"))
+        twin.converge([plant, other, *closed])
+        for gone in closed:
+            gone.kill()
+            time.sleep(1)
+            twin.cli("retire", "--data", plant.data, gone.data.name)
+            time.sleep(1)
+        given(plant.order(release("Q"))["verdict"] == "accepted", "the last two plants did not release")
+
+    for one, peer in ((plant, other), (other, plant)):
+        one.kill()
+        one.start(peer, ready=False)
+    twin.until(lambda: plant.status()["ready"] and other.status()["ready"], "the upgraded plants are ready")
+
+    if not CONTROL:
+        closed[0].start(plant, ready=False)
+    time.sleep(8)
+    awaited = plant.status()["out_of_touch_with"]
+    answer = said(attempt(lambda: plant.order(release("P"))))
+    verdict(answer == "accepted", f"the plant was out of touch with {awaited}, and its release was {answer}")
