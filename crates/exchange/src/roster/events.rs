@@ -87,7 +87,7 @@ impl Roster {
     pub fn advance(&mut self, node: &mut Node) {
         if node.host().is_ready() {
             self.ordered.clear();
-            self.recall_plants();
+            self.recall_plants(node.me());
             self.on_established(node.me(), |id| is_linked(node, id));
         }
         if let Some(news) = self.take_news(node.now_ms()) {

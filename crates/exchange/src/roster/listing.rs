@@ -60,7 +60,7 @@ pub(super) fn sets_of(members: &Members) -> [Vec<WriterId>; 2] {
 pub(crate) struct Listing {
     pub(super) members: Vec<Member>,
     pub(super) earlier: Vec<Vec<WriterId>>,
-    /// Of use only to the plant itself, at its next start.
+    /// Whether the plant that has this list may have forgotten plants.
     pub(super) has_forgotten: bool,
 }
 cbor_struct!(Listing { members, earlier, has_forgotten });

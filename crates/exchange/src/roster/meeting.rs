@@ -19,7 +19,7 @@ fn retired_only_by<'a>(list: &'a Members, other: &'a Members) -> impl Iterator<I
 
 impl Roster {
     /// Takes in the whole list of a plant that has just been linked.
-    pub fn meet(&mut self, Listing { members, earlier, .. }: Listing, me: WriterId, peer: WriterId) {
+    pub fn meet(&mut self, Listing { members, earlier, has_forgotten }: Listing, me: WriterId, peer: WriterId) {
         let theirs = Members::from_iter(members.iter().map(|it| (it.id, it.clone())));
         let news = [has_news(&self.members, &theirs), has_news(&theirs, &self.members)];
         let is_outlived = theirs.get(&me).is_some_and(Member::is_retired) && !news[0];
@@ -36,7 +36,7 @@ impl Roster {
         let brought_back = self.brought_back(&theirs, [me, peer], news == [true; 2]);
         self.take_in([members, brought_back].concat(), earlier, sides, me);
         self.keep_earlier(unknown_sides, me);
-        self.met.insert(peer);
+        self.met.insert(peer, has_forgotten);
     }
 
     /// The operator knew of any return that this list had missed.

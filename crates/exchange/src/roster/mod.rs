@@ -40,8 +40,8 @@ pub(crate) struct Roster {
     ordered: BTreeSet<WriterId>,
     /// The fleet knew this plant before its disk was lost or restored, and it has yet to meet over half of the others.
     has_forgotten: bool,
-    /// The plants whose whole lists have come since the start.
-    met: BTreeSet<WriterId>,
+    /// The plants whose whole lists have come since the start, and whether each has last said that it may have forgotten plants.
+    met: BTreeMap<WriterId, bool>,
     untold: BTreeSet<WriterId>,
     tell_ms: u64,
     is_saved: bool,
@@ -60,7 +60,7 @@ impl Roster {
             earlier: saved.earlier.into_iter().map(|plants| (plants, None)).collect(),
             ordered: BTreeSet::new(),
             has_forgotten: saved.has_forgotten,
-            met: BTreeSet::new(),
+            met: BTreeMap::new(),
             untold: BTreeSet::new(),
             tell_ms: 0,
             is_saved: true,
@@ -139,7 +139,8 @@ impl Roster {
 
     /// Takes in what another plant has sent. A link can outlast its plant by seconds, so only a plant itself says that it
     /// is back. It hears of its retirement too.
-    pub fn hear(&mut self, listing: Listing, me: WriterId) {
+    pub fn hear(&mut self, listing: Listing, me: WriterId, peer: WriterId) {
+        self.met.entry(peer).and_modify(|has_forgotten| *has_forgotten = listing.has_forgotten);
         self.take_in(listing.members, listing.earlier, sets_of(&self.members).into(), me);
     }
 
@@ -217,11 +218,18 @@ impl Roster {
         self.has_forgotten
     }
 
+    /// Whether another plant has said the same of itself.
+    pub fn may_miss_plants_at(&self, name: &str) -> bool {
+        self.met.iter().any(|(id, has_forgotten)| *has_forgotten && self.name(*id) == Some(name))
+    }
+
     /// For a plant that is ready.
-    fn recall_plants(&mut self) {
-        let has_met_most = |others: usize| others == 0 || 2 * self.joined_among(|id| self.met.contains(&id)) > others;
+    fn recall_plants(&mut self, me: WriterId) {
+        let has_met_most =
+            |others: usize| others == 0 || 2 * self.joined_among(|id| self.met.contains_key(&id)) > others;
         if self.has_forgotten && has_met_most(self.joined().len()) {
             (self.has_forgotten, self.is_saved) = (false, false);
+            self.untold.insert(me);
         }
     }
 

@@ -37,6 +37,11 @@ impl Exchange {
         self.roster.is_durable()
     }
 
+    /// Whether this plant says that it may have forgotten plants which it let join.
+    pub fn may_miss_plants_at(&self, name: &str) -> bool {
+        self.roster.may_miss_plants_at(name)
+    }
+
     /// Stops counting the plants of these names, until one of them is linked again. On an error nothing has changed.
     pub fn retire(&mut self, names: &[String]) -> Result<(), String> {
         let known = Vec::from_iter(self.known_plants().into_iter().filter_map(KnownPlant::writer));

@@ -118,7 +118,7 @@ impl Exchange {
             }
             Message::Vouches if link.mesh => link.vouch.theirs.vouches = true,
             Message::Ready(tips) if link.mesh => self.vouching.on_peer_ready(id, tips)?,
-            Message::Roster(listing) if link.mesh => self.roster.hear(listing, self.node.me),
+            Message::Roster(listing) if link.mesh => self.roster.hear(listing, self.node.me, link.peer.id()),
             Message::CopyPhotos { writer, tip } if link.mesh => {
                 self.photos.on_copy_photos(&mut self.node, id, (writer, tip))
             }

@@ -300,7 +300,9 @@ impl Core {
         let joining = heard.iter().filter(|(name, it)| !it.established && !ticked.contains(&***name)).count();
         let needed =
             if is_member { plants.len().div_ceil(2).max(1) } else { majority(plants.len().saturating_sub(joining)) };
-        let enough = all_known && established >= needed;
+        // A plant that may have forgotten a majority's joiners cannot let another join the rest.
+        let forgetful = heard.iter().filter(|(name, it)| it.established && self.exchange.may_miss_plants_at(name));
+        let enough = all_known && established >= needed + if is_member { 0 } else { forgetful.count() };
         (!enough)
             .then(|| format!("waiting for {}, since too few plants can say what it may have lost", listed(unheard)))
     }

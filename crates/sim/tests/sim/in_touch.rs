@@ -708,7 +708,13 @@ fn a_wiped_plant_that_let_others_join_makes_no_majority_of_those_that_missed_it(
         [few[0], mover].into_iter().for_each(|plant| assert_is_not_released(&mut world, plant, &release));
         world.restart(mover);
     }
+    let late = world.enrol("late", Role::Plant);
+    world.isolate(&[&few[..], &[mover, late]].concat());
+    world.set_peers(late, &few);
+    world.start(late).unwrap();
+    assert!(!world.run_until(60_000, |world| is_ready(world, late)), "it has joined on the wiped plant's word");
     world.heal();
     world.run_for(60_000);
+    assert!(is_ready(&world, late));
     assert_releases(&mut world, mover, "B");
 }
