@@ -13,11 +13,12 @@ use crate::Patches;
 use crate::earlier::{Patch, Timing};
 use crate::free_text::UNREAD_REMARK;
 use crate::pairing::{self, Pairing};
+use crate::report::quoted;
 use crate::trail::Trail;
 
 const OLD_OR_AGAIN: &str = "if it is the old one, give --only-new; if the whole file was measured again, give --again";
-const FURTHER_OR_AGAIN: &str =
-    "if it is a further sample, give --only-new; if it was measured again, load its row as a file of its own";
+const FURTHER_OR_AGAIN: &str = "if it is a further sample, give --only-new; if it was measured again, load its row as \
+    a file of its own, with the failure's sample";
 
 /// What a tablet knows of parts.
 pub trait Histories {
@@ -149,9 +150,20 @@ impl Patches {
     }
 }
 
-/// Gives each old repeat the number that it was recorded with. A new one whose number is thus taken gets one that
+/// Each characteristic and name of repeats in which an old row has left its place. A row's place there tells nothing.
+type Moved<'a> = HashSet<(Option<&'a str>, Option<&'a str>)>;
+
+fn moved<'a>(own: &'a [Patch], twins: &[Option<&Patch>]) -> Moved<'a> {
+    let moved = own.iter().zip(twins).filter_map(|(patch, twin)| {
+        let (series, (name, number)) = (patch.series()?, twin.as_ref()?.repeat());
+        (name == series && number != patch.repeat().1).then(|| (patch.characteristic(), series))
+    });
+    moved.collect()
+}
+
+/// Gives each old repeat the number that it was recorded with. A new one among rows that have moved gets one that
 /// no sample has had. Returns the numbers that change.
-fn numbers(own: &[Patch], twins: &[Option<&Patch>], trail: &Trail) -> Vec<Option<usize>> {
+fn numbers(own: &[Patch], twins: &[Option<&Patch>], moved: &Moved, trail: &Trail) -> Vec<Option<usize>> {
     let mut highest = HashMap::<_, usize>::new();
     let news = own.iter().zip(twins).filter(|(_, twin)| twin.is_none()).map(|(patch, _)| patch);
     for patch in news.chain(&trail.patches) {
@@ -159,9 +171,14 @@ fn numbers(own: &[Patch], twins: &[Option<&Patch>], trail: &Trail) -> Vec<Option
         highest.entry((patch.characteristic(), name)).and_modify(|it| *it = number.max(*it)).or_insert(number);
     }
     let taken: HashSet<_> = twins.iter().flatten().map(|it| (it.characteristic(), it.sample())).collect();
+    let used: HashSet<_> = trail.patches.iter().map(|it| (it.characteristic(), it.sample())).collect();
+    let is_taken = |patch: &Patch| {
+        let has_moved = patch.series().is_some_and(|name| moved.contains(&(patch.characteristic(), name)));
+        if has_moved { &used } else { &taken }.contains(&(patch.characteristic(), patch.sample()))
+    };
     let number = |(patch, twin): (&'_ Patch, &Option<&Patch>), highest: &mut usize| match twin {
         Some(twin) => (twin.repeat().0 == patch.series()?).then(|| twin.repeat().1),
-        None => taken.contains(&(patch.characteristic(), patch.sample())).then(|| {
+        None => is_taken(patch).then(|| {
             *highest = highest.saturating_add(1);
             *highest
         }),
@@ -222,7 +239,9 @@ impl Tally {
         }
         self.others.extend(others.into_iter().map(str::to_owned));
 
-        let (leaders, numbers, mut own) = (pairing::leaders(&read), numbers(&read, &twins, trail), read.clone());
+        let moved = moved(&read, &twins);
+        let (leaders, numbers, mut own) =
+            (pairing::leaders(&read), numbers(&read, &twins, &moved, trail), read.clone());
         for (index, patch) in own.iter_mut().enumerate() {
             numbers[leaders[index]].into_iter().for_each(|number| patch.renumber(number));
             if patch.sample() != read[index].sample() {
@@ -255,7 +274,7 @@ impl Tally {
                 }
             }
         }
-        self.check_reworks(&own, &twins, trail, reading)
+        self.check_reworks(&own, &twins, &moved, trail, reading)
     }
 
     /// Notes how the record differs from the file, in case the file is known by its key. Returns true if it does not.
@@ -314,6 +333,7 @@ impl Tally {
         &mut self,
         own: &[Patch],
         twins: &[Option<&Patch>],
+        moved: &Moved,
         trail: &Trail,
         reading: &mut Reading<H>,
     ) -> Result<(), H::Error> {
@@ -321,7 +341,9 @@ impl Tally {
             if !reading.is_open(id)? {
                 continue;
             }
-            let is_listed = finding.kind() == "measure" && twins.iter().flatten().any(|it| it.line == finding.line);
+            let is_listed = twins.iter().flatten().any(|it| it.line == finding.line);
+            let has_moved = moved.contains(&(finding.characteristic(), finding.repeat().0));
+            let is_unplaced = finding.kind() == "measure" && (is_listed || has_moved);
             for (patch, twin) in own.iter().zip(twins).filter(|(it, _)| it.characteristic() == finding.characteristic())
             {
                 if patch.kind() != "measure" || reading.fails(patch)? {
@@ -335,8 +357,9 @@ impl Tally {
                     None if is_early => {
                         self.found.early.push((patch.line, trail.patches.iter().any(|it| patch.repeats(it))))
                     }
-                    None if is_listed && patch.series() == Some(finding.repeat().0) => {
-                        let cause = "this value may be the answer to a rework, or a further sample".into();
+                    None if is_unplaced && patch.series() == Some(finding.repeat().0) => {
+                        let of = finding.sample().map(|it| format!(" of sample {}", quoted(it))).unwrap_or_default();
+                        let cause = format!("this value may be the answer to the rework{of}, or a further sample");
                         self.doubts.push((patch.line, cause, FURTHER_OR_AGAIN));
                     }
                     _ => {}

@@ -387,7 +387,7 @@ impl<'a> Sheet<'a> {
         for (row, when, sampling) in self.rows {
             samplings.push(sampling);
             let dated = when.map(|when| times.get(when));
-            let local = dated.map(|it| &*it.text).filter(|text| time::rfc3339(text, self.options.utc_offset).is_none());
+            let local = dated.map(|it| &*it.text).filter(|text| time::rfc3339(text, None).is_none());
             check_names(row.line, [local])?;
             // A value with no `at` would count as measured just now.
             let at = dated.and_then(|it| it.at.as_deref()).or((row.kind == "measure").then_some("unknown"));

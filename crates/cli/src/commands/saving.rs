@@ -10,6 +10,9 @@ use twinlaw_files::{Comparison, Histories, Patches};
 use ureq::http::Method;
 
 const IF_REWORKED: &str = "if it was measured after the rework, date it or give --again";
+/// `--again` for the whole file would bring its old values back, also those that were withdrawn.
+const IF_REWORKED_AMONG_OLD: &str = "if it was measured after the rework, date it, or first load its row as a file of \
+    its own, with the failure's sample and --again";
 
 pub struct Saving {
     pub node: Client,
@@ -84,7 +87,8 @@ impl Saving {
             return self.refuse(&found, cause, fix);
         }
         if let Some(cause) = early {
-            return self.refuse(&found, &cause, IF_REWORKED);
+            let has_old = !found.old.is_subset(&found.awaiting);
+            return self.refuse(&found, &cause, if has_old { IF_REWORKED_AMONG_OLD } else { IF_REWORKED });
         }
         let news = self.patches.only(&found, |line| !found.old.contains(&line));
         let answer = match self.post(Some(key), &news) {

@@ -188,3 +188,26 @@ fn a_value_that_is_added_to_a_log_after_a_rework_may_be_its_answer_or_a_further_
     site.run("record --data bay log.csv").ok();
     assert_eq!((kinds(&tablet, "measure"), &tablet.reading("P")["open_findings"]), (2, &json!([])));
 }
+
+#[test]
+fn a_refusal_at_a_rework_leads_to_no_old_value_and_no_wrong_sample() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    let sheet = |values: &[&str]| {
+        let rows = String::from_iter(values.iter().map(|value| format!("P,bore,10.1,{value}\n")));
+        site.write("log.csv", format!("serial,characteristic,upper,value\n{rows}"));
+    };
+    sheet(&["10.01", "10.4", "10.03"]);
+    site.run("record --data bay log.csv").ok();
+    site.run("follow --data bay P").ok();
+    tablet.sync(&plant).json();
+    let finding = plant.reading("P")["open_findings"][0]["id"].clone();
+    plant.accept("rework", json!({"kind": "dispose", "part": "P", "finding": finding, "verdict": "rework"}));
+    tablet.sync(&plant).json();
+    sheet(&["10.01", "10.02", "10.03"]);
+    site.run("record --data bay log.csv --only-new").fails(&["log.csv:3", "no date", "a file of its own"]);
+    sheet(&["10.03", "10.04"]);
+    site.run("record --data bay log.csv").fails(&["log.csv:3", "the rework of sample \"2\"", "--only-new"]);
+    site.run("record --data bay log.csv --only-new").ok();
+    assert_eq!((kinds(&tablet, "measure"), &tablet.reading("P")["open_findings"][0]["id"]), (4, &finding));
+}

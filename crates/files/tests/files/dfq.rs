@@ -71,7 +71,10 @@ fn a_local_time_needs_an_offset() {
     let text = format!("{HEAD}K0001/1 8\nK0004/1 2.3.2026/07:05:09\n");
     assert_eq!(fields(&convert("a.dfq", &text, &for_part("P")), "at source"), ["unknown a.dfq:12 (2.3.2026/07:05:09)"]);
     let options = Options { utc_offset: Some("+01:00".parse().unwrap()), ..for_part("P") };
-    assert_eq!(fields(&convert("a.dfq", &text, &options), "at source"), ["2026-03-02T06:05:09Z a.dfq:12"]);
+    assert_eq!(
+        fields(&convert("a.dfq", &text, &options), "at source"),
+        ["2026-03-02T06:05:09Z a.dfq:12 (2.3.2026/07:05:09)"]
+    );
 }
 
 #[test]

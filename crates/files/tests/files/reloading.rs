@@ -175,6 +175,21 @@ fn a_new_repeat_never_takes_the_sample_of_an_old_one() {
     assert_eq!(samples(&["10.1", "10.2"]), ["_", "max", "2", "2/max"]);
     assert_eq!(samples(&["10.3", "10.1", "10.2"]), ["3", "3/max"]);
     assert_eq!(samples(&["10.2", "10.4"]), ["4", "4/max"]);
+    // The second row is not the second sample, since the row before it has moved.
+    assert_eq!(samples(&["10.4", "10.5"]), ["5", "5/max"]);
+}
+
+#[test]
+fn a_local_time_is_known_again_with_another_offset_or_without_its_seconds() {
+    let read = |time: &str, offset: &str| {
+        let options = Options { utc_offset: offset.parse().ok(), ..for_part("P") };
+        convert("a.csv", format!("Char,Value,Timestamp\nA,1,2026-03-02 {time}\n"), &options)
+    };
+    let history = History(parsed(&read("07:05:09", "+02:00").json_lines));
+    for (time, offset, old) in [("07:05:09", "+01:00", 1), ("07:05", "+02:00", 1), ("08:05:09", "+02:00", 0)] {
+        let found = read(time, offset).compare("own", &history).unwrap();
+        assert_eq!((found.old.len(), found.doubt), (old, None), "{time} {offset}");
+    }
 }
 
 #[test]
@@ -286,20 +301,19 @@ fn another_file_is_not_taken_for_one_that_is_recorded() {
 #[test]
 fn a_history_shows_what_a_second_load_would_add_or_change() {
     let held = r#"{"kind":"measure","part":"P","characteristic":"A","value":"1","gauge":"G-7","source":"a.csv:2","at":"2026-03-02T10:00:00Z"}"#;
-    for (rest, missing, is_redated) in [
-        ("G-7,2026-03-02T10:00Z\n", None, false),
-        ("G-7,\n", None, false),
-        ("G-7,2026-03-02T11:00Z\n", None, true),
-        ("G-7,2026-03-02T09:00Z\n", Some("a.csv:2"), true),
-        ("G-8,\n", Some("a.csv:2"), true),
-        ("G-7,\nResult: FAIL\n", Some("a.csv:3"), true),
+    // A line that differs is either missing or only redated.
+    for (rest, missing, redated) in [
+        ("G-7,2026-03-02T10:00Z\n", None, None),
+        ("G-7,\n", None, None),
+        ("G-7,2026-03-02T11:00Z\n", None, Some("a.csv:2")),
+        ("G-7,2026-03-02T09:00Z\n", Some("a.csv:2"), None),
+        ("G-8,\n", Some("a.csv:2"), None),
+        ("G-7,\nResult: FAIL\n", Some("a.csv:3"), None),
+        ("G-7,2026-03-02T11:00Z\nResult: FAIL\n", Some("a.csv:3"), Some("a.csv:2")),
     ] {
         let compared = compare("a.csv", &format!("Char,Value,Gauge,Date\nA,1,{rest}"), &[held]);
-        assert_eq!(
-            (compared.missing.first().map(|it| &*it.1), compared.redated.is_some() || missing.is_some()),
-            (missing, is_redated),
-            "{rest}"
-        );
+        assert_eq!(Vec::from_iter(compared.missing.iter().map(|it| &*it.1)), missing.as_slice(), "{rest}");
+        assert_eq!(compared.redated.as_deref(), redated, "{rest}");
     }
 }
 

@@ -1,0 +1,32 @@
+# expect: fail
+"""Form 3 and the reading show a withdrawn value, if it rested on two gauges.
+
+Promises L14 and K19, rank 2. The value's companion supports no release, but it still counts. So the form of a part that was
+measured again and released has the withdrawn value among its results, and its gauge as the tooling. A corrected value stays too.
+
+Right: the results are only 10.04. With CONTROL=1 the device has only a name.
+"""
+
+import csv
+
+from _bench import CONTROL, load, values
+from _qif import characteristic, device, document, results
+
+import sheets
+import twin
+
+
+def case(shop: sheets.Shop) -> None:
+    gauge = device("<Name>CMM-1</Name>" + ("" if CONTROL else "<SerialNumber>530117</SerialNumber>"))
+    shop.order(twin.plan("S1"))
+    load(shop, "cmm.qif", document(gauge, characteristic(), results("S1")))
+    [value] = [it for it in values(shop, "S1") if not it.get("sample")]
+    shop.tablet.record([{"kind": "correct", "part": "S1", "target": value["id"], "text": "the wrong piece"}])
+    load(shop, "again.csv", "Serial,Char,Value\nS1,C1,10.04\n")
+    shop.release("S1")
+    form = sheets.command("form3", "--data", shop.plant.data, "S1").stdout.decode("utf-8-sig")
+    [row] = csv.DictReader(form.splitlines())
+    sheets.expect(row["Results"] == "10.04", f"the results are {row['Results']!r}")
+
+
+sheets.run(case)
