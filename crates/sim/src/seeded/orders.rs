@@ -9,6 +9,8 @@ use twinlaw_runtime::{Code, Status};
 
 const USUAL_ERRORS: &[Code] =
     &[Code::Stopping, Code::CatchingUp, Code::TooFewCopies, Code::Deferred, Code::BasisNotHeld];
+/// A plant with no more orders than this to answer must take another.
+const SHORT_QUEUE: usize = 256;
 
 impl Run {
     fn revision(&mut self, part: &str) -> Value {
@@ -126,7 +128,13 @@ impl Run {
         let (key, sent_ms) = (key_id(&index.to_string()), self.world.now_ms());
         self.check.add_order(key, &self.work.orders[index], sent_ms);
         let pending = self.world.begin_order(plant, &self.work.orders[index].to_string());
+        let is_hold =
+            self.work.orders[index]["steps"].as_array().is_some_and(|it| it.iter().all(|it| it["kind"] == "hold"));
+        let unanswered = self.work.unanswered.entry(plant).or_default();
+        let may_be_busy = *unanswered > SHORT_QUEUE && !is_hold && self.world.is_slowed(plant);
+        *unanswered += 1;
         self.when(plant, pending, move |run, answer| {
+            run.work.unanswered.entry(plant).and_modify(|count| *count -= 1);
             tracing::info!(ms = run.world.now_ms(), "{plant} answers order {index}: {answer:?}");
             match answer {
                 Ok(answer) => {
@@ -136,6 +144,7 @@ impl Run {
                 Err(error) if error.kind() == Code::OutOfTouch => {
                     run.check.check_out_of_touch(plant, key, sent_ms, run.world.now_ms());
                 }
+                Err(error) if error.kind() == Code::Busy && may_be_busy => {}
                 Err(error) => run.check.check_error(plant, &error, USUAL_ERRORS),
             }
         });

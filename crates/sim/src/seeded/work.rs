@@ -38,6 +38,8 @@ pub(super) struct Work {
     pub calls: Vec<super::patches::Batch>,
     pub measurements: Vec<(String, twinlaw_history::EntryId)>,
     pub orders: Vec<serde_json::Value>,
+    /// How many orders each plant has yet to answer.
+    pub unanswered: std::collections::BTreeMap<NodeId, usize>,
     root_chain: Vec<u8>,
     root_tip: Option<Tip>,
 }
