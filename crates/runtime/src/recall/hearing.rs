@@ -18,7 +18,10 @@ const PRECISION: i64 = 256;
 /// A call that is saved after a sync may have the earlier time by this much, with no change to the clock.
 const OVERTAKEN_MS_MAX: i64 = 60_000;
 
-/// Positions that the log had reached, each with a time by which it had. Both ascend.
+/// Positions that the log had reached, each with a time by which it had. Both ascend, but for times after the clock went back.
+///
+/// Nothing shows whether the clock was wrong before that step or after it. So both times are kept, and the first counts unless it
+/// is still to come.
 type Timeline = Vec<(u64, Time)>;
 
 #[derive(Default)]
@@ -41,12 +44,11 @@ impl Hearing {
 fn extended(timeline: &Timeline, (position, now): (u64, Time)) -> Timeline {
     let mut points = Timeline::new();
     let last = (timeline.last().map_or(position, |last| last.0.max(position)), now);
-    // A clock that was fast when an order came must not void dated values until that time.
-    for point in timeline.iter().copied().filter(|(_, at)| *at < now).chain([last]) {
-        let is_near = |(_, at): &(u64, Time)| {
-            (point.1.unix_ms() - at.unix_ms()).saturating_mul(PRECISION) <= now.unix_ms() - point.1.unix_ms()
-        };
-        if points.iter().nth_back(1).is_some_and(is_near) {
+    for point in timeline.iter().copied().chain([last]) {
+        if let [.., (_, before), (_, between)] = points[..]
+            && (before..=point.1).contains(&between)
+            && (point.1.unix_ms() - before.unix_ms()).saturating_mul(PRECISION) <= now.unix_ms() - point.1.unix_ms()
+        {
             points.pop();
         }
         points.push(point);
@@ -109,7 +111,9 @@ impl Replica {
         let timeline = self.timeline(0, now);
         let when = move |id: &_| {
             let next = arrivals.get(id).map(|at| timeline.partition_point(|(reached, _)| *reached <= at.0));
-            next.and_then(|next| timeline.get(next)).map_or(now, |(_, at)| *at)
+            let mut times = next.into_iter().flat_map(|next| &timeline[next..]).map(|(_, at)| *at);
+            // A clock that was fast when an order came must not void dated values until that time.
+            times.find(|at| at.unix_ms() - now.unix_ms() <= OVERTAKEN_MS_MAX).unwrap_or(now)
         };
         Ok((state, Heard::new(when)))
     }

@@ -24,7 +24,8 @@ impl Replica {
     fn lives(&self, journal: &Journal) -> Lives {
         let mut lives = self.note(NOTE).and_then(|note| Lives::from_cbor(&note).ok()).unwrap_or_default();
         let own = self.life();
-        lives.retain(|(life, _)| *life == own || !journal.was_damaged);
+        // What an earlier life had in its journal may have been sealed since, and lost with a part of the log.
+        lives.retain(|(life, _)| *life == own || !(journal.was_damaged || self.had_losses));
         for (_, entries) in lives.iter_mut().filter(|(life, entries)| *life != own && *entries == OPEN) {
             *entries = journal.opened_entries;
         }

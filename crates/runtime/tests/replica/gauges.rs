@@ -178,6 +178,27 @@ fn a_slow_clock_at_the_plant_brings_back_no_value_that_was_delivered_or_offline_
 }
 
 #[test]
+fn a_tablets_clock_that_was_wrong_for_a_while_brings_back_no_old_file_and_voids_no_new_one() {
+    const DAY_MS: i64 = 24 * 3_600_000;
+    for starts_ms in [[0, -DAY_MS, 0], [DAY_MS, 0, 0], [DAY_MS, 0, -DAY_MS]] {
+        let site = Site::new();
+        let (plant, mut tablet) = (site.plant(), site.tablet());
+        ["recall", "end-recall"].into_iter().for_each(|kind| accept_at(&site, &plant, recall(kind), -60));
+        fetch(&tablet, &plant, &[RECALLS]);
+        for offset_ms in starts_ms {
+            tablet = site.restart(tablet);
+            hear(&tablet, NOW_MS + offset_ms);
+        }
+        let time = |ms| twinlaw_laws::time_text(twinlaw_history::entry::Time::saturating_from_unix_ms(ms));
+        let values = [by_gauge("old", &time(NOW_MS - 1)), by_gauge("new", &time(NOW_MS))];
+        tablet.record(&lines(&values), None, NOW_MS + 600_000).unwrap();
+        send(&tablet, &plant);
+        sweep(&plant, usize::MAX);
+        assert_eq!(["old", "new"].map(|part| counting(&plant, part)), [0, 1], "{starts_ms:?}");
+    }
+}
+
+#[test]
 fn a_recall_that_a_fast_clock_ended_does_not_defeat_the_next() {
     let site = Site::new();
     let (plant, tablet) = (site.plant(), site.tablet());

@@ -48,6 +48,26 @@ fn places(replica: &Replica) -> Vec<String> {
 }
 
 #[test]
+fn a_cut_that_takes_what_a_cursor_saw_in_the_journal_makes_it_stale_after_any_restarts() {
+    let site = Site::new();
+    let tablet = site.tablet();
+    record(&tablet, &[noise("lost")]);
+    let cursor = tablet.changes(None, 9).unwrap().cursor;
+    let tablet = site.restart(tablet);
+    tablet.seal(Vec::new()).unwrap();
+    let tablet = site.restart(tablet);
+    assert!(tablet.changes(Some(&cursor), 9).is_ok());
+
+    scribble(&tablet.disk, "log");
+    names(&tablet.disk, "index").iter().for_each(|name| tablet.disk.remove(name).unwrap());
+    let tablet = site.copy(&tablet);
+    assert_eq!((places(&tablet), tablet.entries()), (vec!["log".to_owned()], 0));
+    assert_eq!(tablet.changes(Some(&cursor), 9).unwrap_err().kind(), Code::StaleCursor);
+    names(&tablet.disk, "damaged-").iter().for_each(|name| tablet.disk.remove(name).unwrap());
+    assert_eq!(site.copy(&tablet).changes(Some(&cursor), 9).unwrap_err().kind(), Code::StaleCursor);
+}
+
+#[test]
 fn a_look_fails_on_a_loss_and_a_start_puts_it_on_record_wherever_it_crashes() {
     let tablet = used_tablet(&Site::new());
     assert_sound(&open(&tablet, Arc::new(Overlay::new(Arc::new(tablet.disk.snapshot())))).unwrap());
