@@ -82,7 +82,11 @@ def must_wait(evidence: Evidence, status: Call, dead: str) -> bool:
     # A keeper that has started since it last met this plant ready may have an old disk, and the dead one is the spare.
     recent_starts = {it["node"] for it in record.events["start"] if last_ready - MET_S < it["t"] < status.answered}
     named = re.search(rf"keeper {re.escape(dead)}, since (.+) restarted too", status.json.get("waiting_for") or "")
-    if named and len(record.plants) > 3 and set(named[1].split(", ")) <= recent_starts - {dead, plant}:
+    if (
+        named
+        and len(record.plants) > 3
+        and set(named[1].split(", ")) <= recent_starts & set(record.plants) - {dead, plant}
+    ):
         return True
     stops = [event["t"] for event in record.events["killed"] if event["node"] == dead]
     stops += [began for fault, began, _ in record.windows() if fault["kind"] == "pause" and dead in fault["nodes"]]

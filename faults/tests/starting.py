@@ -88,12 +88,13 @@ def a_plant_may_wait_for_a_dead_one_only_if_another_has_lost_its_disk(story: Sto
 
 
 def wait_beside_a_restarted_keeper(story: Story, dead: str = "p1", restarted: str = "p2", met: bool = False) -> None:
-    """Of four plants, p1 dies and p2 restarts. Then p0 says that it waits for `dead`, since `restarted` did."""
+    """Of four plants, p1 dies. p2 and a tablet restart. p0 says that it waits for `dead`, since `restarted` did."""
     story.add_plant("p3")
     story.settle()
     stop(story, "p1")
     story.status("p0")
-    story.event("start", node="p2")
+    for node in ("p2", "t0"):
+        story.event("start", node=node)
     story.now += 6
     if met:
         story.status("p0")
@@ -115,3 +116,8 @@ def of_four_a_plant_may_blame_only_a_keeper_that_restarted(story: Story, wrong: 
 @breaks("restart")
 def of_four_a_plant_may_wait_only_for_the_keeper_that_is_dead(story: Story, wrong: bool) -> None:
     wait_beside_a_restarted_keeper(story, dead="p3" if wrong else "p1")
+
+
+@breaks("restart")
+def of_four_a_plant_may_not_blame_a_tablet(story: Story, wrong: bool) -> None:
+    wait_beside_a_restarted_keeper(story, restarted="t0" if wrong else "p2")

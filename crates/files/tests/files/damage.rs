@@ -21,7 +21,7 @@ fn a_damaged_file_gives_patches_that_a_node_takes_or_an_error() {
                 text.replace_range(start..end, random.choice(pieces).unwrap());
             }
             for (options, read) in options.iter().zip(&mut read) {
-                let Ok(patches) = twinlaw_files::patches(name, text.as_bytes(), options, &alone) else { break };
+                let Ok(patches) = twinlaw_files::patches(name, text.as_bytes(), options, &alone) else { continue };
                 *read += 1;
                 let drafts = twinlaw_laws::parse_patches(patches.json_lines.as_bytes());
                 assert_eq!(drafts.map(|drafts| drafts.len()).map_err(|error| error.to_string()), Ok(patches.count));

@@ -235,15 +235,15 @@ impl History {
         let (name, tag) = (self.pick(&CHARACTERISTICS), self.pick(&["wip", "rush"]));
         let value = self.pick(&["5", "5.0", "5.00", "4.5", "6.0", "6.5", "7.0001", "-0.25"]);
         let (verdict, reference) = (self.pick(&["pass", "pass", "fail"]), self.pick(&["N1", "N2", "N3"]));
-        let at = self.pick(&["2020-12-01T08:00:00Z", "after-rework", "unknown"]);
+        let at = self.pick(&["2020-12-01T08:00:00Z", "2020-12-01T08:00:00Z", "after-rework", "unknown"]);
         let sample = self.pick(&[json!(2), json!(2), json!("gauge 2")]);
         let mut patch = match self.rng.u8(..16) {
             0..7 => json!({
                 "kind": "measure", "characteristic": name, "value": value, "verdict": self.rarely(5, verdict),
-                "gauge": self.pick(&[json!("G1"), json!("G2"), Value::Null]), "sample": self.rarely(4, sample),
+                "gauge": self.pick(&[json!("G1"), json!("G2"), Value::Null]), "sample": self.rarely(3, sample),
                 "unit": self.pick(&[json!("in"), json!("mm"), json!("mm"), Value::Null, Value::Null]),
                 "lower": self.rarely(8, "4.6"), "upper": self.rarely(8, "6.0"),
-                "at": self.rarely(6, at),
+                "at": self.rarely(4, at),
             }),
             7 => json!({"kind": "measure", "characteristic": name, "verdict": verdict}),
             8 => {

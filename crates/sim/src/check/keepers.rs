@@ -207,11 +207,15 @@ impl Checker {
     fn is_founding_again(&self, world: &World, node: NodeId, holders: &[&NodeId]) -> bool {
         let is_in_reach = |other: NodeId| self.reach.is_clear_since(node, other, self.machines[&node].started_ms);
         let knows_a_holder = |plant: NodeId| holders.iter().any(|holder| world.knows_of(plant, **holder));
+        let could_tell = |plant: NodeId| {
+            holders.iter().any(|holder| world.knows_by_key(plant, **holder))
+                || (world.replica(plant).is_ready() && knows_a_holder(plant))
+        };
         let mut heard = self.plants().map(|(it, _)| it).filter(|it| is_in_reach(*it) && world.knows_of(node, *it));
         self.keepers.ages.get(&node) == Some(&Age::Founding)
             && !knows_a_holder(node)
             && !holders.iter().any(|holder| is_in_reach(**holder))
-            && !heard.any(|it| world.is_running(it) && world.replica(it).is_ready() && knows_a_holder(it))
+            && !heard.any(|it| world.is_running(it) && could_tell(it))
     }
 
     pub(super) fn on_ready(&mut self, world: &World, node: NodeId) {
@@ -264,5 +268,71 @@ impl Checker {
             (had_copied && machine.losses > 0).into(),
         );
         excuses.into_iter().for_each(|excuse| self.tally.add(excuse, 1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOLD: &str = r#"{"key":"k","by":"quality","steps":[{"kind":"hold","part":"A","ref":"H","text":"check"}]}"#;
+
+    /// What has become of the plant's one peer.
+    #[derive(Debug, Clone, Copy)]
+    enum Peer {
+        RolledBack,
+        Running,
+        Restarted,
+    }
+
+    #[test]
+    fn a_start_from_the_founding_is_excused_only_where_the_plant_cannot_hear_of_a_holder() {
+        let cases = [
+            (Peer::RolledBack, true, true),
+            (Peer::RolledBack, false, false),
+            (Peer::Running, true, false),
+            (Peer::Restarted, true, false),
+        ];
+        for (age_ms, (case, is_cut, is_hidden)) in [98, 500].into_iter().flat_map(|ms| cases.map(|it| (ms, it))) {
+            let (mut world, mut check) = (World::new(1), Checker::default());
+            let peer = world.add_plant("peer", &[]);
+            let plant = world.add_plant("plant", &[peer]);
+            world.run_for(age_ms);
+            let images = [plant, peer].map(|it| world.backup(it));
+            let holders = ["h0", "h1", "h2"].map(|name| world.add_plant(name, &[peer]));
+            world.run_until_quiet();
+            world.isolate(&[peer]);
+            assert!(world.order(plant, HOLD).unwrap().copies >= 3);
+            world.restore(plant, &images[0]);
+            match case {
+                Peer::RolledBack => world.restore(peer, &images[1]),
+                Peer::Running => {}
+                Peer::Restarted => world.kill(peer),
+            }
+            world.heal();
+            if is_cut {
+                world.isolate(&holders);
+            }
+            if !world.is_running(peer) {
+                world.start(peer).unwrap();
+            }
+            world.start(plant).unwrap();
+
+            let plants = Vec::from_iter(world.nodes());
+            plants.iter().for_each(|it| check.add(&world, *it));
+            check.machine(plant).started_ms = world.now_ms();
+            check.reach.look(&world, &plants, &BTreeSet::new());
+            for age in [Age::Founding, Age::Later] {
+                check.on_rolled_back(plant, true, age);
+                let is_excused = check.is_founding_again(&world, plant, &holders.each_ref());
+                assert_eq!(is_excused, is_hidden && age == Age::Founding, "{case:?} at {age_ms} ms");
+            }
+
+            world.run_for(20_000);
+            let has_order = |world: &World| world.read(plant, "A").is_ok_and(|it| it["status"] == "held");
+            assert_eq!(world.replica(plant).is_ready() && !has_order(&world), is_hidden, "{case:?} at {age_ms} ms");
+            world.heal();
+            assert!(world.run_until(60_000, has_order));
+        }
     }
 }

@@ -210,9 +210,13 @@ impl World {
 
     /// Whether a running plant was given the other as a peer, or has heard that it exists.
     pub fn knows_of(&self, node: NodeId, other: NodeId) -> bool {
-        let (machine, address) = (&self.nodes[node.0], self.address(other));
-        let known = machine.running.as_ref().expect("the node is running").core.known_plants();
-        machine.config.peers.contains(&address) || known.contains(&KnownPlant::Writer(self.identity(other).id()))
+        self.knows_by_key(node, other) || self.nodes[node.0].config.peers.contains(&self.address(other))
+    }
+
+    /// The same, where an address at which nobody has answered is not enough.
+    pub fn knows_by_key(&self, node: NodeId, other: NodeId) -> bool {
+        let known = self.nodes[node.0].running.as_ref().expect("the node is running").core.known_plants();
+        known.contains(&KnownPlant::Writer(self.identity(other).id()))
     }
 
     pub fn start(&mut self, node: NodeId) -> Result<()> {

@@ -269,7 +269,7 @@ fn a_restored_tablets_file_has_all_of_its_shorter_branch() {
 
 #[test]
 fn one_file_has_all_of_another_writers_shorter_branch() {
-    for common in [0, 2] {
+    for (common, longer) in [(0, 5), (0, 25), (2, 25)] {
         let (mut world, [here, there]) = fleet();
         world.cut(here, there);
         let tablet = world.add_tablet("tablet", &[]);
@@ -278,7 +278,7 @@ fn one_file_has_all_of_another_writers_shorter_branch() {
             [here, there].iter().for_each(|plant| _ = world.sync(tablet, *plant).unwrap());
         }
         let backup = world.run_backup(tablet);
-        for (plant, shifts) in [(there, 25), (here, 3)] {
+        for (plant, shifts) in [(there, longer), (here, 3)] {
             world.restore(tablet, &backup);
             world.start(tablet).unwrap();
             for _ in 0..shifts {
@@ -287,7 +287,7 @@ fn one_file_has_all_of_another_writers_shorter_branch() {
             }
         }
         world.import(there, &file_for(&world, here, there)).unwrap();
-        assert_eq!(world.read(there, "A").unwrap()["counters"]["cycles"], (28 + common).to_string());
+        assert_eq!(world.read(there, "A").unwrap()["counters"]["cycles"], (common + longer + 3).to_string());
     }
 }
 

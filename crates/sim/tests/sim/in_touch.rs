@@ -508,6 +508,10 @@ fn plants_that_the_last_one_retired_together_are_awaited_until_they_are_retired_
     world.wipe(graz);
     world.start(graz).unwrap();
     assert!(!world.run_until(20_000, |world| is_ready(world, graz)));
+    let reason = world.status(graz).unwrap().waiting_for.unwrap();
+    assert!(["other-1", "other-2", "retire"].iter().all(|word| reason.contains(word)), "{reason}");
+    let release = releasable(&mut world, lyon, "B");
+    assert_is_not_released(&mut world, lyon, &release);
     ["other-1", "other-2"].into_iter().for_each(|name| retire(&mut world, lyon, name));
     assert!(world.run_until(20_000, |world| is_ready(world, graz)));
     assert_releases(&mut world, lyon, "A");

@@ -239,13 +239,22 @@ fn what_looks_like_a_torn_tail_is_reported_and_kept() {
     scribble(&scene.disk, "log", size_bytes - 14);
     // A write that is cut short is never noted as acknowledged, and gets no parity.
     names(&scene.disk, "parity-").iter().for_each(|name| scene.disk.remove(name).unwrap());
-    let earlier = scene.disk.snapshot();
+    let (earlier, unnoted) = (scene.disk.snapshot(), scene.disk.snapshot());
     earlier.open(&names(&earlier, "log.")[0]).unwrap().truncate(scene.positions[4].0).unwrap();
     drop(open(&earlier));
     scene.disk.create("end-of-log").unwrap().write_at(0, &earlier.map("end-of-log").unwrap()).unwrap();
-    assert_eq!(open(&scene.disk).recovery().torn_bytes, size_bytes - scene.positions[4].0);
-    let (kept, pack) = (scene.disk.map("torn-log").unwrap(), scene.packs[4].bytes());
-    assert!(kept.windows(pack.len()).any(|window| window == pack));
+    let has_kept = |disk: &MemoryDisk, prefix| {
+        let (kept, pack) = (disk.map(&names(disk, prefix)[0]).unwrap(), scene.packs[4].bytes());
+        kept.windows(pack.len()).any(|window| window == pack)
+    };
+    let recovery = open(&scene.disk).recovery();
+    assert_eq!((recovery.torn_bytes, recovery.cut_at), (size_bytes - scene.positions[4].0, None));
+    assert!(has_kept(&scene.disk, "torn-log") && twinlaw_store::Loss::all(&scene.disk).unwrap().is_empty());
+
+    // With no note, nothing shows that it was not acknowledged.
+    unnoted.create("end-of-log").unwrap();
+    assert!(open(&unnoted).recovery().cut_at.is_some());
+    assert!(has_kept(&unnoted, "damaged-") && twinlaw_store::Loss::all(&unnoted).unwrap()[0].is_in_doubt());
 }
 
 #[test]
