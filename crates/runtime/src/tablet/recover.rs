@@ -47,8 +47,9 @@ pub(super) fn recover(
     let snapshot = &store.snapshot();
     let shelved = if records.is_empty() { BTreeMap::new() } else { shelved_runs(writer, store)? };
     let shelved = |part: &str| shelved.get(part).map_or(&[][..], Vec::as_slice);
-    // For headers that a gap has taken. Reading the same journal again must give the same ids.
-    let read = gaps.iter().map(|gap| gap.copy.as_bytes()).chain(records.iter().map(Vec::as_slice));
+    // For headers that a gap has taken. Reading the same journal again must give the same ids, also once its end is cut off.
+    let inner = gaps.iter().filter(|gap| gap.after_records < records.len());
+    let read = inner.map(|gap| gap.copy.as_bytes()).chain(records.iter().map(Vec::as_slice));
     let read = read.take_while(|_| !gaps.is_empty());
     let nonce = *read.fold(Sha256::new(), Sha256::chain_update).finalize().first_chunk().expect("8 of 32 bytes");
     let (mut unsealed, mut lanes) = (Unsealed::default(), BTreeMap::<String, Vec<Piece>>::new());

@@ -4,10 +4,11 @@ use crate::site::*;
 use crate::wide_damage::*;
 use std::sync::Arc;
 use twinlaw_runtime::*;
+use twinlaw_store::{Disk, RecordFile, StandIn};
 
 fn start_on_a_full_disk(site: &Site, node: &Node) -> Replica {
     node.disk.power_loss();
-    twinlaw_store::Disk::reserve(&node.disk, 0).unwrap();
+    node.disk.reserve(0).unwrap();
     node.disk.set_capacity(Some(node.disk.used_bytes()));
     let started =
         Replica::start(Arc::new(node.disk.clone()), node.identity().clone(), site.next(), node.options.clone());
@@ -60,4 +61,25 @@ fn a_plant_with_no_index_reads_what_is_on_both_sides_of_the_damage_and_takes_no_
     let ticked = life.tick(input(vec![site.order(&[hold("D", "H")])]));
     assert!(ticked.is_err_and(|error| error.kind() == Code::DiskFull));
     assert_eq!(site.restart(plant).entries(), life.entries());
+}
+
+#[test]
+fn patches_that_left_from_memory_keep_their_ids_though_a_failed_start_then_cuts_the_journals_damaged_end() {
+    for loses_header in [true, false] {
+        let site = Site::new();
+        let (plant, tablet, middle) = following(&site);
+        let first = batch_to_lose(&tablet, "B");
+        record(&tablet, &[count("A"), count("B")]);
+        let last = batch_to_lose(&tablet, "C");
+        tablet.disk.power_loss();
+        tablet.disk.lose_parity();
+        tablet.disk.lose(JOURNAL, last..tablet.disk.map(JOURNAL).unwrap().len(), false);
+        let (file, at) = if loses_header { (JOURNAL, first) } else { (LOG, middle) };
+        tablet.disk.lose(file, at..at + 512, false);
+        let memory = Arc::new(StandIn::new(Arc::new(tablet.disk.clone())));
+        deliver(&Replica::open(memory, tablet.identity().clone(), site.next(), tablet.options.clone()).unwrap(), &plant);
+        drop(RecordFile::open(Arc::new(tablet.disk.clone()), "journal").unwrap());
+        assert_eq!(deliver(&site.restart(tablet), &plant), 0);
+        assert_eq!(["A", "B"].map(|part| read(&plant, part)["counters"]["n"].clone()), ["1", "1"], "{loses_header}");
+    }
 }

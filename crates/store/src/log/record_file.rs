@@ -1,7 +1,7 @@
 use super::frame::{HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use super::{Appender, End, Ending, Kind, Log, Record, Scan};
 use crate::disk::SECTOR_BYTES;
-use crate::{Disk, Error, Result};
+use crate::{Disk, Error, Loss, Result};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -81,7 +81,14 @@ impl RecordFile {
             }
         }
         for (after_records, range) in damage {
-            gaps.push(Gap::set_aside(after_records, &log, range)?);
+            let is_last = range.start >= scan.end.position;
+            let gap = Gap::set_aside(after_records, &log, range)?;
+            gaps.push(if is_last { Gap::new(after_records, gap.copy) } else { gap });
+        }
+        // Damage at the end is cut off below, and the caller may get no further. Each later opening must find the same gap.
+        if !records.is_empty() && gaps.last().is_none_or(|gap| gap.after_records < records.len()) {
+            let is_here = |loss: &Loss| (loss.place(), loss.position()) == (name, scan.end.position);
+            gaps.extend(Loss::all(&*disk)?.into_iter().find(is_here).map(|loss| Gap::new(records.len(), loss.file)));
         }
         log.keep_tail(scan.end)?;
         let mut appender = Appender::recover(log.clone(), &scan)?;
@@ -94,7 +101,7 @@ impl RecordFile {
         Ok((file, records))
     }
 
-    /// What could not be read when the file was opened. It stays in the file until [`RecordFile::replace`].
+    /// What could not be read when the file was opened. Each opening finds it until [`RecordFile::replace`].
     pub fn gaps(&self) -> &[Gap] {
         &self.gaps
     }
