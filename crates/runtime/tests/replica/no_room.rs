@@ -77,7 +77,10 @@ fn patches_that_left_from_memory_keep_their_ids_though_a_failed_start_then_cuts_
         let (file, at) = if loses_header { (JOURNAL, first) } else { (LOG, middle) };
         tablet.disk.lose(file, at..at + 512, false);
         let memory = Arc::new(StandIn::new(Arc::new(tablet.disk.clone())));
-        deliver(&Replica::open(memory, tablet.identity().clone(), site.next(), tablet.options.clone()).unwrap(), &plant);
+        deliver(
+            &Replica::open(memory, tablet.identity().clone(), site.next(), tablet.options.clone()).unwrap(),
+            &plant,
+        );
         drop(RecordFile::open(Arc::new(tablet.disk.clone()), "journal").unwrap());
         assert_eq!(deliver(&site.restart(tablet), &plant), 0);
         assert_eq!(["A", "B"].map(|part| read(&plant, part)["counters"]["n"].clone()), ["1", "1"], "{loses_header}");
