@@ -1,4 +1,3 @@
-# expect: fail
 """A released part becomes an escape when the next row of its log abbreviates the description.
 
 Promise K16, rank 2. Of two parts, each has a word that the other lacks, so crates/files/src/descriptions.rs flags both. The first

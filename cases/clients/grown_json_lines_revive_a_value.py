@@ -1,4 +1,3 @@
-# expect: fail
 """A file of JSON Lines that has grown is saved whole, so a withdrawn value with no `at` counts again.
 
 Promises K16 and L14, rank 1. docs/files.md calls only JSON Lines on standard input events. But in a file too, a line is

@@ -1,4 +1,3 @@
-# expect: fail
 """A withdrawn value counts again if its log is written anew with rounded times, or in another form and zone.
 
 Promises K16 and L14, rank 1. `Patch::timing` in crates/files/src/earlier.rs knows a time that has lost its seconds, or is read in

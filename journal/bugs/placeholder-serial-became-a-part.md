@@ -11,3 +11,5 @@
 **Test.** `cases/clients/placeholder_serial_becomes_a_part.py`.
 
 **Cost.** A DFQ piece whose serial really is 0 needs `--part`.
+
+CSV still took `0` and `TBD` for serials. Now a placeholder that would name a part refuses a file of any format. `0` is a serial if the file also has `1`.

@@ -1,12 +1,25 @@
 //! A description belongs to a characteristic, so it is the same for each part. Words that only a few parts have are
 //! about those parts, whatever they are.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use crate::number::Limits;
 use crate::sheet::{Measure, Origin};
 use crate::time::When;
 use crate::{phrases, words};
+
+/// Only the commonest words are searched for abbreviations.
+const USUAL_WORDS_MAX: usize = 32;
+
+/// As `dia` does `diameter`, and `thd` does `thread`. `thread` is a word of its own beside `threadbare`.
+fn abbreviates(short: &str, word: &str) -> bool {
+    let mut letters = word.chars();
+    let is_contracted = !short.contains(['a', 'e', 'i', 'o', 'u'])
+        && short.chars().next() == word.chars().next()
+        && short.chars().all(|own| letters.any(|it| it == own));
+    (3..=4).contains(&short.chars().count()) && (word.starts_with(short) || is_contracted)
+}
 
 /// A part number, a characteristic, a feature and limits.
 type Subject = (Option<String>, String, Option<String>, String);
@@ -45,7 +58,16 @@ impl Descriptions {
             let mut parts = HashMap::<_, HashSet<_>>::new();
             rows.iter().for_each(|it| words(it).for_each(|word| _ = parts.entry(word).or_default().insert(it.part)));
             let count = rows.iter().map(|it| it.part).collect::<BTreeSet<_>>().len();
-            let is_odd = |it: &Described| words(it).any(|word| parts[&word].len() * 2 <= count);
+            let mut usual = Vec::from_iter(parts.iter());
+            usual.sort_by_key(|&(word, parts)| (Reverse(parts.len()), word));
+            usual.truncate(USUAL_WORDS_MAX);
+            let is_rare = |word: &str| {
+                let forms = usual.iter().filter(|(other, _)| abbreviates(word, other) || abbreviates(other, word));
+                let others = HashSet::<_>::from_iter(forms.flat_map(|it| it.1).filter(|it| !parts[word].contains(it)));
+                (parts[word].len() + others.len()) * 2 <= count
+            };
+            let rare = HashSet::<_>::from_iter(parts.keys().filter(|word| is_rare(word)));
+            let is_odd = |it: &Described| words(it).any(|word| rare.contains(&word));
             odd.extend(rows.into_iter().filter(|it| is_odd(it) && !phrases::is_harmless(&it.text, Measure::default())));
         }
         odd.sort_by_key(|it| it.line);

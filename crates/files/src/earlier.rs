@@ -26,6 +26,11 @@ pub(crate) struct Patch {
     pub id: Option<String>,
     pub target: Option<String>,
     pub writer: Option<String>,
+    #[serde(rename = "ref")]
+    reference: Option<String>,
+    #[serde(default, deserialize_with = "name_or_number")]
+    severity: Option<String>,
+    attachment: Option<serde::de::IgnoredAny>,
     /// Its line in the JSON Lines of a file, from 1, or its place among the patches of a trail.
     #[serde(skip)]
     pub line: usize,
@@ -184,6 +189,21 @@ impl Patch {
         line.parse::<usize>().is_ok().then_some(Place { file, time })
     }
 
+    /// The name of its file. JSON Lines leave none.
+    pub fn file(&self) -> &str {
+        self.place().map_or("", |place| place.file)
+    }
+
+    pub fn is_after_rework(&self) -> bool {
+        self.at.as_deref() == Some("after-rework")
+    }
+
+    /// Whether they agree in what only JSON Lines can give. Photos are not compared, so they never agree.
+    pub fn has_the_details_of(&self, held: &Patch) -> bool {
+        (&self.source, &self.reference, &self.severity) == (&held.source, &held.reference, &held.severity)
+            && self.attachment.is_none()
+    }
+
     /// The text of a time that does not give its own offset.
     pub fn time(&self) -> Option<&str> {
         self.place()?.time
@@ -327,18 +347,29 @@ impl Patch {
 
     /// Whether it is `held`, or one of its `fixes`, with as many decimals or fewer.
     pub fn resembles<'a>(&self, held: &'a Patch, fixes: impl Iterator<Item = &'a Patch>) -> bool {
-        let is_rounded = |other: &Patch| match (self.value(), other.value()) {
-            (Some(own), Some(other)) => {
-                let half = number::parse(&format!("0.{}5", "0".repeat(own.scale().into())));
-                let around = half.and_then(|half| Limits::either_way(half).around(own).ok());
-                around.is_some_and(|around| !around.exclude(other))
-            }
-            _ => self.gist()[1] == other.gist()[1],
-        };
         self.kind() == held.kind()
             && (self.may_be_of_the_same_as(held)
                 || self.series() == Some(None) && self.characteristic() == held.characteristic())
-            && fixes.chain([held]).any(is_rounded)
+            && fixes.chain([held]).any(|it| self.is_rounded_from(it))
+    }
+
+    pub fn is_rounded_from(&self, other: &Patch) -> bool {
+        let Some((own, other)) = self.value().zip(other.value()) else { return self.gist()[1] == other.gist()[1] };
+        let half = number::parse(&format!("0.{}5", "0".repeat(own.scale().into())));
+        let around = half.and_then(|half| Limits::either_way(half).around(own).ok());
+        around.is_some_and(|around| !around.exclude(other))
+    }
+
+    /// Whether it is dated after `instant`, and not by rounding the time of `held` or reading it in another zone.
+    pub fn is_clearly_after(&self, instant: Option<i64>, held: &Patch) -> bool {
+        let Some((own, instant)) = self.instant.zip(instant) else { return false };
+        let rounding_ms = if own % MINUTE_MS == 0 { MINUTE_MS } else { 0 };
+        let is_shifted = |apart: i64| {
+            (MINUTE_MS..ZONES_APART_MS + MINUTE_MS).contains(&apart)
+                && (apart + MINUTE_MS) % ZONE_STEP_MS < 2 * MINUTE_MS
+        };
+        let has_no_zone = self.time().or(held.time()).is_some();
+        own - rounding_ms >= instant && !(has_no_zone && held.instant.is_some_and(|other| is_shifted(own - other)))
     }
 
     /// Whether no gauge, unit or inspector tells them apart.

@@ -23,6 +23,7 @@ impl Patches {
     pub fn mark_undated(&mut self, events: bool) {
         let at = if events { AFTER_REWORK } else { UNKNOWN };
         if !self.is_converted {
+            self.are_events = events;
             self.json_lines = redated(&self.json_lines, at, |fields, own| {
                 own == "null" && fields.get("gauge").is_some_and(|gauge| gauge.get() != "null")
             });

@@ -65,6 +65,8 @@ pub struct Patches {
     pub warnings: Vec<String>,
     /// The lines of `json_lines` are not the file's own.
     pub is_converted: bool,
+    /// They are a script's JSON Lines, and not a file.
+    are_events: bool,
     /// One for each line, if the file was converted.
     samplings: Vec<Option<sheet::Sampling>>,
 }
@@ -101,7 +103,8 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
             return Err(Error::new("it holds no results"));
         }
         let (key, former_keys) = content.keys(bytes, &text, &json_lines, options.utc_offset);
-        Ok(Patches { json_lines, count, key, former_keys, warnings: warnings.finish(name), is_converted, samplings })
+        let warnings = warnings.finish(name);
+        Ok(Patches { json_lines, count, key, former_keys, warnings, is_converted, are_events: false, samplings })
     };
     convert().map_err(|error| error.in_file(name))
 }

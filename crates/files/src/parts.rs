@@ -7,6 +7,7 @@ use crate::{Error, Options, words};
 
 const SERIAL: &str = "{serial}";
 const NUMBER: &str = "{number}";
+const PLACEHOLDERS: &str = "tbd tba tbc unknown null nil";
 const SERIAL_MARKS: &str = "sn s n ser serial no";
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -122,9 +123,20 @@ impl Parts {
             return Err(Error::at(line, format_args!("the file has no serial number; name the part with --part{or}")));
         }
         let pattern = given.unwrap_or(if has_serials { SERIAL } else { NUMBER });
+        let counts_from_zero = self.listed.iter().any(|it| it.0.serial.as_ref().is_some_and(|it| it.parse() == Ok(1)));
+        let is_placeholder = |serial: &&str| {
+            let text = words::split(serial).concat();
+            text.is_empty()
+                || words::listed(PLACEHOLDERS, &text)
+                || text.bytes().all(|it| it == b'0') && !counts_from_zero
+        };
         let mut first_lines = HashMap::new();
         let names = self.listed.iter().map(|&(ref part, line)| {
             let name = part.name(pattern).map_err(|cause| Error::at(line, cause))?;
+            if let Some(serial) = part.serial.as_deref().filter(|_| pattern.contains(SERIAL)).filter(is_placeholder) {
+                let fix = "mend it, or name the part with --part and --rename";
+                return Err(Error::at(line, format_args!("{} stands in place of a serial; {fix}", quoted(serial))));
+            }
             let shown = quoted(&name);
             if let Some(first) = first_lines.insert(name.clone(), line) {
                 let number = if part.number.is_some() { NUMBER } else { "PN-1" };

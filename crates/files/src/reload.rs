@@ -194,7 +194,7 @@ fn numbers(own: &[Patch], twins: &[Option<&Patch>], moved: &Moved, trail: &Trail
 /// The recorded names of the files that gave a value which is not `kept`. If a name was used again for newer values
 /// of the same samples, and only those are kept, the older ones are no loss.
 fn other_files<'a>(held: &[&'a Patch], is_kept: impl Fn(&Patch) -> bool) -> HashSet<&'a str> {
-    let files = pairing::grouped(held.iter().copied().filter(|it| it.kind() == "measure"), |it| Some(it.place()?.file));
+    let files = pairing::grouped(held.iter().copied().filter(|it| it.kind() == "measure"), Patch::file);
     let is_other = |values: &[&Patch]| {
         let (older, newer) = values.split_at(values.iter().take_while(|it| !is_kept(it)).count());
         let [older, renewed] =
@@ -204,7 +204,31 @@ fn other_files<'a>(held: &[&'a Patch], is_kept: impl Fn(&Patch) -> bool) -> Hash
                 && HashSet::<_>::from_iter(&older).is_subset(&renewed.iter().collect());
         !is_renewed || !newer.iter().all(|it| is_kept(it))
     };
-    files.into_iter().filter(|(_, values)| is_other(values)).filter_map(|(file, _)| file).collect()
+    files.into_iter().filter(|(_, values)| is_other(values)).map(|(file, _)| file).collect()
+}
+
+/// A passing value with no twin may still be a struck one that the file does not otherwise have.
+fn pair_with_struck<'a, H: Histories>(
+    own: &[Patch],
+    twins: &mut [Option<&'a Patch>],
+    taken: &mut HashSet<usize>,
+    trail: &'a Trail,
+    reading: &mut Reading<H>,
+) -> Result<(), H::Error> {
+    let free = trail.patches.iter().filter(|it| it.kind() == "measure" && !taken.contains(&it.line));
+    let mut struck = pairing::grouped(free.filter(|it| trail.is_struck(it)), |it| it.gist()[0]);
+    for (patch, twin) in own.iter().zip(twins) {
+        if twin.is_none()
+            && patch.kind() == "measure"
+            && patch.addition().is_none()
+            && let Some(alike) = struck.get_mut(&patch.gist()[0])
+            && let Some(at) = alike.iter().position(|held| trail.may_revive(patch, held))
+            && !reading.fails(patch)?
+        {
+            taken.insert(twin.insert(alike.swap_remove(at)).line);
+        }
+    }
+    Ok(())
 }
 
 impl Tally {
@@ -217,13 +241,12 @@ impl Tally {
         reading: &mut Reading<H>,
     ) -> Result<(), H::Error> {
         let is_own = |it: &Patch| it.writer.as_deref().is_none_or(|its| its == writer);
-        // JSON Lines are events, so only a struck one at the same instant is known again.
-        let is_known = |it: &&Patch| match file.is_converted {
-            true => it.place().is_some() && (is_own(it) || trail.is_struck(it)),
-            false => trail.is_struck(it),
+        // Of events, only a struck one at the same instant is known again.
+        let is_known = |it: &&Patch| {
+            (it.place().is_some() || !file.is_converted) && (is_own(it) && !file.are_events || trail.is_struck(it))
         };
         let held = Vec::from_iter(trail.patches.iter().filter(is_known));
-        let Pairing { mut twins, taken, .. } = Pairing::new(&read, &held, trail);
+        let Pairing { mut twins, mut taken, .. } = Pairing::new(&read, &held, trail);
         // A value that fails by new limits has no twin, but the file has kept it.
         let single =
             pairing::grouped(read.iter().zip(&twins).filter(|(_, twin)| twin.is_none()).map(|it| it.0), Patch::gist);
@@ -233,9 +256,14 @@ impl Tally {
         let values = || read.iter().zip(&twins).filter(|(it, _)| it.kind() == "measure");
         let is_all_new = values().next().is_some() && values().all(|(_, twin)| twin.is_none());
         // Flags and notes go with the values beside them.
-        let is_of_other_values = |it: &Patch| is_all_new && it.place().is_some_and(|place| others.contains(place.file));
+        let is_of_other_values = |it: &Patch| is_all_new && others.contains(it.file());
         for (patch, twin) in read.iter().zip(&mut twins) {
-            *twin = twin.filter(|it| file.is_converted && !is_of_other_values(it) || patch.timing(it) == Timing::Same);
+            *twin = twin
+                .filter(|it| !file.are_events && !is_of_other_values(it) || patch.timing(it) == Timing::Same)
+                .filter(|it| file.is_converted || trail.is_struck(it) || patch.has_the_details_of(it));
+        }
+        if !file.are_events {
+            pair_with_struck(&read, &mut twins, &mut taken, trail, reading)?;
         }
         self.others.extend(others.into_iter().map(str::to_owned));
 
@@ -274,7 +302,7 @@ impl Tally {
                 }
             }
         }
-        self.check_reworks(&own, &twins, &moved, trail, reading)
+        self.check_reworks(file, &own, &twins, &moved, trail, reading)
     }
 
     /// Notes how the record differs from the file, in case the file is known by its key. Returns true if it does not.
@@ -316,7 +344,7 @@ impl Tally {
             self.settled.push((line, is_superseded));
             is_settled = true;
         } else {
-            self.untimed.extend(twin.place().map(|place| (line, place.file.to_owned(), source)));
+            self.untimed.push((line, twin.file().to_owned(), source));
         }
         self.repeats_more |= !is_settled;
         Ok(())
@@ -331,6 +359,7 @@ impl Tally {
     /// that nobody has measured. The tablet itself judges a value that has a date.
     fn check_reworks<H: Histories>(
         &mut self,
+        file: &Patches,
         own: &[Patch],
         twins: &[Option<&Patch>],
         moved: &Moved,
@@ -349,7 +378,9 @@ impl Tally {
                 if patch.kind() != "measure" || reading.fails(patch)? {
                     continue;
                 }
-                let is_early = patch.would_answer(finding) && patch.instant.is_none();
+                // An event with a gauge may only have been marked so.
+                let is_stated = patch.is_after_rework() && !(file.are_events && patch.gauge().is_some());
+                let is_early = patch.would_answer(finding) && patch.instant.is_none() && !is_stated;
                 match twin {
                     Some(twin) if patch.would_answer(finding) && patch.timing(twin) != Timing::Same => {
                         self.doubt(patch.line, twin, "and may answer a rework");

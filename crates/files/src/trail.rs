@@ -1,6 +1,6 @@
 //! What a part's trail holds, and what has become of each result in it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use jiff::Timestamp;
 use serde::Deserialize;
@@ -41,7 +41,8 @@ pub(crate) struct Trail {
     disposed: HashMap<String, bool>,
     /// Where the withdrawals and fixes of each measurement stand in `patches`.
     corrections: HashMap<String, Vec<usize>>,
-    voided: HashSet<String>,
+    /// The time of the last void that names each measurement.
+    voided: HashMap<String, Option<i64>>,
     /// For the last void of each gauge, how many patches precede it, and its time.
     voided_gauges: HashMap<String, (usize, Option<i64>)>,
 }
@@ -68,7 +69,7 @@ impl Trail {
         }
         let at = order.at.and_then(|at| at.parse().ok()).map(Timestamp::as_millisecond);
         for void in steps.iter().filter(|step| step.kind == "void") {
-            self.voided.extend(void.measurements.iter().cloned());
+            self.voided.extend(void.measurements.iter().map(|id| (id.clone(), at)));
             self.voided_gauges.extend(void.gauge.clone().map(|gauge| (gauge, (self.patches.len(), at))));
         }
     }
@@ -79,13 +80,24 @@ impl Trail {
 
     /// Whether someone has said of this very value that it is wrong.
     pub fn is_disowned(&self, patch: &Patch) -> bool {
-        self.corrections(patch).next().is_some() || patch.id.as_ref().is_some_and(|id| self.voided.contains(id))
+        self.corrections(patch).next().is_some() || patch.id.as_ref().is_some_and(|id| self.voided.contains_key(id))
     }
 
     /// Whether it may no longer count as it was recorded.
     pub fn is_struck(&self, patch: &Patch) -> bool {
         let void = patch.gauge().and_then(|gauge| self.voided_gauges.get(gauge));
         self.is_disowned(patch) || void.is_some_and(|&(place, at)| patch.line < place || patch.instant < at)
+    }
+
+    /// Whether `own` may be the struck `held`, with its sample, its digits or its time written in another way.
+    pub fn may_revive(&self, own: &Patch, held: &Patch) -> bool {
+        let fixes = self.corrections(held).map(|it| it.instant);
+        let void = held.id.as_ref().and_then(|id| self.voided.get(id)).copied();
+        // A row that names a gauge meets that gauge's voids by itself.
+        let of_gauge = held.gauge().filter(|_| own.gauge().is_none()).and_then(|it| self.voided_gauges.get(it));
+        let mut strikes = fixes.chain(void).chain(of_gauge.map(|&(_, at)| at));
+        strikes.any(|at| !own.is_clearly_after(at, held))
+            && self.corrections(held).chain([held]).any(|it| own.is_rounded_from(it) || it.is_rounded_from(own))
     }
 
     /// Whether it, or a fix of it, has had a disposition.

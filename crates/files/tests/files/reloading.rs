@@ -96,6 +96,7 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
         let head = format!("Serial,Char,Gauge,USL,Value{}\n", if style == 0 { "" } else { ",Timestamp" });
         let kept = format!("R,C1,G-8,10.5,10.00{}\n", time(0));
         let (mut history, mut rows, mut settled) = (History::default(), Vec::<(String, String)>::new(), Vec::new());
+        let mut disowned = Vec::new();
         for step in 0..24 {
             let at = random.usize(..=rows.len());
             match random.u8(..6) {
@@ -107,7 +108,9 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
             let values = history.0.iter().filter(|it| it["kind"] == "measure" && it["part"] != "R");
             if let Some(old) = random.choice(Vec::from_iter(values)).filter(|_| random.u8(..4) == 0).cloned() {
                 let (part, id) = (&old["part"], &old["id"]);
-                match random.u8(..5) {
+                let fate = random.u8(..5);
+                disowned.extend((fate != 2).then(|| old.clone()));
+                match fate {
                     0 => history.push(json!({"kind": "correct", "part": part, "target": id})),
                     1 => history.push(json!({"kind": "correct", "part": part, "target": id, "value": "9.77"})),
                     2 => history.order(part, json!({"kind": "void", "gauge": "G-7"}), json!({})),
@@ -127,10 +130,24 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
             let beyond = |(what, count): (&String, &usize)| {
                 Some((what.clone(), count.checked_sub(before.get(what).copied().unwrap_or(0)).filter(|&it| it > 0)?))
             };
-            assert_eq!(counts(&saved), file.iter().filter_map(beyond).collect(), "seed {seed}, step {step}\n{text}");
+            let (mut news, saved_counts) = (BTreeMap::from_iter(file.iter().filter_map(beyond)), counts(&saved));
+            // A pass may be an equal one that was taken back and that the file lacks, with its time written anew.
+            let mut lacking = counts(&disowned);
+            lacking.retain(|what, _| !what.contains("11.50") && file.get(what) < before.get(what));
+            let untimed = |what: &str| what.rsplit_once(' ').unwrap().0.to_owned();
+            let mut is_held_back = false;
+            news.retain(|what, count| {
+                let kept = saved_counts.get(what).copied().unwrap_or(0);
+                if kept < *count && lacking.keys().any(|old| old != what && untimed(old) == untimed(what)) {
+                    (*count, is_held_back) = (kept, true);
+                }
+                *count > 0
+            });
+            assert_eq!(saved_counts, news, "seed {seed}, step {step}\n{text}");
+            assert!(is_in_doubt || !is_held_back, "seed {seed}, step {step}: left out in silence\n{text}");
             let may_be_new = counts(&settled).keys().any(|what| file.get(what) >= before.get(what));
             assert!(is_timed || is_in_doubt || !may_be_new, "seed {seed}, step {step}: no question\n{text}");
-            assert!(!is_timed || !is_in_doubt, "seed {seed}, step {step}: refused\n{text}");
+            assert!(!is_timed || is_in_doubt == is_held_back, "seed {seed}, step {step}: refused\n{text}");
             doubts += usize::from(is_in_doubt);
             failures += saved.iter().filter(|it| it["value"] == "11.50").count();
         }
@@ -152,6 +169,10 @@ fn a_withdrawn_value_stays_so_however_its_row_is_edited() {
         (timed, plain.into()),
         (timed, timed.replace("2026-03-02 07:05:09", "02.03.2026 07:05")),
         (timed, timed.replace(" 07:05:09", "")),
+        (timed, timed.replace("07:05:09", "07:06")),
+        (timed, timed.replace(" 07:05:09", "T09:05+01:00")),
+        (plain, plain.replace("10.013", "10.0131")),
+        ("Serial,Char,Hole,Value\nP,A,a,10.013\n", "Serial,Char,Hole,Value\nP,A,A,10.013\n".into()),
         (gauged, gauged.replace("Ann", "Bob")),
         (gauged, gauged.replace("G-7", "G-8")),
         (gauged, format!("Gauge: CMM-1\n{gauged}")),
@@ -161,6 +182,59 @@ fn a_withdrawn_value_stays_so_however_its_row_is_edited() {
         history.push(json!({"kind": "correct", "part": "P", "target": "0", "value": "10.2"}));
         history.push(json!({"kind": "correct", "part": "P", "target": "0"}));
         assert_eq!(history.load("b.csv", &second).0, Vec::<Value>::new(), "{second}");
+    }
+}
+
+#[test]
+fn a_value_that_is_dated_after_a_withdrawal_is_new() {
+    let mut history = History::default();
+    history.load("a.csv", "Serial,Char,Value,Timestamp\nP,A,1,2026-03-02T07:05Z\n");
+    history.push(json!({"kind": "correct", "part": "P", "target": "0"}));
+    let (saved, is_in_doubt) = history.load("a.csv", "Serial,Char,Value,Timestamp\nP,A,1,2026-06-01T12:05Z\n");
+    assert_eq!((saved.len(), is_in_doubt), (1, false));
+}
+
+#[test]
+fn a_file_of_json_lines_that_has_grown_saves_only_its_new_lines() {
+    let value = |value| json!({"kind": "measure", "part": "P", "characteristic": "A", "value": value});
+    let flag = |number| json!({"kind": "flag", "part": "P", "code": "dent", "text": "a dent", "ref": number});
+    let (mut history, mut log) = (History::default(), String::new());
+    for line in [value("1"), value("2"), value("1"), flag("NCR-1"), value("3")] {
+        log += &format!("{line}\n");
+        assert_eq!(history.load("log.jsonl", &log), (vec![line], false));
+    }
+    assert_eq!(history.load("log.jsonl", &log.replace("NCR-1", "NCR-2")).0, [flag("NCR-2")]);
+}
+
+#[test]
+fn a_line_that_says_it_is_after_the_rework_needs_no_date() {
+    struct Open(History);
+    impl Histories for Open {
+        type Error = ();
+
+        fn trail(&self, part: &str, see: &mut dyn FnMut(&str)) -> Result<(), ()> {
+            self.0.trail(part, see)
+        }
+
+        fn reading(&self, _: &str) -> Result<Value, ()> {
+            Ok(json!({"open_findings": [{"id": "0"}]}))
+        }
+    }
+    let mut history = Open(History::default());
+    history.0.load("a.csv", "Serial,Char,Result\nP,A,FAIL\n");
+    history.0.order(&json!("P"), json!({"kind": "dispose", "verdict": "rework"}), json!({"finding": "0"}));
+    for (at, early) in [("unknown", 1), ("after-rework", 0)] {
+        let line = json!({"kind": "measure", "part": "P", "characteristic": "A", "verdict": "pass", "at": at});
+        assert_eq!(read("a.jsonl", &line.to_string()).compare("own", &history).unwrap().early.len(), early, "{at}");
+    }
+}
+
+#[test]
+fn a_placeholder_names_no_part() {
+    for (rows, is_read) in [("0,A,1", false), ("tbd,A,1", false), ("S1,A,1\n000,A,1", false), ("0,A,1\n1,A,1", true)] {
+        let text = format!("Serial,Char,Value\n{rows}\n");
+        let read = twinlaw_files::patches("a.csv", text.as_bytes(), &Options::default(), &crate::alone);
+        assert_eq!(read.is_ok(), is_read, "{rows}");
     }
 }
 
