@@ -10,5 +10,5 @@
 
 **Test.** `a_plants_file_has_the_shifts_that_it_has_deferred_until_they_are_adopted`, in the simulator's `delivery.rs`.
 
-**Cost.** If both sites lack a cause, each `receive` fails and says so, until the shift is adopted. It still admits the rest.
+**Cost.** If both sites lack a cause, each `receive` fails and says so, until the shift is adopted or stranded at the receiver. It still admits the rest.
 The test `a_deferred_suffix_does_not_spoil_a_plants_file` demanded success there. It now demands that failure, and that the shift is saved.

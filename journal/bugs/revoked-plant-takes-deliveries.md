@@ -12,3 +12,5 @@ A plant saves who told it, and believes that after a start unless it holds the t
 **Test.** The simulator's `delivery/revoked.rs`. Each of its tests failed before.
 
 **Cost.** After such a revocation `unsent` may count what an earlier plant has too, until the next sync.
+
+**Later.** A tester found that an earlier release's marks name no plant, so they outlived the revocation. Now the revocation of any writer that may be a plant drops them, until the tablet's next sync. A first try looked for the plant's enrolment, which a tablet may lack. The test is `cases/upgrade/revoked_plants_copy_counts_as_sent.py`.

@@ -104,6 +104,11 @@ impl Held {
         })
     }
 
+    /// Whether the suffix that ends with this seal is saved, and no wait will make more of it readable.
+    pub fn is_given_up(&self, key: (WriterId, Tip)) -> bool {
+        self.room.get(&key).is_some() && self.room.line(key).all(Waiting::is_given_up)
+    }
+
     /// The peer's start, if it is one to ask about a gap in this writer's chain.
     fn filler(&self, node: &Node, id: LinkId, writer: WriterId) -> Option<u64> {
         let link = node.link(id)?;

@@ -43,7 +43,7 @@ pub(super) struct Marks {
     pub delivered: Delivered,
     /// Each other tablet's pack before this position of the log came from a plant, or has been put into `delivered`.
     pub sorted: u64,
-    /// The plant that last saved each chain in `delivered`.
+    /// The plant that last saved each chain in `delivered`. The chain's own writer stands for a plant that is not known.
     pub answered_by: BTreeMap<WriterId, WriterId>,
 }
 
@@ -80,7 +80,7 @@ fn read_earlier(bytes: &[u8], me: WriterId) -> Option<Marks> {
     })?;
     let logged = passing.into_iter().map(|writer| (writer, Reached::default())).chain([(me, own)]).collect();
     let delivered = Delivered { logged, shelved: BTreeMap::new() };
-    Some(Marks { safe, delivered, sorted: 0, answered_by: BTreeMap::new() })
+    Some(Marks { safe, delivered, sorted: 0, answered_by: BTreeMap::from([(me, me)]) })
 }
 
 impl Marks {
@@ -112,7 +112,12 @@ impl Marks {
 
     /// Nothing will be taken from a revoked plant, so what it saved is unsent again. False if that changes nothing.
     pub fn forget_revoked(&mut self, log: &Snapshot) -> bool {
-        let forgotten = Vec::from_iter(self.answered_by.extract_if(.., |_, plant| log.is_revoked(*plant)));
+        // A tablet may lack the enrolment of a plant that it has synced with.
+        let is_any_revoked = || log.revoked().any(|id| !is_tablet(log, id));
+        let is_void = |writer: &WriterId, plant: &mut WriterId| {
+            if plant == writer { is_any_revoked() } else { log.is_revoked(*plant) }
+        };
+        let forgotten = Vec::from_iter(self.answered_by.extract_if(.., is_void));
         for (writer, _) in &forgotten {
             let safe = Vec::from_iter(self.safe.iter().filter(|(of, _)| of == writer).map(|(_, tip)| *tip));
             self.delivered.logged.entry(*writer).and_modify(|it| *it = Reached { packs: safe.clone(), photos: safe });

@@ -43,20 +43,26 @@ fn outline(pack: &Pack) -> Result<(Vec<Name>, Vec<Name>), Error> {
 
 /// Where each pack is in `spool`, with its length before it, in an order in which each follows the causes that the
 /// spool has. A pack is only ever moved later, so it still follows its writer's enrolment.
+/// Repeats are left out. A receiver would shelve them, and send them back with more.
 pub(crate) fn sort(spool: &Spool, fleet: FleetId) -> Result<Vec<(u64, usize)>, Error> {
     let (mut packs, mut offset) = (Vec::<Outline>::new(), 0);
-    let (mut places, mut bare) = (HashMap::default(), None);
+    let (mut places, mut unsealed, mut bare) = (HashMap::default(), HashSet::default(), None);
     for bytes in spool.packs() {
         let pack = Pack::parse(bytes?, fleet)?;
         let ((brings, needs), size_bytes) = (outline(&pack)?, size_of::<u32>() + pack.bytes().len());
         let is_photo = matches!(pack.first_item()?, Some(Item::Photo(_)));
         // A tablet may have one pack in its log and in several suffixes on its shelf.
         let first = pack.seal().map(|seal| *places.entry(seal.id()).or_insert(packs.len()));
-        if let Some(Outline { spans, .. }) = bare.filter(|_| is_photo).and_then(|index| packs.get_mut(index)) {
-            spans.push((offset, size_bytes));
+        let owner = bare.filter(|_| is_photo);
+        let is_new = match first {
+            Some(first) => first == packs.len(),
+            None => unsealed.insert((owner, Domain::Photo.hash(pack.bytes()))),
+        };
+        if let Some(Outline { spans, .. }) = owner.and_then(|index| packs.get_mut(index)) {
+            spans.extend(is_new.then_some((offset, size_bytes)));
         } else {
             bare = first.filter(|_| is_bare(&pack).unwrap_or(false));
-            if first.is_none_or(|first| first == packs.len()) {
+            if is_new {
                 packs.push(Outline { spans: vec![(offset, size_bytes)], brings, needs });
             }
         }

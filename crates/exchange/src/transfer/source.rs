@@ -235,15 +235,17 @@ pub fn write_suffix(
     let (fleet, is_plant) = (host.identity().fleet(), host.identity().role() == Role::Plant);
     let (mut unordered, mut lacked) = (host.store().outgoing_spool(), BTreeSet::from_iter(lacked.iter().copied()));
     // A plant admits from its shelf at any moment, so its log is looked at later.
-    if is_plant {
-        lacked.extend(append_shelf(&*host, &mut unordered)?);
-    }
-    let (snapshot, mut written) = (host.store().snapshot(), lacked.clone());
+    let shelved = if is_plant { append_shelf(&*host, &mut unordered)? } else { BTreeSet::new() };
+    let (snapshot, mut written) = (host.store().snapshot(), &lacked | &shelved);
     let locator = |(writer, _)| (writer, theirs.get(&writer).cloned().unwrap_or_default());
     let wanted = Vec::from_iter(snapshot.all_tips().map(locator));
     let mut logged = chains_with(snapshot.clone(), fleet, &wanted, Extras::All, move |photo| written.insert(*photo));
     let in_order: Pieces = if is_plant {
-        Box::new(photos(snapshot, fleet, Vec::from_iter(lacked), false).chain(logged))
+        let lacked = Vec::from_iter(&lacked - &shelved);
+        // The shelf may have these too, and sorting leaves one copy.
+        let mut shelved = photos(snapshot.clone(), fleet, Vec::from_iter(shelved), false);
+        shelved.try_for_each(|piece| unordered.append(&piece?.0))?;
+        Box::new(photos(snapshot, fleet, lacked, false).chain(logged))
     } else {
         logged.try_for_each(|piece| unordered.append(&piece?.0))?;
         lacked.extend(append_shelf(&*host, &mut unordered)?);

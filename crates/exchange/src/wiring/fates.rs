@@ -86,9 +86,13 @@ impl Exchange {
             }
             Fate::Deferred { suffix, missing, shelved } => {
                 let problem = Problem::missing(&missing);
-                let writer = suffix.seals().last().map(|seal| seal.writer).filter(|_| shelved);
+                let key = suffix.seals().last().map(|seal| (seal.writer, seal.tip)).filter(|_| shelved);
                 let has_room = self.held.defer(&self.node, suffix, missing, origin, shelved);
-                writer.filter(|_| has_room).into_iter().for_each(|writer| self.settle_owed(writer));
+                key.filter(|_| has_room).into_iter().for_each(|(writer, _)| self.settle_owed(writer));
+                // A stranded shift is in each of its plant's files for ever, and they must not all fail.
+                if matches!(source, Some(Source::File(_))) && key.is_some_and(|key| self.held.is_given_up(key)) {
+                    return Ok(Imported { outcome: "known", entries: 0 });
+                }
                 if !has_room && let Some(Source::Transfer(transfer)) = source {
                     self.downloads.note_problem(transfer, problem.clone());
                     self.cancel(transfer, problem.clone());

@@ -250,6 +250,24 @@ fn a_plants_file_has_the_shifts_that_it_has_deferred_until_they_are_adopted() {
 }
 
 #[test]
+fn sites_that_trade_files_do_not_multiply_a_deferred_shifts_photo() {
+    let mut fleet = crate::split_fleet::with_orphans();
+    photograph(&mut fleet.world, fleet.tablet, 1);
+    fleet.hand_over(fleet.tablet, fleet.south);
+    let (world, here) = (&mut fleet.world, fleet.south);
+    let there = world.add_plant("apart", &[]);
+    world.run_for(1_000);
+    let mut sizes = Vec::new();
+    for (from, to) in [(here, there), (there, here)].repeat(4) {
+        let file = file_for(world, from, to);
+        assert_eq!(world.import(to, &file).unwrap_err().kind(), twinlaw_runtime::Code::Deferred);
+        sizes.push(file.len());
+    }
+    let photo_bytes = photo_patch(1).0.len() * 3 / 4;
+    assert!(sizes.iter().all(|size| *size < photo_bytes * 3 / 2) && sizes[5] == sizes[7], "{sizes:?}");
+}
+
+#[test]
 fn a_restored_tablets_file_has_all_of_its_shorter_branch() {
     let (mut world, [plant]) = fleet();
     let tablet = world.add_tablet("tablet", &[]);
