@@ -1,4 +1,3 @@
-# expect: fail
 """Form 3 and the reading show a withdrawn value, if it rested on two gauges.
 
 Promises L14 and K19, rank 2. The value's companion supports no release, but it still counts. So the form of a part that was

@@ -119,6 +119,9 @@ struct Outcome {
     replaces: Vec<String>,
 }
 
+/// A measurement, and its value as corrected.
+type Counted<'a> = (&'a Entry, Option<&'a str>);
+
 pub(super) struct Trail {
     entries: Vec<Entry>,
     indexes: HashMap<String, usize>,
@@ -198,6 +201,53 @@ impl Trail {
             }
         }
         values.into_iter().map(|(at, value)| (&self.entries[at], value)).collect()
+    }
+
+    /// `counting` and its summary, once each companion has shared the withdrawal or correction of its value. A
+    /// companion repeats a value for a further gauge, and stands just before it.
+    ///
+    /// `None` if that changes nothing, or if the trail does not show which values count.
+    pub fn with_companions_corrected<'a>(
+        &'a self,
+        name: &str,
+        summary: &Summary,
+        counting: &[Counted<'a>],
+    ) -> Option<(Vec<Counted<'a>>, Option<Summary>)> {
+        let own = self.by_characteristic.get(name)?.iter().map(|&at| &self.entries[at]);
+        let values = HashMap::<_, _>::from_iter(counting.iter().map(|&(entry, value)| (&entry.id, value)));
+        let corrected = HashSet::<_>::from_iter(own.clone().filter_map(|it| it.target.as_ref()));
+        let (mut fates, mut first) = (HashMap::new(), None::<&Entry>);
+        for entry in own.rev().filter(|it| it.kind == "measure") {
+            let sample = entry.sample.as_deref().unwrap_or_default();
+            let (of, last) = sample.rsplit_once('/').unwrap_or(("", sample));
+            if last.strip_prefix("gauge ").and_then(|it| it.parse::<u32>().ok()).is_none_or(|number| number < 2) {
+                first = Some(entry);
+            } else if let Some(first) = first
+                && (first.sample.as_deref().unwrap_or_default(), &first.value) == (of, &entry.value)
+                && corrected.contains(&first.id)
+                && !corrected.contains(&entry.id)
+            {
+                fates.insert(&entry.id, values.get(&first.id).copied());
+            }
+        }
+        let shared =
+            |&(entry, value): &Counted<'a>| Some((entry, fates.get(&entry.id).copied().unwrap_or(Some(value))?));
+        let kept = Vec::from_iter(counting.iter().filter_map(shared));
+        let is_changed = !kept.iter().map(|it| it.1).eq(counting.iter().map(|it| it.1));
+        if !is_changed || counting.len() as u64 != summary.count {
+            return None;
+        }
+        let [min, max] = super::extremes(&kept);
+        let summary = kept.iter().find(|it| it.0.id == summary.id).or(kept.last()).map(|&(last, value)| Summary {
+            id: last.id.clone(),
+            count: kept.len() as u64,
+            value: value.map(str::to_owned),
+            verdict: if last.id == summary.id { &summary.verdict } else { &last.verdict }.clone(),
+            unit: last.unit.clone(),
+            min,
+            max,
+        });
+        Some((kept, summary))
     }
 
     /// A characteristic's measurements and their values, without those of a sample up to its finding in `reworked`.

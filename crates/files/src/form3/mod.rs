@@ -105,15 +105,17 @@ fn cells(
     trail: &Trail,
     states: &HashMap<&str, Vec<&str>>,
 ) -> Result<[String; 8], Error> {
-    let last = row.summary.map(|summary| trail.entry(&summary.id)).transpose()?;
     let counting =
         name.zip(row.summary).map(|(name, summary)| trail.counting(name, summary, reading)).unwrap_or_default();
+    let corrected = name.zip(row.summary).and_then(|(name, it)| trail.with_companions_corrected(name, it, &counting));
+    let (counting, summary) = corrected.as_ref().map_or((&counting, row.summary), |it| (&it.0, it.1.as_ref()));
+    let last = summary.map(|summary| trail.entry(&summary.id)).transpose()?;
     // A rework that is still open has the state `OPEN` too.
     let is_answered = |id: &str| states[id].iter().all(|state| matches!(*state, "rework" | "repair"));
     let reworked = row.findings.iter().filter(|id| is_answered(id)).map(|id| trail.entry(id));
     let reworked = reworked.collect::<Result<Vec<_>, _>>()?;
-    let current = row.summary.and_then(|it| trail.since_rework(it, &reworked, &row.findings, reading));
-    let by_unit = by_unit(current.as_ref().unwrap_or(&counting));
+    let current = summary.and_then(|it| trail.since_rework(it, &reworked, &row.findings, reading));
+    let by_unit = by_unit(current.as_ref().unwrap_or(counting));
     let mut comments = Vec::new();
     let requirement = match &row.requirements[..] {
         [] => {
@@ -125,7 +127,7 @@ fn cells(
         [(_, only)] => words(only),
         all => joined(all.iter().map(|(revision, line)| Some(format!("revision {revision}: {}", words(line)))), "; "),
     };
-    if let Some(summary) = row.summary {
+    if let Some(summary) = summary {
         let planned = row.requirements.first().and_then(|(_, line)| line.unit.as_ref());
         let unit = summary.unit.iter().filter(|&unit| Some(unit) != planned && by_unit.is_none());
         comments.extend(unit.map(|unit| format!("measured in {unit}")));
@@ -171,7 +173,7 @@ fn cells(
         String::new(),
         cell::text(&requirement),
         by_unit
-            .or_else(|| row.summary.map(|it| results(it, has_failed, current.as_deref().map(extremes))))
+            .or_else(|| summary.map(|it| results(it, has_failed, current.as_deref().map(extremes))))
             .unwrap_or_default(),
         cell::text(&joined(counting.iter().map(|it| it.0.gauge.as_ref().filter(|&gauge| gauges.insert(gauge))), "; ")),
         cell::text(&numbers.join("; ")),

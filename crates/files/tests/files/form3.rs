@@ -105,6 +105,18 @@ fn each_planned_characteristic_has_a_row_with_what_counts() {
 }
 
 #[test]
+fn a_companion_shares_the_correction_of_its_value() {
+    let mut part = planned();
+    let ids = part.record("Gauge: G-1\nchar,value,unit,gauge\nC2,8.01,mm,G-2\nC10,0.1,mm,G-2\n");
+    part.record(&json!({"kind": "correct", "target": ids[1], "text": "the wrong piece"}).to_string());
+    part.record(&json!({"kind": "correct", "target": ids[3], "text": "a slip", "value": "0.2"}).to_string());
+    assert_eq!(part.table(&[4, 5, 7])[0], "||NOT MEASURED");
+    assert_eq!(part.table(&[4])[1], "0.2");
+    part.record("char,value,unit,gauge\nC2,8.04,mm,G-3\n");
+    assert_eq!(part.table(&[4, 5, 7])[0], "8.04|G-3|");
+}
+
+#[test]
 fn a_finding_stays_on_the_form_with_its_standing_disposition() {
     let mut part = planned();
     let id = part.record("char,value,unit\nC2,7.5,mm\n").remove(0);
