@@ -12,7 +12,6 @@ import json
 from _bench import CONTROL, load, record
 
 import sheets
-from outcome import verdict
 
 
 def line(part: str) -> str:
@@ -23,7 +22,7 @@ def case(shop: sheets.Shop) -> None:
     load(shop, "log.jsonl", line("P"))
     record(shop, "log.jsonl", line("P") + ("" if CONTROL else line("Q")))
     total = shop.tablet.reading("P")["counters"]["cycles"]
-    verdict(total == "1", f"a count of 1 reads {total}")
+    sheets.expect(total == "1", f"a count of 1 reads {total}")
 
 
 sheets.run(case)
