@@ -109,7 +109,7 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
             if let Some(old) = random.choice(Vec::from_iter(values)).filter(|_| random.u8(..4) == 0).cloned() {
                 let (part, id) = (&old["part"], &old["id"]);
                 let fate = random.u8(..5);
-                disowned.extend((fate != 2).then(|| old.clone()));
+                disowned.extend((fate != 2 && !disowned.contains(&old)).then(|| old.clone()));
                 match fate {
                     0 => history.push(json!({"kind": "correct", "part": part, "target": id})),
                     1 => history.push(json!({"kind": "correct", "part": part, "target": id, "value": "9.77"})),
@@ -132,17 +132,26 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
             };
             let (mut news, saved_counts) = (BTreeMap::from_iter(file.iter().filter_map(beyond)), counts(&saved));
             // A pass may be an equal one that was taken back and that the file lacks, with its time written anew.
-            let mut lacking = counts(&disowned);
-            lacking.retain(|what, _| !what.contains("11.50") && file.get(what) < before.get(what));
+            // Each of those holds back one row. If the file keeps some of several equal values, they may be any of them.
             let untimed = |what: &str| what.rsplit_once(' ').unwrap().0.to_owned();
+            let mut lacking = BTreeMap::<_, (usize, usize)>::new();
+            for (what, count) in counts(&disowned).into_iter().filter(|it| !it.0.contains("11.50")) {
+                let kept = file.get(&what).copied().unwrap_or(0);
+                let (least, most) = lacking.entry(untimed(&what)).or_default();
+                *least += count.saturating_sub(kept);
+                *most += count.min(before[&what].saturating_sub(kept));
+            }
             let mut is_held_back = false;
-            news.retain(|what, count| {
-                let kept = saved_counts.get(what).copied().unwrap_or(0);
-                if kept < *count && lacking.keys().any(|old| old != what && untimed(old) == untimed(what)) {
-                    (*count, is_held_back) = (kept, true);
+            for (result, (least, most)) in lacking {
+                let (mut new, mut held_back) = (0, 0);
+                for (what, count) in news.iter_mut().filter(|it| untimed(it.0) == result) {
+                    let kept = saved_counts.get(what).copied().unwrap_or(0).min(*count);
+                    (new, held_back, *count) = (new + *count, held_back + *count - kept, kept);
                 }
-                *count > 0
-            });
+                assert!((least.min(new)..=most).contains(&held_back), "seed {seed}, step {step}: {result}\n{text}");
+                is_held_back |= held_back > 0;
+            }
+            news.retain(|_, count| *count > 0);
             assert_eq!(saved_counts, news, "seed {seed}, step {step}\n{text}");
             assert!(is_in_doubt || !is_held_back, "seed {seed}, step {step}: left out in silence\n{text}");
             let may_be_new = counts(&settled).keys().any(|what| file.get(what) >= before.get(what));
