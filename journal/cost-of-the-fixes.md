@@ -24,3 +24,12 @@ The same again, with the fixes up to `4b0c6f4`. Processor time rose by 7% here t
 | Saved at a plant, p99 | 59, 57, 57 | 63, 63, 72 |
 | Receipt, p99 | 15, 15, 13 | 23, 22, 23 |
 | Hold at every plant, p99 | 25, 24, 21 | 28, 27, 26 |
+
+And with the fixes up to `11e93c1`, where each commit takes a third fsync. Processor time rose by 9%.
+
+| ms, in each run | `e3b2326` | `11e93c1` |
+| --- | --- | --- |
+| Catch-up, p99 | 129, 135, 135 | 135, 152, 129 |
+| Saved at a plant, p99 | 49, 55, 60 | 88, 80, 72 |
+| Receipt, p99 | 14, 14, 14 | 31, 33, 27 |
+| Hold at every plant, p99 | 26, 20, 25 | 37, 37, 37 |
