@@ -1,0 +1,45 @@
+"""The feed misses no changed part after a listing's cursor, and refuses a cursor from before a restore (K23). Rank 2.
+
+A tablet withdraws a released part's only value by mistake, and the part lists as an escape. It is backed up, and measures again. A client
+lists the parts, sees that this one is released, and follows the feed from the listing's cursor, as docs/recalls.md says. The tablet is then
+restored, which takes the new value. A listing's cursor is only a place in the log, so the tablet accepts it, and never tells of the escape.
+
+Right: the cursor is refused, or the feed gives the part. With CONTROL=1 the cursor comes from the feed.
+"""
+
+# expect: fail
+
+import json
+
+import _shared
+from _shared import CONTROL
+
+import twin
+from entries import release
+from outcome import attempt, given, verdict
+
+with _shared.fleet() as fleet:
+    plant, tablet = fleet.lone_plant(), fleet.tablet()
+    plant.order(twin.plan("P"))
+    tablet.follow("P")
+    tablet.sync(plant)
+    (first,) = tablet.record([twin.measure("P", "C1", "10.00")])
+    tablet.sync(plant)
+    plant.order(release("P"))
+    tablet.sync(plant)
+    tablet.record([{"kind": "correct", "part": "P", "target": first, "text": "wrong part"}])
+    tablet.sync(plant)
+    backup = _shared.backup(tablet)
+
+    tablet.record([twin.measure("P", "C1", "10.01")])
+    listing = json.loads(tablet.call("GET", "parts"))
+    given([part["status"] for part in listing["parts"]] == ["released"], "the part is not listed as released")
+    cursor = json.loads(tablet.call("GET", "changes?after=now"))["cursor"] if CONTROL else listing["changes"]
+
+    _shared.restore(tablet, backup)
+    tablet.start()
+    tablet.sync(plant)
+    given(tablet.reading("P")["status"] == "escape", "the restored tablet does not read an escape")
+    page = attempt(lambda: json.loads(tablet.call("GET", f"changes?after={cursor}&wait_ms=1000")))
+    told = page.get("code") or [change["status"] for change in page["changes"]]
+    verdict(told, f"the part went from released to escape, and the feed gave {told or 'nothing'}")
