@@ -1,12 +1,12 @@
 """L18. A value that was taken before a recall stays void after its end, also if e3b2326 wrote all three.
 
-Under e3b2326 a value is delivered, its gauge is recalled, and the recall is ended, both at a plant whose clock is an hour slow. The
-plant is upgraded. Nothing is measured again. It needs `cc` and TWINLAW_PREVIOUS.
+Under e3b2326 a value is delivered, its gauge is recalled, and the recall is ended, both at a plant whose clock is an hour slow. Another
+tablet delivers an old value only after that. The plant is upgraded. Nothing is measured again. This is done with a void between the two
+orders, and with one order that has both steps. It needs `cc` and TWINLAW_PREVIOUS.
 
-Right: the release is rejected. With CONTROL=1 the plant's clock is right.
+Right: both releases are rejected. With CONTROL=1 the plant's clock is right.
 """
 
-# expect: fail
 # run: by hand
 
 import _faults
@@ -18,18 +18,29 @@ from entries import release
 from outcome import given, verdict
 from releases import earlier_release
 
-with _faults.fleet() as fleet:
-    clock = Clock(fleet.root, "plant")
-    with earlier_release("TWINLAW_PREVIOUS"):
-        plant, tablet = fleet.enrol("plant").start(env=clock.env), fleet.tablet()
-        plant.order(twin.plan("P"))
-        tablet.record([twin.measure("P", "C1", "10.00") | {"gauge": "G-3"}])
-        tablet.sync(plant)
-        recall = ("recall", "--data", plant.data, "--gauge", "G-3", "--by", "quality-1", "--text", "worn")
-        clock.set(0 if CONTROL else -3600)
-        twin.cli(*recall, "--key", "R-1")
-        given(plant.order(release("P"))["verdict"] == "rejected", "the recall does not stop the release")
-        twin.cli(*recall, "--key", "R-1-end", "--end")
-    plant.kill()
-    answer = plant.start().order(release("P"))["verdict"]
-    verdict(answer == "rejected", f"on a value from before the recall, the release is {answer}")
+
+def verdicts(is_one_order: bool) -> list[str]:
+    with _faults.fleet() as fleet:
+        clock = Clock(fleet.root, "plant")
+        with earlier_release("TWINLAW_PREVIOUS"):
+            plant, tablet, offline = fleet.enrol("plant").start(env=clock.env), fleet.tablet(), fleet.tablet()
+            plant.order(*map(twin.plan, "PQ"))
+            tablet.record([twin.measure("P", "C1", "10.00") | {"gauge": "G-3"}])
+            tablet.sync(plant)
+            offline.record([twin.measure("Q", "C1", "10.00") | {"gauge": "G-3"}])
+            recall = ("recall", "--data", plant.data, "--gauge", "G-3", "--by", "quality-1", "--text", "worn")
+            clock.set(0 if CONTROL else -3600)
+            if is_one_order:
+                plant.order(*({"kind": kind, "gauge": "G-3", "text": "worn"} for kind in ["recall", "end-recall"]))
+            else:
+                twin.cli(*recall, "--key", "R-1")
+                given(plant.order(release("P"))["verdict"] == "rejected", "the recall does not stop the release")
+                twin.cli(*recall, "--key", "R-1-end", "--end")
+            offline.sync(plant)
+        plant.kill()
+        plant.start()
+        return [plant.order(release(part))["verdict"] for part in "PQ"]
+
+
+answers = verdicts(False) + verdicts(True)
+verdict(answers == ["rejected"] * 4, f"on values from before the recall, the releases are {answers}")

@@ -3,6 +3,8 @@
 //! A part is read by its own lane, so plants copy each recall into the lanes that it covers, as a void. What is known of
 //! a recall only grows, and it is copied both ways: a void that has outlived its recall, or that recall's end, puts it back.
 
+mod old_ends;
+
 use super::decisions::{keep_earliest, update};
 use super::evidence::NONE;
 use super::register::unite;
@@ -56,6 +58,8 @@ pub(crate) struct Recalls {
     /// The time of each `recall`'s earliest copy.
     begun_at: Map<EffectId, Time>,
     ends: SortedMap<EffectId, RecallEnd>,
+    /// Some end was given by its date alone.
+    has_old_ends: bool,
     /// The [`end_mark`]s of laws 3, by gauge.
     end_marks: SortedMap<String, SortedSet<EffectId>>,
     end_copies: SortedMap<EffectId, EndCopies>,
@@ -87,6 +91,7 @@ impl Recalls {
     }
 
     pub fn end(&mut self, id: EffectId, end: RecallEnd) {
+        self.has_old_ends |= !end.must_be_seen;
         self.ends.insert(id, join(Some(end), self.ends.get(&id).copied()).unwrap_or(end));
     }
 

@@ -2,7 +2,7 @@
 
 use crate::*;
 use twinlaw_history::entry::Time;
-use twinlaw_laws::{Order, RECALLS};
+use twinlaw_laws::{Archive, Order, RECALLS};
 
 fn recall(kind: &str) -> Value {
     json!({"kind": kind, "part": null, "gauge": "G", "text": "out of calibration"})
@@ -10,7 +10,12 @@ fn recall(kind: &str) -> Value {
 
 /// Writes the voids that P is owed or owes, and says how many there were.
 fn settle(site: &mut Site) -> usize {
-    let owed = site.state(RECALLS).voids_owed(P, &site.state(P));
+    let (recalls, state) = (site.state(RECALLS), site.state(P));
+    let mut owed = recalls.voids_owed(P, &state);
+    if owed.is_empty() && site.laws >= Laws::Three {
+        let better = recalls.old_ends(&state).into_iter().filter_map(|it| it.0.better_end(&site.lane(P).unwrap(), 0));
+        owed.extend(better.map(|void| (RECALLS, void)));
+    }
     for (lane, void) in &owed {
         assert!(site.decide(&Order::of_a_plant(format!("void-{}", site.log.len()), lane, void.clone())).is_accepted());
     }
@@ -309,4 +314,88 @@ fn an_end_of_laws_2_that_is_dated_before_its_recall_must_be_seen() {
         let recalls = by_laws(Laws::Three, &site).state(RECALLS);
         assert_eq!(recalls.recalls().next().unwrap().end.unwrap().must_be_seen, must_be_seen);
     }
+}
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// A site of laws 2 that holds what `site` does.
+fn old_peer(site: &Site, id: u8, ahead_ms: i64) -> Site {
+    let mut peer = by_laws(Laws::Two, &peer(site, id));
+    peer.ahead_ms = ahead_ms;
+    peer
+}
+
+/// A plant of laws 3 that holds what these do, once it has written all that is owed.
+fn upgraded(sites: &[&Site]) -> Site {
+    let mut plant = site(9);
+    plant.ahead_ms = 2 * HOUR_MS;
+    sites.iter().for_each(|site| plant.learn(site));
+    assert!((0..4).any(|_| settle(&mut plant) == 0));
+    plant
+}
+
+#[test]
+fn no_value_from_before_an_end_of_laws_2_counts_once_a_void_shows_that_its_clock_was_slow() {
+    for slow_ms in [10_000, HOUR_MS] {
+        for is_voided_elsewhere in [false, true] {
+            let (mut slow, mut offline) = (old_peer(&revised(), 1, -slow_ms), old_peer(&revised(), 2, -5000));
+            offline.patch(by_gauge());
+            let mut tablet = old_peer(&slow, 3, 0);
+            tablet.patch(by_gauge());
+            let mut voider = old_peer(&tablet, 4, if is_voided_elsewhere { 0 } else { -slow_ms });
+            for kind in ["recall", "end-recall"] {
+                slow.accept(recall(kind));
+                voider.learn(&slow);
+                settle(&mut voider);
+            }
+            assert_eq!(counting(&voider), 1);
+            let mut plant = upgraded(&[&voider, &offline]);
+            assert_eq!(counting(&plant), 0, "{slow_ms}, {is_voided_elsewhere}");
+            plant.patch(by_gauge());
+            assert_eq!((settle(&mut plant), counting(&plant)), (0, 1));
+        }
+    }
+}
+
+#[test]
+fn a_value_that_came_while_a_recall_of_laws_2_was_open_stays_void_after_a_slow_end() {
+    for voider_ahead_ms in [0, -HOUR_MS] {
+        let (mut slow, mut voider) = (old_peer(&released(), 1, -HOUR_MS), old_peer(&released(), 2, -2 * HOUR_MS));
+        slow.accept(recall("recall"));
+        voider.learn(&slow);
+        settle(&mut voider);
+        let mut tablet = old_peer(&voider, 3, 0);
+        tablet.patch(with(by_gauge(), "value", "1.25"));
+        slow.accept(recall("end-recall"));
+        [&tablet, &slow].into_iter().for_each(|other| voider.learn(other));
+        voider.ahead_ms = voider_ahead_ms;
+        settle(&mut voider);
+        assert_eq!(counting(&upgraded(&[&voider])), 0, "{voider_ahead_ms}");
+    }
+}
+
+#[test]
+fn with_right_clocks_the_values_that_followed_an_end_of_laws_2_still_count() {
+    let mut plant = old_peer(&released(), 1, 0);
+    plant.accept(recall("recall"));
+    settle(&mut plant);
+    plant.accept(recall("end-recall"));
+    // One comes before the end's void, and one after it.
+    plant.patch(by_gauge());
+    settle(&mut plant);
+    plant.ahead_ms = HOUR_MS;
+    plant.patch(by_gauge());
+    assert_eq!(counting(&upgraded(&[&plant])), 2);
+
+    // An old value comes late, after a good one from a tablet whose clock is a little fast.
+    let mut plant = old_peer(&revised(), 1, 0);
+    let mut offline = old_peer(&plant, 2, -HOUR_MS);
+    offline.patch(by_gauge());
+    ["recall", "end-recall"].into_iter().for_each(|kind| plant.accept(recall(kind)));
+    let mut tablet = old_peer(&plant, 3, HOUR_MS + 120_000);
+    tablet.patch(by_gauge());
+    [&tablet, &offline].into_iter().for_each(|other| plant.learn(other));
+    plant.ahead_ms = HOUR_MS;
+    settle(&mut plant);
+    assert_eq!(counting(&upgraded(&[&plant])), 1);
 }

@@ -11,6 +11,7 @@ mod hearing;
 mod layers;
 mod list;
 mod long_notes;
+mod old_ends;
 mod row;
 mod segment;
 mod sweep;

@@ -326,7 +326,7 @@ impl Sweep {
 }
 
 /// Whether a run, whose entries were checked when it was admitted, has a value that a recall covers, or a void that says
-/// more or less of a recall than this plant knows.
+/// more or less of a recall than this plant knows, or that may show its end's date to be false.
 fn may_be_owed(entries: &[u8], seen: &[EffectId], recalls: &State) -> bool {
     let is_recalled = |value: Sketch<'_>| {
         let gauge = value.gauge.map(String::from_utf8_lossy);
@@ -334,7 +334,7 @@ fn may_be_owed(entries: &[u8], seen: &[EffectId], recalls: &State) -> bool {
     };
     let differs = |step: &Step| match &step.action {
         Action::Void { what: Voided::Recalled { recall, end, .. }, .. } => {
-            recalls.recall(recall).is_none_or(|known| known.end != *end)
+            recalls.recall(recall).is_none_or(|known| known.end != *end || end.is_some_and(|it| !it.must_be_seen))
         }
         _ => false,
     };
@@ -367,7 +367,16 @@ impl Moment<'_> {
     }
 
     fn owed(&self, recalls: &State, part: &str) -> Result<Vec<Void>> {
-        Ok(self.state_or_later(part, |lane| voids_owed(recalls, part, lane))?.unwrap_or_default())
+        // A clone of a busy lane's state makes the next patch copy its measurements.
+        let look = |lane: &State| {
+            (voids_owed(recalls, part, lane), (!recalls.old_ends(lane).is_empty()).then(|| lane.clone()))
+        };
+        match self.state_or_later(part, look)?.unwrap_or_default() {
+            (owed, Some(lane)) if owed.is_empty() => {
+                self.replica.better_ends(&self.snapshot, recalls, (part, &lane), || Ok(()))
+            }
+            (owed, _) => Ok(owed),
+        }
     }
 
     fn other_writer(&self, since: LogPosition) -> Result<Option<WriterId>> {

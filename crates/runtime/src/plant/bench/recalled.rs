@@ -25,7 +25,10 @@ impl Bench<'_> {
             let lane = self.open(RECALLS)?;
             let (admitted, held) = (lane.settled.state.clone(), lane.fullest().clone());
             let (is_unknown, deferred) = (lane.is_unknown, lane.deferred.clone());
-            let owed = self.owed(&admitted, &judgement.read);
+            let mut owed = self.owed(&admitted, &judgement.read);
+            if owed.is_empty() {
+                owed = self.better_ends(&admitted, &judgement.read)?;
+            }
             if owed.is_empty() {
                 // A tick builds on nothing that is only deferred, so no void names such a recall or its end.
                 let mut awaited = BTreeSet::new();
@@ -59,6 +62,15 @@ impl Bench<'_> {
         }
         budget.spend_any()?;
         is_owed_an_order(snapshot, parts.iter().map(String::as_str).chain([RECALLS]).collect())
+    }
+
+    /// What the first of these lanes that shows a recall's end to be too early calls for.
+    fn better_ends(&self, recalls: &State, parts: &[String]) -> Result<Vec<Void>> {
+        let Moment { replica, snapshot, budget, .. } = &self.moment;
+        let mut owed = parts.iter().map(|part| {
+            replica.better_ends(snapshot, recalls, (part, self.lanes[part].fullest()), || budget.spend_any())
+        });
+        owed.find(|owed| !owed.as_ref().is_ok_and(Vec::is_empty)).unwrap_or(Ok(Vec::new()))
     }
 
     /// What these lanes, which have just been read, are owed for the recalls in `recalls`.
