@@ -7,8 +7,6 @@ That has the third call under its old ids.
 Right: the plant's counter is the sum of the three calls. Wrong: the third counts twice. With CONTROL=1 no sector is lost.
 """
 
-# expect: fail
-
 import shutil
 
 from _disk import CONTROL, log_files, lose_sector, stop

@@ -7,8 +7,6 @@ Right: the counter reads 1. Wrong: the tablet takes the count for unsent, gives 
 With CONTROL=1 the store is not put back.
 """
 
-# expect: fail
-
 import os
 import shutil
 

@@ -1,11 +1,21 @@
-# A backup doubles patches that got new ids (open)
+# A backup or a snapshot doubled patches that got new ids
 
-**Found by** a tester of the operator's tools, a model.
+**Found by** a tester of the operator's tools, a model. A tester of disks found the form with a snapshot.
 
-**How it shows.** A journal loses a batch, and the patches after it are delivered under new ids. A backup from before the damage is restored, and delivers them under
-their old ids. Each counts twice: `cases/disk/backup_doubles_patches_with_new_ids.py`.
+**How it showed.** A journal lost a batch, and the patches after it were delivered under new ids. A backup from before the damage was restored, and delivered them under
+their old ids. Each counted twice. So did a delivered patch, if a snapshot hid its seal and damage then took its causes.
 
-**Cause.** An id covers the lost bytes, so the later patches cannot keep theirs, and no entry says that one patch stands for another.
+**Cause.** An id covers the lost bytes, so the later patches cannot keep theirs, and no entry said that one patch stands for another.
 
-**What was thought of.** No code was tried. The restored tablet cannot know what its other life did before it delivers. So the moved run would have to name the prints of
-its old ids, and the laws and the verifier would have to count one of each pair. A journal of an earlier release has no prints.
+**Fix.** A moved run has a [move mark](../../docs/laws.md#repeated-calls), with the nonce and the height that it was first saved with. The journal keeps those in each record that
+continues a run. Laws 3 then take both for copies, by the test that they had for keyed calls of laws 2. The schema is the same.
+
+The run gets a new nonce, or an old `untag` would remove a later tag that now has a lower height. A moved fix lists the one that it replaces, or the old copy of that would win by its height.
+
+**Test.** `moved_patches_mean_the_same_when_a_backup_from_any_time_brings_their_old_ids` in the runtime's `wide_damage.rs`, and the scripts `backup_doubles_patches_with_new_ids` and
+`snapshot_and_damage_count_twice`. The random histories on which both verifiers must agree have moved runs.
+
+**Cost.** 34 bytes for each moved run, and for each record of the journal that continues a run. The trail shows both copies, and laws 1 and 2 count both.
+
+**Still open.** An earlier release's journal has no heights, so what follows its lost batch gets no mark: `cases/disk/earlier_journal_and_backup_count_twice.py`. Take the counts
+`a, b, c` with `b` lost, and a backup that has `a, b`. A guess that the moved `c` has the height after `a` would take it for `b`, and lose a count. The tablet cannot wait for a backup that may not exist.

@@ -14,5 +14,4 @@ sealed onto the shelf as it is, and travels from there. So it is after a seal in
 
 **Cost.** Such a run is not read on the tablet until its lane is fetched again. If no copy of its causes is left, it is stranded, where it used to arrive under new ids.
 
-**Still open.** A snapshot leaves no sign, and nor does a seal in memory on a disk that can make no file: see `cases/disk/snapshot_and_damage_count_twice.py`. Never giving new ids
-would end that. But it would strand every unsent patch whose causes are gone for good, and one loss is enough for that.
+A snapshot leaves no sign, and nor does a seal in memory on a disk that can make no file. Then the patches get new ids, and [the laws count them once](backup-doubles-patches-with-new-ids.md).

@@ -26,7 +26,7 @@ pub use ordered::{Turn, turn_of};
 pub use output::{graph, json_value, reading, time_text, trail, trail_after, trail_lines};
 pub use past::{Past, Way};
 pub use state::{
-    Life, MissingPlan, Plans, RECALLS, Recall, ReplayError, State, Status, end_mark, order_of, place_in_call, replay,
-    replay_at,
+    Life, MissingPlan, Moved, Plans, RECALLS, Recall, ReplayError, State, Status, end_mark, order_of, place_in_call,
+    replay, replay_at,
 };
 pub use version::{Laws, UnknownLaws};

@@ -17,6 +17,7 @@ from .submissions import Revise, Submission
 RUN_BYTES_MAX_BY_SCHEMA = {1: 8 * MIB, 2: 32 * MIB, 3: 32 * MIB}
 PARENTS_MAX = 16_384
 ENTRIES_MAX = 65_535
+MOVE_MARK_START = bytes([254] * 19)
 
 
 @dataclass(frozen=True)
@@ -29,7 +30,7 @@ Body: TypeAlias = Patch | Submission | Receipt | Join
 
 @dataclass(frozen=True)
 class Entry:
-    """`nonce`, `seen` and `call_mark` are from its run's header. `index` is its place there."""
+    """`nonce`, `seen` and the marks are from its run's header. `index` is its place there."""
 
     id: Id
     height: int
@@ -38,6 +39,7 @@ class Entry:
     nonce: bytes
     seen: frozenset[Id]
     call_mark: Id | None
+    move_mark: Id | None
     index: int
     body: Body
 
@@ -85,6 +87,9 @@ def parse(writer: Id, data: bytes) -> Run:
         require(len(parents) <= PARENTS_MAX, "too many parents")
         seen = frozenset(fields.ids(seen_value))
         mark = min((id for id in seen if id[:8] == nonce and id[24:28] == bytes(4)), default=None)
+        moved = min(
+            (id for id in seen if id.startswith(MOVE_MARK_START) and not mark), default=None
+        )
 
     hasher = hashlib.sha256(hashes.prefix("e") + writer + cbor.encode(header))
     found: list[Entry] = []
@@ -97,7 +102,7 @@ def parse(writer: Id, data: bytes) -> Run:
             height = 1 + max((parent.height for parent in parents), default=0)
             require(height <= HEIGHT_MAX, "its height is past the limit")
         id = hasher.digest()
-        found.append(Entry(id, height, parents, writer, nonce, seen, mark, len(found), body))
+        found.append(Entry(id, height, parents, writer, nonce, seen, mark, moved, len(found), body))
         parents = (found[-1].position,)
     role = _role([entry.body for entry in found])
     require(schema == 1 or isinstance(found[0].body, Submission), "only orders have later schemas")

@@ -33,11 +33,22 @@ def is_late(entry: Entry, copies: Iterable[Entry]) -> bool:
     return any(saving(it)[:2] < saving(entry)[:2] and date(it) <= date(entry) for it in copies)
 
 
+def _life(entry: Entry) -> Hashable:
+    """Its writer, and the nonce that it was first saved with."""
+    return entry.writer, entry.move_mark[19:27] if entry.move_mark else entry.nonce
+
+
+def _height(entry: Entry) -> int:
+    """The one that it was first saved at."""
+    mark = entry.move_mark
+    return int.from_bytes(mark[27:], "big") + entry.index if mark else entry.height
+
+
 def _said(entry: Entry) -> Hashable:
     """What a patch shares with its copies, apart from its place. None if it can have none."""
     assert isinstance(entry.body, Patch)
     content, kind = _content(entry), type(entry.body.content).__name__
-    return None if content is None else (entry.writer, entry.nonce, kind, content)
+    return None if content is None else (_life(entry), kind, content)
 
 
 def _place(entry: Entry, mark: Id) -> int:
@@ -60,19 +71,20 @@ class Calls:
         self._unmarked_starts = Bags[Hashable, int]()
 
     def change(self, entry: Entry, sign: int) -> None:
-        life, mark, said = (entry.writer, entry.nonce), entry.call_mark, _said(entry)
-        self._marked.change(life, mark is not None, sign)
+        life, mark, said = _life(entry), entry.call_mark, _said(entry)
+        self._marked.change(life, (mark or entry.move_mark) is not None, sign)
         if mark is None:
-            self._unmarked_starts.change(life, entry.height - entry.index, sign)
+            self._unmarked_starts.change(life, _height(entry) - entry.index, sign)
         if said is not None and mark is None:
-            self._at_height.change((said, entry.height), entry.id, sign)
+            self._at_height.change((said, _height(entry)), entry.id, sign)
         elif said is not None and mark is not None:
             self._at_place.change((said, _place(entry, mark)), entry.id, sign)
             self._in_call.change(_in_call(entry, mark), entry.id, sign)
 
     def is_mixed(self, entry: Entry) -> bool:
-        """Whether some runs with its writer and nonce have a call mark, and others have none."""
-        return len(self._marked[entry.writer, entry.nonce]) > 1
+        """Whether some runs of its life have a mark of either kind, and some have no call mark."""
+        life = _life(entry)
+        return True in self._marked[life] and len(self._unmarked_starts[life]) > 0
 
     def copies(self, entry: Entry) -> list[Id]:
         """With the patch itself."""
@@ -81,6 +93,6 @@ class Calls:
             return [entry.id]
         if mark is not None and not is_mixed:
             return list(self._in_call[_in_call(entry, mark)])
-        lowest = min(self._unmarked_starts[entry.writer, entry.nonce])
-        place = entry.height - lowest if mark is None else _place(entry, mark)
+        lowest = min(self._unmarked_starts[_life(entry)])
+        place = _height(entry) - lowest if mark is None else _place(entry, mark)
         return [*self._at_place[said, place], *self._at_height[said, lowest + place]]

@@ -91,6 +91,7 @@ impl Story {
             35 | 36 if self.one_in(2) => self.repeat(tablet, part),
             35 => self.repeat_corrections(tablet, part),
             36 => self.restore(tablet, part),
+            38 if self.world.laws >= Laws::Three => self.move_patches(tablet, part),
             37 if self.one_in(4) => {
                 let last = self.world.nodes[tablet].tip.filter(|_| self.rng.bool());
                 self.world.revoke(tablet, last);
@@ -158,6 +159,25 @@ impl Story {
             }
             self.world.pass(tablet, plant);
         }
+    }
+
+    /// A tablet saves patches, and another life saves the last of them again as after damage.
+    fn move_patches(&mut self, tablet: &'static str, part: &str) {
+        let (backup, plant) = (self.world.nodes[tablet].clone(), self.pick(&PLANTS));
+        let patches: Vec<_> = (0..5).map(|_| self.patch(tablet, part)).collect();
+        let (run, lost) = (self.world.run(tablet, part, &patches), self.rng.u64(..4));
+        self.world.seal(tablet, vec![twinlaw_history::Item::Run(run.clone())], false);
+        self.world.pass(tablet, plant);
+        self.begin_life(tablet, &backup, plant);
+        let mut header = run.header().clone();
+        let height = twinlaw_history::Height(run.first_height().0 + lost);
+        header.seen.push(twinlaw_laws::Moved { nonce: header.nonce, height }.mark());
+        header.seen.sort_unstable();
+        header.nonce = self.rng.u64(..).to_be_bytes();
+        let mut moved = twinlaw_history::RunBuilder::new(run.writer(), &header);
+        run.entries().skip(lost as usize).for_each(|(_, entry)| _ = moved.push(&entry));
+        self.world.seal(tablet, vec![twinlaw_history::Item::Run(moved.finish().unwrap())], false);
+        self.world.pass(tablet, plant);
     }
 
     /// From a backup or as a clone, and with or without a sync.

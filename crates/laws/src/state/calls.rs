@@ -7,8 +7,10 @@
 //!
 //! The release with laws 2 gave such a run its key's nonce, and no mark. Only a marked run with that nonce shows that it
 //! is a key's. The nonce is then *mixed*, and its patches are copies if they say the same at the same place.
+//! So is a nonce whose patches were [moved](super::moved).
 
 use super::evidence::{Evidence, IndexMap, IndexSet, Subject};
+use super::moved::Moved;
 use super::patches::life_of;
 use super::tags::{Life, Tags};
 use crate::Laws;
@@ -123,12 +125,8 @@ pub(super) struct Placed {
     place: u64,
     height: Height,
     pub saving: Saving,
-}
-
-impl Placed {
-    pub fn is_marked(&self) -> bool {
-        self.call.is_some()
-    }
+    /// It has a call mark or a move mark.
+    pub is_marked: bool,
 }
 
 /// One patch, or measurements that follow each other in their places and their rows.
@@ -154,8 +152,9 @@ impl Stretch {
 #[derive(Debug, Clone, Default)]
 struct Runs {
     stretches: Vec<Stretch>,
+    /// Of either kind.
     has_marks: bool,
-    /// The least height in those with no mark. Their places count from there.
+    /// The least height in those with no call mark. Their places count from there.
     lowest_unmarked: Option<Height>,
 }
 
@@ -192,21 +191,26 @@ impl Slot {
 }
 
 impl Evidence {
-    /// For a run by `life` whose first patch is at `height`.
-    pub(super) fn place_run(&mut self, life: &Life, marked: Option<Marked>, height: Height) -> Placed {
+    /// For a run by `life` that has `seen`, and whose first patch is at `height`.
+    pub(super) fn place_run(&mut self, life: &Life, seen: &[EffectId], height: Height) -> Placed {
+        let marked = Marked::find(life, seen);
+        let moved = Moved::find(seen).filter(|_| marked.is_none());
+        let first = moved.unwrap_or(Moved { nonce: life.1, height });
+        let is_marked = marked.is_some() || moved.is_some();
         let call = marked.map(|marked| self.calls.calls.insert_full(marked.call).0 as u32);
-        let entry = self.calls.lives.entry(*life);
+        let entry = self.calls.lives.entry((life.0, first.nonce));
         let (index, runs) = (entry.index() as u32, entry.or_default());
         let before = runs.mixed_from();
-        match marked {
-            Some(_) => runs.has_marks = true,
-            None => runs.lowest_unmarked = Some(runs.lowest_unmarked.map_or(height, |known| known.min(height))),
+        runs.has_marks |= is_marked;
+        if marked.is_none() {
+            runs.lowest_unmarked = Some(runs.lowest_unmarked.map_or(first.height, |known| known.min(first.height)));
         }
         if runs.mixed_from() != before {
             self.match_afresh(index, before.is_some());
         }
-        let (place, saving) = marked.map_or((height.0, Saving::default()), |marked| (marked.place, marked.saving));
-        Placed { life: index, call, place, height, saving }
+        let (place, saving) =
+            marked.map_or((first.height.0, Saving::default()), |marked| (marked.place, marked.saving));
+        Placed { life: index, call, place, height, saving, is_marked }
     }
 
     /// For a nonce that has just become mixed, or whose places have moved.

@@ -2,7 +2,7 @@
 
 use super::calls::Marked;
 use super::patches::life_of;
-use super::{GaugeVoids, State, ascending};
+use super::{GaugeVoids, Moved, State, ascending};
 use twinlaw_history::entry::{Body, Correction, Entry, Measure, Patch};
 use twinlaw_history::{EffectId, EntryId, Run};
 
@@ -34,6 +34,7 @@ impl State {
                 || decisions.releases.get(id).is_some()
                 || marks.binary_search(id).is_ok()
                 || call_mark == Some(*id)
+                || Moved::of_mark(id).is_some()
                 || self.evidence.fixes.contains_key(&EntryId(id.0))
         };
         // Nothing tells a revision's id from a recall's. Where a revision is named and held, the rest are taken for those.

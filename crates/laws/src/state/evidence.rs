@@ -56,7 +56,7 @@ pub(crate) struct Amendment {
     pub fixes: Vec<u32>,
     pub withdrawn: bool,
     pub last: Option<LastFixes>,
-    /// One is of a keyed call, so it may be saved again.
+    /// One is of a keyed call or was moved, so it may come again under another id.
     pub has_keyed_fix: bool,
     /// The latest fixes that no other has listed.
     pub unlisted: Vec<EffectId>,
@@ -135,13 +135,12 @@ pub(super) struct Origin {
 impl Evidence {
     /// For a run by `life` that has `seen`, and whose first patch is at `height`.
     pub(super) fn begin(&mut self, life: &Life, seen: &[EffectId], height: Height) -> Origin {
-        let marked = Marked::find(life, seen);
         // With its mark, each keyed run would have a view of its own.
-        let view = match marked {
+        let view = match Marked::find(life, seen) {
             Some(Marked { index, .. }) => self.view(&[&seen[..index], &seen[index + 1..]].concat()),
             None => self.view(seen),
         };
-        Origin { life: *life, view, placed: self.place_run(life, marked, height) }
+        Origin { life: *life, view, placed: self.place_run(life, seen, height) }
     }
 
     fn view(&mut self, seen: &[EffectId]) -> u32 {
@@ -263,7 +262,7 @@ impl Evidence {
         }
         let fix = Fix { position, at, target, value, verdict, view: origin.view };
         let index = self.fixes.insert_full(position.id, fix).0 as u32;
-        amendment.add(index, &fix, &self.views[fix.view as usize], origin.placed.is_marked());
+        amendment.add(index, &fix, &self.views[fix.view as usize], origin.placed.is_marked);
         Some(Subject::Fix(index))
     }
 

@@ -10,6 +10,7 @@ use super::assessment::Assessment;
 use super::calls::{Call, Marked};
 use super::decisions::{Decisions, Effect};
 use super::evidence::IndexMap;
+use super::moved::Moved;
 use super::patches::{Patches, life_of, patch};
 use super::samples::is_companion;
 use super::trial::{breaks, has_limits};
@@ -160,7 +161,8 @@ impl Sifted {
         let (evidence, seen) = (Patches::to_mut(&mut self.evidence), &run.header().seen);
         let mut passed = std::mem::take(&mut evidence.passed);
         let marked = Marked::find(&life_of(run), seen);
-        if passed.lives.insert(life_of(run), marked.is_some()) == Some(marked.is_none()) {
+        let is_mixed = passed.lives.insert(life_of(run), marked.is_some()) == Some(marked.is_none());
+        if is_mixed || Moved::find(seen).is_some() {
             return None;
         }
         if let Some(Marked { call, place, .. }) = marked

@@ -7,6 +7,7 @@ mod group;
 mod joined;
 mod journal;
 mod keys;
+mod moving;
 mod pieces;
 mod record;
 mod recover;

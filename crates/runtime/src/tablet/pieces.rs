@@ -6,6 +6,7 @@
 use super::unsealed::{Print, print};
 use crate::Result;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 use twinlaw_history::entry::{Body, Entry, Flag, Patch};
 use twinlaw_history::{EffectId, EntryId, Header, Nonce, Run, RunBuilder, WriterId};
 use twinlaw_store::{Gap, LogPosition, Snapshot};
@@ -16,7 +17,7 @@ pub(super) struct Piece {
     pub bytes: Vec<u8>,
     /// Without a header, one for each entry or none at all.
     pub prints: Vec<Print>,
-    /// Without a header, what that had seen. It is empty if there are no prints.
+    /// Without a header, what that had seen, and the piece's move mark. It is empty if there are no prints.
     pub seen: Vec<EffectId>,
     /// How many of the journal's gaps come before it.
     pub gaps_before: usize,
@@ -46,7 +47,7 @@ type Place = (usize, usize);
 
 impl Joined {
     pub fn new(
-        (writer, nonce): (WriterId, Nonce),
+        (writer, nonce): (WriterId, &impl Deref<Target = Nonce>),
         part: &str,
         pieces: Vec<Piece>,
         gaps: &[Gap],
@@ -97,7 +98,8 @@ impl Joined {
                 }
                 None => {
                     let parents = before.iter().map(|run| run.last()).collect();
-                    let header = Header { part: part.to_owned(), nonce, parents, seen: piece.seen };
+                    let seen = Vec::from_iter(BTreeSet::from_iter(piece.seen));
+                    let header = Header { part: part.to_owned(), nonce: **nonce, parents, seen };
                     (Run::parse(writer, [RunBuilder::new(writer, &header).bytes(), &piece.bytes].concat().into())?, 0)
                 }
             };
@@ -115,6 +117,11 @@ impl Joined {
                 stored.iter().chain(shelved).chain(&joined.runs).flat_map(Run::entries).map(|(at, _)| at.id).collect();
         }
         Ok(joined)
+    }
+
+    /// Whether the height that each entry was saved at is known.
+    pub fn has_true_heights(&self) -> bool {
+        self.doubtful.is_empty()
     }
 
     pub fn has_new_ids(&self) -> bool {

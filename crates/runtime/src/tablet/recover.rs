@@ -1,18 +1,19 @@
 //! Reading the journal of an earlier life, also where it or the log under it was damaged.
 //!
 //! An entry's id covers all that it builds on. Where some of that is lost, the entry is kept all the same, on top of
-//! what is left, and so gets another id. Dropping it instead could hide a failing measurement. But an entry that may have
-//! been sealed keeps its id, since it would count twice if a plant had it already.
+//! what is left, and so gets another id. Dropping it instead could hide a failing measurement. An entry that may have
+//! been sealed keeps its id, since a plant that had it already would show it twice.
 
 use super::keys::Memo;
+use super::moving::{Mover, Moves};
 use super::pieces::{Joined, Piece};
 use super::unsealed::{Record, Unsealed, UnsealedLane};
 use crate::{Error, Result};
 use sha2::{Digest, Sha256};
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
-use twinlaw_history::entry::{Body, Entry, Patch};
-use twinlaw_history::{Basis, EffectId, EntryId, Header, Pack, Position, Run, RunBuilder, WriterId};
+use twinlaw_history::{EffectId, Header, Pack, Position, Run, RunBuilder, WriterId};
 use twinlaw_store::{Gap, LogPosition, Snapshot, Store};
 
 /// Parts that the report names.
@@ -33,9 +34,6 @@ pub(super) struct Recovered {
     pub to_shelve: Vec<Run>,
 }
 
-/// Where each entry that got a new id now is, by its old id.
-type Moves = BTreeMap<EntryId, Position>;
-
 /// A crash between a seal's commit and the journal's reset leaves both with the same things. The store's stand.
 pub(super) fn recover(
     writer: WriterId,
@@ -47,11 +45,11 @@ pub(super) fn recover(
     let snapshot = &store.snapshot();
     let shelved = if records.is_empty() { BTreeMap::new() } else { shelved_runs(writer, store)? };
     let shelved = |part: &str| shelved.get(part).map_or(&[][..], Vec::as_slice);
-    // For headers that a gap has taken. Reading the same journal again must give the same ids, also once its end is cut off.
+    // For the runs that get new ids. Reading the same journal again must give the same ids, also once its end is cut off.
     let inner = gaps.iter().filter(|gap| gap.after_records < records.len());
     let read = inner.map(|gap| gap.copy.as_bytes()).chain(records.iter().map(Vec::as_slice));
-    let read = read.take_while(|_| !gaps.is_empty());
-    let nonce = *read.fold(Sha256::new(), Sha256::chain_update).finalize().first_chunk().expect("8 of 32 bytes");
+    let digest = || read.fold(Sha256::new(), Sha256::chain_update).finalize();
+    let nonce = LazyCell::new(|| *digest().first_chunk().expect("8 of 32 bytes"));
     let (mut unsealed, mut lanes) = (Unsealed::default(), BTreeMap::<String, Vec<Piece>>::new());
     // A seal takes the whole journal, so nothing is sealed that follows an unsealed run.
     let mut sealed_gaps = 0;
@@ -91,10 +89,11 @@ pub(super) fn recover(
     }
     let (mut moved, mut moves, mut has_sealed, mut to_shelve) = (Vec::new(), Moves::new(), false, Vec::new());
     for (part, pieces) in lanes {
-        let mut joined = Joined::new((writer, nonce), &part, pieces, gaps, (snapshot, shelved(&part)))?;
-        let (mut lane, mut flag) = (UnsealedLane::default(), None);
+        let mut joined = Joined::new((writer, &nonce), &part, pieces, gaps, (snapshot, shelved(&part)))?;
+        let (runs, mut lane) = (std::mem::take(&mut joined.runs), UnsealedLane::default());
+        let mut mover = Mover::new(&mut joined, &mut moves);
         lane.write = 1;
-        for mut run in std::mem::take(&mut joined.runs) {
+        for run in runs {
             if snapshot.find(&part, run.last())?.is_some() {
                 has_sealed = true;
                 continue;
@@ -105,25 +104,26 @@ pub(super) fn recover(
                 has_sealed = true;
                 continue;
             }
-            if lacks_parent && (is_offered || joined.may_have_left.contains(&run.last().id)) {
+            if lacks_parent && (is_offered || mover.joined.may_have_left.contains(&run.last().id)) {
                 to_shelve.push(run);
                 continue;
             }
-            if lacks_parent || !gaps.is_empty() {
-                parents.extend(lane.last.filter(|_| lacks_parent));
-                let last = run.last();
-                run = rebuilt(&run, parents.into_iter().collect(), &mut moves, |id, entry| {
-                    flag = joined.mend(id, entry).or(flag.take());
-                })?;
-                moved.extend(
-                    ((run.last() != last || joined.has_new_ids()) && moved.last() != Some(&part)).then(|| part.clone()),
-                );
+            if !lacks_parent && gaps.is_empty() {
+                lane.add(run);
+                continue;
             }
-            lane.add(run);
+            parents.extend(lane.last.filter(|_| lacks_parent));
+            mover.rebuild(&run, parents.into_iter().collect(), *nonce)?.into_iter().for_each(|run| lane.add(run));
+            let has_new_ids = lane.last != Some(run.last()) || mover.joined.has_new_ids();
+            moved.extend((has_new_ids && moved.last() != Some(&part)).then(|| part.clone()));
         }
-        if let Some(flag) = flag {
-            let header =
-                Header { part: part.clone(), nonce, parents: lane.last.into_iter().collect(), seen: Vec::new() };
+        if let Some(flag) = mover.flag {
+            let header = Header {
+                part: part.clone(),
+                nonce: *nonce,
+                parents: lane.last.into_iter().collect(),
+                seen: Vec::new(),
+            };
             let mut run = RunBuilder::new(writer, &header);
             run.push(&flag);
             lane.add(run.finish()?);
@@ -177,26 +177,6 @@ pub(super) fn held_parents(run: &Run, lane: &UnsealedLane, snapshot: &Snapshot) 
         held.extend((is_unsealed || snapshot.find(run.part(), *parent)?.is_some()).then_some(*parent));
     }
     Ok(held)
-}
-
-/// A patch that names a moved one, as a withdrawal does, must go on naming it.
-fn rebuilt(run: &Run, parents: Basis, moves: &mut Moves, mut mend: impl FnMut(EntryId, &mut Entry<'_>)) -> Result<Run> {
-    let mut moved = RunBuilder::new(run.writer(), &Header { parents, ..run.header().clone() });
-    for (old, mut entry) in run.entries() {
-        mend(old.id, &mut entry);
-        let follow = |id: &mut EntryId| *id = moves.get(id).map_or(*id, |new| new.id);
-        match &mut entry {
-            Entry::Patch(Patch { body: Body::Correct(correction), .. }) => follow(&mut correction.target),
-            Entry::Patch(Patch { body: Body::Untag { adds, .. }, .. }) => {
-                adds.iter_mut().for_each(follow);
-                adds.sort_unstable();
-            }
-            _ => {}
-        }
-        let new = moved.push(&entry);
-        moves.extend((new != old).then_some((old.id, new)));
-    }
-    Ok(moved.finish()?)
 }
 
 fn new_ids(moved: &[String]) -> String {

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use twinlaw_history::cbor::{Codec, Reader};
 use twinlaw_history::entry::Entry;
 use twinlaw_history::{
-    EffectId, EntryId, Header, KeyId, Nonce, PhotoId, Position, Run, RunBuilder, WriterId, cbor_enum, limits,
+    EffectId, EntryId, Header, Height, KeyId, Nonce, PhotoId, Position, Run, RunBuilder, WriterId, cbor_enum, limits,
 };
+use twinlaw_laws::Moved;
 use twinlaw_store::{RunPlace, patch_run_fact_bytes};
 
 /// A run takes no more patches once it has this many bytes. The largest patch still fits within the format's limit.
@@ -38,7 +39,8 @@ pub(super) enum Record {
         key: KeyId,
         memo: Bytes,
     },
-    /// Further entries of the part's newest run, the [`Print`] of each, and what the run's header has seen.
+    /// Further entries of the part's newest run, the [`Print`] of each, and the `seen` that they need if they are moved:
+    /// that of the run's header, and their move mark.
     Continued {
         part: String,
         bytes: Bytes,
@@ -161,13 +163,16 @@ impl UnsealedLane {
         let open = self.open.as_mut()?;
         let start = std::mem::replace(&mut open.recorded_bytes, open.builder.bytes().len());
         let (part, bytes) = (part.to_owned(), Bytes::copy_from_slice(&open.builder.bytes()[start..]));
+        let count = (open.prints.len() / size_of::<Print>()) as u64;
+        let height = Height(self.last.map_or(0, |last| last.height.0) + 1 - count);
+        let seen = [&open.seen[..], &[Moved { nonce: open.nonce, height }.mark()]].concat();
         match start {
             0 => Some(Record::Run { part, bytes }),
             _ => (!bytes.is_empty()).then_some(Record::Continued {
                 part,
                 bytes,
                 prints: std::mem::take(&mut open.prints).into(),
-                seen: open.seen.clone(),
+                seen,
             }),
         }
     }

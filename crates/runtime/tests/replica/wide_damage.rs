@@ -228,6 +228,37 @@ fn a_withdrawal_an_untag_and_a_key_follow_their_patches_to_new_ids() {
 }
 
 #[test]
+fn moved_patches_mean_the_same_when_a_backup_from_any_time_brings_their_old_ids() {
+    for (loses_log, calls_backed_up) in [false, true].into_iter().flat_map(|it| (0..=8).map(move |calls| (it, calls))) {
+        let site = Site::new();
+        let (plant, tablet, middle) = following(&site);
+        record(&tablet, &[count("A")]);
+        record(&tablet, &Vec::from_iter(std::iter::repeat_n(note("A", 2, 100), 9)));
+        let at = batch_to_lose(&tablet, "A");
+        let (tag, mut backup) = (|kind| json!({"kind": kind, "part": "A", "tag": "red"}), site.copy(&tablet));
+        let target = record(&tablet, &[measure("A", "1.5")])[0];
+        let fix = |value| json!({"kind": "correct", "part": "A", "target": target, "text": "typo", "value": value});
+        let calls = [count("A"), fix("1.6"), tag("tag"), tag("untag"), count("A"), fix("1.7"), tag("tag"), count("A")];
+        for (number, patch) in (1..).zip(calls) {
+            record(&tablet, &[patch]);
+            if number == calls_backed_up {
+                backup = site.copy(&tablet);
+            }
+        }
+        let meaning = |node: &Replica| {
+            let reading = read(node, "A");
+            let values = reading["measurements"].as_object().unwrap().values().map(|it| [&it["count"], &it["value"]]);
+            json!([reading["counters"], reading["tags"], Vec::from_iter(values)])
+        };
+        let meant = meaning(&tablet);
+        let tablet = lose_sector(&site, tablet, JOURNAL, at);
+        let tablet = if loses_log { lose_sector(&site, tablet, LOG, middle) } else { tablet };
+        assert_eq!((deliver(&tablet, &plant), deliver(&backup, &plant)), (0, 0));
+        assert_eq!(meaning(&plant), meant, "{loses_log} {calls_backed_up}");
+    }
+}
+
+#[test]
 fn a_tablet_that_has_lost_both_copies_of_its_work_list_starts() {
     let site = Site::new();
     let tablet = site.tablet();

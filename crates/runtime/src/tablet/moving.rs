@@ -1,0 +1,86 @@
+//! Putting a lane's unsealed runs on what damage has left of it, so that they mean what they did.
+//!
+//! A run that gets new ids says where it was first saved, by its call mark or by a move mark. The laws then count it once,
+//! even if a backup or a plant has it under the old ones.
+
+use super::pieces::Joined;
+use crate::Result;
+use std::collections::{BTreeMap, BTreeSet};
+use twinlaw_history::entry::{Body, Entry, Patch};
+use twinlaw_history::{Basis, EffectId, EntryId, Header, Height, Nonce, Position, Run, RunBuilder};
+use twinlaw_laws::{Moved, place_in_call};
+
+/// Where each entry that got a new id now is, by its old id.
+pub(super) type Moves = BTreeMap<EntryId, Position>;
+
+/// It takes one lane's runs in their order.
+pub(super) struct Mover<'a> {
+    pub joined: &'a mut Joined,
+    moves: &'a mut Moves,
+    /// The new id of the last moved fix of each target, by the id that the target was saved under.
+    fixes: BTreeMap<EntryId, EffectId>,
+    /// For a correction that has lost its target.
+    pub flag: Option<Entry<'static>>,
+}
+
+fn target_of_fix(entry: &Entry<'_>) -> Option<EntryId> {
+    let Entry::Patch(Patch { body: Body::Correct(fix), .. }) = entry else { return None };
+    (fix.value.is_some() || fix.verdict.is_some()).then_some(fix.target)
+}
+
+impl<'a> Mover<'a> {
+    pub fn new(joined: &'a mut Joined, moves: &'a mut Moves) -> Self {
+        Mover { joined, moves, fixes: BTreeMap::new(), flag: None }
+    }
+
+    /// The run on these parents. With a move mark it has `nonce`, since its heights are no longer those of its life.
+    ///
+    /// An old copy of a fix may come back above the moved fix that replaced it. So that one begins a run, which lists it.
+    pub fn rebuild(&mut self, run: &Run, parents: Basis, nonce: Nonce) -> Result<Vec<Run>> {
+        let (old, mut runs) = (run.header(), Vec::new());
+        // A piece whose header is lost has been moved already.
+        let first = Moved::find(&old.seen);
+        let is_moved = parents != old.parents || first.is_some_and(|_| old.nonce == nonce);
+        let has_mark = is_moved && place_in_call(run).is_none() && self.joined.has_true_heights();
+        let first = first.unwrap_or(Moved { nonce: old.nonce, height: run.first_height() });
+        let header = |parents, index: u64, fixes: Vec<EffectId>| {
+            let kept = old.seen.iter().copied().filter(|id| !has_mark || Moved::of_mark(id).is_none());
+            let mark = has_mark.then(|| Moved { height: Height(first.height.0 + index), ..first }.mark());
+            let seen = Vec::from_iter(BTreeSet::from_iter(kept.chain(mark).chain(fixes)));
+            Header { part: old.part.clone(), nonce: if has_mark { nonce } else { old.nonce }, parents, seen }
+        };
+        let replaced = run.decoded().filter_map(|(entry, _)| self.fixes.get(&target_of_fix(&entry)?).copied());
+        let mut current = header(parents, 0, replaced.collect());
+        let mut builder = RunBuilder::new(run.writer(), &current);
+        for (index, (at, mut entry)) in (0..).zip(run.entries()) {
+            let target = target_of_fix(&entry).filter(|_| is_moved);
+            let replaced = target.and_then(|target| self.fixes.get(&target));
+            if let Some(replaced) = replaced.filter(|id| has_mark && current.seen.binary_search(id).is_err()) {
+                let ended = builder.finish()?;
+                current = header([ended.last()].into_iter().collect(), index, vec![*replaced]);
+                builder = RunBuilder::new(run.writer(), &current);
+                runs.push(ended);
+            }
+            self.follow(at.id, &mut entry);
+            let new = builder.push(&entry);
+            self.moves.extend((new != at).then_some((at.id, new)));
+            self.fixes.extend(target.map(|target| (target, EffectId(new.id.0))));
+        }
+        runs.push(builder.finish()?);
+        Ok(runs)
+    }
+
+    /// A patch that names a moved one, as a withdrawal does, must go on naming it.
+    fn follow(&mut self, id: EntryId, entry: &mut Entry<'_>) {
+        self.flag = self.joined.mend(id, entry).or(self.flag.take());
+        let follow = |id: &mut EntryId| *id = self.moves.get(id).map_or(*id, |new| new.id);
+        match entry {
+            Entry::Patch(Patch { body: Body::Correct(correction), .. }) => follow(&mut correction.target),
+            Entry::Patch(Patch { body: Body::Untag { adds, .. }, .. }) => {
+                adds.iter_mut().for_each(follow);
+                adds.sort_unstable();
+            }
+            _ => {}
+        }
+    }
+}
