@@ -11,6 +11,22 @@ const USUAL_ERRORS: &[Code] =
     &[Code::Stopping, Code::CatchingUp, Code::TooFewCopies, Code::Deferred, Code::BasisNotHeld];
 /// A plant with no more orders than this to answer must take another.
 const SHORT_QUEUE: usize = 256;
+/// So must one that has had more for less than this long.
+const BURST_MS: u64 = 500;
+
+/// The orders that a plant has yet to answer.
+#[derive(Default)]
+pub(super) struct Unanswered {
+    count: usize,
+    long_since_ms: Option<u64>,
+}
+
+impl Unanswered {
+    fn add(&mut self, change: isize, now_ms: u64) {
+        self.count = self.count.saturating_add_signed(change);
+        self.long_since_ms = (self.count > SHORT_QUEUE).then(|| self.long_since_ms.unwrap_or(now_ms));
+    }
+}
 
 impl Run {
     fn revision(&mut self, part: &str) -> Value {
@@ -123,6 +139,14 @@ impl Run {
         Some(())
     }
 
+    /// Whether a long queue has stood at the plant while a fault held up its ticks or their copies.
+    fn is_held_up(&self, plant: NodeId) -> bool {
+        let Some(since_ms) = self.work.unanswered.get(&plant).and_then(|it| it.long_since_ms) else { return false };
+        let is_hindered = |other: &NodeId| *other != plant && !self.check.reach.is_clear_since(plant, *other, since_ms);
+        self.world.now_ms() >= since_ms + BURST_MS
+            && (self.world.is_slowed(plant) || self.plants.iter().any(is_hindered))
+    }
+
     fn send_order(&mut self, plant: NodeId, index: usize) {
         tracing::info!(ms = self.world.now_ms(), "{plant} gets {}", self.work.orders[index]);
         let (key, sent_ms) = (key_id(&index.to_string()), self.world.now_ms());
@@ -130,11 +154,10 @@ impl Run {
         let pending = self.world.begin_order(plant, &self.work.orders[index].to_string());
         let is_hold =
             self.work.orders[index]["steps"].as_array().is_some_and(|it| it.iter().all(|it| it["kind"] == "hold"));
-        let unanswered = self.work.unanswered.entry(plant).or_default();
-        let may_be_busy = *unanswered > SHORT_QUEUE && !is_hold && self.world.is_slowed(plant);
-        *unanswered += 1;
+        let may_be_busy = !is_hold && self.is_held_up(plant);
+        self.work.unanswered.entry(plant).or_default().add(1, sent_ms);
         self.when(plant, pending, move |run, answer| {
-            run.work.unanswered.entry(plant).and_modify(|count| *count -= 1);
+            run.work.unanswered.entry(plant).or_default().add(-1, run.world.now_ms());
             tracing::info!(ms = run.world.now_ms(), "{plant} answers order {index}: {answer:?}");
             match answer {
                 Ok(answer) => {

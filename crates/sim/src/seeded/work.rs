@@ -38,8 +38,7 @@ pub(super) struct Work {
     pub calls: Vec<super::patches::Batch>,
     pub measurements: Vec<(String, twinlaw_history::EntryId)>,
     pub orders: Vec<serde_json::Value>,
-    /// How many orders each plant has yet to answer.
-    pub unanswered: std::collections::BTreeMap<NodeId, usize>,
+    pub unanswered: std::collections::BTreeMap<NodeId, super::orders::Unanswered>,
     root_chain: Vec<u8>,
     root_tip: Option<Tip>,
 }

@@ -40,3 +40,20 @@ fn at_twice_its_capacity_a_plant_refuses_early_and_answers_the_rest_and_every_ho
     assert!(served > 6_000 && refused > 10_000, "{served} served, {refused} refused");
     assert!(slowest_ms[0] < 500 && slowest_ms[1] < 350, "{slowest_ms:?}");
 }
+
+/// Until they have been silent for a second, dead keepers look like slow ones.
+#[test]
+fn a_burst_whose_keepers_die_makes_a_plant_busy_only_until_it_knows_them_silent() {
+    let (mut world, plant, keepers) = fleet::<2>();
+    keepers.into_iter().for_each(|keeper| world.crash(keeper));
+    let _burst = Vec::from_iter((0..260).map(|index| world.begin_order(plant, &hold(&format!("burst-{index}")))));
+    let (mut asked, start_ms) = (Vec::new(), world.now_ms());
+    for step in 0..40 {
+        let step = format!(r#"{{"key":"{step}","by":"q","steps":[{{"kind":"lift","part":"P","hold":"H"}}]}}"#);
+        asked.push((world.now_ms() - start_ms, world.begin_order(plant, &step)));
+        world.run_for(100);
+    }
+    asked.retain(|(_, answer)| matches!(answer.poll(), Some(Err(error)) if error.kind() == Code::Busy));
+    let refused_ms = Vec::from_iter(asked.iter().map(|(sent_ms, _)| *sent_ms));
+    assert!(!refused_ms.is_empty() && refused_ms.iter().all(|ms| (500..2_000).contains(ms)), "{refused_ms:?}");
+}
