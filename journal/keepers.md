@@ -56,8 +56,8 @@ the other it must not.
 | Three plants. P's disk names A and B, A has seen nothing later, and B is silent | B died with P, or after it | A was cut off, P and B went on with `copies: 2`, B died, and P was rolled back | P waits, or else two plants of three could never say `copies: 2` |
 | Three plants. P's disk names only B, since A was away. A is back, and B is silent | B died with P | P and B went on, B died, and P was rolled back | The same |
 | Three plants. P is empty, A knows no list of P's, and B is silent | P is new | P met only B, answered with `copies: 2`, and was wiped | P starts, and a first list needs both others |
-| Four plants start cold, and one is silent | It is dead | It is P's only keeper in a list that had shrunk | P starts, and no list shrinks below three. So two plants left of four say `copies: 1`. |
-| The same | It is dead | P and its keeper were both rolled back by snapshots, and the silent one has the tick | P starts. This wrong answer is the price of "one dead plant blocks no start". |
+| Four plants start cold, and one is silent | It is dead | It is P's only keeper in a list that had shrunk | No list shrinks below three. So two plants left of four say `copies: 1`. |
+| The same | It is dead | P and its keeper were both rolled back by snapshots, and the silent one has the tick | P [waits](bugs/keeper-rolled-back.md). |
 | Any fleet. Keeper A has been wiped, and keeper B is silent | P restarted | P, A and B went on by themselves, and then P was rolled back | P waits |
 | P and Q are empty, and name only each other | A new fleet | Both were wiped, and the rest is cut off | They start |
 

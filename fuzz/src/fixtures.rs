@@ -11,6 +11,8 @@ pub const PARTS: [&str; 2] = ["P", "A"];
 
 pub static ROOT: LazyLock<Identity> = LazyLock::new(|| Identity::found(SecretKey::from_seed([1; 32])));
 pub static PLANTS: LazyLock<[Identity; 2]> = LazyLock::new(|| [2, 3].map(|seed| enrol(seed, Role::Plant)));
+/// No node has its packs.
+pub static LOST_PLANT: LazyLock<Identity> = LazyLock::new(|| enrol(6, Role::Plant));
 pub static TABLETS: LazyLock<[Identity; 2]> = LazyLock::new(|| [4, 5].map(|seed| enrol(seed, Role::Tablet)));
 
 fn enrol(seed: u8, role: Role) -> Identity {
@@ -68,6 +70,8 @@ pub fn patches() -> Vec<String> {
         json!({ "kind": "measure", "characteristic": "bore", "value": "+10", "lower": "-9.9", "upper": "10.1" }),
         json!({ "kind": "flag", "code": "burr", "text": "é\n", "ref": "F-1", "severity": "minor", "by": "ann" }),
         json!({ "kind": "note", "text": "see", "attachment": photo, "source": "a.csv:2" }),
+        json!({ "kind": "measure", "characteristic": "bore", "value": "10", "gauge": "G", "at": "unknown" }),
+        json!({ "kind": "measure", "characteristic": "bore", "value": "10", "at": "after-rework" }),
         json!({ "kind": "tag", "tag": "rush" }),
         json!({ "kind": "untag", "tag": "rush" }),
         json!({ "kind": "count", "counter": "n", "delta": -3 }),
@@ -92,7 +96,10 @@ pub fn orders() -> Vec<String> {
         json!({ "kind": "remove", "assembly": "A", "expect": Basis::default().to_string() }),
     ];
     let order = |(key, step)| json!({ "key": format!("k{key}"), "by": "quality", "steps": [about("P", step)] });
-    steps.into_iter().enumerate().map(|step| order(step).to_string()).collect()
+    let recalls = ["recall", "end-recall"].map(
+        |kind| json!({ "key": kind, "by": "quality", "steps": [{ "kind": kind, "gauge": "G", "text": "drifted" }] }),
+    );
+    steps.into_iter().enumerate().map(order).chain(recalls).map(|order| order.to_string()).collect()
 }
 
 fn about(part: &str, mut fields: Value) -> Value {

@@ -70,11 +70,8 @@ fn item(node: &Replica, writer: WriterId, kind: u8, body: &[u8]) -> Option<Item>
     })
 }
 
-/// Signs whatever the input says. What a plant admits of it must read the same after a restart and in an export, and
-/// must not keep the plant from taking orders. A receipt may be false, since admission does not judge it.
-pub fn history(input: &[u8]) -> Option<()> {
-    let disk = MemoryDisk::new(1);
-    let (node, mut waiting) = (open(&disk, &PLANTS[0]).unwrap(), Vec::new());
+fn admitted(input: &[u8], disk: &MemoryDisk) -> Arc<Replica> {
+    let (node, mut waiting) = (open(disk, &PLANTS[0]).unwrap(), Vec::new());
     for (tag, body) in pieces::split(input) {
         let writer = writers()[usize::from(tag >> 4) % 5];
         if tag & 15 != SEAL {
@@ -89,6 +86,14 @@ pub fn history(input: &[u8]) -> Option<()> {
             maintain(&node);
         }
     }
+    node
+}
+
+/// Signs whatever the input says. What a plant admits of it must read the same after a restart and in an export, and
+/// must not keep the plant from taking orders. A receipt may be false, since admission does not judge it.
+pub fn history(input: &[u8]) -> Option<()> {
+    let disk = MemoryDisk::new(1);
+    let node = admitted(input, &disk);
     let parts: Vec<_> = items(&node).iter().filter_map(Item::run).map(|run| run.part().to_owned()).collect();
     let readings = |node: &Replica| -> BTreeMap<_, _> {
         parts.iter().map(|part| (part, node.reading(part, &At::Latest).unwrap())).collect()
@@ -122,9 +127,22 @@ pub fn history_seeds() -> Vec<Vec<u8>> {
     let tag = |id, kind| (writers().iter().position(|writer| writer.id() == id).unwrap() as u8) << 4 | kind;
     let seed = |seed: u64| {
         let ids = |writers: &[Identity; 2]| writers.each_ref().map(Identity::id);
-        let history = History::random_by(seed, 4 + seed as usize / 2, &ids(&PLANTS), &ids(&TABLETS)).whole;
+        let actions = if seed < 24 { 4 + seed as usize / 2 } else { 60 };
+        let History { whole: mut history, sites, .. } =
+            History::random_by(seed, actions, &ids(&PLANTS), &ids(&TABLETS));
+        // Two lives of a tablet save one keyed call.
+        for life in (0..2).filter(|_| seed % 4 < 2) {
+            let mut tablet = sites[2].clone();
+            tablet.generation = life;
+            tablet.record_call(&patches().concat(), Some([7; 8]));
+            tablet.log.into_iter().skip(sites[2].log.len()).for_each(|run| history.admit(run));
+        }
         let (plant, root) = (PLANTS[1].id(), ROOT.id());
-        let revoke = Decree::Revoke { writer: TABLETS[0].id(), last: None };
+        let (writer, loose_runs) = (TABLETS[0].id(), history.log.iter().map(|run| run.last().id).take(3).collect());
+        let revoke = match seed % 2 {
+            0 => Decree::Revoke { writer, last: None },
+            _ => Decree::RevokeBeyond { writer, trusted: Trusted { loose_runs, ..Trusted::default() } },
+        };
         let witness = Witness::Suffix {
             writer: TABLETS[0].id(),
             tip: Tip { number: SealNumber(1), id: SealId([1; 32]) },
@@ -142,5 +160,14 @@ pub fn history_seeds() -> Vec<Vec<u8>> {
         }
         pieces::join(pieces)
     };
-    (0..24).map(seed).collect()
+    // It takes the longer ones to have recalls and reworks.
+    (0..36).map(seed).collect()
+}
+
+#[test]
+fn a_plant_admits_recalls_and_keyed_calls_from_the_seeds() {
+    let admit = |seed: &Vec<u8>| items(&admitted(seed, &MemoryDisk::new(1)));
+    let runs = Vec::from_iter(history_seeds().iter().flat_map(admit).filter_map(Item::into_run));
+    assert!(runs.iter().any(|run| run.part() == twinlaw_laws::RECALLS));
+    assert!(runs.iter().any(|run| twinlaw_laws::place_in_call(run).is_some()));
 }
