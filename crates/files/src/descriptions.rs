@@ -30,6 +30,8 @@ pub(crate) struct Described {
     pub part: usize,
     pub characteristic: String,
     pub text: String,
+    /// It stands in place of the others' words, and does not add to them.
+    pub is_reworded: bool,
 }
 
 #[derive(Default)]
@@ -41,7 +43,7 @@ impl Descriptions {
         let (characteristic, owned) = (result.characteristic.to_owned(), |it: Option<&str>| it.map(str::to_owned));
         let subject =
             (owned(origin.number), characteristic.clone(), owned(result.feature), format!("{lower:?} {upper:?}"));
-        let described = Described { line: origin.line, when: origin.when, part, characteristic, text: text.to_owned() };
+        let described = Described { line: origin.line, when: origin.when, part, characteristic, text: text.to_owned(), is_reworded: false };
         self.0.entry(subject).or_default().push(described);
     }
 
@@ -68,7 +70,11 @@ impl Descriptions {
             };
             let rare = HashSet::<_>::from_iter(parts.keys().filter(|word| is_rare(word)));
             let is_odd = |it: &Described| words(it).any(|word| rare.contains(&word));
-            odd.extend(rows.into_iter().filter(|it| is_odd(it) && !phrases::is_harmless(&it.text, Measure::default())));
+            let (own, plain): (Vec<_>, Vec<_>) = rows.into_iter().partition(is_odd);
+            let common = plain.first().map(|it| HashSet::<_>::from_iter(words(it)));
+            let adds = |it: &Described| common.as_ref().is_some_and(|common| common.is_subset(&words(it).collect()));
+            let own = own.into_iter().filter(|it| !phrases::is_harmless(&it.text, Measure::default()));
+            odd.extend(own.map(|it| Described { is_reworded: !adds(&it), ..it }));
         }
         odd.sort_by_key(|it| it.line);
         odd

@@ -2,9 +2,11 @@
 
 use std::collections::HashMap;
 
+use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
 use jiff::Timestamp;
 use jiff::tz::Offset;
 use serde::Deserialize;
+use twinlaw_history::{Domain, PhotoId};
 
 use crate::number::{self, Decimal, Limits};
 use crate::pairing::grouped;
@@ -30,7 +32,12 @@ pub(crate) struct Patch {
     reference: Option<String>,
     #[serde(default, deserialize_with = "name_or_number")]
     severity: Option<String>,
-    attachment: Option<serde::de::IgnoredAny>,
+    #[serde(default, deserialize_with = "attachment")]
+    attachment: Option<String>,
+    tag: Option<String>,
+    counter: Option<String>,
+    #[serde(default, deserialize_with = "name_or_number")]
+    delta: Option<String>,
     /// Its line in the JSON Lines of a file, from 1, or its place among the patches of a trail.
     #[serde(skip)]
     pub line: usize,
@@ -66,6 +73,14 @@ struct Fields {
 fn name_or_number<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
     let value = Option::<serde_json::Value>::deserialize(from)?;
     Ok(value.map(|value| value.as_str().map_or_else(|| value.to_string(), str::to_owned)))
+}
+
+/// Its photo's id, its name and its type. A file has the photo itself.
+fn attachment<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+    let Some(own) = Option::<serde_json::Value>::deserialize(from)? else { return Ok(None) };
+    let bytes = own["base64"].as_str().and_then(|text| STANDARD_PAD_INDIFFERENT.decode(text).ok());
+    let photo = bytes.map(|bytes| PhotoId(Domain::Photo.hash(&bytes)).to_string());
+    Ok(Some(format!("{:?} {} {}", photo.as_deref().or(own["photo"].as_str()), own["name"], own["type"])))
 }
 
 /// A source such as `run.dfq:12 (02.03.2026/07:05:09)`.
@@ -198,10 +213,24 @@ impl Patch {
         self.at.as_deref() == Some("after-rework")
     }
 
-    /// Whether they agree in what only JSON Lines can give. Photos are not compared, so they never agree.
-    pub fn has_the_details_of(&self, held: &Patch) -> bool {
-        (&self.source, &self.reference, &self.severity) == (&held.source, &held.reference, &held.severity)
-            && self.attachment.is_none()
+    /// A line of a file has no writer yet.
+    pub fn is_by(&self, writer: &str) -> bool {
+        self.writer.as_deref().is_none_or(|own| own == writer)
+    }
+
+    /// Where a file has it.
+    pub fn origin(&self) -> String {
+        self.source.clone().unwrap_or_else(|| format!("line {}", self.line))
+    }
+
+    pub fn is_a_result(&self) -> bool {
+        matches!(self.kind(), "measure" | "flag")
+    }
+
+    /// Its source, and what only JSON Lines can give.
+    pub fn details(&self) -> [Option<&str>; 8] {
+        let Self { source, reference, severity, attachment, tag, counter, delta, target, .. } = self;
+        [source, reference, severity, attachment, tag, counter, delta, target].map(Option::as_deref)
     }
 
     /// The text of a time that does not give its own offset.

@@ -7,7 +7,7 @@
 use sha2::{Digest, Sha256};
 
 use crate::sheet::{Row, json};
-use crate::{UtcOffset, time};
+use crate::{Patches, UtcOffset, time};
 
 /// A row, and the text of its own time.
 pub(crate) type Keyed = (Row, Option<String>);
@@ -45,5 +45,28 @@ impl Content {
             }
         }
         format!("file-{}", hex::encode(key.finalize()))
+    }
+}
+
+/// `converted` is the name and the patches of a file whose key leaves something out.
+pub(crate) fn of_reading(key: &str, converted: Option<(&str, &str)>) -> String {
+    let Some((name, json_lines)) = converted else { return format!("{key}-read") };
+    let nameless = json_lines.replace(&format!("\"source\":{}:", json(&name).trim_end_matches('"')), "");
+    format!("{key}-read-{}", hex::encode(Sha256::digest(nameless)))
+}
+
+impl Patches {
+    /// The keys that a file of JSON Lines had, if it once ended with the last patch of its first `lines` lines.
+    pub fn keys_up_to(&self, lines: usize) -> Vec<String> {
+        let Some((text, json_lines)) = &self.keyed else { return Vec::new() };
+        let start = |whole: &str| whole.split_inclusive('\n').take(lines).map(str::len).sum::<usize>();
+        let (text, json_lines) = (&text[..start(text)], &json_lines[..start(json_lines)]);
+        let (bare, last) = (text.trim_end(), format!("{}\n", json_lines.trim_end()));
+        let mut keys = Vec::new();
+        for (text, json_lines) in [(text, json_lines), (&format!("{bare}\n"), &last), (bare, &last)] {
+            let key = Content::JsonLines.key(text.as_bytes(), json_lines, None);
+            keys.extend([of_reading(&key, None), key].into_iter().filter(|it| !keys.contains(it)).collect::<Vec<_>>());
+        }
+        keys
     }
 }

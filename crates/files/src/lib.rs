@@ -60,6 +60,8 @@ pub struct Patches {
     /// The `Idempotency-Key` to send. It covers the file's text and its patches, but not the file's name
     /// in their `source`. So if a node knows the key with another body, it has this file under another name.
     pub key: String,
+    /// A key that covers all of how the file is read, but for its name.
+    pub reading_key: String,
     /// The other keys under which an earlier release may have recorded this file.
     pub former_keys: Vec<String>,
     pub warnings: Vec<String>,
@@ -67,8 +69,9 @@ pub struct Patches {
     pub is_converted: bool,
     /// They are a script's JSON Lines, and not a file.
     are_events: bool,
-    /// One for each line, if the file was converted.
-    samplings: Vec<Option<sheet::Sampling>>,
+    hints: sheet::Hints,
+    /// The text of JSON Lines, and the patches as their key covers them.
+    keyed: Option<(String, String)>,
 }
 
 impl Patches {
@@ -96,15 +99,17 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
             Format::Dfq => dfq::results(&text, options, &mut sheet).map(|()| None)?,
         };
         let is_converted = json_lines.is_none();
-        let (json_lines, content, samplings) = json_lines
-            .map_or_else(|| sheet.into_json_lines(name), |own| Ok((own, key::Content::JsonLines, Vec::new())))?;
+        let (json_lines, content, hints) = json_lines
+            .map_or_else(|| sheet.into_json_lines(name), |own| Ok((own, key::Content::JsonLines, Default::default())))?;
         let count = json_lines.lines().filter(|line| !line.trim().is_empty()).count();
         if count == 0 {
             return Err(Error::new("it holds no results"));
         }
         let (key, former_keys) = content.keys(bytes, &text, &json_lines, options.utc_offset);
         let warnings = warnings.finish(name);
-        Ok(Patches { json_lines, count, key, former_keys, warnings, is_converted, are_events: false, samplings })
+        let reading_key = key::of_reading(&key, is_converted.then_some((name, &json_lines)));
+        let (are_events, keyed) = (false, (!is_converted).then(|| (text.into_owned(), json_lines.clone())));
+        Ok(Patches { json_lines, count, key, reading_key, former_keys, warnings, is_converted, are_events, hints, keyed })
     };
     convert().map_err(|error| error.in_file(name))
 }

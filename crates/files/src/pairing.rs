@@ -10,6 +10,7 @@ use crate::trail::Trail;
 
 pub(crate) struct Pairing<'a> {
     own: &'a [Patch],
+    has_details: bool,
     /// For each patch of the file, the recorded one that it may be.
     pub twins: Vec<Option<&'a Patch>>,
     /// The places of those in the trail.
@@ -35,10 +36,26 @@ pub(crate) fn grouped<'a, K: std::hash::Hash + Eq>(
     groups
 }
 
+/// For each of `own`, which are no results, an equal one of `held`. One with a time has its twin at that very time.
+pub(crate) fn equals<'a>(own: &'a [Patch], held: &[&'a Patch]) -> Vec<Option<&'a Patch>> {
+    let (mut twins, mut taken) = (vec![None; own.len()], HashSet::new());
+    for is_dated in [true, false] {
+        let key = |it: &'a Patch| (it.content(), it.details(), it.instant.filter(|_| is_dated));
+        let mut free = grouped(held.iter().copied().filter(|it| !taken.contains(&it.line)), key);
+        for (patch, twin) in own.iter().zip(&mut twins).filter(|(it, _)| it.instant.is_some() == is_dated) {
+            *twin = free.get_mut(&key(patch)).and_then(Vec::pop);
+            taken.extend(twin.map(|it| it.line));
+        }
+    }
+    twins
+}
+
 impl<'a> Pairing<'a> {
     /// Pairs `own` with `held`, which are of `trail`. The closest matches are made first.
-    pub fn new(own: &'a [Patch], held: &[&'a Patch], trail: &Trail) -> Self {
-        let mut pairing = Self { own, twins: vec![None; own.len()], taken: HashSet::new() };
+    ///
+    /// A reader gives each patch its source, so [details](Patch::details) tell patches apart only if `has_details`.
+    pub fn new(own: &'a [Patch], held: &[&'a Patch], trail: &Trail, has_details: bool) -> Self {
+        let mut pairing = Self { own, has_details, twins: vec![None; own.len()], taken: HashSet::new() };
         let leaders = leaders(own);
         let leading = Vec::from_iter((0..own.len()).filter(|&index| leaders[index] == index));
         let by_source = grouped(held.iter().copied(), |it| (it.source.as_deref(), it.gist()));
@@ -93,9 +110,9 @@ impl<'a> Pairing<'a> {
         is_dated: bool,
         by_number: bool,
     ) {
-        let own = self.own;
+        let (own, has_details) = (self.own, self.has_details);
         let time = |it: &'a Patch| (it.instant.filter(|_| is_dated), it.time().filter(|_| !is_dated));
-        let key = |it: &'a Patch, sample| (it.content(), sample, time(it));
+        let key = |it: &'a Patch, sample| (it.content(), sample, time(it), has_details.then(|| it.details()));
         // The last is taken first, and one that stands as it was recorded raises no doubt.
         let mut free = Vec::from_iter(held.iter().copied().filter(|it| !self.taken.contains(&it.line)));
         free.sort_by_key(|it| !trail.is_struck(it) && !trail.is_disposed(it));

@@ -17,8 +17,10 @@ use crate::report::quoted;
 use crate::trail::Trail;
 
 const OLD_OR_AGAIN: &str = "if it is the old one, give --only-new; if the whole file was measured again, give --again";
+const OLD_OR_DATED: &str = "if it is the old one, give --only-new; if it is a new one, give it an \"at\"; if the whole \
+    file is new, give --again";
 const FURTHER_OR_AGAIN: &str = "if it is a further sample, give --only-new; if it was measured again, load its row as \
-    a file of its own, with the failure's sample";
+    a file of its own, with the sample that it replaces";
 
 /// What a tablet knows of parts.
 pub trait Histories {
@@ -39,8 +41,9 @@ pub struct Comparison {
     pub unsaved: BTreeSet<usize>,
     /// Why the file can be read in two ways, and what settles that.
     pub doubt: Option<(String, &'static str)>,
-    /// Each line that can.
-    pub doubted: BTreeSet<usize>,
+    /// The last line of JSON Lines that is no result, has no time, and equals a recorded patch, with the same two texts
+    /// for the first. Equal counts are common, so only a key shows that they are old.
+    pub unproven: Option<(usize, String, &'static str)>,
     /// The lines of new values with no date that would answer an open rework, and whether the part has had each before.
     pub early: Vec<(usize, bool)>,
     /// The lines of old failures that still await their disposition.
@@ -66,6 +69,7 @@ struct Tally {
     others: HashSet<String>,
     /// Repeated failures that were disposed of, and whether their characteristic was measured since.
     settled: Vec<(usize, bool)>,
+    unproven: BTreeSet<usize>,
     repeats_more: bool,
     has_news: bool,
 }
@@ -93,13 +97,12 @@ impl<H: Histories> Reading<'_, H> {
 }
 
 impl Patches {
-    /// The results and notes of each part.
+    /// The patches of each part.
     fn by_part(&self) -> Vec<Vec<Patch>> {
         let (mut parts, mut indexes) = (Vec::<Vec<Patch>>::new(), HashMap::new());
         for (line, text) in (1..).zip(self.json_lines.lines()) {
-            let patch = Patch::parse(text).filter(|it| self.is_converted || matches!(it.kind(), "measure" | "flag"));
-            let Some(mut patch) = patch else { continue };
-            (patch.line, patch.sampling) = (line, self.samplings.get(line - 1).cloned().flatten());
+            let Some(mut patch) = Patch::parse(text).filter(|it| it.is_a_result() || !self.are_events) else { continue };
+            (patch.line, patch.sampling) = (line, self.hints.samplings.get(line - 1).cloned().flatten());
             let index = *indexes.entry(patch.part.clone()).or_insert(parts.len());
             parts.resize_with(parts.len().max(index + 1), Vec::new);
             parts[index].push(patch);
@@ -115,6 +118,8 @@ impl Patches {
         for own in self.by_part() {
             let (part, mut trail) = (own[0].part.clone(), Trail::default());
             histories.trail(&part, &mut |line| trail.see(line))?;
+            let (own, rest): (Vec<_>, Vec<_>) = own.into_iter().partition(|it| self.is_converted || it.is_a_result());
+            tally.add_rest(&rest, &trail, writer);
             tally.add(self, own, &trail, writer, &mut Reading { histories, part, value: None })?;
         }
         Ok(tally.finish(self))
@@ -232,6 +237,21 @@ fn pair_with_struck<'a, H: Histories>(
 }
 
 impl Tally {
+    /// Counts the notes, tags, counts and corrections of JSON Lines.
+    fn add_rest(&mut self, own: &[Patch], trail: &Trail, writer: &str) {
+        let held = Vec::from_iter(trail.patches.iter().filter(|it| !it.is_a_result() && it.is_by(writer)));
+        for (patch, twin) in own.iter().zip(pairing::equals(own, &held)) {
+            if twin.is_some() {
+                self.found.old.insert(patch.line);
+                self.found.earlier.get_or_insert_with(|| patch.origin());
+                self.unproven.extend(patch.instant.is_none().then_some(patch.line));
+            } else {
+                self.found.missing.push((patch.line, patch.origin()));
+                self.found.unheld.insert(patch.line);
+            }
+        }
+    }
+
     fn add<H: Histories>(
         &mut self,
         file: &Patches,
@@ -240,13 +260,12 @@ impl Tally {
         writer: &str,
         reading: &mut Reading<H>,
     ) -> Result<(), H::Error> {
-        let is_own = |it: &Patch| it.writer.as_deref().is_none_or(|its| its == writer);
         // Of events, only a struck one at the same instant is known again.
         let is_known = |it: &&Patch| {
-            (it.place().is_some() || !file.is_converted) && (is_own(it) && !file.are_events || trail.is_struck(it))
+            (it.place().is_some() || !file.is_converted) && (it.is_by(writer) && !file.are_events || trail.is_struck(it))
         };
         let held = Vec::from_iter(trail.patches.iter().filter(is_known));
-        let Pairing { mut twins, mut taken, .. } = Pairing::new(&read, &held, trail);
+        let Pairing { mut twins, mut taken, .. } = Pairing::new(&read, &held, trail, !file.is_converted);
         // A value that fails by new limits has no twin, but the file has kept it.
         let single =
             pairing::grouped(read.iter().zip(&twins).filter(|(_, twin)| twin.is_none()).map(|it| it.0), Patch::gist);
@@ -260,7 +279,7 @@ impl Tally {
         for (patch, twin) in read.iter().zip(&mut twins) {
             *twin = twin
                 .filter(|it| !file.are_events && !is_of_other_values(it) || patch.timing(it) == Timing::Same)
-                .filter(|it| file.is_converted || trail.is_struck(it) || patch.has_the_details_of(it));
+                .filter(|it| file.is_converted || trail.is_struck(it) || patch.details() == it.details());
         }
         if !file.are_events {
             pair_with_struck(&read, &mut twins, &mut taken, trail, reading)?;
@@ -279,10 +298,16 @@ impl Tally {
         let free = pairing::grouped(trail.patches.iter().filter(|it| !taken.contains(&it.line)), Patch::content);
         let last_free = trail.patches.iter().filter(|it| it.kind() == "measure" && !taken.contains(&it.line));
         let last_free = HashMap::<_, _>::from_iter(last_free.map(|it| (it.characteristic(), it.line)));
+        let old_rows = own.iter().zip(&twins).filter(|(it, twin)| it.kind() == "measure" && twin.is_some());
+        let old_rows = HashSet::<_>::from_iter(old_rows.map(|(it, _)| &it.source));
         for (index, (patch, &twin)) in own.iter().zip(&twins).enumerate() {
             self.found.old.extend(twin.map(|_| patch.line));
             // A note bears on no status, and earlier releases made none of a remark.
             if patch.kind() == "note" {
+                continue;
+            }
+            if twin.is_none() && file.hints.reworded.contains(&patch.line) && old_rows.contains(&patch.source) {
+                self.found.old.insert(patch.line);
                 continue;
             }
             let is_recorded = self.check_record(patch, twin, free.get(&patch.content()).map_or(&[], Vec::as_slice));
@@ -302,12 +327,13 @@ impl Tally {
                 }
             }
         }
+        self.check_voids(&own, &twins, &moved, trail, reading)?;
         self.check_reworks(file, &own, &twins, &moved, trail, reading)
     }
 
     /// Notes how the record differs from the file, in case the file is known by its key. Returns true if it does not.
     fn check_record(&mut self, patch: &Patch, twin: Option<&Patch>, others: &[&Patch]) -> bool {
-        let source = || patch.source.clone().unwrap_or_default();
+        let source = || patch.origin();
         match twin.iter().chain(others).find(|it| patch.is_covered_by(it)) {
             Some(held) if patch.instant.is_none_or(|own| Some(own) == held.instant) => return true,
             Some(_) => self.found.redated = self.found.redated.take().or_else(|| Some(source())),
@@ -400,6 +426,34 @@ impl Tally {
         Ok(())
     }
 
+    /// Only a value of the same sample replaces a voided one, and a row that is added below that one gets another.
+    fn check_voids<H: Histories>(
+        &mut self,
+        own: &[Patch],
+        twins: &[Option<&Patch>],
+        moved: &Moved,
+        trail: &Trail,
+        reading: &mut Reading<H>,
+    ) -> Result<(), H::Error> {
+        let listed = HashSet::<_>::from_iter(twins.iter().flatten().map(|it| it.line));
+        let is_unplaced = |it: &&Patch| listed.contains(&it.line) || moved.contains(&(it.characteristic(), it.repeat().0));
+        let mut unreplaced = HashMap::new();
+        for void in trail.unreplaced().into_iter().filter(is_unplaced) {
+            unreplaced.entry((void.characteristic(), void.repeat().0)).or_insert(void);
+        }
+        for (patch, _) in own.iter().zip(twins).filter(|(it, twin)| twin.is_none() && !trail.would_be_void(it)) {
+            if let Some(void) = patch.series().and_then(|name| unreplaced.get(&(patch.characteristic(), name)))
+                && reading.get()?["voided"].get(void.characteristic().unwrap_or_default()).is_some()
+                && !reading.fails(patch)?
+            {
+                let of = void.sample().map(|it| format!(" of sample {}", quoted(it))).unwrap_or_default();
+                let cause = format!("this value may replace the voided one{of}, or be a further sample");
+                self.doubts.push((patch.line, cause, FURTHER_OR_AGAIN));
+            }
+        }
+        Ok(())
+    }
+
     fn finish(mut self, file: &Patches) -> Comparison {
         // A file that lacks some of an earlier one may have been edited, or be of a second inspection.
         for (line, _, source) in self.untimed.into_iter().filter(|(_, name, _)| self.others.contains(name)) {
@@ -414,7 +468,9 @@ impl Tally {
             self.found.unsaved.extend(settled);
             self.found.earlier = None;
         }
-        self.found.doubted = self.doubts.iter().map(|&(line, ..)| line).collect();
+        self.found.unproven = self.unproven.first().zip(self.unproven.last()).map(|(first, &last)| {
+            (last, format!("line {first}: an equal patch is already recorded, and this one has no time"), OLD_OR_DATED)
+        });
         let doubt = self.doubts.into_iter().min_by_key(|(line, _, fix)| (*fix != FURTHER_OR_AGAIN, *line));
         self.found.doubt = doubt.map(|(line, cause, fix)| (file.locate(format!("line {line}: {cause}")), fix));
         self.found.missing.sort();

@@ -106,6 +106,15 @@ pub(crate) struct Sampling {
     pub number: Option<usize>,
 }
 
+/// What a reader knows of its patches, and they do not say.
+#[derive(Debug, Default)]
+pub(crate) struct Hints {
+    /// One for each line.
+    pub samplings: Vec<Option<Sampling>>,
+    /// The flags of descriptions that other parts have in other words. Those say nothing new of a row that is recorded.
+    pub reworded: HashSet<usize>,
+}
+
 impl Sampling {
     pub fn sample(&self) -> Option<String> {
         joined([self.name.as_deref(), self.number.filter(|&it| it > 1).map(|it| it.to_string()).as_deref()])
@@ -281,7 +290,9 @@ impl<'a> Sheet<'a> {
         }
     }
 
-    fn settle_descriptions(&mut self) {
+    /// Returns the lines of the JSON Lines that flag other words, and not further ones.
+    fn settle_descriptions(&mut self) -> HashSet<usize> {
+        let mut reworded = HashSet::new();
         let flagged = self.rows.iter().filter(|(row, ..)| row.kind == "flag").map(|(row, ..)| row.line);
         let flagged = HashSet::<_>::from_iter(flagged);
         for odd in std::mem::take(&mut self.descriptions).odd() {
@@ -293,8 +304,10 @@ impl<'a> Sheet<'a> {
                 );
                 let fields = flag_fields(UNREAD_REMARK, Some(&odd.characteristic), &text);
                 self.rows.push((Row { line: odd.line, kind: "flag", part: odd.part, fields }, odd.when, None));
+                reworded.extend(odd.is_reworded.then_some(self.rows.len()));
             }
         }
+        reworded
     }
 
     /// Leaves out places among the repeats of a characteristic, so that those after them keep their samples.
@@ -370,10 +383,10 @@ impl<'a> Sheet<'a> {
         Ok(())
     }
 
-    /// Writes the patches, and returns them with what their key covers and the sampling of each.
-    pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content, Vec<Option<Sampling>>), Error> {
+    /// Writes the patches, and returns them with what their key covers and what a second load must know of them.
+    pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content, Hints), Error> {
         self.settle_blanks();
-        self.settle_descriptions();
+        let reworded = self.settle_descriptions();
         for (line, part, text) in &self.naming_gauges {
             asides::check_gauge_in(text, text, &self.gauges_of(*part)).map_err(|cause| Error::at(*line, cause))?;
         }
@@ -396,7 +409,7 @@ impl<'a> Sheet<'a> {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }
-        Ok((out, Content::Rows(self.keyed, parts), samplings))
+        Ok((out, Content::Rows(self.keyed, parts), Hints { samplings, reworded }))
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a part's trail holds, and what has become of each result in it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use jiff::Timestamp;
 use serde::Deserialize;
@@ -85,8 +85,28 @@ impl Trail {
 
     /// Whether it may no longer count as it was recorded.
     pub fn is_struck(&self, patch: &Patch) -> bool {
+        self.is_disowned(patch) || self.is_voided(patch)
+    }
+
+    fn is_voided(&self, patch: &Patch) -> bool {
         let void = patch.gauge().and_then(|gauge| self.voided_gauges.get(gauge));
-        self.is_disowned(patch) || void.is_some_and(|&(place, at)| patch.line < place || patch.instant < at)
+        patch.id.as_ref().is_some_and(|id| self.voided.contains_key(id))
+            || void.is_some_and(|&(place, at)| patch.line < place || patch.instant < at)
+    }
+
+    /// Whether a value of a file is not dated after the last void of its gauge.
+    pub fn would_be_void(&self, own: &Patch) -> bool {
+        own.gauge().and_then(|gauge| self.voided_gauges.get(gauge)).is_some_and(|&(_, at)| own.instant < at)
+    }
+
+    /// The voided measurements whose samples have no other.
+    pub fn unreplaced(&self) -> Vec<&Patch> {
+        let values = self.patches.iter().filter(|it| it.kind() == "measure");
+        let kept = values.filter(|it| !self.corrections(it).any(|fix| fix.gist()[1].is_none()));
+        let (mut voided, others): (Vec<_>, Vec<_>) = kept.partition(|it| self.is_voided(it));
+        let measured = HashSet::<_>::from_iter(others.iter().map(|it| (it.characteristic(), it.sample())));
+        voided.retain(|it| !measured.contains(&(it.characteristic(), it.sample())));
+        voided
     }
 
     /// Whether `own` may be the struck `held`, with its sample, its digits or its time written in another way.

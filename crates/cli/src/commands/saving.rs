@@ -14,6 +14,9 @@ const IF_REWORKED: &str = "if it was measured after the rework, date it or give 
 const IF_REWORKED_AMONG_OLD: &str = "if it was measured after the rework, date it, or first load its row as a file of \
     its own, with the failure's sample and --again";
 
+const SAVED_AT_REFUSAL: &str =
+    "the failures that were saved when this file was refused are left out; a further --again records them once more";
+
 pub struct Saving {
     pub node: Client,
     pub patches: Patches,
@@ -30,36 +33,33 @@ fn has_code(error: &anyhow::Error, code: &str) -> bool {
     error.downcast_ref().is_some_and(|problem: &Problem| problem.code == code)
 }
 
-/// What a key had been used for.
-#[derive(PartialEq)]
-enum Use {
-    Nothing,
-    EmptyCall,
-    Patches,
-}
-
 impl Saving {
     /// Saves the whole file. The first time, that leaves out the failures which were saved when it was refused.
     pub fn again(&self) -> Result<Saved> {
-        let is_begun =
-            self.spend(&self.key("refused"))? == Use::Patches && self.spend(&self.key("again"))? == Use::Nothing;
-        let saved = if is_begun { self.saved_at_refusal().unwrap_or_default() } else { BTreeSet::new() };
+        let Patches { key, reading_key, .. } = &self.patches;
+        let is_begun = self.is_used(&self.key("refused"))? && !self.is_used(key)? && !self.is_used(reading_key)?;
+        let saved = if is_begun { self.saved_at_refusal(&self.compare()?)? } else { BTreeSet::new() };
         let rest = self.patches.only(&Comparison::default(), |line| !saved.contains(&line));
-        Ok(Saved { answer: Some(self.post(None, &Patches::after_rework(&rest))?), remark: Ok(None) })
+        let answer = Some(self.post(None, &Patches::after_rework(&rest))?);
+        self.mark(reading_key)?;
+        Ok(Saved { answer, remark: Ok((!saved.is_empty()).then(|| SAVED_AT_REFUSAL.into())) })
     }
 
-    /// The refusal's key is spent, so it takes only the very lines that were saved, and saves nothing.
-    fn saved_at_refusal(&self) -> Result<BTreeSet<usize>> {
-        let found = self.compare()?;
-        let lines = self.patches.only(&found, |line| found.awaiting.contains(&line));
-        let is_exact = self.post(Some(&self.key("refused")), &lines).is_ok();
-        Ok(if is_exact { found.awaiting } else { &found.awaiting - &found.doubted })
+    fn saved_at_refusal(&self, found: &Comparison) -> Result<BTreeSet<usize>> {
+        let mut saved = BTreeSet::new();
+        if self.is_used(&self.key("refused"))? {
+            let held = (1..=self.patches.json_lines.lines().count()).filter(|line| !found.unheld.contains(line));
+            for line in self.patches.failures(&held.collect(), self)? {
+                saved.extend(self.is_used(&self.key(&format!("refused-{line}")))?.then_some(line));
+            }
+        }
+        Ok(saved)
     }
 
     /// With no key the patches are events, and only one that repeats a result is kept from answering a rework.
     pub fn once(&self, is_keyed: bool, is_only_new: bool) -> Result<Saved> {
-        let Patches { key, former_keys, json_lines, count, .. } = &self.patches;
-        let found = self.compare()?;
+        let Patches { key, reading_key, former_keys, json_lines, count, .. } = &self.patches;
+        let mut found = self.compare()?;
         let early = found.early.iter().find(|(_, is_repeat)| is_keyed || *is_repeat).map(|(line, _)| {
             self.patches.locate(format!("line {line}: this value would answer a rework, but it has no date"))
         });
@@ -69,39 +69,57 @@ impl Saving {
                 None => Ok(Saved { answer: Some(self.post(None, json_lines)?), remark: Ok(None) }),
             };
         }
+        // The user has said what this very file is. Damage may have taken its patches since.
+        if found.unheld.is_subset(&found.old) && self.is_used(reading_key)? {
+            return Ok(Saved { answer: None, remark: Ok(None) });
+        }
         for key in former_keys {
-            if self.spend(key)? == Use::Patches {
+            if self.is_used(key)? {
                 return self.known(&found);
             }
         }
-        if is_only_new && found.doubt.is_some() {
-            // That ends the load which a refusal began.
-            self.spend(&self.key("again"))?;
+        let saved = self.saved_at_refusal(&found)?;
+        found.unsaved.retain(|line| !saved.contains(line));
+        found.old.extend(saved);
+        let proven = self.lines_once_loaded(&found)?;
+        let unproven = found.unproven.as_ref().filter(|(last, ..)| *last > proven).map(|(_, cause, fix)| (cause, fix));
+        let doubt = found.doubt.as_ref().map(|(cause, fix)| (cause, fix)).or(unproven);
+        if (doubt.is_some() || found.old.len() == *count) && self.is_used(key)? {
+            return self.known(&found);
         }
-        let doubt = found.doubt.as_ref().filter(|_| !is_only_new);
-        if doubt.is_some() || found.old.len() == *count {
-            if self.spend(key)? == Use::Patches {
-                return self.known(&found);
-            }
-            let Some((cause, fix)) = doubt else { return Ok(Saved { answer: None, remark: Ok(remark(&found)) }) };
+        if let Some((cause, fix)) = doubt.filter(|_| !is_only_new) {
             return self.refuse(&found, cause, fix);
         }
-        if let Some(cause) = early {
+        if let Some(cause) = early.filter(|_| found.old.len() < *count) {
             let has_old = !found.old.is_subset(&found.awaiting);
             return self.refuse(&found, &cause, if has_old { IF_REWORKED_AMONG_OLD } else { IF_REWORKED });
         }
         let news = self.patches.only(&found, |line| !found.old.contains(&line));
-        let answer = match self.post(Some(key), &news) {
-            // A refusal has used up the file's key.
-            Err(error) if has_code(&error, "key-reused") && self.spend(key)? != Use::Patches => {
-                self.post(Some(&self.key("new")), &news)
-            }
-            answer => answer,
+        let answer = match (found.old.len() < *count).then(|| self.post(Some(key), &news)).transpose() {
+            Err(error) if has_code(&error, "key-reused") => return self.known(&found),
+            answer => answer?,
         };
-        match answer {
-            Err(error) if has_code(&error, "key-reused") => self.known(&found),
-            answer => Ok(Saved { answer: Some(answer?), remark: Ok(remark(&found)) }),
+        if doubt.is_some() {
+            self.mark(reading_key)?;
         }
+        Ok(Saved { answer, remark: Ok(remark(&found)) })
+    }
+
+    /// How many lines at the start of JSON Lines were once loaded as a whole file.
+    fn lines_once_loaded(&self, found: &Comparison) -> Result<usize> {
+        let Patches { key, json_lines, is_converted, .. } = &self.patches;
+        // A repeat also brings back photos that were lost.
+        if *is_converted || found.old.is_empty() || self.is_used_for(key, json_lines)? {
+            return Ok(usize::MAX);
+        }
+        let is_old = |(line, text): &(usize, &str)| found.old.contains(line) || text.trim().is_empty();
+        let old = Vec::from_iter((1..).zip(json_lines.split_inclusive('\n')).take_while(is_old).map(|it| it.1));
+        for key in self.patches.keys_up_to(old.len()).iter().filter(|_| found.unproven.is_some()) {
+            if self.is_used_for(key, &old.concat())? {
+                return Ok(old.len());
+            }
+        }
+        Ok(0)
     }
 
     /// This very file was loaded, but another release or other options may have read it in another way.
@@ -124,6 +142,7 @@ impl Saving {
         if failures.is_empty() {
             bail!("{cause}; nothing changed; {fix}");
         }
+        failures.iter().try_for_each(|line| self.mark(&self.key(&format!("refused-{line}"))))?;
         let failures = self.patches.only(found, |line| failures.contains(&line));
         let answer = match self.post(Some(&self.key("refused")), &failures) {
             Err(error) if has_code(&error, "key-reused") => self.post(None, &failures),
@@ -145,15 +164,28 @@ impl Saving {
     }
 
     fn post(&self, key: Option<&String>, json_lines: &str) -> Result<Answer> {
-        let request = self.node.request(Method::POST, "/v1/patches").header("Content-Type", "application/jsonl");
+        self.call("/v1/patches", key, json_lines)
+    }
+
+    fn call(&self, path: &str, key: Option<&String>, json_lines: &str) -> Result<Answer> {
+        let request = self.node.request(Method::POST, path).header("Content-Type", "application/jsonl");
         self.node.run(key.into_iter().fold(request, |request, key| request.header("Idempotency-Key", key)), json_lines)
     }
 
-    /// An empty body saves no patch, and is refused if its key was ever used for any. It uses up the key.
-    fn spend(&self, key: &String) -> Result<Use> {
-        match self.post(Some(key), "") {
-            Err(error) if has_code(&error, "key-reused") => Ok(Use::Patches),
-            answer => Ok(if answer?.json()?["repeated"] == true { Use::EmptyCall } else { Use::Nothing }),
+    /// Uses up a key, with no patch.
+    fn mark(&self, key: &String) -> Result<()> {
+        self.post(Some(key), "").map(drop)
+    }
+
+    fn is_used(&self, key: &String) -> Result<bool> {
+        self.is_used_for(key, "")
+    }
+
+    /// A key that a restore took is still known by the parts of its patches.
+    fn is_used_for(&self, key: &String, json_lines: &str) -> Result<bool> {
+        match self.call("/v1/patches?only_repeat=true", Some(key), json_lines) {
+            Err(error) if has_code(&error, "key-reused") || has_code(&error, "basis-not-held") => Ok(true),
+            answer => Ok(answer?.json()?["repeated"] == true),
         }
     }
 }

@@ -211,3 +211,94 @@ fn a_refusal_at_a_rework_leads_to_no_old_value_and_no_wrong_sample() {
     site.run("record --data bay log.csv --only-new").ok();
     assert_eq!((kinds(&tablet, "measure"), &tablet.reading("P")["open_findings"][0]["id"]), (4, &finding));
 }
+
+fn count(part: &str) -> String {
+    format!("{}\n", json!({"kind": "count", "part": part, "counter": "cycles", "delta": 1}))
+}
+
+#[test]
+fn json_lines_that_have_grown_save_no_patch_twice() {
+    let site = Site::new();
+    let tablet = site.tablet("bay", &[]);
+    let photo = |kind, base64| {
+        let attachment = json!({"name": "a.png", "type": "image/png", "base64": base64});
+        let mut patch = json!({"kind": kind, "part": "P", "text": "a dent", "attachment": attachment});
+        patch.as_object_mut().unwrap().extend((kind == "flag").then(|| ("code".into(), "dent".into())));
+        format!("{patch}\n")
+    };
+    let tag = |kind| format!("{}\n", json!({"kind": kind, "part": "P", "tag": "rush"}));
+    let lines = [count("P"), count("Q"), count("P"), tag("tag"), tag("untag"), tag("tag"), photo("note", "AAEC")];
+    let mut log = String::new();
+    for (step, line) in lines.into_iter().chain([photo("flag", "AAEC"), photo("flag", "AAED"), count("Q")]).enumerate() {
+        log += &(line + if step == 3 { "\n" } else { "" });
+        site.write("log.jsonl", if step == 1 { log.trim_end() } else { &log });
+        assert_eq!(site.run("record --data bay log.jsonl").ok(), "saved 1 patch\n", "{step}");
+        assert!(site.run("record --data bay log.jsonl").ok().contains("already recorded"));
+    }
+    let reading = tablet.reading("P");
+    assert_eq!((&reading["counters"]["cycles"], &reading["tags"]), (&json!("2"), &json!(["rush"])));
+}
+
+#[test]
+fn a_count_that_equals_another_is_old_only_by_its_time_or_by_its_file() {
+    for (option, total) in [("--only-new", "1"), ("--again", "2")] {
+        let site = Site::new();
+        let tablet = site.tablet("bay", &[]);
+        tablet.record(&[serde_json::from_str(&count("P")).unwrap()]);
+        site.write("a.jsonl", count("P") + &count("Q"));
+        site.run("record --data bay a.jsonl").fails(&["line 1", "--only-new", "--again"]);
+        site.run(&format!("record --data bay a.jsonl {option}")).ok();
+        assert!(site.run("record --data bay a.jsonl").ok().contains("already recorded"));
+        site.write("a.jsonl", count("P") + &count("Q") + &count("R"));
+        assert_eq!(site.run("record --data bay a.jsonl").ok(), "saved 1 patch\n");
+        assert_eq!(tablet.reading("P")["counters"]["cycles"], total);
+        let timed = |hour: u8| count("P").replace('{', &format!(r#"{{"at":"2026-03-02T0{hour}:00:00Z","#));
+        for text in [timed(1), timed(2) + &timed(1)] {
+            site.write("b.jsonl", text);
+            assert_eq!(site.run("record --data bay b.jsonl").ok(), "saved 1 patch\n");
+        }
+    }
+}
+
+#[test]
+fn a_refused_file_is_completed_once_whatever_became_of_its_failure() {
+    for (option, measures) in [("--only-new", 3), ("--again", 4)] {
+        let site = Site::new();
+        let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+        site.write("a.csv", "serial,characteristic,upper,value\nP,bore,10.1,10.0\nP,depth,6,5\n");
+        site.run("record --data bay a.csv").ok();
+        site.write("a.csv", "serial,characteristic,upper,value\nP,depth,6,5\nP,bore,10.1,10.4\n");
+        site.run("record --data bay a.csv").fails(&["--only-new"]);
+        site.run("follow --data bay P").ok();
+        tablet.sync(&plant).json();
+        let finding = plant.reading("P")["open_findings"][0]["id"].clone();
+        plant.accept("fine", json!({"kind": "dispose", "part": "P", "finding": finding, "verdict": "use-as-is"}));
+        tablet.sync(&plant).json();
+        site.run(&format!("record --data bay a.csv {option}")).ok();
+        assert_eq!(kinds(&tablet, "measure"), measures, "{option}");
+        assert!(site.run("record --data bay a.csv").ok().contains("already recorded"));
+        assert_eq!(tablet.reading("P")["open_findings"], json!([]));
+    }
+}
+
+#[test]
+fn a_value_that_is_added_to_a_log_after_a_void_may_replace_the_voided_one() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    let head = "serial,characteristic,value (mm),gauge,timestamp\n";
+    let (old, new) = ("P,bore,10.0,G-7,2026-03-02T08:00:00Z\n", "P,bore,10.01,G-8,2026-03-02T09:00:00Z\n");
+    plant.accept("plan", revise("P"));
+    site.write("log.csv", format!("{head}{old}"));
+    site.run("record --data bay log.csv").ok();
+    site.run("follow --data bay P").ok();
+    tablet.sync(&plant).json();
+    plant.accept("void", json!({"kind": "void", "part": "P", "gauge": "G-7", "text": "worn"}));
+    tablet.sync(&plant).json();
+    site.write("log.csv", format!("{head}{old}{new}"));
+    site.run("record --data bay log.csv").fails(&["log.csv:3", "voided", "a file of its own"]);
+    site.write("answer.csv", format!("{head}{new}"));
+    site.run("record --data bay answer.csv").ok();
+    assert!(site.run("record --data bay log.csv").ok().contains("already recorded"));
+    tablet.sync(&plant).json();
+    plant.accept("release", json!({"kind": "release", "part": "P"}));
+}

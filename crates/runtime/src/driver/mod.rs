@@ -155,6 +155,13 @@ impl Runtime {
         Ok(recorded)
     }
 
+    /// Answers a repeat as [`Runtime::record`] does. It saves no patch, and leaves an unknown key unused.
+    pub fn repeat(&self, json_lines: &[u8], key: Option<&str>) -> Result<Recorded> {
+        let recorded = self.0.replica.repeat(json_lines, key, wall_ms())?;
+        self.call(|_| {});
+        Ok(recorded)
+    }
+
     /// Replaces a tablet's work list. It blocks until that is durable.
     pub fn follow(&self, list: WorkList) -> Result<()> {
         self.0.replica.set_work_list(list)?;

@@ -32,6 +32,8 @@ pub(super) struct Call {
     pub drafts: Vec<Draft>,
     pub key: Option<Key>,
     pub now: Time,
+    /// It only asks whether its key is known.
+    pub is_a_question: bool,
     /// Of its JSON Lines.
     size_bytes: usize,
 }
@@ -56,6 +58,15 @@ impl Replica {
     /// Durably saves all of the patches in `json_lines`, or none. A call with the key and body of an earlier one
     /// saves nothing, and gets the same ids.
     pub fn record(&self, json_lines: &[u8], key: Option<&str>, now_ms: i64) -> Result<Recorded> {
+        self.take_call(json_lines, key, now_ms, false)
+    }
+
+    /// Answers a repeat as [`Replica::record`] does. It saves no patch, and leaves an unknown key unused.
+    pub fn repeat(&self, json_lines: &[u8], key: Option<&str>, now_ms: i64) -> Result<Recorded> {
+        self.take_call(json_lines, key, now_ms, true)
+    }
+
+    fn take_call(&self, json_lines: &[u8], key: Option<&str>, now_ms: i64, is_a_question: bool) -> Result<Recorded> {
         let tablet = self.tablet("this node is a plant, which takes orders: record patches at a tablet")?;
         if json_lines.len() > RECORD_BYTES_MAX {
             let detail = format!("one call records at most {RECORD_BYTES_MAX} bytes, not {}", json_lines.len());
@@ -71,7 +82,7 @@ impl Replica {
         let mut drafts = parse_patches(json_lines)?;
         let now = Time::saturating_from_unix_ms(now_ms);
         key.iter().for_each(|key| mark_as_keyed(&mut drafts, key.mark(), self.generation(), now));
-        let call = Call { drafts, key, now, size_bytes: json_lines.len() };
+        let call = Call { drafts, key, now, is_a_question, size_bytes: json_lines.len() };
         let write = |calls| writes(calls).into_iter().flat_map(|calls| self.write(tablet, calls)).collect();
         let recorded = tablet.calls.submit(call, write)?;
         if !recorded.repeated {
@@ -113,7 +124,7 @@ mod tests {
 
     #[test]
     fn calls_share_a_write_only_within_the_limits_of_one_call() {
-        let call = |size_bytes| Call { drafts: Vec::new(), key: None, now: Time::default(), size_bytes };
+        let call = |size_bytes| Call { drafts: Vec::new(), key: None, now: Time::default(), is_a_question: false, size_bytes };
         let sizes = |calls: &Vec<Call>| Vec::from_iter(calls.iter().map(|call| call.size_bytes));
         let (large, most) = (205_000_000, RECORD_BYTES_MAX);
         let cut = writes([7, large, large, 60, most, 1].map(call).into());

@@ -116,9 +116,15 @@ impl<'a> Stage<'a> {
                 continue;
             }
             is_repeat = false;
+            if call.is_a_question {
+                continue;
+            }
             self.replica.with_desk((part, self.lane(part)), &self.snapshot, &drafts, |desk| {
                 self.write_lane(&mut share, desk, part, &drafts, (nonce, call.now))
             })?;
+        }
+        if call.is_a_question && !is_repeat {
+            return Ok(Recorded { repeated: !found.is_empty(), ..Recorded::default() });
         }
         self.warn_of_saved(found, &share.ids, &mut share.warnings)?;
         if is_repeat {

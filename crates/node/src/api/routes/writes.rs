@@ -1,7 +1,7 @@
 //! Patches.
 
 use crate::api::Api;
-use crate::api::input::{NoQuery, Upload};
+use crate::api::input::{Query, Upload};
 use crate::api::problem::{Answer, Problem};
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -14,15 +14,23 @@ pub(super) fn routes() -> Router<Api> {
     Router::new().route("/v1/patches", post(patches))
 }
 
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Mode {
+    #[serde(default)]
+    only_repeat: bool,
+}
+
 async fn patches(
     State(api): State<Api>,
-    _: NoQuery,
+    Query(mode): Query<Mode>,
     headers: HeaderMap,
     body: Upload<RECORD_BYTES_MAX>,
 ) -> Answer<Response> {
     let key = idempotency_key(&headers)?;
+    let call = if mode.only_repeat { Runtime::repeat } else { Runtime::record };
     // Megabytes of ids are written out on this thread too, not on the network's.
-    let record = move |runtime: &Runtime| Ok(Json(runtime.record(body.bytes()?, key.as_deref())?).into_response());
+    let record = move |runtime: &Runtime| Ok(Json(call(runtime, body.bytes()?, key.as_deref())?).into_response());
     api.writes.run(record).await
 }
 
