@@ -6,8 +6,8 @@
 
 **Cause.** Nothing recorded that a part of the file had been saved.
 
-**Fix.** A refusal saves them under a key of its own. The first `--again` after it leaves out those that still await their disposition.
+**Fix.** A refusal saves them under a key of its own. The first `--again` after it leaves them out.
 
 **Test.** `a_result_that_may_be_old_or_new_is_refused_until_an_option_says_which`, and `cases/clients/again_doubles_the_failures_of_a_refused_file.py`.
 
-**Cost.** `--again` makes one more call. A failure that was disposed of in between is saved anew, and so is one in JSON Lines.
+**Cost.** `--again` makes one more call.

@@ -10,4 +10,4 @@
 
 **Test.** `cases/clients/grown_json_lines_revive_a_value.py`, and `reloading.rs` in the files crate.
 
-**Cost.** A trail does not show whether a line came from a file or the API, so both are counted. Notes, counts and flags with a photo are still saved again.
+**Cost.** A trail does not show whether a line came from a file or the API, so both are counted.

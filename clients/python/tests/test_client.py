@@ -127,3 +127,9 @@ def test_a_problem_can_pass_between_processes() -> None:
 def test_the_client_imports_without_fcntl() -> None:
     program = f"import sys; sys.path = {sys.path!r}; sys.modules['fcntl'] = None; import twinlaw"
     subprocess.run([sys.executable, "-c", program], check=True)
+
+
+def test_no_node_runs_where_there_is_no_fcntl(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    monkeypatch.setitem(sys.modules, "fcntl", None)
+    with pytest.raises(ConnectionError, match="URL"):
+        Client.for_folder(tmp_path)

@@ -18,6 +18,11 @@ const BEARING: &str = "tol tolerance tolerances limit limits unit units inch inc
 /// Beside a number, these name a gauge, a piece or a day.
 const NUMBERED: &str = "gauge gauges gage gages instrument equipment tool cmm part piece pn date";
 const PROSE_WORDS: usize = 3;
+/// What a heat may be of, in which form, and to which standard.
+const MATERIALS: &str = "heat lot batch melt cast coil no nr grade type class condition temper alloy per to ams astm asme \
+    sae aisi uns iso din en bs mil qq ti al ni titanium aluminium aluminum steel stainless carbon nickel cobalt copper \
+    brass bronze magnesium inconel monel hastelloy waspaloy nimonic invar ph cres eli bar rod plate sheet strip tube \
+    wire billet ingot forging casting extrusion ring round hex flat square stock annealed";
 const DENIALS: &str = "no not non never bad false nicht nein";
 
 /// As in `gauge G-7`, `gage 12`, `used G-7`, `G-7 gauge` and `Bore (G-7)`, but not `pin gauge 0.25`.
@@ -102,11 +107,12 @@ pub(crate) fn check_name(name: &str, text: &str) -> Result<(), String> {
     Ok(())
 }
 
-/// A lot is known by a code. Prose in its place says something else, whatever its words.
+/// A lot is known by a code and its material. Other prose in its place says something else, whatever its words.
 pub(crate) fn check_lot(name: &str, text: &str) -> Result<(), String> {
     let is_a_word =
         |token: &&str| token.chars().filter(|c| c.is_alphabetic()).count() > 1 && !token.contains(char::is_numeric);
-    if text.split_whitespace().filter(is_a_word).count() < PROSE_WORDS {
+    let prose = Vec::from_iter(text.split_whitespace().filter(is_a_word));
+    if prose.len() < PROSE_WORDS || words::split(&prose.join(" ")).iter().all(|word| listed(MATERIALS, word)) {
         return Ok(());
     }
     let label = words::split(name).into_iter().filter(|word| !listed("no nr number id code", word)).collect::<String>();

@@ -97,6 +97,7 @@ static THREAD_OR_CHAMFER: LazyLock<Regex> = LazyLock::new(|| {
 static THREAD_SERIES: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\s*(?:unj?[cfers]*|nptf?|bsp[pt]?|bs[wf]|acme)\b"));
 static FIT_OF_A_DIAMETER: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\s*(?:[Ø⌀]|bore\b|shaft\b|dia)"));
 static ROUGHNESS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^r[az](?:\s+[0-9]|[0-9]+[.,][0-9])"));
+static ROUGHNESS_NAME: LazyLock<Regex> = LazyLock::new(|| pattern(r"\br[az]"));
 static REFERENCE: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^\s*(?:[(\[][Ø⌀r]?\s*#~[)\]]|[Ø⌀r]?\s*#~\(?(?:ref|reference|basic|bsc)\.?\)?)\s*$"));
 
@@ -146,6 +147,18 @@ pub(crate) fn is_wider_than_named_zone<'a>(
     limits.upper.is_some_and(|upper| number::sign(upper).is_ge())
         && limits.exclude_by_size(value)
         && texts.into_iter().any(names_a_zone)
+}
+
+/// Whether the `range` in a text may be the two widths of a composite tolerance, as in `Position 0.20/0.10`. The limits
+/// of a coordinate lie closer together, and a roughness does have a range.
+pub(crate) fn may_be_two_zones<'a>(text: &str, range: Limits, names: impl IntoIterator<Item = &'a str>) -> bool {
+    let is_wide = |(lower, upper)| {
+        let most = number::percent(Decimal::new(90, 0).expect("it fits"), upper);
+        number::sign(lower).is_gt() && most.is_ok_and(|most| number::less(lower, most))
+    };
+    text.contains('/')
+        && range.lower.zip(range.upper).is_some_and(is_wide)
+        && names.into_iter().any(|name| names_a_zone(&ROUGHNESS_NAME.replace_all(name, "")))
 }
 
 pub(crate) fn names_a_zone(text: &str) -> bool {
@@ -224,6 +237,7 @@ fn stated(form: Form, found: &Captures, text: &str, numbers: Numbers) -> Result<
             return Ok(None);
         }
         (Form::Range, Some(b), _) if &found["between"] == "/" && is_far(a, b)? => return Ok(None),
+        (Form::Range, Some(b), _) if may_be_two_zones(text, Limits::between(a, b), [text]) => return Ok(None),
         (Form::Range, Some(b), _) => (None, Limits::between(a, b)),
         (Form::AtMost, ..) => (None, Limits { lower: None, upper: Some(a) }),
         (Form::AtLeast, ..) => (None, Limits { lower: Some(a), upper: None }),
@@ -291,6 +305,15 @@ impl Named {
                 _ => None,
             },
         }
+    }
+
+    /// Whether they plainly fail some value that `limits` pass.
+    pub fn narrows(&self, limits: Limits) -> bool {
+        let Self::Plain(Stated { limits: own, .. }) = self else { return false };
+        let adds_a_side = [(own.lower, limits.lower), (own.upper, limits.upper)].into_iter().any(|(own, other)| {
+            other.is_none() && own.is_some_and(|it| number::sign(it).is_ne() && !limits.exclude(it))
+        });
+        adds_a_side || [limits.lower, limits.upper].into_iter().flatten().any(|limit| self.may_fail(limit, limits))
     }
 
     /// Whether they may fail a value that `limits` pass. Limits that lie apart from those are about something else, as

@@ -43,7 +43,14 @@ impl Descriptions {
         let (characteristic, owned) = (result.characteristic.to_owned(), |it: Option<&str>| it.map(str::to_owned));
         let subject =
             (owned(origin.number), characteristic.clone(), owned(result.feature), format!("{lower:?} {upper:?}"));
-        let described = Described { line: origin.line, when: origin.when, part, characteristic, text: text.to_owned(), is_reworded: false };
+        let described = Described {
+            line: origin.line,
+            when: origin.when,
+            part,
+            characteristic,
+            text: text.to_owned(),
+            is_reworded: false,
+        };
         self.0.entry(subject).or_default().push(described);
     }
 

@@ -164,7 +164,7 @@ impl Patch {
         let mut patch = serde_json::from_str::<Patch>(line).ok()?;
         patch.instant = patch.at.as_ref().and_then(|at| at.parse().ok()).map(Timestamp::as_millisecond);
         patch.span_ms = match patch.time() {
-            Some(text) if !time::has_clock(text) => DAY_MS,
+            Some(text) if !time::has_clock(text) || time::lacks_a_day(text) => DAY_MS,
             Some(text) if text.matches(':').count() == 1 => MINUTE_MS,
             Some(_) => 1000,
             None => 1,

@@ -6,6 +6,7 @@
 
 use sha2::{Digest, Sha256};
 
+use crate::earlier::Patch;
 use crate::sheet::{Row, json};
 use crate::{Patches, UtcOffset, time};
 
@@ -56,17 +57,16 @@ pub(crate) fn of_reading(key: &str, converted: Option<(&str, &str)>) -> String {
 }
 
 impl Patches {
-    /// The keys that a file of JSON Lines had, if it once ended with the last patch of its first `lines` lines.
-    pub fn keys_up_to(&self, lines: usize) -> Vec<String> {
-        let Some((text, json_lines)) = &self.keyed else { return Vec::new() };
-        let start = |whole: &str| whole.split_inclusive('\n').take(lines).map(str::len).sum::<usize>();
-        let (text, json_lines) = (&text[..start(text)], &json_lines[..start(json_lines)]);
-        let (bare, last) = (text.trim_end(), format!("{}\n", json_lines.trim_end()));
-        let mut keys = Vec::new();
-        for (text, json_lines) in [(text, json_lines), (&format!("{bare}\n"), &last), (bare, &last)] {
-            let key = Content::JsonLines.key(text.as_bytes(), json_lines, None);
-            keys.extend([of_reading(&key, None), key].into_iter().filter(|it| !keys.contains(it)).collect::<Vec<_>>());
-        }
-        keys
+    /// A key of what some lines say, in whatever order, form or file. A load marks that of all its lines. So if the
+    /// old lines of a later file have a marked key, that file has lost nothing of the earlier one.
+    pub fn key_of_lines(&self, is_chosen: impl Fn(usize) -> bool) -> String {
+        let chosen = (1..).zip(self.json_lines.lines()).filter(|(line, _)| is_chosen(*line));
+        let counted = chosen.filter(|(line, _)| !self.hints.reworded.contains(line));
+        let patches = counted.filter_map(|(_, text)| Patch::parse(text));
+        let digest =
+            |it: Patch| Sha256::digest(json(&(&it.part, it.content(), (!self.is_converted).then(|| it.details()))));
+        let mut digests = Vec::from_iter(patches.filter(|it| it.is_a_result() || !self.is_converted).map(digest));
+        digests.sort();
+        format!("lines-{}", hex::encode(digests.iter().fold(Sha256::new(), Sha256::chain_update).finalize()))
     }
 }

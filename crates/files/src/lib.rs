@@ -70,8 +70,6 @@ pub struct Patches {
     /// They are a script's JSON Lines, and not a file.
     are_events: bool,
     hints: sheet::Hints,
-    /// The text of JSON Lines, and the patches as their key covers them.
-    keyed: Option<(String, String)>,
 }
 
 impl Patches {
@@ -99,8 +97,10 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
             Format::Dfq => dfq::results(&text, options, &mut sheet).map(|()| None)?,
         };
         let is_converted = json_lines.is_none();
-        let (json_lines, content, hints) = json_lines
-            .map_or_else(|| sheet.into_json_lines(name), |own| Ok((own, key::Content::JsonLines, Default::default())))?;
+        let (json_lines, content, hints) = json_lines.map_or_else(
+            || sheet.into_json_lines(name),
+            |own| Ok((own, key::Content::JsonLines, Default::default())),
+        )?;
         let count = json_lines.lines().filter(|line| !line.trim().is_empty()).count();
         if count == 0 {
             return Err(Error::new("it holds no results"));
@@ -108,8 +108,17 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
         let (key, former_keys) = content.keys(bytes, &text, &json_lines, options.utc_offset);
         let warnings = warnings.finish(name);
         let reading_key = key::of_reading(&key, is_converted.then_some((name, &json_lines)));
-        let (are_events, keyed) = (false, (!is_converted).then(|| (text.into_owned(), json_lines.clone())));
-        Ok(Patches { json_lines, count, key, reading_key, former_keys, warnings, is_converted, are_events, hints, keyed })
+        Ok(Patches {
+            json_lines,
+            count,
+            key,
+            reading_key,
+            former_keys,
+            warnings,
+            is_converted,
+            are_events: false,
+            hints,
+        })
     };
     convert().map_err(|error| error.in_file(name))
 }

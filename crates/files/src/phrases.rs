@@ -125,8 +125,11 @@ static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is fixed")
 });
 
-/// These say that an inspection was not whole, or not the last word.
-const EXTENTS: &str = "partial delta limited reduced interim preliminary provisional draft skip";
+/// These say that an inspection was not whole, not the last word, not real, or of a part that had failed.
+const EXTENTS: &str = "partial delta limited reduced interim preliminary provisional draft skip spot temporary pending \
+    superseded obsolete invalid unofficial dummy mock fake example template placeholder simulation trial practice \
+    training demo setup salvage concession waiver variance quarantine suspect incident escape recall return returns \
+    complaint claim containment fault error problem anomaly discrepancy disposition corrective";
 
 /// The name of a firm, a site or a design, as in `Corvane Aero` and `Lyon report`.
 static PROPER_NAME: LazyLock<Regex> = LazyLock::new(|| {

@@ -17,8 +17,6 @@ use crate::report::quoted;
 use crate::trail::Trail;
 
 const OLD_OR_AGAIN: &str = "if it is the old one, give --only-new; if the whole file was measured again, give --again";
-const OLD_OR_DATED: &str = "if it is the old one, give --only-new; if it is a new one, give it an \"at\"; if the whole \
-    file is new, give --again";
 const FURTHER_OR_AGAIN: &str = "if it is a further sample, give --only-new; if it was measured again, load its row as \
     a file of its own, with the sample that it replaces";
 
@@ -41,9 +39,9 @@ pub struct Comparison {
     pub unsaved: BTreeSet<usize>,
     /// Why the file can be read in two ways, and what settles that.
     pub doubt: Option<(String, &'static str)>,
-    /// The last line of JSON Lines that is no result, has no time, and equals a recorded patch, with the same two texts
-    /// for the first. Equal counts are common, so only a key shows that they are old.
-    pub unproven: Option<(usize, String, &'static str)>,
+    /// The old lines with no time of day that it would do harm to leave out, if they are new after all: failures, and
+    /// whatever in JSON Lines is no result. Only [a key](Patches::key_of_lines) shows that they are old.
+    pub unproven: BTreeSet<usize>,
     /// The lines of new values with no date that would answer an open rework, and whether the part has had each before.
     pub early: Vec<(usize, bool)>,
     /// The lines of old failures that still await their disposition.
@@ -69,7 +67,6 @@ struct Tally {
     others: HashSet<String>,
     /// Repeated failures that were disposed of, and whether their characteristic was measured since.
     settled: Vec<(usize, bool)>,
-    unproven: BTreeSet<usize>,
     repeats_more: bool,
     has_news: bool,
 }
@@ -101,7 +98,9 @@ impl Patches {
     fn by_part(&self) -> Vec<Vec<Patch>> {
         let (mut parts, mut indexes) = (Vec::<Vec<Patch>>::new(), HashMap::new());
         for (line, text) in (1..).zip(self.json_lines.lines()) {
-            let Some(mut patch) = Patch::parse(text).filter(|it| it.is_a_result() || !self.are_events) else { continue };
+            let Some(mut patch) = Patch::parse(text).filter(|it| it.is_a_result() || !self.are_events) else {
+                continue;
+            };
             (patch.line, patch.sampling) = (line, self.hints.samplings.get(line - 1).cloned().flatten());
             let index = *indexes.entry(patch.part.clone()).or_insert(parts.len());
             parts.resize_with(parts.len().max(index + 1), Vec::new);
@@ -244,7 +243,7 @@ impl Tally {
             if twin.is_some() {
                 self.found.old.insert(patch.line);
                 self.found.earlier.get_or_insert_with(|| patch.origin());
-                self.unproven.extend(patch.instant.is_none().then_some(patch.line));
+                self.found.unproven.extend(patch.instant.is_none().then_some(patch.line));
             } else {
                 self.found.missing.push((patch.line, patch.origin()));
                 self.found.unheld.insert(patch.line);
@@ -262,7 +261,8 @@ impl Tally {
     ) -> Result<(), H::Error> {
         // Of events, only a struck one at the same instant is known again.
         let is_known = |it: &&Patch| {
-            (it.place().is_some() || !file.is_converted) && (it.is_by(writer) && !file.are_events || trail.is_struck(it))
+            (it.place().is_some() || !file.is_converted)
+                && (it.is_by(writer) && !file.are_events || trail.is_struck(it))
         };
         let held = Vec::from_iter(trail.patches.iter().filter(is_known));
         let Pairing { mut twins, mut taken, .. } = Pairing::new(&read, &held, trail, !file.is_converted);
@@ -370,6 +370,7 @@ impl Tally {
             self.settled.push((line, is_superseded));
             is_settled = true;
         } else {
+            self.found.unproven.extend((is_failure && !patch.has_code(UNREAD_REMARK)).then_some(line));
             self.untimed.push((line, twin.file().to_owned(), source));
         }
         self.repeats_more |= !is_settled;
@@ -436,7 +437,8 @@ impl Tally {
         reading: &mut Reading<H>,
     ) -> Result<(), H::Error> {
         let listed = HashSet::<_>::from_iter(twins.iter().flatten().map(|it| it.line));
-        let is_unplaced = |it: &&Patch| listed.contains(&it.line) || moved.contains(&(it.characteristic(), it.repeat().0));
+        let is_unplaced =
+            |it: &&Patch| listed.contains(&it.line) || moved.contains(&(it.characteristic(), it.repeat().0));
         let mut unreplaced = HashMap::new();
         for void in trail.unreplaced().into_iter().filter(is_unplaced) {
             unreplaced.entry((void.characteristic(), void.repeat().0)).or_insert(void);
@@ -468,9 +470,6 @@ impl Tally {
             self.found.unsaved.extend(settled);
             self.found.earlier = None;
         }
-        self.found.unproven = self.unproven.first().zip(self.unproven.last()).map(|(first, &last)| {
-            (last, format!("line {first}: an equal patch is already recorded, and this one has no time"), OLD_OR_DATED)
-        });
         let doubt = self.doubts.into_iter().min_by_key(|(line, _, fix)| (*fix != FURTHER_OR_AGAIN, *line));
         self.found.doubt = doubt.map(|(line, cause, fix)| (file.locate(format!("line {line}: {cause}")), fix));
         self.found.missing.sort();

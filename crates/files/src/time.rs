@@ -169,6 +169,10 @@ fn days(text: &str, given: Option<DateOrder>) -> Option<Vec<(Option<DateOrder>, 
     })
 }
 
+pub(crate) fn lacks_a_day(text: &str) -> bool {
+    Written::parse(text, None).is_some_and(|it| it.days.is_empty())
+}
+
 /// A time's text, after the name by which `--ignore` leaves it out.
 pub(crate) type Stated<'a> = (&'a str, &'a str);
 

@@ -53,7 +53,10 @@ class Client:
     @classmethod
     def for_folder(cls, data: Path | str) -> Self:
         """The node that runs on a data folder of this machine, with the owner's token."""
-        import fcntl  # Windows has none, and runs no node.
+        try:
+            import fcntl
+        except ImportError:
+            raise ConnectionError("no node runs on this system: give Client a node's URL and a token") from None
 
         try:
             with Path(data, "node.json").open() as running:

@@ -14,6 +14,8 @@ const IF_REWORKED: &str = "if it was measured after the rework, date it or give 
 const IF_REWORKED_AMONG_OLD: &str = "if it was measured after the rework, date it, or first load its row as a file of \
     its own, with the failure's sample and --again";
 
+const OLD_OR_TIMED: &str =
+    "if it is the old one, give --only-new; if it is new, give it its time; if the whole file is new, give --again";
 const SAVED_AT_REFUSAL: &str =
     "the failures that were saved when this file was refused are left out; a further --again records them once more";
 
@@ -41,7 +43,7 @@ impl Saving {
         let saved = if is_begun { self.saved_at_refusal(&self.compare()?)? } else { BTreeSet::new() };
         let rest = self.patches.only(&Comparison::default(), |line| !saved.contains(&line));
         let answer = Some(self.post(None, &Patches::after_rework(&rest))?);
-        self.mark(reading_key)?;
+        self.remember(true);
         Ok(Saved { answer, remark: Ok((!saved.is_empty()).then(|| SAVED_AT_REFUSAL.into())) })
     }
 
@@ -80,10 +82,10 @@ impl Saving {
         }
         let saved = self.saved_at_refusal(&found)?;
         found.unsaved.retain(|line| !saved.contains(line));
+        found.unproven.retain(|line| !saved.contains(line));
+        let unproven = self.unproven(&found, &saved)?;
         found.old.extend(saved);
-        let proven = self.lines_once_loaded(&found)?;
-        let unproven = found.unproven.as_ref().filter(|(last, ..)| *last > proven).map(|(_, cause, fix)| (cause, fix));
-        let doubt = found.doubt.as_ref().map(|(cause, fix)| (cause, fix)).or(unproven);
+        let doubt = found.doubt.as_ref().or(unproven.as_ref());
         if (doubt.is_some() || found.old.len() == *count) && self.is_used(key)? {
             return self.known(&found);
         }
@@ -99,27 +101,21 @@ impl Saving {
             Err(error) if has_code(&error, "key-reused") => return self.known(&found),
             answer => answer?,
         };
-        if doubt.is_some() {
-            self.mark(reading_key)?;
-        }
+        self.remember(doubt.is_some());
         Ok(Saved { answer, remark: Ok(remark(&found)) })
     }
 
-    /// How many lines at the start of JSON Lines were once loaded as a whole file.
-    fn lines_once_loaded(&self, found: &Comparison) -> Result<usize> {
+    /// Why some lines may be new although they equal old ones, unless the file has all of one that was loaded.
+    fn unproven(&self, found: &Comparison, saved: &BTreeSet<usize>) -> Result<Option<(String, &'static str)>> {
         let Patches { key, json_lines, is_converted, .. } = &self.patches;
         // A repeat also brings back photos that were lost.
-        if *is_converted || found.old.is_empty() || self.is_used_for(key, json_lines)? {
-            return Ok(usize::MAX);
+        let is_a_repeat = !is_converted && !found.old.is_empty() && self.is_used_for(key, json_lines)?;
+        let Some(line) = found.unproven.first().filter(|_| !is_a_repeat) else { return Ok(None) };
+        if self.is_used(&self.patches.key_of_lines(|line| found.old.contains(&line) && !saved.contains(&line)))? {
+            return Ok(None);
         }
-        let is_old = |(line, text): &(usize, &str)| found.old.contains(line) || text.trim().is_empty();
-        let old = Vec::from_iter((1..).zip(json_lines.split_inclusive('\n')).take_while(is_old).map(|it| it.1));
-        for key in self.patches.keys_up_to(old.len()).iter().filter(|_| found.unproven.is_some()) {
-            if self.is_used_for(key, &old.concat())? {
-                return Ok(old.len());
-            }
-        }
-        Ok(0)
+        let cause = format!("line {line}: an equal patch is already recorded, and this one has no time of day");
+        Ok(Some((self.patches.locate(cause), OLD_OR_TIMED)))
     }
 
     /// This very file was loaded, but another release or other options may have read it in another way.
@@ -170,6 +166,13 @@ impl Saving {
     fn call(&self, path: &str, key: Option<&String>, json_lines: &str) -> Result<Answer> {
         let request = self.node.request(Method::POST, path).header("Content-Type", "application/jsonl");
         self.node.run(key.into_iter().fold(request, |request, key| request.header("Idempotency-Key", key)), json_lines)
+    }
+
+    /// Notes that the file is loaded, and whether an option settled what it is. The load stands even if that fails,
+    /// and a later one then asks.
+    fn remember(&self, is_settled: bool) {
+        let lines = self.patches.key_of_lines(|_| true);
+        is_settled.then_some(&self.patches.reading_key).into_iter().chain([&lines]).for_each(|key| _ = self.mark(key));
     }
 
     /// Uses up a key, with no patch.

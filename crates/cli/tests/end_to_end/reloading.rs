@@ -229,7 +229,8 @@ fn json_lines_that_have_grown_save_no_patch_twice() {
     let tag = |kind| format!("{}\n", json!({"kind": kind, "part": "P", "tag": "rush"}));
     let lines = [count("P"), count("Q"), count("P"), tag("tag"), tag("untag"), tag("tag"), photo("note", "AAEC")];
     let mut log = String::new();
-    for (step, line) in lines.into_iter().chain([photo("flag", "AAEC"), photo("flag", "AAED"), count("Q")]).enumerate() {
+    for (step, line) in lines.into_iter().chain([photo("flag", "AAEC"), photo("flag", "AAED"), count("Q")]).enumerate()
+    {
         log += &(line + if step == 3 { "\n" } else { "" });
         site.write("log.jsonl", if step == 1 { log.trim_end() } else { &log });
         assert_eq!(site.run("record --data bay log.jsonl").ok(), "saved 1 patch\n", "{step}");
@@ -301,4 +302,22 @@ fn a_value_that_is_added_to_a_log_after_a_void_may_replace_the_voided_one() {
     assert!(site.run("record --data bay log.csv").ok().contains("already recorded"));
     tablet.sync(&plant).json();
     plant.accept("release", json!({"kind": "release", "part": "P"}));
+}
+
+#[test]
+fn a_failure_with_no_day_or_no_time_is_old_only_beside_all_of_its_file() {
+    for (heading, time) in [("", ""), (",date", ",2026-03-02"), (",time", ",08:00")] {
+        let site = Site::new();
+        let _tablet = site.tablet("bay", &[]);
+        let record = |name: &str, rows: &[&str]| {
+            let rows = String::from_iter(rows.iter().map(|row| format!("leak,{row}{time}\n")));
+            site.write(name, format!("characteristic,serial,result{heading}\n{rows}"));
+            site.run(&format!("record --data bay {name}"))
+        };
+        record("a.csv", &["P,FAIL", "Q,PASS", "R,PASS"]).ok();
+        for name in ["a.csv", "b.csv"] {
+            record(name, &["P,FAIL", "Q,PASS", "S,PASS"]).fails(&[".csv:2", "--only-new", "--again"]);
+        }
+        assert_eq!(record("c.csv", &["S,PASS", "R,PASS", "P,FAIL", "Q,PASS"]).ok(), "saved 1 patch\n");
+    }
 }

@@ -1,6 +1,6 @@
 //! The syntax of Q-DAS files: sorts each K-field to the part, characteristic or value that it describes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::keys::{self, *};
 use crate::report::{or_ignore, quoted};
@@ -67,6 +67,10 @@ pub(super) struct File<'a> {
     round: BTreeMap<usize, usize>,
     /// The keys that were given for all of `round`.
     round_keys: Vec<u16>,
+    /// The fields of [`CATALOGUES`], with the key that refers to each and its index there.
+    entries: Vec<((u16, usize), u16, Field<'a>)>,
+    /// Those that a value refers to.
+    cited: HashSet<(u16, usize)>,
 }
 
 /// Whether a field that is read holds free text which is not searched for trouble.
@@ -82,9 +86,21 @@ fn is_no_remark(key: u16) -> bool {
 
 impl<'a> File<'a> {
     pub fn parse(text: &'a str, options: &'a Options, serial_key: u16) -> Result<Self, Error> {
-        let (fields, parts, part_sizes, values, series, round, round_keys) = Default::default();
-        let mut file =
-            Self { options, serial_key, fields, parts, values, current_part: 1, part_sizes, series, round, round_keys };
+        let (fields, parts, part_sizes, values, series, round, round_keys, entries, cited) = Default::default();
+        let mut file = Self {
+            options,
+            serial_key,
+            fields,
+            parts,
+            values,
+            current_part: 1,
+            part_sizes,
+            series,
+            round,
+            round_keys,
+            entries,
+            cited,
+        };
         // DOS ends a text file with a substitute character.
         for (line, text) in (1..).zip(text.trim_end().trim_end_matches('\x1a').lines()) {
             let Some(text) = filled(text) else { continue };
@@ -93,6 +109,9 @@ impl<'a> File<'a> {
                 None => file.value_line(line, text),
             };
             read.map_err(|cause| Error::at(line, cause))?;
+        }
+        for (_, key, Field { line, text }) in file.entries.iter().filter(|it| file.cited.contains(&it.0)) {
+            asides::check_harmless(&keys::name(*key), text).map_err(|cause| Error::at(*line, cause))?;
         }
         Ok(file)
     }
@@ -181,6 +200,10 @@ impl<'a> File<'a> {
             Some(Use::Read) if PIECE.contains(&key) => asides::check_harmless(&keys::name(key), field.text)?,
             Some(Use::Read) if is_no_remark(key) => asides::check_name(&keys::name(key), field.text)?,
             _ => {}
+        }
+        for &(citing, texts) in CATALOGUES.iter().filter(|_| !is_ignored) {
+            self.cited.extend((key == citing).then(|| field.text.parse().ok()).flatten().map(|at| (key, at)));
+            self.entries.extend(texts.contains(&key).then_some(((citing, index), key, field)));
         }
         match key {
             _ if is_ignored => return Ok(()),

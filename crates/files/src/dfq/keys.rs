@@ -43,7 +43,18 @@ pub(super) const UNIT: u16 = 2142;
 pub(super) const TOLERANCE_TEXT: u16 = 2151;
 pub(super) const TOLERANCE_WIDTH: u16 = 2152;
 pub(super) const CHARACTERISTIC_GAUGE: [u16; 4] = [2401, 2402, 2405, 2415];
-pub(super) const CHARACTERISTIC_TIMES: [u16; 4] = [2076, 2411, 2412, 2437];
+pub(super) const CHARACTERISTIC_TIMES: [u16; 4] = [START_OR_SETTING, 2411, 2412, 2437];
+/// Some programs write the start of the test here, and some the day on which the gauge was set. So only its day counts.
+pub(super) const START_OR_SETTING: u16 = 2076;
+/// Each field of a value that may be an index into a catalogue, and the fields of such an entry that hold text.
+pub(super) const CATALOGUES: [(u16, &[u16]); 6] = [
+    (7, &[4252, 4253]),
+    (8, &[4092, 4093]),
+    (10, &[4062, 4063]),
+    (61, &[4272, 4273, 4772]),
+    (62, &[4282, 4283, 4782]),
+    (63, &[4292, 4293, 4792]),
+];
 /// A gauge's number and description in the file's catalogue, where a value's [`GAUGE`] is its index.
 pub(super) const CATALOGUE_GAUGE: [u16; 2] = [4072, 4073];
 pub(super) const SHORT_NAME: u16 = 2003;

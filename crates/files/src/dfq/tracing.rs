@@ -29,6 +29,11 @@ fn names<'a>(file: &File<'a>, keys: &[u16], index: usize) -> Vec<&'a str> {
     keys.iter().filter_map(|&key| text(key).filter(|own| is_a_name(key, own))).collect()
 }
 
+fn day_of(key: u16, text: &str) -> &str {
+    let day = text.rsplit_once(['/', ' ']).filter(|(_, clock)| key == START_OR_SETTING && clock.contains(':'));
+    day.map_or(text, |(day, _)| day)
+}
+
 impl<'a> Tracing<'a> {
     pub fn next(
         &mut self,
@@ -63,7 +68,9 @@ impl<'a> Tracing<'a> {
         let of = |keys: &[u16], index| keys.iter().filter_map(|&key| Some((key, file.text(key, index)?))).collect();
         let levels: [Vec<_>; 3] = [Vec::from_iter(time), of(&CHARACTERISTIC_TIMES, index), of(&PART_TIMES, part)];
         let levels = levels.map(|level| {
-            Vec::from_iter(level.into_iter().filter(|it| is_set(&it.1)).map(|(key, text)| (keys::name(key), text)))
+            Vec::from_iter(
+                level.into_iter().filter(|it| is_set(&it.1)).map(|(key, text)| (keys::name(key), day_of(key, text))),
+            )
         });
         let levels = levels.each_ref().map(|level| Vec::from_iter(level.iter().map(|(name, text)| (&**name, *text))));
         let when = sheet.times.add(value.line, &levels.each_ref().map(Vec::as_slice))?;

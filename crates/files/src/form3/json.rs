@@ -26,6 +26,12 @@ pub(super) struct Reading {
     voided_gauges: Vec<VoidedGauge>,
 }
 
+impl Reading {
+    pub fn recalled_gauges(&self) -> impl Iterator<Item = &str> {
+        self.voided_gauges.iter().filter(|it| it.recalled).map(|it| &*it.gauge)
+    }
+}
+
 #[derive(Deserialize)]
 struct VoidedGauge {
     gauge: String,

@@ -65,8 +65,8 @@ fn table(reading: &Reading, trail: &Trail, assembly: &Assembly) -> Result<String
     for (name, summary) in &reading.measurements {
         rows.entry(Some(name)).or_default().summary = Some(summary);
     }
-    let holds = (!reading.holds.is_empty()).then_some(None);
-    reading.voided.keys().map(|name| Some(&**name)).chain(holds).for_each(|name| _ = rows.entry(name).or_default());
+    let whole = (!doubts(None, reading).is_empty()).then_some(None);
+    reading.voided.keys().map(|name| Some(&**name)).chain(whole).for_each(|name| _ = rows.entry(name).or_default());
     let mut states: HashMap<&str, Vec<&str>> = HashMap::new();
     for (id, state) in reading.open_findings.iter().map(|open| (&*open.id, "OPEN")).chain(trail.dispositions()) {
         let known = states.entry(id).or_default();
@@ -74,6 +74,10 @@ fn table(reading: &Reading, trail: &Trail, assembly: &Assembly) -> Result<String
             rows.entry(trail.characteristic(trail.entry(id)?)).or_default().findings.push(id);
         }
         known.push(state);
+    }
+    // Only a row can give the part's status.
+    if rows.is_empty() && assembly.components.is_empty() {
+        rows.insert(None, Row::default());
     }
     let mut rows: Vec<_> = rows.into_iter().collect();
     rows.sort_by_cached_key(|(name, _)| (name.is_none(), name.map(natural_order)));
@@ -209,7 +213,8 @@ fn by_unit(counting: &[(&Entry, Option<&str>)]) -> Option<String> {
 /// What stands against a row although it is no finding.
 fn doubts(name: Option<&str>, reading: &Reading) -> Vec<String> {
     let Some(name) = name else {
-        return reading.holds.iter().map(|hold| format!("HOLD {}: {}", hold.reference, hold.text)).collect();
+        let holds = reading.holds.iter().map(|hold| format!("HOLD {}: {}", hold.reference, hold.text));
+        return holds.chain(reading.recalled_gauges().map(|gauge| format!("gauge {gauge} is RECALLED"))).collect();
     };
     let voided = reading.voided.get(name);
     let lacking = voided.filter(|voided| !voided.samples.is_empty());

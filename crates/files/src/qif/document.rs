@@ -235,6 +235,11 @@ impl<'a> Element<'a> {
         own.and_then(|own| filled(own.value())).or_else(|| self.document.units.get(quantity).map(String::as_str))
     }
 
+    /// Whether one of the two files gives a unit for this quantity, and the other does not.
+    pub fn has_other_units_than(self, other: Self, quantity: &str) -> bool {
+        self.document.units.contains_key(quantity) != other.document.units.contains_key(quantity)
+    }
+
     fn own_name(self) -> Option<&'a str> {
         self.text_at("Name").or_else(|| self.text_at("CharacteristicDesignator/Designator"))
     }

@@ -12,11 +12,14 @@ mod status;
 mod tracing;
 mod zone;
 
+use std::collections::HashSet;
+
+use document::Element;
 use requirement::Requirement;
 
 use crate::number::Limits;
 use crate::plan::PartNumbers;
-use crate::report::{Warnings, quoted};
+use crate::report::{Warnings, or_ignore, quoted};
 use crate::sheet::Sheet;
 use crate::{Beside, Characteristic, Error, Options};
 
@@ -31,6 +34,7 @@ pub(crate) fn plan(
     warnings: &mut Warnings,
 ) -> Result<(Vec<(usize, Characteristic)>, PartNumbers), Error> {
     document::open(text, options, beside, |root| {
+        check_nominals(root, options)?;
         let mut rows = Vec::new();
         for item in root.list("Characteristics/CharacteristicItems") {
             let required = Requirement::of(item, options)?;
@@ -60,5 +64,17 @@ pub(crate) fn plan(
             }
         }
         Ok((rows, components::numbers(root)))
+    })
+}
+
+/// A plan has a line for each item, so it would not require a nominal that has none.
+fn check_nominals(root: Element, options: &Options) -> Result<(), Error> {
+    const NOMINALS: &str = "CharacteristicNominals";
+    let items = root.list("Characteristics/CharacteristicItems");
+    let used = items.map(|item| Ok(item.follow("CharacteristicNominalId", "CharacteristicNominal")?.identity()));
+    let used = used.collect::<Result<HashSet<_>, Error>>()?;
+    let mut nominals = root.list("Characteristics/CharacteristicNominals").filter(|_| !options.ignores(NOMINALS));
+    nominals.find(|it| !used.contains(&it.identity())).map_or(Ok(()), |nominal| {
+        Err(nominal.error(format_args!("this nominal has no item, so the plan would lack it; {}", or_ignore(NOMINALS))))
     })
 }

@@ -164,6 +164,17 @@ impl<'a> Reader<'a, '_, '_> {
                 new.insert(Requirement::of(item, self.options)?)
             }
         };
+        // By the standard, a file with no units is in metres and radians. Many programs just leave them out.
+        let is_in_doubt = |value: Element| value.unit(required.quantity).is_some() != required.unit.is_some();
+        if element.has_other_units_than(item, required.quantity)
+            && !required.limits.is_open()
+            && !matches!(Status::of(element.at("Status")), Status::Judged(_))
+            && element.at("Value").is_some_and(is_in_doubt)
+            && !self.options.ignores("FileUnits")
+        {
+            let fix = "give both the same FileUnits, or --ignore FileUnits if they have one unit";
+            return Err(element.error(format_args!("only one of the results and their plan has a unit; {fix}")));
+        }
         Measurement { element, required, origin, trace, options: self.options }.record(self.sheet)?;
         self.coverage.add(item, required, element, origin)?;
 

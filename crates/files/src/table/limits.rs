@@ -246,7 +246,8 @@ impl<'o> Numbers<'o> {
                 _ => continue,
             };
             let matters = match judging {
-                Judging::AnyValue => required.limits.is_open() && !required.is_reference,
+                Judging::AnyValue if required.limits.is_open() => !required.is_reference,
+                Judging::AnyValue => named.narrows(required.limits),
                 Judging::These(values) => values.iter().any(|&value| named.may_fail(value, required.limits)),
             };
             if matters {
@@ -274,9 +275,18 @@ impl<'o> Numbers<'o> {
         let lacks_a_side = required.limits.lower.is_none() || required.limits.upper.is_none();
         let may_give_a_side = field == Field::ToleranceText || is_requirement && matches!(callout, Callout::Unreadable);
         let is_needed = (required.limits.is_open() || may_give_a_side && lacks_a_side) && judging.any(|_| true);
+        let names = [Field::Characteristic, Field::Description, Field::Detail];
+        let names = names.into_iter().flat_map(|field| row.all(field)).map(|(_, text)| text);
+        // Beside a requirement, or in a remark, `(3)` cites a note.
+        let may_be_a_dimension = is_requirement
+            || row.stated(Field::Requirement).is_none()
+                && (field != Field::Remark || text.contains(char::is_alphabetic));
         // A plan has no values to show that a whole number, as in `Torque 12`, is about something that is measured.
         let callout = match (callout, judging) {
             (Callout::Doubtful { is_fraction: true }, _) | (Callout::Doubtful { .. }, Judging::These(_)) => {
+                Callout::Unreadable
+            }
+            (Callout::Stated(it), _) if it.nominal.is_none() && callout::may_be_two_zones(text, it.limits, names) => {
                 Callout::Unreadable
             }
             _ => callout,
@@ -290,7 +300,7 @@ impl<'o> Numbers<'o> {
                 required.unit = required.unit.or(stated.unit);
                 required.is_zone |= stated.is_zone;
             }
-            Callout::Reference => required.is_reference = required.limits.is_open(),
+            Callout::Reference => required.is_reference |= may_be_a_dimension && required.limits.is_open(),
             _ if is_needed && field == Field::ToleranceText && text.contains(char::is_numeric) => {
                 return Err(row.error(format_args!(
                     "the tolerance {} looks like a limit, but not which; give --column FIELD=HEADING with lower, upper, \

@@ -123,6 +123,11 @@ pub(super) fn record(
     let (limits, keyed_limits) = with_bonus(row, numbers, &required, &values)?;
     let mut verdict = words::worse(row.verdict()?, cell.verdict);
     let unit = row.unit([cell.unit, required.unit])?;
+    // A label yields to the degrees of an angle, but a report in inches may copy a metric drawing.
+    let units = [row.unit([cell.unit, None])?.and_then(words::unit), required.unit];
+    if matches!(units, [Some("mm"), Some("in")] | [Some("in"), Some("mm")]) && !values.is_empty() {
+        return Err(row.error("the report's unit is not the requirement's; write the value's own unit beside it"));
+    }
     let spread = extremes::measured(row, numbers, limits)?;
     let mut extremes = [spread.lower, spread.upper];
     check_deviation(row, numbers, &required, Measure { value: cell.value, verdict, unit, limits, ..named })?;

@@ -205,3 +205,13 @@ fn a_failure_that_is_still_open_is_among_the_results_although_a_later_one_was_re
     part.record("char,value\nC2,8.0\n");
     assert_eq!(part.table(&[4])[0], "min 8.0, max 12.0");
 }
+
+#[test]
+fn the_form_names_a_recalled_gauge_and_the_status_of_a_part_with_no_results() {
+    let mut part = Part::default();
+    part.record(r#"{"kind":"note","text":"received"}"#);
+    assert_eq!(part.table(&[7, 8, 10]), ["the part as a whole|P|in-work"]);
+    let mut reading: Value = serde_json::from_str(&part.reading()).unwrap();
+    reading["voided_gauges"] = json!([{"gauge": "G-1", "before": null, "recalled": true, "text": "worn"}]);
+    assert!(twinlaw_files::form3(&reading.to_string(), &part.trail(), None).unwrap().contains("G-1 is RECALLED"));
+}

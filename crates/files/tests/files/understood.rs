@@ -4,6 +4,7 @@ use twinlaw_files::{BlankGauge, Options};
 
 use crate::every_cell::QIF;
 use crate::free_text::{DFQ, TABLE, assert_heard, column, names, qif, remarks};
+use crate::qif::document;
 use crate::tracing::{all, in_utc};
 use crate::{assert_refused, convert, fields, for_part, ignoring, stops};
 
@@ -221,5 +222,110 @@ fn a_description_that_other_parts_do_not_share_is_heard_whatever_its_words() {
         let patches = convert("a.csv", format!("Serial,Char,Description,Value\n{rows}"), &Options::default());
         let patches = fields(&patches, "kind part");
         assert_eq!(Vec::from_iter(patches.iter().filter_map(|it| it.strip_prefix("flag "))), flagged, "{texts:?}");
+    }
+}
+
+#[test]
+fn a_report_that_is_not_real_or_not_of_a_sound_part_is_heard() {
+    assert_heard(&[format!("@\n{TABLE}")], &["Dummy Report", "Salvage Report", "Trial Inspection"], true);
+}
+
+#[test]
+fn a_heat_may_name_its_material_and_nothing_else() {
+    let files = [column("Lot"), format!("Heat: @\n{TABLE}")];
+    assert_heard(&files, &["Ti 6Al 4V bar stock AMS 4928", "4711 stainless steel plate"], false);
+    assert_heard(&files, &["Ti 6Al 4V bar stock mixup", "4711 steel instead of titanium"], true);
+}
+
+#[test]
+fn the_entry_of_a_catalogue_is_searched_if_a_value_cites_it() {
+    for (key, entry) in [("K0061", "K4273"), ("K0062", "K4282"), ("K0063", "K4792"), ("K0010", "K4063")] {
+        let file = |cited| format!("{entry}/1 series\n{entry}/2 @\n{DFQ}{key}/1 {cited}\n");
+        assert_heard(&[file(2), format!("{DFQ}{key}/1 2\n{entry}/2 @\n")], &["scrap", "used G-7"], true);
+        assert_heard(&[file(1)], &["scrap"], false);
+        assert_heard(&[file(2)], &["first off"], false);
+    }
+}
+
+#[test]
+fn a_time_that_may_be_the_gauges_gives_only_a_day() {
+    assert_eq!(all("a.dfq", &format!("K2076/1 02.03.2026/07:05:09\n{DFQ}"), &in_utc(), "at"), "2026-03-02T00:00:00Z");
+}
+
+fn flatness(nominals: &[u8]) -> String {
+    let nominals = String::from_iter(nominals.iter().map(|id| {
+        format!(
+            "<FlatnessCharacteristicNominal id='{id}'><CharacteristicDefinitionId>1</CharacteristicDefinitionId>\
+             </FlatnessCharacteristicNominal>"
+        )
+    }));
+    format!(
+        "<Characteristics><CharacteristicDefinitions><FlatnessCharacteristicDefinition id='1'>\
+         <ToleranceValue>0.1</ToleranceValue></FlatnessCharacteristicDefinition></CharacteristicDefinitions>\
+         <CharacteristicNominals>{nominals}</CharacteristicNominals><CharacteristicItems>\
+         <FlatnessCharacteristicItem id='9'><Name>C1</Name><CharacteristicNominalId>2</CharacteristicNominalId>\
+         </FlatnessCharacteristicItem></CharacteristicItems></Characteristics>"
+    )
+}
+
+#[test]
+fn a_plan_drops_no_nominal() {
+    let plan = |ids: &[u8], options| {
+        twinlaw_files::plan("a.qif", document(&flatness(ids)).as_bytes(), &options, &crate::alone).map(drop)
+    };
+    plan(&[2], Options::default()).unwrap();
+    assert!(plan(&[2, 3], Options::default()).unwrap_err().to_string().contains("CharacteristicNominals"));
+    plan(&[2, 3], ignoring("CharacteristicNominals", Options::default())).unwrap();
+}
+
+#[test]
+fn results_and_their_plan_do_not_lend_each_other_a_unit() {
+    let mm = "<FileUnits><PrimaryUnits><LinearUnit><UnitName>mm</UnitName></LinearUnit></PrimaryUnits></FileUnits>";
+    for (own, planned) in [("", ""), (mm, mm), ("", mm), (mm, "")] {
+        let results = document(&format!(
+            "<ExternalQIFReferences><ExternalQIFDocument id='1'><QPId>ab-1</QPId><URI>plan.qif</URI></ExternalQIFDocument>\
+             </ExternalQIFReferences>{own}<Results><MeasurementResultsSet><MeasurementResults id='2'>\
+             <MeasuredCharacteristics><CharacteristicMeasurements><FlatnessCharacteristicMeasurement id='3'>\
+             <CharacteristicItemId xId='9'>1</CharacteristicItemId><Value>0.0005</Value>\
+             </FlatnessCharacteristicMeasurement></CharacteristicMeasurements></MeasuredCharacteristics>\
+             </MeasurementResults></MeasurementResultsSet></Results>"
+        ));
+        let plan = |_: &str| Ok(document(&format!("{planned}{}", flatness(&[2]))).into_bytes());
+        let read = |options| twinlaw_files::patches("a.qif", results.as_bytes(), &options, &plan);
+        assert_eq!(read(for_part("P")).is_ok(), own == planned, "{own} and {planned}");
+        read(ignoring("FileUnits", for_part("P"))).unwrap();
+    }
+}
+
+#[test]
+fn a_composite_tolerance_is_no_range() {
+    let file = ["Char,Requirement,Value\n@\n".to_owned()];
+    assert_heard(&file, &["C1,Position 0.20/0.10 A B,0.15", "C1,⌖ Ø0.2 / Ø0.1,0.15", "Profile,.010/.006,.008"], true);
+    assert_heard(&file, &["C1,Ra 1.6/0.8,1.2", "X position,10.05/9.95,10", "C1,0.20/0.10,0.15"], false);
+}
+
+#[test]
+fn a_label_of_inches_does_not_yield_to_a_requirement_in_millimetres() {
+    let file = ["Units,inch\nChar,Requirement,Value\nC1,@\n".to_owned()];
+    assert_heard(&file, &["Flatness 0.05 mm,0.004"], true);
+    assert_heard(&file, &["Flatness 0.05 mm,0.004 mm", "45° ±1°,45.2", "Flatness 0.005,0.004"], false);
+}
+
+#[test]
+fn a_note_of_a_plan_makes_no_line_optional_and_hides_no_limit() {
+    for (row, is_required) in [
+        ("Penetrant inspect,,(3)", Some(true)),
+        ("Penetrant inspect,[2],", Some(true)),
+        (",,(3)", Some(true)),
+        ("(12.0),,", Some(false)),
+        (",(12.0),", Some(false)),
+        ("9.90 - 10.10,,10.05 MAX", None),
+        ("10.10 MAX,,9.95 MIN", None),
+        ("9.90 - 10.10,,10.10 MAX", Some(true)),
+        ("9.90 - 10.10,,Ra 1.6", Some(true)),
+    ] {
+        let text = format!("Char,Requirement,Description,Note\nC1,{row}\n");
+        let plan = twinlaw_files::plan("a.csv", text.as_bytes(), &Options::default(), &crate::alone);
+        assert_eq!(plan.ok().map(|it| it.characteristics[0].required), is_required, "{row}");
     }
 }

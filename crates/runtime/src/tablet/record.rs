@@ -124,7 +124,8 @@ mod tests {
 
     #[test]
     fn calls_share_a_write_only_within_the_limits_of_one_call() {
-        let call = |size_bytes| Call { drafts: Vec::new(), key: None, now: Time::default(), is_a_question: false, size_bytes };
+        let call =
+            |size_bytes| Call { drafts: Vec::new(), key: None, now: Time::default(), is_a_question: false, size_bytes };
         let sizes = |calls: &Vec<Call>| Vec::from_iter(calls.iter().map(|call| call.size_bytes));
         let (large, most) = (205_000_000, RECORD_BYTES_MAX);
         let cut = writes([7, large, large, 60, most, 1].map(call).into());

@@ -1,0 +1,13 @@
+# A later row in other words flagged a row that was recorded
+
+**Found by** a tester, a model.
+
+**How it showed.** A log gained a second part that described a characteristic differently. The first part was flagged, even if it was released.
+
+**Cause.** With two parts, the words of each are those of at most half.
+
+**Fix.** A recorded row is flagged only if it adds words to the others', as `M8 thread torn` does. New rows are flagged as before.
+
+**Test.** `a_later_row_in_other_words_flags_no_row_that_is_recorded`.
+
+**Cost.** A recorded `deep gouge` is not flagged when later rows say `Bore`. It had passed as a lone description.

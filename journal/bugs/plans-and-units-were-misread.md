@@ -1,0 +1,13 @@
+# Zones, notes and units in a table were misread
+
+**Found by** a tester, a model.
+
+**How it showed.** `Position 0.20/0.10` became the limits 0.10 to 0.20. A plan's note `(3)` made its line optional, and its note `10.05 MAX` was dropped. A value in a report of inches took the millimetres of its requirement.
+
+**Cause.** Each text was read by its form alone, whatever its column or its row said.
+
+**Fix.** Two widths beside a zone's name cannot be read. A bracket beside a requirement or in a remark is no reference. A plan is refused if a note narrows its limits, and a bare value if inches meet millimetres.
+
+**Test.** `a_composite_tolerance_is_no_range`, and the two tests after it.
+
+**Cost.** Such files need columns of limits, a unit or `--ignore`.
