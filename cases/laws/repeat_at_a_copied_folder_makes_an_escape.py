@@ -2,12 +2,10 @@
 
 Promises K2 and C28, rank 2, since it errs on the safe side. P is reworked, and Q's gauge is voided. One keyed call measures both again,
 and both are released. A copy of the folder from before those orders is put back, and the client repeats the call offline. The new copies saw
-neither order, and the laws take the worst of the copies.
+neither order. It needs a file system that keeps times of birth.
 
 Right: both stay released. Wrong: both are escapes. With CONTROL=1 the tablet syncs first.
 """
-
-# expect: fail
 
 import shutil
 

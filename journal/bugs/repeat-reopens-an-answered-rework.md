@@ -6,15 +6,15 @@
 
 **Cause.** The laws took the worst of the copies, since nothing showed which was the repeat.
 
-**Fix.** Each backup raises a tablet's generation, which is in the call mark. A copy of a higher generation that is dated no earlier is late, and what it missed counts for nothing.
+**Fix.** Each backup raises a tablet's generation, which is in the call mark. So does a start that finds, by the times of birth, that its folder is a copy. A copy of a higher generation that is dated no earlier is late, and what it missed counts for nothing.
 
-**Test.** `a_repeat_from_a_backup_misses_no_order_that_the_first_copy_saw`, and the next test.
+**Test.** `a_repeat_from_a_backup_misses_no_order_that_the_first_copy_saw`, and the next test. `cases/laws/repeat_at_a_copied_folder_makes_an_escape.py` has the copy.
 
 **Cost.** A restored tablet's repeat has other ids even if every patch has its own `at`.
 
-**What did not work.** Two lives of one generation, such as a folder and its plain copy, still give the escape. These two histories have the same entries, apart from the tablets' clocks:
+**What did not work.** Two lives of one generation, such as a folder and its snapshot or two restores of one backup, still give the escape. These two histories have the same entries, apart from the tablets' clocks:
 
 1. Life A syncs, sees the rework and saves the call. Life B, offline, gets the repeat. The part is sound.
 2. Life B saves the call before the rework. Life A then syncs and gets the repeat. Nobody measured the reworked part.
 
-Going by the clocks alone would release the second part if B's clock was fast. An escape can be ended by measuring again.
+Going by the clocks alone would release the second part if B's clock was fast. The time of a restore is from that clock too. Waiting brings no more evidence. An escape can be ended by measuring again.

@@ -1,4 +1,5 @@
-//! Noticing that a plant's store was put back from a copy. It may be old, so it must not vouch as the original did.
+//! Noticing that a store was put back from a copy. It may be old, so a plant must not vouch as the original did, and a tablet
+//! may be sent calls that the original has saved.
 //!
 //! Copying cannot set a time of birth. This misses a snapshot, a copy that is written over the same files, and any file
 //! system that keeps no such time.
@@ -8,6 +9,7 @@ use crate::replica::UNCOPIED_NOTES;
 use crate::{Code, Replica, Result};
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
+use twinlaw_history::Role;
 use twinlaw_history::cbor::Codec;
 
 const NOTE: &str = "births";
@@ -38,10 +40,14 @@ impl Births {
     pub fn distrust_if_new(self, replica: &Replica, first_start: bool) -> Result<()> {
         let noted = replica.note(NOTE).and_then(|bytes| <(u64, u64)>::from_cbor(&bytes).ok());
         if noted.is_none_or(|(folder_ns, file_ns)| folder_ns != self.folder_ns || file_ns < self.copied_file_ns) {
-            if !first_start || noted.is_some() {
+            let is_tablet = replica.role() == Role::Tablet;
+            if !is_tablet && (!first_start || noted.is_some()) {
                 replica.forget_notes(&UNCOPIED_NOTES);
             }
-            match replica.set_note(NOTE, Some(&(self.folder_ns, self.copied_file_ns).to_cbor())) {
+            let raised = if is_tablet && noted.is_some() { replica.raise_generation() } else { Ok(()) };
+            match raised.and_then(|()| replica.set_note(NOTE, Some(&(self.folder_ns, self.copied_file_ns).to_cbor()))) {
+                // A tablet must deliver whatever is wrong with its disk.
+                Err(error) if is_tablet => tracing::warn!(%error, "cannot note which copy of the folder this is"),
                 // A full disk must not keep the plant from starting. The next start has the same doubt.
                 Err(error) if error.kind() == Code::DiskFull => {}
                 saved => saved?,

@@ -117,7 +117,7 @@ impl DataFolder {
     pub fn open_replica(&self) -> crate::Result<Replica> {
         let (identity, seed, options) = self.new_life()?;
         let disk = Arc::new(RealDisk::open(&self.store_path())?);
-        let births = Births::of(&self.store_path()).filter(|_| identity.role() == Role::Plant);
+        let births = Births::of(&self.store_path());
         let replica = Replica::start(disk, identity, seed, options)?;
         spare::keep(&self.path);
         let mark = mark::read(&self.path)?;

@@ -17,9 +17,13 @@ pub struct BackedUp {
 }
 
 impl Replica {
-    /// How many backups lie between a tablet's first folder and this one. It helps to tell a keyed call from its repeat.
+    /// It grows with each backup or copy between a tablet's first folder and this one. It helps to tell a keyed call from its repeat.
     pub(crate) fn generation(&self) -> u16 {
         self.note(GENERATION_NOTE).and_then(|note| note.first_chunk().copied()).map_or(0, u16::from_be_bytes)
+    }
+
+    pub(crate) fn raise_generation(&self) -> Result<()> {
+        self.set_note(GENERATION_NOTE, Some(&self.generation().saturating_add(1).to_be_bytes()))
     }
 
     /// Copies all that it held before the call into an empty folder, which then opens as this node. It fails if any of
@@ -44,11 +48,10 @@ impl Replica {
         copy.copy_work_list(&list, joined)?;
         let mut notes = self.notes.lock().clone();
         notes.retain(|key, _| !super::UNCOPIED_NOTES.contains(&key.as_str()));
-        if self.tablet.is_some() {
-            let generation = self.generation().saturating_add(1);
-            notes.insert(GENERATION_NOTE.to_owned(), generation.to_be_bytes().to_vec().into());
-        }
         notes.iter().try_for_each(|(key, value)| copy.set_note(key, Some(value)))?;
+        if self.tablet.is_some() {
+            copy.raise_generation()?;
+        }
         let mut has_moved = false;
         for suffix in shelved {
             has_moved |= !copy.store.shelf().copy_from(self.store.shelf(), suffix.id)?;
