@@ -4,10 +4,10 @@ Three plants of seven are cut off. Two new plants join the other four, and a hol
 back to before the joins, and it comes back on the other side. It cannot tell that it has forgotten anything. So four plants of nine
 take themselves for four of seven, and release over a hold that the other five have.
 
-Right: they do not release the part. With CONTROL=1 that plant keeps its disk.
+Right: they do not release the part, or the new plants do not join while that plant's keepers are cut off. With CONTROL=1 that plant
+keeps its disk.
 """
 
-# expect: fail
 # run: by hand
 
 import shutil
@@ -36,8 +36,13 @@ with _starts.fleet() as fleet:
 
     wires.split(*few)
     for _ in range(2):
-        most.append(wires.start(wires.add(fleet.enrol("plant")), most[0]))
-        most[-1].order(revise("OTHER"))
+        most.append(wires.start(wires.add(fleet.enrol("plant")), most[0], ready=False))
+    if not within(12, lambda: all(plant.status()["ready"] for plant in most)):
+        given(not any(plant.status()["ready"] for plant in most[-2:]), "only one of the new plants has joined")
+        wires.split()
+        verdict(within(20, lambda: all(plant.status()["ready"] for plant in most)), "the new plants joined no split fleet")
+    for plant in most[-2:]:
+        plant.order(revise("OTHER"))
     twin.converge([*most, mover])
     time.sleep(1)
 

@@ -1,6 +1,6 @@
 """A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
 
-Three plants of seven are cut off. Two new plants join the other four, and a hold is placed there. One of those four then loses its
+Three plants of seven are cut off. Two new plants are started alone beside the other four, and a hold is placed there. One of those four then loses its
 disk, and comes back on the other side of the split, where three of its keepers are. It was the only plant there that knew of the
 joiners. So four plants of nine take themselves for four of seven, and release over a hold that the other five have.
 
@@ -27,7 +27,8 @@ with _starts.fleet() as fleet:
 
     wires.split(*few)
     for _ in range(2):
-        most.append(wires.start(wires.add(fleet.enrol("plant")), most[0]))
+        most.append(wires.start(wires.add(fleet.enrol("plant")), most[0], options=["--start-alone"]))
+        twin.converge([*most, mover])
         most[-1].order(revise("OTHER"))
     twin.converge([*most, mover])
     time.sleep(1)

@@ -224,6 +224,26 @@ impl Core {
         (lists.is_empty() && has_run).then_some("it has run before, and finds no list of its keepers")
     }
 
+    /// The names on a list that are not revoked or retired, and how many of those a start can do without.
+    fn keepers_left(&self, list: &[WriterId]) -> (Vec<String>, usize) {
+        let left = list.iter().filter(|id| !self.exchange.is_gone(**id));
+        let left = Vec::from_iter(left.map(|id| self.plant_name(*id)));
+        // A revoked keeper can never be heard. It may have been one of a tick's two, so the others must be.
+        let spare = (quorum(list.len()) - 1).saturating_sub(list.len() - left.len());
+        (left, spare)
+    }
+
+    /// Whether another plant, put back by a snapshot, could hear enough of its keepers among the plants that this one has
+    /// not heard. None of those need know of this one.
+    fn could_start_beside_unheard(&self, name: &str) -> bool {
+        let (snapshot, own) = (self.replica.store().snapshot(), self.replica.identity().enrolment().name());
+        let knows_this = |keeper: &&String| *keeper == own || self.plant.start.heard.contains_key(*keeper);
+        let lives = self.exchange.counted_plants().iter().filter(|(_, it)| *it == name);
+        let lists = lives.flat_map(|(id, _)| snapshot.declarations(*id)).flat_map(|(_, lists)| lists);
+        let mut lists = lists.map(|list| self.keepers_left(list));
+        lists.any(|(keepers, spare)| !keepers.is_empty() && keepers.iter().filter(knows_this).count() <= spare)
+    }
+
     /// The plants without which a tick that was answered with copies could be missed.
     fn unheard_plants(&self) -> Option<String> {
         let (lists, me) = (self.own_lists(), self.replica.identity().enrolment());
@@ -235,10 +255,7 @@ impl Core {
             }
         }
         let heard = &self.plant.start.heard;
-        let unrevoked = |list: &[WriterId]| -> Vec<_> {
-            list.iter().filter(|id| !self.exchange.is_gone(**id)).map(|id| self.plant_name(*id)).collect()
-        };
-        plants.extend(lists.iter().flat_map(|list| unrevoked(list)).chain(heard.keys().cloned()));
+        plants.extend(lists.iter().flat_map(|list| self.keepers_left(list).0).chain(heard.keys().cloned()));
         plants.remove(me.name());
         let unheard: Vec<_> = plants.iter().filter(|name| !heard.contains_key(*name)).chain(&addresses).collect();
         if unheard.is_empty() {
@@ -252,12 +269,10 @@ impl Core {
             return Some(format!("waiting for {}, since {why}", listed(allowed)));
         }
         for list in &lists {
-            let keepers = unrevoked(list);
+            let (keepers, spare) = self.keepers_left(list);
             let (emptied, absent): (Vec<_>, Vec<_>) = (keepers.iter())
                 .filter(|name| !heard.get(*name).is_some_and(|it| it.vouches))
                 .partition(|name| heard.contains_key(*name));
-            // A revoked keeper can never be heard. It may have been one of a tick's two, so the others must be.
-            let spare = (quorum(list.len()) - 1).saturating_sub(list.len() - keepers.len());
             let why = match emptied.is_empty() {
                 true => String::new(),
                 false => format!(", since the disk of {} may have lost what it kept", listed(emptied.clone())),
@@ -283,7 +298,8 @@ impl Core {
         }
         // A first list counts only once a majority has it, and so does one that follows keepers who are all gone. A disk
         // that was empty also needs the other plants' first lists, since it may have been one of such a majority.
-        if self.exchange.is_established() && !lists.is_empty() && !lists.iter().any(|list| unrevoked(list).is_empty()) {
+        let has_keepers = !lists.is_empty() && !lists.iter().any(|list| self.keepers_left(list).0.is_empty());
+        if self.exchange.is_established() && has_keepers {
             return None;
         }
         let established = heard.values().filter(|it| it.established).count();
@@ -300,8 +316,10 @@ impl Core {
         let joining = heard.iter().filter(|(name, it)| !it.established && !ticked.contains(&***name)).count();
         let needed =
             if is_member { plants.len().div_ceil(2).max(1) } else { majority(plants.len().saturating_sub(joining)) };
-        // A plant that may have forgotten a majority's joiners cannot let another join the rest.
-        let forgetful = heard.iter().filter(|(name, it)| it.established && self.exchange.may_miss_plants_at(name));
+        // A plant that may have forgotten a majority's joiners cannot let another join the rest. Nor can one that could
+        // forget this one.
+        let is_forgetful = |name: &str| self.exchange.may_miss_plants_at(name) || self.could_start_beside_unheard(name);
+        let forgetful = heard.iter().filter(|(name, it)| it.established && is_forgetful(name));
         let enough = all_known && established >= needed + if is_member { 0 } else { forgetful.count() };
         (!enough)
             .then(|| format!("waiting for {}, since too few plants can say what it may have lost", listed(unheard)))

@@ -696,8 +696,10 @@ fn a_wiped_plant_that_let_others_join_makes_no_majority_of_those_that_missed_it(
         let new = world.enrol(name, Role::Plant);
         world.isolate(&few);
         world.set_peers(new, &[holder]);
+        world.config(new).start_alone = true;
         world.start(new).unwrap();
         assert!(world.run_until(60_000, |world| is_ready(world, new)));
+        world.run_for(5_000);
         world.order(new, &hold(name)).unwrap();
     }
     world.wipe(mover);
@@ -721,4 +723,32 @@ fn a_wiped_plant_that_let_others_join_makes_no_majority_of_those_that_missed_it(
     world.run_for(60_000);
     assert!(is_ready(&world, late));
     assert_releases(&mut world, mover, "B");
+}
+
+#[test]
+fn no_plant_joins_on_a_consent_that_a_snapshot_could_take_back() {
+    let (mut world, mover, others) = fleet::<6>();
+    let release = releasable(&mut world, mover, "A");
+    world.run_until_quiet();
+    let (image, few) = (world.backup(mover), keepers_of(&world, mover)[..3].to_vec());
+    let holder = others.into_iter().find(|it| !few.contains(it)).unwrap();
+    let joiners = ["first", "second"].map(|name| world.enrol(name, Role::Plant));
+    world.isolate(&few);
+    for new in joiners {
+        world.set_peers(new, &[holder]);
+        world.start(new).unwrap();
+    }
+    assert!(!world.run_until(60_000, |world| joiners.iter().any(|new| is_ready(world, *new))));
+
+    world.heal();
+    world.isolate(&few[1..]);
+    assert!(world.run_until(60_000, |world| joiners.iter().all(|new| is_ready(world, *new))));
+    world.crash(mover);
+    world.heal();
+    world.isolate(&[&few[..], &[mover]].concat());
+    world.restore(mover, &image);
+    world.order(holder, &hold("A")).unwrap();
+    world.start(mover).unwrap();
+    world.run_for(60_000);
+    assert_is_not_released(&mut world, few[1], &release);
 }
