@@ -1,14 +1,11 @@
 """A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
 
-Three plants of seven are cut off. Two new plants join the other four. One of those four then dies, and is revoked there, as the
-guide says. Its replacement is started on the other side, which has heard of neither the joiners nor the revocation. A wiped plant
-would know that it may have forgotten plants, but the replacement has a new id, and starts as a member. So four plants of nine take
-themselves for four of seven, and release over a hold that the other five have.
+Three plants of seven are cut off. Two new plants are started alone beside the other four. One of those four then dies, and is revoked there, as the
+guide says. Its replacement is started on the other side, which has heard of neither the joiners nor the revocation. It has a new id,
+and starts as a member. So four plants of nine can take themselves for four of seven, and release over a hold that the other five have.
 
 Right: they do not release the part. With CONTROL=1 the old plant is wiped and keeps its key.
 """
-
-# expect: fail
 
 import time
 
@@ -30,7 +27,8 @@ with _starts.fleet() as fleet:
 
     wires.split(*few)
     for _ in range(2):
-        most.append(wires.start(wires.add(fleet.enrol("plant")), most[0]))
+        most.append(wires.start(wires.add(fleet.enrol("plant")), most[0], options=["--start-alone"]))
+        twin.converge([*most, mover])
         most[-1].order(revise("OTHER"))
     twin.converge([*most, mover])
     time.sleep(1)

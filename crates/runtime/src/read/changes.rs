@@ -77,11 +77,15 @@ impl Reader<'_> {
         format!("{cursor}~{}", self.snapshot.entries() + self.unsealed_entries())
     }
 
+    pub(crate) fn cursor_at_end(&self) -> String {
+        self.cursor(self.snapshot.cursor(), self.writes())
+    }
+
     /// The store's cursor, and the journal's last write that the caller has seen.
     fn parse_cursor(&self, text: &str) -> Result<(Cursor, u64)> {
         let bad = || Error::new(Code::BadInput, "this is not a cursor: copy it whole from a page of changes");
         let fields = Vec::from_iter(text.split('~'));
-        let stored = fields[0].parse().map_err(|_| bad())?;
+        let stored = place_in_log(text).ok_or_else(bad)?;
         match fields[1..] {
             [life, write] | [life, write, _] if life == self.replica.life() => {
                 Ok((stored, write.parse().map_err(|_| bad())?))
@@ -95,6 +99,11 @@ impl Reader<'_> {
             _ => Err(bad()),
         }
     }
+}
+
+/// The store's share of a cursor.
+pub(crate) fn place_in_log(cursor: &str) -> Option<Cursor> {
+    cursor.split('~').next()?.parse().ok()
 }
 
 fn stale_cursor() -> Error {

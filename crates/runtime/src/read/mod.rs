@@ -8,6 +8,7 @@ mod trail;
 mod trust;
 mod writers;
 
+pub(crate) use changes::place_in_log;
 pub use changes::{ChangesPage, PartStatus};
 pub use frontier::FrontierFile;
 pub(crate) use reader::{Reader, extended, under};

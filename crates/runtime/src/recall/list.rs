@@ -4,6 +4,7 @@ use super::layers::{Clue, Layers, Rows};
 use super::row::{Kind, Row, Term, status_term};
 use super::upkeep::STEP_FOLDS;
 use super::{Component, Moment};
+use crate::read::place_in_log;
 use crate::{Code, Error, Replica, Result};
 use parking_lot::MutexGuard;
 use serde::Serialize;
@@ -55,6 +56,7 @@ pub struct PartsPage {
 
 /// What a listing carries from page to page.
 struct Bookmark {
+    /// The feed's.
     cursor: String,
     frontier: Hash,
     /// The frontier has a tablet's unsealed runs, which no position in the log can name.
@@ -73,7 +75,7 @@ impl Bookmark {
         let bytes = hex::decode(text).ok()?;
         let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| xxh3_64(bytes).to_be_bytes() == **sum)?;
         let bookmark = Bookmark::from_cbor(bytes).ok()?;
-        bookmark.cursor.parse().ok().map(|cursor| (bookmark, cursor))
+        place_in_log(&bookmark.cursor).map(|cursor| (bookmark, cursor))
     }
 }
 
@@ -88,9 +90,9 @@ impl Replica {
     }
 
     fn resume(&self, next: Option<&str>) -> Result<(Moment<'_>, Bookmark)> {
-        let (mut moment, frontier) = self.moment()?;
+        let (mut moment, frontier, cursor) = self.moment()?;
         let Some(text) = next else {
-            let (cursor, has_unsealed) = (moment.snapshot.cursor().to_string(), !moment.unsealed.is_empty());
+            let has_unsealed = !moment.unsealed.is_empty();
             return Ok((moment, Bookmark { cursor, frontier, has_unsealed, from: String::new() }));
         };
         let (bookmark, cursor) = Bookmark::parse(text)

@@ -45,12 +45,13 @@ struct Moment<'a> {
 }
 
 impl Replica {
-    /// All that it holds now, with its history hash.
-    fn moment(&self) -> Result<(Moment<'_>, Hash)> {
+    /// All that it holds now, with its history hash, and the feed's cursor for what follows.
+    fn moment(&self) -> Result<(Moment<'_>, Hash, String)> {
         self.require_ready()?;
         let mut reader = self.reader();
         let frontier = self.name_frontier(&mut reader)?;
-        Ok((reader.moment()?, frontier))
+        let changes = reader.cursor_at_end();
+        Ok((reader.moment()?, frontier, changes))
     }
 }
 

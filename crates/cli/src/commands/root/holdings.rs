@@ -59,7 +59,9 @@ impl Holdings<'_> {
         Ok(seal.number < last.number
             && match self {
                 Holdings::Node(node) => {
+                    // If `last` is lost, only its number is known. Should it come, the earlier revocation still holds.
                     !chain(node, writer, &format!("&seal={}&before={}", seal.id, last.id))?.tips.is_empty()
+                        || self.of(writer, Some(last.id))?.tips.is_empty()
                 }
                 // An earlier frontier names an earlier seal, unless the chain has forked since. It cannot show that.
                 Holdings::Frontier(frontier) => frontier.chains.get(&writer).is_some_and(|tips| *tips == [seal]),
