@@ -1,12 +1,11 @@
 """Removing a token takes effect at once, also on an order that waits for its verdict (O3). Rank 3.
 
-A client sends a release to a plant that is cut off, and its token is removed. Only a tick checks the token, and none takes the release
-until its 30 s are over. So it keeps its place, and a hold on that part waits behind it.
+A client sends a release to a plant that is cut off, and its token is removed. No tick takes the release
+until its 30 s are over. If it kept its place, a hold on that part would wait behind it.
 
 Right: the hold has its receipt within 10 s. With CONTROL=1 the client hangs up when its token is removed.
 """
 
-# expect: fail
 # run: by hand
 
 import http.client

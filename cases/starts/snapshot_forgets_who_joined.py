@@ -40,7 +40,9 @@ with _starts.fleet() as fleet:
     if not within(12, lambda: all(plant.status()["ready"] for plant in most)):
         given(not any(plant.status()["ready"] for plant in most[-2:]), "only one of the new plants has joined")
         wires.split()
-        verdict(within(20, lambda: all(plant.status()["ready"] for plant in most)), "the new plants joined no split fleet")
+        verdict(
+            within(20, lambda: all(plant.status()["ready"] for plant in most)), "the new plants joined no split fleet"
+        )
     for plant in most[-2:]:
         plant.order(revise("OTHER"))
     twin.converge([*most, mover])

@@ -17,7 +17,8 @@ pub const ORDER_BYTES_MAX: usize = 16 << 20;
 
 /// What an order was sent under, and can be withdrawn while the order waits.
 pub trait Authority: std::fmt::Debug + Send + Sync {
-    /// The tick that judges the order asks this, so it must be quick. An error is the order's answer.
+    /// The tick that judges the order asks this, and so does the queue while it is held up, so it must be quick.
+    /// An error is the order's answer.
     fn check(&self) -> Result<()>;
 }
 
@@ -31,7 +32,7 @@ pub struct WaitingOrder {
     /// Of the parts that it names, ascending.
     part_hashes: Arc<[u64]>,
     client: Option<Weak<()>>,
-    pub(super) authority: Option<Arc<dyn Authority>>,
+    authority: Option<Arc<dyn Authority>>,
     /// A tick loads only a little for it, and otherwise answers [`Answer::Cold`].
     pub(super) is_unwarmed: bool,
     /// When it came, or came back from waiting for history or for its turn, by the steady clock.
@@ -83,6 +84,10 @@ impl WaitingOrder {
 
     pub(crate) fn came_at(self, came_ms: u64) -> WaitingOrder {
         WaitingOrder { came_ms, ..self }
+    }
+
+    pub(crate) fn check_authority(&self) -> Result<()> {
+        self.authority.iter().try_for_each(|authority| authority.check())
     }
 
     pub(crate) fn is_abandoned(&self) -> bool {

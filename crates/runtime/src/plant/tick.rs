@@ -106,7 +106,7 @@ impl Batch<'_> {
     }
 
     fn decide(&mut self, waiting: &WaitingOrder) -> Result<Pending> {
-        waiting.authority.iter().try_for_each(|authority| authority.check())?;
+        waiting.check_authority()?;
         let order = &waiting.order;
         if let Some((answer, runs)) = self.written.get(&order.key_id()) {
             let is_same = answer.order == order.id();

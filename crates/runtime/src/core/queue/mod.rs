@@ -186,17 +186,21 @@ impl Queue {
         self.entries.get_mut(&ticket).map(|entry| &mut entry.submitted)
     }
 
-    /// Makes room for others, and lets those behind them go on. A hold is kept.
+    /// Makes room for others, and lets those behind them go on. A hold is kept, unless its token has been removed.
     pub fn drop_abandoned(&mut self, now_ms: u64) {
         if now_ms >= self.look_ms {
             self.look_ms = now_ms + PARKED_LOOK_MS;
-            let is_abandoned = |ticket: &&Ticket| {
-                let Entry { submitted: Submitted { order, .. }, stage, .. } = &self.entries[*ticket];
-                order.is_abandoned() && !order.is_hold() && *stage != Stage::Warming
-            };
-            Vec::from_iter(self.held_up.iter().filter(is_abandoned).copied())
-                .into_iter()
-                .for_each(|it| drop(self.remove(it)));
+            for ticket in self.held_up.clone() {
+                let Entry { submitted: Submitted { order, .. }, stage, .. } = &self.entries[&ticket];
+                if *stage == Stage::Warming {
+                    continue;
+                }
+                if order.is_abandoned() && !order.is_hold() {
+                    self.remove(ticket);
+                } else if let Err(error) = order.check_authority() {
+                    self.remove(ticket).answer(Err(error));
+                }
+            }
         }
     }
 

@@ -123,3 +123,23 @@ fn a_parked_order_whose_client_has_gone_gives_up_its_place() {
     assert_eq!(keys(&queue.take(8)), ["hold"]);
     assert!(queue.wake(ticket, 0).is_none());
 }
+
+#[test]
+fn an_order_that_is_held_up_leaves_its_line_once_its_token_is_removed() {
+    #[derive(Debug)]
+    struct Removed;
+    impl crate::Authority for Removed {
+        fn check(&self) -> Result<()> {
+            Err(crate::Error::new(crate::Code::Unauthorized, "removed"))
+        }
+    }
+    let (mut queue, (sender, answers)) = (Queue::default(), std::sync::mpsc::channel());
+    let reply = move |answer: Result<OrderAnswer>| sender.send(answer.err().map(|error| error.kind())).unwrap();
+    queue.submit(order("removed", "release", &["A"], 0).under(Arc::new(Removed)), Some(Box::new(reply)), 0);
+    let removed = queue.take(8).remove(0);
+    queue.park(removed);
+    queue.submit(order("hold", "hold", &["A"], 0), Some(Box::new(drop)), 0);
+    queue.drop_abandoned(0);
+    assert_eq!(keys(&queue.take(8)), ["hold"]);
+    assert_eq!(answers.try_recv(), Ok(Some(crate::Code::Unauthorized)));
+}
