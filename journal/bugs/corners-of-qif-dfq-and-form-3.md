@@ -13,3 +13,5 @@
 **Cost.** Two more names for `--ignore`.
 
 **What was left.** Where no file has units, values have none, as in a sheet.
+
+Form 3 also gave no remark where the voided value had no sample, since the reading lists only named ones. It now finds that value in the trail. The test is `a_voided_value_with_no_sample_is_not_hidden_by_its_repeat`.

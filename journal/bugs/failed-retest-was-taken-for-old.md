@@ -2,14 +2,16 @@
 
 **Found by** a tester, a model.
 
-**How it showed.** A second file had a part's failure again, and `record` left it out. Either the tablet had not heard of the first one's disposition, or both files said `08:00` and gave no day.
+**How it showed.** A second file had a part's failure again, and `record` left it out. The tablet had not heard of the first one's disposition, or both files gave one time: `08:00` with no day, midnight, or the start of the job. A file that grew by a second failed inspection gained no flag.
 
-**Cause.** A file was held to have only grown if each of its own parts had lost nothing. A time with no day was taken for an instant.
+**Cause.** A file was held to have only grown if each of its own parts had lost nothing. Any time was taken for the value's own. A part was flagged once in a file.
 
-**Fix.** A repeated open failure with no time of day is old only if the file's old lines are all of an earlier file, as [for counts](grown-json-lines-double-a-count.md). A time with no day is as vague as a day with no time.
+**Fix.** A repeated failure with no time of its own is old only if the file's old lines are all of an earlier file, as [for counts](grown-json-lines-double-a-count.md), with the same text around them. Each inspection has its own flags.
 
-**Test.** `a_failure_with_no_day_or_no_time_is_old_only_beside_all_of_its_file`.
+**Test.** `a_failure_with_no_day_or_no_time_is_old_only_beside_all_of_its_file`, `a_row_is_not_the_old_one_under_another_heading_or_with_another_description` and `each_failed_inspection_of_a_file_has_its_flag`.
 
-**Cost.** A rolling log with no times needs `--only-new` while it has an open failure.
+**Cost.** A rolling log with no times, or a report whose heading was edited, needs `--only-new` if it has an old failure.
 
-**What stays.** A second file that repeats every result of the first, with no times, is byte for byte what a grown log would be. It is taken for one, with a warning.
+**What did not work.** The first fix looked only at results, so a second report of one part passed for the first.
+
+**What stays.** A second file that repeats the heading and every result of the first, with no times, is byte for byte what a grown log would be. It is taken for one, with a warning.

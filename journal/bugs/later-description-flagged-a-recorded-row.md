@@ -11,3 +11,5 @@
 **Test.** `a_later_row_in_other_words_flags_no_row_that_is_recorded`.
 
 **Cost.** A recorded `deep gouge` is not flagged when later rows say `Bore`. It had passed as a lone description.
+
+**What did not work.** The first fix also dropped the flag of a row whose description had been edited. The key of a file's lines now covers descriptions, so such a file is refused.

@@ -158,7 +158,15 @@ pub(crate) fn may_be_two_zones<'a>(text: &str, range: Limits, names: impl IntoIt
     };
     text.contains('/')
         && range.lower.zip(range.upper).is_some_and(is_wide)
-        && names.into_iter().any(|name| names_a_zone(&ROUGHNESS_NAME.replace_all(name, "")))
+        && names.into_iter().any(names_a_geometric_zone)
+}
+
+pub(crate) fn names_a_roughness(text: &str) -> bool {
+    names_a_zone(text) && !names_a_geometric_zone(text) || words::split(text).iter().any(|word| word == "roughness")
+}
+
+pub(crate) fn names_a_geometric_zone(text: &str) -> bool {
+    names_a_zone(&ROUGHNESS_NAME.replace_all(text, ""))
 }
 
 pub(crate) fn names_a_zone(text: &str) -> bool {

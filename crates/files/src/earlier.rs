@@ -36,7 +36,7 @@ pub(crate) struct Patch {
     attachment: Option<String>,
     tag: Option<String>,
     counter: Option<String>,
-    #[serde(default, deserialize_with = "name_or_number")]
+    #[serde(default, deserialize_with = "whole_number")]
     delta: Option<String>,
     /// Its line in the JSON Lines of a file, from 1, or its place among the patches of a trail.
     #[serde(skip)]
@@ -73,6 +73,10 @@ struct Fields {
 fn name_or_number<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
     let value = Option::<serde_json::Value>::deserialize(from)?;
     Ok(value.map(|value| value.as_str().map_or_else(|| value.to_string(), str::to_owned)))
+}
+
+fn whole_number<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+    Ok(name_or_number(from)?.map(|text| text.parse::<i64>().map_or(text, |number| number.to_string())))
 }
 
 /// Its photo's id, its name and its type. A file has the photo itself.
@@ -184,6 +188,10 @@ impl Patch {
         self.fields.sample.as_deref()
     }
 
+    pub fn unit(&self) -> Option<&str> {
+        self.fields.unit.as_deref()
+    }
+
     pub fn gauge(&self) -> Option<&str> {
         self.fields.gauge.as_deref()
     }
@@ -238,6 +246,11 @@ impl Patch {
         self.place()?.time
     }
 
+    /// Databases write a bare date as its midnight.
+    pub fn may_be_a_day(&self) -> bool {
+        self.time().map_or_else(|| self.instant.is_some_and(|at| at % DAY_MS == 0), time::is_midnight)
+    }
+
     fn has_a_moment(&self) -> bool {
         self.instant.is_some() && self.span_ms < DAY_MS
     }
@@ -274,8 +287,9 @@ impl Patch {
     pub fn content(&self) -> [Option<&str>; 11] {
         let Fields { kind, characteristic, value, verdict, unit, lower, upper, gauge, by, code, text, sample: _ } =
             &self.fields;
-        let [a, b, c, d, e, f, g] = [characteristic, verdict, unit, gauge, by, code, text].map(Option::as_deref);
-        [Some(kind), digits(value), digits(lower), digits(upper), a, b, c, d, e, f, g]
+        let [a, b, c, d, e, f] = [characteristic, verdict, gauge, by, code, text].map(Option::as_deref);
+        let unit = unit.as_deref().map(words::usual_spelling);
+        [Some(kind), digits(value), digits(lower), digits(upper), unit, a, b, c, d, e, f]
     }
 
     /// Its sample without a last number, and that number. The first repeat has none.
@@ -283,6 +297,12 @@ impl Patch {
         let Some(sample) = self.sample() else { return (None, 1) };
         let (name, last) = sample.rsplit_once('/').map_or((None, sample), |(name, last)| (Some(name), last));
         last.parse().map_or((Some(sample), 1), |number| (name, number))
+    }
+
+    /// Whether it only repeats the next value for a further gauge.
+    pub fn is_a_companion(&self) -> bool {
+        let last = self.sample().and_then(|it| it.rsplit('/').next()?.strip_prefix("gauge "));
+        last.and_then(|it| it.parse::<usize>().ok()).is_some_and(|number| number > 1)
     }
 
     /// The name that it shares with its repeats, if only the order of the file's rows gave it its number.
@@ -319,7 +339,11 @@ impl Patch {
         };
         let instants = self.instant.zip(held.instant);
         if is_a_match || instants.is_some_and(|(own, other)| overlap(own, other)) {
-            return if self.span_ms.max(held.span_ms) < DAY_MS { Timing::Same } else { Timing::Open };
+            return if self.span_ms.max(held.span_ms) < DAY_MS && !self.may_be_a_day() {
+                Timing::Same
+            } else {
+                Timing::Open
+            };
         }
         let Some((own, other)) = instants else {
             return if self.time().is_some() && held.time().is_some() { Timing::Other } else { Timing::Open };

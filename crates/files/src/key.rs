@@ -57,16 +57,19 @@ pub(crate) fn of_reading(key: &str, converted: Option<(&str, &str)>) -> String {
 }
 
 impl Patches {
-    /// A key of what some lines say, in whatever order, form or file. A load marks that of all its lines. So if the
+    /// A key of what some lines say, and of the text around them, in whatever order, form or file. A load marks that of all its lines. So if the
     /// old lines of a later file have a marked key, that file has lost nothing of the earlier one.
     pub fn key_of_lines(&self, is_chosen: impl Fn(usize) -> bool) -> String {
         let chosen = (1..).zip(self.json_lines.lines()).filter(|(line, _)| is_chosen(*line));
         let counted = chosen.filter(|(line, _)| !self.hints.reworded.contains(line));
-        let patches = counted.filter_map(|(_, text)| Patch::parse(text));
-        let digest =
-            |it: Patch| Sha256::digest(json(&(&it.part, it.content(), (!self.is_converted).then(|| it.details()))));
-        let mut digests = Vec::from_iter(patches.filter(|it| it.is_a_result() || !self.is_converted).map(digest));
+        let patches =
+            counted.filter_map(|(line, text)| Some((Patch::parse(text)?, self.hints.descriptions.get(&line))));
+        let digest = |(it, description): (Patch, _)| {
+            Sha256::digest(json(&(&it.part, it.content(), description, (!self.is_converted).then(|| it.details()))))
+        };
+        let mut digests = Vec::from_iter(patches.filter(|it| it.0.is_a_result() || !self.is_converted).map(digest));
         digests.sort();
-        format!("lines-{}", hex::encode(digests.iter().fold(Sha256::new(), Sha256::chain_update).finalize()))
+        let key = digests.iter().fold(Sha256::new_with_prefix(&self.hints.frame), Sha256::chain_update);
+        format!("lines-{}", hex::encode(key.finalize()))
     }
 }

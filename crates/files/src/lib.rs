@@ -25,6 +25,7 @@ mod reload;
 mod remarks;
 mod report;
 mod sheet;
+mod spelling;
 mod table;
 mod text;
 mod time;
@@ -98,7 +99,7 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
         };
         let is_converted = json_lines.is_none();
         let (json_lines, content, hints) = json_lines.map_or_else(
-            || sheet.into_json_lines(name),
+            || sheet.into_json_lines(name, &text),
             |own| Ok((own, key::Content::JsonLines, Default::default())),
         )?;
         let count = json_lines.lines().filter(|line| !line.trim().is_empty()).count();

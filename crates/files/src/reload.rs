@@ -39,8 +39,8 @@ pub struct Comparison {
     pub unsaved: BTreeSet<usize>,
     /// Why the file can be read in two ways, and what settles that.
     pub doubt: Option<(String, &'static str)>,
-    /// The old lines with no time of day that it would do harm to leave out, if they are new after all: failures, and
-    /// whatever in JSON Lines is no result. Only [a key](Patches::key_of_lines) shows that they are old.
+    /// The old lines with no time of their own that it would do harm to leave out, if they are new after all: failures,
+    /// and whatever in JSON Lines is no result. Only [a key](Patches::key_of_lines) shows that they are old.
     pub unproven: BTreeSet<usize>,
     /// The lines of new values with no date that would answer an open rework, and whether the part has had each before.
     pub early: Vec<(usize, bool)>,
@@ -67,6 +67,10 @@ struct Tally {
     others: HashSet<String>,
     /// Repeated failures that were disposed of, and whether their characteristic was measured since.
     settled: Vec<(usize, bool)>,
+    /// The line and characteristic of each repeated failure that has its twin's time.
+    timed_failures: Vec<(usize, Option<String>)>,
+    /// Each characteristic's first time, and whether it has another. `None` stands for all of them.
+    times: HashMap<Option<String>, (i64, bool)>,
     repeats_more: bool,
     has_news: bool,
 }
@@ -243,7 +247,7 @@ impl Tally {
             if twin.is_some() {
                 self.found.old.insert(patch.line);
                 self.found.earlier.get_or_insert_with(|| patch.origin());
-                self.found.unproven.extend(patch.instant.is_none().then_some(patch.line));
+                self.found.unproven.extend((patch.instant.is_none() || patch.may_be_a_day()).then_some(patch.line));
             } else {
                 self.found.missing.push((patch.line, patch.origin()));
                 self.found.unheld.insert(patch.line);
@@ -259,6 +263,12 @@ impl Tally {
         writer: &str,
         reading: &mut Reading<H>,
     ) -> Result<(), H::Error> {
+        for (patch, instant) in read.iter().filter_map(|it| Some((it, it.instant?))) {
+            for name in [None, patch.characteristic().map(str::to_owned)] {
+                let (first, has_another) = self.times.entry(name).or_insert((instant, false));
+                *has_another |= *first != instant;
+            }
+        }
         // Of events, only a struck one at the same instant is known again.
         let is_known = |it: &&Patch| {
             (it.place().is_some() || !file.is_converted)
@@ -307,6 +317,7 @@ impl Tally {
                 continue;
             }
             if twin.is_none() && file.hints.reworded.contains(&patch.line) && old_rows.contains(&patch.source) {
+                self.found.unproven.insert(patch.line);
                 self.found.old.insert(patch.line);
                 continue;
             }
@@ -365,6 +376,8 @@ impl Tally {
         } else if timing == Timing::Unsure || !patch.is_covered_by(twin) {
             self.doubt(line, twin, "but not as it is read now");
         } else if timing == Timing::Same {
+            let is_open_to_doubt = is_failure && !is_struck && !patch.has_code(UNREAD_REMARK);
+            self.timed_failures.extend(is_open_to_doubt.then(|| (line, patch.characteristic().map(str::to_owned))));
         } else if is_disposed && !patch.has_code(UNREAD_REMARK) {
             self.doubt(line, twin, "and has had its disposition");
             self.settled.push((line, is_superseded));
@@ -470,6 +483,9 @@ impl Tally {
             self.found.unsaved.extend(settled);
             self.found.earlier = None;
         }
+        // The only time that a file gives may be the start of a job, which other files share.
+        let is_shared = |name: &Option<String>| file.is_converted && self.times.get(name).is_none_or(|it| !it.1);
+        self.found.unproven.extend(self.timed_failures.iter().filter(|it| is_shared(&it.1)).map(|it| it.0));
         let doubt = self.doubts.into_iter().min_by_key(|(line, _, fix)| (*fix != FURTHER_OR_AGAIN, *line));
         self.found.doubt = doubt.map(|(line, cause, fix)| (file.locate(format!("line {line}: {cause}")), fix));
         self.found.missing.sort();

@@ -12,7 +12,7 @@ use crate::number::{Decimal, Limits, as_text};
 use crate::parts::Parts;
 use crate::report::{Warnings, or_ignore, quoted};
 use crate::time::{Times, When};
-use crate::words::Verdict;
+use crate::words::{self, Verdict};
 use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, time};
 
 /// The codes of the flags that a file can give rise to.
@@ -113,6 +113,10 @@ pub(crate) struct Hints {
     pub samplings: Vec<Option<Sampling>>,
     /// The flags of descriptions that other parts have in other words. Those say nothing new of a row that is recorded.
     pub reworded: HashSet<usize>,
+    /// The description of each line whose row has one.
+    pub descriptions: HashMap<usize, String>,
+    /// The words above the first value and below the last, which may tell one report from another.
+    pub frame: String,
 }
 
 impl Sampling {
@@ -384,8 +388,19 @@ impl<'a> Sheet<'a> {
     }
 
     /// Writes the patches, and returns them with what their key covers and what a second load must know of them.
-    pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content, Hints), Error> {
+    pub fn into_json_lines(mut self, file: &str, text: &str) -> Result<(String, Content, Hints), Error> {
         self.settle_blanks();
+        let described = self.descriptions.by_line();
+        let descriptions =
+            (1..).zip(&self.rows).filter_map(|(at, it)| Some((at, (*described.get(&it.0.line)?).into())));
+        let descriptions = descriptions.collect();
+        let values = self.rows.iter().filter(|it| it.0.kind == "measure").map(|it| it.0.line);
+        let table = values.clone().min().unwrap_or(usize::MAX)..=values.max().unwrap_or(0);
+        let frame = (1..)
+            .zip(text.lines())
+            .filter(|it| !table.contains(&it.0))
+            .flat_map(|it| words::split(it.1))
+            .collect::<String>();
         let reworded = self.settle_descriptions();
         for (line, part, text) in &self.naming_gauges {
             asides::check_gauge_in(text, text, &self.gauges_of(*part)).map_err(|cause| Error::at(*line, cause))?;
@@ -409,7 +424,7 @@ impl<'a> Sheet<'a> {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }
-        Ok((out, Content::Rows(self.keyed, parts), Hints { samplings, reworded }))
+        Ok((out, Content::Rows(self.keyed, parts), Hints { samplings, reworded, descriptions, frame }))
     }
 }
 

@@ -129,7 +129,13 @@ fn clock(found: &Captures) -> Option<(Time, Option<Offset>)> {
     let offset = match found.name("zh") {
         Some(hours) => {
             let seconds = i32::from(number("zh")?.abs()) * 3600 + i32::from(number("zm")?) * 60;
-            Some(Offset::from_seconds(if hours.as_str().starts_with('-') { -seconds } else { seconds }).ok()?)
+            let (is_behind, all) = (hours.as_str().starts_with('-'), found.get_match().as_str());
+            // `13:00-15:30` and `22:00-06:00` may say from when until when.
+            let is_bare = !all.starts_with(['T', 't']) && found.name("s").or(found.name("utc")).is_none();
+            if seconds > 14 * 3600 || is_behind && is_bare && all.matches(':').count() > 1 {
+                return None;
+            }
+            Some(Offset::from_seconds(if is_behind { -seconds } else { seconds }).ok()?)
         }
         None => found.name("utc").map(|zone| jiff::tz::offset(hours_ahead(zone.as_str()))),
     };
@@ -167,6 +173,10 @@ fn days(text: &str, given: Option<DateOrder>) -> Option<Vec<(Option<DateOrder>, 
         Some(order) => vec![(None, day(order)?)],
         None => orders.into_iter().filter_map(|order| Some((Some(order), day(order)?))).collect(),
     })
+}
+
+pub(crate) fn is_midnight(text: &str) -> bool {
+    Written::parse(text, None).and_then(|it| it.clock).is_some_and(|(clock, _)| clock == Time::midnight())
 }
 
 pub(crate) fn lacks_a_day(text: &str) -> bool {

@@ -101,9 +101,14 @@ impl Trail {
 
     /// The voided measurements whose samples have no other.
     pub fn unreplaced(&self) -> Vec<&Patch> {
-        let values = self.patches.iter().filter(|it| it.kind() == "measure");
-        let kept = values.filter(|it| !self.corrections(it).any(|fix| fix.gist()[1].is_none()));
-        let (mut voided, others): (Vec<_>, Vec<_>) = kept.partition(|it| self.is_voided(it));
+        let (mut voided, mut others, mut has_a_void_gauge) = (Vec::new(), Vec::new(), false);
+        for value in self.patches.iter().filter(|it| it.kind() == "measure") {
+            has_a_void_gauge |= self.is_voided(value);
+            if !value.is_a_companion() {
+                let list = if std::mem::take(&mut has_a_void_gauge) { &mut voided } else { &mut others };
+                list.extend(self.corrections(value).all(|fix| fix.gist()[1].is_some()).then_some(value));
+            }
+        }
         let measured = HashSet::<_>::from_iter(others.iter().map(|it| (it.characteristic(), it.sample())));
         voided.retain(|it| !measured.contains(&(it.characteristic(), it.sample())));
         voided

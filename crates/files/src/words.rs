@@ -141,6 +141,11 @@ pub(crate) fn unit(text: &str) -> Option<&'static str> {
     UNITS.into_iter().find(|spellings| listed(spellings, &text))?.split(' ').next()
 }
 
+/// A letter alone stays as it is, since `G` and `g` are two units.
+pub(crate) fn usual_spelling(text: &str) -> &str {
+    unit(text).filter(|usual| usual.len() > 1).unwrap_or(text)
+}
+
 /// The spelling itself, in lower case, if it is that of a known unit.
 pub(crate) fn unit_as_spelled(text: &str) -> Option<&'static str> {
     let text = text.to_lowercase();

@@ -15,7 +15,7 @@ const IF_REWORKED_AMONG_OLD: &str = "if it was measured after the rework, date i
     its own, with the failure's sample and --again";
 
 const OLD_OR_TIMED: &str =
-    "if it is the old one, give --only-new; if it is new, give it its time; if the whole file is new, give --again";
+    "if it is the old one, give --only-new; if it is new, give it its own time; if the whole file is new, give --again";
 const SAVED_AT_REFUSAL: &str =
     "the failures that were saved when this file was refused are left out; a further --again records them once more";
 
@@ -51,7 +51,7 @@ impl Saving {
         let mut saved = BTreeSet::new();
         if self.is_used(&self.key("refused"))? {
             let held = (1..=self.patches.json_lines.lines().count()).filter(|line| !found.unheld.contains(line));
-            for line in self.patches.failures(&held.collect(), self)? {
+            for line in self.patches.failures(&held.collect(), &self.node)? {
                 saved.extend(self.is_used(&self.key(&format!("refused-{line}")))?.then_some(line));
             }
         }
@@ -114,13 +114,14 @@ impl Saving {
         if self.is_used(&self.patches.key_of_lines(|line| found.old.contains(&line) && !saved.contains(&line)))? {
             return Ok(None);
         }
-        let cause = format!("line {line}: an equal patch is already recorded, and this one has no time of day");
+        let cause =
+            format!("line {line}: an equal row is already recorded, but nothing shows that this is the same one");
         Ok(Some((self.patches.locate(cause), OLD_OR_TIMED)))
     }
 
     /// This very file was loaded, but another release or other options may have read it in another way.
     fn known(&self, found: &Comparison) -> Result<Saved> {
-        let failures = self.patches.failures(&found.unheld, self)?;
+        let failures = self.patches.failures(&found.unheld, &self.node)?;
         let lacking = found.missing.iter().find(|(line, _)| !failures.contains(line)).map(|(_, source)| source);
         if failures.is_empty() {
             let remark = found.redated.as_ref().map(|source| format!("{source} is recorded with another time"));
@@ -134,7 +135,7 @@ impl Saving {
 
     /// Fails, after saving the file's new failures. They do not take the file's key, since the rest is still to be loaded.
     fn refuse(&self, found: &Comparison, cause: &str, fix: &str) -> Result<Saved> {
-        let failures = self.patches.failures(&found.unsaved, self)?;
+        let failures = self.patches.failures(&found.unsaved, &self.node)?;
         if failures.is_empty() {
             bail!("{cause}; nothing changed; {fix}");
         }
@@ -151,7 +152,7 @@ impl Saving {
     }
 
     fn compare(&self) -> Result<Comparison> {
-        self.patches.compare(&words(&self.node.get("/v1/status")?.json()?["writer"]), self)
+        self.patches.compare(&words(&self.node.get("/v1/status")?.json()?["writer"]), &self.node)
     }
 
     /// A further key of the file's.
@@ -193,12 +194,12 @@ impl Saving {
     }
 }
 
-impl Histories for Saving {
+impl Histories for Client {
     type Error = anyhow::Error;
 
     /// A part with no history has no lines, and nor has one whose name the node will refuse.
     fn trail(&self, part: &str, see: &mut dyn FnMut(&str)) -> Result<()> {
-        let answer = match self.node.post_json("/v1/trail", &json!({ "part": part })) {
+        let answer = match self.post_json("/v1/trail", &json!({ "part": part })) {
             Err(error) if has_code(&error, "no-such-part") || has_code(&error, "bad-input") => return Ok(()),
             answer => answer.context("cannot tell whether the file is recorded already; --again records it anyway")?,
         };
@@ -206,7 +207,7 @@ impl Histories for Saving {
     }
 
     fn reading(&self, part: &str) -> Result<Value> {
-        match self.node.post_json("/v1/reading", &json!({ "part": part })) {
+        match self.post_json("/v1/reading", &json!({ "part": part })) {
             Err(error) if has_code(&error, "no-such-part") => Ok(Value::Null),
             answer => answer?.json(),
         }

@@ -306,7 +306,13 @@ fn a_value_that_is_added_to_a_log_after_a_void_may_replace_the_voided_one() {
 
 #[test]
 fn a_failure_with_no_day_or_no_time_is_old_only_beside_all_of_its_file() {
-    for (heading, time) in [("", ""), (",date", ",2026-03-02"), (",time", ",08:00")] {
+    for (heading, time) in [
+        ("", ""),
+        (",date", ",2026-03-02"),
+        (",time", ",08:00"),
+        (",date", ",2026-03-02 00:00:00"),
+        (",date", ",2026-03-02 06:00:00"),
+    ] {
         let site = Site::new();
         let _tablet = site.tablet("bay", &[]);
         let record = |name: &str, rows: &[&str]| {
@@ -320,4 +326,39 @@ fn a_failure_with_no_day_or_no_time_is_old_only_beside_all_of_its_file() {
         }
         assert_eq!(record("c.csv", &["S,PASS", "R,PASS", "P,FAIL", "Q,PASS"]).ok(), "saved 1 patch\n");
     }
+}
+
+#[test]
+fn a_unit_is_spelt_as_the_plan_spells_it_and_is_known_again_in_either_spelling() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    plant.accept("plan", revise("P"));
+    site.run("follow --data bay P").ok();
+    tablet.sync(&plant).json();
+    let mut log = "serial,characteristic,value,unit\n".to_owned();
+    for (unit, findings) in [("Millimeter", 0), ("inch", 1)] {
+        log += &format!("P,bore,10.0,{unit}\n");
+        site.write("a.csv", &log);
+        assert_eq!(site.run("record --data bay a.csv").ok(), "saved 1 patch\n");
+        assert_eq!(tablet.reading("P")["open_findings"].as_array().map(Vec::len), Some(findings));
+    }
+}
+
+#[test]
+fn a_row_is_not_the_old_one_under_another_heading_or_with_another_description() {
+    let site = Site::new();
+    let _tablet = site.tablet("bay", &[]);
+    let record = |text: String| {
+        site.write("a.csv", text);
+        site.run("record --data bay a.csv")
+    };
+    let report = |number| format!("Report Number,{number}\nSerial,Char,Result\nS,leak,FAIL\n");
+    record(report(101)).ok();
+    record(report(101).replace(',', ";")).ok();
+    record(report(117)).fails(&["a.csv:3", "--again"]);
+    let log = |rows: &str| format!("Serial,Char,Description,Result\n{}\n", rows.replace(';', ",OK\n"));
+    record(log("P,C1,Bore;")).ok();
+    assert_eq!(record(log("P,C1,Bore;Q,C1,Hole;")).ok(), "saved 2 patches\n");
+    record(log("T,C1,Thread check;U,C1,Thread check;V,C1,Thread check;")).ok();
+    record(log("T,C1,Thread check;U,C1,Thread torn;V,C1,Thread check;")).fails(&["a.csv:3", "--again"]);
 }

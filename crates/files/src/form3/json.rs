@@ -98,7 +98,7 @@ pub(super) struct Entry {
     pub unit: Option<String>,
     kind: String,
     at: Option<String>,
-    sample: Option<String>,
+    pub sample: Option<String>,
     target: Option<String>,
     order: Option<String>,
     #[serde(default)]
@@ -281,6 +281,14 @@ impl Trail {
         let stands = |entry: &Entry| findings.contains(&&*entry.id) && reworked.iter().all(|it| it.id != entry.id);
         let current = own.iter().filter(|(index, it)| stands(it) || cuts.get(&it.sample).is_none_or(|cut| index > cut));
         Some(current.map(|&(_, entry)| (entry, entry.value.as_deref())).collect())
+    }
+
+    /// Whether a measurement of this characteristic that has no sample was not withdrawn.
+    pub fn has_one_with_no_sample(&self, name: &str) -> bool {
+        let own = self.by_characteristic.get(name).into_iter().flatten().map(|&at| &self.entries[at]);
+        let withdrawals = own.clone().filter(|it| it.value.is_none() && it.verdict.is_none());
+        let withdrawn = HashSet::<_>::from_iter(withdrawals.filter_map(|it| it.target.as_ref()));
+        own.filter(|it| it.kind == "measure").any(|it| it.sample.is_none() && !withdrawn.contains(&it.id))
     }
 
     /// The dispositions that no other replaced, as a finding's id and a verdict, by position.

@@ -162,6 +162,13 @@ fn cells(
         comments.push(if required { "NOT MEASURED" } else { "not required" }.to_owned());
     }
     comments.extend(doubts(name, reading));
+    // The reading lists only the voided samples that have names.
+    if name.is_some_and(|name| reading.voided.contains_key(name) && trail.has_one_with_no_sample(name))
+        && counting.iter().all(|it| it.0.sample.is_some())
+        && (summary.is_some() || row.requirements.is_empty())
+    {
+        comments.push("NOT MEASURED again: the value with no sample".to_owned());
+    }
     let (mut numbers, mut has_failed) = (Vec::new(), false);
     for (place, &id) in (1..).zip(&row.findings) {
         let finding = trail.entry(id)?;

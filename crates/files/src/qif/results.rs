@@ -17,16 +17,39 @@ use crate::sheet::{Origin, PART_FAILED, Sheet, UNCLEAR_STATUS};
 use crate::words::Verdict;
 use crate::{Error, Options};
 
+/// The key does not cover the flag of this status.
+const UNKEYED: &str = "not measured";
+
 struct Reader<'a, 's, 'o> {
     sheet: &'s mut Sheet<'o>,
     options: &'s Options,
     requirements: HashMap<(&'a str, usize), Requirement<'a>>,
     components: Components<'a>,
-    /// What has been said of each part as a whole. QIF says it twice: of the results and of the component.
-    said: HashSet<(Piece<'a>, &'a str)>,
+    said: Said<'a>,
     measured: HashSet<Piece<'a>>,
     coverage: Coverage<'a>,
     root: Element<'a>,
+}
+
+/// What has been said of each part as a whole. QIF says it twice: of the results and of the component. A further
+/// inspection says it anew.
+#[derive(Default)]
+struct Said<'a> {
+    /// With the inspection that last said it.
+    things: HashMap<(Piece<'a>, &'a str), usize>,
+    inspection: usize,
+    /// What is being read is that inspection's alone.
+    is_its_own: bool,
+}
+
+impl<'a> Said<'a> {
+    /// `None` if it is no news. Otherwise whether it is said for the first time, which the key covers.
+    fn add(&mut self, origin: Origin<'a>, what: &'a str) -> Option<bool> {
+        match self.things.insert(((origin.serial, origin.number), what), self.inspection) {
+            None => Some(true),
+            Some(last) => (self.is_its_own && last != self.inspection).then_some(false),
+        }
+    }
 }
 
 pub(super) fn read(root: Element, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
@@ -91,6 +114,7 @@ impl<'a> Reader<'a, '_, '_> {
         }
         let inspection = Inspection::of(self.root, results, traces, self.options)?;
         let mut previous = None;
+        self.said.inspection += 1;
         for measurement in measurements() {
             let (piece, component) = match (measurement.at("ActualComponentId"), &pieces[..]) {
                 (Some(id), _) => (self.components.piece(id.target()?, self.options)?, Some(id.target()?)),
@@ -104,16 +128,15 @@ impl<'a> Reader<'a, '_, '_> {
         for (piece, component) in pieces {
             let when = inspection.when(results.line(), &[], component, self.sheet)?;
             let origin = Origin { by, when, keyed_time, ..components::origin(piece) };
+            self.said.is_its_own = true;
             self.part_status(results.at("InspectionStatus"), origin)?;
             for group in results.list("MeasuredCharacteristics/CharacteristicGroupStatuses") {
                 schema::GROUP_STATUS.check(group, self.options)?;
                 self.part_status(group.at("Status"), origin)?;
             }
-            [Some(results)]
-                .into_iter()
-                .chain(traces)
-                .flatten()
-                .try_for_each(|element| self.part_remarks(element, origin))?;
+            [Some(results), traces[0]].into_iter().flatten().try_for_each(|it| self.part_remarks(it, origin))?;
+            self.said.is_its_own = false;
+            shared.map(|shared| self.part_remarks(shared, origin)).transpose()?;
         }
         Ok(())
     }
@@ -121,23 +144,25 @@ impl<'a> Reader<'a, '_, '_> {
     fn part_status(&mut self, status: Option<Element<'a>>, origin: Origin<'a>) -> Result<(), Error> {
         let (origin, piece) =
             (Origin { line: status.map_or(1, Element::line), ..origin }, (origin.serial, origin.number));
-        let mut is_news = |what| self.said.insert((piece, what));
-        match Status::of(status) {
-            Status::Judged(Verdict::Fail) if is_news(PART_FAILED) => {
-                self.sheet.flag(origin, PART_FAILED, None, "the part failed inspection")
+        let is_measured = self.measured.contains(&piece);
+        let (what, code, text) = match Status::of(status) {
+            Status::Judged(Verdict::Fail) => (PART_FAILED, Some(PART_FAILED), "the part failed inspection".into()),
+            Status::Unclear(word) => {
+                (UNCLEAR_STATUS, Some(UNCLEAR_STATUS), format!("the inspection's status is {}", quoted(word)))
             }
-            Status::Unclear(word) if is_news(UNCLEAR_STATUS) => {
-                self.sheet.flag(origin, UNCLEAR_STATUS, None, &format!("the inspection's status is {}", quoted(word)))
+            Status::NotMeasured if is_measured => {
+                (UNKEYED, Some(UNCLEAR_STATUS), "the part has measurements, but its status is NOT_MEASURED".into())
             }
-            Status::NotMeasured if self.measured.contains(&piece) && is_news("not measured") => {
-                let text = "the part has measurements, but its status is NOT_MEASURED";
-                self.sheet.keyed_if(false, |sheet| sheet.flag(origin, UNCLEAR_STATUS, None, text))
+            Status::Judged(Verdict::Pass) if !is_measured => {
+                ("passed", None, "the part passed inspection; the file gives no measurements".into())
             }
-            Status::Judged(Verdict::Pass) if !self.measured.contains(&piece) && is_news("passed") => {
-                self.sheet.note(origin, "the part passed inspection; the file gives no measurements")
-            }
-            _ => Ok(()),
-        }
+            _ => return Ok(()),
+        };
+        let Some(is_first) = self.said.add(origin, what) else { return Ok(()) };
+        self.sheet.keyed_if(is_first && what != UNKEYED, |sheet| match code {
+            Some(code) => sheet.flag(origin, code, None, &text),
+            None => sheet.note(origin, &text),
+        })
     }
 
     fn part_remarks(&mut self, element: Element<'a>, origin: Origin<'a>) -> Result<(), Error> {
@@ -191,25 +216,24 @@ impl<'a> Reader<'a, '_, '_> {
 /// An element's first error and its remarks, unless they have been said of the part already.
 struct Remarks<'a> {
     origin: Origin<'a>,
-    error: Option<&'a str>,
-    texts: Vec<(Text, &'a str)>,
+    /// Each with whether it is said for the first time.
+    error: Option<(&'a str, bool)>,
+    texts: Vec<(Text, &'a str, bool)>,
 }
 
-fn new_remarks<'a>(
-    said: &mut HashSet<(Piece<'a>, &'a str)>,
-    element: Element<'a>,
-    origin: Origin<'a>,
-    options: &Options,
-) -> Remarks<'a> {
-    let mut is_news = |text: &&'a str| said.insert(((origin.serial, origin.number), *text));
-    let error = element.list("Errors").find_map(Element::text).filter(&mut is_news);
-    let texts = status::remarks(element, options).into_iter().filter(|it| is_news(&it.1)).collect();
+fn new_remarks<'a>(said: &mut Said<'a>, element: Element<'a>, origin: Origin<'a>, options: &Options) -> Remarks<'a> {
+    let error = element.list("Errors").find_map(Element::text).and_then(|text| Some((text, said.add(origin, text)?)));
+    let texts = status::remarks(element, options).into_iter();
+    let texts = texts.filter_map(|(kind, text)| Some((kind, text, said.add(origin, text)?))).collect();
     Remarks { origin: Origin { line: element.line(), ..origin }, error, texts }
 }
 
 fn flag_remarks(Remarks { origin, error, texts }: Remarks, sheet: &mut Sheet) -> Result<(), Error> {
-    if let Some(error) = error {
-        sheet.flag(origin, UNCLEAR_STATUS, None, &format!("the inspection had the error {}", quoted(error)))?;
+    if let Some((error, is_first)) = error {
+        let text = format!("the inspection had the error {}", quoted(error));
+        sheet.keyed_if(is_first, |sheet| sheet.flag(origin, UNCLEAR_STATUS, None, &text))?;
     }
-    texts.into_iter().try_for_each(|(kind, text)| sheet.remark(origin, kind, text))
+    texts
+        .into_iter()
+        .try_for_each(|(kind, text, is_first)| sheet.keyed_if(is_first, |it| it.remark(origin, kind, text)))
 }

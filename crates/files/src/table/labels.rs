@@ -73,7 +73,7 @@ pub(super) struct Labels {
     /// The labels that `--column` names, as they have come.
     named: Vec<String>,
     /// The lines that give the part a fail.
-    pub fails: Vec<usize>,
+    pub fails: Vec<(usize, String)>,
     pub remarks: Vec<(usize, Text, String)>,
 }
 
@@ -267,7 +267,7 @@ impl Labels {
             Some(Other) => heading.check_harmless(label, value)?,
             Some(field @ (Verdict | Conforms | Failed)) => {
                 let verdict = verdicts::read(field, value).map_err(|cause| format!("{cause}; {}", or_ignore(label)))?;
-                self.fails.extend((verdict == Some(Fail)).then_some(line));
+                self.fails.extend((verdict == Some(Fail)).then(|| (line, heading.name.clone())));
             }
             Some(Remark) => {
                 if !options.ignores(value) {

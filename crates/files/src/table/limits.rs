@@ -275,7 +275,7 @@ impl<'o> Numbers<'o> {
         let lacks_a_side = required.limits.lower.is_none() || required.limits.upper.is_none();
         let may_give_a_side = field == Field::ToleranceText || is_requirement && matches!(callout, Callout::Unreadable);
         let is_needed = (required.limits.is_open() || may_give_a_side && lacks_a_side) && judging.any(|_| true);
-        let names = [Field::Characteristic, Field::Description, Field::Detail];
+        let names = [Field::Characteristic, Field::Description, Field::Detail, Field::Axis];
         let names = names.into_iter().flat_map(|field| row.all(field)).map(|(_, text)| text);
         // Beside a requirement, or in a remark, `(3)` cites a note.
         let may_be_a_dimension = is_requirement

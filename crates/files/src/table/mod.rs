@@ -23,10 +23,11 @@ use rows::Table;
 use sameness::Sameness;
 pub(crate) use verdicts::{FIELDS as VERDICTS, read as read_verdict, yes_or_no};
 
+use crate::number::{self, Limits};
 use crate::plan::PartNumbers;
 use crate::report::{Warnings, quoted};
 use crate::sheet::{Measure, Origin, PART_FAILED, Sheet};
-use crate::{Characteristic, Error, Options, asides, parts, phrases, trouble};
+use crate::{Characteristic, Error, Options, asides, callout, parts, phrases, trouble};
 
 pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
     let table = Table::find(text, options, &[Field::Value, Field::Verdict, Field::Conforms])?;
@@ -70,8 +71,10 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         sheet.keyed_if(row.is_keyed, |sheet| results::record(row, &numbers, origin, named, &mut above, options, sheet))
     })?;
 
+    let mut has_failed = false;
     let only = parts.first().filter(|_| parts.len() == 1);
-    let fails = labels.fails.iter().take(1).map(|&line| (line, None));
+    // Other labels say the same of one report. The same label again is that of a further report.
+    let fails = labels.fails.iter().filter(|it| it.1 == labels.fails[0].1).map(|&(line, _)| (line, None));
     for (line, remark) in fails.chain(labels.remarks.iter().map(|(line, kind, text)| (*line, Some((*kind, text))))) {
         let Some([serial, number]) = only else {
             let fix = "split the file by part, or give --ignore LABEL";
@@ -92,7 +95,9 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
         let origin = Origin { line, serial: serial.as_deref(), number: number.as_deref(), ..Origin::default() };
         match remark {
             Some((kind, text)) => sheet.remark(origin, kind, text)?,
-            None => sheet.flag(origin, PART_FAILED, None, "the part failed inspection")?,
+            None => sheet.keyed_if(!std::mem::replace(&mut has_failed, true), |sheet| {
+                sheet.flag(origin, PART_FAILED, None, "the part failed inspection")
+            })?,
         }
     }
     Ok(())
@@ -129,10 +134,15 @@ pub(crate) fn plan(
             warnings
                 .at(row.line, format_args!("{name} has a nominal and no limits, so the plan cannot judge its values"));
         }
+        // A dial may give a zone's width with a sign, which must not make it pass.
+        let names = [Field::Characteristic, Field::Description, Field::Requirement, Field::Detail];
+        let is_zone =
+            names.into_iter().flat_map(|field| row.all(field)).any(|it| callout::names_a_geometric_zone(it.1));
+        let below = stated.limits.upper.filter(|&upper| is_zone && number::sign(upper).is_gt()).map(number::negate);
         let characteristic = Characteristic {
             characteristic,
             nominal: stated.nominal,
-            limits: stated.limits,
+            limits: Limits { lower: stated.limits.lower.or(below), ..stated.limits },
             unit: row.unit([stated.unit, None])?.map(str::to_owned),
             requirement: row.get(Field::Requirement).or(row.get(Field::Description)).map(str::to_owned),
             required,

@@ -123,10 +123,8 @@ pub(super) fn record(
     let (limits, keyed_limits) = with_bonus(row, numbers, &required, &values)?;
     let mut verdict = words::worse(row.verdict()?, cell.verdict);
     let unit = row.unit([cell.unit, required.unit])?;
-    // A label yields to the degrees of an angle, but a report in inches may copy a metric drawing.
-    let units = [row.unit([cell.unit, None])?.and_then(words::unit), required.unit];
-    if matches!(units, [Some("mm"), Some("in")] | [Some("in"), Some("mm")]) && !values.is_empty() {
-        return Err(row.error("the report's unit is not the requirement's; write the value's own unit beside it"));
+    if !values.is_empty() && cell.unit.is_none() {
+        check_unit_label(row, unit)?;
     }
     let spread = extremes::measured(row, numbers, limits)?;
     let mut extremes = [spread.lower, spread.upper];
@@ -185,6 +183,23 @@ pub(super) fn record(
     }
     row.all(Field::Remark)
         .try_for_each(|(_, text)| sheet.remark_on(origin, Measure { value, ..measure }, Text::Remark, text))
+}
+
+/// A label of the report's unit yields to that of an angle or a roughness. Any other length may be only the limits'.
+fn check_unit_label(row: &Row, unit: Option<&str>) -> Result<(), Error> {
+    let length = |text: Option<&str>| words::unit(text?).filter(|it| words::listed("mm cm m in µm µin thou", it));
+    let has_its_own = row.stated(Field::Unit).is_some()
+        || [Field::Value, Field::Min, Field::Max].into_iter().any(|field| row.headings.unit_of(field).is_some());
+    let mut names =
+        [Field::Characteristic, Field::Description, Field::Requirement].into_iter().flat_map(|it| row.all(it));
+    match (length(row.labels.get(Field::Unit)), length(unit)) {
+        (Some(label), Some(unit))
+            if label != unit && !has_its_own && !names.any(|it| callout::names_a_roughness(it.1)) =>
+        {
+            Err(row.error(format_args!("the value may be in {label} or in {unit}; write its unit beside it")))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Whether a whole cell of the row says that its check takes no gauge.

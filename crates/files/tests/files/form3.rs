@@ -215,3 +215,15 @@ fn the_form_names_a_recalled_gauge_and_the_status_of_a_part_with_no_results() {
     reading["voided_gauges"] = json!([{"gauge": "G-1", "before": null, "recalled": true, "text": "worn"}]);
     assert!(twinlaw_files::form3(&reading.to_string(), &part.trail(), None).unwrap().contains("G-1 is RECALLED"));
 }
+
+#[test]
+fn a_voided_value_with_no_sample_is_not_hidden_by_its_repeat() {
+    for (gauge, remark) in
+        [("G-1", "NOT MEASURED again: the value with no sample"), ("G-2", "NOT MEASURED on sample 2")]
+    {
+        let mut part = planned();
+        part.record("char,value,unit,gauge\nC2,8.00,mm,G-1\nC2,8.01,mm,G-2\n");
+        assert!(part.order(vec![json!({"kind": "void", "gauge": gauge, "text": "worn"})]));
+        assert_eq!(part.table(&[7])[0], format!("1 voided; {remark}"));
+    }
+}

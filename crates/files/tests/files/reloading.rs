@@ -429,3 +429,9 @@ fn flags_that_differ_only_in_their_ref_are_each_known_again() {
         assert_eq!(history.load("log.jsonl", &log), (vec![line], false));
     }
 }
+
+#[test]
+fn a_count_is_known_again_however_its_number_is_written() {
+    let count = |delta| json!({"kind": "count", "part": "P", "counter": "cycles", "delta": delta}).to_string();
+    assert_eq!(compare("a.jsonl", &count(json!("+02")), &[&count(json!(2))]).old.len(), 1);
+}

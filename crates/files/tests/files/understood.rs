@@ -307,7 +307,9 @@ fn a_composite_tolerance_is_no_range() {
 #[test]
 fn a_label_of_inches_does_not_yield_to_a_requirement_in_millimetres() {
     let file = ["Units,inch\nChar,Requirement,Value\nC1,@\n".to_owned()];
-    assert_heard(&file, &["Flatness 0.05 mm,0.004"], true);
+    assert_heard(&file, &["Flatness 0.05 mm,0.004", "Runout 20 µm,0.05"], true);
+    assert_heard(&["Units,inch\nChar,Upper (mm),Value\nC1,@\n".into()], &["0.05,0.004"], true);
+    assert_heard(&file, &["Ra 32 µin,16"], false);
     assert_heard(&file, &["Flatness 0.05 mm,0.004 mm", "45° ±1°,45.2", "Flatness 0.005,0.004"], false);
 }
 
@@ -327,5 +329,41 @@ fn a_note_of_a_plan_makes_no_line_optional_and_hides_no_limit() {
         let text = format!("Char,Requirement,Description,Note\nC1,{row}\n");
         let plan = twinlaw_files::plan("a.csv", text.as_bytes(), &Options::default(), &crate::alone);
         assert_eq!(plan.ok().map(|it| it.characteristics[0].required), is_required, "{row}");
+    }
+}
+
+#[test]
+fn a_span_of_hours_is_no_time_with_an_offset() {
+    let file = [column("Timestamp")];
+    assert_heard(&file, &["2026-03-02 13:00-15:30", "2026-03-02 22:00-06:00", "2026-03-02T13:00-15:30"], true);
+    assert_heard(&file, &["2026-03-02T13:00-05:00", "2026-03-02 13:00:00-05:00", "2026-03-02 13:00 -0500"], false);
+}
+
+#[test]
+fn a_planned_zone_is_as_narrow_below_zero() {
+    for (requirement, lower) in [("Runout 0.05", Some("-0.05")), ("Profile 0.05", Some("0")), ("0.05 MAX", None)] {
+        let text = format!("Char,Requirement\nC1,{requirement}\n");
+        let plan = twinlaw_files::plan("a.csv", text.as_bytes(), &Options::default(), &crate::alone).unwrap();
+        assert_eq!(serde_json::json!(plan.characteristics)[0]["lower"].as_str(), lower, "{requirement}");
+    }
+}
+
+#[test]
+fn each_failed_inspection_of_a_file_has_its_flag() {
+    let flags = |text: &str| {
+        let kinds = fields(&convert("a", text, &Options { same_piece: true, ..for_part("S1") }), "kind");
+        kinds.iter().filter(|kind| *kind == "flag").count()
+    };
+    let inspection = |id| {
+        let status = "<InspectionStatus><InspectionStatusEnum>FAIL</InspectionStatusEnum></InspectionStatus>";
+        format!("<MeasurementResults id='{id}'>{status}</MeasurementResults>")
+    };
+    for count in [1, 2] {
+        let all = String::from_iter((0..count).map(inspection));
+        assert_eq!(
+            flags(&document(&format!("<Results><MeasurementResultsSet>{all}</MeasurementResultsSet></Results>"))),
+            count
+        );
+        assert_eq!(flags(&format!("{TABLE}Result: FAIL\nDisposition: reject\n").repeat(count)), count);
     }
 }
