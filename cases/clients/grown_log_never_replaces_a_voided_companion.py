@@ -7,8 +7,6 @@ exits 0 and says nothing of that. The row as a file of its own is then "already 
 Right: the log is refused, or S1 is released. With CONTROL=1 the new row comes only as a file of its own.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

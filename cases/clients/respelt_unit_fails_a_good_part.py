@@ -1,9 +1,9 @@
-"""A good part gets a finding for its unit, although both files spell the unit in the same way.
+"""A good part gets a finding for its unit, if its tablet lacks the plan that spells the unit otherwise.
 
 Promises K14 and K18, rank 2. A unit in a requirement or a value's cell is respelt, so `°` becomes `deg`, `inch` becomes `in` and
 `um` becomes `µm`. One in a Unit column or a heading is kept. The laws compare units exactly, so the value fails.
 
-Right: each part is released. With CONTROL=1 the results have the unit in the value's cell.
+Right: each part is released. With CONTROL=1 the tablet has the plan.
 """
 
 # expect: fail
@@ -21,8 +21,9 @@ def case(shop: sheets.Shop) -> None:
         part, plan = f"S{number}", shop.fleet.root / "plan.csv"
         plan.write_text(f"Char,Requirement\nC1,{requirement}\n")
         sheets.expect(not shop.plan(part, str(plan)), f"the plan {requirement} is refused")
-        cells = f"{value} {unit}," if CONTROL else f"{value},{unit}"
-        load(shop, "results.csv", f"Serial,Char,Value,Unit\n{part},C1,{cells}\n")
+        if not CONTROL:
+            shop.tablet = shop.fleet.tablet()
+        load(shop, "results.csv", f"Serial,Char,Value,Unit\n{part},C1,{value},{unit}\n")
         if shop.plant.order({"kind": "release", "part": part})["verdict"] != "accepted":
             wrong.append(f"{value} {unit} under {requirement} reads {shop.status(part)}")
     sheets.expect(not wrong, "; ".join(wrong))

@@ -6,8 +6,6 @@ and the tablet knows that. S1 fails again in a file of other parts. K1204 is tak
 Right: the file is refused, or S1 is not released. With CONTROL=1 the files have no K1204.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

@@ -24,9 +24,12 @@ impl Patches {
         let at = if events { AFTER_REWORK } else { UNKNOWN };
         if !self.is_converted {
             self.are_events = events;
-            self.json_lines = redated(&self.json_lines, at, |fields, own| {
+            let marked = redated(&self.json_lines, at, |fields, own| {
                 own == "null" && fields.get("gauge").is_some_and(|gauge| gauge.get() != "null")
             });
+            let lines = (1..).zip(marked.lines().zip(self.json_lines.lines()));
+            self.hints.undated = lines.filter(|(_, (new, old))| new != old).map(|(line, _)| line).collect();
+            self.json_lines = marked;
         }
     }
 

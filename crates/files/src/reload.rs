@@ -418,8 +418,7 @@ impl Tally {
                 if patch.kind() != "measure" || reading.fails(patch)? {
                     continue;
                 }
-                // An event with a gauge may only have been marked so.
-                let is_stated = patch.is_after_rework() && !(file.are_events && patch.gauge().is_some());
+                let is_stated = patch.is_after_rework() && !file.hints.undated.contains(&patch.line);
                 let is_early = patch.would_answer(finding) && patch.instant.is_none() && !is_stated;
                 match twin {
                     Some(twin) if patch.would_answer(finding) && patch.timing(twin) != Timing::Same => {

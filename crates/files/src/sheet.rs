@@ -117,6 +117,8 @@ pub(crate) struct Hints {
     pub descriptions: HashMap<usize, String>,
     /// The words above the first value and below the last, which may tell one report from another.
     pub frame: String,
+    /// The lines of JSON Lines that gave no `at` of their own, and were given one.
+    pub undated: HashSet<usize>,
 }
 
 impl Sampling {
@@ -424,7 +426,11 @@ impl<'a> Sheet<'a> {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }
-        Ok((out, Content::Rows(self.keyed, parts), Hints { samplings, reworded, descriptions, frame }))
+        Ok((
+            out,
+            Content::Rows(self.keyed, parts),
+            Hints { samplings, reworded, descriptions, frame, ..Hints::default() },
+        ))
     }
 }
 

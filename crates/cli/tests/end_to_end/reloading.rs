@@ -357,8 +357,8 @@ fn a_row_is_not_the_old_one_under_another_heading_or_with_another_description() 
     record(report(101).replace(',', ";")).ok();
     record(report(117)).fails(&["a.csv:3", "--again"]);
     let log = |rows: &str| format!("Serial,Char,Description,Result\n{}\n", rows.replace(';', ",OK\n"));
-    record(log("P,C1,Bore;")).ok();
-    assert_eq!(record(log("P,C1,Bore;Q,C1,Hole;")).ok(), "saved 2 patches\n");
+    record(log("P,C1,Bore size;")).ok();
+    assert_eq!(record(log("P,C1,Bore size;Q,C1,Hole size;")).ok(), "saved 2 patches\n");
     record(log("T,C1,Thread check;U,C1,Thread check;V,C1,Thread check;")).ok();
     record(log("T,C1,Thread check;U,C1,Thread torn;V,C1,Thread check;")).fails(&["a.csv:3", "--again"]);
 }

@@ -236,6 +236,13 @@ fn a_line_that_says_it_is_after_the_rework_needs_no_date() {
         let line = json!({"kind": "measure", "part": "P", "characteristic": "A", "verdict": "pass", "at": at});
         assert_eq!(read("a.jsonl", &line.to_string()).compare("own", &history).unwrap().early.len(), early, "{at}");
     }
+    for (at, early) in [(None, 1), (Some("after-rework"), 0)] {
+        let line =
+            json!({"kind": "measure", "part": "P", "characteristic": "A", "verdict": "pass", "gauge": "G", "at": at});
+        let mut event = read("stdin", &line.to_string());
+        event.mark_undated(true);
+        assert_eq!(event.compare("own", &history).unwrap().early.len(), early, "{at:?}");
+    }
 }
 
 #[test]
