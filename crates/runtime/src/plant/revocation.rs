@@ -133,11 +133,8 @@ fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>
             }
         };
         // A later revocation trusts less, and so ends the wait for a seal that is lost.
-        if trust.awaited.is_some() && latest[&writer] == trusted {
-            found.awaits_a_seal = true;
-            let runs = in_lanes.iter().flatten().filter(|(run, _)| run.writer() == writer);
-            runs.for_each(|(run, seal)| found.add(trust.require_known(run, *seal).map(|()| Vec::new())));
-        }
+        let awaits_a_seal = trust.awaited.is_some() && latest[&writer] == trusted;
+        found.awaits_a_seal |= awaits_a_seal;
         let adopted = snapshot.adopted(writer).unwrap_or_else(|error| {
             found.add(Err(error.into()));
             Vec::new()
@@ -145,7 +142,12 @@ fn search(snapshot: &Snapshot, decrees: &[Decree], parts: Option<&BTreeSet<&str>
         // A restored writer may have sealed the same entries before, and those stay trusted.
         let has_branches = snapshot.tips(writer).len() > 1 || !adopted.is_empty();
         let ends = || ends.get_or_init(|| trusted_ends(snapshot, decrees)).as_ref().map_err(Error::clone);
-        let orders = |run: &Run, seal| trust.orders(run, seal, has_branches, ends);
+        let orders = |run: &Run, seal: Option<Tip>| {
+            if let Some(seal) = seal.filter(|_| awaits_a_seal && parts.is_some()) {
+                trust.require_known(run, seal)?;
+            }
+            trust.orders(run, seal, has_branches, ends)
+        };
         if let Some(runs) = &in_lanes {
             runs.iter()
                 .filter(|(run, _)| run.writer() == writer)

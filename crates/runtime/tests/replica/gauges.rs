@@ -3,7 +3,7 @@
 use crate::site::*;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use twinlaw_history::{Item, Tip, WriterId};
+use twinlaw_history::{Tip, WriterId};
 use twinlaw_laws::RECALLS;
 use twinlaw_runtime::*;
 use twinlaw_store::{Disk, Verified};
@@ -355,17 +355,6 @@ fn a_keyed_call_that_is_repeated_offline_after_a_restore_counts_once() {
         assert_eq!([&a["counters"]["n"], &b["counters"]["n"]], ["3", "1"]);
         assert_eq!((counting(node, "A"), a["open_findings"].as_array().unwrap().len()), (1, 1));
     }
-}
-
-/// Has `plant` adopt some lanes of `lost`, whose packs it will never get.
-fn adopt(plant: &Replica, lost: &Replica, parts: &[&str]) {
-    let snapshot = lost.store().snapshot();
-    let mut extras = Vec::from_iter(snapshot.enrolments().cloned().map(Item::Enrolment));
-    for part in parts {
-        let runs = snapshot.load_proven(part, &snapshot.lane(part, Default::default()).unwrap()).unwrap();
-        extras.extend(runs.into_iter().map(|(run, proof)| Item::Foreign { run, proof: proof.map(Box::new) }));
-    }
-    plant.tick(TickInput { extras, ..TickInput::default() }).unwrap();
 }
 
 #[test]

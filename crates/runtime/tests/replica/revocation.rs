@@ -266,7 +266,7 @@ fn no_clock_keeps_a_value_that_followed_only_a_revoked_plants_end() {
 
 #[test]
 fn nothing_is_released_on_what_may_not_lead_up_to_a_trusted_seal_that_has_not_come() {
-    for does_it_come in [false, true] {
+    for (does_it_come, is_adopted) in [(false, false), (true, false), (false, true), (true, true)] {
         let site = Site::new();
         let (plant, tablet, sound) = (site.plant(), site.tablet(), site.tablet());
         let (writer, fork) = (tablet.identity().id(), site.copy(&tablet));
@@ -277,7 +277,8 @@ fn nothing_is_released_on_what_may_not_lead_up_to_a_trusted_seal_that_has_not_co
         });
         for (life, part) in [(&fork, "forked"), (&sound, "other")] {
             record(life, &[measure(part, "1.5")]);
-            send(life, &plant);
+            life.seal(Vec::new()).unwrap();
+            if is_adopted { adopt(&plant, life, &[part]) } else { _ = send(life, &plant) }
         }
         revoke_after(&site, &plant, writer, Some(tips[1]));
         assert_eq!(ids(&plant.search_for_revoked_entries().orders), []);

@@ -215,6 +215,19 @@ pub fn send(from: &Replica, to: &Replica) -> Range<LogPosition> {
     admit(to, offer(from, to))
 }
 
+/// Has `plant` adopt some lanes of `lost`, whose packs it will never get.
+pub fn adopt(plant: &Replica, lost: &Replica, parts: &[&str]) {
+    let snapshot = lost.store().snapshot();
+    let mut extras = Vec::from_iter(snapshot.enrolments().cloned().map(twinlaw_history::Item::Enrolment));
+    for part in parts {
+        let runs = snapshot.load_proven(part, &snapshot.lane(part, Default::default()).unwrap()).unwrap();
+        extras.extend(
+            runs.into_iter().map(|(run, proof)| twinlaw_history::Item::Foreign { run, proof: proof.map(Box::new) }),
+        );
+    }
+    plant.tick(TickInput { extras, ..TickInput::default() }).unwrap();
+}
+
 pub fn requests(tablet: &Replica, parts: &[&str]) -> Vec<LaneRequest> {
     let request = |part: &&str| LaneRequest {
         part: part.to_string(),
