@@ -266,6 +266,14 @@ impl Shelf {
         }
     }
 
+    /// As [`Shelf::load`], for a caller that wants all that is left. A suffix that is found damaged is on record as lost.
+    pub fn load_if_sound(&self, id: Hash) -> Result<Option<Spool>> {
+        match self.load(id) {
+            Err(Error::DamagedFile(_)) if !self.contains(id) => Ok(None),
+            loaded => loaded,
+        }
+    }
+
     /// Durably removes those of the suffixes that are there, with one sync.
     pub fn remove(&self, ids: &[Hash]) -> Result<()> {
         let mut appender = self.appender.lock();

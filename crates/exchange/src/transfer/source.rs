@@ -163,7 +163,7 @@ pub(crate) fn shelved_photos(host: Arc<dyn Host>, mut ids: Vec<PhotoId>) -> Piec
     let shelved = if carries { host.store().shelf().list() } else { Vec::new() };
     let find = move |shelved: Shelved| -> Result<Vec<_>, Error> {
         let mut found = Vec::new();
-        for pack in host.store().shelf().load(shelved.id)?.iter().flat_map(Spool::packs) {
+        for pack in host.store().shelf().load_if_sound(shelved.id)?.iter().flat_map(Spool::packs) {
             let pack = Pack::parse(pack?, fleet)?;
             let is_wanted =
                 |item: &Item| matches!(item, Item::Photo(it) if ids.contains(&PhotoId(Domain::Photo.hash(it))));
@@ -197,18 +197,37 @@ pub(crate) fn shelf(host: Arc<dyn Host>, ids: Vec<Hash>) -> Pieces {
     Box::new(loaded.flat_map(|loaded| fallible(loaded.map(|loaded| spool(Arc::new(loaded))))))
 }
 
+/// The suffixes on a plant's shelf that its log stands for, since they were adopted. Each needs the one before it in its chain,
+/// so those that follow each other are left out together or not at all. One with no runs is no sign of an adoption.
+fn adopted(host: &dyn Host, shelved: &[Shelved]) -> Result<BTreeSet<Hash>, Error> {
+    let (store, log, mut suffixes) = (host.store(), host.store().snapshot(), Vec::new());
+    for shelved in shelved {
+        let Some(spool) = store.shelf().load_if_sound(shelved.id)? else { continue };
+        let Ok(suffix) = store.verify(spool, Source::Peer) else { continue };
+        let Some((first, last)) = suffix.seals().first().zip(suffix.seals().last()) else { continue };
+        let is_read = log.holds_entries(&suffix).unwrap_or(false) && !suffix.has_uncited_photos();
+        suffixes.push(((last.writer, last.tip), first.previous, shelved.id, is_read, suffix.entries() > 0));
+    }
+    suffixes.sort_unstable();
+    let (mut starts, mut lines) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    for (end @ (writer, _), previous, id, is_read, has_runs) in suffixes {
+        let start = previous.and_then(|previous| starts.get(&(writer, previous)).copied()).unwrap_or(end);
+        starts.insert(end, start);
+        lines.entry(start).or_default().push((id, is_read, has_runs));
+    }
+    lines.retain(|_, line| line.iter().all(|(_, is_read, _)| *is_read) && line.iter().any(|(.., has_runs)| *has_runs));
+    Ok(lines.into_values().flatten().map(|(id, ..)| id).collect())
+}
+
 /// Adds the packs on the shelf to `out`, and returns the photos that they cite. One that came after its suffix is in the log.
 fn append_shelf(host: &dyn Host, out: &mut Spool) -> Result<BTreeSet<PhotoId>, Error> {
     let (store, fleet, mut cited) = (host.store(), host.identity().fleet(), BTreeSet::new());
-    let (log, mut introduced) = (store.snapshot(), BTreeSet::new());
-    for spool in store.shelf().list().iter().filter_map(|shelved| store.shelf().load(shelved.id).transpose()) {
-        let spool = Arc::new(spool?);
-        let is_read = |suffix| log.holds_entries(&suffix).unwrap_or(false);
-        let is_adopted = || store.verify(spool.clone(), Source::Peer).is_ok_and(is_read);
-        // No node takes loose lanes from a file, and what a plant has adopted is in its log.
-        if is_causes(host, &spool) || (host.identity().role() == Role::Plant && is_adopted()) {
-            continue;
-        }
+    let (shelved, log, mut introduced) = (store.shelf().list(), store.snapshot(), BTreeSet::new());
+    let adopted = if host.identity().role() == Role::Plant { adopted(host, &shelved)? } else { BTreeSet::new() };
+    for shelved in shelved.iter().filter(|shelved| !adopted.contains(&shelved.id)) {
+        // No node takes loose lanes from a file.
+        let spool = store.shelf().load_if_sound(shelved.id)?.filter(|spool| !is_causes(host, spool));
+        let Some(spool) = spool else { continue };
         for pack in spool.packs() {
             let pack = Pack::parse(pack?, fleet)?;
             // One that came over a link has no enrolment.

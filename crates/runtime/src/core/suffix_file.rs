@@ -33,7 +33,12 @@ impl Replica {
         };
         let (snapshot, mut chains) = (self.store().snapshot(), BTreeMap::new());
         for (frontier, writer) in theirs.iter().flat_map(|it| it.chains.keys().map(move |writer| (it, *writer))) {
-            chains.insert(writer, frontier.shared_with(&snapshot, writer)?);
+            let mut shared = frontier.shared_with(&snapshot, writer)?;
+            // A higher seal of this node's own chain is on another life's branch.
+            if writer != self.identity().id() {
+                shared.extend(frontier.likely_shared_with(&snapshot, writer)?);
+            }
+            chains.insert(writer, shared);
         }
         let lacked = theirs.map_or(&[][..], |frontier| &frontier.photos_missing);
         Ok(twinlaw_exchange::write_suffix(Arc::new(Host(self.clone())), &chains, lacked, out)?)
@@ -52,7 +57,7 @@ impl Replica {
             add(pack?.bytes)?;
         }
         for shelved in store.shelf().list() {
-            if let Some(spool) = store.shelf().load(shelved.id)? {
+            if let Some(spool) = store.shelf().load_if_sound(shelved.id)? {
                 spool.packs().try_for_each(|pack| add(pack?))?;
             }
         }

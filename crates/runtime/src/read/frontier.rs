@@ -113,6 +113,22 @@ impl FrontierFile {
         Ok(shared)
     }
 
+    /// A guess at the same, for an earlier release's frontier, which has no samples. A node that is further on most likely has
+    /// all of the chain. This stops before its last shift or tick, so that a fork fails `receive` and is not passed over.
+    pub(crate) fn likely_shared_with(&self, log: &Snapshot, writer: WriterId) -> Result<Option<Tip>> {
+        let (&[ours], false) = (&log.tips(writer)[..], self.earlier.contains_key(&writer)) else { return Ok(None) };
+        if self.chains.get(&writer).into_iter().flatten().all(|theirs| theirs.number <= ours.number) {
+            return Ok(None);
+        }
+        for number in (1..ours.number.0).rev().map(SealNumber) {
+            let Some(seal) = log.ancestor(writer, ours, number)? else { break };
+            if log.pack(writer, seal)?.is_some_and(|pack| !pack.more) {
+                return Ok(Some(seal));
+            }
+        }
+        Ok(None)
+    }
+
     /// Checks that the node holds every chain as far as this names it. Otherwise a lane could lack a run unnoticed.
     pub(super) fn check(&self, reader: &Reader<'_>) -> Result<()> {
         if self.fleet != reader.replica.identity.fleet() {

@@ -2,6 +2,7 @@
 
 mod between_tablets;
 mod carriers;
+mod files;
 mod photos;
 mod resuming;
 mod revoked;
