@@ -248,9 +248,9 @@ impl Carrier {
             return false;
         }
         let under = BTreeSet::from_iter(held.shelf().stretch(writer, new.tip));
-        marks.retain(|mark| {
-            held.shelf().is_shelved(writer, mark.tip) && !(under.contains(&mark.tip) && says_all_of(&new, mark))
-        });
+        // What has been let go is counted until it has left the disk.
+        let may_be_here = |tip| held.shelf().is_shelved(writer, tip) || held.shelf().is_letting_go();
+        marks.retain(|mark| may_be_here(mark.tip) && !(under.contains(&mark.tip) && says_all_of(&new, mark)));
         marks.push(new);
         true
     }

@@ -62,6 +62,11 @@ impl Shelf {
         self.ends.contains_key(&(writer, tip))
     }
 
+    /// Whether the disk may still have suffixes that no longer count as shelved.
+    pub fn is_letting_go(&self) -> bool {
+        self.removing || !self.unwanted.is_empty() || !self.unread.is_empty()
+    }
+
     /// The seal before the shelved suffix that ends with `tip`.
     pub fn previous(&self, writer: WriterId, tip: Tip) -> Option<Tip> {
         self.ends.get(&(writer, tip))?.last()?.previous

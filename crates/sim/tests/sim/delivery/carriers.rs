@@ -326,3 +326,20 @@ fn loose_lanes_are_passed_on_by_a_tablet_that_has_gone_to_a_list() {
     world.sync(whole, south).unwrap();
     assert_eq!(carried(world, south), 2);
 }
+
+#[test]
+fn a_branch_that_a_carrier_is_letting_go_is_not_unsent_again() {
+    let (mut world, [plant, _]) = fleet();
+    let [writer, carrier] = tablets(&mut world);
+    for _ in 0..2 {
+        crate::split_fleet::lose_disk(&mut world, writer);
+        world.record(writer, COUNT).unwrap();
+        [carrier, plant].iter().for_each(|peer| _ = world.sync(writer, *peer).unwrap());
+    }
+    world.run_until_quiet();
+    assert_eq!(unsent(&mut world, carrier), 2);
+    // It cannot take them off its shelf.
+    world.disk(carrier).fail_after(0);
+    _ = world.sync(carrier, plant);
+    assert_eq!((carried(&world, carrier), unsent(&mut world, carrier)), (2, 0));
+}
