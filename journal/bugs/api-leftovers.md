@@ -11,5 +11,5 @@ Models noted each while fixing its neighbour. None had a script. The tests are i
 **Cost.** One `stat` for each 128 KiB that a named token downloads.
 
 **Later.** A flipped bit in the writer of a later pack, and a false height that was far off, gave 503 `deferred`, and not 422. A pack of an unknown writer is now refused if the seal before it is another writer's.
-A shift's missing parent is looked for in the whole lane, which costs a pass over that lane's index at each deferral. A tick's is not, since that would slow every busy lane.
+A shift's missing parent is looked for in the whole lane, which costs a pass over that lane's index at each deferral. A tick's is looked for [once the tick is stuck](false-height-waits-for-ever.md).
 The store's tests have `a_pack_of_an_unknown_writer_that_follows_another_writers_seal_is_refused` and `a_false_height_in_a_shift_is_refused_however_far_off_it_is`. Each failed before.

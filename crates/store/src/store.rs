@@ -92,6 +92,7 @@ impl Store {
             rebuilds: Mutex::default(),
             index_damaged: false.into(),
             absent: Mutex::default(),
+            false_heights: Mutex::default(),
         });
         let mut maintainer =
             Maintainer::new(disk.clone(), temporaries.clone(), options.checkpoint_bytes, (state.clone(), writers))?;

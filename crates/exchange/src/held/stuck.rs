@@ -13,10 +13,10 @@ use crate::fetch::Fetch;
 use crate::message::ChainTip;
 use crate::roster::Roster;
 use crate::{Class, Host, Node};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Hash, Role, WriterId};
-use twinlaw_store::{Error, Missing, Verified};
+use twinlaw_history::{Hash, Position, Role, WriterId};
+use twinlaw_store::{Error, LogPosition, Missing, Verified};
 
 #[derive(Default)]
 pub(super) struct Stuck {
@@ -32,6 +32,30 @@ pub(super) struct Stuck {
     /// The log has grown since the last look, and it has grown by an adoption.
     has_grown: bool,
     is_stale: bool,
+    searched: Searched,
+}
+
+/// The missing entries that the log does not have at another height either, up to a position.
+#[derive(Default)]
+struct Searched {
+    entries: BTreeSet<(String, Position)>,
+    through: LogPosition,
+}
+
+impl Searched {
+    /// What waits for an entry that it finds is refused at its next try. Each run is read once for each missing entry.
+    fn go_on<'a>(&mut self, host: &dyn Host, lacks: impl Iterator<Item = &'a Missing>) {
+        let (log, mut lanes) = (host.store().snapshot(), BTreeMap::<_, Vec<_>>::new());
+        for lack in lacks {
+            let Missing::Entry { part, position } = lack else { continue };
+            let is_old = self.entries.contains(&(part.clone(), *position));
+            lanes.entry((part, if is_old { self.through } else { LogPosition(0) })).or_default().push(*position);
+        }
+        // A lane that cannot be read is searched again next time.
+        lanes.retain(|(part, after), sought| log.find_false_heights(part, sought, *after).is_ok());
+        let entries = lanes.into_iter().flat_map(|((part, _), sought)| sought.into_iter().map(|it| (part.clone(), it)));
+        *self = Searched { entries: entries.collect(), through: log.position() };
+    }
 }
 
 impl Stuck {
@@ -53,7 +77,7 @@ impl Stuck {
 }
 
 /// Surveys, unless none of `lacks` has come. Loose lanes leave the shelf once the log has all their entries.
-fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<Vec<Missing>>) -> Result<Option<Vec<Finding>>, Error> {
+fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<&[Missing]>) -> Result<Option<Vec<Finding>>, Error> {
     let log = host.store().snapshot();
     if lacks.is_some_and(|lacks| !lacks.iter().any(|lack| log.holds(lack).unwrap_or(true))) {
         return Ok(None);
@@ -148,12 +172,22 @@ impl Held {
             return self.events.push(Event::Surveyed);
         }
         let lacks = self.stuck.findings.iter().flat_map(|finding| &finding.lacks).map(|lack| lack.what.clone());
-        let lacks = (!must_survey).then(|| lacks.collect());
+        let (lacks, mut searched) = (Vec::from_iter(lacks), std::mem::take(&mut self.stuck.searched));
         (self.stuck.is_busy, self.stuck.is_stale) = (true, false);
         node.job(
             Class::Bulk,
-            move |host| (look(host, &stuck, lacks), stuck),
-            move |held: &mut Self, node, (found, stuck)| {
+            move |host| {
+                let found = look(host, &stuck, (!must_survey).then_some(&lacks));
+                match &found {
+                    Ok(Some(findings)) => {
+                        searched.go_on(host, findings.iter().flat_map(|it| &it.lacks).map(|it| &it.what))
+                    }
+                    _ => searched.go_on(host, lacks.iter()),
+                }
+                (found, stuck, searched)
+            },
+            move |held: &mut Self, node, (found, stuck, searched)| {
+                held.stuck.searched = searched;
                 (held.stuck.is_busy, held.stuck.rested_ms) = (false, 2 * node.now_ms() - now_ms);
                 match found {
                     Ok(Some(findings)) => held.on_survey(node, stuck, ids, findings),

@@ -4,6 +4,7 @@ mod causes;
 mod clones;
 mod connected;
 mod delivery;
+mod false_heights;
 mod field_links;
 mod first_contact;
 mod former_lanes;

@@ -225,6 +225,7 @@ impl<'a> Causes<'a> {
         let author = facts.packs[citer.0].seal.map(|seal| seal.writer);
         let is_tick = suffix.seals().iter().any(|seal| Some(seal.writer) == author && seal.role == Role::Plant);
         let false_height = lane.iter().any(|run| self.may_use(&need, run) && Keys::same_id(run.row.print(), print))
+            || held.is_known_false(entry)
             || held.ends_run_at_another_height(part, entry, is_tick)?;
         Ok(Some(if false_height { refused(Invalid::Broken("a cause has a false height")) } else { (missing(), None) }))
     }

@@ -8,7 +8,8 @@ use twinlaw_history::{Frame, Height, Position, Proof, Run, limits};
 
 const MAX_ABSENT_ENTRIES: usize = 4096;
 /// How far from its claimed height a tick's missing entry is looked for, to tell a false height from a late cause. Ticks
-/// often come before their causes, and their lanes may be long. A shift's is looked for in the whole lane.
+/// often come before their causes, and their lanes may be long. A shift's is looked for in the whole lane. Both are
+/// looked for only at the ends of runs, and [`Snapshot::find_false_heights`] does the rest once they have waited.
 const FALSE_HEIGHT_REACH: u64 = 4096;
 
 /// Where a run is in the log. Places order as the log does, which is a causal order.
@@ -160,10 +161,11 @@ impl Snapshot {
     }
 
     /// As [`Snapshot::holds`], but from the index alone. It is also true of an entry that may be in the middle of a run,
-    /// until a search or an admission has looked there.
+    /// until a search or an admission has looked there, and of one that an admission would refuse for its height.
     pub fn may_hold(&self, cause: &crate::Missing) -> Result<bool> {
         let crate::Missing::Entry { part, position } = cause else { return self.holds(cause) };
         Ok(self.run_ending_with(part, *position)?.is_some()
+            || self.is_known_false(*position)
             || self.unsearched(part, &[*position])?.iter().any(|row| spans(row, &[*position])))
     }
 
@@ -176,6 +178,29 @@ impl Snapshot {
             let rows = self.rows(Topic::Run, part.as_bytes(), own.number()..=own.number(), LogPosition(0));
             !rows.is_ok_and(|rows| rows.iter().any(|row| Keys::same_id(row.print(), own.print())))
         })
+    }
+
+    /// Reads a lane's runs at or after a position, and looks for these missing entries at other heights. An id covers its
+    /// height, so such a cause can never come. From then on, a suffix that needs one is refused.
+    pub fn find_false_heights(&self, part: &str, sought: &[Position], after: LogPosition) -> Result<()> {
+        let (mut reader, mut by_id) = (self.run_reader(), BTreeMap::<_, Vec<_>>::new());
+        sought.iter().for_each(|entry| by_id.entry(entry.id).or_default().push(*entry));
+        for place in self.lane(part, after)? {
+            for (held, _) in reader.run(part, &place)?.iter().flat_map(Run::entries) {
+                for entry in by_id.get(&held.id).into_iter().flatten().filter(|entry| **entry != held) {
+                    let mut known = self.shared.false_heights.lock();
+                    if known.len() >= MAX_ABSENT_ENTRIES {
+                        known.pop_first();
+                    }
+                    known.insert(*entry);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_known_false(&self, entry: Position) -> bool {
+        self.shared.false_heights.lock().contains(&entry)
     }
 
     pub(crate) fn ends_run_at_another_height(&self, part: &str, entry: Position, is_for_tick: bool) -> Result<bool> {

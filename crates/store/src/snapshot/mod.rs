@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     pub index_damaged: AtomicBool,
     /// Entries that were looked for in vain, each with the position before which no run has it.
     pub absent: Mutex<HashMap<(u64, Position), LogPosition>>,
+    /// Entries that were asked for at a false height.
+    pub false_heights: Mutex<std::collections::BTreeSet<Position>>,
 }
 
 /// A consistent view of a store. It is cheap to take and to clone, and holds no lock. While it lives, it keeps the

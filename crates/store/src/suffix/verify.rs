@@ -133,10 +133,8 @@ impl Verifier {
     fn pack(&mut self, pack: &Pack, source: Source) -> Result<()> {
         let author = match (pack.own_enrolment()?, pack.seal()) {
             (None, Some(seal)) => match enrolment(&self.held, &self.enrolments, seal.writer) {
-                Err(_) if seal.previous_tip().is_some_and(|tip| self.is_anothers(seal.writer, tip)) => {
-                    return Err(pack.head().refuse(None, Invalid::Broken("a seal follows another writer's")).into());
-                }
-                author => Some(author?.clone()),
+                Ok(author) => Some(author.clone()),
+                Err(missing) => return Err(self.check_stranger(pack, seal).map_or_else(Error::from, |()| missing)),
             },
             (own, _) => own,
         };
@@ -155,7 +153,22 @@ impl Verifier {
         })
     }
 
-    /// Whether this seal is known to be of another writer. Then no enrolment that is yet to come can make a pack after it valid.
+    /// Refuses a pack of an unknown writer if no enrolment that is yet to come can make it valid.
+    fn check_stranger(&self, pack: &Pack, seal: &Seal) -> Result<(), Refusal> {
+        let refuse = |reason| Err(pack.head().refuse(None, Invalid::Broken(reason)));
+        if seal.previous_tip().is_some_and(|tip| self.is_anothers(seal.writer, tip)) {
+            return refuse("a seal follows another writer's");
+        }
+        // Ids are hashes, so no two real ones agree in three quarters of their bytes.
+        let is_alike =
+            |known: &Enrolment| known.id().0.iter().zip(seal.writer.0).filter(|(a, b)| *a == b).count() >= 24;
+        if self.held.enrolments().chain(self.enrolments.values()).any(is_alike) {
+            return refuse("a seal's writer is a damaged copy of a known writer's id");
+        }
+        pack.visit(|_, _| Ok(()))
+    }
+
+    /// Whether this seal is known to be of another writer.
     fn is_anothers(&self, writer: WriterId, tip: Tip) -> bool {
         let mut others = self.held.enrolments().map(Enrolment::id).filter(|other| *other != writer);
         self.seals.iter().any(|seal| seal.tip == tip && seal.writer != writer)

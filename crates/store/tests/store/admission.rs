@@ -266,6 +266,27 @@ fn a_pack_of_an_unknown_writer_that_follows_another_writers_seal_is_refused() {
 }
 
 #[test]
+fn a_pack_of_an_unknown_writer_is_refused_for_any_fault_that_shows_without_its_enrolment() {
+    let ((_, store), mut tablet, mut stranger) = (fresh(), tablet(1), tablet(2));
+    admit(&store, &tablet.seal([]));
+    let [known, unknown] = [&mut tablet, &mut stranger].map(|writer| {
+        let (_, run) = (writer.seal([]), writer.patches("a", &[], 1));
+        writer.seal([run])
+    });
+    let verify = |pack: &twinlaw_history::Pack, flipped: Option<usize>| {
+        let (mut bytes, mut spool) = (pack.bytes().to_vec(), store.spool());
+        flipped.into_iter().for_each(|at| bytes[at] ^= 0x82);
+        spool.append_pack(&bytes).unwrap();
+        store.verify(spool, Source::Peer).err().unwrap()
+    };
+    let writer_at = known.bytes().windows(32).position(|it| it == known.seal().unwrap().writer.0);
+    assert!(verify(&known, writer_at).to_string().contains("damaged copy of a known"));
+    assert!(matches!(verify(&unknown, None), Error::Missing(Missing::Enrolment(_))));
+    let part_at = unknown.bytes().windows(2).rposition(|it| it == b"\x61a");
+    assert!(matches!(verify(&unknown, part_at), Error::Refused(_)));
+}
+
+#[test]
 fn each_of_many_parents_inside_runs_is_looked_for_in_the_suffix_and_in_the_log() {
     let ((_, store), mut tablet) = (fresh(), tablet(1));
     let [held, brought, lacked] = [(); 3].map(|()| tablet.patches("a", &[], 9));
