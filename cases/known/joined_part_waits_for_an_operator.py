@@ -1,11 +1,11 @@
 """A part that joins a tablet's list must be served, with no operator.
 
-A fleet of one plant takes an order on X. The first tablet fetches it, and delivers one shift on X, Y and Z as a suffix file.
+A fleet of one plant takes an order on Z. The first tablet fetches it, and delivers one shift on Y and Z as a suffix file.
 A second tablet fetches Y. Then the plant is restored to before the order, and the first tablet loses its store, so the order is on
 no disk. The plant is given the file again, and puts Z on hold. The second tablet adds Z to its list, and syncs again and again.
 
-Right: within 5 s it shows the hold. It waits instead, since it would show the shift on Y and not on Z.
-With CONTROL=1 the shift does not write to Z.
+Right: within 5 s it shows the hold. It waits instead, since it shows the shift on Y, and the shift's run on Z has lost its parent.
+With CONTROL=1 the lost order is on X, to which the shift also writes.
 """
 
 # expect: fail
@@ -18,14 +18,16 @@ from entries import hold
 from nodes import wipe
 from outcome import given, reply, verdict, within
 
+LOST = "X" if CONTROL else "Z"
+
 with _faults.fleet() as fleet:
     (plant,), first, second = fleet.plants(1), fleet.tablet(), fleet.tablet()
     plant.order(twin.plan("Y"))
     twin.cli("backup", "--data", plant.data, "--output", fleet.root / "backup")
-    plant.order(twin.plan("X"))
-    first.follow("X")
+    plant.order(twin.plan(LOST))
+    first.follow(LOST)
     first.sync(plant)
-    first.record([twin.measure(part, "C1", "10.00") for part in ("XY" if CONTROL else "XYZ")])
+    first.record([twin.measure(part, "C1", "10.00") for part in sorted({LOST, "Y", "Z"})])
     twin.cli("send", "--data", first.data, "--output", fleet.root / "shift")
     twin.cli("receive", "--data", plant.data, fleet.root / "shift")
     second.follow("Y")

@@ -55,12 +55,14 @@ pub trait Host: Send + Sync {
         lanes: &[LaneRequest],
         introduced: &mut Introduced,
     ) -> Result<(Spool, Vec<String>), Deferral>;
-    /// Begins the answer to a work list. None if what the tablet has `kept` came from another log than this one.
+    /// Begins the answer to a work list, which ends with the runs in `rest`.
+    /// None if what the tablet has `kept` came from another log than this one.
     fn answer(
         &self,
         snapshot: Snapshot,
         lanes: Vec<LaneRequest>,
         kept: Vec<Kept>,
+        rest: Vec<twinlaw_history::compact::Proven>,
     ) -> Result<Option<Box<dyn Answer>>, Deferral>;
     /// Does ahead of time some of the work of answering with this lane, if it is busy.
     fn prepare_lane(&self, _part: &str) -> Result<(), Deferral> {

@@ -223,8 +223,17 @@ mod tests {
 
     fn ask(answers: &mut Answers, link: u64, lanes: usize) {
         let (lanes, (kept, locators, survey, exposed)) = (vec![LaneRequest::default(); lanes], Default::default());
-        let request =
-            Request { snapshot: empty_snapshot(), lanes, kept, locators, survey, exposed, partial: None, behind: None };
+        let request = Request {
+            snapshot: empty_snapshot(),
+            lanes,
+            kept,
+            locators,
+            survey,
+            exposed,
+            partial: None,
+            behind: None,
+            rest: Vec::new(),
+        };
         answers.begin(LinkId(link), Owner::default(), Token { watch: link, position: 0 }, request, 1);
     }
 

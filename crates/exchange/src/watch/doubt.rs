@@ -4,18 +4,22 @@
 //! tablet has fetched every lane on the asker's list together, it can answer only for packs that it has whole.
 //!
 //! An asker whose list has grown has such runs too. Any node that lacks them may be behind in the asker's other lanes. A plant
-//! that has their ticks or shifts on its shelf knows which lanes those are.
+//! that has their ticks or shifts on its shelf knows which lanes those are, and can mostly add what the asker lacks of them.
 
 use crate::held::{Deferred, Lanes};
 use crate::{Deferral, Delay, Host, LaneRequest};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use twinlaw_history::compact::{self, Proven};
 use twinlaw_history::{Item, Pack, Position};
-use twinlaw_store::{Result, Snapshot, Store, Verified};
+use twinlaw_store::{Missing, Result, Snapshot, Store, Verified};
 
 /// They go in one message, in which each run and each lane takes up to `ITEM_BYTES` besides the lane's name.
 const BYTES_MAX: usize = crate::MESSAGE_BYTES_MAX / 2;
 const ITEM_BYTES: usize = 48;
+/// The most that an answer takes from the shelf, in all and for one run. It is held in memory, and sent with no fragments.
+const REST_BYTES_MAX: usize = 48 << 20;
+const REST_RUN_BYTES_MAX: usize = BYTES_MAX;
 
 /// Runs, by their parts and ends.
 type Ends<'a> = BTreeSet<(&'a str, Position)>;
@@ -79,15 +83,22 @@ impl Partial {
         Partial { runs, listed: BTreeSet::new(), is_whole: true, is_covered: true, shelved }
     }
 
-    /// Refuses an answer that could put an old lane beside part of a newer tick or shift.
-    pub fn check(&self, host: &dyn Host, log: &Snapshot, lanes: &[LaneRequest]) -> Result<Option<Refusal>, Deferral> {
+    /// Refuses an answer that could put an old lane beside part of a newer tick or shift. Otherwise the answer must end with
+    /// the runs that this adds to `rest`.
+    pub fn check(
+        &self,
+        host: &dyn Host,
+        log: &Snapshot,
+        lanes: &[LaneRequest],
+        rest: &mut Vec<Proven>,
+    ) -> Result<Option<Refusal>, Deferral> {
         let mut is_at_stake = self.is_whole;
         for lane in lanes.iter().filter(|lane| self.listed.contains(&lane.part)) {
             is_at_stake = is_at_stake || !host.wanted(log, lane)?.is_empty();
         }
         let (lacked, parts) = match &self.runs {
             _ if !is_at_stake => return Ok(None),
-            Some(runs) => match self.halved(self.lacked(host, log, runs)?, log)? {
+            Some(runs) => match self.halved(self.lacked(host, log, runs)?, log, rest)? {
                 Some((part, parts)) => (format!("part {part:?}"), parts),
                 None => return Ok(None),
             },
@@ -119,30 +130,72 @@ impl Partial {
         Ok(lacked)
     }
 
-    /// None if the asker has all that the ticks and shifts of these runs write to its list. Otherwise the part of one run for
+    /// None if, with `rest`, the asker has all that the ticks and shifts of these runs write to its list. Otherwise the part of one run for
     /// which that may not be so, and the parts that all such write to, if they are known.
-    fn halved(&self, lacked: Ends<'_>, log: &Snapshot) -> Result<Option<(String, Option<Vec<String>>)>> {
+    fn halved(
+        &self,
+        lacked: Ends<'_>,
+        log: &Snapshot,
+        rest: &mut Vec<Proven>,
+    ) -> Result<Option<(String, Option<Vec<String>>)>> {
         let (mut unknown, mut first, mut halved) = (lacked.clone(), None, BTreeSet::new());
         for (suffix, parts) in &self.shelved {
-            let (mut shown, mut lacks_some) = (None, false);
+            let (mut shown, mut others) = (None, Ends::new());
             for (part, end) in suffix.run_ends(parts)? {
                 if lacked.contains(&(part, end)) {
                     unknown.remove(&(part, end));
                     shown = Some(part);
-                } else {
-                    lacks_some = lacks_some || log.run_ending_with(part, end)?.is_none();
+                } else if log.run_ending_with(part, end)?.is_none() {
+                    others.insert((part, end));
                 }
             }
-            if shown.is_some() && lacks_some {
+            if shown.is_some() && !add_rest(suffix, others, &lacked, log, rest)? {
                 first = first.or(shown);
                 halved.extend(parts.iter().cloned());
             }
         }
+        // No rest goes with a refusal.
+        halved.extend(rest.iter().map(|(run, _)| run.part().to_owned()));
         Ok(match unknown.first() {
             Some((part, _)) => Some(((*part).to_owned(), None)),
             None => first.map(|part| (part.to_owned(), Some(Vec::from_iter(halved)))),
         })
     }
+}
+
+/// Adds these runs of a deferred suffix to `rest`. False if the asker, which has the `shown` runs and gets this log's lanes,
+/// would lack a cause of one.
+fn add_rest(
+    suffix: &Verified,
+    mut ends: Ends<'_>,
+    shown: &Ends<'_>,
+    log: &Snapshot,
+    rest: &mut Vec<Proven>,
+) -> Result<bool> {
+    let added = Ends::from_iter(rest.iter().map(|(run, _)| (run.part(), run.last())));
+    ends.retain(|end| !added.contains(end));
+    if ends.is_empty() {
+        return Ok(true);
+    }
+    let room_bytes = REST_BYTES_MAX.saturating_sub(rest.iter().map(compact::size_bytes).sum());
+    let Some(runs) = suffix.proven_runs(&ends, room_bytes)?.filter(|runs| runs.len() == ends.len()) else {
+        return Ok(false);
+    };
+    for proven @ (run, _) in &runs {
+        let mut can_go = log.enrolment(run.writer()).is_some() && compact::size_bytes(proven) <= REST_RUN_BYTES_MAX;
+        for end @ (part, parent) in run.parents().iter().map(|parent| (run.part(), *parent)) {
+            can_go = can_go
+                && ([shown, &added, &ends].iter().any(|it| it.contains(&end)) || log.find(part, parent)?.is_some());
+        }
+        for plan in &run.summary().plans {
+            can_go = can_go && log.holds(&Missing::Plan(*plan))?;
+        }
+        if !can_go {
+            return Ok(false);
+        }
+    }
+    rest.extend(runs);
+    Ok(true)
 }
 
 /// Those of a lane's wanted runs that are in no sealed pack of the log.

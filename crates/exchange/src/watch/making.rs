@@ -8,6 +8,7 @@ use crate::{Answer, Deferral, Host, Kept, LaneRequest, Problem, Step};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::Position;
+use twinlaw_history::compact::Proven;
 use twinlaw_store::Snapshot;
 
 /// The stated lanes that one step looks up.
@@ -35,6 +36,8 @@ pub(super) struct Request {
     pub partial: Option<doubt::Partial>,
     /// Set if it has yet to name them, with the lanes to ask it about.
     pub behind: Option<Lanes>,
+    /// Runs from the shelf, without which the asker would show half of a tick or shift.
+    pub rest: Vec<Proven>,
 }
 
 /// The lanes that a tablet has summed, while they are compared.
@@ -82,6 +85,18 @@ impl Request {
             }
             None => summed.binary_search(&lane.part).is_err(),
         });
+    }
+
+    /// The lanes of `rest`, each with some entries under it that are held here.
+    fn shared_under_rest(&self) -> twinlaw_store::Result<Lanes> {
+        let mut lanes = BTreeMap::<_, Vec<_>>::new();
+        for (run, _) in &self.rest {
+            let here = lanes.entry(run.part().to_owned()).or_default();
+            for parent in run.parents().iter().take(if here.is_empty() { SHARED_POSITIONS_MAX } else { 0 }) {
+                here.extend(self.snapshot.run_ending_with(run.part(), *parent)?.map(|_| *parent));
+            }
+        }
+        Ok(lanes.into_iter().collect())
     }
 
     /// Adds the same lanes to `shared`, each with the last of its stated entries that are held here.
@@ -163,7 +178,7 @@ impl Stage {
                 }
                 request.restate(Vec::new());
                 if let Some(partial) = request.partial.take()
-                    && let Some(refusal) = partial.check(host, &request.snapshot, &request.lanes)?
+                    && let Some(refusal) = partial.check(host, &request.snapshot, &request.lanes, &mut request.rest)?
                 {
                     let has_asked_all = request.behind.as_ref().is_some_and(Vec::is_empty);
                     *notice = refusal.parts.filter(|_| has_asked_all).map(Response::Halved);
@@ -176,7 +191,9 @@ impl Stage {
                 let exposed = request.lanes.iter().filter(|lane| request.exposed.contains(&lane.part));
                 let doubted = doubt::doubted(host, &request.snapshot, exposed)?;
                 *notice = (!doubted.is_empty()).then_some(Response::Doubted(doubted));
-                let Some(answer) = host.answer(request.snapshot, request.lanes, request.kept)? else {
+                // The asker will be further on than this log in those lanes too.
+                shared.extend(request.shared_under_rest()?);
+                let Some(answer) = host.answer(request.snapshot, request.lanes, request.kept, request.rest)? else {
                     return Ok(Next::End(Some(Ending::Afresh)));
                 };
                 answer

@@ -244,7 +244,17 @@ impl Watches {
             } else {
                 BTreeSet::new()
             };
-            let request = Request { snapshot: view.clone(), lanes, kept, locators, survey, exposed, partial, behind };
+            let request = Request {
+                snapshot: view.clone(),
+                lanes,
+                kept,
+                locators,
+                survey,
+                exposed,
+                partial,
+                behind,
+                rest: Vec::new(),
+            };
             self.answers.begin(link, owner, token, request, size_bytes);
         }
         Ok(())

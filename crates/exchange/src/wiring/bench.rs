@@ -147,7 +147,13 @@ impl Host for EmptyHost {
         unavailable()
     }
 
-    fn answer(&self, _: Snapshot, _: Vec<LaneRequest>, _: Vec<Kept>) -> Result<Option<Box<dyn Answer>>, Deferral> {
+    fn answer(
+        &self,
+        _: Snapshot,
+        _: Vec<LaneRequest>,
+        _: Vec<Kept>,
+        _: Vec<twinlaw_history::compact::Proven>,
+    ) -> Result<Option<Box<dyn Answer>>, Deferral> {
         unavailable()
     }
 

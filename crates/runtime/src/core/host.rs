@@ -130,9 +130,11 @@ impl twinlaw_exchange::Host for Host {
         snapshot: Snapshot,
         lanes: Vec<LaneRequest>,
         kept: Vec<Kept>,
+        rest: Vec<twinlaw_history::compact::Proven>,
     ) -> Result<Option<Box<dyn Answer>>, Deferral> {
         self.0.end_open_shift(&snapshot)?;
-        Ok(LaneAnswer::new(snapshot, lanes, kept)?.map(|answer| Box::new(At(self.0.clone(), answer)) as _))
+        Ok(LaneAnswer::new(snapshot, lanes, kept)?
+            .map(|answer| Box::new(At(self.0.clone(), answer.ending_with(rest))) as _))
     }
 
     fn prepare_lane(&self, part: &str) -> Result<(), Deferral> {

@@ -82,8 +82,8 @@ impl Checker {
     }
 
     /// The parts for which plants refuse this tablet's grown list. It shows a run there that they have only on their shelves,
-    /// and either they lack that run's pack, or its tick or shift has more for the list. Only parts that have joined may
-    /// wait, and if the pack is there, only those that it writes to.
+    /// and either they lack that run's pack, or its tick or shift has a run for the list whose cause they lack. Only parts
+    /// that have joined may wait, and if the pack is there, only those that it writes to.
     pub fn parts_that_hold_back(&self, world: &World, tablet: NodeId) -> BTreeSet<String> {
         let (replica, held, plant) = (world.replica(tablet), &self.machines[&tablet].holdings, self.first_plant());
         let (Some(before), list) = (replica.list_before_growth(), replica.work_list()) else { return BTreeSet::new() };
@@ -94,8 +94,14 @@ impl Checker {
         for run in held.runs().filter(|run| list.follows(&run.part) && is_shelved(run)) {
             let shift = plant.shift_on_shelf_with(run);
             let listed = || shift.iter().flatten().filter(|run| list.follows(&run.part));
-            if shift.is_none() || listed().any(|run| lacks(plant, run) && lacks(held, run)) {
+            let rest = Vec::from_iter(listed().filter(|run| lacks(plant, run) && lacks(held, run)));
+            let is_served = |cause: &_| {
+                plant.things.contains(cause) || listed().any(|run| run.ids.last().is_some_and(|id| id.0 == *cause))
+            };
+            if shift.is_none() || rest.iter().any(|run| run.is_adopted || !run.causes.iter().all(is_served)) {
                 parts.insert(run.part.clone());
+            }
+            if shift.is_none() || !rest.is_empty() {
                 halved.extend(listed().map(|run| run.part.clone()));
                 is_unknown |= shift.is_none();
             }

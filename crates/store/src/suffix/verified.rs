@@ -2,9 +2,10 @@ use super::ahead::WrittenAhead;
 use super::{Facts, Mention, RunFacts, Spool};
 use crate::{Error, Result};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Enrolment, Hash, Pack, Refusal, Role, Run, Tip, WriterId};
+use twinlaw_history::compact::{self, Proven};
+use twinlaw_history::{Enrolment, Hash, Item, Pack, Position, Refusal, Role, Run, Tip, WriterId};
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -194,7 +195,7 @@ impl Verified {
     }
 
     /// The part and the last entry of each of its runs in these parts. Each pack is read once.
-    pub fn run_ends<'a>(&self, parts: &'a [String]) -> Result<Vec<(&'a str, twinlaw_history::Position)>> {
+    pub fn run_ends<'a>(&self, parts: &'a [String]) -> Result<Vec<(&'a str, Position)>> {
         let (facts, mut runs) = (self.facts(), Vec::new());
         for part in parts {
             runs.extend(facts.lane(part).iter().filter(|run| facts.part(run) == part).map(|run| (run, part.as_str())));
@@ -202,6 +203,27 @@ impl Verified {
         runs.sort_unstable_by_key(|(run, _)| run.place());
         let loaded = self.load(runs.iter().map(|(run, _)| *run).collect())?;
         Ok(runs.iter().zip(loaded).map(|((_, part), run)| (*part, run.last())).collect())
+    }
+
+    /// Its sealers' own runs with these ends, each with its proof, in the suffix's order. None once they pass `bytes_max`.
+    pub fn proven_runs(&self, ends: &BTreeSet<(&str, Position)>, mut bytes_max: usize) -> Result<Option<Vec<Proven>>> {
+        let mut runs = Vec::new();
+        for bytes in self.history_packs() {
+            let pack = Pack::parse(bytes?, self.facts().fleet)?;
+            for (index, span) in pack.head().spans().iter().enumerate() {
+                let frame = pack.frame(index)?;
+                for index in span.node.leaves.clone() {
+                    let Item::Run(run) = frame.item(index).map_err(Refusal::from)? else { continue };
+                    if ends.contains(&(run.part(), run.last())) {
+                        let proven = (run, pack.head().proof(&frame, index).map(Box::new));
+                        let Some(left) = bytes_max.checked_sub(compact::size_bytes(&proven)) else { return Ok(None) };
+                        bytes_max = left;
+                        runs.push(proven);
+                    }
+                }
+            }
+        }
+        Ok(Some(runs))
     }
 
     /// These runs, in the suffix's order.

@@ -73,6 +73,8 @@ pub struct LaneAnswer {
     has_gap: bool,
     /// It reads through caches of its own. A few lanes' news does not, since other tablets will ask for that too.
     is_long: bool,
+    /// Runs that are not in the log.
+    rest: Vec<Proven>,
 }
 
 impl LaneAnswer {
@@ -105,7 +107,13 @@ impl LaneAnswer {
             sender,
             has_gap,
             is_long,
+            rest: Vec::new(),
         }))
+    }
+
+    /// These runs go after all the lanes, and again in each answer that goes on from this one.
+    pub fn ending_with(self, rest: Vec<Proven>) -> LaneAnswer {
+        LaneAnswer { rest, ..self }
     }
 
     pub fn step(&mut self, replica: &Replica) -> Result<Step> {
@@ -118,6 +126,12 @@ impl LaneAnswer {
                 Some(Work::Busy(lane, index)) => self.in_blocks(replica, lane, index, &mut units, &mut step)?,
             };
             step.is_last = self.work.is_none() && self.found.is_empty() && self.requests.is_empty();
+            if step.is_last && !self.rest.is_empty() {
+                let (runs, (places, sent, is_in_log_order, first, last)) =
+                    (std::mem::take(&mut self.rest), Default::default());
+                self.work = Some(Work::Encoding(Batch { runs, places, sent, is_in_log_order, first, last }));
+                (step.is_last, self.has_gap) = (false, true);
+            }
         }
         step.is_midway = self.work.is_some();
         // The next step may be long in coming, so this frees the caches.

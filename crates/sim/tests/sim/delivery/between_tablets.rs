@@ -379,7 +379,7 @@ fn with_a_deferred_shift(list: &[&str]) -> (World, NodeId, NodeId) {
 }
 
 #[test]
-fn a_part_that_joins_a_list_is_served_unless_a_shift_that_the_plant_has_deferred_has_more_for_it() {
+fn a_part_that_joins_a_list_is_served_if_a_shift_that_the_plant_has_deferred_has_nothing_more_for_it() {
     for (before, after) in [(&["A"][..], &["A", "C"][..]), (&["A", "B"], &["A", "B", "C"])] {
         let (mut world, plant, tablet) = with_a_deferred_shift(before);
         world.follow(tablet, after).unwrap();
@@ -394,14 +394,31 @@ fn only_the_parts_that_a_deferred_shift_writes_to_wait() {
     count(&mut world, tablet, "C");
     world.replica(tablet).seal(Vec::new()).unwrap();
     world.follow(tablet, &["A"]).unwrap();
-    world.follow(tablet, &["A", "B", "C"]).unwrap();
+    // The plant cannot add that shift's run on X, whose parent it lacks.
+    world.follow(tablet, &["A", "B", "C", "X"]).unwrap();
     assert_eq!(world.replica(tablet).unsynced_parts(), ["C"]);
     for _ in 0..2 {
         assert_eq!(world.sync(tablet, plant).unwrap_err().kind(), Code::Deferred);
         assert_eq!(world.read(tablet, "C").unwrap()["status"], "held");
-        assert!(world.read(tablet, "B").is_err(), "it would show half of the shift");
+        assert!(["B", "X"].iter().all(|part| world.read(tablet, part).is_err()), "it would show half of the shift");
         world.run_for(1_000);
         world.restart(tablet);
         assert!(world.replica(tablet).unsynced_parts().is_empty());
     }
+}
+
+#[test]
+fn a_part_that_joins_a_list_comes_with_its_run_of_a_deferred_shift_that_the_tablet_shows() {
+    let (mut world, plant, tablet) = with_a_deferred_shift(&["A"]);
+    world.follow(tablet, &["A", "B"]).unwrap();
+    world.sync(tablet, plant).unwrap();
+    assert_eq!(["A", "B"].map(|part| cycles(&world, tablet, part)), ["1"; 2]);
+    assert_eq!(held(&world, tablet), [false, true]);
+    assert_eq!(cycles(&world, plant, "B"), "", "the plant still shows none of it");
+
+    // The plant knows that the tablet now shows that shift on B too.
+    world.follow(tablet, &["B"]).unwrap();
+    world.sync(tablet, plant).unwrap();
+    world.follow(tablet, &["B", "X"]).unwrap();
+    assert_eq!(world.sync(tablet, plant).unwrap_err().kind(), Code::Deferred);
 }
