@@ -8,8 +8,6 @@ value's `gauge 2` replaces the voided one, so the part stays released on a value
 Right: no part reads released. With CONTROL=1 the second machine is recalled by its name.
 """
 
-# expect: fail
-
 import time
 
 from _bench import CONTROL, load, values

@@ -6,8 +6,6 @@ part is measured again with `G-5`. That has no `gauge 2`, so the voided sample i
 Right: S1 is released. With CONTROL=1 the new gauge is written `Mic G-5`.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load
 
 import sheets

@@ -1,4 +1,3 @@
-# expect: fail
 """The reading shows a withdrawn value, if it rested on two gauges.
 
 Promise L14, rank 2. The value's companion supports no release, but it still counts. So the reading of a part that was

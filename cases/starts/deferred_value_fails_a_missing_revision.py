@@ -7,8 +7,6 @@ plant takes the revision that it lacks for a recall, though the fleet has never 
 Right: it does not release the part. With CONTROL=1 the value names no gauge.
 """
 
-# expect: fail
-
 import _starts
 from _starts import CONTROL, Wires
 

@@ -14,6 +14,6 @@ orders do not wait for that, and `clear` ends the wait as it does for a failure.
 
 **Cost.** A release may wait for a value that turns out to be good.
 
-**What is left.** Nothing tells a missing revision's id from a recall's, or from an earlier mark of a gauge. So a run with a gauge that names one
-held revision is taken to have seen no other. If it saw two that clash, and fails only the missing one, the release still goes through, and the part
-becomes an escape when that revision comes.
+**What did not work.** At first, a run with a gauge that named one held revision was taken to have seen no other, since the lane cannot tell a revision's id from a recall's.
+A tester then released a part over a value that saw two clashing revisions. The plant now looks such ids up among the recalls, and waits for any other, even an earlier mark of a gauge.
+See `a_release_waits_for_a_deferred_value_that_saw_a_missing_revision_and_not_for_one_that_saw_a_recall`.

@@ -1,13 +1,16 @@
-# Form 3 showed a withdrawn value by its second gauge
+# A value and its companions had separate fates
 
-**Found by** a tester.
+**Found by** testers, all models.
 
-**How it showed.** A value on two gauges was withdrawn and measured again. The form had both values, and the old gauge.
+**How it showed.** A value on two gauges was withdrawn and measured again. The reading and Form 3 still had it. And a part stayed released after the recall of a value's
+second gauge, because the companion of an older value replaced the voided one.
 
-**Cause.** A correction has one target, so the value's companion still counts.
+**Cause.** A correction or a void reached one measurement, and the laws did not know that a companion repeats its value.
 
-**Fix.** On the form, a companion shares the withdrawal or correction of its value. The reading still counts it: that needs a change to the laws, and is open.
+**Fix.** Laws 3 tie a companion to the value just above it. A void of either strikes the value, and the companion shares its withdrawal and its fixes. Nothing new is recorded, so this holds for older files too.
 
-**Test.** `a_companion_shares_the_correction_of_its_value` in the files crate. `cases/clients/reading_shows_a_withdrawn_value_by_its_second_gauge.py` shows what is open.
+**Test.** `a_companion_shares_the_withdrawal_the_fix_and_the_void_of_its_value` and the next test. The random histories of the model and of the verifier have companions.
 
-**Cost.** One more pass over a characteristic's entries.
+**Cost.** A lane with a companion keeps an index of about 72 bytes for each measurement, and is not sifted once it has a voided gauge. Form 3 by laws 2 shows what that reading has.
+
+**What did not work.** The first fix changed only Form 3. To leave companions out of the reading would hide a user's own sample `gauge 2`.

@@ -179,7 +179,15 @@ class Story:
         if self.random.random() < self.keyed_chance:
             seen.append(nonce + bytes([pick([0, 0, 0, 1])]) + bytes(22) + bytes([pick([0, 0, 1])]))
         kinds = self.random.choices(range(7), weights, k=self.random.randint(1, 3))
-        patches = [record(kind, pick(TIMES), None, *self._patch(kind, state)) for kind in kinds]
+        patches = []
+        for kind in kinds:
+            fields = self._patch(kind, state)
+            while kind == 0 and self.random.random() < 0.15:
+                name, value, _, unit, verdict, sample, *rest = fields
+                further = "gauge 2" if sample is None else f"{sample!s}/gauge 2"
+                companion = [name, value, pick(GAUGES), unit, verdict, further, *rest]
+                patches.append(record(kind, pick(TIMES), None, *companion))
+            patches.append(record(kind, pick(TIMES), None, *fields))
         self._write(writer, state, nonce, self._some(seen), patches)
 
     def _patch(self, kind: int, state: State) -> Tree:

@@ -31,6 +31,7 @@ class Cursor:
         self.effects = Effects(part)
         self.calls = Calls()
         self.thinning = Thinning(self.patches)
+        self.by_height = Bags[tuple[Id, int], Id]()
         self._cut = Cut(lane)
         self._flags = Bags[str, Id]()
         self._pending: Sequence[Copy] = ()
@@ -66,6 +67,7 @@ class Cursor:
             else:
                 del self.patches[entry.id]
             self.calls.change(entry, sign)
+            self.by_height.change((entry.writer, entry.height), entry.id, sign)
             is_copy = self.calls.is_mixed(entry) or len(self.calls.copies(entry)) > 1
             self.thinning.patch_changed(entry, sign, is_copy=is_copy)
             content = entry.body.content

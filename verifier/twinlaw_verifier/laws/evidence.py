@@ -15,9 +15,21 @@ from .calls import is_late
 from .cursors import Cursor
 from .effects import NEEDS_ANSWER
 from .gauges import Voiding
-from .measurements import Break, Fate, Measurement, broken, has_limits, is_fix
+from .measurements import (
+    Break,
+    Fate,
+    Measurement,
+    broken,
+    has_limits,
+    is_companion,
+    is_fix,
+    repeated,
+)
 
 T = TypeVar("T")
+
+COMPANION_REACH = 31
+VOIDED = (Fate.VOIDED_BY_ID, Fate.VOIDED_BY_GAUGE)
 
 
 def patches_of(entries: Iterable[Entry], kind: type[T]) -> Iterator[tuple[Entry, T]]:
@@ -130,12 +142,55 @@ class Evidence:
     def measurements(self) -> list[Measurement]:
         return [self._corrected(entry, own) for entry, own in patches_of(self._entries, Measure)]
 
+    def _value_of(self, companion: Entry, own: Measure) -> tuple[Entry, Measure] | None:
+        """The measurement that a companion is tied to."""
+        for step in range(1, COMPANION_REACH + 1):
+            ids = self._cursor.by_height[companion.writer, companion.height + step]
+            above = patches_of((self._cursor.patches[id] for id in ids), Measure)
+            alike = (it for it in above if repeated(it[1]) == repeated(own))
+            found = min(alike, key=lambda it: it[0].position, default=None)
+            if found is None or not is_companion(found[1]):
+                return found
+        return None
+
+    @cached_property
+    def _ties(self) -> dict[Id, Entry]:
+        """The value of each companion that is tied to one."""
+        measures = patches_of(self._entries, Measure) if self._laws >= 3 else ()
+        values = ((it, self._value_of(it, own)) for it, own in measures if is_companion(own))
+        return {it.id: value[0] for it, value in values if value is not None}
+
+    @cached_property
+    def _companions(self) -> dict[Id, list[Entry]]:
+        """By their value."""
+        found: dict[Id, list[Entry]] = {}
+        for id, value in self._ties.items():
+            found.setdefault(value.id, []).append(self._patches[id])
+        return found
+
+    def _standing(self, entry: Entry) -> tuple[Entry, Measure]:
+        return next(patches_of(self._originals(entry), Measure))
+
+    def _tied_fate(self, entry: Entry, own: Measure) -> Fate:
+        value = self._ties.get(entry.id)
+        if value is not None and self._with_companions(*self._standing(value)) is not Fate.COUNTS:
+            return Fate.REPEAT
+        return self._with_companions(entry, own)
+
+    def _with_companions(self, entry: Entry, own: Measure) -> Fate:
+        fate = self._shared_fate(entry, own)
+        companions = (self._standing(it) for it in self._companions.get(entry.id, []))
+        fates = (self._shared_fate(*it) for it in companions)
+        return min([fate, *(it for it in fates if it in VOIDED)], key=lambda fate: fate.value)
+
     def _corrected(self, entry: Entry, own: Measure) -> Measurement:
-        value, verdict = own.value, own.verdict
-        for fix in (fixes := self._fixes(entry)):
+        value, verdict, fixes = own.value, own.verdict, self._fixes(entry)
+        if not fixes and entry.id in self._ties:
+            fixes = self._fixes(self._ties[entry.id])
+        for fix in fixes:
             value = value if fix.value is None else fix.value
             verdict = fix.verdict
-        return Measurement(entry, own, value, verdict, self._shared_fate(entry, own), bool(fixes))
+        return Measurement(entry, own, value, verdict, self._tied_fate(entry, own), bool(fixes))
 
     def _shared_fate(self, entry: Entry, own: Measure) -> Fate:
         if len(copies := self.copies(entry)) == 1:
@@ -166,8 +221,7 @@ class Evidence:
 
     @cached_property
     def voided(self) -> dict[str, list[Measurement]]:
-        fates = (Fate.VOIDED_BY_ID, Fate.VOIDED_BY_GAUGE)
-        return _by_characteristic(each for each in self.measurements if each.fate in fates)
+        return _by_characteristic(each for each in self.measurements if each.fate in VOIDED)
 
     @cached_property
     def _in_force(self) -> set[Id]:
@@ -285,7 +339,8 @@ class Evidence:
         """All but its value that a release can depend on, or None: see thinning.py."""
         entry, own, effects = measurement.entry, measurement.own, self._effects
         may_answer = any(map(effects.needs_answer.__contains__, entry.seen))
-        special = measurement.is_fixed or entry.id in self.findings or may_answer
+        is_tied = measurement.is_companion or entry.id in self._companions
+        special = is_tied or measurement.is_fixed or entry.id in self.findings or may_answer
         if special or len(self.copies(entry)) > 1 or measurement.fate is not Fate.COUNTS:
             return None
         plans = (self._plans[id] for id in effects.plans_named(entry.seen))

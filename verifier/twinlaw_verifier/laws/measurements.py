@@ -1,6 +1,7 @@
 """One measurement with its corrections, and what a limit makes of it: laws.md, "Measurements"."""
 
 import re
+from collections.abc import Hashable
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -33,6 +34,19 @@ class Break:
 
 def is_fix(correct: Correct) -> bool:
     return correct.value is not None or correct.verdict is not None
+
+
+def is_companion(measure: Measure) -> bool:
+    last = (measure.sample or "").rpartition("/")[2]
+    return last != "gauge 1" and re.fullmatch("gauge [0-9]+", last) is not None
+
+
+def repeated(measure: Measure) -> Hashable:
+    """What a value and its companions have in common."""
+    sample = measure.sample
+    if sample is not None and is_companion(measure):
+        sample = sample.rpartition("/")[0] if "/" in sample else None
+    return measure.characteristic, measure.value, measure.verdict, sample
 
 
 def has_limits(limits: Measure | Line) -> bool:
@@ -73,8 +87,7 @@ class Measurement:
 
     @property
     def is_companion(self) -> bool:
-        last = (self.own.sample or "").rpartition("/")[2]
-        return last != "gauge 1" and re.fullmatch("gauge [0-9]+", last) is not None
+        return is_companion(self.own)
 
     def meets(self, line: Line) -> bool:
         return self.value is not None or not has_limits(line)

@@ -1,7 +1,7 @@
 """Keeps a part that is released again and again from costing its whole lane each time.
 
 This is no rule of laws.md, and no reading uses it. Take measurements that count, are no finding,
-have no correction or copy, can answer no rework, and are alike in all but their values. Whatever
+have no correction, copy or tie, can answer no rework, and differ only in their values. Whatever
 plan comes into force, one of them fails it only if the least or the greatest does. So those two can
 stand for the rest when a release is judged, until something arrives that could tell them apart.
 """

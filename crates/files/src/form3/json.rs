@@ -13,6 +13,7 @@ pub(super) struct Reading {
     pub basis: String,
     pub status: String,
     pub entries: usize,
+    laws: u32,
     pub revisions: Vec<Revision>,
     pub measurements: BTreeMap<String, Summary>,
     pub open_findings: Vec<Entry>,
@@ -97,6 +98,8 @@ pub(super) struct Entry {
     pub verdict: Option<String>,
     pub unit: Option<String>,
     kind: String,
+    writer: Option<String>,
+    height: u64,
     at: Option<String>,
     pub sample: Option<String>,
     target: Option<String>,
@@ -124,9 +127,6 @@ struct Outcome {
     #[serde(default)]
     replaces: Vec<String>,
 }
-
-/// A measurement, and its value as corrected.
-type Counted<'a> = (&'a Entry, Option<&'a str>);
 
 pub(super) struct Trail {
     entries: Vec<Entry>,
@@ -169,7 +169,7 @@ impl Trail {
     /// which those are, there are more than the reading has.
     pub fn counting(&self, name: &str, summary: &Summary, reading: &Reading) -> Vec<(&Entry, Option<&str>)> {
         let own = || self.by_characteristic.get(name).into_iter().flatten().map(|&at| (at, &self.entries[at]));
-        let mut values = BTreeMap::new();
+        let (mut values, mut fixed) = (BTreeMap::new(), HashSet::new());
         for (at, entry) in own() {
             let target = entry.target.as_ref().and_then(|id| self.indexes.get(id));
             match (target, &entry.value, &entry.verdict) {
@@ -177,6 +177,15 @@ impl Trail {
                 (Some(target), None, None) => _ = values.remove(target),
                 (Some(target), Some(value), _) => _ = values.entry(*target).and_modify(|it| *it = Some(value)),
                 _ => {}
+            }
+            fixed.extend(target.copied());
+        }
+        let ties = if reading.laws >= 3 { self.ties(name) } else { Vec::new() };
+        for &(companion, value) in &ties {
+            match values.get(&value).copied() {
+                None => _ = values.remove(&companion),
+                Some(value) if !fixed.contains(&companion) => _ = values.insert(companion, value),
+                Some(_) => {}
             }
         }
         if values.len() as u64 > summary.count {
@@ -202,6 +211,14 @@ impl Trail {
                     *id == summary.id || gauge.as_ref() != Some(&void.gauge) || !is_old
                 });
             }
+            // A void of any of a value's gauges strikes all that was recorded of it.
+            let is_struck = |at: &usize| unvoided.contains_key(at) && !values.contains_key(at);
+            let struck = ties.iter().filter(|(companion, value)| is_struck(companion) || is_struck(value));
+            let struck = HashSet::<_>::from_iter(struck.map(|(_, value)| *value));
+            for (companion, value) in ties.iter().filter(|(_, value)| struck.contains(value)) {
+                values.remove(companion);
+                values.remove(value);
+            }
             if (values.len() as u64) < summary.count {
                 values = unvoided;
             }
@@ -209,51 +226,25 @@ impl Trail {
         values.into_iter().map(|(at, value)| (&self.entries[at], value)).collect()
     }
 
-    /// `counting` and its summary, once each companion has shared the withdrawal or correction of its value. A
-    /// companion repeats a value for a further gauge, and stands just before it.
-    ///
-    /// `None` if that changes nothing, or if the trail does not show which values count.
-    pub fn with_companions_corrected<'a>(
-        &'a self,
-        name: &str,
-        summary: &Summary,
-        counting: &[Counted<'a>],
-    ) -> Option<(Vec<Counted<'a>>, Option<Summary>)> {
-        let own = self.by_characteristic.get(name)?.iter().map(|&at| &self.entries[at]);
-        let values = HashMap::<_, _>::from_iter(counting.iter().map(|&(entry, value)| (&entry.id, value)));
-        let corrected = HashSet::<_>::from_iter(own.clone().filter_map(|it| it.target.as_ref()));
-        let (mut fates, mut first) = (HashMap::new(), None::<&Entry>);
-        for entry in own.rev().filter(|it| it.kind == "measure") {
-            let sample = entry.sample.as_deref().unwrap_or_default();
-            let (of, last) = sample.rsplit_once('/').unwrap_or(("", sample));
-            if last.strip_prefix("gauge ").and_then(|it| it.parse::<u32>().ok()).is_none_or(|number| number < 2) {
-                first = Some(entry);
-            } else if let Some(first) = first
-                && (first.sample.as_deref().unwrap_or_default(), &first.value) == (of, &entry.value)
-                && corrected.contains(&first.id)
-                && !corrected.contains(&entry.id)
-            {
-                fates.insert(&entry.id, values.get(&first.id).copied());
+    /// Each of a characteristic's companions that is tied to a value, with that value. A companion repeats it for a
+    /// further gauge, and stands just before it.
+    fn ties(&self, name: &str) -> Vec<(usize, usize)> {
+        let (mut values, mut ties) = (HashMap::new(), Vec::new());
+        for &at in self.by_characteristic.get(name).into_iter().flatten().rev() {
+            let it = &self.entries[at];
+            let sample = it.sample.as_deref();
+            let (of, last) =
+                sample.and_then(|it| it.rsplit_once('/')).map_or((None, sample), |(a, b)| (Some(a), Some(b)));
+            let number = last.and_then(|it| it.strip_prefix("gauge ")?.parse::<u32>().ok());
+            let is_companion = number.is_some_and(|number| number != 1);
+            let key = |height| (&it.writer, height, &it.value, &it.verdict, if is_companion { of } else { sample });
+            let value = if is_companion { values.get(&key(it.height + 1)).copied() } else { Some(at) };
+            if let Some(value) = value.filter(|_| it.kind == "measure") {
+                values.insert(key(it.height), value);
+                ties.extend(is_companion.then_some((at, value)));
             }
         }
-        let shared =
-            |&(entry, value): &Counted<'a>| Some((entry, fates.get(&entry.id).copied().unwrap_or(Some(value))?));
-        let kept = Vec::from_iter(counting.iter().filter_map(shared));
-        let is_changed = !kept.iter().map(|it| it.1).eq(counting.iter().map(|it| it.1));
-        if !is_changed || counting.len() as u64 != summary.count {
-            return None;
-        }
-        let [min, max] = super::extremes(&kept);
-        let summary = kept.iter().find(|it| it.0.id == summary.id).or(kept.last()).map(|&(last, value)| Summary {
-            id: last.id.clone(),
-            count: kept.len() as u64,
-            value: value.map(str::to_owned),
-            verdict: if last.id == summary.id { &summary.verdict } else { &last.verdict }.clone(),
-            unit: last.unit.clone(),
-            min,
-            max,
-        });
-        Some((kept, summary))
+        ties
     }
 
     /// A characteristic's measurements and their values, without those of a sample up to its finding in `reworked`.

@@ -111,8 +111,7 @@ fn cells(
 ) -> Result<[String; 8], Error> {
     let counting =
         name.zip(row.summary).map(|(name, summary)| trail.counting(name, summary, reading)).unwrap_or_default();
-    let corrected = name.zip(row.summary).and_then(|(name, it)| trail.with_companions_corrected(name, it, &counting));
-    let (counting, summary) = corrected.as_ref().map_or((&counting, row.summary), |it| (&it.0, it.1.as_ref()));
+    let (counting, summary) = (&counting, row.summary);
     let last = summary.map(|summary| trail.entry(&summary.id)).transpose()?;
     // A rework that is still open has the state `OPEN` too.
     let is_answered = |id: &str| states[id].iter().all(|state| matches!(*state, "rework" | "repair"));

@@ -2,24 +2,23 @@
 
 use super::calls::Marked;
 use super::patches::life_of;
-use super::{GaugeVoids, Moved, State, ascending};
+use super::{GaugeVoids, Moved, State, UNDATED, ascending};
 use twinlaw_history::entry::{Body, Correction, Entry, Measure, Patch};
 use twinlaw_history::{EffectId, EntryId, Run};
 
 impl State {
-    /// Whether a run that was folded into it may have a value that fails by something that is not here: the measurement
-    /// that it corrects, or a revision that its writer saw.
-    pub fn may_hide_a_failure(&self, run: &Run) -> bool {
-        let (mut has_value, mut has_gauge) = (false, false);
+    /// For a run that was folded into it, the ids that are not here and by which one of its values may fail: a measurement that
+    /// it corrects, or what its writer saw. Nothing here tells a revision's id from a recall's.
+    pub fn missing_grounds(&self, run: &Run) -> Vec<EffectId> {
+        let mut has_value = false;
         for (entry, _) in run.decoded() {
             match entry {
-                Entry::Patch(Patch { body: Body::Measure(Measure { value, unit, gauge, .. }), .. }) => {
+                Entry::Patch(Patch { body: Body::Measure(Measure { value, unit, .. }), .. }) => {
                     has_value |= value.is_some() || unit.is_some();
-                    has_gauge |= gauge.is_some();
                 }
                 Entry::Patch(Patch { body: Body::Correct(Correction { target, value: Some(_), .. }), .. }) => {
                     if self.evidence.row_of(&target).is_none() {
-                        return true;
+                        return vec![EffectId(target.0)];
                     }
                     has_value = true;
                 }
@@ -37,8 +36,6 @@ impl State {
                 || Moved::of_mark(id).is_some()
                 || self.evidence.fixes.contains_key(&EntryId(id.0))
         };
-        // Nothing tells a revision's id from a recall's. Where a revision is named and held, the rest are taken for those.
-        let is_explained = has_gauge && seen.iter().any(|id| decisions.revisions.get(id).is_some());
-        has_value && !is_explained && !seen.iter().all(is_known)
+        seen.iter().filter(|id| has_value && **id != UNDATED && !is_known(id)).copied().collect()
     }
 }

@@ -1,6 +1,7 @@
 //! What a lane's patches say, before any order or plan is applied to it.
 
 use super::calls::{Calls, Marked, Placed, Saved};
+use super::companions::Companions;
 use super::fixes::LastFixes;
 use super::sieve::Passed;
 use super::tags::{Life, Tags};
@@ -118,6 +119,7 @@ pub(crate) struct Evidence {
     pub tags: Tags,
     pub counters: BTreeMap<Box<str>, i128>,
     pub calls: Calls,
+    pub companions: Companions,
     /// Only in a sifted state.
     pub passed: Passed,
     /// About how much memory all but the rows hold.
@@ -157,7 +159,11 @@ impl Evidence {
     pub(super) fn add(&mut self, position: Position, patch: &Patch<'_>, origin: &Origin) -> Option<Subject> {
         let view = origin.view;
         let saved = match &patch.body {
-            Body::Measure(measure) => Saved::Subject(self.measure(position, patch.at, measure, view)),
+            Body::Measure(measure) => {
+                let subject = self.measure(position, patch.at, measure, view);
+                self.place_among_companions(&origin.life.0);
+                Saved::Subject(subject)
+            }
             Body::Flag(flag) => Saved::Subject(self.flag(position, patch.at, flag, view)),
             Body::Correct(correction) => Saved::Subject(self.correct(position, patch.at, correction, origin)?),
             Body::Note { .. } => return None,
@@ -355,6 +361,7 @@ impl Evidence {
             + self.limits.len() * 56
             + self.tags.size_bytes()
             + self.calls.size_bytes()
+            + self.companions.size_bytes()
             + self.other_bytes
     }
 }

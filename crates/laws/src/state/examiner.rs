@@ -2,7 +2,6 @@
 
 use super::decisions::Decisions;
 use super::evidence::{Evidence, IndexMap, NONE, Row, Subject};
-use super::samples::is_companion;
 use super::trial::{Trial, breaks};
 use crate::Laws;
 use twinlaw_history::entry::{Characteristic, Decimal, Plan, Verdict};
@@ -40,7 +39,7 @@ pub(crate) struct Rework {
 /// Whether a measurement counts, or else the first reason why not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fate {
-    /// Another copy stands for it.
+    /// Another copy stands for it, or it is the companion of a value that does not count.
     Repeat,
     Withdrawn,
     VoidedById,
@@ -60,12 +59,31 @@ impl<'a> Examiner<'a> {
 
     #[inline]
     pub fn is_companion(&self, row: &Row) -> bool {
-        self.decisions.laws >= Laws::Three
-            && self.evidence.label(row.sample).is_some_and(|it| is_companion(it.as_bytes()))
+        self.decisions.laws >= Laws::Three && self.evidence.is_companion(row)
     }
 
     #[inline]
     pub fn fate(&self, row: &Row) -> Fate {
+        let fate = self.fate_of_copies(row);
+        if self.evidence.companions.is_empty() || fate <= Fate::Withdrawn { fate } else { self.tied_fate(row, fate) }
+    }
+
+    /// A value is void if one of its companions is, and they count only while it does.
+    fn tied_fate(&self, row: &Row, own: Fate) -> Fate {
+        let (evidence, laws) = (self.evidence, self.decisions.laws);
+        let of_all = |row| self.fate_of_copies(evidence.standing(laws, row));
+        let with_companions = |value, own| {
+            evidence.companions_of(laws, value).map(of_all).filter(|fate| *fate > Fate::Withdrawn).fold(own, Fate::min)
+        };
+        match evidence.value_of(laws, row).map(|value| evidence.standing(laws, value)) {
+            Some(value) if with_companions(value, of_all(value)) != Fate::Counts => Fate::Repeat,
+            Some(_) => own,
+            None => with_companions(row, own),
+        }
+    }
+
+    #[inline]
+    fn fate_of_copies(&self, row: &Row) -> Fate {
         if self.evidence.calls.repeats() == 0 { self.own_fate(row) } else { self.shared_fate(row) }
     }
 

@@ -48,9 +48,12 @@ impl Evidence {
         others.chain([target]).filter_map(|id| self.amendments.get(&id))
     }
 
-    /// A measurement's value and verdict after its corrections.
+    /// A measurement's value and verdict after its corrections. A companion with no fix has those of its value.
     #[inline]
     pub fn corrected(&self, laws: Laws, row: &Row) -> (Option<Decimal>, Option<Verdict>) {
+        let has_no_fix = || self.amendments_of(laws, &row.position.id).all(|it| it.fixes.is_empty());
+        let row =
+            if self.fixes.is_empty() { row } else { self.value_of(laws, row).filter(|_| has_no_fix()).unwrap_or(row) };
         let uncorrected = (row.value, row.verdict);
         if self.calls.repeats() > 0 {
             let fixes = self.fixes_in_order(laws, &row.position.id).into_iter();

@@ -160,7 +160,9 @@ impl State {
         let mut assessment = self.take_derived().assessment.into_inner();
         let (evidence, decisions) = (Patches::to_mut(&mut self.evidence), &*self.decisions);
         let (repeats, origin) = (evidence.calls.repeats(), evidence.begin(life, seen, first_height));
-        // Rows from here on are weighed at the end, with the earlier ones that a correction took out.
+        // A run's header alone can make copies of earlier patches.
+        assessment.take_if(|_| evidence.calls.repeats() > repeats);
+        // Rows from here on are weighed at the end, with the earlier ones that a correction or a neighbour took out.
         let first_new = evidence.rows.len() as u32;
         let (mut corrected, mut touched) = (std::collections::BTreeSet::new(), Vec::new());
         for (position, patch) in patches {
@@ -170,17 +172,32 @@ impl State {
             if let Body::Correct(correction) = &patch.body {
                 assessment.take_if(|_| !evidence.calls.copies_of(decisions.laws, &correction.target).is_empty());
             }
-            if let (Some(assessment), Body::Correct(correction)) = (&mut assessment, &patch.body)
-                && let Some(row) = evidence.row_of(&correction.target)
-                && row < first_new
-                && corrected.insert(row)
-            {
-                let examiner = &mut Examiner::new(evidence, decisions);
-                assessment.weigh(examiner, [row].into_iter(), Share::Remove, &mut touched);
+            let had_companions = !evidence.companions.is_empty();
+            if assessment.is_some() && (had_companions || matches!(patch.body, Body::Correct(_))) {
+                let mut rows = match &patch.body {
+                    Body::Correct(it) => {
+                        evidence.row_of(&it.target).into_iter().flat_map(|row| evidence.near_row(row)).collect()
+                    }
+                    Body::Measure(_) => evidence.near(life.0, position.height.0).collect(),
+                    _ => Vec::new(),
+                };
+                let has_copies =
+                    |row: &u32| !evidence.calls.copies_of(decisions.laws, &evidence.row(*row).position.id).is_empty();
+                assessment.take_if(|_| rows.iter().any(has_copies));
+                rows.retain(|row| *row < first_new && corrected.insert(*row));
+                if let Some(assessment) = assessment.as_mut().filter(|_| !rows.is_empty()) {
+                    assessment.weigh(
+                        &mut Examiner::new(evidence, decisions),
+                        rows.into_iter(),
+                        Share::Remove,
+                        &mut touched,
+                    );
+                }
             }
             let subject = evidence.add(position, &patch, &origin);
-            // A copy changes what the earlier ones mean.
-            assessment.take_if(|_| evidence.calls.repeats() > repeats);
+            // A copy changes what the earlier ones mean, and so may a lane's first companion.
+            assessment
+                .take_if(|_| evidence.calls.repeats() > repeats || had_companions == evidence.companions.is_empty());
             if assessment.is_some() && !matches!(patch.body, Body::Measure(_)) {
                 touched.extend(subject);
             }
@@ -288,7 +305,7 @@ impl State {
                 }
             }
         }
-        Some(ascending(rows).collect())
+        Some(ascending(rows.into_iter().flat_map(|row| evidence.near_row(row))).collect())
     }
 
     /// The rows that two sets of plans may judge differently.

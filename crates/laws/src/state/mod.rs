@@ -7,6 +7,7 @@
 mod assessment;
 mod calls;
 mod collections;
+mod companions;
 mod copies;
 mod decisions;
 mod early;

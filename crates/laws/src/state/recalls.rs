@@ -140,6 +140,12 @@ impl State {
         self.decisions.recalls.get(id)
     }
 
+    /// Whether `id` is that of one of its recalls, or the mark of an end.
+    pub fn names_a_recall(&self, id: &EffectId) -> bool {
+        let recalls = &self.decisions.recalls;
+        recalls.begun.contains_key(id) || recalls.end_marks.values().any(|marks| marks.contains(id))
+    }
+
     /// Those of one gauge, by id.
     pub fn recalls_of<'a>(&'a self, gauge: &'a str) -> impl Iterator<Item = Recall<'a>> {
         let ids = self.decisions.recalls.by_gauge.get(gauge).into_iter().flat_map(SortedSet::iter);

@@ -3,14 +3,6 @@
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
-/// Whether a sample is that of a *companion*: a value that is recorded once more, so that a recall of a further gauge finds
-/// it. Under laws 3 it supports nothing by itself, since the value may have been withdrawn under its first gauge.
-#[inline]
-pub(super) fn is_companion(sample: &[u8]) -> bool {
-    let last = sample.rsplit(|byte| *byte == b'/').next().and_then(|last| last.strip_prefix(b"gauge "));
-    last.is_some_and(|number| !number.is_empty() && number != b"1" && number.iter().all(u8::is_ascii_digit))
-}
-
 /// How many measurements of one characteristic, or of one sample of it, are of each sort.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Counts {

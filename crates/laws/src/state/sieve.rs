@@ -8,18 +8,18 @@
 
 use super::assessment::Assessment;
 use super::calls::{Call, Marked};
+use super::companions::is_companion;
 use super::decisions::{Decisions, Effect};
 use super::evidence::IndexMap;
 use super::moved::Moved;
 use super::patches::{Patches, life_of, patch};
-use super::samples::is_companion;
 use super::trial::{breaks, has_limits};
 use super::{Life, State, ascending};
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use twinlaw_history::cbor::Reader;
-use twinlaw_history::entry::{Body, Entry, Outcome, Plan, Sketch};
+use twinlaw_history::entry::{Body, Entry, Measure, Outcome, Plan, Sketch};
 use twinlaw_history::{EffectId, Run};
 
 /// A lane with more revisions is folded in full, which is kept up through each further one.
@@ -195,6 +195,12 @@ impl Sifted {
             match patch.body {
                 _ if index < range.start => {}
                 Body::Correct(_) => return None,
+                // It may void a value that was sifted out.
+                Body::Measure(Measure { sample: Some(sample), .. })
+                    if !decisions.voided_gauges.is_empty() && is_companion(sample.as_bytes()) =>
+                {
+                    return None;
+                }
                 _ => kept.push((positions.last(), patch)),
             }
         }

@@ -115,6 +115,14 @@ impl History {
     }
 
     fn record(&mut self, tablet: usize, patches: &[Value]) {
+        // Some values rest on both gauges.
+        let with_companion = |patch: &Value| {
+            let mut companion = patch.clone();
+            (companion["gauge"], companion["sample"]) = ("G2".into(), "gauge 2".into());
+            let has_one = patch["gauge"] == "G1" && patch["sample"].is_null() && patch["unit"].is_null();
+            has_one.then_some(companion).into_iter().chain([patch.clone()])
+        };
+        let patches = Vec::from_iter(patches.iter().flat_map(with_companion));
         let lines: Vec<_> = patches.iter().map(Value::to_string).collect();
         let (mut ids, recalls) = (Vec::new(), self.sites[tablet].heads(RECALLS));
         self.write(tablet, |site| ids = site.record(&lines.join("\n")));

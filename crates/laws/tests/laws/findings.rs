@@ -292,3 +292,36 @@ fn what_is_recorded_for_a_further_gauge_supports_nothing_by_itself() {
         assert_eq!(by_laws(Laws::Two, &site).status(P), Status::Released);
     }
 }
+
+/// Records a value that rests on two gauges, and returns its id.
+fn on_two_gauges(site: &mut Site, value: &str, [first, second]: [&str; 2]) -> EntryId {
+    site.patch(with(with(measure(value), "gauge", second), "sample", "gauge 2"));
+    site.patch(with(measure(value), "gauge", first))
+}
+
+#[test]
+fn a_companion_shares_the_withdrawal_the_fix_and_the_void_of_its_value() {
+    let mut site = revised();
+    let ids =
+        [("1.1", "G"), ("1.2", "G"), ("1.3", "W")].map(|(value, gauge)| on_two_gauges(&mut site, value, [gauge, "H"]));
+    site.patch(json!({"kind": "correct", "target": ids[0], "text": "another piece"}));
+    site.patch(json!({"kind": "correct", "target": ids[1], "text": "a slip", "value": "1.5"}));
+    site.accept(json!({"kind": "void", "gauge": "W", "text": "worn"}));
+    let least = |site: &Site| site.reading(P)["measurements"]["C1"]["min"].clone();
+    assert_eq!([least(&site), least(&by_laws(Laws::Two, &site))], ["1.5", "1.1"]);
+}
+
+#[test]
+fn a_void_of_a_further_gauge_strikes_the_value_and_one_gauge_can_replace_that() {
+    let mut site = revised();
+    let old = on_two_gauges(&mut site, "1.1", ["A", "B"]);
+    site.patch(json!({"kind": "correct", "target": old, "text": "another piece"}));
+    on_two_gauges(&mut site, "1.2", ["G", "H"]);
+    site.accept(release());
+    site.accept(json!({"kind": "void", "gauge": "B", "text": "worn"}));
+    assert_eq!(site.status(P), Status::Released);
+    site.accept(json!({"kind": "void", "gauge": "H", "text": "worn"}));
+    assert_eq!((site.status(P), &site.reading(P)["measurements"]), (Status::Escape, &json!({})));
+    site.patch(measure("1.5"));
+    assert_eq!(site.status(P), Status::Released);
+}

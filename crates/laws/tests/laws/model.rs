@@ -9,13 +9,14 @@ use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_history::entry::*;
-use twinlaw_history::{Basis, EffectId, EntryId, Lane, Position};
+use twinlaw_history::{Basis, EffectId, EntryId, Lane, Position, WriterId};
 use twinlaw_laws::testing::{History, Site};
 use twinlaw_laws::{Archive, Laws, RECALLS, Since};
 
 /// A patch, a join, a submission, a rejected receipt, or one step of an accepted receipt.
 struct Event<'a> {
     position: Position,
+    writer: WriterId,
     /// Of a receipt.
     at: Time,
     patch: Option<Patch<'a>>,
@@ -67,6 +68,7 @@ impl<'a> Model<'a> {
                 for step in steps {
                     model.events.push(Event {
                         position,
+                        writer: run.writer(),
                         at,
                         patch: patch.clone(),
                         sent_at: given.and_then(|given| given.at.as_deref()),
@@ -274,8 +276,48 @@ impl<'a> Model<'a> {
         })
     }
 
-    /// Those that are not withdrawn, each with whether it is voided by its id, and by its gauge.
+    /// The measurement that a companion is tied to.
+    fn value_of(&self, companion: &Event<'a>, view: &View) -> Option<EntryId> {
+        let Body::Measure(m) = companion.patch.as_ref()?.body else { return None };
+        let (next, it) = self.patches(view).into_iter().find_map(|(event, body)| match body {
+            Body::Measure(it)
+                if (event.writer, event.position.height.0) == (companion.writer, companion.position.height.0 + 1)
+                    && (it.characteristic, it.value, it.verdict) == (m.characteristic, m.value, m.verdict)
+                    && (it.sample.is_none() || self.is_companion(it))
+                    && self.is_companion(&m) =>
+            {
+                Some((event, it))
+            }
+            _ => None,
+        })?;
+        if self.is_companion(it) { self.value_of(next, view) } else { Some(next.position.id) }
+    }
+
+    /// Those that count or are voided, each with whether it is voided by its id, and by its gauge.
     fn measurements(&self, view: &View) -> Vec<(&Event<'a>, Measure<'a>, [bool; 2])> {
+        let untied = self.untied_measurements(view);
+        let is_companion = |it: &(_, Measure<'a>, _)| self.is_companion(&it.1);
+        let ties =
+            Vec::from_iter(untied.iter().filter(|it| is_companion(it)).map(|it| (it, self.value_of(it.0, view))));
+        let voids = |(event, _, own): &(&Event<'a>, _, [bool; 2])| {
+            let companions = ties.iter().filter(|(_, value)| *value == Some(event.position.id));
+            companions.fold(*own, |all, (it, _)| [all[0] || it.2[0], all[1] || it.2[1]])
+        };
+        let tied = untied.iter().filter_map(|it @ &(event, m, own)| {
+            let Some(id) = is_companion(it).then(|| self.value_of(event, view)).flatten() else {
+                return Some((event, m, voids(it)));
+            };
+            let (_, value, _) = untied.iter().find(|it| it.0.position.id == id && voids(it) == [false; 2])?;
+            let fixes_it =
+                |(_, body): &(_, &Body<'_>)| matches!(body, Body::Correct(c) if c.target == event.position.id);
+            let of = if self.patches(view).iter().any(fixes_it) { &m } else { value };
+            Some((event, Measure { value: of.value, verdict: of.verdict, ..m }, own))
+        });
+        tied.collect()
+    }
+
+    /// Those that are not withdrawn, as if none were a companion.
+    fn untied_measurements(&self, view: &View) -> Vec<(&Event<'a>, Measure<'a>, [bool; 2])> {
         let patches = self.patches(view);
         let counting = patches.iter().filter_map(|(event, body)| {
             let Body::Measure(mut m) = **body else { return None };

@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use twinlaw_exchange::name_of;
 use twinlaw_history::entry::{Action, Entry, Time};
-use twinlaw_history::{Basis, Hash, Header, LaneRun, Run, RunBuilder, limits};
-use twinlaw_laws::{JudgeError, Judgement, Lanes, Order, Since, Stamp, State, judge, since};
+use twinlaw_history::{Basis, EffectId, Hash, Header, LaneRun, Run, RunBuilder, limits};
+use twinlaw_laws::{JudgeError, Judgement, Lanes, Order, RECALLS, Since, Stamp, State, judge, since};
 use twinlaw_store::{LogPosition, RunPlace, Snapshot};
 
 pub(super) type Handles = BTreeMap<String, Handle<FoldedLane>>;
@@ -58,8 +58,8 @@ struct OpenLane {
     deferred: Vec<Hash>,
     /// The deferred runs were not folded.
     is_unknown: bool,
-    /// They were, but only their missing causes could judge one of their values.
-    may_hide_a_failure: bool,
+    /// What they name and the lane lacks, if that could fail one of their values.
+    missing_grounds: Vec<EffectId>,
     /// Runs that the standings lack, since no order that opened the lane has looked at patches.
     unread: Vec<RunPlace>,
     /// The settled heads before this tick.
@@ -157,7 +157,7 @@ impl<'a> Bench<'a> {
                 let settled = lane.settled().clone();
                 Ok(OpenLane {
                     is_unknown: widest.is_none(),
-                    may_hide_a_failure: lane.may_hide_a_failure(),
+                    missing_grounds: lane.missing_grounds(),
                     widest: widest.unwrap_or_else(|| differs.then(|| settled.clone())),
                     unread: lane.unread().to_vec(),
                     heads: settled.heads(),
@@ -197,16 +197,15 @@ impl<'a> Bench<'a> {
             let is_unknown = |source: &Source<'_, '_>| source.lanes().any(|lane| lane.is_unknown);
             let widest = judge(&waiting.order, &stamp, &mut source);
             let grounds = widest.as_ref().map(Grounds::of).unwrap_or_default();
+            let mut missing = Vec::from_iter(source.lanes().flat_map(|lane| &lane.missing_grounds).copied());
+            if !missing.is_empty() && waiting.releases() {
+                let recalls = source.bench.open(RECALLS)?.fullest();
+                missing.retain(|id| !recalls.names_a_recall(id));
+            }
             let agrees = match (&settled, widest) {
                 (Err(JudgeError::Lanes(_)), _) => true,
                 (_, Err(JudgeError::Lanes(error))) => return Err(error),
-                (Ok(ours), _)
-                    if ours.answer.is_accepted()
-                        && waiting.releases()
-                        && source.lanes().any(|lane| lane.may_hide_a_failure) =>
-                {
-                    false
-                }
+                (Ok(ours), _) if ours.answer.is_accepted() && waiting.releases() && !missing.is_empty() => false,
                 // What may never be read stops only a release, and only if it may speak against it.
                 (ours, widest) if source.lanes().all(|lane| lane.is_stuck) => {
                     let releases = ours.as_ref().is_ok_and(|it| it.answer.is_accepted() && waiting.releases());

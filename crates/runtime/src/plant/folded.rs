@@ -17,7 +17,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use twinlaw_history::{EntryId, Hash, LaneRun, Position, Run};
+use twinlaw_history::{EffectId, EntryId, Hash, LaneRun, Position, Run};
 use twinlaw_store::{LogPosition, RunPlace, Snapshot, Verified};
 
 /// A lane with this many entries keeps two standings even while they are the same. To part them again would copy every
@@ -90,8 +90,8 @@ pub(crate) struct FoldedLane {
     deferred: BTreeMap<Hash, Vec<Arc<Run>>>,
     /// With the deferred runs too, until either they or the lane change.
     widest: Option<Standing>,
-    /// One of those runs has a value that only its missing causes could judge.
-    may_hide_a_failure: bool,
+    /// What those runs name and the lane lacks, if that could fail one of their values.
+    missing_grounds: BTreeSet<EffectId>,
     tablets_bytes: usize,
     /// Settled runs of tablets that are in neither standing yet. Only a caller that looks at no patch finds any.
     unread: Vec<RunPlace>,
@@ -264,9 +264,9 @@ impl FoldedLane {
         &self.settled
     }
 
-    /// Whether the last [`FoldedLane::widest`] may pass a deferred value that its missing causes would fail.
-    pub(super) fn may_hide_a_failure(&self) -> bool {
-        self.may_hide_a_failure && self.widest.is_some()
+    /// What the last [`FoldedLane::widest`] lacks, and might fail a deferred value by.
+    pub(super) fn missing_grounds(&self) -> Vec<EffectId> {
+        self.missing_grounds.iter().filter(|_| self.widest.is_some()).copied().collect()
     }
 
     /// The standing with the pending runs and those of `deferred`. It is none if they are too many, or one cites a plan
@@ -312,7 +312,8 @@ impl FoldedLane {
                     widest.add(moment.replica, &LaneRun { run, held: logged.max(held), parents: Box::default() })?;
                 }
             }
-            self.may_hide_a_failure = self.deferred.values().flatten().any(|run| widest.state.may_hide_a_failure(run));
+            self.missing_grounds =
+                self.deferred.values().flatten().flat_map(|run| widest.state.missing_grounds(run)).collect();
             self.widest = Some(widest);
         }
         Ok(self.widest.as_ref())

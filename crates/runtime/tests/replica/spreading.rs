@@ -283,3 +283,28 @@ fn more_heads_than_a_run_can_name_stop_neither_runtime() {
     assert_eq!(plant.sealed_heads("A").unwrap().positions().len(), 1);
     assert_sound(&plant);
 }
+
+#[test]
+fn a_release_waits_for_a_deferred_value_that_saw_a_missing_revision_and_not_for_one_that_saw_a_recall() {
+    for (has_clash, verdict) in [(true, "waiting"), (false, "accepted")] {
+        let site = Site::new();
+        let (plant, _, tablet) = releasable(&site);
+        let other = site.plant();
+        for kind in ["recall", "end-recall"] {
+            site.accept(&plant, &[serde_json::json!({ "kind": kind, "gauge": "G", "text": "worn" })]);
+        }
+        fetch(&tablet, &plant, &["A", twinlaw_laws::RECALLS]);
+        if has_clash {
+            site.accept(&other, &[revise("A")]);
+            fetch(&tablet, &other, &["A"]);
+        }
+        record(&tablet, &[count("A")]);
+        tablet.seal(Vec::new()).unwrap();
+        let mut value = measure("A", "1.9");
+        value["gauge"] = "G".into();
+        record(&tablet, &[value]);
+        let shift = verified(&plant, tablet.seal(Vec::new()).unwrap().unwrap().suffix.spool().clone());
+        let input = TickInput { deferred: [shift].into_iter().collect(), ..input(vec![site.order(&[release("A")])]) };
+        assert_eq!(gists(&plant.tick(input).unwrap().answers), [verdict]);
+    }
+}

@@ -10,7 +10,7 @@ use twinlaw_laws::{RECALLS, State};
 
 impl OpenLane {
     /// With all that the plant holds of the lane.
-    fn fullest(&self) -> &State {
+    pub(super) fn fullest(&self) -> &State {
         &self.widest.as_ref().unwrap_or(&self.settled).state
     }
 }

@@ -1,0 +1,121 @@
+//! Values that rest on several gauges.
+//!
+//! A measurement has one gauge, so such a value is recorded once more for each further one, just before itself. Under laws 3
+//! those *companions* are tied to it: what voids one of them voids the value, and they last no longer than it does.
+
+use super::evidence::{Evidence, Row};
+use crate::Laws;
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use twinlaw_history::WriterId;
+
+/// The most heights between a companion and its value.
+const REACH: u64 = 31;
+
+/// For the sample of a companion, that of its value.
+#[inline]
+pub(super) fn sample_of_value(sample: &[u8]) -> Option<Option<&[u8]>> {
+    let slash = sample.iter().rposition(|byte| *byte == b'/');
+    let number = sample[slash.map_or(0, |slash| slash + 1)..].strip_prefix(b"gauge ")?;
+    let is_further = !number.is_empty() && number != b"1" && number.iter().all(u8::is_ascii_digit);
+    is_further.then(|| slash.map(|slash| &sample[..slash]))
+}
+
+#[inline]
+pub(super) fn is_companion(sample: &[u8]) -> bool {
+    sample_of_value(sample).is_some()
+}
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Companions {
+    /// Each stretch of rows by one writer, with its first row.
+    writers: Vec<(u32, WriterId)>,
+    /// Every row by its writer and height, once the lane has a companion.
+    rows: BTreeSet<(WriterId, u64, u32)>,
+}
+
+impl Companions {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        size_of_val(&self.writers[..]) + self.rows.len() * 72
+    }
+
+    fn writer_of(&self, row: u32) -> WriterId {
+        self.writers[self.writers.partition_point(|(first, _)| *first <= row) - 1].1
+    }
+
+    fn at(&self, writer: WriterId, heights: RangeInclusive<u64>) -> impl Iterator<Item = u32> {
+        self.rows.range((writer, *heights.start(), 0)..=(writer, *heights.end(), u32::MAX)).map(|it| it.2)
+    }
+}
+
+impl Evidence {
+    /// Takes in the row that was added last.
+    #[inline]
+    pub(super) fn place_among_companions(&mut self, writer: &WriterId) {
+        let last = self.rows.len() as u32 - 1;
+        if self.companions.writers.last().is_none_or(|(_, known)| known != writer) {
+            self.companions.writers.push((last, *writer));
+        }
+        if !self.companions.is_empty() || self.is_companion(self.row(last)) {
+            for row in self.companions.rows.len() as u32..=last {
+                self.companions.rows.insert((self.companions.writer_of(row), self.row(row).position.height.0, row));
+            }
+        }
+    }
+
+    #[inline]
+    pub fn is_companion(&self, row: &Row) -> bool {
+        self.label(row.sample).is_some_and(|sample| is_companion(sample.as_bytes()))
+    }
+
+    fn writer_of(&self, row: &Row) -> WriterId {
+        self.companions.writer_of(self.row_of(&row.position.id).expect("it is one of the rows"))
+    }
+
+    /// The measurement that a companion is tied to. Laws 1 and 2 know of none.
+    #[inline]
+    pub fn value_of(&self, laws: Laws, row: &Row) -> Option<&Row> {
+        (laws >= Laws::Three && !self.companions.is_empty() && self.is_companion(row)).then(|| self.tie(row))?
+    }
+
+    fn tie(&self, companion: &Row) -> Option<&Row> {
+        let said = |row: &Row| {
+            let sample = self.label(row.sample).map(str::as_bytes);
+            (row.characteristic, row.value, row.verdict, sample.and_then(sample_of_value).unwrap_or(sample))
+        };
+        let (writer, height) = (self.writer_of(companion), companion.position.height.0);
+        for height in height + 1..=height + REACH {
+            let alike = self.companions.at(writer, height..=height).map(|row| self.row(row));
+            let next = alike.filter(|row| said(row) == said(companion)).min_by_key(|row| row.position)?;
+            if !self.is_companion(next) {
+                return Some(next);
+            }
+        }
+        None
+    }
+
+    /// The companions that are tied to a measurement.
+    pub fn companions_of<'a>(&'a self, laws: Laws, value: &'a Row) -> impl Iterator<Item = &'a Row> {
+        let near = self.near(self.writer_of(value), value.position.height.0).map(|row| self.row(row));
+        near.filter(move |row| self.value_of(laws, row).is_some_and(|it| it.position == value.position))
+    }
+
+    /// Every row whose meaning may rest on a measurement by `writer` at `height`, and a few more.
+    pub(super) fn near(&self, writer: WriterId, height: u64) -> impl Iterator<Item = u32> {
+        let has_companion =
+            |at: &u64| self.companions.at(writer, *at..=*at).any(|row| self.is_companion(self.row(row)));
+        let below = (height.saturating_sub(REACH)..height).rev().take_while(has_companion).last();
+        let above = (height + 1..height + REACH).take_while(has_companion).last();
+        self.companions.at(writer, below.unwrap_or(height)..=above.unwrap_or(height) + 1)
+    }
+
+    /// The same for a row, with itself.
+    pub(super) fn near_row(&self, row: u32) -> impl Iterator<Item = u32> {
+        self.near(self.companions.writer_of(row), self.row(row).position.height.0).chain([row])
+    }
+}
