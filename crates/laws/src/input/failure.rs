@@ -35,5 +35,13 @@ pub(super) fn describe(measure: &Measure<'_>, state: &State, [saw, ended]: [&[Ef
     if let Some(sample) = measure.sample {
         let _ = write!(text, ", sample {sample:?},");
     }
-    Some(format!("{text} fails: {}", cause.as_deref().unwrap_or("its verdict is fail")))
+    let _ = write!(text, " fails: {}", cause.as_deref().unwrap_or("its verdict is fail"));
+    let mut judging = decisions.revisions_that_judge(saw).filter_map(|it| it.plan.get(measure.characteristic));
+    if !state.trial_of(measure).fails && !judging.any(|line| breaks(line, measure.value, unit)) {
+        text.push_str(
+            ". That is the plan that the part was released under, and the value is not known to have been taken after this \
+             tablet heard of the new one. If it was taken after the revision, dispose of its finding as no-defect",
+        );
+    }
+    Some(text)
 }

@@ -154,3 +154,20 @@ fn a_looser_revision_clears_no_value_that_failed_the_plan_that_was_shipped() {
         assert_eq!(plant.status(P), Status::Released);
     }
 }
+
+#[test]
+fn a_value_that_only_the_released_plan_fails_says_how_its_escape_ends() {
+    let mut site = released();
+    site.accept(revise("4"));
+    let warning = |value| {
+        let line = about_p(with(measure(value), "at", "unknown")).to_string();
+        let drafts = twinlaw_laws::parse_patches(line.as_bytes()).unwrap();
+        drafts[0].check(&site.state(P)).unwrap().unwrap().to_string()
+    };
+    assert_eq!(["3", "5"].map(|value| warning(value).ends_with("as no-defect")), [true, false]);
+    let value = site.patch(with(measure("3"), "at", "unknown"));
+    assert_eq!(site.status(P), Status::Escape);
+    site.accept(dispose(value, "no-defect"));
+    assert_eq!(site.status(P), Status::InWork);
+    site.accept(release());
+}
