@@ -15,6 +15,8 @@ could explain is recorded as a possible loss, with all that follows from a real 
 `a_last_batch_of_an_earlier_release_is_reported_though_it_began_with_the_sector_that_is_lost`, in the store's `parity.rs`. A third test there guards against false alarms.
 
 **Cost.** A third fsync for each commit. In an earlier release's folder, the zeros after a sound batch that ends at or just before a sector's end are, byte for byte,
-a lost batch. So up to 4 sound logs in 512 get a false alarm at the upgrade.
+a lost batch. So 2 sound logs in 512 get a false alarm at the upgrade, or 3 if they have 64 KiB of room. It was 4, until the start asked whether a record whose length ends in those zeros
+would fit. `room_in_an_earlier_release_is_a_possible_loss_only_where_a_lost_sector_leaves_the_same_bytes` builds both histories for each alarm that is left, and compares their bytes.
+The note of 0.2.0-dev cannot settle it, since a power loss may have taken its last write.
 
 **What else was tried.** A thread for that fsync, to overlap it with the parity's, saved no time and doubled the system's share of the processor. Doubting every end beside damaged parity needs no fsync. But a plain power loss tears parity too, and would have raised false alarms.

@@ -46,13 +46,15 @@ pub(super) struct Acknowledged {
     disk: Arc<dyn Disk>,
     name: String,
     file: Option<Arc<dyn File>>,
+    /// The last try to save it failed, so the disk may have either end.
+    pub is_unsure: bool,
 }
 
 impl Acknowledged {
     /// Takes over the note for a log that now ends at `end`, and is durable up to there.
     pub fn open(disk: &Arc<dyn Disk>, log: &str, end: u64) -> Result<Acknowledged> {
         let (name, is_ahead) = (file_name(log), Note::read(&**disk, log)?.position > end);
-        let mut note = Acknowledged { file: disk.open(&name).ok(), disk: disk.clone(), name };
+        let mut note = Acknowledged { file: disk.open(&name).ok(), disk: disk.clone(), name, is_unsure: false };
         match note.save(end) {
             // The loss has been dealt with. If the old note came back, a later torn tail would be taken for damage.
             Err(error) if is_ahead => Err(error.into()),
@@ -60,9 +62,19 @@ impl Acknowledged {
         }
     }
 
-    /// Durably notes a new end.
+    /// Durably notes a new end, or else removes the note, since an old one would deny what is acknowledged next.
     pub fn save(&mut self, end: u64) -> io::Result<()> {
-        self.write(&Note { position: end, is_synced: true }.encode())?.sync()
+        let noted = self.write(&Note { position: end, is_synced: true }.encode()).and_then(|file| file.sync());
+        let saved = noted.or_else(|error| {
+            tracing::debug!(%error, file = self.name, "a log's end cannot be noted");
+            self.file = None;
+            match self.disk.remove(&self.name) {
+                Err(cause) if cause.kind() != ErrorKind::NotFound => Err(error),
+                _ => self.disk.sync_folder(),
+            }
+        });
+        self.is_unsure = saved.is_err();
+        saved
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<Arc<dyn File>> {

@@ -75,7 +75,7 @@ impl Staged {
 pub(crate) struct Appender {
     pub(super) log: Arc<Log>,
     pub(super) committed: End,
-    acknowledged: Acknowledged,
+    pub(super) acknowledged: Acknowledged,
     /// Parity covers the log up to here.
     protected: u64,
     /// The end of the open batch.
@@ -132,14 +132,9 @@ impl Appender {
         Ok(appender)
     }
 
-    /// Notes how far the log is durable, and covers this many more of its bytes with parity. They stand without either,
-    /// and the next commit tries again.
-    pub(super) fn acknowledge(&mut self, size_bytes: u64) {
-        let end = self.committed.position;
-        if let Err(error) = self.acknowledged.save(end) {
-            tracing::debug!(%error, log = self.log.name, "the note of its end is behind a log");
-        }
-        self.log.protect_more(&mut self.protected, end, size_bytes);
+    /// Covers this many more of the log's bytes with parity. They stand without it, and the next commit tries again.
+    pub(super) fn protect(&mut self, size_bytes: u64) {
+        self.log.protect_more(&mut self.protected, self.committed.position, size_bytes);
     }
 
     /// What is committed, and has not been dropped.
@@ -195,6 +190,9 @@ impl Appender {
         file.truncate(end - start)?;
         log.disk.sync_folder()?;
         file.sync()?;
+        if self.acknowledged.is_unsure && self.on_disk.is_none() {
+            self.acknowledged.save(end)?;
+        }
         log.has_refused_batch.store(false, Relaxed);
         (self.end, self.room_end) = (self.committed, 0);
         if end == 0 {
@@ -326,15 +324,21 @@ impl Appender {
         self.position()?;
         let position = self.end.position;
         self.write(Kind::Commit, &self.end.digest.to_le_bytes())?;
-        self.make_room().and_then(|()| self.sync()).inspect_err(|_| self.erase_commit(position))?;
+        self.make_durable().inspect_err(|_| self.erase_commit(position))?;
         self.has_begun = false;
         let batch_bytes = self.end.position - self.committed.position;
         self.committed = self.end;
         if !std::mem::take(&mut self.is_in_memory) {
             self.mark();
-            self.acknowledge(batch_bytes + ARREARS_BYTES_MAX);
+            self.protect(batch_bytes + ARREARS_BYTES_MAX);
         }
         Ok(self.committed)
+    }
+
+    fn make_durable(&mut self) -> Result<()> {
+        self.make_room()?;
+        self.sync()?;
+        if self.is_in_memory { Ok(()) } else { Ok(self.acknowledged.save(self.end.position)?) }
     }
 
     /// This hides a refused batch from the next process, should the disk then refuse to cut or remove its file.

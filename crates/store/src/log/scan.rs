@@ -108,7 +108,10 @@ impl<'a> Scan<'a> {
         let acknowledged = Some(self.log.acknowledged).filter(|end| *end > self.next && self.limit == u64::MAX);
         let mut damage_end = self.log.mark_after(position)?.or(acknowledged);
         if damage_end.is_none() && self.log.has_unknown_end && self.limit == u64::MAX {
-            damage_end = self.log.doubtful_end(position)?.inspect(|_| _ = self.log.doubtful_from.set(self.next));
+            damage_end = self
+                .log
+                .doubtful_end(position, position > self.next)?
+                .inspect(|_| _ = self.log.doubtful_from.set(self.next));
         }
         Ok(Err(damage_end.map_or(Ending::Tail, |end| Ending::Damage(self.next..end))))
     }
@@ -127,13 +130,14 @@ impl Log {
 
     /// Where the log ends, if lost sectors could hide a commit at or after `position`, where there is no record. A process
     /// that is killed leaves whole records, or a file that ends within one. A power loss can look like damage, and so can
-    /// the room after a batch that happens to end with a sector.
-    fn doubtful_end(&self, position: u64) -> Result<Option<u64>> {
+    /// the room after a batch that happens to end with a sector. It `is_marked` if the last commit's mark has been read.
+    fn doubtful_end(&self, position: u64, is_marked: bool) -> Result<Option<u64>> {
         let Some((start, _)) = self.file_at(position)? else { return Ok(None) };
         let (offset, rest_bytes) = (position - start, self.size_of(position..u64::MAX)?);
         let is_doubtful = if rest_bytes == self.room_bytes(position..u64::MAX)? {
-            // Only the last byte of a header is never zero.
-            offset.next_multiple_of(SECTOR_BYTES) - offset < HEADER_BYTES as u64
+            // The zeros before the next sector are sound, and would be the low bytes of a record's length. Only a mark has none.
+            let zeros = offset.next_multiple_of(SECTOR_BYTES) - offset;
+            zeros < HEADER_BYTES as u64 && (!is_marked || 1 << (8 * zeros) < rest_bytes)
         } else {
             self.records_within(position..position + 1)?.pop().is_none_or(|record| record.end - position <= rest_bytes)
         };

@@ -57,12 +57,13 @@ impl Appender {
         let second = Header::MARK.record_bytes().clamp(from, end);
         let write = |from: u64, to: u64| copy_and_sync(&memory, &file, from - start..to - start);
         cut().and_then(|()| write(from, second)).and_then(|()| write(second, end)).inspect_err(|_| drop(cut()))?;
+        self.acknowledged.save(end)?;
         self.log.remember(start, file);
         self.log.saved_end.store(u64::MAX, SeqCst);
         (self.on_disk, self.littered) = (None, true);
         // This writes the mark. If it fails, the next batch tries again.
         let _ = self.clear_litter();
-        self.acknowledge(end - from);
+        self.protect(end - from);
         Ok(())
     }
 }

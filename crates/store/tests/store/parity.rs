@@ -265,6 +265,45 @@ fn a_last_batch_of_an_earlier_release_is_reported_though_it_began_with_the_secto
 }
 
 #[test]
+fn room_in_an_earlier_release_is_a_possible_loss_only_where_a_lost_sector_leaves_the_same_bytes() {
+    let (sound, _) = written(&[20_000]);
+    let doubted = (1..=512).filter_map(|size| {
+        let disk = sound.snapshot();
+        let (mut opened, end) = (journal(&disk).0, sound.map(&file(&sound)).unwrap().len() + size + 36);
+        opened.append(&[vec![1; size]]).unwrap();
+        let (old, lossy) = (as_of_the_first_release(&disk), (512 - end % 512) % 512);
+        if journal(&old.snapshot()).0.gaps().is_empty() {
+            return None;
+        }
+        opened.append(&[[2; 256]]).unwrap();
+        disk.lose(&file(&disk), end + lossy..end + lossy + 512, false);
+        assert_eq!(disk.map(&file(&disk)).unwrap(), old.map(&file(&old)).unwrap());
+        Some(lossy)
+    });
+    assert_eq!(Vec::from_iter(doubted), [1, 0]);
+}
+
+#[test]
+fn a_batch_is_refused_or_its_loss_is_reported_though_the_disk_fails_before_its_end_is_noted() {
+    let (sound, records) = written(&[476]);
+    for (operations, heals) in (0..20).flat_map(|it| [(it, false), (it, true)]).flat_map(|it| [it; 8]) {
+        let disk = sound.snapshot();
+        let mut opened = journal(&disk).0;
+        disk.fail_after(operations);
+        let is_saved = opened.append(&[[1; 100]]).is_ok();
+        heals.then(|| (disk.heal(), opened.undo_refused().unwrap()));
+        disk.power_loss();
+        if is_saved {
+            disk.lose_parity();
+            disk.lose(&file(&disk), 512..1024, false);
+            assert_eq!(journal(&disk).0.gaps().len(), 1, "{operations}");
+        } else if heals {
+            assert_whole(&disk, &records);
+        }
+    }
+}
+
+#[test]
 fn room_that_begins_with_a_sector_is_no_loss_where_the_end_is_noted() {
     let (disk, records) = written(&[20_000]);
     for size in 0..512 {
