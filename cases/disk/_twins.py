@@ -8,7 +8,7 @@ import twin
 from releases import earlier_release
 
 
-def counts_left(sealed_note_bytes: int, loses_header: bool) -> int:
+def counts_left(sealed_note_bytes: int, loses_header: bool, loses_end: bool = False) -> int:
     """A tablet saves a note, if it has any bytes, and a count with a stated time, and seals them. It saves another note, and the
     same count with the same time again. A sector of the second note is lost. This gives how many of the two counts are left."""
     with twin.fleet() as fleet:
@@ -24,4 +24,6 @@ def counts_left(sealed_note_bytes: int, loses_header: bool) -> int:
         file, at, size, _ = max(records(tablet, "journal"), key=lambda record: record[2])
         if not CONTROL:
             lose_sector(file, at if loses_header else at + size // 2)
+            if loses_end:
+                lose_sector(file, at + size - 1)
         return sum(entry["kind"] == "count" for entry in tablet.start().trail("P"))

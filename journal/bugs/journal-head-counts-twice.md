@@ -14,11 +14,16 @@ The last four tests in the runtime's `wide_damage.rs` show it. Two failed before
 It costs 8 bytes of journal for each such patch, in a kind of record that earlier releases cannot read. My first fix went by bytes alone. That takes an unsealed patch for a
 sealed one with the same content and time, which is why the ids are kept.
 
-In an earlier release's journal, a second model then ruled out two kinds of false match: a run's first entry, and anything after a lost batch whose remains show the header of
-an unsealed run. Two faults are open there, each with a script in `cases/disk/`:
+In an earlier release's journal, a match by bytes is ruled out in four ways: at a run's first entry, if the run's start is too long for the lost bytes, after a lost batch whose remains
+show the header of an unsealed run, and after one that ends with a patch or a photo that the log lacks. That end is believed only within the sector of a sound commit, or in the one before if that is neither blank nor noise, and only if the log has lost nothing.
+It costs one reading of the log. `twin_of_a_sealed_patch_is_dropped` and `short_twin_of_a_sealed_run_is_dropped` guard these rules, and
+`sealed_patches_with_no_prints_count_once_however_their_lost_batch_ends` guards against going too far.
 
-- `short_twin_of_a_sealed_run_is_dropped`. If the header's own sector is lost, and all the run's later patches equal the end of a sealed run, times included, they are taken for
-  sealed. Keeping them would count sealed patches twice, which is far likelier. This is new with the fix. A third model ruled out a run whose start is too long for the lost
-  bytes, and `twin_of_a_sealed_patch_is_dropped` guards all three rules. Where the lost sector could hold that start, nothing that is left tells the two apart.
-- `earlier_journal_loses_a_withdrawals_target`. The target's id is a hash over the lost bytes, so it cannot be worked out. To guess the only measurement that is left would
-  withdraw a failing value whenever the real target was in the lost batch. So the part is flagged.
+Two faults stay open there, each with a script in `cases/disk/`:
+
+- `twin_after_a_batch_with_no_ends_is_dropped`. In one history, the lost batch had the start of a sealed run and other sealed patches, and the count after it ends that run. In the other, the batch
+  began a new run, and the count is a new one with the same stated time. The log, the count's bytes and the size of the gap can be the same in both. The commits' digests differ, but they cover the
+  lost bytes. The tablet cannot wait, since nothing more will arrive. It drops the count, because those releases left sealed records in nearly every journal, and a twin needs the same millisecond.
+  A batch that ends with a key's memo is treated in the same way. The size of the gap was thought of as a sign, but only a tablet with almost no history cannot explain it.
+- `earlier_journal_loses_a_withdrawals_target`. In one history, the target is the measurement that is left. In the other, it is one in the lost batch, or another tablet's that this one does not hold.
+  They differ only in an id that is a hash over the lost bytes. A guess would withdraw the wrong value, and leave the right one standing. So the part waits: its flag stops a release until a person decides.

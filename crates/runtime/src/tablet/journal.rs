@@ -10,7 +10,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use twinlaw_history::Identity;
 use twinlaw_history::cbor::Codec;
-use twinlaw_store::{Disk, LogPosition, Overlay, RecordFile, Snapshot, Store};
+use twinlaw_store::{Disk, LogPosition, Loss, Overlay, RecordFile, Snapshot, Store};
 
 const FILE: &str = "journal";
 /// An empty file. It says that a plant may have the journal's patches, though the log has no seal of them.
@@ -66,10 +66,11 @@ impl Journal {
     ) -> Result<(Journal, Vec<String>)> {
         let mut reserve = Reserve::new(disk.clone());
         let is_offered = disk.open(OFFERED).is_ok();
+        let is_log_whole = Loss::all(&*disk)?.iter().all(|loss| loss.place() != "log");
         let read = || {
             let (mut file, records) = RecordFile::open(disk.clone(), FILE)?;
             let Recovered { unsealed, moved, has_sealed, to_shelve } =
-                recover(identity.id(), records, file.gaps(), store, is_offered)?;
+                recover(identity.id(), records, file.gaps(), store, (is_offered, is_log_whole))?;
             if moved.is_some() && !may_move {
                 return Err(Error::new(Code::DiskFull, rescue::NO_ROOM));
             }

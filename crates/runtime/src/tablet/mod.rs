@@ -11,6 +11,7 @@ mod moving;
 mod pieces;
 mod record;
 mod recover;
+mod remains;
 mod rescue;
 mod reserve;
 mod seal;

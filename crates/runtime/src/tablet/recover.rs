@@ -7,6 +7,7 @@
 use super::keys::Memo;
 use super::moving::{Mover, Moves};
 use super::pieces::{Joined, Piece};
+use super::remains::{begins_unsealed_run, ends_unsealed};
 use super::unsealed::{Record, Unsealed, UnsealedLane};
 use crate::{Error, Result};
 use sha2::{Digest, Sha256};
@@ -14,7 +15,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{EffectId, Header, Pack, Position, Run, RunBuilder, WriterId};
-use twinlaw_store::{Gap, LogPosition, Snapshot, Store};
+use twinlaw_store::{Gap, Snapshot, Store};
 
 /// Parts that the report names.
 const NAMED_MAX: usize = 20;
@@ -40,7 +41,7 @@ pub(super) fn recover(
     records: Vec<Vec<u8>>,
     gaps: &[Gap],
     store: &Store,
-    is_offered: bool,
+    (is_offered, is_log_whole): (bool, bool),
 ) -> Result<Recovered> {
     let snapshot = &store.snapshot();
     let shelved = if records.is_empty() { BTreeMap::new() } else { shelved_runs(writer, store)? };
@@ -53,7 +54,14 @@ pub(super) fn recover(
     let (mut unsealed, mut lanes) = (Unsealed::default(), BTreeMap::<String, Vec<Piece>>::new());
     // A seal takes the whole journal, so nothing is sealed that follows an unsealed run.
     let mut sealed_gaps = 0;
-    while sealed_gaps < gaps.len() && !begins_unsealed_run(&gaps[sealed_gaps], writer, snapshot, shelved)? {
+    for gap in gaps {
+        let lacks_prints = |record: &Vec<u8>| matches!(Record::from_cbor(record), Ok(Record::Entries { .. }));
+        let is_worth_a_search = is_log_whole && records[gap.after_records..].iter().any(lacks_prints);
+        if begins_unsealed_run(gap, writer, snapshot, shelved)?
+            || (is_worth_a_search && ends_unsealed(gap, writer, snapshot))
+        {
+            break;
+        }
         sealed_gaps += 1;
     }
     for (index, record) in records.iter().enumerate() {
@@ -151,22 +159,6 @@ fn shelved_runs(writer: WriterId, store: &Store) -> Result<BTreeMap<String, Vec<
         }
     }
     Ok(runs)
-}
-
-/// Whether what is left of a lost batch shows the start of a run that the store does not have.
-fn begins_unsealed_run<'a>(
-    gap: &Gap,
-    writer: WriterId,
-    snapshot: &Snapshot,
-    shelved: impl Fn(&str) -> &'a [Run],
-) -> Result<bool> {
-    for (part, start) in gap.beginnings.iter().filter_map(|bytes| Record::start_of_run(bytes)) {
-        let stored = snapshot.load(&part, &snapshot.lane(&part, LogPosition::default())?)?;
-        if !stored.iter().chain(shelved(&part)).any(|run| run.writer() == writer && run.bytes().starts_with(start)) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Those that are in the store, or in the unsealed lane.

@@ -277,22 +277,28 @@ fn journal_end(node: &Node) -> usize {
 
 /// Writes the journal again as earlier releases did, with one record in each batch.
 fn drop_prints(tablet: &Node) {
+    drop_prints_with(tablet, 1);
+}
+
+/// The same, with this many in the first.
+fn drop_prints_with(tablet: &Node, first_records: usize) {
     use twinlaw_history::cbor::{Codec, Reader, Writer};
     let open = || twinlaw_store::RecordFile::open(std::sync::Arc::new(tablet.disk.clone()), "journal").unwrap();
-    let records = open().1;
+    let mut records = open().1;
     for name in tablet.disk.list().unwrap().iter().filter(|name| name.contains("journal")) {
         tablet.disk.remove(name).unwrap();
     }
     let mut file = open().0;
-    for mut record in records {
-        let mut r = Reader::new(&record);
+    for record in &mut records {
+        let mut r = Reader::new(record);
         if (r.array().unwrap(), r.uint().unwrap()) == (5, 4) {
             let (part, bytes) = (String::decode(&mut r).unwrap(), bytes::Bytes::decode(&mut r).unwrap());
             record.clear();
-            Writer::new(&mut record).array(3).uint(1).put(&part).put(&bytes);
+            Writer::new(record).array(3).uint(1).put(&part).put(&bytes);
         }
-        file.append(&[record]).unwrap();
     }
+    let (first, rest) = records.split_at(first_records);
+    [first].into_iter().chain(rest.chunks(1)).for_each(|batch| file.append(batch).unwrap());
 }
 
 /// Records a large note in a batch of its own, and gives a place in the middle of that batch.
@@ -376,12 +382,16 @@ fn a_lost_batch_of_another_part_changes_no_id_and_raises_no_flag() {
 
 #[test]
 fn a_patch_after_a_lost_batch_is_kept_though_a_sealed_one_has_the_same_bytes() {
-    // Without prints, the twin's place in its run, the size of the lost batch or what is left of its header must show that
+    // Without prints, the twin's place in its run, the size of the lost batch or what is left of its header or its end must show that
     // it is not sealed.
     let (short, long) = (Some(measure("A", "1.5")), Some(note("A", 8, 5000)));
-    for (has_prints, before, loses_header) in
-        [(true, &short, true), (false, &None, true), (false, &short, false), (false, &long, true)]
-    {
+    for (has_prints, before, loses_header) in [
+        (true, &short, true),
+        (false, &None, true),
+        (false, &short, false),
+        (false, &long, true),
+        (false, &short, true),
+    ] {
         let site = Site::new();
         let tablet = site.tablet();
         before.iter().for_each(|patch| _ = record(&tablet, std::slice::from_ref(patch)));
@@ -394,6 +404,37 @@ fn a_patch_after_a_lost_batch_is_kept_though_a_sealed_one_has_the_same_bytes() {
         }
         let tablet = lose_sector(&site, tablet, JOURNAL, if loses_header { 8 } else { at });
         assert_eq!(read(&tablet, "A")["counters"]["n"], "2");
+    }
+}
+
+#[test]
+fn sealed_patches_with_no_prints_count_once_however_their_lost_batch_ends() {
+    // The end of the batch passes the end of a chunk.
+    let kinds = [("patch", 1), ("photo", 2), ("key", 3)];
+    for (size, (kind, records_lost)) in (8080..8200).step_by(7).flat_map(|size| kinds.map(|kind| (size, kind))) {
+        let site = Site::new();
+        let tablet = site.tablet();
+        let mut call = vec![note("A", 9, size), measure("A", "1.5")];
+        call.extend((kind == "photo").then(|| photo("A", 1)));
+        if kind == "key" {
+            call = vec![note("B", 9, size)];
+            record(&tablet, &[note("A", 8, 10)]);
+        }
+        tablet.record(&lines(&call), (kind == "key").then_some("key"), NOW_MS).unwrap();
+        (0..2).for_each(|_| _ = record(&tablet, &[count("A")]));
+        let kept = site.copy(&tablet);
+        drop_prints_with(&kept, records_lost);
+        tablet.seal(Vec::new()).unwrap();
+        tablet
+            .disk
+            .list()
+            .unwrap()
+            .iter()
+            .filter(|it| it.contains("journal"))
+            .for_each(|it| _ = tablet.disk.remove(it));
+        tablet.disk.create(JOURNAL).unwrap().write_at(0, &kept.disk.map(JOURNAL).unwrap()).unwrap();
+        tablet.disk.lose(JOURNAL, 0..512, false);
+        assert_eq!(read(&site.restart(tablet), "A")["counters"]["n"], "2", "{size} {kind}");
     }
 }
 

@@ -4,7 +4,7 @@ use super::DICTIONARY_BYTES;
 use crate::checksum::checksum;
 
 pub const HEADER_BYTES: usize = 4;
-const CHECKSUM_BYTES: usize = 8;
+pub const CHECKSUM_BYTES: usize = 8;
 /// For a commit or a mark. They hold no history, all of their header is known, and a quiet plant writes both for each tick.
 const SHORT_CHECKSUM_BYTES: usize = 4;
 /// The unit of checking, so that reading one frame of a pack does not cost the whole pack.

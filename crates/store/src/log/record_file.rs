@@ -1,12 +1,15 @@
-use super::frame::{HEADER_BYTES, MAX_PAYLOAD_BYTES};
-use super::{Appender, End, Ending, Kind, Log, Record, Scan};
+use super::frame::{CHECKSUM_BYTES, HEADER_BYTES, MAX_PAYLOAD_BYTES};
+use super::{Appender, End, Ending, Header, Kind, Log, Record, Scan};
 use crate::disk::SECTOR_BYTES;
 use crate::{Disk, Error, Loss, Result};
-use std::ops::Range;
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 const CANCELLED_BYTES_MAX: u64 = 32 << 10;
+/// A sector with so many different bytes is neither blank nor noise, which has 221, give or take 5.
+const WRITTEN_VALUES: RangeInclusive<usize> = 9..=160;
 
 /// A durable list of records, such as a tablet's journal. Its files' names start with its own and a dot.
 pub struct RecordFile {
@@ -24,6 +27,8 @@ pub struct Gap {
     pub copy: String,
     /// The first bytes of its records, as far as they can be found. No checksum vouches for them.
     pub beginnings: Vec<Vec<u8>>,
+    /// The last bytes of its last record, as far as they cannot be a lost sector's.
+    pub ending: Vec<u8>,
     /// Its records had no more than this.
     pub size_bytes: u64,
     /// It may have had the note that drops all earlier records.
@@ -33,7 +38,15 @@ pub struct Gap {
 impl Gap {
     /// Of which nothing is known.
     fn new(after_records: usize, copy: String) -> Gap {
-        Gap { after_records, copy, beginnings: Vec::new(), size_bytes: u64::MAX, may_cancel: true }
+        Gap { after_records, copy, beginnings: Vec::new(), ending: Vec::new(), size_bytes: u64::MAX, may_cancel: true }
+    }
+
+    /// Whether its last record may have ended with these bytes. The checksum of a chunk may lie among them.
+    pub fn may_end_with(&self, bytes: &[u8]) -> bool {
+        let agrees = |own: &[u8], other: &[u8]| own.ends_with(other) || other.ends_with(own);
+        let same = self.ending.iter().rev().zip(bytes.iter().rev()).take_while(|(own, other)| own == other).count();
+        let before = |last: usize| &self.ending[..self.ending.len().saturating_sub(last + CHECKSUM_BYTES)];
+        agrees(&self.ending, bytes) || (1..=same).any(|last| agrees(before(last), &bytes[..bytes.len() - last]))
     }
 
     fn set_aside(after_records: usize, log: &Log, damage: Range<u64>) -> Result<Gap> {
@@ -41,6 +54,7 @@ impl Gap {
         let data = records.iter().filter(|record| record.kind == Kind::Data);
         Ok(Gap {
             beginnings: data.map(|record| beginning(log, record)).collect::<Result<_>>()?,
+            ending: ending(log, &damage)?,
             size_bytes: damage.end - damage.start,
             may_cancel: records.last().is_none_or(|last| last.end != damage.end)
                 || records.iter().any(|record| record.kind == Kind::Note),
@@ -150,7 +164,8 @@ impl RecordFile {
         if self.appender.log_bytes() > CANCELLED_BYTES_MAX {
             return self.replace(&[[]; 0]);
         }
-        self.appender.batch(|appender| appender.append(Kind::Note, &[]))?;
+        // The room after a log's end could not be told from the start of an empty record.
+        self.appender.batch(|appender| appender.append(Kind::Note, &[1]))?;
         self.size_bytes = 0;
         Ok(())
     }
@@ -167,6 +182,22 @@ fn beginning(log: &Log, record: &Record) -> Result<Vec<u8>> {
     let mut bytes = log.raw(start..record.end.min(start + SECTOR_BYTES - 1))?.unwrap_or_default();
     bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
     Ok(bytes)
+}
+
+fn ending(log: &Log, damage: &Range<u64>) -> Result<Vec<u8>> {
+    let commit = damage.end.saturating_sub(Header::COMMIT.record_bytes());
+    let is_sound = log.record(commit)?.is_some_and(|(header, _)| header == Header::COMMIT);
+    let Some((start, _)) = log.file_at(commit)?.filter(|_| is_sound) else { return Ok(Vec::new()) };
+    let mut sector = commit - (commit - start) % SECTOR_BYTES;
+    if let Some(before) = sector.checked_sub(SECTOR_BYTES).filter(|before| *before >= start) {
+        let values = BTreeSet::from_iter(log.raw(before..sector)?.unwrap_or_default()).len();
+        sector = if WRITTEN_VALUES.contains(&values) { before } else { sector };
+    }
+    let mut bytes = log.raw(sector.max(damage.start).min(commit)..commit)?.unwrap_or_default();
+    bytes.truncate(bytes.len().saturating_sub(CHECKSUM_BYTES));
+    // Damage need not end with a sector.
+    let lost = bytes.windows(4).rposition(|window| window == [0; 4]).map_or(0, |at| at + 4);
+    Ok(bytes.split_off(lost))
 }
 
 fn append_all(appender: &mut Appender, records: &[impl AsRef<[u8]>]) -> Result<()> {
