@@ -210,7 +210,9 @@ impl Shelf {
 
     /// Durably shelves a suffix as another shelf has it. False if that has it no more.
     pub fn copy_from(&self, other: &Shelf, id: Hash) -> Result<bool> {
-        other.load(id)?.map_or(Ok(false), |spool| self.put_salvaged(&[(id, spool)]).map(|()| true))
+        other
+            .read(id, || self.new_spool(), Spool::append_pack)?
+            .map_or(Ok(false), |spool| self.put_salvaged(&[(id, spool)]).map(|()| true))
     }
 
     pub(crate) fn log(&self) -> &Log {
@@ -247,12 +249,25 @@ impl Shelf {
     /// A suffix's bytes, to be verified again. One that is found damaged gives an error once, and is then gone, so
     /// that a good copy can be put.
     pub fn load(&self, id: Hash) -> Result<Option<Spool>> {
+        self.read(id, || self.new_spool(), Spool::append_pack)
+    }
+
+    /// As [`Shelf::load`], but it needs no room for a copy.
+    pub fn check(&self, id: Hash) -> Result<()> {
+        self.read(id, || (), |(), _| Ok(())).map(drop)
+    }
+
+    fn new_spool(&self) -> Spool {
+        let spool = Spool::new(self.temporaries.clone(), self.options.large_suffix_bytes);
+        spool.or_in_memory(crate::limits::OUTGOING_MEMORY_BYTES)
+    }
+
+    fn read<T>(&self, id: Hash, new: impl Fn() -> T, add: impl Fn(&mut T, &[u8]) -> Result<()>) -> Result<Option<T>> {
         loop {
             let Some(range) = self.contents.lock().suffixes.get(&id).cloned() else { return Ok(None) };
-            let spool = Spool::new(self.temporaries.clone(), self.options.large_suffix_bytes);
-            let mut spool = spool.or_in_memory(crate::limits::OUTGOING_MEMORY_BYTES);
-            let Err(error) = self.packs(range.clone()).try_for_each(|pack| spool.append_pack(&pack?)) else {
-                return Ok(Some(spool));
+            let mut copy = new();
+            let Err(error) = self.packs(range.clone()).try_for_each(|pack| add(&mut copy, &pack?)) else {
+                return Ok(Some(copy));
             };
             // The lock was not held while reading, so a compaction may have moved it.
             let _no_change = self.appender.lock();

@@ -111,7 +111,7 @@ impl Held {
 
     fn on_loaded(&mut self, node: &mut Node, id: Hash, loaded: store::Result<Option<Loaded>>) {
         match loaded {
-            Err(store::Error::Full(_)) => self.shelf.too_large.insert(id),
+            Err(store::Error::Full(_) | store::Error::Io(_)) => self.shelf.too_large.insert(id),
             _ => self.shelf.too_large.remove(&id),
         };
         if let Ok(Some(Loaded::Packs(spool))) = loaded {
@@ -130,7 +130,7 @@ impl Held {
 
     /// Why a sync cannot have delivered all that is on the shelf.
     pub fn undeliverable(&self) -> Option<Problem> {
-        let reason = "the disk has no room to read a large suffix that this node holds. Free some room, and sync again";
+        let reason = "the disk has no room to read a large suffix that this node holds, or has failed. Free some room, and sync again";
         (!self.shelf.too_large.is_empty()).then(|| Problem::deferred(reason))
     }
 

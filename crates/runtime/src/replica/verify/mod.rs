@@ -127,7 +127,7 @@ impl Replica {
             tracing::warn!(%error, "the parity of the log is not whole");
         }
         for shelved in self.store.shelf().list() {
-            report.unless_fault("the shelf", self.store.shelf().load(shelved.id).map_err(Into::into))?;
+            report.unless_fault("the shelf", self.store.shelf().check(shelved.id).map_err(Into::into))?;
         }
         report
             .unless_fault("the journal", self.reader().journal().map_or(Ok(()), |journal| journal.check(&self.disk)))?;

@@ -87,6 +87,23 @@ fn a_shift_that_a_carrier_had_no_room_for_is_asked_for_again_though_it_has_the_n
 }
 
 #[test]
+fn a_sync_fails_if_the_carriers_disk_takes_no_copy_of_a_large_shift() {
+    let (mut world, [plant]) = fleet();
+    let [writer, carrier] = tablets(&mut world);
+    let photos = Vec::from_iter((1..=6).map(|seed| photograph(&mut world, writer, seed)));
+    world.sync(writer, carrier).unwrap();
+    world.sync(carrier, writer).unwrap();
+    assert!(world.replica(carrier).store().shelf().list().iter().any(|it| it.size_bytes > 1 << 20));
+    world.restart(carrier);
+    world.disk(carrier).fail_after(0);
+    assert!(world.sync(carrier, plant).is_err() || has_photo(&world, plant, photos[0]));
+    world.heal_disk(carrier);
+    world.run_for(60_000);
+    world.sync(carrier, plant).unwrap();
+    assert!(has_photo(&world, plant, photos[0]));
+}
+
+#[test]
 fn a_gap_is_filled_by_a_carrier_that_lacked_the_pack_when_it_was_first_asked() {
     let (mut world, [plant]) = fleet();
     let [writer, carrier, next] = tablets(&mut world);
