@@ -3,8 +3,6 @@
 Right: it starts, and a backup that exits 0 restores to a folder that starts. With CONTROL=1 nothing is lost.
 """
 
-# expect: fail
-
 import subprocess
 
 from _tools import CONTROL, restored

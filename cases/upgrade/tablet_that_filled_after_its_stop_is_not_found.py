@@ -7,7 +7,6 @@ Right: `twinlaw sync` delivers the crack. Wrong: it says that no node is running
 With CONTROL=1 the disk does not fill.
 """
 
-# expect: fail
 # run: by hand
 
 import contextlib

@@ -50,10 +50,10 @@ impl Client {
     /// None if no node runs on the folder.
     pub fn find(data: &Path) -> Result<Option<Client>> {
         let folder = DataFolder::open(data)?;
-        let Some(running) = Running::find(data)? else { return Ok(None) };
+        let Some(api) = Running::find_api(data)? else { return Ok(None) };
         // A proxy from the environment must never see the token.
         let agent = ureq::Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false).build();
-        let (origin, authorization) = (format!("http://{}", running.api), format!("Bearer {}", folder.api_token()?));
+        let (origin, authorization) = (format!("http://{api}"), format!("Bearer {}", folder.api_token()?));
         Ok(Some(Client { agent: agent.into(), origin, authorization }))
     }
 

@@ -155,11 +155,15 @@ async fn run_once(
     let mut published = match replica.with_reserve(|| running.publish(&settings.data)) {
         // A node that cannot start cannot hand over what only it has.
         Err(FolderError::Io { cause, path }) if is_full(&cause) => {
-            tracing::error!(%cause, path = %path.display(), "commands cannot find this node until its disk has room");
+            tracing::error!(%cause, path = %path.display(), "this file is missing until the disk has room");
             None
         }
         published => Some(published?),
     };
+    let _sign = published.is_none().then(|| running.leave_sign(&settings.data)).transpose().unwrap_or_else(|error| {
+        tracing::error!(%error, "commands cannot find this node until its disk has room");
+        None
+    });
     let publish_later = async {
         while published.is_none() {
             tokio::time::sleep(DAMAGE_POLL_TIME).await;

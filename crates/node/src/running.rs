@@ -4,11 +4,13 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use twinlaw_runtime::folder::FolderError;
+use twinlaw_runtime::folder::{ENROLMENT, FolderError};
 
 const FILE: &str = "node.json";
 /// The same file while no node runs. It keeps its room, so that a start on a full disk needs none.
 const DRAFT: &str = ".node.json";
+/// If the disk has no block for the file, the address follows this in a further name for the enrolment, which needs none.
+const SIGN_PREFIX: &str = ".node-at-";
 
 /// The content of `DIR/node.json`.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -26,6 +28,15 @@ pub(crate) struct Published {
 }
 
 impl Running {
+    /// The address of the API of the node that runs on this folder, also if it has had no room for its file.
+    pub fn find_api(folder: &Path) -> Result<Option<SocketAddr>, FolderError> {
+        let is_locked = |path: &Path| {
+            File::open(path).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+        };
+        let signed = || signs(folder).find(|(path, _)| is_locked(path)).map(|(_, api)| api);
+        Ok(Running::find(folder)?.map(|running| running.api).or_else(signed))
+    }
+
     /// None unless a node runs on this very folder. A node keeps the file locked, so one that a crash left behind, or
     /// that was copied with its folder, never leads a command and its token to some other process.
     pub fn find(folder: &Path) -> Result<Option<Running>, FolderError> {
@@ -48,6 +59,16 @@ impl Running {
         Ok(Published { _locked: locked.map_err(FolderError::at(&path))?, folder: folder.to_owned() })
     }
 
+    /// In place of publishing, while the disk is full.
+    pub(crate) fn leave_sign(&self, folder: &Path) -> io::Result<Published> {
+        // All signs share one lock, which must not bring an old one to life.
+        signs(folder).try_for_each(|(path, _)| fs::remove_file(path))?;
+        let (enrolment, sign) = (folder.join(ENROLMENT), folder.join(format!("{SIGN_PREFIX}{}", self.api)));
+        let file = File::open(&enrolment)?;
+        file.lock()?;
+        fs::hard_link(enrolment, sign).map(|()| Published { _locked: file, folder: folder.to_owned() })
+    }
+
     /// Takes the room that publishing needs. The file is locked.
     pub(crate) fn draft(&self, folder: &Path) -> std::io::Result<File> {
         let mut file = File::options().write(true).create(true).truncate(false).open(folder.join(DRAFT))?;
@@ -60,7 +81,16 @@ impl Running {
     /// Clears what a crash left, for those who wait for the file to appear. The caller holds the folder's lock.
     pub(crate) fn clear(folder: &Path) {
         let _ = fs::rename(folder.join(FILE), folder.join(DRAFT)).or_else(|_| fs::remove_file(folder.join(FILE)));
+        signs(folder).for_each(|(path, _)| drop(fs::remove_file(path)));
     }
+}
+
+fn signs(folder: &Path) -> impl Iterator<Item = (PathBuf, SocketAddr)> {
+    fs::read_dir(folder)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(|entry| Some((entry.path(), entry.file_name().to_str()?.strip_prefix(SIGN_PREFIX)?.parse().ok()?)))
 }
 
 impl Drop for Published {

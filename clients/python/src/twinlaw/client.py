@@ -1,5 +1,6 @@
 """The calls."""
 
+import contextlib
 import json
 import ssl
 from collections.abc import Iterable
@@ -58,15 +59,15 @@ class Client:
         except ImportError:
             raise ConnectionError("no node runs on this system: give Client a node's URL and a token") from None
 
-        try:
-            with Path(data, "node.json").open() as running:
+        # On a full disk, a node may have only a name to give its address.
+        for path in [Path(data, "node.json"), *Path(data).glob(".node-at-*")]:
+            with contextlib.suppress(FileNotFoundError), path.open() as running:
                 try:
                     fcntl.flock(running, fcntl.LOCK_SH | fcntl.LOCK_NB)
                 except BlockingIOError:
                     # Only a node that still runs holds the lock. Otherwise its port could be anyone's by now.
-                    return cls(f"http://{json.load(running)['api']}", Path(data, "api-token").read_text().strip())
-        except FileNotFoundError:
-            pass
+                    api = path.name.partition("-at-")[2] or json.load(running)["api"]
+                    return cls(f"http://{api}", Path(data, "api-token").read_text().strip())
         raise ConnectionError(f"no node is running at {data}")
 
     def status(self) -> Status:

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use tokio_rustls::TlsAcceptor;
 use twinlaw_runtime::folder::{self, DataFolder};
 
-const OWN_CERTIFICATE: &str = "api-cert.pem";
-const OWN_KEY: &str = "api-key.pem";
+/// A file's path and its bytes.
+type Pem = (PathBuf, Vec<u8>);
 
 /// How the API treats clients on other machines. Those on loopback may always use plain HTTP.
 #[derive(Debug, Clone, Default)]
@@ -27,19 +27,20 @@ pub enum ApiSecurity {
 impl ApiSecurity {
     /// None if an API that is bound to `ip` offers no TLS.
     pub(super) fn acceptor(&self, ip: IpAddr, data: &DataFolder) -> Result<Option<TlsAcceptor>, NodeError> {
-        let (chain, key) = match self {
-            ApiSecurity::Certificate { chain, key } => (chain.clone(), key.clone()),
+        let read = |path: &PathBuf| std::fs::read(path).map(|pem| (path.clone(), pem)).map_err(|it| unusable(path, it));
+        let [(chain, chain_pem), (key, key_pem)] = match self {
+            ApiSecurity::Certificate { chain, key } => [read(chain)?, read(key)?],
             ApiSecurity::SelfSigned if !ip.is_loopback() => own_certificate(ip, data)?,
             ApiSecurity::SelfSigned | ApiSecurity::Plain => return Ok(None),
         };
-        let certificates = CertificateDer::pem_file_iter(&chain).and_then(Iterator::collect);
+        let certificates = CertificateDer::pem_slice_iter(&chain_pem).collect::<Result<_, _>>();
         let certificates: Vec<_> = certificates.map_err(|cause| unusable(&chain, cause))?;
         if certificates.is_empty() {
             return Err(unusable(&chain, "it has no certificate in PEM form"));
         }
         // The parser's own error could quote a line of the key.
-        let key =
-            PrivateKeyDer::from_pem_file(&key).map_err(|_| unusable(&key, "no private key can be read from it"))?;
+        let key = PrivateKeyDer::from_pem_slice(&key_pem)
+            .map_err(|_| unusable(&key, "no private key can be read from it"))?;
         let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
         let config = config.with_safe_default_protocol_versions().expect("the provider has them").with_no_client_auth();
         let mut config = config.with_single_cert(certificates, key).map_err(|cause| unusable(&chain, cause))?;
@@ -53,24 +54,28 @@ fn unusable(path: &Path, cause: impl std::fmt::Display) -> NodeError {
 }
 
 /// It names the node, its machine and the bound address, as they were when it was made.
-fn own_certificate(ip: IpAddr, data: &DataFolder) -> Result<(PathBuf, PathBuf), NodeError> {
-    let (chain, key) = (data.path().join(OWN_CERTIFICATE), data.path().join(OWN_KEY));
-    if !(chain.exists() && key.exists()) {
-        let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
-        let node = data.identity()?.enrolment().name().to_owned();
-        let mut names = vec![node.clone(), machine, "localhost".to_owned()];
-        names.retain(|name| DnsName::try_from(name.as_str()).is_ok());
-        names.push(if ip.is_unspecified() { "127.0.0.1".to_owned() } else { ip.to_string() });
-        let make = || {
-            let (secret, mut wanted) = (rcgen::KeyPair::generate()?, rcgen::CertificateParams::new(names)?);
-            wanted.distinguished_name.push(rcgen::DnType::CommonName, format!("twinlaw {node}"));
-            Ok((wanted.self_signed(&secret)?, secret))
-        };
-        let (certificate, secret) = make().map_err(|cause: rcgen::Error| unusable(&chain, cause))?;
-        // With the old certificate gone first, a crash never leaves it beside a new key.
-        let _ = std::fs::remove_file(&chain);
-        folder::write_over(&key, secret.serialize_pem().as_bytes())?;
-        folder::write_over(&chain, certificate.pem().as_bytes())?;
+fn own_certificate(ip: IpAddr, data: &DataFolder) -> Result<[Pem; 2], NodeError> {
+    let [chain, key] = folder::API_PEMS.map(|name| data.path().join(name));
+    if let (Some(chain_pem), Some(key_pem)) = (folder::read_if_left(&chain)?, folder::read_if_left(&key)?) {
+        return Ok([(chain, chain_pem), (key, key_pem)]);
     }
-    Ok((chain, key))
+    if chain.exists() {
+        tracing::warn!(file = %chain.display(), "making a new certificate, which the API's clients must be given");
+    }
+    let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let node = data.identity()?.enrolment().name().to_owned();
+    let mut names = vec![node.clone(), machine, "localhost".to_owned()];
+    names.retain(|name| DnsName::try_from(name.as_str()).is_ok());
+    names.push(if ip.is_unspecified() { "127.0.0.1".to_owned() } else { ip.to_string() });
+    let make = || {
+        let (secret, mut wanted) = (rcgen::KeyPair::generate()?, rcgen::CertificateParams::new(names)?);
+        wanted.distinguished_name.push(rcgen::DnType::CommonName, format!("twinlaw {node}"));
+        Ok((wanted.self_signed(&secret)?, secret))
+    };
+    let (certificate, secret) = make().map_err(|cause: rcgen::Error| unusable(&chain, cause))?;
+    // With the old certificate gone first, a crash never leaves it beside a new key.
+    let _ = std::fs::remove_file(&chain);
+    folder::write_over(&key, secret.serialize_pem().as_bytes())?;
+    folder::write_over(&chain, certificate.pem().as_bytes())?;
+    Ok([(chain, certificate.pem().into_bytes()), (key, secret.serialize_pem().into_bytes())])
 }

@@ -2,8 +2,8 @@
 //!
 //! A backup has the node's files under `data/`, and beside it a manifest that is written last.
 
-use super::files::{self, API_TOKEN, ENROLMENT};
-use super::{DataFolder, FolderError};
+use super::files::{self, API_PEMS, API_TOKEN, ENROLMENT};
+use super::{DataFolder, FolderError, spare};
 use crate::replica::describe_loss;
 use crate::{BackedUp, Code, Error, Replica, Result};
 use sha2::{Digest, Sha256};
@@ -21,7 +21,7 @@ const DATA: &str = "data";
 pub const TOKENS: &str = "tokens";
 pub const SUSPENDED: &str = "suspended";
 /// What a backup takes from the data folder as it lies. The store is copied by the replica, which can hold it still.
-const SETTINGS: [&str; 6] = [files::KEY, ENROLMENT, API_TOKEN, TOKENS, "api-cert.pem", "api-key.pem"];
+const SETTINGS: [&str; 6] = [files::KEY, ENROLMENT, API_TOKEN, TOKENS, API_PEMS[0], API_PEMS[1]];
 
 /// Told a stage, how much of it is done, and of what total (0 if that is not known).
 pub type Report<'a> = &'a dyn Fn(&str, u64, u64);
@@ -80,6 +80,10 @@ impl DataFolder {
         }
         // This folder may be running on spare copies, which a backup does not take.
         copy.identity().and(copy.api_token())?;
+        if let Some(name) = API_PEMS.iter().find(|name| spare::is_lost(&fs::read(copy.path.join(name)))) {
+            let cause = "the disk has lost it. Start the node again, which mends that";
+            return Err(FolderError::damaged(&self.path.join(name), cause).into());
+        }
         let (names, mut files) = (walk(&copy.path, Path::new(""))?, BTreeMap::new());
         for name in &names {
             report("reading the copy", files.len() as u64, names.len() as u64);
@@ -94,15 +98,41 @@ impl DataFolder {
         let listed = backup.join(Manifest::FILE);
         let text = fs::read(&listed).map_err(FolderError::at(&listed))?;
         let manifest: Manifest = serde_json::from_slice(&text).map_err(|cause| FolderError::damaged(&listed, cause))?;
+        let (folder, checked) = (DataFolder { path: path.to_owned() }, files::checked_draft_in(path));
+        if checked.exists() && !path.join(ENROLMENT).exists() {
+            let _lock = folder.lock()?;
+            folder.take_back(&manifest)?;
+        }
         DataFolder::require_vacant(path)?;
         files::require_absent(path, &SETTINGS)?;
         files::make_folder(path)?;
-        let _lock = DataFolder { path: path.to_owned() }.lock()?;
+        let _lock = folder.lock()?;
         files::remove_draft_folders(path)?;
         let draft = DataFolder { path: files::draft_in(path) };
-        let restored = draft.fill(&backup.join(DATA), &manifest, report).and_then(|()| Ok(draft.move_to(path)?));
-        let _ = fs::remove_dir_all(&draft.path);
-        restored.map(|()| manifest)
+        let filled = draft
+            .fill(&backup.join(DATA), &manifest, report)
+            .and_then(|()| Ok(fs::rename(&draft.path, &checked).map_err(FolderError::at(&checked))?));
+        filled.inspect_err(|_| drop(fs::remove_dir_all(&draft.path)))?;
+        files::sync_folder(path)?;
+        DataFolder { path: checked.clone() }.move_to(path)?;
+        let _ = fs::remove_dir(checked);
+        Ok(manifest)
+    }
+
+    /// Puts back in its draft what a restore of this node had moved here when it was interrupted.
+    fn take_back(&self, manifest: &Manifest) -> Result<(), FolderError> {
+        let (draft, key) = (files::checked_draft_in(&self.path), self.path.join(files::KEY));
+        let is_others = key.exists() && manifest.files.get(Path::new(files::KEY)) != Some(&copy_hashing(&key, None)?);
+        if is_others || !draft.join(ENROLMENT).exists() || self.path.join(ENROLMENT).exists() {
+            return Ok(());
+        }
+        for from in SETTINGS.map(|name| self.path.join(name)).into_iter().chain([self.store_path()]) {
+            let to = draft.join(from.file_name().expect("it has a name"));
+            if from.exists() && !to.exists() {
+                fs::rename(&from, &to).map_err(FolderError::at(&from))?;
+            }
+        }
+        files::sync_folder(&self.path)
     }
 
     fn fill(&self, source: &Path, manifest: &Manifest, report: Report<'_>) -> Result<()> {

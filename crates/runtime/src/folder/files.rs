@@ -9,8 +9,10 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Enrolment, Identity, SecretKey};
 
 pub(super) const KEY: &str = "key";
-pub(super) const ENROLMENT: &str = "enrolment";
+pub const ENROLMENT: &str = "enrolment";
 pub(super) const API_TOKEN: &str = "api-token";
+/// The certificate that a node makes for its API, and the key of that.
+pub const API_PEMS: [&str; 2] = ["api-cert.pem", "api-key.pem"];
 const DRAFT_PREFIX: &str = ".draft-";
 
 /// Bytes from the operating system's secure source, for keys and tokens.
@@ -60,6 +62,11 @@ pub fn write_over(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
 /// A new name in `folder` that listings leave out.
 pub(super) fn draft_in(folder: &Path) -> PathBuf {
     folder.join(format!("{DRAFT_PREFIX}{}", hex::encode(&random_bytes()[..8])))
+}
+
+/// The draft of a restore that has passed its checks, and is being moved into `folder`.
+pub(super) fn checked_draft_in(folder: &Path) -> PathBuf {
+    folder.join(format!("{DRAFT_PREFIX}checked"))
 }
 
 /// Removes those that a killed restore left. The caller holds the lock of `folder`.

@@ -14,8 +14,9 @@ mod tests;
 
 pub use backup::{Manifest, Report, SUSPENDED, TOKENS};
 pub use data::{DataFolder, FolderLock};
-pub use files::{list_folder, random_bytes, sync_folder, write_new, write_over};
+pub use files::{API_PEMS, ENROLMENT, list_folder, random_bytes, sync_folder, write_new, write_over};
 pub use fleet::FleetFolder;
+pub use spare::read_if_left;
 
 use crate::{Code, Error};
 use std::path::{Path, PathBuf};

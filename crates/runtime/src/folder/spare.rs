@@ -2,7 +2,7 @@
 //! key could never deliver what it holds.
 
 use super::FolderError;
-use super::files::{self, API_TOKEN, ENROLMENT, KEY, parent};
+use super::files::{self, API_PEMS, API_TOKEN, ENROLMENT, KEY, parent};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -13,7 +13,7 @@ fn spare_of(path: &Path) -> PathBuf {
 }
 
 /// These files are text. One that is missing or has been edited is somebody's doing, and no copy overrules that.
-fn is_lost(read: &io::Result<Vec<u8>>) -> bool {
+pub(super) fn is_lost(read: &io::Result<Vec<u8>>) -> bool {
     read.as_ref()
         .map_or_else(twinlaw_store::is_unreadable, |bytes| bytes.contains(&0) || str::from_utf8(bytes).is_err())
 }
@@ -31,9 +31,18 @@ fn sound_copy(path: &Path) -> Option<Vec<u8>> {
     Some(fs::read(spare_of(path))).filter(|read| !is_lost(read))?.ok()
 }
 
+/// The same, but none if it is missing, or lost with no copy.
+pub fn read_if_left(path: &Path) -> Result<Option<Vec<u8>>, FolderError> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read if is_lost(&read) => Ok(sound_copy(path)),
+        read => read.map(Some).map_err(FolderError::at(path)),
+    }
+}
+
 /// Brings each copy up to date, or the file back from its copy. If that fails, the next start tries again.
 pub(super) fn keep(folder: &Path) {
-    for path in [KEY, ENROLMENT, API_TOKEN].map(|name| folder.join(name)) {
+    for path in [KEY, ENROLMENT, API_TOKEN].iter().chain(&API_PEMS).map(|name| folder.join(name)) {
         let read = fs::read(&path);
         let kept = match (is_lost(&read), read, sound_copy(&path)) {
             (true, _, Some(copy)) => {

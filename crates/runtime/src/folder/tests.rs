@@ -174,3 +174,34 @@ fn no_successor_is_made_that_could_enrol_nobody() {
     assert!(refused.to_string().contains("keep its key") && !scratch.path().join("last").exists(), "{refused}");
     fleet.enrol(key(2).public(), "t", Role::Tablet).unwrap().check(fleet.id()).unwrap();
 }
+
+/// Backs up a tablet whose API has this key.
+fn to_back_up(api_key: &[u8]) -> (tempfile::TempDir, crate::Result<Manifest>) {
+    let (scratch, fleet) = founded();
+    let data = fleet.enrol_node(&scratch.path().join("data"), key(1), "ana", Role::Tablet).unwrap();
+    std::fs::write(data.path().join("api-key.pem"), api_key).unwrap();
+    let manifest = data.back_up(&data.open_replica().unwrap(), &scratch.path().join("backup"), &|_, _, _| {});
+    (scratch, manifest)
+}
+
+#[test]
+fn a_backup_refuses_an_api_key_that_the_disk_has_lost() {
+    assert!(to_back_up(&[0; 241]).1.unwrap_err().to_string().contains("api-key.pem"));
+}
+
+#[test]
+fn a_restore_that_was_killed_among_its_last_moves_can_be_repeated_and_takes_no_other_key() {
+    let (scratch, _) = to_back_up(b"key");
+    let names = ["api-key.pem", "api-token", "key", "store", "enrolment"];
+    for (moved, has_other_key) in (0..names.len()).map(|moved| (moved, false)).chain([(3, true)]) {
+        let path = scratch.path().join(format!("{moved}-{has_other_key}"));
+        let restore = || DataFolder::restore(&scratch.path().join("backup"), &path, &|_, _, _| {});
+        restore().unwrap();
+        let draft = files::checked_draft_in(&path);
+        std::fs::create_dir(&draft).unwrap();
+        names[moved..].iter().for_each(|name| std::fs::rename(path.join(name), draft.join(name)).unwrap());
+        has_other_key.then(|| std::fs::write(path.join("key"), "another").unwrap());
+        assert_eq!((restore().is_err(), draft.exists()), (has_other_key, has_other_key));
+        assert!(has_other_key || DataFolder::open(&path).unwrap().open_replica().is_ok());
+    }
+}

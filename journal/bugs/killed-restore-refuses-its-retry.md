@@ -1,0 +1,13 @@
+# A killed restore refused its retry, and a backup took a lost API key
+
+**Found by** models, by reading. A tester of the operator's tools then showed the second.
+
+**How it showed.** A restore that ended among its last renames left `key` or `store/` with no enrolment, and the retry refused the folder. Apart from that, `backup` copied an `api-key.pem`
+that read as zeros, and neither that node nor the restored one would start with an API beyond loopback.
+
+**Fix.** The draft gets a fixed name once it has passed its checks. A retry that finds it there with its enrolment takes the moved files back first, unless the folder has another key.
+`backup` fails on a certificate or key whose bytes the disk has lost. A start takes both from `spare/`, or else makes a new pair.
+
+**Test.** `cases/operator/damaged_certificate_stops_a_node.py`, and the last two in the runtime's `folder/tests.rs`. That of the restore builds each state by hand, since the renames are microseconds apart.
+
+**Cost.** None. A flipped bit in the API's key is still found only by the next start.
