@@ -1,13 +1,11 @@
 """`uses` gives every assembly above a part, and the feed every released assembly above a bad component (K21, K23). Rank 2.
 
 A plant that is cut off installs C in A, and a tablet that follows only A fetches that. The plant loses its disk, so the others adopt
-the install in A's lane alone. A is released there, with C as its component. C is then put on hold. A deep read of A shows that, but
-`uses` and the feed look upwards from C's lane, which lacks the install. Neither names A, so a recall that follows the guide misses it.
+the install in A's lane alone. `uses` and the feed look upwards from C's lane, which lacks the install.
+So if A is released and C is then put on hold, a recall that follows the guide can miss A.
 
 Right: A is not released, or both name it. With CONTROL=1 the tablet follows both parts.
 """
-
-# expect: fail
 
 import json
 

@@ -1,13 +1,11 @@
 """A release is judged against every order that a majority held 5 s before (C15, P9). Rank 2.
 
 One plant of seven dies, and the other six are split three and three. The dead one is revoked on one side, which then counts six.
-Its replacement is started on the other, which has not heard of that. So it starts as a member, with half of the plants. A hold
-there is then on four plants of seven, and the first side releases.
+Its replacement is started on the other, which has not heard of that. If it started as a member, with half of the plants, a hold
+there would be on four plants of seven, and the first side would release.
 
 Right: the replacement waits, or the first side does not release. With CONTROL=1 the revocation is made on the replacement's side.
 """
-
-# expect: fail
 
 import time
 

@@ -38,7 +38,7 @@ pub(crate) struct Roster {
     earlier: BTreeMap<Vec<WriterId>, Option<u64>>,
     /// The plants that an operator has retired here while this list may be old.
     ordered: BTreeSet<WriterId>,
-    /// The fleet knew this plant before it was wiped, restored or replaced, and it has yet to meet over half of the others.
+    /// The fleet knew this plant before its disk was lost or restored, and it has yet to meet over half of the others.
     has_forgotten: bool,
     /// The plants whose whole lists have come since the start, and whether each has last said that it may have forgotten plants.
     met: BTreeMap<WriterId, bool>,
@@ -159,9 +159,8 @@ impl Roster {
         let (has_stranger, has_ready_stranger) = (strangers().next().is_some(), strangers().any(|it| !it.is_joining));
         let has_joined = self.members.get(&me).is_some_and(|own| !own.is_joining);
         let before = (has_joined && has_ready_stranger).then(|| sets_of(&self.members));
-        let was_this = |it: &Member| it.id == me || (it.name == self.own_name && !it.is_retired());
         self.has_forgotten |= self.members.get(&me).is_some_and(|own| own.is_joining)
-            && members.iter().any(|it| was_this(it) && !it.is_joining);
+            && members.iter().any(|it| it.id == me && !it.is_joining);
         self.merge(members);
         if let Some(own) = self.members.get(&me).filter(|own| own.is_retired()).cloned() {
             has_return = true;

@@ -308,8 +308,9 @@ impl Core {
         let is_doubted = self.plant.start.doubts_fleet && established < 2;
         let all_known = addresses.len() <= unheard.len() - addresses.len() && !is_doubted;
         // One that may be joining needs over half. The other half of a split could not know that it counts. That goes
-        // for one that replaces a plant which no longer counts, too.
-        let counts = self.own_declarations().iter().any(|it| !it.lists.is_empty() && !self.exchange.is_gone(it.plant));
+        // for a replacement too, since they may have revoked the plant that it replaces.
+        let has_declared = self.own_declarations().iter().any(|it| it.plant == me.id() && !it.lists.is_empty());
+        let counts = has_declared && !self.exchange.is_gone(me.id());
         let is_member = self.exchange.is_established() || (counts && !lists.is_empty());
         let snapshot = self.replica.store().snapshot();
         let ticked = snapshot.plants_with_ticks();

@@ -4,6 +4,7 @@ mod bench;
 mod budget;
 mod culprit;
 mod folded;
+mod half_installs;
 mod order;
 mod pieces;
 mod repeats;

@@ -10,7 +10,7 @@ use twinlaw_history::{Basis, Domain, EntryId, Hash, Item, Run, limits};
 use twinlaw_laws::{Lanes, Order, Since, Stamp, State, judge};
 
 /// Stands for the person and the token in these orders.
-const AUTHORITY: &str = "adoption";
+pub(super) const AUTHORITY: &str = "adoption";
 const TEXT: &str =
     "adopted without their pack, so other entries of that shift or order, or of earlier ones, may be lost";
 

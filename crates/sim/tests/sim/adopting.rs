@@ -349,3 +349,24 @@ fn an_operators_file_of_causes_marks_no_shift_that_the_plant_holds_whole() {
     world.adopt(south, Adoption { lanes, name: None }).unwrap();
     assert_eq!(["A", "B"].map(|part| pieces(&world, south, part)), [1, 0], "only the lost hold is a piece");
 }
+
+#[test]
+fn an_assembly_is_held_if_only_half_of_an_install_survives() {
+    for (followed, holds) in [(&["A"][..], 1), (&["C"], 1), (&["A", "C"], 0)] {
+        let (mut world, plant, backup) = lone_plant();
+        world.order(plant, &order("fit", &[json!({"kind": "install", "part": "C", "assembly": "A"})])).unwrap();
+        let witness = tablet(&mut world, "witness", followed);
+        world.sync(witness, plant).unwrap();
+        restore(&mut world, plant, &backup);
+        drop(world.sync(witness, plant));
+        let is_adopted =
+            |world: &World| world.read(plant, followed[0]).is_ok() && pieces(world, plant, followed[0]) > 0;
+        assert!(world.run_until(ADOPTED_MS, is_adopted));
+        assert_eq!(world.read(plant, "A").unwrap()["holds"].as_array().unwrap().len(), holds, "{followed:?}");
+
+        let mend = ["remove", "install"].map(|kind| json!({"kind": kind, "part": "C", "assembly": "A"}));
+        assert!(world.order(plant, &order("mend", &mend)).unwrap().decision.answer.is_accepted(), "{followed:?}");
+        assert_eq!(world.read(plant, "A").unwrap()["components"], json!(["C"]));
+        assert_eq!(world.read(plant, "C").unwrap()["installed_in"], json!(["A"]));
+    }
+}

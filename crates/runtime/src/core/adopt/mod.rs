@@ -141,13 +141,16 @@ impl Core {
                 count: pieces().map(|run| u64::from(run.count())).sum(),
                 parts: pieces().map(|run| run.part().to_owned()).collect(),
             };
-            let output = replica.mark_pieces(&items, &intact, now_ms).and_then(|marks| {
+            let mut holds = Vec::new();
+            let held = replica.hold_half_installs(&items, now_ms, &mut holds);
+            let output = held.and_then(|()| replica.mark_pieces(&items, &intact, now_ms)).and_then(|marks| {
                 let extras = items.into_iter().chain(marks).filter(|_| entries > 0).collect();
                 replica.tick(TickInput { extras, now_ms, ..TickInput::default() })
             });
-            (output, entries, adopted)
+            (holds, output, entries, adopted)
         };
-        self.job(Class::Bulk, commit, move |core, (output, entries, adopted)| {
+        self.job(Class::Bulk, commit, move |core, (holds, output, entries, adopted)| {
+            holds.into_iter().for_each(|tick| core.end_tick(&Ok(tick), None));
             core.end_tick(&output, None);
             match (call, output) {
                 (Some(call), Err(error)) => (call.reply)(Err(error)),
