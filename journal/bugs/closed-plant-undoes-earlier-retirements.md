@@ -8,4 +8,6 @@
 
 **Test.** `cases/starts/closed_plant_undoes_earlier_retirements.py`, which is marked as expected to fail.
 
-**Left.** No fix was tried. Taking them all as agreed would let a site that went on alone retire the fleet. Retiring the closed plants once more should end the wait.
+**Why it stays.** Two histories leave the same bytes at the three plants that meet. In one, three plants were closed in turn. In the other, two plants were cut off and retired the three, which went on and took a hold, and one of those
+three has come over with a snapshot of its disk. Releasing is wrong in the second, so the plants wait, and the status names those that they wait for. The case shows that retiring them once more ends the wait.
+It is the same if one plant of this release retires all the others at once, and one returns empty.
