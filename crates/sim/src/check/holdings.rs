@@ -5,7 +5,7 @@ use foldhash::HashSet;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
-use twinlaw_history::{Hash, SealId};
+use twinlaw_history::{Hash, Role, SealId};
 use twinlaw_runtime::Replica;
 use twinlaw_store::{LogPosition, MemoryDisk, Snapshot, Store};
 
@@ -18,6 +18,8 @@ pub(super) struct Holdings {
     pub open: BTreeMap<SealId, Rc<PackFacts>>,
     /// All in the log.
     pub things: HashSet<Thing>,
+    /// A tablet's own packs that it had no room to write. Its journal has their patches and photos.
+    pub in_memory: Vec<Rc<PackFacts>>,
     shelf: BTreeMap<Hash, Vec<Rc<PackFacts>>>,
 }
 
@@ -43,7 +45,15 @@ impl Holdings {
             copy.filter(|it| it.snapshot().position() >= self.read_to).map_or(Err(error), |it| read(&it.snapshot()))
         });
         let packs = packs.expect("P1: a node shows history that is not on its disk");
-        packs.into_iter().map(|(_, bytes)| catalogue.logged(bytes, replica.identity().fleet())).collect()
+        let me = replica.identity();
+        let packs = Vec::from_iter(packs.into_iter().map(|(_, bytes)| catalogue.logged(bytes, me.fleet())));
+        if me.role() == Role::Tablet && replica.store().has_unsaved() {
+            let is_own = |pack: &&Rc<PackFacts>| pack.writer().map_or(pack.runs.is_empty(), |it| it == me.id());
+            self.in_memory.extend(packs.iter().map(|(pack, _)| pack).filter(is_own).cloned());
+        } else {
+            self.in_memory.clear();
+        }
+        packs
     }
 
     pub fn add(&mut self, pack: Rc<PackFacts>) {

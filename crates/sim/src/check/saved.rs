@@ -103,17 +103,24 @@ impl Checker {
 
     /// A node that starts has all that it ever showed or acknowledged.
     pub(super) fn check_recovery(&mut self, world: &World, node: NodeId, earlier: &Holdings) {
-        let held = &self.machines[&node].holdings;
-        let lost = earlier.seals.difference(&held.seals).next();
+        let Machine { holdings: held, saved, .. } = &self.machines[&node];
+        let was_in_memory = |id: &SealId| earlier.in_memory.iter().any(|pack| pack.id() == Some(*id));
+        let lost = earlier.seals.difference(&held.seals).find(|id| !was_in_memory(id));
         demand!("P1", lost.is_none(), "{node} restarted without the pack {lost:?}, which it had shown");
-        demand!("P1", earlier.things.is_subset(&held.things), "{node} restarted without something that it had shown");
-        let saved = &self.machines[&node].saved;
+        // What was sealed only in memory is back in the journal, where it is read below.
+        let unsealed: HashSet<_> = earlier.in_memory.iter().flat_map(|pack| pack.things()).collect();
+        let is_kept = |thing| held.things.contains(thing) || unsealed.contains(thing);
+        demand!("P1", earlier.things.iter().all(is_kept), "{node} restarted without something that it had shown");
         for id in saved.iter().flat_map(|saved| &saved.photos).filter(|id| !held.things.contains(&id.0)) {
             demand!("P1", world.replica(node).photo(*id).is_ok(), "{node} restarted without the photo {id:?}");
         }
         let unsealed = saved.iter().flat_map(|saved| &saved.patches).filter(|(_, id)| !held.things.contains(&id.0));
         for part in unsealed.map(|(part, _)| part.clone()).collect::<BTreeSet<_>>() {
             self.read_latest(world, node, &part);
+        }
+        if !earlier.in_memory.is_empty() {
+            self.tally.add("starts after a seal in memory", 1);
+            self.note_losses_of(|_| false, was_in_memory);
         }
     }
 

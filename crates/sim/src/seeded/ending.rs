@@ -11,6 +11,7 @@ use std::rc::Rc;
 use twinlaw_exchange::Tuning;
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Adoption, Code, Contents, Result, Status, WorkList};
+use twinlaw_store::Disk;
 
 /// Several times the longest back-off.
 const CONVERGE_MS_MAX: u64 = 150_000;
@@ -93,6 +94,9 @@ impl Run {
         let patches = if self.rng.bool() { self.bulk("full") } else { vec![self.failure("full")] };
         self.record_new(tablet, patches, Vec::new());
         tracing::info!(ms = self.world.now_ms(), "the disk of {tablet} is full");
+        if self.rng.bool() {
+            self.world.disk(tablet).reserve(0).expect("giving room back takes none");
+        }
         self.world.disk(tablet).set_capacity(Some(self.world.disk(tablet).used_bytes()));
         self.check.on_disk_failing(tablet, true);
         // It may have no room for what it fetches, so the sync itself may fail.

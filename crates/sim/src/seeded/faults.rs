@@ -245,7 +245,31 @@ impl Run {
 
     fn fill_disk(&mut self) -> Option<()> {
         let (node, room_bytes) = (self.victim(), 10_u64.pow(self.rng.u32(..5)));
-        self.fail_disk(node).map(|disk| disk.set_capacity(Some(disk.used_bytes() + self.rng.u64(..room_bytes))))
+        let (disk, room_bytes) = (self.fail_disk(node)?, self.rng.u64(..room_bytes));
+        if self.tablets.contains(&node) && self.rng.bool() {
+            self.take_reserve(node);
+        }
+        disk.set_capacity(Some(disk.used_bytes() + room_bytes));
+        Some(())
+    }
+
+    /// A tablet's disk is about to fill, and another program gets the room of its reserve. The tablet must then seal in
+    /// memory what it has just recorded, and it may go on recording, or stop, before it has room.
+    fn take_reserve(&mut self, tablet: NodeId) {
+        tracing::info!("{tablet} loses its reserve");
+        self.record_at(tablet);
+        self.world.disk(tablet).reserve(0).expect("giving room back takes none");
+        let mut after_ms = 0;
+        for step in 0..self.rng.u8(2..6) {
+            let (peer, deed) = (self.any_node(), if step == 0 { 0 } else { self.rng.u8(..4) });
+            self.later(after_ms, move |run| match deed {
+                0 if peer != tablet => run.sync_if_awake(tablet, peer),
+                0 | 1 => run.record_at(tablet),
+                _ if run.faults.over => {}
+                _ => run.world.crash(tablet),
+            });
+            after_ms += self.rng.u64(..600);
+        }
     }
 
     /// The file is drawn first, so that small ones get their share.

@@ -87,7 +87,14 @@ impl Run {
     }
 
     pub(super) fn record(&mut self) -> Option<()> {
-        let (tablet, mut photos) = (self.awake(self.tablets.clone())?, Vec::new());
+        self.awake(self.tablets.clone()).map(|tablet| self.record_at(tablet))
+    }
+
+    pub(super) fn record_at(&mut self, tablet: NodeId) {
+        if !self.world.is_running(tablet) || self.world.is_paused(tablet) {
+            return;
+        }
+        let mut photos = Vec::new();
         let count = if self.one_in(12) { self.rng.usize(10..40) } else { self.rng.usize(1..4) };
         let mut patches: Vec<_> = (0..count).map(|_| self.draw_patch(tablet, &mut photos)).collect();
         if self.one_in(8) {
@@ -95,7 +102,6 @@ impl Run {
             patches.append(&mut self.bulk(&part));
         }
         self.record_new(tablet, patches, photos);
-        Some(())
     }
 
     pub(super) fn record_new(&mut self, tablet: NodeId, mut patches: Vec<Value>, photos: Vec<PhotoId>) {
