@@ -1,14 +1,15 @@
-# A shift was called stranded while its cause was on the same shelf
+# A shift was called stranded while its cause was on the shelf
 
-The simulator found it, once its seeds stranded ticks under tablets. A plant called a tablet's shift stranded, and the tablet's sync succeeded, though the shift was not readable yet and needed no operator.
+**Found by** the simulator, in seed 100003655 of `clones` at 5b5de14.
 
-**Cause.** A deferred tick counts as stuck only after 20 s if its writer is in reach, and a survey sees only what is stuck. Nothing was called gone while an unsurveyed suffix had the writer to whom the lack was put down.
-But a missing entry is put down to whoever built on it, which was the tablet, and the entry was in a plant's tick.
+**How it showed.** A tablet had built on a tick whose pack was destroyed. It gave the plant its shift, and then that tick's run. The plant listed the shift as `stranded`, and the tablet's next
+sync succeeded although no plant could read its patches. They were saved, and the plant put this right at a later survey.
 
-**Fix.** A missing entry is not called gone while an unsurveyed tick on the shelf writes to its part.
+**Cause.** A survey covers only what has waited for `stuck_ms`. The shift had, and the loose lanes had not. So the plant took the run for one of which no copy is left.
+The same verdict decides whether a tick is adopted in pieces.
 
-**Test.** `stranded::a_shift_is_not_called_stranded_while_its_cause_is_in_a_tick_that_has_just_been_shelved`.
+**Fix.** A suffix that lacks a run in some lane stays open while loose lanes of that part await their first survey.
 
-**Cost.** Such a conclusion waits until that tick is admitted or surveyed.
+**Test.** `stranded::a_shift_is_not_stranded_when_a_slow_tablet_has_just_given_its_cause`. Its first form passed without the fix, since the slow tablet also denied the pack too late.
 
-**What is left.** An entry in another tablet's unsurveyed shift is not waited for. That takes a second, and tablets that keep sending such shifts could hold up the conclusion for good.
+**Cost.** A suffix that is truly stranded is listed as deferred for about a second after new loose lanes of its part have come.

@@ -228,7 +228,13 @@ impl Held {
     /// For each stuck suffix, whether a pack that it needs may still come, and whether it needs a run that is not here.
     pub(super) fn prospects(&self) -> Vec<(bool, bool)> {
         let (findings, inquiry) = (self.stuck.findings(), &self.inquiry);
-        let is_open = resting_on(findings, |it| it.lacks.iter().any(|lack| !inquiry.is_gone(lack)));
+        // Loose lanes that have come too lately for the last survey may have a run that it missed.
+        let surveyed = BTreeSet::from_iter(self.stuck.suffixes().map(|it| it.id()));
+        let unsurveyed = self.loose.all().filter(|it| !surveyed.contains(&it.id()));
+        let unseen = BTreeSet::from_iter(unsurveyed.flat_map(|it| it.parts()));
+        let is_open = resting_on(findings, |it| {
+            it.lacks.iter().any(|lack| !inquiry.is_gone(lack)) || it.bare_parts.iter().any(|it| unseen.contains(&**it))
+        });
         is_open.into_iter().zip(resting_on(findings, |it| !it.bare_parts.is_empty())).collect()
     }
 

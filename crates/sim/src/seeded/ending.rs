@@ -246,7 +246,13 @@ impl Run {
         let id = |plant: &NodeId| self.world.identity(*plant).id();
         let is_beyond_help =
             |lost: &NodeId| is_lost(lost) && self.plants.iter().all(|it| is_lost(it) || id(it) == id(lost));
-        if let Some(plant) = self.plants.iter().copied().find(is_beyond_help) {
+        // A tablet may just have brought one of its ticks to another plant. `--start-alone` is an order not to wait for it.
+        let has_its_ticks = |lost: &NodeId| {
+            let log = |plant: &NodeId| self.world.replica(*plant).store().snapshot();
+            let mut tips = self.plants.iter().filter(|it| is_lost(it)).flat_map(|it| log(it).tips(id(lost)));
+            tips.all(|tip| log(lost).holds_seal(id(lost), tip).unwrap_or(true))
+        };
+        if let Some(plant) = self.plants.iter().copied().find(is_beyond_help).filter(has_its_ticks) {
             self.check.on_founded_again();
             self.world.kill(plant);
             self.check.observe(&self.world, plant);

@@ -226,3 +226,30 @@ fn a_shift_is_not_called_stranded_while_its_cause_is_in_a_tick_that_has_just_bee
     }
     assert_eq!(cycles(world, south, "C"), "1");
 }
+
+/// The shift is surveyed alone, and its causes come before the plant has looked at them.
+#[test]
+fn a_shift_is_not_stranded_when_a_slow_tablet_has_just_given_its_cause() {
+    for seed in 0..8 {
+        let mut world = twinlaw_sim::World::new(seed);
+        let (plant, tablet) = (world.add_plant("only", &[]), world.add_tablet("tablet", &[]));
+        world.run_for(100);
+        world.order(plant, &hold("A")).unwrap();
+        world.follow(tablet, &["A"]).unwrap();
+        world.sync(tablet, plant).unwrap();
+        count(&mut world, tablet, "A");
+        world.wipe(plant);
+        world.config(plant).start_alone = true;
+        world.start(plant).unwrap();
+        world.slow_down(tablet, 3_000);
+        let _sync = world.begin_sync(tablet, plant);
+        assert!(world.run_until(60_000, |world| world.replica(plant).store().shelf().list().len() == 2));
+        world.slow_down(tablet, 0);
+        for _ in 0..ADOPTED_MS / 100 {
+            world.run_for(100);
+            let stranded = world.status(plant).unwrap().exchange.stranded;
+            assert!(stranded.is_empty(), "seed {seed}: {stranded:?}");
+        }
+        assert_eq!(cycles(&world, plant, "A"), "1");
+    }
+}

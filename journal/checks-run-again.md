@@ -1,0 +1,32 @@
+# The fuzz targets, new seeds and planted bugs, run again
+
+A model ran these at 5b5de14, on six cores of a machine whose load was about 100.
+
+## Seeds
+
+About 6,000 seeds from 100,000,000, over all themes, failed three times.
+
+| seed | checker | cause |
+| --- | --- | --- |
+| 100003655, `clones` | P1 | [A bug](bugs/stranded-beside-its-cause.md) |
+| 100001493, `losses` | P8 | The check was wrong. Both keepers died under 260 holds, and the plant said `busy` 560 ms later. Until they have been silent for a second, dead keepers look like slow ones. The check had allowed `busy` only at a plant that was slowed itself. It now allows any fault between plants, and demands that the queue has stood for 500 ms. |
+| 100003285 | `keepers` | The simulated operator used `--start-alone` some milliseconds after a tablet had brought the plant's tick to another plant. The guarantees list that case. The operator now waits until the plant has such ticks. |
+
+## A tablet without its reserve
+
+With the reserve taken out, a few seeds failed P1. The one that was traced, 968 of `disks`, hid no loss. The tablet had sealed in memory and restarted, so the pack was gone and its patches were
+back in the journal, as `docs/storage.md` says. No seed had reached that path, because the simulated disk always gave the reserve's room back.
+Half of a tablet's full disks now take that room, and the tablet syncs, records and crashes meanwhile. P1 lets a restart lack just the tablet's own packs that were only in memory, and still demands
+each acknowledged patch and photo. 700 seeds of `disks` had 26 such starts, and lost nothing.
+
+## Fuzzing
+
+The seeds of `peer` now have every kind of message, and those of `history` have recalls and keyed calls. Tests hold them to that. `peer` ran for 900 s and reached 42,684 edges, against
+33,658 in 150 s with the old seeds. `history` ran for 400 s and reached 32,763, against 26,551. The other targets ran for 150 s or more. None found a bug, but `peer` made only 92,187 runs and `history` 23,893.
+
+`suffix` once reported a forgery. That was a seed from newer fixtures, written into the corpus of an older build, so `fuzz/run` now clears that corpus.
+
+## The `keys` check of the promises
+
+It demanded that a second repeat of a call on a restored tablet give the first life's ids. That was wrong: the first repeat had saved the call again in the parts that the disk lacked, under new ids,
+and each patch counted once. [The patch](promises-for-laws-3.patch) now demands exactly the ids that this disk gave, and refuses a second saving on one disk, which it had let pass.
