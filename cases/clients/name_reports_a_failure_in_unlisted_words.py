@@ -19,6 +19,7 @@ FILES = [
     ("description.csv", TABLE.format("Description"), "thread torn"),
     ("lot.csv", TABLE.format("Lot"), "4711 mix-up with mild steel"),
     ("operation.csv", "Operation: {text}\nSerial,Char,Value\n{part},C1,10.00\n", "drill snapped off in bore"),
+    ("title.csv", "{text} Report\nSerial,Char,Value\n{part},C1,10.00\n", "Misfit"),
     ("description.dfq", "K0100 1\nK2001/1 C1\nK2002/1 {text}\nK0001/1 10.00\nK0014/1 {part}\n", "deep gouge in bore"),
 ]
 

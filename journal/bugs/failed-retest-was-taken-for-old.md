@@ -12,6 +12,6 @@
 
 **Cost.** A rolling log with no times, or a report whose heading was edited, needs `--only-new` if it has an old failure.
 
-**What did not work.** The first fix looked only at results, so a second report of one part passed for the first.
+**What did not work.** The first fix looked only at results, so a second report of one part passed for the first. The second took the last fields of a DFQ file for text around its table, and refused a grown one.
 
 **What stays.** A second file that repeats the heading and every result of the first, with no times, is byte for byte what a grown log would be. It is taken for one, with a warning.

@@ -11,6 +11,7 @@ use crate::key::{Content, Keyed};
 use crate::number::{Decimal, Limits, as_text};
 use crate::parts::Parts;
 use crate::report::{Warnings, or_ignore, quoted};
+use crate::text::Format;
 use crate::time::{Times, When};
 use crate::words::{self, Verdict};
 use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, time};
@@ -115,7 +116,7 @@ pub(crate) struct Hints {
     pub reworded: HashSet<usize>,
     /// The description of each line whose row has one.
     pub descriptions: HashMap<usize, String>,
-    /// The words above the first value and below the last, which may tell one report from another.
+    /// The words above the first value, and in a sheet below the last, which may tell one report from another.
     pub frame: String,
     /// The lines of JSON Lines that gave no `at` of their own, and were given one.
     pub undated: HashSet<usize>,
@@ -397,7 +398,9 @@ impl<'a> Sheet<'a> {
             (1..).zip(&self.rows).filter_map(|(at, it)| Some((at, (*described.get(&it.0.line)?).into())));
         let descriptions = descriptions.collect();
         let values = self.rows.iter().filter(|it| it.0.kind == "measure").map(|it| it.0.line);
-        let table = values.clone().min().unwrap_or(usize::MAX)..=values.max().unwrap_or(0);
+        // What follows the last value of DFQ or QIF is that value's own.
+        let last = if matches!(Format::of(file, text), Format::Csv) { values.clone().max() } else { Some(usize::MAX) };
+        let table = values.min().unwrap_or(usize::MAX)..=last.unwrap_or(0);
         let frame = (1..)
             .zip(text.lines())
             .filter(|it| !table.contains(&it.0))

@@ -442,3 +442,10 @@ fn a_count_is_known_again_however_its_number_is_written() {
     let count = |delta| json!({"kind": "count", "part": "P", "counter": "cycles", "delta": delta}).to_string();
     assert_eq!(compare("a.jsonl", &count(json!("+02")), &[&count(json!(2))]).old.len(), 1);
 }
+
+#[test]
+fn the_old_values_of_a_grown_dfq_file_have_the_key_of_the_whole_earlier_one() {
+    let first = "K0100 1\nK2001/1 A\nK0001/1 5\nK0014/1 P\n";
+    let grown = read("a.dfq", &format!("{first}K0001/1 6\nK0014/1 Q\n"));
+    assert_eq!(grown.key_of_lines(|line| line == 1), read("a.dfq", first).key_of_lines(|_| true));
+}
