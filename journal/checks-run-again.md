@@ -4,7 +4,7 @@ A model ran these at 5b5de14, on six cores of a machine whose load was about 100
 
 ## Seeds
 
-About 6,000 seeds from 100,000,000, over all themes, failed three times.
+8,000 seeds from 100,000,000, over all themes, failed three times.
 
 | seed | checker | cause |
 | --- | --- | --- |
@@ -30,3 +30,8 @@ The seeds of `peer` now have every kind of message, and those of `history` have 
 
 It demanded that a second repeat of a call on a restored tablet give the first life's ids. That was wrong: the first repeat had saved the call again in the parts that the disk lacked, under new ids,
 and each patch counted once. [The patch](promises-for-laws-3.patch) now demands exactly the ids that this disk gave, and refuses a second saving on one disk, which it had let pass.
+
+## Planted bugs
+
+All 31 were caught, the rarest within 478 seeds. Two patches no longer applied, and were planted again. Two new ones show that P7 can fail, for a sync and for an idle fleet.
+The script's own run with no bug passed its 2,000 seeds. For lack of time, eleven bugs were planted by a second loop beside it.
