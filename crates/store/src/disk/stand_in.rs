@@ -9,8 +9,8 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-/// The most that a start may write to memory.
-const WRITTEN_BYTES_MAX: u64 = 1 << 30;
+/// A start may write this much to memory, or half of what the machine has if that is more.
+const WRITTEN_BYTES_MIN: u64 = 1 << 30;
 /// Another start is worth trying once the free room has doubled, and grown by this much.
 const MORE_ROOM_BYTES: u64 = 1 << 20;
 /// It also is once the disk takes this many new files, if it did not.
@@ -39,7 +39,9 @@ struct Handle(Arc<dyn File>, Arc<Allowance>);
 
 impl StandIn {
     pub fn new(below: Arc<dyn Disk>) -> StandIn {
-        let (overlay, allowance) = (Overlay::new(below.clone()), Arc::new(Allowance(WRITTEN_BYTES_MAX.into())));
+        let machine = rustix::system::sysinfo();
+        let allowed_bytes = WRITTEN_BYTES_MIN.max(machine.totalram as u64 * u64::from(machine.mem_unit) / 2);
+        let (overlay, allowance) = (Overlay::new(below.clone()), Arc::new(Allowance(allowed_bytes.into())));
         StandIn {
             free_bytes: below.free_bytes().unwrap_or(0),
             took_files: takes_files(&*below),
