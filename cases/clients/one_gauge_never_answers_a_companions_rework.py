@@ -6,8 +6,6 @@ rework. The part is measured again with `G-4`. That has no sample `gauge 2`, so 
 Right: S1 is released. With CONTROL=1 the new gauge is written `Mic G-4`.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load
 
 import sheets

@@ -7,9 +7,9 @@ second gauge, because the companion of an older value replaced the voided one.
 
 **Cause.** A correction or a void reached one measurement, and the laws did not know that a companion repeats its value.
 
-**Fix.** Laws 3 tie a companion to the value just above it. A void of either strikes the value, and the companion shares its withdrawal and its fixes. Nothing new is recorded, so this holds for older files too.
+**Fix.** Laws 3 tie a companion to the value just above it. A void of either strikes the value, and the companion shares its withdrawal, its fixes and the answer to its rework. Nothing new is recorded, so this holds for older files too.
 
-**Test.** `a_companion_shares_the_withdrawal_the_fix_and_the_void_of_its_value` and the next test. The random histories of the model and of the verifier have companions.
+**Test.** `a_companion_shares_the_withdrawal_the_fix_and_the_void_of_its_value` and the next two. The random histories of the model and of the verifier have companions.
 
 **Cost.** A lane with a companion keeps an index of about 72 bytes for each measurement, and is not sifted once it has a voided gauge. Form 3 by laws 2 shows what that reading has.
 

@@ -397,11 +397,16 @@ class Evidence:
                 found.setdefault(id, []).append(group)
         return found
 
+    def _sample_to_answer(self, finding: Finding, measure: Measure) -> str | None:
+        id = finding.content.target if isinstance(finding.content, Correct) else finding.entry.id
+        tied = filter(None, [self._ties.get(id)])
+        return next((it for _, it in patches_of(tied, Measure)), measure).sample
+
     def _is_answered(self, finding: Finding, effect: Id) -> bool:
         return finding.characteristic is not None and any(
             self._suffices(answer)
             if finding.measure is None
-            else finding.measure.sample == answer.own.sample
+            else self._sample_to_answer(finding, finding.measure) == answer.own.sample
             for group in self._answers.get(effect, [])
             for answer in group.get(finding.characteristic, [])
         )

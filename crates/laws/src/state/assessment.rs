@@ -179,7 +179,7 @@ impl Assessment {
             };
             include(&mut self.disputed, id, disputed);
             if let Some(characteristic) = evidence.characteristic_of(subject) {
-                let sample = evidence.measurement(subject).map(|row| row.sample);
+                let sample = evidence.sample_to_answer(decisions.laws, subject);
                 include(&mut self.awaiting, (characteristic, sample, id), unanswered);
             }
             if open != self.open.contains_key(&id) {

@@ -3,7 +3,7 @@
 //! A measurement has one gauge, so such a value is recorded once more for each further one, just before itself. Under laws 3
 //! those *companions* are tied to it: what voids one of them voids the value, and they last no longer than it does.
 
-use super::evidence::{Evidence, Row};
+use super::evidence::{Evidence, Row, Subject};
 use crate::Laws;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -81,6 +81,11 @@ impl Evidence {
     #[inline]
     pub fn value_of(&self, laws: Laws, row: &Row) -> Option<&Row> {
         (laws >= Laws::Three && !self.companions.is_empty() && self.is_companion(row)).then(|| self.tie(row))?
+    }
+
+    /// The sample that answers a finding's rework. `None` for a flag, which any answers.
+    pub fn sample_to_answer(&self, laws: Laws, finding: Subject) -> Option<u32> {
+        self.measurement(finding).map(|row| self.value_of(laws, row).unwrap_or(row).sample)
     }
 
     fn tie(&self, companion: &Row) -> Option<&Row> {

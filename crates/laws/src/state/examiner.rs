@@ -217,7 +217,7 @@ impl<'a> Examiner<'a> {
             for finding in decisions.reworks.get(effect).into_iter().flatten() {
                 let Some(subject) = evidence.subject(finding) else { continue };
                 let Some(characteristic) = evidence.characteristic_of(subject) else { continue };
-                let sample = evidence.measurement(subject).map(|row| row.sample);
+                let sample = evidence.sample_to_answer(decisions.laws, subject);
                 reworks.entry(characteristic).or_default().push(Rework {
                     effect: *effect,
                     finding: *finding,

@@ -183,7 +183,13 @@ impl State {
                 };
                 let has_copies =
                     |row: &u32| !evidence.calls.copies_of(decisions.laws, &evidence.row(*row).position.id).is_empty();
-                assessment.take_if(|_| rows.iter().any(has_copies));
+                // A new tie changes which sample answers a rework.
+                let may_be_reworked = |row: &u32| {
+                    let id = &evidence.row(*row).position.id;
+                    matches!(patch.body, Body::Measure(_))
+                        && (decisions.dispositions.contains_key(id) || evidence.amendments.contains_key(id))
+                };
+                assessment.take_if(|_| rows.iter().any(|row| has_copies(row) || may_be_reworked(row)));
                 rows.retain(|row| *row < first_new && corrected.insert(*row));
                 if let Some(assessment) = assessment.as_mut().filter(|_| !rows.is_empty()) {
                     assessment.weigh(

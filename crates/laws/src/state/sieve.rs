@@ -25,6 +25,11 @@ use twinlaw_history::{EffectId, Run};
 /// A lane with more revisions is folded in full, which is kept up through each further one.
 const REVISIONS_MAX: usize = 64;
 
+/// Whether it can matter which value a companion is tied to.
+fn heeds_ties(decisions: &Decisions) -> bool {
+    !decisions.voided_gauges.is_empty() || !decisions.reworks.is_empty()
+}
+
 /// What the decisions mean for one run's measurements.
 struct Mesh<'a> {
     /// Of the plans that judge them, in [`Passed`].
@@ -149,6 +154,9 @@ impl Sifted {
         if self.evidence.subject(finding).is_none() || self.evidence.mentioned.contains(&effect.id) {
             return None;
         }
+        if heeds_ties(after) && !self.evidence.companions.is_empty() {
+            return None;
+        }
         let mut state = self.with(after);
         let assessment = state.take_derived().assessment.into_inner();
         assessment.into_iter().for_each(|assessment| state.reassess(assessment, effect, before));
@@ -195,9 +203,9 @@ impl Sifted {
             match patch.body {
                 _ if index < range.start => {}
                 Body::Correct(_) => return None,
-                // It may void a value that was sifted out.
+                // Its value may have been sifted out.
                 Body::Measure(Measure { sample: Some(sample), .. })
-                    if !decisions.voided_gauges.is_empty() && is_companion(sample.as_bytes()) =>
+                    if heeds_ties(decisions) && is_companion(sample.as_bytes()) =>
                 {
                     return None;
                 }

@@ -325,3 +325,12 @@ fn a_void_of_a_further_gauge_strikes_the_value_and_one_gauge_can_replace_that() 
     site.patch(measure("1.5"));
     assert_eq!(site.status(P), Status::Released);
 }
+
+#[test]
+fn a_value_by_one_gauge_answers_the_rework_of_a_value_by_two() {
+    let mut site = revised();
+    on_two_gauges(&mut site, "3", ["G", "H"]);
+    site.open_findings().into_iter().for_each(|finding| site.accept(dispose(finding, "rework")));
+    site.patch(measure("1.5"));
+    assert_eq!([site.open_findings().len(), by_laws(Laws::Two, &site).open_findings().len()], [0, 1]);
+}

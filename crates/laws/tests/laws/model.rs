@@ -379,6 +379,10 @@ impl<'a> Model<'a> {
                     },
                     _ => return None,
                 };
+                let target = if let Body::Correct(c) = body { c.target } else { event.position.id };
+                let is_tied =
+                    patches.iter().any(|(it, _)| it.position.id == target && self.value_of(it, view).is_some());
+                let sample = if is_tied { Some(None) } else { sample };
                 let is_answered = |rework: &EffectId| {
                     counting.iter().any(|(answer, m)| {
                         Some(m.characteristic) == name
