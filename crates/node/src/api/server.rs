@@ -131,7 +131,7 @@ impl Connections {
 
     async fn speak_http(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin, routes: Routes, idle: Duration) {
         let mut http = hyper::server::conn::http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(idle).max_buf_size(HEAD_BYTES);
+        http.timer(TokioTimer::new()).header_read_timeout(idle).max_buf_size(HEAD_BYTES).max_header_size(HEAD_BYTES);
         let refusal = {
             let (requests, turn) = (AtomicU32::new(0), Turn::default());
             let counted = service_fn(|request| {

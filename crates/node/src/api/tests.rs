@@ -135,3 +135,16 @@ async fn a_head_that_cannot_be_parsed_gets_a_problem_also_after_an_answer() {
         }
     }
 }
+
+#[tokio::test]
+async fn the_limit_on_a_head_is_exact_however_it_is_read() {
+    let plant = Plant::start().await;
+    let head = |padding| plant.request("GET /health", &format!("close\r\nPadding: {}", "x".repeat(padding)), "");
+    let room = (128 << 10) - head(0).len();
+    for (padding, status) in [(room, 200), (room + 1, 413), (room + 10_000, 413)] {
+        let mut stream = TcpStream::connect(plant.address).await.unwrap();
+        stream.write_all(head(padding).as_bytes()).await.unwrap();
+        let answer = rest_of(stream).await;
+        assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{padding}: {answer}");
+    }
+}
