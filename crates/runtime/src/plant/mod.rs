@@ -4,7 +4,7 @@ mod bench;
 mod budget;
 mod culprit;
 mod folded;
-mod half_installs;
+mod half_moves;
 mod order;
 mod pieces;
 mod repeats;

@@ -238,7 +238,7 @@ impl Decision {
 }
 
 /// The assemblies of the installs that a run's moves replace. The order is written there too, though no step names them.
-fn assemblies_left(snapshot: &Snapshot, run: &Run) -> Result<BTreeSet<String>> {
+pub(super) fn assemblies_left(snapshot: &Snapshot, run: &Run) -> Result<BTreeSet<String>> {
     let (part, mut replaced, mut assemblies) = (run.part(), BTreeSet::new(), BTreeSet::new());
     let is_own = |step: &Step| step.part.as_ref().is_none_or(|it| it == part);
     if let Some((submission, receipt)) = order_of(run) {

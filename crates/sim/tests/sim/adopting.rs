@@ -370,3 +370,23 @@ fn an_assembly_is_held_if_only_half_of_an_install_survives() {
         assert_eq!(world.read(plant, "C").unwrap()["installed_in"], json!(["A"]));
     }
 }
+
+#[test]
+fn an_assembly_is_held_if_only_half_of_a_removal_survives() {
+    let step = |kind, assembly| json!({"kind": kind, "part": "C", "assembly": assembly});
+    for (followed, held) in [(&["A"][..], "A"), (&["C"], "AB"), (&["B", "C"], "A"), (&["A", "B", "C"], "")] {
+        let (mut world, plant, _) = lone_plant();
+        world.order(plant, &order("fit", &[step("install", "A")])).unwrap();
+        let backup = world.backup(plant);
+        world.order(plant, &order("move", &[step("remove", "A"), step("install", "B")])).unwrap();
+        let witness = tablet(&mut world, "witness", followed);
+        world.sync(witness, plant).unwrap();
+        restore(&mut world, plant, &backup);
+        drop(world.sync(witness, plant));
+        let is_adopted =
+            |world: &World| world.read(plant, followed[0]).is_ok() && pieces(world, plant, followed[0]) > 0;
+        assert!(world.run_until(ADOPTED_MS, is_adopted));
+        let is_held = |part: &&str| world.read(plant, part).is_ok_and(|reading| reading["status"] == "held");
+        assert_eq!(String::from_iter(["A", "B"].into_iter().filter(is_held)), held, "{followed:?}");
+    }
+}

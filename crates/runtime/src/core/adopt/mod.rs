@@ -142,7 +142,7 @@ impl Core {
                 parts: pieces().map(|run| run.part().to_owned()).collect(),
             };
             let mut holds = Vec::new();
-            let held = replica.hold_half_installs(&items, now_ms, &mut holds);
+            let held = replica.hold_half_moves(&items, now_ms, &mut holds);
             let output = held.and_then(|()| replica.mark_pieces(&items, &intact, now_ms)).and_then(|marks| {
                 let extras = items.into_iter().chain(marks).filter(|_| entries > 0).collect();
                 replica.tick(TickInput { extras, now_ms, ..TickInput::default() })
