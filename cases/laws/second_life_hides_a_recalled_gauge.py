@@ -7,8 +7,6 @@ tied to the first of the two values, and the other has none. G-2 is then recalle
 Right: P is an escape, and a new release is rejected. Wrong: it stays released. With CONTROL=1 the tablet is not restored.
 """
 
-# expect: fail
-
 from _repeats import CONTROL, agreed, backup, restore
 
 import twin

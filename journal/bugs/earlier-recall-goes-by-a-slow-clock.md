@@ -16,7 +16,8 @@ finds one gives the recall a better end, which then reaches every part. So it al
 A plant that was cut off while the recall ended moves the end to when it heard of it. A release loads the lane of a part that has a void of such a recall.
 
 **What did not work.** Heights alone would void good values from tablets that follow no part. To take every end of laws 2 as one that must be seen would make an escape
-of each part that was measured after a recall. The log's order proves nothing among several plants, since a wiped one gets its own ticks back in any order.
+of each part that was measured after a recall. The log's order proves nothing among several plants, since a wiped one gets its own ticks back in any order. A tester showed the same of a lone plant that is restored:
+`cases/known/restored_plant_doubts_a_right_clock.py`. So only the log from before the upgrade counts. A restore under the earlier release can still mislead it, to the safe side.
 
 **What no node can tell.** If no plant held a value that shows the clock to be slow, these two leave the same bytes. Waiting brings no more evidence.
 

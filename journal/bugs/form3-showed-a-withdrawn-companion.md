@@ -13,4 +13,5 @@ second gauge, because the companion of an older value replaced the voided one.
 
 **Cost.** A lane with a companion keeps an index of about 72 bytes for each measurement, and is not sifted once it has a voided gauge. Form 3 by laws 2 shows what that reading has.
 
-**What did not work.** The first fix changed only Form 3. To leave companions out of the reading would hide a user's own sample `gauge 2`.
+**What did not work.** The first fix changed only Form 3. The second let a void strike only the first of two values that two lives wrote at one height:
+see `a_void_of_a_further_gauge_strikes_what_both_lives_of_a_tablet_wrote_at_one_height`. To leave companions out of the reading would hide a user's own sample `gauge 2`.

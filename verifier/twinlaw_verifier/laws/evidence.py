@@ -160,13 +160,17 @@ class Evidence:
         values = ((it, self._value_of(it, own)) for it, own in measures if is_companion(own))
         return {it.id: value[0] for it, value in values if value is not None}
 
-    @cached_property
-    def _companions(self) -> dict[Id, list[Entry]]:
-        """By their value."""
-        found: dict[Id, list[Entry]] = {}
-        for id, value in self._ties.items():
-            found.setdefault(value.id, []).append(self._patches[id])
-        return found
+    def _companions(self, value: Entry, own: Measure) -> Iterator[Entry]:
+        reach = COMPANION_REACH if self._laws >= 3 and not is_companion(own) else 0
+        for step in range(1, reach + 1):
+            ids = self._cursor.by_height[value.writer, value.height - step]
+            below = patches_of((self._cursor.patches[id] for id in ids), Measure)
+            alike = [
+                it for it, its in below if is_companion(its) and repeated(its) == repeated(own)
+            ]
+            if not alike:
+                return
+            yield from alike
 
     def _standing(self, entry: Entry) -> tuple[Entry, Measure]:
         return next(patches_of(self._originals(entry), Measure))
@@ -179,7 +183,7 @@ class Evidence:
 
     def _with_companions(self, entry: Entry, own: Measure) -> Fate:
         fate = self._shared_fate(entry, own)
-        companions = (self._standing(it) for it in self._companions.get(entry.id, []))
+        companions = (self._standing(it) for it in self._companions(entry, own))
         fates = (self._shared_fate(*it) for it in companions)
         return min([fate, *(it for it in fates if it in VOIDED)], key=lambda fate: fate.value)
 
@@ -339,7 +343,7 @@ class Evidence:
         """All but its value that a release can depend on, or None: see thinning.py."""
         entry, own, effects = measurement.entry, measurement.own, self._effects
         may_answer = any(map(effects.needs_answer.__contains__, entry.seen))
-        is_tied = measurement.is_companion or entry.id in self._companions
+        is_tied = measurement.is_companion or any(self._companions(entry, own))
         special = is_tied or measurement.is_fixed or entry.id in self.findings or may_answer
         if special or len(self.copies(entry)) > 1 or measurement.fate is not Fate.COUNTS:
             return None

@@ -181,7 +181,10 @@ impl Trail {
             fixed.extend(target.copied());
         }
         let ties = if reading.laws >= 3 { self.ties(name) } else { Vec::new() };
-        for &(companion, value) in &ties {
+        // Where two lives wrote the same at one height, a companion goes by the first value.
+        let mut tied = BTreeMap::new();
+        ties.iter().for_each(|&(companion, value)| _ = tied.insert(companion, value));
+        for (companion, value) in tied {
             match values.get(&value).copied() {
                 None => _ = values.remove(&companion),
                 Some(value) if !fixed.contains(&companion) => _ = values.insert(companion, value),
@@ -229,7 +232,7 @@ impl Trail {
     /// Each of a characteristic's companions that is tied to a value, with that value. A companion repeats it for a
     /// further gauge, and stands just before it.
     fn ties(&self, name: &str) -> Vec<(usize, usize)> {
-        let (mut values, mut ties) = (HashMap::new(), Vec::new());
+        let (mut values, mut ties) = (HashMap::<_, Vec<usize>>::new(), Vec::new());
         for &at in self.by_characteristic.get(name).into_iter().flatten().rev() {
             let it = &self.entries[at];
             let sample = it.sample.as_deref();
@@ -238,10 +241,12 @@ impl Trail {
             let number = last.and_then(|it| it.strip_prefix("gauge ")?.parse::<u32>().ok());
             let is_companion = number.is_some_and(|number| number != 1);
             let key = |height| (&it.writer, height, &it.value, &it.verdict, if is_companion { of } else { sample });
-            let value = if is_companion { values.get(&key(it.height + 1)).copied() } else { Some(at) };
-            if let Some(value) = value.filter(|_| it.kind == "measure") {
-                values.insert(key(it.height), value);
-                ties.extend(is_companion.then_some((at, value)));
+            let value =
+                if is_companion { values.get(&key(it.height + 1)).cloned().unwrap_or_default() } else { vec![at] };
+            if it.kind == "measure" {
+                ties.extend(value.iter().filter(|_| is_companion).map(|value| (at, *value)));
+                let known = values.entry(key(it.height)).or_default();
+                known.extend(Vec::from_iter(value.into_iter().filter(|value| !known.contains(value))));
             }
         }
         ties

@@ -88,15 +88,17 @@ impl Evidence {
         self.measurement(finding).map(|row| self.value_of(laws, row).unwrap_or(row).sample)
     }
 
+    /// What a value and its companions have in common.
+    fn said(&self, row: &Row) -> impl PartialEq + use<'_> {
+        let sample = self.label(row.sample).map(str::as_bytes);
+        (row.characteristic, row.value, row.verdict, sample.and_then(sample_of_value).unwrap_or(sample))
+    }
+
     fn tie(&self, companion: &Row) -> Option<&Row> {
-        let said = |row: &Row| {
-            let sample = self.label(row.sample).map(str::as_bytes);
-            (row.characteristic, row.value, row.verdict, sample.and_then(sample_of_value).unwrap_or(sample))
-        };
         let (writer, height) = (self.writer_of(companion), companion.position.height.0);
         for height in height + 1..=height + REACH {
             let alike = self.companions.at(writer, height..=height).map(|row| self.row(row));
-            let next = alike.filter(|row| said(row) == said(companion)).min_by_key(|row| row.position)?;
+            let next = alike.filter(|row| self.said(row) == self.said(companion)).min_by_key(|row| row.position)?;
             if !self.is_companion(next) {
                 return Some(next);
             }
@@ -104,10 +106,22 @@ impl Evidence {
         None
     }
 
-    /// The companions that are tied to a measurement.
-    pub fn companions_of<'a>(&'a self, laws: Laws, value: &'a Row) -> impl Iterator<Item = &'a Row> {
-        let near = self.near(self.writer_of(value), value.position.height.0).map(|row| self.row(row));
-        near.filter(move |row| self.value_of(laws, row).is_some_and(|it| it.position == value.position))
+    /// The companions that may be a measurement's. Two lives of a tablet can write the same at one height, and a void of either's
+    /// companion then strikes both values.
+    pub fn companions_of(&self, laws: Laws, value: &Row) -> Vec<&Row> {
+        let mut found = Vec::new();
+        if laws < Laws::Three || self.is_companion(value) {
+            return found;
+        }
+        let (writer, height) = (self.writer_of(value), value.position.height.0);
+        for height in (height.saturating_sub(REACH)..height).rev() {
+            let (known, below) = (found.len(), self.companions.at(writer, height..=height).map(|row| self.row(row)));
+            found.extend(below.filter(|row| self.is_companion(row) && self.said(row) == self.said(value)));
+            if found.len() == known {
+                break;
+            }
+        }
+        found
     }
 
     /// Every row whose meaning may rest on a measurement by `writer` at `height`, and a few more.

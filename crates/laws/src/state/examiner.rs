@@ -73,7 +73,12 @@ impl<'a> Examiner<'a> {
         let (evidence, laws) = (self.evidence, self.decisions.laws);
         let of_all = |row| self.fate_of_copies(evidence.standing(laws, row));
         let with_companions = |value, own| {
-            evidence.companions_of(laws, value).map(of_all).filter(|fate| *fate > Fate::Withdrawn).fold(own, Fate::min)
+            evidence
+                .companions_of(laws, value)
+                .into_iter()
+                .map(of_all)
+                .filter(|fate| *fate > Fate::Withdrawn)
+                .fold(own, Fate::min)
         };
         match evidence.value_of(laws, row).map(|value| evidence.standing(laws, value)) {
             Some(value) if with_companions(value, of_all(value)) != Fate::Counts => Fate::Repeat,

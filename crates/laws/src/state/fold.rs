@@ -296,6 +296,11 @@ impl State {
                 if mark(after).is_some_and(|(mark, _)| evidence.mentioned.contains(&mark)) {
                     return None;
                 }
+                // A companion that does not count may still strike a value that does.
+                if !evidence.companions.is_empty() {
+                    let rows = evidence.gauge_uses[gauge].rows.iter();
+                    return Some(ascending(rows.flat_map(|row| evidence.near_row(*row))).collect());
+                }
                 // From the newest back, since those that still count came after the gauge's last void.
                 let (examiner, rows) =
                     (Examiner::new(evidence, before), evidence.gauge_uses[gauge].rows.iter().copied());

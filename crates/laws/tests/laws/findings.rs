@@ -334,3 +334,14 @@ fn a_value_by_one_gauge_answers_the_rework_of_a_value_by_two() {
     site.patch(measure("1.5"));
     assert_eq!([site.open_findings().len(), by_laws(Laws::Two, &site).open_findings().len()], [0, 1]);
 }
+
+#[test]
+fn a_void_of_a_further_gauge_strikes_what_both_lives_of_a_tablet_wrote_at_one_height() {
+    let (mut site, mut restored) = (revised(), revised());
+    restored.nonce = [7; 8];
+    [&mut site, &mut restored].into_iter().for_each(|life| _ = on_two_gauges(life, "1.5", ["G", "H"]));
+    site.learn(&restored);
+    site.accept(release());
+    site.accept(json!({"kind": "void", "gauge": "H", "text": "worn"}));
+    assert_eq!(site.status(P), Status::Escape);
+}

@@ -293,15 +293,29 @@ impl<'a> Model<'a> {
         if self.is_companion(it) { self.value_of(next, view) } else { Some(next.position.id) }
     }
 
+    fn companions_of(&self, value: &Event<'a>, view: &View) -> Vec<EntryId> {
+        let Some(Body::Measure(m @ Measure { sample: None, .. })) = value.patch.as_ref().map(|it| &it.body) else {
+            return Vec::new();
+        };
+        let below = |step: u64| {
+            let alike = self.patches(view).into_iter().filter(|(event, body)| {
+                (event.writer, event.position.height.0 + step) == (value.writer, value.position.height.0)
+                    && matches!(body, Body::Measure(it) if self.is_companion(it)
+                        && (it.characteristic, it.value, it.verdict) == (m.characteristic, m.value, m.verdict))
+            });
+            Vec::from_iter(alike.map(|(event, _)| event.position.id))
+        };
+        (1..).map(below).take_while(|ids| !ids.is_empty()).flatten().collect()
+    }
+
     /// Those that count or are voided, each with whether it is voided by its id, and by its gauge.
     fn measurements(&self, view: &View) -> Vec<(&Event<'a>, Measure<'a>, [bool; 2])> {
         let untied = self.untied_measurements(view);
         let is_companion = |it: &(_, Measure<'a>, _)| self.is_companion(&it.1);
-        let ties =
-            Vec::from_iter(untied.iter().filter(|it| is_companion(it)).map(|it| (it, self.value_of(it.0, view))));
         let voids = |(event, _, own): &(&Event<'a>, _, [bool; 2])| {
-            let companions = ties.iter().filter(|(_, value)| *value == Some(event.position.id));
-            companions.fold(*own, |all, (it, _)| [all[0] || it.2[0], all[1] || it.2[1]])
+            let companions = self.companions_of(event, view);
+            let companions = untied.iter().filter(|it| companions.contains(&it.0.position.id));
+            companions.fold(*own, |all, it| [all[0] || it.2[0], all[1] || it.2[1]])
         };
         let tied = untied.iter().filter_map(|it @ &(event, m, own)| {
             let Some(id) = is_companion(it).then(|| self.value_of(event, view)).flatten() else {

@@ -7,7 +7,21 @@ use twinlaw_history::entry::Outcome;
 use twinlaw_laws::{RECALLS, Recall, State, order_of};
 use twinlaw_store::{LogPosition, Snapshot};
 
+/// The end of the log when a build with laws 3 first opened it.
+const UPGRADE_NOTE: &str = "upgraded-at";
+
 impl Replica {
+    /// Call this at each start of a plant, before it takes any history. An end of laws 2 that comes later was written elsewhere,
+    /// or before a restore.
+    pub(crate) fn note_upgrade(&self) {
+        if self.role() == Role::Plant && self.note(UPGRADE_NOTE).is_none() {
+            let position = self.store().snapshot().position().0;
+            if let Err(error) = self.set_note(UPGRADE_NOTE, Some(&position.to_be_bytes())) {
+                tracing::warn!(%error, "cannot note where the log ended at the upgrade");
+            }
+        }
+    }
+
     /// The voids that the lane of the recalls is owed for what `part`, whose state is `lane`, shows against their ends. It
     /// calls `before_loading` unless the states are enough to tell.
     pub(crate) fn better_ends(
@@ -44,7 +58,9 @@ impl Replica {
             let end = runs.find(|(it, _)| {
                 order_of(&it.run).is_some_and(|(_, it)| it.rejection.is_none() && it.outcomes.iter().any(ends_it))
             });
-            Ok(end.map(|(_, place)| place.position))
+            let upgraded =
+                self.note(UPGRADE_NOTE).and_then(|note| note.first_chunk().copied()).map_or(0, u64::from_be_bytes);
+            Ok(end.map(|(_, place)| place.position).filter(|position| position.0 < upgraded))
         })
     }
 }

@@ -8,6 +8,8 @@ use twinlaw_history::Hash;
 use twinlaw_store::{Disk, Snapshot, Source, Store};
 
 const GENERATION_NOTE: &str = "generation";
+/// A backup must stay ahead of its folder, though that is moved by copying many times.
+const GENERATIONS_IN_A_BACKUP: u16 = 64;
 
 /// What a copy holds, by its own account.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -22,8 +24,8 @@ impl Replica {
         self.note(GENERATION_NOTE).and_then(|note| note.first_chunk().copied()).map_or(0, u16::from_be_bytes)
     }
 
-    pub(crate) fn raise_generation(&self) -> Result<()> {
-        self.set_note(GENERATION_NOTE, Some(&self.generation().saturating_add(1).to_be_bytes()))
+    pub(crate) fn raise_generation(&self, by: u16) -> Result<()> {
+        self.set_note(GENERATION_NOTE, Some(&self.generation().saturating_add(by).to_be_bytes()))
     }
 
     /// Copies all that it held before the call into an empty folder, which then opens as this node. It fails if any of
@@ -50,7 +52,7 @@ impl Replica {
         notes.retain(|key, _| !super::UNCOPIED_NOTES.contains(&key.as_str()));
         notes.iter().try_for_each(|(key, value)| copy.set_note(key, Some(value)))?;
         if self.tablet.is_some() {
-            copy.raise_generation()?;
+            copy.raise_generation(GENERATIONS_IN_A_BACKUP)?;
         }
         let mut has_moved = false;
         for suffix in shelved {
