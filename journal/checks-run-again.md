@@ -12,6 +12,8 @@ A model ran these at 5b5de14, on six cores of a machine whose load was about 100
 | 100001493, `losses` | P8 | The check was wrong. Both keepers died under 260 holds, and the plant said `busy` 560 ms later. Until they have been silent for a second, dead keepers look like slow ones. The check had allowed `busy` only at a plant that was slowed itself. It now allows any fault between plants, and demands that the queue has stood for 500 ms. |
 | 100003285 | `keepers` | The simulated operator used `--start-alone` some milliseconds after a tablet had brought the plant's tick to another plant. The guarantees list that case. The operator now waits until the plant has such ticks. |
 
+2,500 more, after that day's other fixes, failed once: [another bug](bugs/listed-tick-was-not-sent.md).
+
 ## A tablet without its reserve
 
 With the reserve taken out, a few seeds failed P1. The one that was traced, 968 of `disks`, hid no loss. The tablet had sealed in memory and restarted, so the pack was gone and its patches were

@@ -132,11 +132,15 @@ impl Held {
         );
     }
 
-    /// The answer to a want of stuck suffixes: those of them that still are.
+    /// The answer to a want of stuck suffixes: those of them that are still held. One that is no longer stuck, since its
+    /// writer is back in reach, must go too. It has been listed, so this plant will deny having any other such pack.
     pub fn stuck_for(&self, node: &Node, fetch: &Fetch, names: Vec<Hash>) -> Recipe {
         let (host, names) = (node.host().clone(), BTreeSet::from_iter(names));
-        let suffixes: Vec<_> =
-            self.held_since(node, fetch, u64::MAX).filter(|it| names.contains(&name_of(it))).cloned().collect();
+        let stuck = BTreeSet::from_iter(self.held_since(node, fetch, u64::MAX).map(|it| it.id()));
+        let waiting = self.room.all().map(|(_, waiting)| waiting);
+        let sealed = waiting.filter(|it| (it.is_shelved() && !it.is_adopted()) || stuck.contains(&it.suffix().id()));
+        let held = sealed.map(|it| it.suffix()).chain(self.loose.all());
+        let suffixes = Vec::from_iter(held.filter(|it| names.contains(&name_of(it))).cloned());
         Box::new(move || {
             let host = host.clone();
             let send =
