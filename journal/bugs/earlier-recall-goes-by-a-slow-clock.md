@@ -13,7 +13,7 @@ finds one gives the recall a better end, which then reaches every part. So it al
 **Test.** `an_end_of_laws_2_that_is_dated_before_its_recall_must_be_seen` and the three after it. `cases/known/earlier_recall_was_slow_throughout.py` uses the earlier release.
 
 **Cost.** Good values that were recorded under laws 2 after such an end are void too, on every part. One value with a date in the future looks the same as a slow plant.
-A plant that was cut off while the recall ended moves the end to when it heard of it. A release loads the lane of a part that has a void of such a recall.
+A plant that was cut off while the recall ended moves the end to when it heard of it, since its voids look the same as those of a linked plant after another's slow end. A release loads the lane of a part that has a void of such a recall.
 
 **What did not work.** Heights alone would void good values from tablets that follow no part. To take every end of laws 2 as one that must be seen would make an escape
 of each part that was measured after a recall. The log's order proves nothing among several plants, since a wiped one gets its own ticks back in any order. A tester showed the same of a lone plant that is restored:
