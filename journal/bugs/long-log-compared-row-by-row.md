@@ -6,6 +6,7 @@ This file was written later, from 753b710. That commit does not say who found it
 
 **Fix.** Recorded values are sorted by time, and a row is compared only with those whose time may be its own.
 
-**Test.** The commit adds none. `reloading.rs` in `crates/files` checks the outcomes.
+**Test.** The commit added none. Two later ones in `crates/files/src/earlier.rs` bound a row's neighbours, and compare them with a search of all values.
+The second found a fault of that commit: a time that had lost its seconds, and was read in another zone, was passed over. Values are now also found by their hours and minutes.
 
-**Cost.** A row with no time of day is still compared with them all.
+**Cost.** A row with no time of day is still compared with them all. Any other is compared with those of its minute on every day.

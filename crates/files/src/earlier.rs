@@ -111,6 +111,7 @@ pub(crate) struct Timeline<'a> {
     local: Vec<&'a Patch>,
     exact: Vec<&'a Patch>,
     others: Vec<&'a Patch>,
+    /// By [`Patch::minute`], since one text may have been read in two zones.
     by_text: HashMap<Option<&'a str>, Vec<&'a Patch>>,
 }
 
@@ -119,7 +120,7 @@ impl<'a> Timeline<'a> {
         patches.sort_by_key(|it| it.instant);
         let (timed, others): (Vec<&Patch>, _) = patches.into_iter().partition(|it| it.has_a_moment());
         let (local, exact): (Vec<&Patch>, _) = timed.into_iter().partition(|it| it.time().is_some());
-        Self { by_text: grouped(local.iter().copied(), Patch::time), local, exact, others }
+        Self { by_text: grouped(local.iter().copied(), Patch::minute), local, exact, others }
     }
 
     /// Those whose time may be that of `own`.
@@ -134,7 +135,7 @@ impl<'a> Timeline<'a> {
                 from(&self.exact, -ZONES_APART_MS),
             ),
         };
-        let alike = self.by_text.get(&own.time()).map_or(&[][..], Vec::as_slice);
+        let alike = self.by_text.get(&own.minute()).map_or(&[][..], Vec::as_slice);
         [local, &self.exact[exact..], &self.others, alike].into_iter().flatten().copied()
     }
 }
@@ -249,6 +250,13 @@ impl Patch {
     /// Databases write a bare date as its midnight.
     pub fn may_be_a_day(&self) -> bool {
         self.time().map_or_else(|| self.instant.is_some_and(|at| at % DAY_MS == 0), time::is_midnight)
+    }
+
+    /// The hours and minutes in [`Patch::time`], which stay when a spreadsheet drops the seconds. Without a colon, all of it.
+    fn minute(&self) -> Option<&str> {
+        let text = self.time()?;
+        let Some((before, _)) = text.split_once(':') else { return Some(text) };
+        text.get(before.trim_end_matches(|c: char| c.is_ascii_digit()).len()..before.len() + 3).or(Some(text))
     }
 
     fn has_a_moment(&self) -> bool {
@@ -432,5 +440,51 @@ impl Patch {
         may_agree(self.gauge(), held_gauge, words::has_name)
             && words::one_unit([own.unit.as_deref(), other.unit.as_deref()]).is_ok()
             && may_agree(own.by.as_deref(), other.by.as_deref(), |_, _| false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn measured(at: Option<Timestamp>, text: Option<String>) -> Patch {
+        let source = text.map_or("log.csv:2".to_owned(), |text| format!("log.csv:2 ({text})"));
+        let at = at.map(|at| at.to_string());
+        let patch = serde_json::json!({"kind": "measure", "part": "P", "value": "1", "at": at, "source": source});
+        Patch::parse(&patch.to_string()).unwrap()
+    }
+
+    fn after(seconds: i64) -> Timestamp {
+        Timestamp::from_second(1_772_435_100 + seconds).unwrap()
+    }
+
+    #[test]
+    fn a_row_of_a_long_log_is_compared_only_with_its_neighbours() {
+        let row = |row: i64| measured(Some(after(30 * row)), Some(after(30 * row).strftime("%F %T").to_string()));
+        let log = Vec::from_iter((0..2_000).map(row));
+        let timeline = Timeline::new(log.iter().rev().collect());
+        for row in &log {
+            assert!(timeline.near(row).count() <= 6 && timeline.near(row).any(|it| std::ptr::eq(it, row)));
+        }
+    }
+
+    #[test]
+    fn no_recorded_value_whose_time_may_be_a_rows_is_passed_over() {
+        let mut patches = Vec::new();
+        for seconds in [0, 9, 59, 60, 61, 900, 3_600, 26 * 3_600, 27 * 3_600, 100 * 3_600] {
+            for form in [None, Some("%F"), Some("%F %R"), Some("%F %T"), Some("%T")] {
+                let text = form.map(|form| after(seconds).strftime(form).to_string());
+                // A time with no offset may have been read in another zone, or not at all.
+                let instants = [Some(after(seconds)), Some(after(seconds - 3_600)), None];
+                patches.extend(instants.map(|at| measured(at, text.clone())));
+            }
+        }
+        let timeline = Timeline::new(patches.iter().collect());
+        for own in &patches {
+            let near = Vec::from_iter(timeline.near(own).map(std::ptr::from_ref));
+            for held in patches.iter().filter(|held| own.timing(held) != Timing::Other) {
+                assert!(near.contains(&std::ptr::from_ref(held)), "{:?}", [own, held].map(|it| (&it.at, it.time())));
+            }
+        }
     }
 }
