@@ -2,7 +2,7 @@
 
 One plant of four is cut off, and takes one order that holds the released parts A and B. A tablet that follows A fetches it there.
 It then follows everything, and syncs with another plant. A list that has grown is refused by a plant that is behind, but the whole
-history is not. The sync succeeds and nothing is `unsynced`, so the tablet reads A as an escape and B as released, with no warning.
+history is not. The sync succeeds, and the tablet reads A as an escape and B as released. It only lists B as `unsynced`.
 
 Right: the sync fails, or the tablet shows the hold on both parts or on neither. With CONTROL=1 it adds B to its list instead.
 """
@@ -38,6 +38,6 @@ with _starts.fleet() as fleet:
         json.loads(tablet.call("GET", "worklist")).get("unsynced"),
     )
     verdict(
-        shown != ["escape", "released"] or unsynced,
+        shown != ["escape", "released"],
         f"the sync gave {synced[:40]}, A and B read {shown}, and unsynced is {unsynced}",
     )

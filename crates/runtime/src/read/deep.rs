@@ -84,8 +84,7 @@ impl Replica {
     /// No sync has brought a later hold on a part that is not followed, or was not at the last one. So as a component it
     /// counts as not held, unless what is held of it already counts against it.
     pub(crate) fn is_stale_release(&self, part: &str, status: Status) -> bool {
-        status == Status::Released
-            && (!self.work_list().follows(part) || self.joined().is_some_and(|joined| joined.held.contains(part)))
+        status == Status::Released && (!self.work_list().follows(part) || self.is_unsynced(part))
     }
 
     /// The worst status among a part and its components, with the basis of each, as JSON.
@@ -105,7 +104,7 @@ impl Replica {
             At::Basis(_) => None,
         };
         // Where every chain is held, a tick is in all its lanes or in none.
-        let is_atomic = *self.work_list() == WorkList::All && *at == At::Latest;
+        let is_atomic = *self.work_list() == WorkList::All && *at == At::Latest && !self.has_runs_without_packs();
         let (mut parts, mut links, mut reading) = (BTreeMap::new(), BTreeMap::new(), None);
         let mut seen_as = BTreeMap::<String, Vec<(Taking, Named)>>::new();
         let deep = twinlaw_laws::deep(part, |name| {

@@ -18,6 +18,10 @@ pub(super) const NOTE: &str = "loose heads";
 #[derive(Default)]
 pub(super) struct LooseHeads {
     lanes: BTreeMap<String, Basis>,
+    /// The lanes that have a run without its pack, even under a head that is not loose.
+    partial: BTreeSet<String>,
+    /// Whether the log has been looked at since the list was given up.
+    is_known: bool,
     through: LogPosition,
     /// The list was given up in this life, so lanes that were on their way may still land.
     may_grow: bool,
@@ -30,14 +34,17 @@ impl LooseHeads {
         for pack in snapshot.packs_between(self.through..snapshot.position()) {
             let pack = Pack::parse(pack?.1, snapshot.fleet())?;
             let is_unsealed = pack.seal().is_none();
-            if is_unsealed || !self.lanes.is_empty() {
+            if is_unsealed || !self.lanes.is_empty() || !self.partial.is_empty() {
                 pack.skim(|_, part, _| {
-                    moved.extend((is_unsealed || self.lanes.contains_key(part)).then(|| part.to_owned()));
+                    let is_loose = self.lanes.contains_key(part) || self.partial.contains(part);
+                    moved.extend((is_unsealed || is_loose).then(|| part.to_owned()));
                 })?;
             }
         }
         for part in moved {
-            match loose_heads(snapshot, &part)? {
+            let (heads, is_partial) = loose_heads(snapshot, &part)?;
+            _ = if is_partial { self.partial.insert(part.clone()) } else { self.partial.remove(&part) };
+            match heads {
                 heads if heads.positions().is_empty() => self.lanes.remove(&part),
                 heads => self.lanes.insert(part, heads),
             };
@@ -47,24 +54,32 @@ impl LooseHeads {
     }
 }
 
-/// The heads of a stored lane that end no run of a sealed pack.
-fn loose_heads(snapshot: &Snapshot, part: &str) -> Result<Basis> {
-    let (mut lane, mut sealed) = (Lane::default(), BTreeSet::new());
+/// The heads of a stored lane that end no run of a sealed pack, and whether any of its runs is in no such pack.
+fn loose_heads(snapshot: &Snapshot, part: &str) -> Result<(Basis, bool)> {
+    let (mut lane, mut sealed, mut fetched) = (Lane::default(), BTreeSet::new(), BTreeSet::new());
+    let mut long = Vec::new();
     for places in snapshot.lane(part, LogPosition::default())?.chunk_by(|a, b| a.position == b.position) {
         let is_sealed = snapshot.seal_at(places[0].position)?.is_some();
         for run in snapshot.load(part, places)? {
-            sealed.extend(is_sealed.then(|| run.last()));
-            lane.add(Arc::new(run));
+            if is_sealed { &mut sealed } else { &mut fetched }.insert(run.last());
+            let run = Arc::new(run);
+            long.extend((is_sealed && run.count() > 1).then(|| run.clone()));
+            lane.add(run);
         }
     }
-    Ok(lane.heads().positions().iter().copied().filter(|head| !sealed.contains(head)).collect())
+    fetched.retain(|end| !sealed.contains(end));
+    // A restored writer's prefix ends inside its twin.
+    for run in if fetched.is_empty() { Vec::new() } else { long } {
+        run.entries().for_each(|(entry, _)| _ = fetched.remove(&entry));
+    }
+    Ok((lane.heads().positions().iter().copied().filter(|head| !sealed.contains(head)).collect(), !fetched.is_empty()))
 }
 
 impl Replica {
     /// Must succeed before a tablet gives up its list to follow everything.
     pub(crate) fn expect_loose_heads(&self) -> Result<()> {
         let mut loose = self.loose.lock();
-        loose.may_grow = true;
+        (loose.may_grow, loose.is_known) = (true, false);
         self.set_note(NOTE, Some(&[]))
     }
 
@@ -83,12 +98,26 @@ impl Replica {
             let mut loose = self.loose.lock();
             loose.follow(&reader.snapshot)?;
             lanes.clone_from(&loose.lanes);
-            if lanes.is_empty() && !loose.may_grow {
+            if lanes.is_empty() && loose.partial.is_empty() && !loose.may_grow {
                 // A failure costs only time.
                 let _ = self.set_note(NOTE, Some(reader.snapshot.cursor().to_string().as_bytes()));
             }
         }
+        if self.tablet.is_some() {
+            self.loose.lock().is_known = true;
+            self.end_growth_if_whole();
+        }
         Ok(lanes)
+    }
+
+    /// Whether it had a run without its pack when [`Replica::loose_heads`] last looked. It may then show half of a tick or shift.
+    pub(crate) fn has_runs_without_packs(&self) -> bool {
+        !self.loose.lock().partial.is_empty()
+    }
+
+    /// Whether it is known to have had none. It never waits.
+    pub(crate) fn is_known_to_have_all_packs(&self) -> bool {
+        self.loose.try_lock().is_some_and(|loose| loose.is_known && loose.partial.is_empty())
     }
 
     /// The loose heads now, and those of an `earlier` snapshot.
@@ -96,7 +125,7 @@ impl Replica {
         let (mut lanes, now) = (self.loose_heads(&self.reader())?, self.store().snapshot());
         if self.may_have_loose_heads(earlier)? {
             for part in now.parts_between(earlier.position()..now.position())? {
-                let mut heads = loose_heads(earlier, &part)?.positions().to_vec();
+                let mut heads = loose_heads(earlier, &part)?.0.positions().to_vec();
                 heads.extend(lanes.get(&part).into_iter().flat_map(Basis::positions));
                 lanes.extend((!heads.is_empty()).then(|| (part, Basis::from_iter(heads))));
             }

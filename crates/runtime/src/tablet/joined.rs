@@ -3,6 +3,7 @@
 use crate::{Replica, Result, WorkList};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use twinlaw_history::cbor::Codec;
 use twinlaw_store::{Disk, Snapshot, read_file, replace_file};
 
@@ -18,6 +19,8 @@ pub(crate) struct Growth {
     pub held: BTreeSet<String>,
     /// The parts that have been on the list all along, or that a plant has served since.
     pub settled: BTreeSet<String>,
+    /// A tablet that now follows everything has been level with a whole-history node, which may have lacked some of its runs.
+    was_level: AtomicBool,
 }
 
 /// Without a readable file, any part may have joined.
@@ -25,7 +28,11 @@ pub(super) fn read(disk: &dyn Disk, log: &Snapshot) -> Joined {
     let bytes = read_file(disk, FILE).transpose()?;
     let parts = bytes.ok().and_then(|bytes| <(Vec<String>, Vec<String>)>::from_cbor(&bytes).ok());
     let (held, settled) = parts.unwrap_or_else(|| (log.all_parts().into_iter().flatten().collect(), Vec::new()));
-    Some(Arc::new(Growth { held: held.into_iter().collect(), settled: settled.into_iter().collect() }))
+    Some(Arc::new(Growth {
+        held: held.into_iter().collect(),
+        settled: settled.into_iter().collect(),
+        ..Growth::default()
+    }))
 }
 
 pub(super) fn write(disk: &dyn Disk, joined: &Joined) -> Result<()> {
@@ -41,10 +48,10 @@ pub(super) fn write(disk: &dyn Disk, joined: &Joined) -> Result<()> {
 /// What has joined once the list `old` has become `new`.
 pub(super) fn after(joined: Joined, old: &WorkList, new: &WorkList, log: &Snapshot) -> Result<Joined> {
     let (mut held, mut settled) = (joined.as_ref().map(|it| it.held.clone()).unwrap_or_default(), BTreeSet::new());
+    let was_settled = |part: &&String| joined.as_ref().is_none_or(|it| it.settled.contains(*part));
     match (old, new) {
         (WorkList::Parts(old), WorkList::Parts(new)) if new.is_subset(old) => return Ok(joined),
         (WorkList::Parts(old), WorkList::Parts(new)) => {
-            let was_settled = |part: &&String| joined.as_ref().is_none_or(|it| it.settled.contains(*part));
             settled.extend(old.intersection(new).filter(was_settled).cloned());
             for part in new.difference(old) {
                 // A lane that cannot be looked up may have anything.
@@ -53,13 +60,14 @@ pub(super) fn after(joined: Joined, old: &WorkList, new: &WorkList, log: &Snapsh
             }
         }
         (WorkList::Parts(old), WorkList::All) => {
+            settled.extend(old.iter().filter(was_settled).cloned());
             held.extend(log.all_parts()?.into_iter().filter(|part| !old.contains(part)));
         }
         // It may still have runs without their packs, from an earlier list.
         (WorkList::All, _) => {}
     }
     held.remove(twinlaw_laws::RECALLS);
-    Ok(Some(Arc::new(Growth { held, settled })))
+    Ok(Some(Arc::new(Growth { held, settled, ..Growth::default() })))
 }
 
 impl Replica {
@@ -69,8 +77,34 @@ impl Replica {
 
     /// The parts on the work list whose lanes are from before they joined it. A sync with a plant ends that.
     pub fn unsynced_parts(&self) -> Vec<String> {
-        let (list, joined) = (self.work_list(), self.joined().unwrap_or_default());
-        joined.held.iter().filter(|part| list.follows(part)).cloned().collect()
+        self.look_for_runs_without_packs();
+        let (list, Some(joined)) = (self.work_list(), self.joined()) else { return Vec::new() };
+        let mut parts = joined.held.clone();
+        if *list == WorkList::All && self.has_runs_without_packs() {
+            let all = self.store().snapshot().all_parts().into_iter().flatten();
+            parts.extend(all.filter(|part| !joined.settled.contains(part) && part != twinlaw_laws::RECALLS));
+        }
+        parts.into_iter().filter(|part| list.follows(part)).collect()
+    }
+
+    /// Whether a followed part is among the [`Replica::unsynced_parts`], as of the last history hash.
+    pub(crate) fn is_unsynced(&self, part: &str) -> bool {
+        let Some(joined) = self.joined() else { return false };
+        let may_be_halved = || *self.work_list() == WorkList::All && self.has_runs_without_packs();
+        joined.held.contains(part) || (!joined.settled.contains(part) && may_be_halved())
+    }
+
+    fn look_for_runs_without_packs(&self) {
+        if *self.work_list() == WorkList::All && self.joined().is_some() {
+            // After an error the growth just stays.
+            let _ = self.loose_heads(&self.reader());
+        }
+    }
+
+    /// A run does not say where else its tick or shift writes, so until its pack has come any part may lack the rest.
+    pub(crate) fn end_growth_if_whole(&self) {
+        let Some(tablet) = &self.tablet else { return };
+        tablet.joined.lock().take_if(|it| it.was_level.load(Ordering::Relaxed) && self.is_known_to_have_all_packs());
     }
 
     /// The [followed](Replica::followed) lanes without those that have joined. None if none has.
@@ -84,7 +118,11 @@ impl Replica {
     /// disk, and is true if [`Replica::save_joined`] is due.
     pub(crate) fn on_list_fetched(&self, list: &Arc<WorkList>) -> bool {
         let Some(tablet) = &self.tablet else { return false };
-        tablet.joined.lock().take_if(|_| Arc::ptr_eq(list, &self.followed())).is_some()
+        let mut joined = tablet.joined.lock();
+        let Some(growth) = joined.as_ref().filter(|_| Arc::ptr_eq(list, &self.followed())) else { return false };
+        growth.was_level.store(**list == WorkList::All, Ordering::Relaxed);
+        joined.take_if(|_| **list != WorkList::All || self.is_known_to_have_all_packs());
+        true
     }
 
     /// The same for some of those lanes, which then no longer count as having joined.
@@ -95,13 +133,14 @@ impl Replica {
         let settled = BTreeSet::from_iter(rest.iter().filter(|part| *part != twinlaw_laws::RECALLS).cloned());
         let is_news = !settled.is_subset(&growth.settled);
         if is_news {
-            *growth = Arc::new(Growth { held: &growth.held - rest, settled });
+            *growth = Arc::new(Growth { held: &growth.held - rest, settled, ..Growth::default() });
         }
         is_news
     }
 
     pub(crate) fn save_joined(&self) {
         let Some(tablet) = &self.tablet else { return };
+        self.look_for_runs_without_packs();
         let _turn = tablet.following.lock();
         // What stays on the disk only makes the next start doubt more parts.
         let _ = write(&*self.disk, &self.joined());

@@ -422,3 +422,33 @@ fn a_part_that_joins_a_list_comes_with_its_run_of_a_deferred_shift_that_the_tabl
     world.follow(tablet, &["B", "X"]).unwrap();
     assert_eq!(world.sync(tablet, plant).unwrap_err().kind(), Code::Deferred);
 }
+
+#[test]
+fn a_tablet_that_follows_everything_doubts_the_parts_that_joined_until_it_has_the_packs_of_its_fetched_runs() {
+    for builds_on_it in [false, true] {
+        let (mut world, [far, near]) = fleet();
+        let revise = json!({"kind": "revise", "part": "B", "revision": "1", "characteristics": []});
+        world.order(near, &json!({"key": "k", "by": "quality", "steps": [revise]}).to_string()).unwrap();
+        world.run_until_quiet();
+        world.cut(far, near);
+        let tablet = following(&mut world, &["A"]);
+        world.order(far, HOLD_BOTH).unwrap();
+        world.sync(tablet, far).unwrap();
+        world.set_work_list(tablet, WorkList::All).unwrap();
+        for _ in 0..2 {
+            _ = world.sync(tablet, near);
+            if builds_on_it {
+                count(&mut world, tablet, "A");
+                world.replica(tablet).seal(Vec::new()).unwrap();
+            }
+            assert_eq!(held(&world, tablet), [true, false]);
+            assert_eq!(world.replica(tablet).unsynced_parts(), ["B"]);
+            world.restart(tablet);
+        }
+        world.sync(tablet, far).unwrap();
+        assert_eq!(held(&world, tablet), [true; 2]);
+        assert!(
+            world.replica(tablet).unsynced_parts().is_empty() && world.replica(tablet).list_before_growth().is_none()
+        );
+    }
+}
