@@ -28,6 +28,9 @@ pub(crate) struct Carrier {
     photos_awaited: BTreeMap<LinkId, ChainTip>,
     /// The tips whose photos a plant is asking for. True if one has come since, of which its answer says nothing.
     photos_asked: BTreeMap<(LinkId, ChainTip), bool>,
+    /// For a chain whose later packs have come from the plant on a link, the seal before those, and the last. They brought
+    /// no photo, so that plant's word on the photos of the first seal goes for them too.
+    fetched: BTreeMap<(LinkId, WriterId), (Tip, Tip)>,
     note: Hint,
     /// When the marks may next be saved.
     rested_ms: u64,
@@ -142,12 +145,25 @@ impl Carrier {
     }
 
     /// A whole-history tablet passes on other tablets' packs like those it would carry, unless they came from a plant.
-    pub fn on_admitted(&mut self, node: &Node, suffix: &Verified, is_from_plant: bool) {
+    pub fn on_admitted(&mut self, node: &Node, suffix: &Verified, is_from_plant: bool, link: Option<LinkId>) {
         let (log, Delivered { logged, shelved }) = (node.snapshot(), &mut self.marks.delivered);
         for seal in suffix.seals().iter().filter(|seal| seal.role == Role::Tablet) {
             let (tip, previous) = ((seal.writer, seal.tip), Vec::from_iter(seal.previous));
             if is_from_plant {
-                logged.entry(seal.writer).and_modify(|reached| _ = raise(&mut reached.packs, tip, &log));
+                self.note.on_changed();
+                let Some(reached) = logged.get_mut(&seal.writer) else { continue };
+                raise(&mut reached.packs, tip, &log);
+                match seal.previous.zip(link) {
+                    Some((previous, _)) if reached.photos.contains(&previous) => {
+                        _ = raise(&mut reached.photos, tip, &log)
+                    }
+                    Some((previous, link)) => {
+                        let earlier = self.fetched.get(&(link, seal.writer)).filter(|(_, last)| *last == previous);
+                        self.fetched
+                            .insert((link, seal.writer), (earlier.map_or(previous, |(first, _)| *first), seal.tip));
+                    }
+                    None => {}
+                }
             } else if is_passed_on(node, seal) {
                 let reached =
                     logged.entry(seal.writer).or_insert(Reached { packs: previous.clone(), photos: previous });
@@ -217,7 +233,8 @@ impl Carrier {
         }
         if let Some(Reached { packs, photos }) = self.marks.delivered.logged.get_mut(&writer).filter(|_| is_logged) {
             is_changed |= is_saved && raise(packs, (writer, tip), &log);
-            is_changed |= has_photos && raise(photos, (writer, tip), &log);
+            let fetched = self.fetched.get(&(link, writer)).filter(|(first, _)| *first == tip);
+            is_changed |= has_photos && raise(photos, (writer, fetched.map_or(tip, |(_, last)| *last)), &log);
         }
         if is_saved && held.shelf().is_shelved(writer, tip) {
             let floor = if matches!(outcome, Outcome::Held { .. }) { None } else { held.shelf().floor(writer, tip) };
@@ -288,6 +305,7 @@ impl Carrier {
     pub fn sweep(&mut self, node: &mut Node, shelved: impl FnOnce() -> Vec<Offer>) {
         let now_ms = node.now_ms();
         self.photos_awaited.retain(|link, _| node.link(*link).is_some());
+        self.fetched.retain(|(link, _), _| node.link(*link).is_some());
         self.photos_asked.retain(|(link, _), _| node.link(*link).is_some());
         if self.note.is_due() && (now_ms >= self.rested_ms || node.links().is_empty()) {
             self.rested_ms = now_ms + node.tuning().delivered_save_ms;

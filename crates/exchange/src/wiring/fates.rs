@@ -134,7 +134,7 @@ impl Exchange {
         if self.node.role == Role::Tablet {
             // The carrier must hear of the commit first.
             self.take_commits();
-            self.carrier.on_admitted(&self.node, suffix, !origin.handed);
+            self.carrier.on_admitted(&self.node, suffix, !origin.handed, origin.link);
         } else if origin.handed {
             self.on_handed(suffix, origin);
         }

@@ -182,3 +182,18 @@ fn a_photo_that_a_whole_history_tablet_gets_after_its_pack_is_unsent_and_passed_
     world.sync(whole, plant).unwrap();
     assert!(has_photo(&world, plant, photo) && unsent(&mut world, whole) == 0);
 }
+
+#[test]
+fn a_delivered_photo_is_not_unsent_because_a_pack_from_the_plant_cites_it_again() {
+    let (mut world, [plant]) = fleet();
+    let [writer, whole] = tablets(&mut world);
+    world.set_work_list(whole, WorkList::All).unwrap();
+    photograph(&mut world, writer, 1);
+    world.sync(whole, writer).unwrap();
+    for _ in 0..2 {
+        photograph(&mut world, writer, 1);
+        world.sync(writer, plant).unwrap();
+        world.sync(whole, plant).unwrap();
+        assert_eq!(unsent(&mut world, whole), 0);
+    }
+}
