@@ -3,7 +3,6 @@
 Right: that sync succeeds. It is tried in up to 20 fleets. With CONTROL=1 the tablet has met no other.
 """
 
-# expect: fail at times
 # run: by hand
 
 from _tools import CONTROL

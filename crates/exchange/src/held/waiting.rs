@@ -7,7 +7,7 @@ use crate::message::{ChainTip, Message};
 use crate::{Class, Deferred, Node};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Hash, WriterId};
+use twinlaw_history::{Hash, Role, WriterId};
 use twinlaw_store::{Missing, Verified};
 
 /// With more chains than this waiting, their causes are looked for at each sweep and not at each commit.
@@ -40,10 +40,12 @@ impl Held {
         self.room.gapless(writer, durable, |tip| node.holds(writer, tip))
     }
 
-    /// Whether the cause of one of this writer's waiting suffixes has come.
+    /// Whether the cause of one of this writer's waiting suffixes has come. At a tablet, where little waits, any other
+    /// writer's counts too, since that suffix may be the cause.
     pub fn awaits_retry(&self, node: &Node, writer: WriterId) -> bool {
         let snapshot = node.snapshot();
-        self.room.of(writer).any(|(_, waiting)| snapshot.may_hold(waiting.missing()).unwrap_or(false))
+        let others = self.room.heads().take(if node.role() == Role::Tablet { usize::MAX } else { 0 });
+        self.room.of(writer).chain(others).any(|(_, waiting)| snapshot.may_hold(waiting.missing()).unwrap_or(false))
     }
 
     pub fn deferred_by_part(&self) -> Deferred {
