@@ -233,8 +233,9 @@ fn moved_patches_mean_the_same_when_a_backup_from_any_time_brings_their_old_ids(
         let site = Site::new();
         let (plant, tablet, middle) = following(&site);
         record(&tablet, &[count("A")]);
-        record(&tablet, &Vec::from_iter(std::iter::repeat_n(note("A", 2, 100), 9)));
-        let at = batch_to_lose(&tablet, "A");
+        // So many that a moved fix is lower than the old copy of the one before it.
+        record(&tablet, &Vec::from_iter(std::iter::repeat_n(note("A", 2, 400), 9)));
+        let at = journal_end(&tablet) - 2000;
         let (tag, mut backup) = (|kind| json!({"kind": kind, "part": "A", "tag": "red"}), site.copy(&tablet));
         let target = record(&tablet, &[measure("A", "1.5")])[0];
         let fix = |value| json!({"kind": "correct", "part": "A", "target": target, "text": "typo", "value": value});
@@ -432,9 +433,12 @@ fn sealed_patches_with_no_prints_count_once_however_their_lost_batch_ends() {
             .iter()
             .filter(|it| it.contains("journal"))
             .for_each(|it| _ = tablet.disk.remove(it));
-        tablet.disk.create(JOURNAL).unwrap().write_at(0, &kept.disk.map(JOURNAL).unwrap()).unwrap();
+        let file = tablet.disk.create(JOURNAL).unwrap();
+        file.write_at(0, &kept.disk.map(JOURNAL).unwrap()).and(file.sync()).and(tablet.disk.sync_folder()).unwrap();
         tablet.disk.lose(JOURNAL, 0..512, false);
-        assert_eq!(read(&site.restart(tablet), "A")["counters"]["n"], "2", "{size} {kind}");
+        let tablet = site.restart(tablet);
+        assert_eq!(read(&tablet, "A")["counters"]["n"], "2", "{size} {kind}");
+        assert_eq!(tablet.journal_losses().unwrap().len(), 1);
     }
 }
 
