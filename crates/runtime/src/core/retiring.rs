@@ -11,6 +11,8 @@ const SAVE_MS_MAX: u64 = 10_000;
 /// With when each was asked for.
 pub(super) type Retirements = Vec<(u64, Reply<BTreeSet<String>>)>;
 
+const UNSAVED: &str = "the list of plants cannot be saved. The retirement holds for now, but a restart may undo it: repeat it once the disk is mended";
+
 impl Core {
     /// Stops counting the plants of these names, until one is linked again. It answers with those that still count.
     pub fn retire(&mut self, names: &[String], reply: Reply<BTreeSet<String>>) {
@@ -34,11 +36,7 @@ impl Core {
         {
             let own = self.replica.identity().enrolment().name().to_owned();
             let counted = self.exchange.counted_plants().values().cloned().chain([own]).collect();
-            reply(
-                is_saved
-                    .then_some(counted)
-                    .ok_or_else(|| Error::new(Code::Storage, "the list of plants cannot be saved")),
-            );
+            reply(is_saved.then_some(counted).ok_or_else(|| Error::new(Code::Storage, UNSAVED)));
         }
     }
 }

@@ -110,6 +110,23 @@ pub(super) fn read_key(folder: &Path) -> Result<SecretKey, FolderError> {
     Ok(SecretKey::from_seed(seed))
 }
 
+/// Has `make` write `key` and `names` into a folder that has none of them. If that fails it removes them, so that a retry can succeed.
+pub(super) fn with_new_key<T>(
+    folder: &Path,
+    key: &SecretKey,
+    names: &[&str],
+    make: impl FnOnce() -> Result<T, FolderError>,
+) -> Result<T, FolderError> {
+    require_absent(folder, &[&[KEY], names].concat())?;
+    make().inspect_err(|_| {
+        // Another process may have won the folder.
+        let is_own = read_key(folder).is_ok_and(|written| written.public() == key.public());
+        for path in names.iter().chain([&KEY]).filter(|_| is_own).map(|name| folder.join(name)) {
+            let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
+        }
+    })
+}
+
 pub(super) fn read_enrolment(path: &Path) -> Result<Enrolment, FolderError> {
     Enrolment::from_cbor(&read_hex(path)?).map_err(|malformed| FolderError::damaged(path, malformed))
 }

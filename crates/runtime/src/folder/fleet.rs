@@ -1,4 +1,4 @@
-use super::files::{self, ENROLMENT, KEY};
+use super::files::{self, ENROLMENT};
 use super::{DataFolder, FolderError, FolderLock};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -41,12 +41,13 @@ impl FleetFolder {
     }
 
     fn create_with(path: &Path, root: Identity, copies: &[(PathBuf, PathBuf)]) -> Result<FleetFolder, FolderError> {
-        files::require_absent(path, &[KEY, ENROLMENT, ENROLMENTS, CHAIN])?;
-        files::write_hex(&path.join(KEY), &root.secret().seed())?;
-        for (to, from) in copies {
-            files::write_new(to, &fs::read(from).map_err(FolderError::at(from))?)?;
-        }
-        files::write_hex(&path.join(ENROLMENT), &root.enrolment().to_cbor())?;
+        files::with_new_key(path, root.secret(), &[ENROLMENT, ENROLMENTS, CHAIN], || {
+            files::write_hex(&path.join(files::KEY), &root.secret().seed())?;
+            for (to, from) in copies {
+                files::write_new(to, &fs::read(from).map_err(FolderError::at(from))?)?;
+            }
+            files::write_hex(&path.join(ENROLMENT), &root.enrolment().to_cbor())
+        })?;
         Ok(FleetFolder { path: path.to_owned(), root })
     }
 
@@ -76,9 +77,14 @@ impl FleetFolder {
     pub fn enrol_node(&self, data: &Path, key: SecretKey, name: &str, role: Role) -> Result<DataFolder, FolderError> {
         check_name(name)?;
         // Before the name is taken, or the next try after a failure would count as a replacement.
-        DataFolder::begin(data, &key)?;
-        let enrolment = self.enrol(key.public(), name, role)?;
-        DataFolder::finish(data, &enrolment, self.is_first(name)?)
+        files::with_new_key(data, &key, &[ENROLMENT, files::API_TOKEN], || {
+            DataFolder::begin(data, &key)?;
+            let earlier = self.enrolled(name)?;
+            let enrolment = self.enrol(key.public(), name, role)?;
+            let record = (!earlier.contains(&enrolment)).then(|| self.folder_of(name).join(enrolment.id().to_string()));
+            let finished = self.is_first(name).and_then(|is_first| DataFolder::finish(data, &enrolment, is_first));
+            finished.inspect_err(|_| drop(record.map(fs::remove_file)))
+        })
     }
 
     /// Whether only one writer has been enrolled under this name.

@@ -205,3 +205,19 @@ fn a_restore_that_was_killed_among_its_last_moves_can_be_repeated_and_takes_no_o
         assert!(has_other_key || DataFolder::open(&path).unwrap().open_replica().is_ok());
     }
 }
+
+#[test]
+fn a_folder_that_could_not_be_finished_can_be_made_again() {
+    let (scratch, fleet) = founded();
+    let (data, successor) = (scratch.path().join("data"), scratch.path().join("next"));
+    let (no_folder, no_file) = (scratch.path().join("fleet/enrolments"), scratch.path().join("fleet/chain/0"));
+    std::fs::write(&no_folder, "").unwrap();
+    assert!(fleet.enrol_node(&data, key(1), "lyon", Role::Plant).is_err());
+    std::fs::remove_file(no_folder).unwrap();
+    fleet.enrol_node(&data, key(2), "lyon", Role::Plant).unwrap();
+    assert!(fleet.is_first("lyon").unwrap());
+    std::fs::create_dir_all(&no_file).unwrap();
+    assert!(fleet.create_successor(&successor, key(3)).is_err());
+    std::fs::remove_dir(no_file).unwrap();
+    fleet.create_successor(&successor, key(4)).unwrap();
+}
