@@ -6,12 +6,12 @@
 
 **Cause.** A file was held to have only grown if each of its own parts had lost nothing. Any time was taken for the value's own. A part was flagged once in a file.
 
-**Fix.** A repeated failure with no time of its own is old only if the file's old lines are all of an earlier file, as [for counts](grown-json-lines-double-a-count.md), with the same text around them. Each inspection has its own flags.
+**Fix.** A repeated failure with no time of its own is old only if the file starts with the very text of a loaded one that had it. Each load marks a key of its text. Each inspection has its own flags.
 
 **Test.** `a_failure_with_no_day_or_no_time_is_old_only_beside_all_of_its_file`, `a_row_is_not_the_old_one_under_another_heading_or_with_another_description` and `each_failed_inspection_of_a_file_has_its_flag`.
 
-**Cost.** A rolling log with no times, or a report whose heading was edited, needs `--only-new` if it has an old failure.
+**Cost.** A file with no times that was rolled, sorted or saved anew needs `--only-new` if it has an old failure.
 
-**What did not work.** The first fix looked only at results, so a second report of one part passed for the first. The second took the last fields of a DFQ file for text around its table, and refused a grown one.
+**What did not work.** The first fix looked only at results, so a second report of one part passed for the first. The second added the text around the table, which still passed a retest among other parts' rows.
 
-**What stays.** A second file that repeats the heading and every result of the first, with no times, is byte for byte what a grown log would be. It is taken for one, with a warning.
+**What stays.** A second file that starts with the very text of the first is byte for byte what a grown log would be. It is taken for one, with a warning.

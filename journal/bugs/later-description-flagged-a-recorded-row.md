@@ -12,4 +12,4 @@
 
 **Cost.** A recorded `deep gouge` is not flagged when later rows say `Bore`. It had passed as a lone description.
 
-**What did not work.** The first fix also dropped the flag of a row whose description had been edited. The key of a file's lines now covers descriptions, so such a file is refused.
+**What did not work.** The first fix also dropped the flag of a row whose description had been edited. Such a file does not start with the earlier one, so it is now refused.

@@ -11,3 +11,5 @@
 **Test.** `a_composite_tolerance_is_no_range`, and its neighbours in `understood.rs`.
 
 **Cost.** Such files need columns of limits, a unit or `--ignore`.
+
+Three more of the kind now refuse the file: a `Required` of 0 with no 1, which may be a count; a serial such as `S1, S2`; and a failing DFQ value that is marked as empty. The last three tests in `understood.rs` show them.

@@ -315,6 +315,10 @@ impl Named {
         }
     }
 
+    pub fn into_plain(self) -> Self {
+        if let Self::Possible(it) = self { Self::Plain(it) } else { self }
+    }
+
     /// Whether they plainly fail some value that `limits` pass.
     pub fn narrows(&self, limits: Limits) -> bool {
         let Self::Plain(Stated { limits: own, .. }) = self else { return false };

@@ -54,10 +54,6 @@ impl Descriptions {
         self.0.entry(subject).or_default().push(described);
     }
 
-    pub fn by_line(&self) -> HashMap<usize, &str> {
-        self.0.values().flatten().map(|it| (it.line, &*it.text)).collect()
-    }
-
     /// Those with a word that at most half of the parts have, in the file's order.
     pub fn odd(self) -> Vec<Described> {
         let mut odd = Vec::new();

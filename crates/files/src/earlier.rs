@@ -90,6 +90,7 @@ fn attachment<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String
 /// A source such as `run.dfq:12 (02.03.2026/07:05:09)`.
 pub(crate) struct Place<'a> {
     pub file: &'a str,
+    pub line: usize,
     pub time: Option<&'a str>,
 }
 
@@ -210,7 +211,7 @@ impl Patch {
         let timed = source.strip_suffix(')').and_then(|source| source.rsplit_once(" ("));
         let (place, time) = timed.map_or((source, None), |(place, time)| (place, Some(time)));
         let (file, line) = place.rsplit_once(':')?;
-        line.parse::<usize>().is_ok().then_some(Place { file, time })
+        Some(Place { file, line: line.parse().ok()?, time })
     }
 
     /// The name of its file. JSON Lines leave none.

@@ -4,11 +4,13 @@
 //! fields that the first readers took from it. Whatever a reader has learnt to take since, such as a further gauge, an
 //! inherited time or a limit in a name, is recorded but not keyed. Otherwise a file would count again after an upgrade.
 
+use std::ops::RangeInclusive;
+
 use sha2::{Digest, Sha256};
 
 use crate::earlier::Patch;
 use crate::sheet::{Row, json};
-use crate::{Patches, UtcOffset, time};
+use crate::{Comparison, Patches, UtcOffset, time};
 
 /// A row, and the text of its own time.
 pub(crate) type Keyed = (Row, Option<String>);
@@ -56,20 +58,46 @@ pub(crate) fn of_reading(key: &str, converted: Option<(&str, &str)>) -> String {
     format!("{key}-read-{}", hex::encode(Sha256::digest(nameless)))
 }
 
+/// How many lines may stand between the end of an earlier file and the first new row.
+const ENDS_TRIED_MAX: usize = 64;
+
+/// A file's text, for the keys that show that it has only grown.
+#[derive(Debug)]
+pub(crate) struct Text {
+    pub whole: String,
+    pub part: Option<String>,
+}
+
+impl Text {
+    /// The key of each start of the text that has one of these numbers of lines.
+    fn keys(&self, ends: RangeInclusive<usize>) -> Vec<String> {
+        let (mut hash, mut keys) = (Sha256::new_with_prefix(json(&self.part)), Vec::new());
+        let lines = (1..).zip(self.whole.lines()).filter(|(_, text)| !text.trim().is_empty());
+        for (line, text) in lines.take_while(|(line, _)| line <= ends.end()) {
+            hash.update(format!("{text}\n"));
+            keys.extend(ends.contains(&line).then(|| format!("text-{}", hex::encode(hash.clone().finalize()))));
+        }
+        keys
+    }
+}
+
 impl Patches {
-    /// A key of what some lines say, and of the text around them, in whatever order, form or file. A load marks that of all its lines. So if the
-    /// old lines of a later file have a marked key, that file has lost nothing of the earlier one.
-    pub fn key_of_lines(&self, is_chosen: impl Fn(usize) -> bool) -> String {
-        let chosen = (1..).zip(self.json_lines.lines()).filter(|(line, _)| is_chosen(*line));
-        let counted = chosen.filter(|(line, _)| !self.hints.reworded.contains(line));
-        let patches =
-            counted.filter_map(|(line, text)| Some((Patch::parse(text)?, self.hints.descriptions.get(&line))));
-        let digest = |(it, description): (Patch, _)| {
-            Sha256::digest(json(&(&it.part, it.content(), description, (!self.is_converted).then(|| it.details()))))
+    /// The key that a load marks, so that a later file can show that it starts with this one.
+    pub fn text_key(&self) -> String {
+        let last = self.text.whole.trim_end().lines().count();
+        self.text.keys(last..=last).concat()
+    }
+
+    /// If one of these is marked, the file starts with a loaded one that has each [unproven](Comparison::unproven) line.
+    pub fn keys_of_starts(&self, found: &Comparison) -> Vec<String> {
+        let in_file = |(line, text): (usize, &str)| match self.is_converted {
+            true => Some((line, Patch::parse(text)?.place()?.line)),
+            false => (!text.trim().is_empty()).then_some((line, line)),
         };
-        let mut digests = Vec::from_iter(patches.filter(|it| it.0.is_a_result() || !self.is_converted).map(digest));
-        digests.sort();
-        let key = digests.iter().fold(Sha256::new_with_prefix(&self.hints.frame), Sha256::chain_update);
-        format!("lines-{}", hex::encode(key.finalize()))
+        let lines = Vec::from_iter((1..).zip(self.json_lines.lines()).filter_map(in_file));
+        let least = lines.iter().filter(|it| found.unproven.contains(&it.0)).map(|it| it.1).max().unwrap_or(1);
+        let news = lines.iter().filter(|it| it.1 > least && !found.old.contains(&it.0));
+        let most = news.map(|it| it.1 - 1).min().unwrap_or_else(|| self.text.whole.lines().count());
+        self.text.keys(least.max(most.saturating_sub(ENDS_TRIED_MAX))..=most).into_iter().rev().collect()
     }
 }

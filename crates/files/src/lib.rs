@@ -71,6 +71,7 @@ pub struct Patches {
     /// They are a script's JSON Lines, and not a file.
     are_events: bool,
     hints: sheet::Hints,
+    text: key::Text,
 }
 
 impl Patches {
@@ -99,7 +100,7 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
         };
         let is_converted = json_lines.is_none();
         let (json_lines, content, hints) = json_lines.map_or_else(
-            || sheet.into_json_lines(name, &text),
+            || sheet.into_json_lines(name),
             |own| Ok((own, key::Content::JsonLines, Default::default())),
         )?;
         let count = json_lines.lines().filter(|line| !line.trim().is_empty()).count();
@@ -119,6 +120,7 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
             is_converted,
             are_events: false,
             hints,
+            text: key::Text { whole: text.into_owned(), part: options.part.clone() },
         })
     };
     convert().map_err(|error| error.in_file(name))

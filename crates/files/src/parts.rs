@@ -27,6 +27,15 @@ impl Part {
     }
 }
 
+/// As `S1, S2` and `101 to 105` are.
+fn is_a_list(serial: &str) -> bool {
+    let text = serial.to_lowercase();
+    let is_numbered = |(first, rest): (&str, &str)| first.contains(char::is_numeric) && rest.contains(char::is_numeric);
+    [",", ";", "&", "\n", " and ", " to ", " thru ", " through "]
+        .iter()
+        .any(|it| text.split_once(it).is_some_and(is_numbered))
+}
+
 /// What is filled in is not searched again.
 pub(crate) fn filled_in(pattern: &str, serial: Option<&str>, number: Option<&str>) -> String {
     let pieces = pattern.split(SERIAL).map(|piece| piece.replace(NUMBER, number.unwrap_or_default()));
@@ -133,6 +142,10 @@ impl Parts {
         let mut first_lines = HashMap::new();
         let names = self.listed.iter().map(|&(ref part, line)| {
             let name = part.name(pattern).map_err(|cause| Error::at(line, cause))?;
+            if let Some(serial) = part.serial.as_deref().filter(|it| pattern.contains(SERIAL) && is_a_list(it)) {
+                let fix = "give each its own rows, or name the part with --part";
+                return Err(Error::at(line, format_args!("{} may be several serial numbers; {fix}", quoted(serial))));
+            }
             if let Some(serial) = part.serial.as_deref().filter(|_| pattern.contains(SERIAL)).filter(is_placeholder) {
                 let fix = "mend it, or name the part with --part and --rename";
                 return Err(Error::at(line, format_args!("{} stands in place of a serial; {fix}", quoted(serial))));

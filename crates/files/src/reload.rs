@@ -40,7 +40,7 @@ pub struct Comparison {
     /// Why the file can be read in two ways, and what settles that.
     pub doubt: Option<(String, &'static str)>,
     /// The old lines with no time of their own that it would do harm to leave out, if they are new after all: failures,
-    /// and whatever in JSON Lines is no result. Only [a key](Patches::key_of_lines) shows that they are old.
+    /// and whatever in JSON Lines is no result. Only [a key](Patches::keys_of_starts) shows that they are old.
     pub unproven: BTreeSet<usize>,
     /// The lines of new values with no date that would answer an open rework, and whether the part has had each before.
     pub early: Vec<(usize, bool)>,
@@ -370,20 +370,21 @@ impl Tally {
         let (is_struck, is_disposed) = (trail.is_struck(twin), trail.is_disposed(twin));
         let is_failure = reading.fails(patch)?;
         self.found.awaiting.extend((is_failure && !is_struck && !is_disposed).then_some(line));
+        // A sheet's standing footer moves down as its table grows.
+        let must_be_proven = is_failure && !(patch.has_code(UNREAD_REMARK) && patch.characteristic().is_none());
         let mut is_settled = false;
         if is_struck && (timing != Timing::Same || !patch.is_covered_by(twin)) {
             self.doubt(line, twin, "and was withdrawn, corrected or voided");
         } else if timing == Timing::Unsure || !patch.is_covered_by(twin) {
             self.doubt(line, twin, "but not as it is read now");
         } else if timing == Timing::Same {
-            let is_open_to_doubt = is_failure && !is_struck && !patch.has_code(UNREAD_REMARK);
-            self.timed_failures.extend(is_open_to_doubt.then(|| (line, patch.characteristic().map(str::to_owned))));
+            self.timed_failures.extend(must_be_proven.then(|| (line, patch.characteristic().map(str::to_owned))));
         } else if is_disposed && !patch.has_code(UNREAD_REMARK) {
             self.doubt(line, twin, "and has had its disposition");
             self.settled.push((line, is_superseded));
             is_settled = true;
         } else {
-            self.found.unproven.extend((is_failure && !patch.has_code(UNREAD_REMARK)).then_some(line));
+            self.found.unproven.extend(must_be_proven.then_some(line));
             self.untimed.push((line, twin.file().to_owned(), source));
         }
         self.repeats_more |= !is_settled;

@@ -11,9 +11,8 @@ use crate::key::{Content, Keyed};
 use crate::number::{Decimal, Limits, as_text};
 use crate::parts::Parts;
 use crate::report::{Warnings, or_ignore, quoted};
-use crate::text::Format;
 use crate::time::{Times, When};
-use crate::words::{self, Verdict};
+use crate::words::Verdict;
 use crate::{Error, MAX_FILE_BYTES, Options, asides, gauges, time};
 
 /// The codes of the flags that a file can give rise to.
@@ -114,10 +113,6 @@ pub(crate) struct Hints {
     pub samplings: Vec<Option<Sampling>>,
     /// The flags of descriptions that other parts have in other words. Those say nothing new of a row that is recorded.
     pub reworded: HashSet<usize>,
-    /// The description of each line whose row has one.
-    pub descriptions: HashMap<usize, String>,
-    /// The words above the first value, and in a sheet below the last, which may tell one report from another.
-    pub frame: String,
     /// The lines of JSON Lines that gave no `at` of their own, and were given one.
     pub undated: HashSet<usize>,
 }
@@ -391,21 +386,8 @@ impl<'a> Sheet<'a> {
     }
 
     /// Writes the patches, and returns them with what their key covers and what a second load must know of them.
-    pub fn into_json_lines(mut self, file: &str, text: &str) -> Result<(String, Content, Hints), Error> {
+    pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content, Hints), Error> {
         self.settle_blanks();
-        let described = self.descriptions.by_line();
-        let descriptions =
-            (1..).zip(&self.rows).filter_map(|(at, it)| Some((at, (*described.get(&it.0.line)?).into())));
-        let descriptions = descriptions.collect();
-        let values = self.rows.iter().filter(|it| it.0.kind == "measure").map(|it| it.0.line);
-        // What follows the last value of DFQ or QIF is that value's own.
-        let last = if matches!(Format::of(file, text), Format::Csv) { values.clone().max() } else { Some(usize::MAX) };
-        let table = values.min().unwrap_or(usize::MAX)..=last.unwrap_or(0);
-        let frame = (1..)
-            .zip(text.lines())
-            .filter(|it| !table.contains(&it.0))
-            .flat_map(|it| words::split(it.1))
-            .collect::<String>();
         let reworded = self.settle_descriptions();
         for (line, part, text) in &self.naming_gauges {
             asides::check_gauge_in(text, text, &self.gauges_of(*part)).map_err(|cause| Error::at(*line, cause))?;
@@ -429,11 +411,7 @@ impl<'a> Sheet<'a> {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }
-        Ok((
-            out,
-            Content::Rows(self.keyed, parts),
-            Hints { samplings, reworded, descriptions, frame, ..Hints::default() },
-        ))
+        Ok((out, Content::Rows(self.keyed, parts), Hints { samplings, reworded, ..Hints::default() }))
     }
 }
 

@@ -83,7 +83,7 @@ impl Saving {
         let saved = self.saved_at_refusal(&found)?;
         found.unsaved.retain(|line| !saved.contains(line));
         found.unproven.retain(|line| !saved.contains(line));
-        let unproven = self.unproven(&found, &saved)?;
+        let unproven = self.unproven(&found)?;
         found.old.extend(saved);
         let doubt = found.doubt.as_ref().or(unproven.as_ref());
         if (doubt.is_some() || found.old.len() == *count) && self.is_used(key)? {
@@ -105,14 +105,16 @@ impl Saving {
         Ok(Saved { answer, remark: Ok(remark(&found)) })
     }
 
-    /// Why some lines may be new although they equal old ones, unless the file has all of one that was loaded.
-    fn unproven(&self, found: &Comparison, saved: &BTreeSet<usize>) -> Result<Option<(String, &'static str)>> {
+    /// Why some lines may be new although they equal old ones, unless the file starts with one that had them.
+    fn unproven(&self, found: &Comparison) -> Result<Option<(String, &'static str)>> {
         let Patches { key, json_lines, is_converted, .. } = &self.patches;
         // A repeat also brings back photos that were lost.
         let is_a_repeat = !is_converted && !found.old.is_empty() && self.is_used_for(key, json_lines)?;
         let Some(line) = found.unproven.first().filter(|_| !is_a_repeat) else { return Ok(None) };
-        if self.is_used(&self.patches.key_of_lines(|line| found.old.contains(&line) && !saved.contains(&line)))? {
-            return Ok(None);
+        for key in self.patches.keys_of_starts(found) {
+            if self.is_used(&key)? {
+                return Ok(None);
+            }
         }
         let cause =
             format!("line {line}: an equal row is already recorded, but nothing shows that this is the same one");
@@ -172,7 +174,7 @@ impl Saving {
     /// Notes that the file is loaded, and whether an option settled what it is. The load stands even if that fails,
     /// and a later one then asks.
     fn remember(&self, is_settled: bool) {
-        let lines = self.patches.key_of_lines(|_| true);
+        let lines = self.patches.text_key();
         is_settled.then_some(&self.patches.reading_key).into_iter().chain([&lines]).for_each(|key| _ = self.mark(key));
     }
 

@@ -324,7 +324,8 @@ fn a_failure_with_no_day_or_no_time_is_old_only_beside_all_of_its_file() {
         for name in ["a.csv", "b.csv"] {
             record(name, &["P,FAIL", "Q,PASS", "S,PASS"]).fails(&[".csv:2", "--only-new", "--again"]);
         }
-        assert_eq!(record("c.csv", &["S,PASS", "R,PASS", "P,FAIL", "Q,PASS"]).ok(), "saved 1 patch\n");
+        record("c.csv", &["S,PASS", "R,PASS", "P,FAIL", "Q,PASS"]).fails(&["c.csv:4"]);
+        assert_eq!(record("c.csv", &["P,FAIL", "Q,PASS", "R,PASS", "S,PASS"]).ok(), "saved 1 patch\n");
     }
 }
 
@@ -354,7 +355,6 @@ fn a_row_is_not_the_old_one_under_another_heading_or_with_another_description() 
     };
     let report = |number| format!("Report Number,{number}\nSerial,Char,Result\nS,leak,FAIL\n");
     record(report(101)).ok();
-    record(report(101).replace(',', ";")).ok();
     record(report(117)).fails(&["a.csv:3", "--again"]);
     let log = |rows: &str| format!("Serial,Char,Description,Result\n{}\n", rows.replace(';', ",OK\n"));
     record(log("P,C1,Bore size;")).ok();

@@ -14,7 +14,7 @@ use keys::*;
 use tracing::{Trace, Tracing};
 
 use crate::free_text::Text;
-use crate::number::{self, Decimal};
+use crate::number::{self, Decimal, Limits};
 use crate::report::{or_ignore, quoted};
 use crate::sheet::{Measure, Origin, Sheet, UNCLEAR_STATUS};
 use crate::text::filled;
@@ -29,6 +29,16 @@ fn decimal(text: &str) -> Option<Decimal> {
 /// An empty field and a filler keep the columns level, and hold no measurement.
 fn is_filler(value: &Value) -> bool {
     matches!(value.get(ATTRIBUTE), Some("255" | "256"))
+}
+
+/// Programs write 0 in an empty field. Another number that fails may be a result that somebody has struck out.
+fn check_filler(value: &Value, limits: Limits) -> Result<(), Error> {
+    let stated = |key| value.get(key).and_then(decimal).filter(|&it| number::sign(it).is_ne());
+    if stated(VALUE).is_some_and(|it| limits.exclude(it)) || stated(DEFECTS).is_some() {
+        let fix = "give it the attribute 0 if it was measured, or else the value 0";
+        return Err(Error::at(value.line, format_args!("a value that is marked as empty fails; {fix}")));
+    }
+    Ok(())
 }
 
 pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Result<(), Error> {
@@ -48,6 +58,7 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     for (value, serial) in file.values.iter().zip(serials) {
         if is_filler(value) {
             let serial = serial.or(only_serials.get(&value.characteristic).copied().flatten());
+            check_filler(value, characteristics[&value.characteristic].limits)?;
             *gaps.entry((value.characteristic, serial)).or_default() +=
                 usize::from(value.get(ATTRIBUTE) == Some("255"));
             continue;

@@ -243,6 +243,12 @@ impl<'o> Numbers<'o> {
                     continue;
                 }
                 Some(named) if is_a_name || field == Field::Description || matches!(named, Named::Plain(_)) => named,
+                // A result's remark is recorded and flagged, and a plan's is not.
+                Some(named)
+                    if field == Field::Remark && matches!(judging, Judging::AnyValue) && !required.limits.is_open() =>
+                {
+                    named.into_plain()
+                }
                 _ => continue,
             };
             let matters = match judging {

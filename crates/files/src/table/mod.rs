@@ -103,6 +103,9 @@ pub(crate) fn results(text: &str, options: &Options, sheet: &mut Sheet) -> Resul
     Ok(())
 }
 
+const MAY_BE_A_COUNT: &str =
+    "with no 1 beside it, 0 may be the count that is required; write no if the line is optional";
+
 pub(crate) fn plan(
     text: &str,
     options: &Options,
@@ -111,6 +114,7 @@ pub(crate) fn plan(
     let needs = [Field::Nominal, Field::Lower, Field::Upper, Field::Requirement, Field::Description, Field::Required];
     let table = Table::find(text, options, &needs)?;
     let (numbers, _) = Numbers::survey(&table, options)?;
+    let (mut zero, mut has_a_one) = (None, false);
     let (mut plan, mut features, mut part_numbers) = (Vec::new(), Sameness::default(), PartNumbers::new());
     table.each_row(|row| {
         let characteristic = row.characteristic()?;
@@ -119,6 +123,10 @@ pub(crate) fn plan(
         let stated = numbers.required(row, Judging::AnyValue)?;
         if row.stated(Field::Value).is_none() || stated.limits.is_open() {
             extremes::measured(row, &numbers, stated.limits)?;
+        }
+        match row.get(Field::Required) {
+            Some("0") => zero = zero.take().or_else(|| Some(row.error_in(Field::Required, MAY_BE_A_COUNT))),
+            answer => has_a_one |= answer == Some("1"),
         }
         let required = row.is_required()?.unwrap_or(!stated.is_reference);
         match (row.of_part(Field::PartNumber)?, part_numbers.first()) {
@@ -150,5 +158,5 @@ pub(crate) fn plan(
         plan.push((row.line, characteristic));
         Ok(())
     })?;
-    Ok((plan, part_numbers))
+    zero.filter(|_| !has_a_one).map_or(Ok((plan, part_numbers)), Err)
 }

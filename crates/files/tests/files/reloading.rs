@@ -444,8 +444,9 @@ fn a_count_is_known_again_however_its_number_is_written() {
 }
 
 #[test]
-fn the_old_values_of_a_grown_dfq_file_have_the_key_of_the_whole_earlier_one() {
-    let first = "K0100 1\nK2001/1 A\nK0001/1 5\nK0014/1 P\n";
-    let grown = read("a.dfq", &format!("{first}K0001/1 6\nK0014/1 Q\n"));
-    assert_eq!(grown.key_of_lines(|line| line == 1), read("a.dfq", first).key_of_lines(|_| true));
+fn a_grown_dfq_file_starts_with_the_earlier_one() {
+    let (mut history, first) = (History::default(), "K0100 1\nK2001/1 A\nK2111/1 4\nK0001/1 5\nK0014/1 P\n");
+    history.load("a.dfq", first);
+    let grown = read("a.dfq", &format!("{first}\nK0001/1 6\nK0014/1 Q\n"));
+    assert!(grown.keys_of_starts(&grown.compare("own", &history).unwrap()).contains(&read("a.dfq", first).text_key()));
 }

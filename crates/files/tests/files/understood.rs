@@ -323,6 +323,9 @@ fn a_note_of_a_plan_makes_no_line_optional_and_hides_no_limit() {
         (",(12.0),", Some(false)),
         ("9.90 - 10.10,,10.05 MAX", None),
         ("10.10 MAX,,9.95 MIN", None),
+        ("10 - 12,,11 MAX", None),
+        ("9.90 - 10.10,,9.95-10.05 after plating", None),
+        ("9.90 - 10.10,,holes 1-4", Some(true)),
         ("9.90 - 10.10,,10.10 MAX", Some(true)),
         ("9.90 - 10.10,,Ra 1.6", Some(true)),
     ] {
@@ -365,5 +368,32 @@ fn each_failed_inspection_of_a_file_has_its_flag() {
             count
         );
         assert_eq!(flags(&format!("{TABLE}Result: FAIL\nDisposition: reject\n").repeat(count)), count);
+    }
+}
+
+#[test]
+fn a_failure_that_is_marked_as_empty_is_heard() {
+    let file = [format!("{DFQ}K0001/1 @\nK0002/1 255\n")];
+    assert_heard(&file, &["10.5"], true);
+    assert_heard(&file, &["0.000", "10.0"], false);
+}
+
+#[test]
+fn a_required_zero_says_no_only_beside_a_one() {
+    for (other, is_read) in [("", false), ("1", true)] {
+        let text = format!("Char,Required\nCracks,0\nBore,{other}\n");
+        assert_eq!(twinlaw_files::plan("a.csv", text.as_bytes(), &Options::default(), &crate::alone).is_ok(), is_read);
+    }
+}
+
+#[test]
+fn a_list_of_serials_names_no_part() {
+    for serial in ["S1, S2", "101 to 105", "7 & 8"] {
+        assert_refused(
+            "a.csv",
+            format!("Serial,Char,Value\n\"{serial}\",A,1\n"),
+            &Options::default(),
+            "several serial",
+        );
     }
 }
