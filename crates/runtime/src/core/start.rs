@@ -26,7 +26,8 @@ const FOUNDED_PLANTS_MIN: usize = 4;
 const NAMED_MAX: usize = 10;
 /// Ends each reason to wait that only another plant can end.
 const REMEDY: &str = "Bring such a plant back, or retire or revoke it if it is gone for good. Starting this plant once with \
-    --start-alone ends the wait too, but it may then answer without orders that it has acknowledged";
+    --start-alone ends the wait too, but it may then answer without orders that it has acknowledged, and \
+    plants that do not know of it may release without its holds";
 const SILENT_REMEDY: &str = "If no plant will answer at such an address again, take that --peer out. ";
 
 #[derive(Default)]
