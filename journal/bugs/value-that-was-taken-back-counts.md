@@ -6,8 +6,10 @@
 
 **Cause.** A file only adds patches. The laws take `min` and `max` for samples of their own.
 
-**Fix.** None, and none was tried. An empty row may also be a check that a second inspection left out, so the file could only be refused. The second needs the laws to tie extremes to their value, as they do companions.
+**Fix.** A file is refused if a recorded row is empty beside other old rows, or has another passing value at the same time. The row is known by its file's name and its line.
 
-**Test.** `cases/clients/value_that_was_taken_back_counts.py` is marked as expected to fail.
+**What stays open.** The extremes. That needs the laws to tie them to their value, as they do companions, and was not tried.
 
-**Cost.** None.
+**Test.** `a_row_that_was_emptied_or_changed_is_in_doubt_until_its_value_is_withdrawn`. `cases/clients/value_that_was_taken_back_counts.py` is marked as expected to fail.
+
+**Cost.** A second inspection on the same form needs `--only-new` if it repeats one row and leaves another empty.

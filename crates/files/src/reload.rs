@@ -17,6 +17,7 @@ use crate::report::quoted;
 use crate::trail::Trail;
 
 const OLD_OR_AGAIN: &str = "if it is the old one, give --only-new; if the whole file was measured again, give --again";
+const WRONG_OR_STANDS: &str = "if that was wrong, withdraw it first; if it stands, give --only-new";
 const FURTHER_OR_AGAIN: &str = "if it is a further sample, give --only-new; if it was measured again, load its row as \
     a file of its own, with the sample that it replaces";
 
@@ -71,6 +72,8 @@ struct Tally {
     timed_failures: Vec<(usize, Option<String>)>,
     /// Each characteristic's first time, and whether it has another. `None` stands for all of them.
     times: HashMap<Option<String>, (i64, bool)>,
+    /// The source of a recorded value whose row is now empty.
+    emptied: Option<String>,
     repeats_more: bool,
     has_news: bool,
 }
@@ -124,6 +127,17 @@ impl Patches {
             let (own, rest): (Vec<_>, Vec<_>) = own.into_iter().partition(|it| self.is_converted || it.is_a_result());
             tally.add_rest(&rest, &trail, writer);
             tally.add(self, own, &trail, writer, &mut Reading { histories, part, value: None })?;
+        }
+        // With no old row, this is another inspection on the same form.
+        for (part, blanks) in self.hints.blanks.iter().filter(|_| !tally.found.old.is_empty()) {
+            let mut trail = Trail::default();
+            histories.trail(part, &mut |line| trail.see(line))?;
+            let is_emptied = |it: &Patch| {
+                let row = it.characteristic().zip(it.place());
+                row.is_some_and(|(name, place)| blanks.contains(&(name.to_owned(), place.file.to_owned(), place.line)))
+            };
+            let emptied = trail.patches.iter().find(|it| trail.stands(it, writer) && is_emptied(it));
+            tally.emptied = tally.emptied.or(emptied.map(Patch::origin));
         }
         Ok(tally.finish(self))
     }
@@ -338,6 +352,15 @@ impl Tally {
                 }
             }
         }
+        let lost = trail.patches.iter().filter(|it| !taken.contains(&it.line) && trail.stands(it, writer));
+        let lost = pairing::grouped(lost, |it| (it.source.as_deref(), it.characteristic(), it.sample()));
+        for (patch, _) in own.iter().zip(&twins).filter(|(it, twin)| twin.is_none() && it.place().is_some()) {
+            let mut rivals =
+                lost.get(&(patch.source.as_deref(), patch.characteristic(), patch.sample())).into_iter().flatten();
+            if rivals.any(|it| patch.timing(it) == Timing::Same) && !reading.fails(patch)? {
+                self.doubts.push((patch.line, "this row had another value at the same time".into(), WRONG_OR_STANDS));
+            }
+        }
         self.check_voids(&own, &twins, &moved, trail, reading)?;
         self.check_reworks(file, &own, &twins, &moved, trail, reading)
     }
@@ -488,6 +511,8 @@ impl Tally {
         self.found.unproven.extend(self.timed_failures.iter().filter(|it| is_shared(&it.1)).map(|it| it.0));
         let doubt = self.doubts.into_iter().min_by_key(|(line, _, fix)| (*fix != FURTHER_OR_AGAIN, *line));
         self.found.doubt = doubt.map(|(line, cause, fix)| (file.locate(format!("line {line}: {cause}")), fix));
+        let emptied = self.emptied.map(|source| (format!("{source} is empty, but had a value"), WRONG_OR_STANDS));
+        self.found.doubt = self.found.doubt.or(emptied);
         self.found.missing.sort();
         self.found
     }

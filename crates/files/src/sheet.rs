@@ -1,6 +1,6 @@
 //! Where each format's reader puts its results, and how they become patches.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::Serialize;
 use twinlaw_history::entry::limits::MAX_NAME_BYTES;
@@ -113,6 +113,8 @@ pub(crate) struct Hints {
     pub samplings: Vec<Option<Sampling>>,
     /// The flags of descriptions that other parts have in other words. Those say nothing new of a row that is recorded.
     pub reworded: HashSet<usize>,
+    /// For each part, the characteristic and the file and line of each row that has no result.
+    pub blanks: BTreeMap<String, HashSet<(String, String, usize)>>,
     /// The lines of JSON Lines that gave no `at` of their own, and were given one.
     pub undated: HashSet<usize>,
 }
@@ -300,9 +302,10 @@ impl<'a> Sheet<'a> {
         for odd in std::mem::take(&mut self.descriptions).odd() {
             if !self.options.ignores(&odd.text) && !flagged.contains(&odd.line) {
                 let text = format!("the file describes it as {}, and other parts otherwise", quoted(&odd.text));
+                let unless = if odd.is_reworded { ", unless the row is recorded already" } else { "" };
                 self.warnings.at(
                     odd.line,
-                    format_args!("flagged as {UNREAD_REMARK}: {text}; another time, {}", or_ignore(&odd.text)),
+                    format_args!("flagged as {UNREAD_REMARK}{unless}: {text}; another time, {}", or_ignore(&odd.text)),
                 );
                 let fields = flag_fields(UNREAD_REMARK, Some(&odd.characteristic), &text);
                 self.rows.push((Row { line: odd.line, kind: "flag", part: odd.part, fields }, odd.when, None));
@@ -387,6 +390,7 @@ impl<'a> Sheet<'a> {
 
     /// Writes the patches, and returns them with what their key covers and what a second load must know of them.
     pub fn into_json_lines(mut self, file: &str) -> Result<(String, Content, Hints), Error> {
+        let empty_rows = self.blanks.clone();
         self.settle_blanks();
         let reworded = self.settle_descriptions();
         for (line, part, text) in &self.naming_gauges {
@@ -396,7 +400,11 @@ impl<'a> Sheet<'a> {
             self.rows.append(&mut self.notes);
         }
         let has_repeats = self.repeats.values().any(|&count| count > 1);
-        let parts: Vec<String> = self.parts.names(has_repeats, self.options, self.warnings)?.iter().map(json).collect();
+        let names = self.parts.names(has_repeats, self.options, self.warnings)?;
+        let (parts, mut blanks) = (Vec::from_iter(names.iter().map(json)), BTreeMap::<_, HashSet<_>>::new());
+        for (line, part, characteristic) in empty_rows {
+            blanks.entry(names[part].clone()).or_default().insert((characteristic, file.to_owned(), line));
+        }
         let times = self.times.settle(self.options)?;
         let (mut out, mut samplings) = (String::new(), Vec::new());
         for (row, when, sampling) in self.rows {
@@ -411,7 +419,7 @@ impl<'a> Sheet<'a> {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }
-        Ok((out, Content::Rows(self.keyed, parts), Hints { samplings, reworded, ..Hints::default() }))
+        Ok((out, Content::Rows(self.keyed, parts), Hints { samplings, reworded, blanks, ..Hints::default() }))
     }
 }
 

@@ -88,6 +88,11 @@ impl Trail {
         self.is_disowned(patch) || self.is_voided(patch)
     }
 
+    /// Whether it is a value of this tablet's that counts as it was recorded.
+    pub fn stands(&self, patch: &Patch, writer: &str) -> bool {
+        patch.kind() == "measure" && patch.is_by(writer) && !self.is_struck(patch)
+    }
+
     fn is_voided(&self, patch: &Patch) -> bool {
         let void = patch.gauge().and_then(|gauge| self.voided_gauges.get(gauge));
         patch.id.as_ref().is_some_and(|id| self.voided.contains_key(id))

@@ -450,3 +450,17 @@ fn a_grown_dfq_file_starts_with_the_earlier_one() {
     let grown = read("a.dfq", &format!("{first}\nK0001/1 6\nK0014/1 Q\n"));
     assert!(grown.keys_of_starts(&grown.compare("own", &history).unwrap()).contains(&read("a.dfq", first).text_key()));
 }
+
+#[test]
+fn a_row_that_was_emptied_or_changed_is_in_doubt_until_its_value_is_withdrawn() {
+    let log = |value| format!("Serial,Char,Value,Timestamp\nP,A,{value},2026-03-02 07:05\nQ,A,2,2026-03-02 08:05\n");
+    for value in ["", "1.1"] {
+        let mut history = History::default();
+        history.load("a.csv", &log("1.5"));
+        let is_in_doubt =
+            |history: &History| read("a.csv", &log(value)).compare("own", history).unwrap().doubt.is_some();
+        assert!(is_in_doubt(&history), "{value}");
+        history.push(json!({"kind": "correct", "part": "P", "target": "0"}));
+        assert!(!is_in_doubt(&history), "{value}");
+    }
+}
