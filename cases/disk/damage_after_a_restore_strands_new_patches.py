@@ -6,8 +6,6 @@ its parity. The whole journal still counts as offered, so the failure keeps its 
 Right: the tablet shows the failure, and a sync delivers it. Wrong: no node shows it. With CONTROL=1 the tablet is not restored.
 """
 
-# expect: fail
-
 import shutil
 
 from _disk import CONTROL, lose_sector, records, stop

@@ -112,7 +112,9 @@ pub(super) fn recover(
                 has_sealed = true;
                 continue;
             }
-            if lacks_parent && (is_offered || mover.joined.may_have_left.contains(&run.last().id)) {
+            // The sign says nothing of what was saved after it, and no node may ever have had a lost batch.
+            let was_offered = is_offered && (gaps.is_empty() || !mover.joined.has_true_heights());
+            if lacks_parent && (was_offered || mover.joined.may_have_left.contains(&run.last().id)) {
                 to_shelve.push(run);
                 continue;
             }
