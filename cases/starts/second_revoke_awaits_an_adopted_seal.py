@@ -7,8 +7,6 @@ first shift's part with the same advice. Only naming both seals helps. Naming th
 Right: the part is released. With CONTROL=1 the operator names both seals.
 """
 
-# expect: fail
-
 import json
 import shutil
 

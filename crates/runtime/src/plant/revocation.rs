@@ -216,7 +216,16 @@ impl<'a> Trust<'a> {
             Ok(highest)
         };
         let (awaited, loose) = (highest_absent(&trusted.tips)?, highest_absent(&trusted.loose_seals)?);
-        let (seals, runs) = (trusted.seals().collect(), trusted.loose_runs.iter().copied().collect());
+        let (mut seals, runs) = (BTreeSet::from_iter(trusted.seals()), trusted.loose_runs.iter().copied().collect());
+        // An adopted run's proof has its seal, which names the seal before it. So those are trusted too, without their packs.
+        let adopted = if awaited.is_some() { snapshot.adopted(writer)? } else { Vec::new() };
+        let proven = adopted.iter().filter_map(|(_, proof)| proof.as_ref());
+        let links = BTreeMap::from_iter(proven.map(|proof| (proof.seal.tip(), proof.seal.previous_tip())));
+        for (seal, previous) in links.into_iter().rev() {
+            if let Some(previous) = previous.filter(|previous| seals.contains(&seal) && seals.insert(*previous)) {
+                admitted.extend(snapshot.holds_seal(writer, previous)?.then_some(previous));
+            }
+        }
         Ok(Trust { snapshot, writer, seals, runs, admitted, awaited, loose })
     }
 
@@ -242,6 +251,10 @@ impl<'a> Trust<'a> {
     fn require_known(&self, run: &Run, seal: Tip) -> Result<()> {
         let Some(awaited) = self.awaited.filter(|awaited| seal.number < *awaited) else { return Ok(()) };
         let (part, writer) = (run.part(), self.writer);
+        // Every release reads that lane, and only an end there is ever taken back.
+        if part == RECALLS && ends_in(run).is_empty() {
+            return Ok(());
+        }
         let detail = format!(
             "part {part:?} has entries by the revoked writer {writer}, and this plant lacks the last trusted seal, number \
              {}, which says whether they are trusted. Bring that pack. If it is lost, revoke again with --last-seal",

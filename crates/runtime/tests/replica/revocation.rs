@@ -294,3 +294,23 @@ fn nothing_is_released_on_what_may_not_lead_up_to_a_trusted_seal_that_has_not_co
         assert_eq!(gists(&tick(&plant, releases[..1].to_vec())), ["missing-measurement"]);
     }
 }
+
+#[test]
+fn no_release_waits_for_a_trusted_seal_that_could_change_nothing_for_it() {
+    for (has_ended_it, expected) in [(false, "accepted"), (true, "deferred")] {
+        let site = Site::new();
+        let (plant, revoked, tablet) = (site.plant(), site.plant(), site.tablet());
+        let step = |kind: &str| json!({ "kind": kind, "gauge": "G", "text": "drift" });
+        site.accept(&plant, &[revise("A")]);
+        record(&tablet, &[measure("A", "1.5")]);
+        send(&tablet, &plant);
+        site.accept(&revoked, &[step("recall")]);
+        if has_ended_it {
+            site.accept(&revoked, &[step("end-recall")]);
+        }
+        send(&revoked, &plant);
+        let last = site.accept(&revoked, &[revise("B")]).tip;
+        revoke_after(&site, &plant, revoked.identity().id(), Some(last));
+        assert_eq!(gists(&tick(&plant, vec![site.order(&[release("A")])])), [expected]);
+    }
+}
