@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**The lead itself** did not show. The change of list played no part in this bug, and no story left `unsent` above 0 after a second sync.
+**The lead itself** did not show in those stories. It is probably [another bug](earlier-lifes-shift-stays-unsent.md).

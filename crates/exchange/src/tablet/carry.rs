@@ -170,15 +170,16 @@ impl Carrier {
                 // A later pack may have been heard of first.
                 lower(&mut reached.packs, tip, seal.previous, &log);
                 lower(&mut reached.photos, tip, seal.previous, &log);
-                // A plant may have answered for it while it waited on the shelf.
-                let marks = shelved.get(&seal.writer).into_iter().flatten();
-                for mark in marks.filter(|mark| mark.tip == seal.tip && mark.floor.is_none()) {
-                    raise(&mut reached.packs, tip, &log);
-                    if mark.has_photos {
-                        raise(&mut reached.photos, tip, &log);
-                    }
-                }
                 self.idle_offers = 0;
+            }
+            // A plant may have answered for it while it waited on the shelf. It may be of this tablet's earlier life.
+            let Some(reached) = logged.get_mut(&seal.writer) else { continue };
+            let marks = shelved.get(&seal.writer).into_iter().flatten();
+            for mark in marks.filter(|mark| mark.tip == seal.tip && mark.floor.is_none()) {
+                raise(&mut reached.packs, tip, &log);
+                if mark.has_photos {
+                    raise(&mut reached.photos, tip, &log);
+                }
             }
             self.note.on_changed();
         }

@@ -452,3 +452,21 @@ fn a_tablet_that_follows_everything_doubts_the_parts_that_joined_until_it_has_th
         );
     }
 }
+
+/// The plant answers for the shift while it is on the shelf, and only then brings its cause.
+#[test]
+fn a_shift_of_an_earlier_life_that_two_plants_have_is_not_unsent_once_it_is_admitted() {
+    let (mut world, [plant, _]) = fleet();
+    let [tablet, carrier] = [(); 2].map(|()| following(&mut world, &["A"]));
+    world.order(plant, HOLD).unwrap();
+    world.sync(tablet, plant).unwrap();
+    count(&mut world, tablet, "A");
+    [carrier, plant].iter().for_each(|peer| _ = world.sync(tablet, *peer).unwrap());
+    world.run_until_quiet();
+    crate::split_fleet::lose_disk(&mut world, tablet);
+    world.set_work_list(tablet, WorkList::All).unwrap();
+    _ = world.sync(carrier, tablet);
+    assert_eq!(unsent(&mut world, tablet), 1);
+    world.sync(tablet, plant).unwrap();
+    assert_eq!((cycles(&world, tablet, "A").as_str(), unsent(&mut world, tablet)), ("1", 0));
+}
