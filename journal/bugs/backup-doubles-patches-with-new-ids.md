@@ -11,8 +11,9 @@ their old ids. Each counted twice. So did a delivered patch, if a snapshot hid i
 continues a run. Laws 3 then take both for copies, by the test that they had for keyed calls of laws 2. The schema is the same.
 
 The run gets a new nonce, or an old `untag` would remove a later tag that now has a lower height. A moved fix lists the one that it replaces, or the old copy of that would win by its height.
+A moved `untag` also lists the last add that kept the old nonce. A tester saw by reading that one of over 32 adds would else miss those.
 
-**Test.** `moved_patches_mean_the_same_when_a_backup_from_any_time_brings_their_old_ids` in the runtime's `wide_damage.rs`, and the scripts `backup_doubles_patches_with_new_ids` and
+**Test.** `moved_patches_mean_the_same_when_a_backup_from_any_time_brings_their_old_ids` in the runtime's `wide_damage.rs`, the test after it, and the scripts `backup_doubles_patches_with_new_ids` and
 `snapshot_and_damage_count_twice`. The random histories on which both verifiers must agree have moved runs.
 
 **Cost.** 34 bytes for each moved run, and for each record of the journal that continues a run. The trail shows both copies, and laws 1 and 2 count both.

@@ -19,6 +19,10 @@ pub(super) struct Mover<'a> {
     moves: &'a mut Moves,
     /// The new id of the last moved fix of each target, by the id that the target was saved under.
     fixes: BTreeMap<EntryId, EffectId>,
+    /// The nonces that runs with a move mark had.
+    lives: BTreeSet<Nonce>,
+    /// The tablet's own adds that keep their ids, by tag. It is filled before the first `untag` is moved.
+    kept_adds: Option<BTreeMap<String, BTreeSet<(Nonce, Position)>>>,
     /// For a correction that has lost its target.
     pub flag: Option<Entry<'static>>,
 }
@@ -30,7 +34,35 @@ fn target_of_fix(entry: &Entry<'_>) -> Option<EntryId> {
 
 impl<'a> Mover<'a> {
     pub fn new(joined: &'a mut Joined, moves: &'a mut Moves) -> Self {
-        Mover { joined, moves, fixes: BTreeMap::new(), flag: None }
+        Mover { joined, moves, fixes: BTreeMap::new(), lives: BTreeSet::new(), kept_adds: None, flag: None }
+    }
+
+    /// Whether [`Mover::note_kept`] must come before this run.
+    pub fn needs_kept(&self, run: &Run) -> bool {
+        let is_untag = |(entry, _)| matches!(entry, Entry::Patch(Patch { body: Body::Untag { .. }, .. }));
+        self.kept_adds.is_none() && run.decoded().any(is_untag)
+    }
+
+    /// Takes the tablet's own runs that come before the moved ones.
+    pub fn note_kept<'r>(&mut self, runs: impl Iterator<Item = &'r Run>) {
+        let adds = self.kept_adds.insert(BTreeMap::new());
+        for run in runs {
+            for (at, entry) in run.entries() {
+                if let Entry::Patch(Patch { body: Body::Tag { tag }, .. }) = entry {
+                    adds.entry(tag.to_owned()).or_default().insert((run.header().nonce, at));
+                }
+            }
+        }
+    }
+
+    /// An `untag` may list only the last add of a life, which no longer speaks for those that keep that life's nonce.
+    fn list_kept(&self, entry: &mut Entry<'_>, saved_at: Height) {
+        let Entry::Patch(Patch { body: Body::Untag { tag, adds }, .. }) = entry else { return };
+        let Some(kept) = self.kept_adds.as_ref().and_then(|kept| kept.get(*tag)) else { return };
+        let below =
+            |nonce: &Nonce| kept.range(..(*nonce, Position { height: saved_at, id: EntryId::default() })).next_back();
+        let last = self.lives.iter().filter_map(|nonce| below(nonce).filter(|(life, _)| life == nonce));
+        *adds = Vec::from_iter(BTreeSet::from_iter(last.map(|(_, at)| at.id).chain(adds.iter().copied())));
     }
 
     /// The run on these parents. With a move mark it has `nonce`, since its heights are no longer those of its life.
@@ -43,6 +75,7 @@ impl<'a> Mover<'a> {
         let is_moved = parents != old.parents || first.is_some_and(|_| old.nonce == nonce);
         let has_mark = is_moved && place_in_call(run).is_none() && self.joined.has_true_heights();
         let first = first.unwrap_or(Moved { nonce: old.nonce, height: run.first_height() });
+        self.lives.extend(has_mark.then_some(first.nonce));
         let header = |parents, index: u64, fixes: Vec<EffectId>| {
             let kept = old.seen.iter().copied().filter(|id| !has_mark || Moved::of_mark(id).is_none());
             let mark = has_mark.then(|| Moved { height: Height(first.height.0 + index), ..first }.mark());
@@ -62,6 +95,7 @@ impl<'a> Mover<'a> {
                 runs.push(ended);
             }
             self.follow(at.id, &mut entry);
+            is_moved.then(|| self.list_kept(&mut entry, Height(first.height.0 + index)));
             let new = builder.push(&entry);
             self.moves.extend((new != at).then_some((at.id, new)));
             self.fixes.extend(target.map(|target| (target, EffectId(new.id.0))));

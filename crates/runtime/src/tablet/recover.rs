@@ -15,7 +15,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{EffectId, Header, Pack, Position, Run, RunBuilder, WriterId};
-use twinlaw_store::{Gap, Snapshot, Store};
+use twinlaw_store::{Gap, LogPosition, Snapshot, Store};
 
 /// Parts that the report names.
 const NAMED_MAX: usize = 20;
@@ -123,6 +123,11 @@ pub(super) fn recover(
                 continue;
             }
             parents.extend(lane.last.filter(|_| lacks_parent));
+            if (lacks_parent || run.header().nonce == *nonce) && mover.needs_kept(&run) {
+                let stored = snapshot.load(&part, &snapshot.lane(&part, LogPosition::default())?)?;
+                let own = stored.iter().filter(|run| run.writer() == writer);
+                mover.note_kept(own.chain(lane.closed().map(|run| &**run)));
+            }
             mover.rebuild(&run, parents.into_iter().collect(), *nonce)?.into_iter().for_each(|run| lane.add(run));
             let has_new_ids = lane.last != Some(run.last()) || mover.joined.has_new_ids();
             moved.extend((has_new_ids && moved.last() != Some(&part)).then(|| part.clone()));

@@ -260,6 +260,21 @@ fn moved_patches_mean_the_same_when_a_backup_from_any_time_brings_their_old_ids(
 }
 
 #[test]
+fn a_moved_untag_that_listed_only_the_last_of_many_adds_removes_those_that_kept_their_ids() {
+    for (is_sealed, is_last_lost) in [(false, false), (false, true), (true, false), (true, true)] {
+        let site = Site::new();
+        let (tablet, tag) = (site.tablet(), |kind| json!({"kind": kind, "part": "A", "tag": "red"}));
+        record(&tablet, &vec![tag("tag"); 40]);
+        is_sealed.then(|| tablet.seal(Vec::new()).unwrap());
+        record(&tablet, &[tag("tag"), note("A", 9, 4000)]);
+        let at = journal_end(&tablet) - 2000;
+        (!is_last_lost).then(|| record(&tablet, &[tag("tag")]));
+        record(&tablet, &[tag("untag")]);
+        assert_eq!(read(&lose_sector(&site, tablet, JOURNAL, at), "A")["tags"], json!([]));
+    }
+}
+
+#[test]
 fn a_tablet_that_has_lost_both_copies_of_its_work_list_starts() {
     let site = Site::new();
     let tablet = site.tablet();
