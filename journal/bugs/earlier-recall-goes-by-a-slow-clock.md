@@ -19,7 +19,31 @@ A plant that was cut off while the recall ended moves the end to when it heard o
 of each part that was measured after a recall. The log's order proves nothing among several plants, since a wiped one gets its own ticks back in any order. A tester showed the same of a lone plant that is restored:
 `cases/known/restored_plant_doubts_a_right_clock.py`. So only the log from before the upgrade counts. A restore under the earlier release can still mislead it, to the safe side.
 
-**What no node can tell.** If no plant held a value that shows the clock to be slow, these two leave the same bytes. Waiting brings no more evidence.
+**What no node can tell.** If no plant held a value that shows the clock to be slow, these two leave the same bytes. Waiting brings no more evidence. It is open: `cases/known/earlier_slow_clock_leaves_no_sign.py`.
 
 1. A tablet measures at 10:00 and stays offline. At 10:30 a plant that is an hour slow recalls the gauge and ends that.
 2. At 09:30 a plant with a right clock recalls the gauge and ends that. A tablet measures at 10:00.
+
+The fix makes two wrong answers of its own, both on the safe side. They are open too. In each pair, the first history needs P's value void, and the second needs it to count.
+Every node has all the entries, so waiting tells nothing more.
+
+A split, in `cases/starts/split_at_an_earlier_recalls_end_makes_escapes.py`:
+
+1. Plant B is cut off. P is measured offline at 10:00, while the recall is open. At 10:10 B voids a value on Q. At 10:30 plant A, which is an hour slow, ends the recall. P's value then reaches A.
+2. Plant B is cut off. At 09:30 A ends the recall. P is measured at 10:00, and that reaches A. At 10:10 B voids a value on Q.
+
+A date in the future, in `cases/known/earlier_future_date_makes_escapes.py`:
+
+1. P is measured offline at 10:00, and Q at 10:20. Q's value reaches a plant that is an hour slow. At 10:30 that recalls the gauge and ends it. P's value then arrives.
+2. At 09:20 Q is measured by a tablet that is an hour fast. At 09:30 a plant with a right clock recalls the gauge and ends it. P is measured at 10:00.
+
+**Narrower rules** were thought through, and not built. Each lets a recalled value count in some history:
+
+| rule | the value that would count |
+| --- | --- |
+| Move the end only on the part that shows the sign | P's, in both first histories |
+| Heed only the voids of the plant that ended the recall | P's, in the first history of the split |
+| Move the end only to just after the value that shows the sign | An offline one from between that value and the true end |
+| Spare values that were recorded on top of a void with the end | One from an old file that was loaded after the end, and is dated after the slow end |
+| Bound the end by when another plant wrote it into a lane | Any, if both plants took their time from one wrong source |
+| Ignore a date that is still in the future at the upgrade | Any, if the plant is still slow |

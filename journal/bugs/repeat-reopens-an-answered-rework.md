@@ -6,7 +6,7 @@
 
 **Cause.** The laws took the worst of the copies, since nothing showed which was the repeat.
 
-**Fix.** Each backup raises a tablet's generation, which is in the call mark. So does a start that finds, by the times of birth, that its folder is a copy. A copy of a higher generation that is dated no earlier is late, and what it missed counts for nothing.
+**Fix.** Each backup raises a tablet's generation by 64, and that is in the call mark. A start that finds, by the times of birth, that its folder is a copy raises it by 1, so a backup stays ahead of a folder that is moved. A copy of a higher generation that is dated no earlier is late, and what it missed counts for nothing.
 
 **Test.** `a_repeat_from_a_backup_misses_no_order_that_the_first_copy_saw`, and the next test. `cases/laws/repeat_at_a_copied_folder_makes_an_escape.py` has the copy.
 

@@ -42,9 +42,10 @@ export function groundsCard(reading) {
       `${gauge}: ${text}`,
     ]),
     ...unjudged.map((name) => ["Not judged", `${name} has a value with no limits and no verdict`]),
-    ...Object.entries(voided).map(([name, { count, samples }]) => [
+    ...Object.entries(voided).map(([name, { count, samples, no_sample }]) => [
       "Voided",
-      joined(", and none is left for sample ", `${counted(count, "value")} of ${name}`, samples.join(", ")),
+      joined(", and none is left for sample ", `${counted(count, "value")} of ${name}`, samples.join(", ")) +
+        (no_sample ? ", and the one with no sample is not replaced" : ""),
     ]),
     ...pieces.map(({ writer }) => [
       "Incomplete",

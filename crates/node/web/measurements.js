@@ -39,6 +39,7 @@ function result(row) {
   if (findings) return ["bad", counted(findings, "open finding")];
   if (doubt) return ["warn", doubt];
   if (!measured) return line?.required ? ["warn", "Not measured"] : ["plain", "Optional"];
+  if (measured.incomplete && (measured.value || !limits(line))) return ["warn", "Incomplete"];
   if (measured.failing) return ["warn", "Failed earlier"];
   if (limits(line) || limits(measured)) return measured.value ? ["good", "Within limits"] : ["warn", "No value"];
   return measured.result === "pass" ? ["good", "Passed"] : ["plain", "For reference"];
@@ -95,7 +96,7 @@ function rows({ revisions, releases, measurements, open_findings, unjudged, void
   /** @type {(names: string[], doubt: string) => [string, string][]} */
   const doubted = (names, doubt) => names.map((name) => [name, doubt]);
   const lacking = Object.entries(voided).filter(
-    ([name, it]) => it.samples.length || !Object.hasOwn(measurements, name),
+    ([name, it]) => it.samples.length || it.no_sample || !Object.hasOwn(measurements, name),
   );
   const doubts = new Map([
     ...doubted([...unjudged, ...releases.flatMap((release) => release.unjudged)], "Not judged"),

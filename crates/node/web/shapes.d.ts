@@ -23,6 +23,7 @@ export type Measured = {
   upper: string | null;
   result: "pass" | "fail" | "unjudged" | "reference";
   failing: number;
+  incomplete?: true;
 };
 
 export type Finding = Entry & {
@@ -52,7 +53,7 @@ export type Reading = {
   components: string[];
   scrapped_findings: Finding[];
   unjudged: string[];
-  voided: Record<string, { count: number; samples: string[] }>;
+  voided: Record<string, { count: number; samples: string[]; no_sample?: true }>;
   voided_gauges: { gauge: string; recalled: boolean; text: string }[];
   pieces: { writer: string }[];
   /** The pages add this, from a deep reading. */

@@ -157,10 +157,22 @@ class Evidence:
     def _ties(self) -> dict[Id, Entry]:
         """The value of each companion that is tied to one."""
         measures = patches_of(self._entries, Measure) if self._laws >= 3 else ()
-        values = ((it, self._value_of(it, own)) for it, own in measures if is_companion(own))
-        return {it.id: value[0] for it, value in values if value is not None}
+        companions = [(it, own) for it, own in measures if is_companion(own)]
+        values = ((it, self._value_of(it, own)) for it, own in companions)
+        ties = {it.id: value[0] for it, value in values if value is not None}
+        of_copies = {
+            it.id: [ties[copy.id] for copy in self.copies(it) if copy.id in ties]
+            for it, _ in companions
+        }
+        first = {id: min(all, key=lambda it: it.position) for id, all in of_copies.items() if all}
+        return first | ties
 
-    def _companions(self, value: Entry, own: Measure) -> Iterator[Entry]:
+    def _companions(self, value: Entry) -> Iterator[Entry]:
+        """Those of any of its copies."""
+        for copy, own in patches_of(self.copies(value), Measure):
+            yield from self._companions_below(copy, own)
+
+    def _companions_below(self, value: Entry, own: Measure) -> Iterator[Entry]:
         reach = COMPANION_REACH if self._laws >= 3 and not is_companion(own) else 0
         for step in range(1, reach + 1):
             ids = self._cursor.by_height[value.writer, value.height - step]
@@ -183,7 +195,7 @@ class Evidence:
 
     def _with_companions(self, entry: Entry, own: Measure) -> Fate:
         fate = self._shared_fate(entry, own)
-        companions = (self._standing(it) for it in self._companions(entry, own))
+        companions = (self._standing(it) for it in self._companions(entry))
         fates = (self._shared_fate(*it) for it in companions)
         return min([fate, *(it for it in fates if it in VOIDED)], key=lambda fate: fate.value)
 
@@ -343,7 +355,7 @@ class Evidence:
         """All but its value that a release can depend on, or None: see thinning.py."""
         entry, own, effects = measurement.entry, measurement.own, self._effects
         may_answer = any(map(effects.needs_answer.__contains__, entry.seen))
-        is_tied = measurement.is_companion or any(self._companions(entry, own))
+        is_tied = measurement.is_companion or any(self._companions(entry))
         special = is_tied or measurement.is_fixed or entry.id in self.findings or may_answer
         if special or len(self.copies(entry)) > 1 or measurement.fate is not Fate.COUNTS:
             return None

@@ -17,6 +17,7 @@ def reading(state: State) -> bytes:
     effects, evidence = state.effects, state.evidence
     heads = lanes.heads(state.entries)
     holds = effects.open_holds(state.laws).items()
+    incomplete = evidence.unmeasured(effects.plans_in_force() if state.laws >= 3 else ())
     return canonical.dumps(
         {
             **(_added_by_laws_2(state) if state.laws >= 2 else {}),
@@ -29,7 +30,8 @@ def reading(state: State) -> bytes:
             "revisions": [_revision(state, id) for id in effects.revisions.standing],
             "releases": [_release(state, id) for id in effects.releases.standing],
             "measurements": {
-                name: _summary(state, found) for name, found in evidence.counting.items()
+                name: _summary(state, found) | ({"incomplete": True} if name in incomplete else {})
+                for name, found in evidence.counting.items()
             },
             "open_findings": [_finding(state, found) for found in evidence.open_findings.values()],
             "scrapped": sorted(effects.scrapped),
@@ -75,7 +77,11 @@ def _voided(state: State, characteristic: str) -> dict[str, object]:
     voided = state.evidence.voided[characteristic]
     counting = state.evidence.counting.get(characteristic, [])
     lost = {each.own.sample for each in voided} - {each.own.sample for each in counting}
-    return {"count": len(voided), "samples": sorted(each for each in lost if each is not None)}
+    return {
+        "count": len(voided),
+        "samples": sorted(each for each in lost if each is not None),
+        **({"no_sample": True} if state.laws >= 3 and counting and None in lost else {}),
+    }
 
 
 def _revision(state: State, id: Id) -> dict[str, object]:

@@ -116,6 +116,7 @@ class Measured(TypedDict):
     upper: NotRequired[str | None]
     sample: NotRequired[str | None]
     failing: NotRequired[int]
+    incomplete: NotRequired[bool]
     result: NotRequired[Literal["pass", "fail", "unjudged", "reference"]]
 
 

@@ -164,7 +164,12 @@ impl Story {
     /// A tablet saves patches, and another life saves the last of them again as after damage.
     fn move_patches(&mut self, tablet: &'static str, part: &str) {
         let (backup, plant) = (self.world.nodes[tablet].clone(), self.pick(&PLANTS));
-        let patches: Vec<_> = (0..5).map(|_| self.patch(tablet, part)).collect();
+        let mut patches: Vec<_> = (0..3).map(|_| self.patch(tablet, part)).collect();
+        let mut on_two_gauges = [measure("C1", "1.5"), measure("C1", "1.5")];
+        (on_two_gauges[0]["gauge"], on_two_gauges[1]["gauge"]) = ("G-3".into(), "G-4".into());
+        on_two_gauges[0]["sample"] = "gauge 2".into();
+        let at = self.rng.usize(..4);
+        patches.splice(at..at, on_two_gauges);
         let (run, lost) = (self.world.run(tablet, part, &patches), self.rng.u64(..4));
         self.world.seal(tablet, vec![twinlaw_history::Item::Run(run.clone())], false);
         self.world.pass(tablet, plant);
@@ -175,7 +180,7 @@ impl Story {
         header.seen.sort_unstable();
         header.nonce = self.rng.u64(..).to_be_bytes();
         let mut moved = twinlaw_history::RunBuilder::new(run.writer(), &header);
-        run.entries().skip(lost as usize).for_each(|(_, entry)| _ = moved.push(&entry));
+        run.entries().skip(lost as usize).take(self.rng.usize(1..6)).for_each(|(_, entry)| _ = moved.push(&entry));
         self.world.seal(tablet, vec![twinlaw_history::Item::Run(moved.finish().unwrap())], false);
         self.world.pass(tablet, plant);
     }

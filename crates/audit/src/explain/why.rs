@@ -147,10 +147,16 @@ impl Why<'_> {
         let quoted = |_: &Self, name: &Value| quote(text(name));
         self.tell_each("Characteristics with a value that nothing judges", added(&reading["unjudged"]), quoted);
         let voided = reading["voided"].as_object().into_iter().flatten();
-        let samples = voided.flat_map(|(name, it)| items(&it["samples"]).iter().map(move |sample| (name, sample)));
-        let told: Vec<_> =
+        let samples =
+            voided.clone().flat_map(|(name, it)| items(&it["samples"]).iter().map(move |sample| (name, sample)));
+        let mut told: Vec<_> =
             samples.map(|(name, sample)| format!("{}, sample {}", quote(name), quote(text(sample)))).collect();
+        let unnamed = voided.filter(|(_, it)| it["no_sample"] == true);
+        told.extend(unnamed.map(|(name, _)| format!("{}, the value with no sample", quote(name))));
         self.report.list("Samples that a void left with no measurement", told.len() as u64, told);
+        let measured = reading["measurements"].as_object().into_iter().flatten();
+        let told: Vec<_> = measured.filter(|(_, it)| it["incomplete"] == true).map(|(name, _)| quote(name)).collect();
+        self.report.list("Characteristics whose measurements are not enough for a release", told.len() as u64, told);
         self.tell_each("Voided gauges", added(&reading["voided_gauges"]), |_, it| {
             format!("{}: {}", quote(text(&it["gauge"])), quote(text(&it["text"])))
         });

@@ -59,7 +59,8 @@ pub fn why(reading: &Value, deep: &Value) -> Vec<String> {
             let lacking = Some(words(&it["samples"])).filter(|samples| !samples.is_empty());
             let lacking = lacking.map(|samples| format!(", and none is left for sample {samples}")).unwrap_or_default();
             let count = counted(super::number(&it["count"]), "voided value", "voided values");
-            format!("{name} has {count}{lacking}")
+            let unnamed = if it["no_sample"] == true { ", and the one with no sample is not replaced" } else { "" };
+            format!("{name} has {count}{lacking}{unnamed}")
         })),
         each("voided_gauges", &|it| {
             let state = if it["recalled"] == true { "is recalled" } else { "was voided" };

@@ -177,6 +177,7 @@ fn measurements(reading: &Value) -> Vec<String> {
                 [None, upper] => upper.map(|upper| format!("at most {upper}")).unwrap_or_default(),
             },
             "result" if measured.is_null() => if line["required"] == true { "missing" } else { "optional" }.into(),
+            "result" if measured[column] != "fail" && measured["incomplete"] == true => "incomplete".into(),
             "result" if measured[column] != "fail" && number(&measured["failing"]) > 0 => {
                 format!("{}, {} failed earlier", words(&measured[column]), measured["failing"])
             }

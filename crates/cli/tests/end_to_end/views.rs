@@ -83,6 +83,24 @@ fn a_reading_names_the_limit_the_unit_the_scrap_or_the_void() {
 }
 
 #[test]
+fn every_view_shows_what_a_release_would_find_unmeasured() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    let with = |part: &str, field: &str, text: &str| json!({ "kind": "measure", "part": part, "characteristic": "bore", "value": "10", "unit": "mm", field: text });
+    ["void", "further"].into_iter().for_each(|part| _ = plant.accept(part, revise(part)));
+    tablet.record(&[with("void", "gauge", "M-1"), with("void", "sample", "2"), with("further", "sample", "gauge 2")]);
+    tablet.sync(&plant).json();
+    plant.accept("worn", json!({ "kind": "void", "part": "void", "gauge": "M-1", "text": "worn" }));
+
+    says(&site, "read --data lyon void", &["incomplete", "the one with no sample is not replaced"]);
+    says(&site, "why --data lyon void", &["\"bore\", the value with no sample"]);
+    says(&site, "form3 --data lyon void", &["NOT MEASURED again: the value with no sample"]);
+    says(&site, "read --data lyon further", &["incomplete"]);
+    says(&site, "why --data lyon further", &["not enough for a release"]);
+    says(&site, "form3 --data lyon further", &["NOT MEASURED in full"]);
+}
+
+#[test]
 fn a_name_that_the_json_library_keeps_for_itself_is_a_name_like_any_other() {
     let (site, name) = (Site::new(), "$serde_json::private::RawValue");
     let tablet = site.tablet("bay", &[]);

@@ -52,6 +52,8 @@ pub(super) struct Voided {
     pub count: u64,
     /// Those that now have no measurement.
     pub samples: Vec<String>,
+    #[serde(default)]
+    pub no_sample: bool,
 }
 
 #[derive(Deserialize)]
@@ -81,6 +83,8 @@ pub(super) struct Summary {
     pub unit: Option<String>,
     pub min: Option<String>,
     pub max: Option<String>,
+    #[serde(default)]
+    pub incomplete: bool,
 }
 
 /// A line of a trail, or an open finding.
@@ -277,14 +281,6 @@ impl Trail {
         let stands = |entry: &Entry| findings.contains(&&*entry.id) && reworked.iter().all(|it| it.id != entry.id);
         let current = own.iter().filter(|(index, it)| stands(it) || cuts.get(&it.sample).is_none_or(|cut| index > cut));
         Some(current.map(|&(_, entry)| (entry, entry.value.as_deref())).collect())
-    }
-
-    /// Whether a measurement of this characteristic that has no sample was not withdrawn.
-    pub fn has_one_with_no_sample(&self, name: &str) -> bool {
-        let own = self.by_characteristic.get(name).into_iter().flatten().map(|&at| &self.entries[at]);
-        let withdrawals = own.clone().filter(|it| it.value.is_none() && it.verdict.is_none());
-        let withdrawn = HashSet::<_>::from_iter(withdrawals.filter_map(|it| it.target.as_ref()));
-        own.filter(|it| it.kind == "measure").any(|it| it.sample.is_none() && !withdrawn.contains(&it.id))
     }
 
     /// The dispositions that no other replaced, as a finding's id and a verdict, by position.

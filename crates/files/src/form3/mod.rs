@@ -161,12 +161,13 @@ fn cells(
         comments.push(if required { "NOT MEASURED" } else { "not required" }.to_owned());
     }
     comments.extend(doubts(name, reading));
-    // The reading lists only the voided samples that have names.
-    if name.is_some_and(|name| reading.voided.contains_key(name) && trail.has_one_with_no_sample(name))
-        && counting.iter().all(|it| it.0.sample.is_some())
-        && (summary.is_some() || row.requirements.is_empty())
-    {
+    let is_bare = summary.is_none() && row.requirements.is_empty();
+    let voided = name.and_then(|name| reading.voided.get(name));
+    if voided.is_some_and(|voided| voided.no_sample || (is_bare && voided.samples.is_empty())) {
         comments.push("NOT MEASURED again: the value with no sample".to_owned());
+    }
+    if summary.is_some_and(|it| it.incomplete) && !comments.iter().any(|it| it.starts_with("NOT MEASURED")) {
+        comments.push("NOT MEASURED in full: a release needs another measurement".to_owned());
     }
     let (mut numbers, mut has_failed) = (Vec::new(), false);
     for (place, &id) in (1..).zip(&row.findings) {

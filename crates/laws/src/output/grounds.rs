@@ -1,8 +1,8 @@
 //! What a reading of laws 2 adds, so that a view can say why a part has its status.
 
 use super::json::{Fields, Json, fields, list, sparse};
-use crate::State;
 use crate::state::{Limits, Subject, ascending, has_other_unit};
+use crate::{Laws, State};
 use std::collections::BTreeMap;
 use twinlaw_history::entry::Decimal;
 
@@ -38,7 +38,9 @@ fn voided(state: &State) -> Fields<'_> {
     }
     let shown = voided.into_iter().map(|(name, index, tally)| {
         let samples = list(ascending(samples.remove(&index).unwrap_or_default()));
-        (name, fields! { "count": tally.counts.voided, "samples": samples }.into())
+        let is_hidden = tally.counts.counting > 0 && tally.with_no_sample.counting == 0;
+        let no_sample = (state.laws() >= Laws::Three && is_hidden && tally.with_no_sample.voided > 0).then_some(true);
+        (name, sparse(fields! { "count": tally.counts.voided, "no_sample": no_sample, "samples": samples }))
     });
     shown.collect()
 }

@@ -2,6 +2,7 @@ use super::grounds;
 use super::json::{Fields, Json, by_utf16, fields, list, pairs, sparse, write_in_order, written};
 use crate::state::{Evidence, Subject, ascending};
 use crate::{Laws, State};
+use std::collections::BTreeSet;
 use twinlaw_history::Basis;
 use twinlaw_history::entry::Characteristic;
 
@@ -85,6 +86,8 @@ fn measurements(state: &State) -> Json<'static> {
     });
     let mut measured: Vec<_> = measured.collect();
     measured.sort_unstable_by(|(a, ..), (b, ..)| by_utf16(a, b));
+    let plans = if state.laws() >= Laws::Three { state.decisions.plans_in_force() } else { Vec::new() };
+    let incomplete: BTreeSet<_> = state.unmeasured(plans).collect();
     written(*b"{}", measured, |(name, index, last, range), out| {
         let ((value, verdict), (min, max)) = (evidence.corrected(state.laws(), last), range.unzip());
         let (tally, (lower, upper)) = (assessment.tally(index), evidence.limits_of(last));
@@ -92,6 +95,7 @@ fn measurements(state: &State) -> Json<'static> {
             "count": tally.counts.counting,
             "failing": tally.failing,
             "id": last.position.id,
+            "incomplete": true,
             "lower": lower,
             "max": max,
             "min": min,
@@ -105,7 +109,11 @@ fn measurements(state: &State) -> Json<'static> {
         let is_in_laws_1 = |key| !["failing", "lower", "result", "sample", "upper"].contains(&key);
         Json::from(name).write(out);
         out.push(b':');
-        write_in_order(out, summary.into_iter().filter(|(key, _)| state.laws() > Laws::One || is_in_laws_1(*key)));
+        let is_shown = |key| match key {
+            "incomplete" => incomplete.contains(name),
+            _ => state.laws() > Laws::One || is_in_laws_1(key),
+        };
+        write_in_order(out, summary.into_iter().filter(|(key, _)| is_shown(*key)));
     })
 }
 

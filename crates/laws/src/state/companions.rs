@@ -80,7 +80,20 @@ impl Evidence {
     /// The measurement that a companion is tied to. Laws 1 and 2 know of none.
     #[inline]
     pub fn value_of(&self, laws: Laws, row: &Row) -> Option<&Row> {
-        (laws >= Laws::Three && !self.companions.is_empty() && self.is_companion(row)).then(|| self.tie(row))?
+        let is_possible = laws >= Laws::Three && !self.companions.is_empty() && self.is_companion(row);
+        is_possible.then(|| self.tie(row).or_else(|| self.tie_of_a_copy(laws, row)))?
+    }
+
+    /// Damage can move a companion without its value, or a value without its companions. Another copy then has the tie.
+    fn other_copies(&self, laws: Laws, row: &Row) -> impl Iterator<Item = &Row> + use<'_> {
+        let position = row.position;
+        let copies = self.copies(laws, &position.id).filter_map(|copy| self.measurement(copy));
+        copies.filter(move |copy| copy.position != position)
+    }
+
+    fn tie_of_a_copy(&self, laws: Laws, row: &Row) -> Option<&Row> {
+        let copies = self.other_copies(laws, row).filter(|copy| self.is_companion(copy));
+        copies.filter_map(|copy| self.tie(copy)).min_by_key(|value| value.position)
     }
 
     /// The sample that answers a finding's rework. `None` for a flag, which any answers.
@@ -108,11 +121,14 @@ impl Evidence {
 
     /// The companions that may be a measurement's. Two lives of a tablet can write the same at one height, and a void of either's
     /// companion then strikes both values.
-    pub fn companions_of(&self, laws: Laws, value: &Row) -> Vec<&Row> {
+    pub fn companions_of<'a>(&'a self, laws: Laws, value: &'a Row) -> Vec<&'a Row> {
+        let copies = self.other_copies(laws, value).chain([value]);
+        let values = copies.filter(|copy| laws >= Laws::Three && !self.is_companion(copy));
+        values.flat_map(|value| self.companions_below(value)).collect()
+    }
+
+    fn companions_below(&self, value: &Row) -> Vec<&Row> {
         let mut found = Vec::new();
-        if laws < Laws::Three || self.is_companion(value) {
-            return found;
-        }
         let (writer, height) = (self.writer_of(value), value.position.height.0);
         for height in (height.saturating_sub(REACH)..height).rev() {
             let (known, below) = (found.len(), self.companions.at(writer, height..=height).map(|row| self.row(row)));

@@ -1,7 +1,8 @@
 //! What is a finding, and what closes it.
 
 use crate::*;
-use twinlaw_laws::{Archive, State};
+use twinlaw_history::{Header, Height, RunBuilder};
+use twinlaw_laws::{Archive, Moved, State};
 
 fn correct(target: EntryId) -> Value {
     json!({"kind": "correct", "target": target, "text": "typo"})
@@ -273,8 +274,14 @@ fn a_voided_value_with_no_sample_is_not_replaced_by_one_with_a_sample() {
         site.accept(release());
         site.accept(json!({"kind": "void", "gauge": "G", "text": "worn"}));
         assert_eq!([site.status(P), by_laws(Laws::Two, &site).status(P)], [Status::Escape, Status::Released]);
+        let owed = |site: &Site| {
+            let reading = site.reading(P);
+            [&reading["voided"][characteristic]["no_sample"], &reading["measurements"][characteristic]["incomplete"]]
+                .map(|it| *it == true)
+        };
+        assert_eq!([owed(&site), owed(&by_laws(Laws::Two, &site))], [[true; 2], [false; 2]]);
         site.patch(value);
-        assert_eq!(site.status(P), Status::Released);
+        assert_eq!((site.status(P), owed(&site)), (Status::Released, [false; 2]));
     }
 }
 
@@ -344,4 +351,41 @@ fn a_void_of_a_further_gauge_strikes_what_both_lives_of_a_tablet_wrote_at_one_he
     site.accept(release());
     site.accept(json!({"kind": "void", "gauge": "H", "text": "worn"}));
     assert_eq!(site.status(P), Status::Escape);
+}
+
+/// A value on gauges G and H that has come back from a backup, beside a moved copy of the patches at `kept`, which stands for them.
+/// Returns the value's first id.
+fn moved_and_restored(kept: &[u64]) -> (Site, EntryId) {
+    let (mut site, mut damaged) = (revised(), revised());
+    (0..3).for_each(|_| _ = site.patch(json!({"kind": "count", "counter": "lost", "delta": 1})));
+    let lines = [with(with(measure("1.5"), "gauge", "H"), "sample", "gauge 2"), with(measure("1.5"), "gauge", "G")];
+    let ids = site.record(&lines.map(|line| about_p(line).to_string()).join("\n"));
+    let run = site.log.last().unwrap().clone();
+    let mut header = Header { nonce: [7; 8], parents: damaged.heads(P), ..run.header().clone() };
+    header.seen.push(Moved { nonce: site.nonce, height: Height(run.first_height().0 + kept[0]) }.mark());
+    header.seen.sort_unstable();
+    let mut moved = RunBuilder::new(run.writer(), &header);
+    run.entries().zip(0..).filter(|(_, at)| kept.contains(at)).for_each(|((_, entry), _)| _ = moved.push(&entry));
+    damaged.admit(moved.finish().unwrap().into());
+    site.learn(&damaged);
+    (site, ids[1])
+}
+
+#[test]
+fn a_value_and_its_companion_stay_tied_whichever_of_them_damage_has_moved() {
+    for kept in [&[0, 1][..], &[0], &[1]] {
+        for gauge in [Some("G"), Some("H"), None] {
+            let (mut site, value) = moved_and_restored(kept);
+            assert_eq!(site.reading(P)["measurements"]["C1"]["count"], 2);
+            site.accept(release());
+            match gauge {
+                Some(gauge) => site.accept(json!({"kind": "void", "gauge": gauge, "text": "worn"})),
+                None => _ = site.patch(correct(value)),
+            }
+            let shown = (site.status(P), &site.reading(P)["measurements"]);
+            assert_eq!(shown, (Status::Escape, &json!({})), "{kept:?}, {gauge:?}");
+            site.patch(measure("1.5"));
+            assert_eq!(site.status(P), Status::Released, "{kept:?}, {gauge:?}");
+        }
+    }
 }

@@ -613,7 +613,7 @@ impl<'a> Model<'a> {
         let grounds = ["cleared", "pieces", "recalls", "scrapped_findings", "unjudged", "voided", "voided_gauges"];
         fields.retain(|key, _| !grounds.contains(&key.as_str()));
         for shown in fields["measurements"].as_object_mut().unwrap().values_mut() {
-            let grounds = ["failing", "lower", "result", "sample", "upper"];
+            let grounds = ["failing", "incomplete", "lower", "result", "sample", "upper"];
             shown.as_object_mut().unwrap().retain(|key, _| !grounds.contains(&key.as_str()));
         }
         let each = |list: &str, key: &'static str| {

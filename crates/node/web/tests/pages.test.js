@@ -188,6 +188,23 @@ test("a value that failed its own limits is never green, and the page says why t
   });
 });
 
+test("a characteristic that a release would find unmeasured is never green", async () => {
+  const characteristics = ["voided", "further"].map((characteristic) => ({ characteristic, upper: "5" }));
+  await lyon.order("owed", { kind: "revise", revision: "A", characteristics });
+  await bay.record("owed", [
+    { kind: "measure", characteristic: "voided", value: "4", gauge: "M-1" },
+    { kind: "measure", characteristic: "voided", value: "4", sample: "b" },
+    { kind: "measure", characteristic: "further", value: "4", sample: "gauge 2" },
+  ]);
+  await bay.sync(lyon);
+  await lyon.order("owed", { kind: "void", gauge: "M-1", text: "worn" });
+  await visit(partLink("owed"), async (page) => {
+    await hasRow(page, "Measurements", "further", "Incomplete");
+    await hasRow(page, "Why", "the one with no sample is not replaced");
+    assert.equal(await card(page, "Measurements").locator(".good").count(), 0);
+  });
+});
+
 test("an assembly names the bad part deep inside it, also one that goes bad while the page is open", async () => {
   const plan = { kind: "revise", revision: "A", characteristics: [] };
   await lyon.order("pin", plan, { kind: "release" }, { kind: "install", assembly: "hinge" });

@@ -90,6 +90,30 @@ fn a_plants_folder_vouches_after_a_restart_or_a_move_and_a_copy_of_it_does_not()
 }
 
 #[test]
+fn a_tablets_backup_stays_a_later_generation_than_its_folder_though_that_is_moved_by_copying() {
+    let (scratch, fleet) = founded();
+    let mut path = scratch.path().join("data");
+    let open = |path: &std::path::PathBuf| DataFolder::open(path).unwrap().open_replica().unwrap();
+    let backup = fleet.enrol_node(&path, key(1), "bay", Role::Tablet).map(|_| scratch.path().join("backup")).unwrap();
+    let copy = |from: &std::path::PathBuf, to: &std::path::PathBuf| {
+        // A file system's clock moves in steps.
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        assert!(std::process::Command::new("cp").arg("-pR").args([from, to]).status().unwrap().success());
+    };
+    copy(&path, &backup);
+    std::fs::create_dir_all(backup.join("store")).unwrap();
+    open(&path).backup(std::sync::Arc::new(twinlaw_store::RealDisk::open(&backup.join("store")).unwrap())).unwrap();
+    let has_births = path.metadata().unwrap().created().is_ok();
+    for moves in 1..=3 {
+        let next = scratch.path().join(format!("disk-{moves}"));
+        copy(&path, &next);
+        path = next;
+        assert_eq!(open(&path).generation(), if has_births { moves } else { 0 });
+    }
+    assert!(open(&backup).generation() > open(&path).generation());
+}
+
+#[test]
 fn only_a_plants_first_store_in_the_folder_that_it_was_enrolled_in_is_new() {
     use twinlaw_exchange::Provenance::{Copied, Lost, New};
     let (scratch, fleet) = founded();
