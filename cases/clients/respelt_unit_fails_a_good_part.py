@@ -1,12 +1,10 @@
 """A good part gets a finding for its unit, if its tablet lacks the plan that spells the unit otherwise.
 
 Promises K14 and K18, rank 2. A unit in a requirement or a value's cell is respelt, so `°` becomes `deg`, `inch` becomes `in` and
-`um` becomes `µm`. One in a Unit column or a heading is kept. The laws compare units exactly, so the value fails.
+`um` becomes `µm`. One in a Unit column or a heading is kept. Laws 2 compare units exactly, so the value fails.
 
 Right: each part is released. With CONTROL=1 the tablet has the plan.
 """
-
-# expect: fail
 
 from _bench import CONTROL, load
 

@@ -4,13 +4,12 @@
 
 **How it showed.** A plan of `45° ±1°` got the unit `deg`, and a value with `°` in its column was a finding.
 
-**Cause.** The laws compare units letter by letter. The readers respell those in running text, and keep the others.
+**Cause.** The laws compared units letter by letter. The readers respell those in running text, and keep the others.
 
-**Fix.** `record` spells a known unit as the part's plan does. A second load knows it in either spelling.
+**Fix.** Laws 3 have a fixed list of spellings, which the readers share.
 
-**Test.** `a_unit_is_spelt_as_the_plan_spells_it_and_is_known_again_in_either_spelling`.
+**Test.** `another_spelling_of_the_plans_unit_is_no_finding`, the verifier's `test_only_laws_3_know_a_unit_in_another_spelling`, and `cases/clients/respelt_unit_fails_a_good_part.py`.
 
-**Cost.** One more reading for each part of a file that has units.
+**Cost.** Old findings that had only this cause are gone under laws 3, with any rework of them. A scrap stands. A unit that is not listed must still be spelt as in the plan.
 
-**What stays open.** A tablet that lacks the plan keeps the file's spelling, and `respelt_unit_fails_a_good_part` stays marked for that. One spelling in all readers would fail values against plans that are stored in another.
-The whole fix is a table of spellings in the laws, which was not tried.
+**What did not work.** The first fix had `record` spell a unit as the part's plan does, which a tablet without the plan could not. One spelling in all readers would fail values against plans that are stored in another.

@@ -62,6 +62,31 @@ def test_the_released_plan_must_accept_a_value_that_nothing_judges_now(
     assert _read(twinlaw, sketch)["status"] == status
 
 
+@pytest.mark.parametrize(
+    ("planned", "unit", "is_one"),
+    [
+        ("deg", "°", True),
+        ("mm", "MM", True),
+        ('"', "Inch", True),
+        ("\u00b5m", "\u03bcm", True),
+        ("mil", "thou", True),
+        ("HRC", "hrc", True),
+        ("mm", "um", False),
+        ("HRC", "HRB", False),
+        ("g", "G", False),
+        ("kg", "\u212ag", False),
+    ],
+)
+def test_only_laws_3_know_a_unit_in_another_spelling(
+    twinlaw: Twinlaw, planned: str, unit: str, is_one: bool
+) -> None:
+    sketch = Sketch(laws=3)
+    _revise(sketch, [["C1", False, None, [0, 2], planned]], [], [])
+    sketch.write(sketch.tablet, "A", [_measure(2, unit=unit)])
+    findings = [len(_read(twinlaw, sketch, n)["open_findings"]) for n in (1, 2, 3)]
+    assert findings == [1, 1, int(not is_one)]
+
+
 def test_a_bare_value_answers_no_rework(twinlaw: Twinlaw) -> None:
     sketch = Sketch(laws=2)
     failed = sketch.write(sketch.tablet, "A", [_measure(1, FAIL)]).last.id

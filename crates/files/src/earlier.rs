@@ -6,7 +6,7 @@ use base64::{Engine, engine::general_purpose::STANDARD_PAD_INDIFFERENT};
 use jiff::Timestamp;
 use jiff::tz::Offset;
 use serde::Deserialize;
-use twinlaw_history::{Domain, PhotoId};
+use twinlaw_history::{Domain, PhotoId, units};
 
 use crate::number::{self, Decimal, Limits};
 use crate::pairing::grouped;
@@ -190,10 +190,6 @@ impl Patch {
         self.fields.sample.as_deref()
     }
 
-    pub fn unit(&self) -> Option<&str> {
-        self.fields.unit.as_deref()
-    }
-
     pub fn gauge(&self) -> Option<&str> {
         self.fields.gauge.as_deref()
     }
@@ -278,8 +274,9 @@ impl Patch {
         let lines = revisions.filter_map(|revision| revision["characteristics"].as_array()).flatten();
         lines.filter(|line| line["characteristic"].as_str() == self.characteristic()).any(|line| {
             let [lower, upper] = ["lower", "upper"].map(|side| line[side].as_str().and_then(number::parse));
-            !may_agree(self.fields.unit.as_deref(), line["unit"].as_str(), |_, _| false)
-                || self.value().is_some_and(|it| Limits { lower, upper }.exclude(it))
+            !may_agree(self.fields.unit.as_deref(), line["unit"].as_str(), |own, planned| {
+                units::are_one(own.as_bytes(), planned.as_bytes())
+            }) || self.value().is_some_and(|it| Limits { lower, upper }.exclude(it))
         })
     }
 

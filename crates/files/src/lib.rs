@@ -25,7 +25,6 @@ mod reload;
 mod remarks;
 mod report;
 mod sheet;
-mod spelling;
 mod table;
 mod text;
 mod time;

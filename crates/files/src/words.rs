@@ -1,6 +1,7 @@
 //! Words that people and machines use for verdicts, units and trouble.
 
 pub(crate) use twinlaw_history::entry::Verdict;
+use twinlaw_history::units;
 
 const PASSES: &str = "pass passed p ok accept accepted acceptable acc go good conforming conforms conform complies \
     intol intolerance inspec io";
@@ -45,26 +46,8 @@ pub(crate) const TROUBLE_PHRASES: [&str; 27] = [
 ];
 const EXCUSES: &str = "no none without free zero check inspect";
 
-/// Each unit's spellings. The first is the one that is recorded where a unit is read from running text.
-const UNITS: [&str; 17] = [
-    "mm millimeter millimeters millimetre millimetres",
-    "in inch inches \"",
-    "µm μm um micron microns",
-    "µin μin uin",
-    "deg ° degree degrees",
-    "thou mil mils",
-    "cm",
-    "m",
-    "rad",
-    "g",
-    "kg",
-    "bar",
-    "psi",
-    "HRC hrc",
-    "HRB hrb",
-    "HV hv",
-    "%",
-];
+/// Units of one sign. The laws keep their case.
+const SHORT_UNITS: [&str; 3] = ["m", "g", "%"];
 
 /// Whether a list of words with spaces between them has this one.
 pub(crate) fn listed(list: &str, word: &str) -> bool {
@@ -138,18 +121,19 @@ pub(crate) fn is_ditto(text: &str) -> bool {
 /// The usual spelling of a unit that is known.
 pub(crate) fn unit(text: &str) -> Option<&'static str> {
     let text = text.to_lowercase();
-    UNITS.into_iter().find(|spellings| listed(spellings, &text))?.split(' ').next()
+    units::usual(text.as_bytes()).or_else(|| SHORT_UNITS.into_iter().find(|&it| it == text))
 }
 
 /// A letter alone stays as it is, since `G` and `g` are two units.
 pub(crate) fn usual_spelling(text: &str) -> &str {
-    unit(text).filter(|usual| usual.len() > 1).unwrap_or(text)
+    units::usual(text.as_bytes()).unwrap_or(text)
 }
 
 /// The spelling itself, in lower case, if it is that of a known unit.
 pub(crate) fn unit_as_spelled(text: &str) -> Option<&'static str> {
     let text = text.to_lowercase();
-    UNITS.into_iter().flat_map(|spellings| spellings.split(' ')).find(|&spelling| spelling == text)
+    let mut spellings = units::SPELLINGS.into_iter().chain(SHORT_UNITS).flat_map(|it| it.split(' '));
+    spellings.find(|&spelling| spelling == text)
 }
 
 /// The one unit that several places in a file state, as the first of them spells it.

@@ -22,6 +22,7 @@ mod run_table;
 mod seal;
 mod sha_lanes;
 mod signature;
+pub mod units;
 
 pub use basis::{Basis, NotABasis};
 pub use decree::{Decree, Trusted};

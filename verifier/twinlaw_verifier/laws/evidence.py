@@ -265,11 +265,11 @@ class Evidence:
 
     def breaks(self, measure: Measure, value: Decimal | None, entry: Entry) -> list[Break]:
         """What `value` fails, as a value that `entry` gives for `measure`."""
-        found = [broken(measure, value, None, None)]
+        found = [broken(measure, value, None, None, self._laws)]
         shipped = self._shipped(self.sight_of_releases(entry))
         lines = self._lines(measure.characteristic, entry.seen | shipped)
         for plan, line in lines.items():
-            found.append(broken(line, value, measure.unit, plan))
+            found.append(broken(line, value, measure.unit, plan, self._laws))
         return list(filter(None, found))
 
     def _fail(

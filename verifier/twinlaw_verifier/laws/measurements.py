@@ -10,6 +10,7 @@ from ..format.patches import Correct, Measure
 from ..format.plans import Line, Plan
 from ..format.records import Decimal, Verdict
 from ..format.runs import Entry
+from .units import differ
 
 
 class Fate(Enum):
@@ -54,12 +55,12 @@ def has_limits(limits: Measure | Line) -> bool:
 
 
 def broken(
-    limits: Measure | Line, value: Decimal | None, unit: str | None, plan: Id | None
+    limits: Measure | Line, value: Decimal | None, unit: str | None, plan: Id | None, laws: int
 ) -> Break | None:
     lower, upper = limits.lower, limits.upper
     below = value is not None and lower is not None and value.number < lower.number
     above = value is not None and upper is not None and value.number > upper.number
-    other_unit = unit is not None and limits.unit not in (None, unit)
+    other_unit = unit is not None and limits.unit is not None and differ(unit, limits.unit, laws)
     if not (below or above or other_unit):
         return None
     return Break(
@@ -92,8 +93,8 @@ class Measurement:
     def meets(self, line: Line) -> bool:
         return self.value is not None or not has_limits(line)
 
-    def is_accepted_by(self, plan: Plan) -> bool:
+    def is_accepted_by(self, plan: Plan, laws: int) -> bool:
         line = plan.lines.get(self.own.characteristic)
         if line is None or (line.required and not has_limits(line)):
             return False
-        return broken(line, self.value, self.own.unit, plan.id) is None
+        return broken(line, self.value, self.own.unit, plan.id, laws) is None

@@ -65,7 +65,7 @@ class State:
             for characteristic, measurements in self.evidence.unjudged.items()
             for measurement in measurements
             if (live or release not in measurement.entry.seen)
-            and not all(map(measurement.is_accepted_by, plans))
+            and not all(measurement.is_accepted_by(plan, self.laws) for plan in plans)
         }
 
     def _makes_escape(self, release: Id) -> bool:

@@ -128,8 +128,6 @@ impl Record {
             return output::exact(&patches.json_lines);
         };
         let node = Client::connect(&data)?;
-        // A part that cannot be read must not keep `--again` from saving. Its units then stay as the file has them.
-        _ = progress::of_step("reading plans", || patches.spell_units_as_planned(&node));
         // Only a file is the same when it comes twice. Two equal JSON lines from a script are two events.
         let is_keyed = patches.is_converted || !is_piped;
         let saving = Saving { node, patches };

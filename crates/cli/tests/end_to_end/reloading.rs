@@ -330,7 +330,7 @@ fn a_failure_with_no_day_or_no_time_is_old_only_beside_all_of_its_file() {
 }
 
 #[test]
-fn a_unit_is_spelt_as_the_plan_spells_it_and_is_known_again_in_either_spelling() {
+fn a_unit_meets_its_plan_in_another_spelling() {
     let site = Site::new();
     let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
     plant.accept("plan", revise("P"));

@@ -12,7 +12,7 @@ pub(super) fn describe(measure: &Measure<'_>, state: &State, [saw, ended]: [&[Ef
     let (decisions, unit) = (&state.decisions, measure.unit.map(str::as_bytes));
     let revisions = decisions.revisions_that_can_fail(saw, ended);
     let lines = revisions.filter_map(|revision| revision.plan.get(measure.characteristic));
-    let mut lines = lines.filter(|line| breaks(line, measure.value, unit)).peekable();
+    let mut lines = lines.filter(|line| breaks(state.laws(), line, measure.value, unit)).peekable();
     if lines.peek().is_none() && !state.trial_of(measure).fails {
         return None;
     }
@@ -24,7 +24,7 @@ pub(super) fn describe(measure: &Measure<'_>, state: &State, [saw, ended]: [&[Ef
     };
     let by_a_plan = || {
         lines.find_map(|line| match (measure.unit, &line.unit) {
-            (Some(own), Some(wanted)) if has_other_unit(line, Some(own.as_bytes())) => {
+            (Some(own), Some(wanted)) if has_other_unit(state.laws(), line, Some(own.as_bytes())) => {
                 Some(format!("it is in {own:?}, and the plan asks for {wanted:?}"))
             }
             _ => beyond("the plan's", line.lower, line.upper),
@@ -37,7 +37,7 @@ pub(super) fn describe(measure: &Measure<'_>, state: &State, [saw, ended]: [&[Ef
     }
     let _ = write!(text, " fails: {}", cause.as_deref().unwrap_or("its verdict is fail"));
     let mut judging = decisions.revisions_that_judge(saw).filter_map(|it| it.plan.get(measure.characteristic));
-    if !state.trial_of(measure).fails && !judging.any(|line| breaks(line, measure.value, unit)) {
+    if !state.trial_of(measure).fails && !judging.any(|line| breaks(state.laws(), line, measure.value, unit)) {
         text.push_str(
             ". That is the plan that the part was released under, and the value is not known to have been taken after this \
              tablet heard of the new one. If it was taken after the revision, dispose of its finding as no-defect",

@@ -54,7 +54,10 @@ pub(super) fn of_a_finding(state: &State, subject: Subject) -> Fields<'_> {
     let ended = &evidence.views[evidence.view_of_releases(state.laws(), subject) as usize];
     let of_plans = state.decisions.revisions_that_can_fail(seen, ended).filter_map(|revision| {
         let line = revision.plan.get(evidence.name(row.characteristic))?;
-        let unit = line.unit.as_ref().filter(|_| has_other_unit(line, evidence.label(row.unit).map(str::as_bytes)));
+        let unit = line
+            .unit
+            .as_ref()
+            .filter(|_| has_other_unit(state.laws(), line, evidence.label(row.unit).map(str::as_bytes)));
         let broken = [broken_limits(value, (line.lower, line.upper)), fields! { "unit": unit }].concat();
         has_any(&broken).then(|| [broken, fields! { "plan": revision.plan_id }].concat())
     });

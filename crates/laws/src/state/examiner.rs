@@ -148,19 +148,19 @@ impl<'a> Examiner<'a> {
         (value, verdict): (Option<Decimal>, Option<Verdict>),
         [view, of_releases]: [u32; 2],
     ) -> Trial {
-        let (evidence, sight) = (self.evidence, self.sight(view));
+        let (evidence, laws, sight) = (self.evidence, self.decisions.laws, self.sight(view));
         let bound = if of_releases == view { sight } else { self.sight(of_releases) };
         let mut trial = Trial::new(value, verdict, evidence.limits_of(row));
         for (plan, is_in_force) in &self.sights[sight].plans {
             let key = (std::ptr::from_ref(*plan).addr(), row.characteristic);
             if let Some(line) = *self.lines.entry(key).or_insert_with(|| plan.get(evidence.name(row.characteristic))) {
                 let unit = evidence.label(row.unit).map(str::as_bytes);
-                if *is_in_force { trial.put(line, unit) } else { trial.put_replaced(line, unit) }
+                if *is_in_force { trial.put(laws, line, unit) } else { trial.put_replaced(laws, line, unit) }
             }
         }
         let mut shipped =
             self.sights[bound].shipped.iter().filter_map(|plan| plan.get(evidence.name(row.characteristic)));
-        trial.fails |= shipped.any(|line| breaks(line, value, evidence.label(row.unit).map(str::as_bytes)));
+        trial.fails |= shipped.any(|line| breaks(laws, line, value, evidence.label(row.unit).map(str::as_bytes)));
         trial
     }
 

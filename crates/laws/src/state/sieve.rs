@@ -93,7 +93,7 @@ impl Passed {
             .shipped
             .iter()
             .filter_map(|plan| Some(&plan.characteristics()[plan.index_of(measure.characteristic)?]));
-        if shipped.any(|line| breaks(line, measure.value, measure.unit)) {
+        if shipped.any(|line| breaks(mesh.decisions.laws, line, measure.value, measure.unit)) {
             return false;
         }
         let mut met = None;
@@ -102,7 +102,7 @@ impl Passed {
             let Some(line) = plan.index_of(measure.characteristic) else { continue };
             let demands = &plan.characteristics()[line];
             let may_be_unjudged = !has_limits(demands) && demands.required && !measure.judges_itself;
-            if may_be_unjudged || breaks(demands, measure.value, measure.unit) {
+            if may_be_unjudged || breaks(mesh.decisions.laws, demands, measure.value, measure.unit) {
                 return false;
             }
             met = Some((place, line));

@@ -80,7 +80,7 @@ impl State {
         let mut trial = Trial::new(measure.value, measure.verdict, (measure.lower, measure.upper));
         let revisions = self.decisions.revisions.groups().flatten();
         let lines = revisions.filter_map(|(_, revision)| revision.plan.get(measure.characteristic));
-        lines.for_each(|line| trial.put(line, measure.unit.map(str::as_bytes)));
+        lines.for_each(|line| trial.put(self.laws(), line, measure.unit.map(str::as_bytes)));
         trial
     }
 }

@@ -56,7 +56,7 @@ impl State {
                 let passes = |plan: &&Plan| {
                     let mut trial = Trial::new(evidence.corrected(self.laws(), row).0, None, (None, None));
                     let unit = evidence.label(row.unit).map(str::as_bytes);
-                    plan.get(name).into_iter().for_each(|line| trial.put(line, unit));
+                    plan.get(name).into_iter().for_each(|line| trial.put(self.laws(), line, unit));
                     !trial.fails && !trial.is_unjudged(Laws::Two)
                 };
                 !plans.iter().all(passes)

@@ -3,6 +3,7 @@
 use super::evidence::Limits;
 use crate::Laws;
 use twinlaw_history::entry::{Characteristic, Decimal, Verdict};
+use twinlaw_history::units;
 
 /// What a value and a verdict amount to so far. Each line for their characteristic is put to it in turn.
 #[derive(Debug, Clone, Copy)]
@@ -31,15 +32,15 @@ impl Trial {
 
     /// Puts it to a line of a plan in force.
     #[inline]
-    pub fn put(&mut self, line: &Characteristic, unit: Option<&[u8]>) {
+    pub fn put(&mut self, laws: Laws, line: &Characteristic, unit: Option<&[u8]>) {
         self.has_required_line |= line.required;
-        self.put_replaced(line, unit);
+        self.put_replaced(laws, line, unit);
     }
 
     /// Puts it to a line of a plan that is no longer in force. Its limits still hold, and it requires nothing.
     #[inline]
-    pub fn put_replaced(&mut self, line: &Characteristic, unit: Option<&[u8]>) {
-        self.fails |= breaks(line, self.value, unit);
+    pub fn put_replaced(&mut self, laws: Laws, line: &Characteristic, unit: Option<&[u8]>) {
+        self.fails |= breaks(laws, line, self.value, unit);
         self.has_line = true;
         self.has_line_with_limits |= has_limits(line);
     }
@@ -76,8 +77,8 @@ impl Trial {
 
 /// Whether a value or its unit fails a line.
 #[inline]
-pub(crate) fn breaks(line: &Characteristic, value: Option<Decimal>, unit: Option<&[u8]>) -> bool {
-    has_other_unit(line, unit) || value.is_some_and(|value| value.is_outside((line.lower, line.upper)))
+pub(crate) fn breaks(laws: Laws, line: &Characteristic, value: Option<Decimal>, unit: Option<&[u8]>) -> bool {
+    has_other_unit(laws, line, unit) || value.is_some_and(|value| value.is_outside((line.lower, line.upper)))
 }
 
 #[inline]
@@ -85,7 +86,9 @@ pub(crate) fn has_limits(line: &Characteristic) -> bool {
     line.lower.is_some() || line.upper.is_some()
 }
 
+/// Before laws 3, each spelling is a unit of its own.
 #[inline]
-pub(crate) fn has_other_unit(line: &Characteristic, unit: Option<&[u8]>) -> bool {
-    unit.zip(line.unit.as_deref()).is_some_and(|(unit, wanted)| unit != wanted.as_bytes())
+pub(crate) fn has_other_unit(laws: Laws, line: &Characteristic, unit: Option<&[u8]>) -> bool {
+    unit.zip(line.unit.as_deref().map(str::as_bytes))
+        .is_some_and(|(unit, wanted)| unit != wanted && (laws < Laws::Three || !units::are_one(unit, wanted)))
 }

@@ -6,6 +6,7 @@ use super::decisions::Decisions;
 use super::evidence::{Evidence, NONE};
 use super::trial::{has_limits, has_other_unit};
 use super::{SortedSet, ascending};
+use crate::Laws;
 use std::sync::Arc;
 use twinlaw_history::entry::{Characteristic, Decimal};
 
@@ -68,7 +69,8 @@ impl Values {
         }
         let lines = || old.iter().chain(new);
         let mut units = self.units.iter().map(|unit| evidence.label(*unit).map(str::as_bytes));
-        if units.any(|unit| lines().any(|line| has_other_unit(line, unit))) {
+        // No laws tell more units apart than laws 1.
+        if units.any(|unit| lines().any(|line| has_other_unit(Laws::One, line, unit))) {
             return None;
         }
         let beyond =

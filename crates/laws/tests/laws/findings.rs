@@ -64,6 +64,19 @@ fn a_revision_that_changes_only_the_unit_fails_old_values() {
 }
 
 #[test]
+fn another_spelling_of_the_plans_unit_is_no_finding() {
+    for (planned, unit, is_one) in [("deg", "°", true), ("Inch", "IN", true), ("mm", "um", false), ("g", "G", false)] {
+        let (mut site, mut plan) = (revised(), revise("2"));
+        plan["characteristics"][0]["unit"] = planned.into();
+        site.accept(plan);
+        site.patch(with(measure("1.5"), "unit", unit));
+        assert_eq!(site.open_findings().is_empty(), is_one, "{unit}");
+        site.patch(with(measure("2.5"), "unit", unit));
+        assert_eq!(site.reading(P)["open_findings"][0]["breaks"][0].get("unit").is_none(), is_one, "{unit}");
+    }
+}
+
+#[test]
 fn a_looser_revision_does_not_cancel_a_rework() {
     let mut site = revised();
     let id = site.patch(measure("1.8"));
