@@ -37,3 +37,18 @@ and each patch counted once. [The patch](promises-for-laws-3.patch) now demands 
 
 All 31 were caught, the rarest within 478 seeds. Two patches no longer applied, and were planted again. Two new ones show that P7 can fail, for a sync and for an idle fleet.
 The script's own run with no bug passed its 2,000 seeds. For lack of time, eleven bugs were planted by a second loop beside it.
+
+## A second reading
+
+Another model read those changes to the checks, and tightened three.
+
+| check | what it had let pass | what it demands now |
+| --- | --- | --- |
+| P8, `busy` | Any slowed node, or any parted plant | The plant is slowed, or faults leave it no quorum of its keepers. `docs/limits.md` had left out that slow keepers cause `busy`. |
+| P1, a seal in memory | The loss of a pack that was on the disk, if it was first seen beside one in memory. The loss of a patch that was shown and never acknowledged. | A copy of the disk lacked the pack, and the tablet shows all of it after the start. |
+| `keys` | After one unanswered repeat, any new ids in every later life. A mix of two savings in one part. A saving on a disk that had already said `repeated`. | Each unanswered repeat explains one new set of ids in a part. A disk always gives the ids that it first gave. |
+
+The operator's wait before `--start-alone` changed no check, and stays. At 5b5de14, seeds 100001493 and 100003285 fail, and both pass with today's `busy` check and that wait.
+
+Seed 110002568 of `losses` failed `keepers` at 02da330, and the check was wrong. Images had taken a later list from every keeper, which the guarantees list. One of those keepers was heard on its image, and was
+restored again 112 ms before the plant became ready. The check looked only at the last replacement. The plant could not tell that keeper from one that still ran. Now the image counts until the keeper runs again.

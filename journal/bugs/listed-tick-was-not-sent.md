@@ -9,6 +9,6 @@ the answer was empty. The neighbour then denied the pack, trusting that what it 
 
 **Fix.** A plant sends whatever is named and still on its shelf.
 
-**Test.** `seeds::a_listed_tick_is_sent_though_it_is_no_longer_stuck` replays that seed. The case is not scripted, so a change to what seeds draw can lose it.
+**Test.** `stranded::a_listed_tick_is_sent_though_it_is_no_longer_stuck`. Without the fix, one part of the order is shown without the other.
 
 **Cost.** None known.

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub(super) struct Read {
     reading: Vec<u8>,
     trail_hash: u128,
-    ids: HashSet<EntryId>,
+    pub ids: HashSet<EntryId>,
 }
 
 pub(super) type Readings = BTreeMap<(String, Basis), Rc<Read>>;
@@ -43,7 +43,7 @@ fn check_extent(node: NodeId, part: &str, basis: &Basis, reading: &Reading, trai
 }
 
 impl Checker {
-    fn read(&mut self, world: &World, node: NodeId, part: &str, at: &At) -> Result<Rc<Read>> {
+    pub(super) fn read(&mut self, world: &World, node: NodeId, part: &str, at: &At) -> Result<Rc<Read>> {
         let replica = world.replica(node);
         let (bytes, trail) = (replica.reading(part, at)?, replica.trail(part, at)?);
         let reading: Reading = serde_json::from_slice(&bytes).expect("a reading is JSON");

@@ -46,14 +46,17 @@ impl Holdings {
         });
         let packs = packs.expect("P1: a node shows history that is not on its disk");
         let me = replica.identity();
-        let packs = Vec::from_iter(packs.into_iter().map(|(_, bytes)| catalogue.logged(bytes, me.fleet())));
-        if me.role() == Role::Tablet && replica.store().has_unsaved() {
-            let is_own = |pack: &&Rc<PackFacts>| pack.writer().map_or(pack.runs.is_empty(), |it| it == me.id());
-            self.in_memory.extend(packs.iter().map(|(pack, _)| pack).filter(is_own).cloned());
-        } else {
+        let packs = Vec::from_iter(packs.into_iter().map(|(at, bytes)| (at, catalogue.logged(bytes, me.fleet()))));
+        if me.role() != Role::Tablet || !replica.store().has_unsaved() {
             self.in_memory.clear();
+        } else if !packs.is_empty() {
+            // What a copy of the disk has is not only in memory.
+            let saved_to = copy_of(replica, disk).map_or(from, |it| it.snapshot().position());
+            let unsaved = packs.iter().filter(|(at, _)| *at >= saved_to).map(|(_, (pack, _))| pack);
+            let is_own = |pack: &&Rc<PackFacts>| pack.writer().map_or(pack.runs.is_empty(), |it| it == me.id());
+            self.in_memory.extend(unsaved.filter(is_own).cloned());
         }
-        packs
+        packs.into_iter().map(|(_, pack)| pack).collect()
     }
 
     pub fn add(&mut self, pack: Rc<PackFacts>) {

@@ -40,7 +40,8 @@ pub(crate) enum Age {
 #[derive(Default)]
 pub(super) struct Keepers {
     copied: Vec<Copied>,
-    rolled_back: BTreeMap<NodeId, bool>,
+    /// When each disk was replaced, and whether by an image.
+    rolled_back: BTreeMap<NodeId, Vec<(u64, bool)>>,
     /// That of the copy which last replaced each disk.
     ages: BTreeMap<NodeId, Age>,
     /// The plants that `--keeper` limits to fewer than three keepers.
@@ -63,6 +64,14 @@ impl Checker {
         std::iter::successors(self.catalogue.sealed.get(&tick), previous)
     }
 
+    /// Whether the plant's disk is an image, or it ran on one after `since_ms` and has not run since.
+    fn is_image(&self, plant: NodeId, since_ms: u64) -> bool {
+        let disks = self.keepers.rolled_back.get(&plant).map_or(&[][..], Vec::as_slice);
+        let (run, unrun) = disks.split_at(disks.partition_point(|(ms, _)| *ms <= self.machines[&plant].started_ms));
+        let is_image = |disks: &[(u64, bool)]| disks.last().is_some_and(|(_, is_image)| *is_image);
+        is_image(disks) || (is_image(run) && unrun.first().is_some_and(|(ms, _)| *ms > since_ms))
+    }
+
     /// Whether an image has taken the pack from each plant in `list` that has had it. A wipe or a restore leaves a trace,
     /// until the plant has been ready without the order.
     fn is_taken_by_images(&self, copied: &Copied, pack: SealId, had: &BTreeSet<NodeId>, list: &[WriterId]) -> bool {
@@ -71,7 +80,7 @@ impl Checker {
         let is_listed = |it: &WriterId| list.contains(it) || (list.is_empty() && *it != writer);
         let mut keepers = had.iter().filter(|it| is_listed(&self.machines[it].writer));
         let has_lacked = |it: &NodeId| self.machines[it].held_from_ms.get(&pack).is_none_or(|ms| *ms >= started_ms);
-        let is_image = |it: &NodeId| self.keepers.rolled_back.get(it) == Some(&true);
+        let is_image = |it: &NodeId| self.is_image(*it, started_ms);
         keepers.clone().all(|it| has_lacked(it) && (is_image(it) || copied.was_missed.get())) && keepers.any(is_image)
     }
 
@@ -159,9 +168,9 @@ impl Checker {
     }
 
     /// The node's disk has been replaced by a copy, which may be one that it cannot tell from a disk that is current.
-    pub fn on_rolled_back(&mut self, node: NodeId, unawares: bool, age: Age) {
+    pub fn on_rolled_back(&mut self, node: NodeId, unawares: bool, age: Age, now_ms: u64) {
         self.keepers.ages.insert(node, age);
-        self.keepers.rolled_back.insert(node, unawares);
+        self.keepers.rolled_back.entry(node).or_default().push((now_ms, unawares));
     }
 
     /// Call this before looking at what the node has gained.
@@ -286,6 +295,20 @@ mod tests {
     }
 
     #[test]
+    fn a_wiped_keeper_counts_as_an_image_only_if_it_last_ran_on_one_during_the_start() {
+        // The image comes at 100 ms and the wipe at 300 ms.
+        for (ran_ms, since_ms, counts) in [(200, 150, true), (50, 150, false), (400, 150, false), (200, 350, false)] {
+            let (mut world, mut check) = (World::new(1), Checker::default());
+            let keeper = world.add_plant("keeper", &[]);
+            check.add(&world, keeper);
+            check.on_rolled_back(keeper, true, Age::Later, 100);
+            check.on_rolled_back(keeper, false, Age::Later, 300);
+            check.machine(keeper).started_ms = ran_ms;
+            assert_eq!(check.is_image(keeper, since_ms), counts, "{ran_ms} {since_ms}");
+        }
+    }
+
+    #[test]
     fn a_start_from_the_founding_is_excused_only_where_the_plant_cannot_hear_of_a_holder() {
         let cases = [
             (Peer::RolledBack, true, true),
@@ -323,7 +346,7 @@ mod tests {
             check.machine(plant).started_ms = world.now_ms();
             check.reach.look(&world, &plants, &BTreeSet::new());
             for age in [Age::Founding, Age::Later] {
-                check.on_rolled_back(plant, true, age);
+                check.on_rolled_back(plant, true, age, world.now_ms());
                 let is_excused = check.is_founding_again(&world, plant, &holders.each_ref());
                 assert_eq!(is_excused, is_hidden && age == Age::Founding, "{case:?} at {age_ms} ms");
             }

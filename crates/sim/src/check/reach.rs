@@ -63,10 +63,14 @@ impl Reach {
         self.met.contains(&plant)
     }
 
-    /// Whether no fault has come between two plants since then, and none has slowed any node.
+    /// Whether no fault has come between two plants since then.
+    pub fn is_unparted_since(&self, a: NodeId, b: NodeId, since_ms: u64) -> bool {
+        self.clear_from_ms.get(&(a.min(b), a.max(b))).is_some_and(|from_ms| *from_ms <= since_ms)
+    }
+
+    /// The same, and none has slowed any node.
     pub fn is_clear_since(&self, a: NodeId, b: NodeId, since_ms: u64) -> bool {
-        let from_ms = self.clear_from_ms.get(&(a.min(b), a.max(b)));
-        from_ms.is_some_and(|from_ms| self.overloaded_until_ms.max(*from_ms) <= since_ms)
+        self.is_unparted_since(a, b, since_ms) && self.overloaded_until_ms <= since_ms
     }
 
     pub fn are_linked_since(&self, a: NodeId, b: NodeId, since_ms: u64) -> bool {

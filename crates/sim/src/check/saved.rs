@@ -3,7 +3,7 @@
 //! A copy is one that its holder is bound to pass on: a tablet's journal, a pack on a shelf, and a pack in the log of
 //! its writer or of a whole-history node. A lane that a work-list tablet fetched is not one.
 
-use super::facts::{PackFacts, Thing};
+use super::facts::{PackFacts, RunFacts, Thing};
 use super::holdings::Holdings;
 use super::{Checker, Machine, demand};
 use crate::{NodeId, World};
@@ -11,6 +11,7 @@ use foldhash::HashSet;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use twinlaw_history::{EntryId, PhotoId, Role, SealId};
+use twinlaw_runtime::{At, Code};
 
 /// One acknowledged call that recorded patches.
 pub(crate) struct Saved {
@@ -118,9 +119,27 @@ impl Checker {
         for part in unsealed.map(|(part, _)| part.clone()).collect::<BTreeSet<_>>() {
             self.read_latest(world, node, &part);
         }
+        earlier.in_memory.iter().for_each(|pack| self.check_back_in_journal(world, node, pack));
         if !earlier.in_memory.is_empty() {
             self.tally.add("starts after a seal in memory", 1);
             self.note_losses_of(|_| false, was_in_memory);
+        }
+    }
+
+    /// A tablet has shown all of a pack that it sealed in memory, also the calls that it never answered.
+    fn check_back_in_journal(&mut self, world: &World, node: NodeId, pack: &PackFacts) {
+        for id in pack.blobs.iter().filter(|id| !self.machines[&node].holdings.things.contains(*id)) {
+            let photo = PhotoId(*id);
+            demand!("P1", world.replica(node).photo(photo).is_ok(), "{node} restarted without the photo {photo:?}");
+        }
+        for RunFacts { part, ids, .. } in &pack.runs {
+            match self.read(world, node, part, &At::Latest) {
+                Err(error) if error.kind() != Code::NoSuchPart => self.check_read_error(world, node, &error),
+                read => {
+                    let is_shown = read.is_ok_and(|read| ids.iter().all(|id| read.ids.contains(id)));
+                    demand!("P1", is_shown, "{node} restarted without patches of {part} that it had sealed in memory");
+                }
+            }
         }
     }
 

@@ -341,7 +341,7 @@ impl Run {
         // Answers that it has given are checked against the disk that gave them.
         self.look_at(node);
         self.world.restore(node, &disk);
-        self.check.on_rolled_back(node, is_image, age);
+        self.check.on_rolled_back(node, is_image, age, self.world.now_ms());
         self.check.on_restored(node, kept);
         self.work.calls.iter_mut().filter(|batch| batch.tablet == node).for_each(|batch| batch.is_forgotten = true);
     }

@@ -3,6 +3,8 @@
 use super::Run;
 use crate::NodeId;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use twinlaw_history::WriterId;
 use twinlaw_history::entry::key_id;
 use twinlaw_runtime::core::Core;
 use twinlaw_runtime::{Code, Status};
@@ -19,12 +21,17 @@ const BURST_MS: u64 = 500;
 pub(super) struct Unanswered {
     count: usize,
     long_since_ms: Option<u64>,
+    /// The lists of keepers that the plant has had since it last had none to answer.
+    lists: BTreeSet<Vec<WriterId>>,
 }
 
 impl Unanswered {
     fn add(&mut self, change: isize, now_ms: u64) {
         self.count = self.count.saturating_add_signed(change);
         self.long_since_ms = (self.count > SHORT_QUEUE).then(|| self.long_since_ms.unwrap_or(now_ms));
+        if self.count == 0 {
+            self.lists.clear();
+        }
     }
 }
 
@@ -139,12 +146,19 @@ impl Run {
         Some(())
     }
 
-    /// Whether a long queue has stood at the plant while a fault held up its ticks or their copies.
+    /// Whether a long queue has stood at the plant, while it was slowed or faults left it no quorum of its keepers.
     fn is_held_up(&self, plant: NodeId) -> bool {
         let Some(since_ms) = self.work.unanswered.get(&plant).and_then(|it| it.long_since_ms) else { return false };
-        let is_hindered = |other: &NodeId| *other != plant && !self.check.reach.is_clear_since(plant, *other, since_ms);
+        let is_sound = |other: &&NodeId| {
+            !self.world.is_slowed(**other) && self.check.reach.is_unparted_since(plant, **other, since_ms)
+        };
+        let sound = Vec::from_iter(self.plants.iter().filter(is_sound).map(|it| self.world.identity(*it).id()));
+        let lacks_quorum = |list: &Vec<_>| {
+            let quorum = if list.len() < 3 { list.len().min(1) } else { 2 };
+            list.iter().filter(|keeper| sound.contains(keeper)).count() < quorum
+        };
         self.world.now_ms() >= since_ms + BURST_MS
-            && (self.world.is_slowed(plant) || self.plants.iter().any(is_hindered))
+            && (self.world.is_slowed(plant) || self.work.unanswered[&plant].lists.iter().any(lacks_quorum))
     }
 
     fn send_order(&mut self, plant: NodeId, index: usize) {
@@ -155,7 +169,12 @@ impl Run {
         let is_hold =
             self.work.orders[index]["steps"].as_array().is_some_and(|it| it.iter().all(|it| it["kind"] == "hold"));
         let may_be_busy = !is_hold && self.is_held_up(plant);
-        self.work.unanswered.entry(plant).or_default().add(1, sent_ms);
+        let unanswered = self.work.unanswered.entry(plant).or_default();
+        unanswered.add(1, sent_ms);
+        if self.world.is_running(plant) {
+            let log = self.world.replica(plant).store().snapshot();
+            unanswered.lists.extend(log.keepers(self.world.identity(plant).id()).map(<[_]>::to_vec));
+        }
         self.when(plant, pending, move |run, answer| {
             run.work.unanswered.entry(plant).or_default().add(-1, run.world.now_ms());
             tracing::info!(ms = run.world.now_ms(), "{plant} answers order {index}: {answer:?}");

@@ -54,9 +54,3 @@ fn a_seed_replays_exactly() {
         assert_eq!(twinlaw_sim::run(seed, None), again.join().unwrap(), "seed {seed}");
     }
 }
-
-/// A plant lists a tick as stuck, and the tick's writer is back in reach when it asks for it.
-#[test]
-fn a_listed_tick_is_sent_though_it_is_no_longer_stuck() {
-    twinlaw_sim::run(100_201_358, Some(twinlaw_sim::Theme::Losses));
-}

@@ -253,3 +253,29 @@ fn a_shift_is_not_stranded_when_a_slow_tablet_has_just_given_its_cause() {
         assert_eq!(cycles(&world, plant, "A"), "1");
     }
 }
+
+/// South lists the tick while its writer is out of reach. When it is asked for it, the writer is back, so it is not stuck.
+#[test]
+fn a_listed_tick_is_sent_though_it_is_no_longer_stuck() {
+    let mut fleet = split_fleet();
+    let Fleet { ref mut world, north, south, tablet, .. } = fleet;
+    world.order(north, &hold("D")).unwrap();
+    let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
+    world.order(north, &holds_of_a_and_c()).unwrap();
+    world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+    world.follow(tablet, &["C"]).unwrap();
+    world.sync(tablet, north).unwrap();
+    count(world, tablet, "C");
+    fleet.destroy_north();
+    fleet.world.run_for(ADOPTED_MS);
+    // The cut is too short to end the links, so the list comes as soon as it heals.
+    fleet.world.isolate(&[south]);
+    fleet.world.run_for(2_000);
+    fleet.hand_over(tablet, north);
+    let world = &mut fleet.world;
+    world.import(south, &file).unwrap_err();
+    world.run_for(1_800);
+    world.heal();
+    assert!(world.run_until(2 * ADOPTED_MS, |world| world.read(north, "C").is_ok()));
+    assert_eq!(world.read(north, "A").expect("the order is shown whole")["status"], "held");
+}
