@@ -11,4 +11,4 @@ retry too. It now removes what it wrote.
 
 **Test.** `cases/operator/damaged_certificate_stops_a_node.py`, and the last three in the runtime's `folder/tests.rs`. That of the restore builds each state by hand, since the renames are microseconds apart.
 
-**Cost.** None. A flipped bit in the API's key is still found only by the next start.
+**Cost.** None. A flipped bit in the API's key is found only by the next start, which makes a new pair: `a_node_makes_a_new_certificate_only_if_its_own_is_unusable`.

@@ -28,36 +28,41 @@ impl ApiSecurity {
     /// None if an API that is bound to `ip` offers no TLS.
     pub(super) fn acceptor(&self, ip: IpAddr, data: &DataFolder) -> Result<Option<TlsAcceptor>, NodeError> {
         let read = |path: &PathBuf| std::fs::read(path).map(|pem| (path.clone(), pem)).map_err(|it| unusable(path, it));
-        let [(chain, chain_pem), (key, key_pem)] = match self {
-            ApiSecurity::Certificate { chain, key } => [read(chain)?, read(key)?],
-            ApiSecurity::SelfSigned if !ip.is_loopback() => own_certificate(ip, data)?,
-            ApiSecurity::SelfSigned | ApiSecurity::Plain => return Ok(None),
-        };
-        let certificates = CertificateDer::pem_slice_iter(&chain_pem).collect::<Result<_, _>>();
-        let certificates: Vec<_> = certificates.map_err(|cause| unusable(&chain, cause))?;
-        if certificates.is_empty() {
-            return Err(unusable(&chain, "it has no certificate in PEM form"));
+        match self {
+            ApiSecurity::Certificate { chain, key } => acceptor_for([read(chain)?, read(key)?]).map(Some),
+            ApiSecurity::SelfSigned if !ip.is_loopback() => own_acceptor(ip, data).map(Some),
+            ApiSecurity::SelfSigned | ApiSecurity::Plain => Ok(None),
         }
-        // The parser's own error could quote a line of the key.
-        let key = PrivateKeyDer::from_pem_slice(&key_pem)
-            .map_err(|_| unusable(&key, "no private key can be read from it"))?;
-        let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-        let config = config.with_safe_default_protocol_versions().expect("the provider has them").with_no_client_auth();
-        let mut config = config.with_single_cert(certificates, key).map_err(|cause| unusable(&chain, cause))?;
-        config.alpn_protocols = vec![b"http/1.1".to_vec()];
-        Ok(Some(Arc::new(config).into()))
     }
+}
+
+fn acceptor_for([(chain, chain_pem), (key, key_pem)]: [Pem; 2]) -> Result<TlsAcceptor, NodeError> {
+    let certificates = CertificateDer::pem_slice_iter(&chain_pem).collect::<Result<_, _>>();
+    let certificates: Vec<_> = certificates.map_err(|cause| unusable(&chain, cause))?;
+    if certificates.is_empty() {
+        return Err(unusable(&chain, "it has no certificate in PEM form"));
+    }
+    // The parser's own error could quote a line of the key.
+    let key =
+        PrivateKeyDer::from_pem_slice(&key_pem).map_err(|_| unusable(&key, "no private key can be read from it"))?;
+    let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().expect("the provider has them").with_no_client_auth();
+    let mut config = config.with_single_cert(certificates, key).map_err(|cause| unusable(&chain, cause))?;
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
 }
 
 fn unusable(path: &Path, cause: impl std::fmt::Display) -> NodeError {
     NodeError::Certificate(format!("{}: {cause}", path.display()))
 }
 
-/// It names the node, its machine and the bound address, as they were when it was made.
-fn own_certificate(ip: IpAddr, data: &DataFolder) -> Result<[Pem; 2], NodeError> {
+/// The certificate names the node, its machine and the bound address, as they were when it was made.
+fn own_acceptor(ip: IpAddr, data: &DataFolder) -> Result<TlsAcceptor, NodeError> {
     let [chain, key] = folder::API_PEMS.map(|name| data.path().join(name));
-    if let (Some(chain_pem), Some(key_pem)) = (folder::read_if_left(&chain)?, folder::read_if_left(&key)?) {
-        return Ok([(chain, chain_pem), (key, key_pem)]);
+    if let (Some(chain_pem), Some(key_pem)) = (folder::read_if_left(&chain)?, folder::read_if_left(&key)?)
+        && let Ok(acceptor) = acceptor_for([(chain.clone(), chain_pem), (key.clone(), key_pem)])
+    {
+        return Ok(acceptor);
     }
     if chain.exists() {
         tracing::warn!(file = %chain.display(), "making a new certificate, which the API's clients must be given");
@@ -77,5 +82,29 @@ fn own_certificate(ip: IpAddr, data: &DataFolder) -> Result<[Pem; 2], NodeError>
     let _ = std::fs::remove_file(&chain);
     folder::write_over(&key, secret.serialize_pem().as_bytes())?;
     folder::write_over(&chain, certificate.pem().as_bytes())?;
-    Ok([(chain, certificate.pem().into_bytes()), (key, secret.serialize_pem().into_bytes())])
+    acceptor_for([(chain, certificate.pem().into_bytes()), (key, secret.serialize_pem().into_bytes())])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use twinlaw_history::{Identity, Role, SecretKey};
+
+    #[test]
+    fn a_node_makes_a_new_certificate_only_if_its_own_is_unusable() {
+        let (scratch, root) = (tempfile::tempdir().unwrap(), Identity::found(SecretKey::from_seed([0; 32])));
+        let plant = root.enrol_with_secret(SecretKey::from_seed([1; 32]), "lyon", Role::Plant).unwrap();
+        let data = DataFolder::create(scratch.path(), &plant).unwrap();
+        let [chain, key] = folder::API_PEMS.map(|name| data.path().join(name));
+        let start = || {
+            ApiSecurity::SelfSigned.acceptor([0; 4].into(), &data).unwrap().unwrap();
+            std::fs::read(&chain).unwrap()
+        };
+        let first = start();
+        assert_eq!(start(), first);
+        let mut pem = std::fs::read(&key).unwrap();
+        pem[100] ^= 1;
+        std::fs::write(&key, pem).unwrap();
+        assert_ne!(start(), first);
+    }
 }

@@ -44,8 +44,7 @@ impl DataFolder {
     /// Keeps a key that still has to be enrolled. Only its public half need leave the device.
     pub fn begin(path: &Path, key: &SecretKey) -> Result<(), FolderError> {
         DataFolder::require_vacant(path)?;
-        files::write_hex(&path.join(KEY), &key.seed())?;
-        files::write_hex(&path.join(API_TOKEN), &files::random_bytes())
+        files::write_hex(&path.join(KEY), &key.seed())
     }
 
     /// The public key of a folder that was begun and not finished.
@@ -62,6 +61,9 @@ impl DataFolder {
             return Err(Invalid::Misplaced("a node is a plant or a tablet, never a root").into());
         }
         files::require_absent(path, &[ENROLMENT])?;
+        if !path.join(API_TOKEN).exists() {
+            files::write_hex(&path.join(API_TOKEN), &files::random_bytes())?;
+        }
         if enrolment.role() == Role::Plant && is_first {
             mark::leave(path)?;
         }

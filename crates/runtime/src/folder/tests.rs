@@ -245,3 +245,12 @@ fn a_folder_that_could_not_be_finished_can_be_made_again() {
     std::fs::remove_dir(no_file).unwrap();
     fleet.create_successor(&successor, key(4)).unwrap();
 }
+
+#[test]
+fn a_folder_that_was_begun_no_further_than_its_key_gets_a_token() {
+    let (scratch, fleet) = founded();
+    let data = scratch.path().join("data");
+    files::write_hex(&data.join(files::KEY), &key(1).seed()).unwrap();
+    let enrolment = fleet.enrol(DataFolder::awaited_key(&data).unwrap().unwrap(), "lyon", Role::Plant).unwrap();
+    assert_eq!(DataFolder::finish(&data, &enrolment, true).unwrap().api_token().unwrap().len(), 64);
+}
