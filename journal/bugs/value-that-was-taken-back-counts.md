@@ -8,8 +8,10 @@
 
 **Fix.** A file is refused if a recorded row is empty beside other old rows, or has another passing value at the same time. The row is known by its file's name and its line.
 
-**What stays open.** The extremes. That needs the laws to tie them to their value, as they do companions, and was not tried.
+Under laws 3 a withdrawal also takes back the extremes that stand just after its value. A void by id needs no such rule, since the value's own sample is then owed.
 
-**Test.** `a_row_that_was_emptied_or_changed_is_in_doubt_until_its_value_is_withdrawn`. `cases/clients/value_that_was_taken_back_counts.py` is marked as expected to fail.
+**What is not tied.** A QIF `overall` after a flag on the same result, and a profile's deviations, which are a characteristic of their own. Those must be withdrawn by their own ids.
 
-**Cost.** A second inspection on the same form needs `--only-new` if it repeats one row and leaves another empty.
+**Test.** `a_row_that_was_emptied_or_changed_is_in_doubt_until_its_value_is_withdrawn`. `a_withdrawal_takes_back_the_extremes_of_its_value_and_no_others`.
+
+**Cost.** A second inspection on the same form needs `--only-new` if it repeats one row and leaves another empty. A lane with an extreme keeps the index that companions need.

@@ -22,12 +22,14 @@ from .measurements import (
     broken,
     has_limits,
     is_companion,
+    is_extreme,
     is_fix,
     repeated,
 )
 
 T = TypeVar("T")
 
+EXTREME_REACH = 160
 COMPANION_REACH = 31
 VOIDED = (Fate.VOIDED_BY_ID, Fate.VOIDED_BY_GAUGE)
 
@@ -184,6 +186,23 @@ class Evidence:
                 return
             yield from alike
 
+    def _results(self, extreme: Entry, own: Measure) -> list[Entry]:
+        stem, slash, _ = (own.sample or "").rpartition("/")
+        wanted = own.characteristic, stem if slash else None
+        reach = EXTREME_REACH if self._laws >= 3 and is_extreme(own) else 0
+        for step in range(1, reach + 1):
+            ids = self._cursor.by_height[extreme.writer, extreme.height - step]
+            below = list(patches_of((self._cursor.patches[id] for id in ids), Measure))
+            found = [it for it, its in below if (its.characteristic, its.sample) == wanted]
+            if found or not any(is_extreme(its) or is_companion(its) for _, its in below):
+                return found
+        return []
+
+    def _is_taken_back(self, entry: Entry) -> bool:
+        copies = patches_of(self.copies(entry), Measure)
+        results = (result for copy in copies for result in self._results(*copy))
+        return any(self._shared_fate(*self._standing(it)) is Fate.WITHDRAWN for it in results)
+
     def _standing(self, entry: Entry) -> tuple[Entry, Measure]:
         return next(patches_of(self._originals(entry), Measure))
 
@@ -197,6 +216,8 @@ class Evidence:
         fate = self._shared_fate(entry, own)
         companions = (self._standing(it) for it in self._companions(entry))
         fates = (self._shared_fate(*it) for it in companions)
+        if self._is_taken_back(entry):
+            fate = min(fate, Fate.WITHDRAWN, key=lambda fate: fate.value)
         return min([fate, *(it for it in fates if it in VOIDED)], key=lambda fate: fate.value)
 
     def _corrected(self, entry: Entry, own: Measure) -> Measurement:
@@ -355,7 +376,7 @@ class Evidence:
         """All but its value that a release can depend on, or None: see thinning.py."""
         entry, own, effects = measurement.entry, measurement.own, self._effects
         may_answer = any(map(effects.needs_answer.__contains__, entry.seen))
-        is_tied = measurement.is_companion or any(self._companions(entry))
+        is_tied = measurement.is_companion or is_extreme(own) or any(self._companions(entry))
         special = is_tied or measurement.is_fixed or entry.id in self.findings or may_answer
         if special or len(self.copies(entry)) > 1 or measurement.fate is not Fate.COUNTS:
             return None

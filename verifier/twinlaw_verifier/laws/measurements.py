@@ -42,6 +42,10 @@ def is_companion(measure: Measure) -> bool:
     return last != "gauge 1" and re.fullmatch("gauge [0-9]+", last) is not None
 
 
+def is_extreme(measure: Measure) -> bool:
+    return (measure.sample or "").rpartition("/")[2] in {"min", "max", "to", "overall"}
+
+
 def repeated(measure: Measure) -> Hashable:
     """What a value and its companions have in common."""
     sample = measure.sample

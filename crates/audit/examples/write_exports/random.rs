@@ -169,9 +169,17 @@ impl Story {
         (on_two_gauges[0]["gauge"], on_two_gauges[1]["gauge"]) = ("G-3".into(), "G-4".into());
         on_two_gauges[0]["sample"] = "gauge 2".into();
         let at = self.rng.usize(..4);
-        patches.splice(at..at, on_two_gauges);
+        let mut extreme = measure("C1", "1.6");
+        extreme["sample"] = "max".into();
+        patches.splice(at..at, on_two_gauges.into_iter().chain([extreme]));
         let (run, lost) = (self.world.run(tablet, part, &patches), self.rng.u64(..4));
         self.world.seal(tablet, vec![twinlaw_history::Item::Run(run.clone())], false);
+        if self.one_in(3) {
+            let target = run.entries().nth(at + 1).expect("that is the value").0.id;
+            let withdrawal = json!({"kind": "correct", "target": target, "text": "another piece"});
+            let withdrawal = self.world.run(tablet, part, &[withdrawal]);
+            self.world.seal(tablet, vec![twinlaw_history::Item::Run(withdrawal)], false);
+        }
         self.world.pass(tablet, plant);
         self.begin_life(tablet, &backup, plant);
         let mut header = run.header().clone();

@@ -184,6 +184,13 @@ impl Trail {
             }
             fixed.extend(target.copied());
         }
+        if reading.laws >= 3 && values.len() as u64 > summary.count && !fixed.is_empty() {
+            let with_extremes = values.clone();
+            self.drop_extremes(name, &mut values);
+            if (values.len() as u64) < summary.count {
+                values = with_extremes;
+            }
+        }
         let ties = if reading.laws >= 3 { self.ties(name) } else { Vec::new() };
         // Where two lives wrote the same at one height, a companion goes by the first value.
         let mut tied = BTreeMap::new();
@@ -231,6 +238,28 @@ impl Trail {
             }
         }
         values.into_iter().map(|(at, value)| (&self.entries[at], value)).collect()
+    }
+
+    /// Takes from `values`, which lack the withdrawn measurements, the extremes that stand just after those.
+    fn drop_extremes(&self, name: &str, values: &mut BTreeMap<usize, Option<&str>>) {
+        // Each writer's last sample, if that was withdrawn.
+        let mut withdrawn = HashMap::new();
+        for &at in self.by_characteristic.get(name).into_iter().flatten() {
+            let it = &self.entries[at];
+            let sample = it.sample.as_deref();
+            let (stem, last) =
+                sample.and_then(|it| it.rsplit_once('/')).map_or((None, sample), |(a, b)| (Some(a), Some(b)));
+            match last {
+                _ if it.kind != "measure" => {}
+                Some("min" | "max" | "to" | "overall") if withdrawn.get(&it.writer) == Some(&stem) => {
+                    values.remove(&at);
+                }
+                Some("min" | "max" | "to" | "overall") => {}
+                Some(last) if last.starts_with("gauge ") => {}
+                _ if values.contains_key(&at) => _ = withdrawn.remove(&it.writer),
+                _ => _ = withdrawn.insert(&it.writer, sample),
+            }
+        }
     }
 
     /// Each of a characteristic's companions that is tied to a value, with that value. A companion repeats it for a

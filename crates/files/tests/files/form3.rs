@@ -227,3 +227,13 @@ fn a_voided_value_with_no_sample_is_not_hidden_by_its_repeat() {
         assert_eq!(part.table(&[7])[0], format!("1 voided; {remark}"));
     }
 }
+
+#[test]
+fn the_extremes_of_a_withdrawn_value_leave_the_form() {
+    let mut part = planned();
+    let ids = part.record("char,value,measured max,unit,gauge\nC2,8.01,8.03,mm,G-2\n");
+    part.record(&json!({"kind": "correct", "target": ids[0], "text": "the wrong piece"}).to_string());
+    assert_eq!(part.table(&[4, 5, 7])[0], "||NOT MEASURED");
+    part.record("char,value,unit,gauge\nC2,8.04,mm,G-3\n");
+    assert_eq!(part.table(&[4, 5, 7])[0], "8.04|G-3|");
+}

@@ -3,6 +3,8 @@
 //! A measurement has one gauge, so such a value is recorded once more for each further one, just before itself. Under laws 3
 //! those *companions* are tied to it: what voids one of them voids the value, and they last no longer than it does.
 
+mod extremes;
+
 use super::evidence::{Evidence, Row, Subject};
 use crate::Laws;
 use std::collections::BTreeSet;
@@ -30,7 +32,7 @@ pub(super) fn is_companion(sample: &[u8]) -> bool {
 pub(crate) struct Companions {
     /// Each stretch of rows by one writer, with its first row.
     writers: Vec<(u32, WriterId)>,
-    /// Every row by its writer and height, once the lane has a companion.
+    /// Every row by its writer and height, once the lane has a companion or an extreme.
     rows: BTreeSet<(WriterId, u64, u32)>,
 }
 
@@ -61,7 +63,7 @@ impl Evidence {
         if self.companions.writers.last().is_none_or(|(_, known)| known != writer) {
             self.companions.writers.push((last, *writer));
         }
-        if !self.companions.is_empty() || self.is_companion(self.row(last)) {
+        if !self.companions.is_empty() || self.is_companion(self.row(last)) || self.is_extreme(self.row(last)) {
             for row in self.companions.rows.len() as u32..=last {
                 self.companions.rows.insert((self.companions.writer_of(row), self.row(row).position.height.0, row));
             }

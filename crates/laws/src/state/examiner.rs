@@ -68,9 +68,14 @@ impl<'a> Examiner<'a> {
         if self.evidence.companions.is_empty() || fate <= Fate::Withdrawn { fate } else { self.tied_fate(row, fate) }
     }
 
-    /// A value is void if one of its companions is, and they count only while it does.
+    /// A value is void if one of its companions is, and they count only while it does. An extreme is withdrawn with its result.
     fn tied_fate(&self, row: &Row, own: Fate) -> Fate {
         let (evidence, laws) = (self.evidence, self.decisions.laws);
+        let is_withdrawn = |result| self.fate_of_copies(evidence.standing(laws, result)) == Fate::Withdrawn;
+        let is_taken_back = |row| evidence.results_of(laws, row).into_iter().any(is_withdrawn);
+        if is_taken_back(row) {
+            return Fate::Withdrawn;
+        }
         let of_all = |row| self.fate_of_copies(evidence.standing(laws, row));
         let with_companions = |value, own| {
             evidence
@@ -81,7 +86,9 @@ impl<'a> Examiner<'a> {
                 .fold(own, Fate::min)
         };
         match evidence.value_of(laws, row).map(|value| evidence.standing(laws, value)) {
-            Some(value) if with_companions(value, of_all(value)) != Fate::Counts => Fate::Repeat,
+            Some(value) if is_taken_back(value) || with_companions(value, of_all(value)) != Fate::Counts => {
+                Fate::Repeat
+            }
             Some(_) => own,
             None => with_companions(row, own),
         }

@@ -176,9 +176,13 @@ impl State {
             if assessment.is_some() && (had_companions || matches!(patch.body, Body::Correct(_))) {
                 let mut rows = match &patch.body {
                     Body::Correct(it) => {
-                        evidence.row_of(&it.target).into_iter().flat_map(|row| evidence.near_row(row)).collect()
+                        let near = |row| evidence.near_row(row).chain(evidence.extremes_above_row(row));
+                        evidence.row_of(&it.target).into_iter().flat_map(near).collect()
                     }
-                    Body::Measure(_) => evidence.near(life.0, position.height.0).collect(),
+                    Body::Measure(_) => {
+                        let height = position.height.0;
+                        evidence.near(life.0, height).chain(evidence.extremes_above(life.0, height)).collect()
+                    }
                     _ => Vec::new(),
                 };
                 let has_copies =

@@ -402,3 +402,34 @@ fn a_value_and_its_companion_stay_tied_whichever_of_them_damage_has_moved() {
         }
     }
 }
+
+#[test]
+fn a_withdrawal_takes_back_the_extremes_of_its_value_and_no_others() {
+    for stem in ["", "hole A/"] {
+        let of = |value, sample: &str| with(measure(value), "sample", format!("{stem}{sample}"));
+        let result = |site: &mut Site, value| {
+            let id =
+                site.patch(if stem.is_empty() { measure(value) } else { with(measure(value), "sample", "hole A") });
+            ["min/gauge 2", "min", "max/gauge 2", "max"].into_iter().for_each(|it| _ = site.patch(of(value, it)));
+            id
+        };
+        let shown = |site: &Site| ["count", "max"].map(|field| site.reading(P)["measurements"]["C1"][field].clone());
+        let mut site = revised();
+        let ids = ["1.9", "1.5"].map(|value| result(&mut site, value));
+        site.accept(release());
+        assert_eq!(shown(&site), [json!(10), json!("1.9")]);
+        // It keeps what it has worked out, so that the withdrawal must bring that up to date.
+        let mut kept = site.state(P);
+        twinlaw_laws::reading(&kept, P, &site.heads(P));
+        site.patch(correct(ids[0]));
+        let run = site.log.last().unwrap();
+        kept.fold(run, 0..1, &|id: &_| site.plans.get(id).cloned()).unwrap();
+        assert_eq!(twinlaw_laws::reading(&kept, P, &site.heads(P)), by_laws(Laws::Three, &site).reading_bytes(P));
+        assert_eq!((site.status(P), shown(&site)), (Status::Released, [json!(5), json!("1.5")]));
+        site.patch(correct(ids[1]));
+        assert_eq!([site.status(P), by_laws(Laws::Two, &site).status(P)], [Status::Escape, Status::Released]);
+        // Samples with such names still count where they follow no value.
+        site.patch(of("1.5", "max"));
+        assert_eq!((site.status(P), shown(&site)), (Status::Released, [json!(1), json!("1.5")]));
+    }
+}
