@@ -128,6 +128,29 @@ def test_a_withdrawn_measurement_is_not_voided(twinlaw: Twinlaw) -> None:
     assert _read(twinlaw, sketch)["voided"] == {}
 
 
+@pytest.mark.parametrize("moved", [0, 1, 2])
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_a_value_stays_tied_to_its_companion_and_extreme_whichever_damage_has_moved(
+    twinlaw: Twinlaw, moved: int, is_withdrawn: bool
+) -> None:
+    sketch = Sketch(laws=3)
+    sketch.write(sketch.tablet, "A", [NOTE] * 4, nonce=bytes([1]) * 8)
+    companion = record(0, 0, None, "C1", [0, 1], "H", None, PASS, "gauge 2")
+    patches = [companion, _measure(1, PASS), _measure(2, PASS, sample="max")]
+    value = [sketch.write(sketch.tablet, "A", [patch]).last for patch in patches][1]
+    mark = bytes([254]) * 19 + bytes(8) + (value.height - 1 + moved).to_bytes(5, "big")
+    sketch.write(sketch.tablet, "A", [patches[moved]], (), seen=[mark], nonce=bytes([2]) * 8)
+    assert _read(twinlaw, sketch, 3)["measurements"]["C1"]["count"] == 3
+    if is_withdrawn:
+        sketch.write(sketch.tablet, "A", [[6, 0, None, value.id, "another piece"]])
+        assert _read(twinlaw, sketch, 3)["measurements"] == {}
+    else:
+        sketch.order("A", [[4, "", None, "H"]], [VOIDED])
+        found = _read(twinlaw, sketch, 3)
+        assert found["voided"] == {"C1": {"count": 1, "no_sample": True, "samples": []}}
+        assert found["measurements"]["C1"]["count"] == 1
+
+
 def test_a_recall_has_its_least_words_and_its_latest_end(twinlaw: Twinlaw) -> None:
     sketch = Sketch(laws=2)
     for text in "yx":
