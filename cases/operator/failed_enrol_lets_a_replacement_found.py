@@ -7,7 +7,6 @@ Right: it waits for the fleet. Wrong: it is ready with no history, and releases 
 """
 
 # expect: fail
-# run: by hand
 
 import subprocess
 
