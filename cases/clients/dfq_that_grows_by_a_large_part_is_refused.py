@@ -5,8 +5,6 @@ Promise K16, rank 2. More than 64 lines describe the new part before its first v
 Right: the grown file loads. With CONTROL=1 each part has 3 characteristics instead of 15.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

@@ -6,8 +6,6 @@ says to give --only-new if the other check's value stands, as it does.
 Right: the refusal names the failure's line, or the failure is saved. With CONTROL=1 the other row keeps its value.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record, values
 
 import sheets

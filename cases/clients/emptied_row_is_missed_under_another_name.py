@@ -5,8 +5,6 @@ Promise K16, rank 1. docs/files.md says that such a sheet is refused, and that a
 Right: the sheet is refused, or the part is not released. With CONTROL=1 the sheet keeps its name and the row its line.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

@@ -5,8 +5,6 @@ Promise K16, rank 2. The backup is older than the first load. The tablet fetches
 Right: the file is known as recorded. With CONTROL=1 the tablet is not restored.
 """
 
-# expect: fail
-
 import shutil
 
 from _bench import CONTROL, load, record

@@ -5,7 +5,6 @@ Promise K16, rank 2. The earlier release marked no key of the log's text, and lo
 Right: the grown log loads. With CONTROL=1 the first load is by this release.
 """
 
-# expect: fail
 # run: by hand
 
 import os

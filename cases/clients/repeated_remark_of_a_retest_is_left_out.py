@@ -6,8 +6,6 @@ in a report with another number, and after its flag has had a disposition.
 Right: the second report is refused, or S1 is not released. With CONTROL=1 the remark is in the row.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

@@ -6,8 +6,6 @@ stands above the footer, so the sheet does not start with its earlier text.
 Right: the new row is saved. With CONTROL=1 the first value passes.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

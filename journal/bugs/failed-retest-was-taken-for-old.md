@@ -14,4 +14,5 @@
 
 **What did not work.** The first fix looked only at results, so a second report of one part passed for the first. The second added the text around the table, which still passed a retest among other parts' rows.
 
-**What stays.** A second file that starts with the very text of the first is byte for byte what a grown log would be. It is taken for one, with a warning.
+**What stays.** A second file that starts with the very text of the first is byte for byte what a grown log would be. It is taken for one, with a warning. `cases/clients/retest_that_starts_like_the_first_test_is_left_out.py` is marked for that.
+The two histories are a log that gained a row, and a second test with the same first row. To wait between them would refuse every undated log with a failure, at each load.

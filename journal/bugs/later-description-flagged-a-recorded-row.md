@@ -13,3 +13,5 @@
 **Cost.** A recorded `deep gouge` is not flagged when later rows say `Bore`. It had passed as a lone description.
 
 **What did not work.** The first fix also dropped the flag of a row whose description had been edited. Such a file does not start with the earlier one, so it is now refused.
+
+`record` still warned that the old row was flagged, since it warned while it read the file. It now gives that warning only when it saves the flag. `a_row_is_not_the_old_one_under_another_heading_or_with_another_description` checks that.

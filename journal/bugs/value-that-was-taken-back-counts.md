@@ -6,7 +6,7 @@
 
 **Cause.** A file only adds patches. The laws take `min` and `max` for samples of their own.
 
-**Fix.** A file is refused if a recorded row is empty beside other old rows, or has another passing value at the same time. The row is known by its file's name and its line.
+**Fix.** A file is refused if a recorded row is empty beside other old rows, or has another passing value at the same time.
 
 Under laws 3 a withdrawal also takes back the extremes that stand just after its value. A void by id needs no such rule, since the value's own sample is then owed.
 

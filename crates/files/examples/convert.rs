@@ -40,7 +40,8 @@ fn run() -> Result<(), Box<dyn Error>> {
         (serde_json::to_string(&plan.characteristics)? + "\n", plan.warnings)
     } else {
         let patches = twinlaw_files::patches(&name, &bytes, &options, &beside)?;
-        (patches.json_lines, patches.warnings)
+        let further = patches.warnings_of(&patches.json_lines);
+        (patches.json_lines, [patches.warnings, further].concat())
     };
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(std::io::stdout().write_all(output.as_bytes())?)

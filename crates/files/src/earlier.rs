@@ -210,6 +210,11 @@ impl Patch {
         Some(Place { file, line: line.parse().ok()?, time })
     }
 
+    /// Its line in the file that it was converted from.
+    pub fn row(&self) -> Option<usize> {
+        self.place().map(|place| place.line)
+    }
+
     /// The name of its file. JSON Lines leave none.
     pub fn file(&self) -> &str {
         self.place().map_or("", |place| place.file)

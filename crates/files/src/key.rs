@@ -58,7 +58,7 @@ pub(crate) fn of_reading(key: &str, converted: Option<(&str, &str)>) -> String {
     format!("{key}-read-{}", hex::encode(Sha256::digest(nameless)))
 }
 
-/// How many lines may stand between the end of an earlier file and the first new row.
+/// How far the end of an earlier file may be from its last row, or else from the first new one.
 const ENDS_TRIED_MAX: usize = 64;
 
 /// A file's text, for the keys that show that it has only grown.
@@ -69,11 +69,17 @@ pub(crate) struct Text {
 }
 
 impl Text {
+    /// Those that say anything. A spreadsheet saves an empty row as its separators.
+    fn lines(&self) -> impl Iterator<Item = (usize, &str)> {
+        (1..)
+            .zip(self.whole.lines())
+            .filter(|(_, text)| text.contains(|c: char| !c.is_whitespace() && c != ',' && c != ';'))
+    }
+
     /// The key of each start of the text that has one of these numbers of lines.
     fn keys(&self, ends: RangeInclusive<usize>) -> Vec<String> {
         let (mut hash, mut keys) = (Sha256::new_with_prefix(json(&self.part)), Vec::new());
-        let lines = (1..).zip(self.whole.lines()).filter(|(_, text)| !text.trim().is_empty());
-        for (line, text) in lines.take_while(|(line, _)| line <= ends.end()) {
+        for (line, text) in self.lines().take_while(|(line, _)| line <= ends.end()) {
             hash.update(format!("{text}\n"));
             keys.extend(ends.contains(&line).then(|| format!("text-{}", hex::encode(hash.clone().finalize()))));
         }
@@ -84,7 +90,7 @@ impl Text {
 impl Patches {
     /// The key that a load marks, so that a later file can show that it starts with this one.
     pub fn text_key(&self) -> String {
-        let last = self.text.whole.trim_end().lines().count();
+        let last = self.text.lines().last().map_or(0, |(line, _)| line);
         self.text.keys(last..=last).concat()
     }
 
@@ -98,6 +104,9 @@ impl Patches {
         let least = lines.iter().filter(|it| found.unproven.contains(&it.0)).map(|it| it.1).max().unwrap_or(1);
         let news = lines.iter().filter(|it| it.1 > least && !found.old.contains(&it.0));
         let most = news.map(|it| it.1 - 1).min().unwrap_or_else(|| self.text.whole.lines().count());
-        self.text.keys(least.max(most.saturating_sub(ENDS_TRIED_MAX))..=most).into_iter().rev().collect()
+        let last_old = lines.iter().map(|it| it.1).filter(|&line| line <= most).fold(least, usize::max);
+        let near_news = least.max(most.saturating_sub(ENDS_TRIED_MAX));
+        let near_old = last_old..=(last_old + ENDS_TRIED_MAX).min(near_news.saturating_sub(1));
+        self.text.keys(near_news..=most).into_iter().rev().chain(self.text.keys(near_old)).collect()
     }
 }

@@ -69,11 +69,21 @@ pub struct Patches {
     pub is_converted: bool,
     /// They are a script's JSON Lines, and not a file.
     are_events: bool,
+    is_a_table: bool,
+    name: String,
     hints: sheet::Hints,
     text: key::Text,
 }
 
 impl Patches {
+    /// The further warnings of those lines that are `saved`, as [`Patches::only`] gives them.
+    pub fn warnings_of(&self, saved: &str) -> Vec<String> {
+        let mut warnings = Warnings::default();
+        let lines = (1..).zip(saved.lines()).filter(|(_, text)| !text.is_empty());
+        lines.filter_map(|(line, _)| self.hints.reworded.get(&line)).for_each(|(line, text)| warnings.at(*line, text));
+        warnings.finish(&self.name)
+    }
+
     /// A node's warning starts with a line of `json_lines`. This puts the place in the file there.
     pub fn locate(&self, warning: String) -> String {
         let located = || {
@@ -91,7 +101,9 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
         let text = text::decode(name, bytes, options)?;
         let mut warnings = Warnings::default();
         let mut sheet = sheet::Sheet::new(options, &mut warnings);
-        let json_lines = match Format::of(name, &text) {
+        let format = Format::of(name, &text);
+        let is_a_table = matches!(format, Format::Csv);
+        let json_lines = match format {
             Format::JsonLines => Some(json_lines::read(&text, options)?),
             Format::Csv => table::results(&text, options, &mut sheet).map(|()| None)?,
             Format::Qif => qif::results(&text, options, beside, &mut sheet).map(|()| None)?,
@@ -118,6 +130,8 @@ pub fn patches(name: &str, bytes: &[u8], options: &Options, beside: Beside) -> R
             warnings,
             is_converted,
             are_events: false,
+            is_a_table,
+            name: name.to_owned(),
             hints,
             text: key::Text { whole: text.into_owned(), part: options.part.clone() },
         })

@@ -21,6 +21,9 @@ const WRONG_OR_STANDS: &str = "if that was wrong, withdraw it first; if it stand
 const FURTHER_OR_AGAIN: &str = "if it is a further sample, give --only-new; if it was measured again, load its row as \
     a file of its own, with the sample that it replaces";
 
+/// Why a file can be read in two ways, and what settles that.
+type Doubt = (String, &'static str);
+
 /// What a tablet knows of parts.
 pub trait Histories {
     type Error;
@@ -38,8 +41,7 @@ pub struct Comparison {
     pub old: BTreeSet<usize>,
     /// The lines of the other results. In JSON Lines, only of those that their parts lack.
     pub unsaved: BTreeSet<usize>,
-    /// Why the file can be read in two ways, and what settles that.
-    pub doubt: Option<(String, &'static str)>,
+    pub doubt: Option<Doubt>,
     /// The old lines with no time of their own that it would do harm to leave out, if they are new after all: failures,
     /// and whatever in JSON Lines is no result. Only [a key](Patches::keys_of_starts) shows that they are old.
     pub unproven: BTreeSet<usize>,
@@ -57,6 +59,18 @@ pub struct Comparison {
     samples: HashMap<usize, Option<String>>,
 }
 
+impl Comparison {
+    /// The first of two doubts. `--only-new` settles both, so one about a changed row must not hide the other.
+    pub fn both(first: Option<Doubt>, second: Option<Doubt>) -> Option<Doubt> {
+        match (first, second) {
+            (Some((changed, WRONG_OR_STANDS)), Some((cause, fix))) => {
+                Some((format!("{changed} ({WRONG_OR_STANDS}); also, {cause}"), fix))
+            }
+            (first, second) => first.or(second),
+        }
+    }
+}
+
 /// What depends on all of a file's parts.
 #[derive(Default)]
 struct Tally {
@@ -68,12 +82,22 @@ struct Tally {
     others: HashSet<String>,
     /// Repeated failures that were disposed of, and whether their characteristic was measured since.
     settled: Vec<(usize, bool)>,
-    /// The line and characteristic of each repeated failure that has its twin's time.
-    timed_failures: Vec<(usize, Option<String>)>,
+    /// The line, characteristic and time of each repeated failure that has its twin's time.
+    timed_failures: Vec<(usize, Option<String>, Option<i64>)>,
+    /// The first row that has each time, and whether another has it too.
+    rows_at: HashMap<i64, (Option<usize>, bool)>,
+    /// The line and row of each repeated remark about a whole part.
+    remarks: Vec<(usize, Option<usize>)>,
+    last_value_row: Option<usize>,
     /// Each characteristic's first time, and whether it has another. `None` stands for all of them.
     times: HashMap<Option<String>, (i64, bool)>,
-    /// The source of a recorded value whose row is now empty.
-    emptied: Option<String>,
+    /// The ids of the recorded patches that the file has, and the names of their files.
+    twins: HashSet<String>,
+    repeated_files: HashSet<String>,
+    /// The line of each passing value that has the time of a lost one, with that one's file.
+    changed: Vec<(usize, String)>,
+    /// The row that is now empty, and the source of the value that it had.
+    emptied: Option<(usize, String)>,
     repeats_more: bool,
     has_news: bool,
 }
@@ -132,12 +156,14 @@ impl Patches {
         for (part, blanks) in self.hints.blanks.iter().filter(|_| !tally.found.old.is_empty()) {
             let mut trail = Trail::default();
             histories.trail(part, &mut |line| trail.see(line))?;
-            let is_emptied = |it: &Patch| {
-                let row = it.characteristic().zip(it.place());
-                row.is_some_and(|(name, place)| blanks.contains(&(name.to_owned(), place.file.to_owned(), place.line)))
+            let is_lost = |it: &&Patch| {
+                trail.stands(it, writer)
+                    && (it.file() == self.name || it.place().is_some() && tally.repeated_files.contains(it.file()))
+                    && it.id.as_ref().is_none_or(|id| !tally.twins.contains(id))
             };
-            let emptied = trail.patches.iter().find(|it| trail.stands(it, writer) && is_emptied(it));
-            tally.emptied = tally.emptied.or(emptied.map(Patch::origin));
+            let mut lost = trail.patches.iter().filter(is_lost);
+            let emptied = lost.find_map(|it| Some((*blanks.get(it.characteristic()?)?, it.origin())));
+            tally.emptied = tally.emptied.or(emptied);
         }
         Ok(tally.finish(self))
     }
@@ -229,6 +255,11 @@ fn other_files<'a>(held: &[&'a Patch], is_kept: impl Fn(&Patch) -> bool) -> Hash
     files.into_iter().filter(|(_, values)| is_other(values)).map(|(file, _)| file).collect()
 }
 
+/// What a value keeps if only its number is changed: its characteristic, its sample, and its time as the file has it.
+fn slot(patch: &Patch) -> ([Option<&str>; 3], Option<i64>) {
+    ([patch.characteristic(), patch.sample(), patch.time()], patch.instant.filter(|_| patch.time().is_none()))
+}
+
 /// A passing value with no twin may still be a struck one that the file does not otherwise have.
 fn pair_with_struck<'a, H: Histories>(
     own: &[Patch],
@@ -282,7 +313,11 @@ impl Tally {
                 let (first, has_another) = self.times.entry(name).or_insert((instant, false));
                 *has_another |= *first != instant;
             }
+            let (first, has_another) = self.rows_at.entry(instant).or_insert((patch.row(), false));
+            *has_another |= *first != patch.row();
         }
+        let rows = read.iter().filter(|it| it.kind() == "measure").map(Patch::row);
+        self.last_value_row = rows.fold(self.last_value_row, Option::max);
         // Of events, only a struck one at the same instant is known again.
         let is_known = |it: &&Patch| {
             (it.place().is_some() || !file.is_converted)
@@ -309,6 +344,8 @@ impl Tally {
             pair_with_struck(&read, &mut twins, &mut taken, trail, reading)?;
         }
         self.others.extend(others.into_iter().map(str::to_owned));
+        self.twins.extend(twins.iter().flatten().filter_map(|it| it.id.clone()));
+        self.repeated_files.extend(twins.iter().flatten().map(|it| it.file().to_owned()));
 
         let moved = moved(&read, &twins);
         let (leaders, numbers, mut own) =
@@ -330,7 +367,7 @@ impl Tally {
             if patch.kind() == "note" {
                 continue;
             }
-            if twin.is_none() && file.hints.reworded.contains(&patch.line) && old_rows.contains(&patch.source) {
+            if twin.is_none() && file.hints.reworded.contains_key(&patch.line) && old_rows.contains(&patch.source) {
                 self.found.unproven.insert(patch.line);
                 self.found.old.insert(patch.line);
                 continue;
@@ -353,12 +390,13 @@ impl Tally {
             }
         }
         let lost = trail.patches.iter().filter(|it| !taken.contains(&it.line) && trail.stands(it, writer));
-        let lost = pairing::grouped(lost, |it| (it.source.as_deref(), it.characteristic(), it.sample()));
+        let mut lost = pairing::grouped(lost.filter(|it| it.place().is_some()), slot);
+        lost.values_mut().for_each(|them| them.dedup_by_key(|it| it.file()));
         for (patch, _) in own.iter().zip(&twins).filter(|(it, twin)| twin.is_none() && it.place().is_some()) {
-            let mut rivals =
-                lost.get(&(patch.source.as_deref(), patch.characteristic(), patch.sample())).into_iter().flatten();
-            if rivals.any(|it| patch.timing(it) == Timing::Same) && !reading.fails(patch)? {
-                self.doubts.push((patch.line, "this row had another value at the same time".into(), WRONG_OR_STANDS));
+            for rival in lost.get(&slot(patch)).into_iter().flatten().filter(|it| patch.timing(it) == Timing::Same) {
+                if !reading.fails(patch)? {
+                    self.changed.push((patch.line, rival.file().to_owned()));
+                }
             }
         }
         self.check_voids(&own, &twins, &moved, trail, reading)?;
@@ -393,21 +431,22 @@ impl Tally {
         let (is_struck, is_disposed) = (trail.is_struck(twin), trail.is_disposed(twin));
         let is_failure = reading.fails(patch)?;
         self.found.awaiting.extend((is_failure && !is_struck && !is_disposed).then_some(line));
-        // A sheet's standing footer moves down as its table grows.
-        let must_be_proven = is_failure && !(patch.has_code(UNREAD_REMARK) && patch.characteristic().is_none());
+        let is_a_remark = patch.has_code(UNREAD_REMARK) && patch.characteristic().is_none();
+        self.remarks.extend(is_a_remark.then(|| (line, patch.row())));
         let mut is_settled = false;
         if is_struck && (timing != Timing::Same || !patch.is_covered_by(twin)) {
             self.doubt(line, twin, "and was withdrawn, corrected or voided");
         } else if timing == Timing::Unsure || !patch.is_covered_by(twin) {
             self.doubt(line, twin, "but not as it is read now");
         } else if timing == Timing::Same {
-            self.timed_failures.extend(must_be_proven.then(|| (line, patch.characteristic().map(str::to_owned))));
+            self.timed_failures
+                .extend(is_failure.then(|| (line, patch.characteristic().map(str::to_owned), patch.instant)));
         } else if is_disposed && !patch.has_code(UNREAD_REMARK) {
             self.doubt(line, twin, "and has had its disposition");
             self.settled.push((line, is_superseded));
             is_settled = true;
         } else {
-            self.found.unproven.extend(must_be_proven.then_some(line));
+            self.found.unproven.extend(is_failure.then_some(line));
             self.untimed.push((line, twin.file().to_owned(), source));
         }
         self.repeats_more |= !is_settled;
@@ -508,11 +547,25 @@ impl Tally {
         }
         // The only time that a file gives may be the start of a job, which other files share.
         let is_shared = |name: &Option<String>| file.is_converted && self.times.get(name).is_none_or(|it| !it.1);
-        self.found.unproven.extend(self.timed_failures.iter().filter(|it| is_shared(&it.1)).map(|it| it.0));
+        // In a table, a row that alone has its time, among rows with others, is timed by itself.
+        let is_own = |at: Option<i64>| {
+            file.is_a_table && self.rows_at.len() > 1 && at.and_then(|at| self.rows_at.get(&at)).is_some_and(|it| !it.1)
+        };
+        let shared = self.timed_failures.iter().filter(|it| is_shared(&it.1) && !is_own(it.2));
+        self.found.unproven.extend(shared.map(|it| it.0));
+        // A sheet's standing footer moves down as its table grows.
+        for (line, _) in self.remarks.iter().filter(|(_, row)| self.has_news && *row > self.last_value_row) {
+            self.found.unproven.remove(line);
+        }
         let doubt = self.doubts.into_iter().min_by_key(|(line, _, fix)| (*fix != FURTHER_OR_AGAIN, *line));
-        self.found.doubt = doubt.map(|(line, cause, fix)| (file.locate(format!("line {line}: {cause}")), fix));
-        let emptied = self.emptied.map(|source| (format!("{source} is empty, but had a value"), WRONG_OR_STANDS));
-        self.found.doubt = self.found.doubt.or(emptied);
+        let doubt = doubt.map(|(line, cause, fix)| (file.locate(format!("line {line}: {cause}")), fix));
+        let changed = self.changed.iter().filter(|it| it.1 == file.name || self.repeated_files.contains(&it.1));
+        let changed = changed.map(|it| it.0).min();
+        let changed =
+            changed.map(|line| file.locate(format!("line {line}: this row had another value at the same time")));
+        let emptied =
+            self.emptied.map(|(row, source)| format!("{}:{row} is empty, but had a value, from {source}", file.name));
+        self.found.doubt = Comparison::both(changed.or(emptied).map(|cause| (cause, WRONG_OR_STANDS)), doubt);
         self.found.missing.sort();
         self.found
     }

@@ -112,9 +112,10 @@ pub(crate) struct Hints {
     /// One for each line.
     pub samplings: Vec<Option<Sampling>>,
     /// The flags of descriptions that other parts have in other words. Those say nothing new of a row that is recorded.
-    pub reworded: HashSet<usize>,
-    /// For each part, the characteristic and the file and line of each row that has no result.
-    pub blanks: BTreeMap<String, HashSet<(String, String, usize)>>,
+    /// Each has its line in the file, and its warning.
+    pub reworded: BTreeMap<usize, (usize, String)>,
+    /// For each part, the characteristic of each row that has no result, with the line of the first.
+    pub blanks: BTreeMap<String, HashMap<String, usize>>,
     /// The lines of JSON Lines that gave no `at` of their own, and were given one.
     pub undated: HashSet<usize>,
 }
@@ -295,21 +296,21 @@ impl<'a> Sheet<'a> {
     }
 
     /// Returns the lines of the JSON Lines that flag other words, and not further ones.
-    fn settle_descriptions(&mut self) -> HashSet<usize> {
-        let mut reworded = HashSet::new();
+    fn settle_descriptions(&mut self) -> BTreeMap<usize, (usize, String)> {
+        let mut reworded = BTreeMap::new();
         let flagged = self.rows.iter().filter(|(row, ..)| row.kind == "flag").map(|(row, ..)| row.line);
         let flagged = HashSet::<_>::from_iter(flagged);
         for odd in std::mem::take(&mut self.descriptions).odd() {
             if !self.options.ignores(&odd.text) && !flagged.contains(&odd.line) {
                 let text = format!("the file describes it as {}, and other parts otherwise", quoted(&odd.text));
-                let unless = if odd.is_reworded { ", unless the row is recorded already" } else { "" };
-                self.warnings.at(
-                    odd.line,
-                    format_args!("flagged as {UNREAD_REMARK}{unless}: {text}; another time, {}", or_ignore(&odd.text)),
-                );
+                let warning = format!("flagged as {UNREAD_REMARK}: {text}; another time, {}", or_ignore(&odd.text));
                 let fields = flag_fields(UNREAD_REMARK, Some(&odd.characteristic), &text);
                 self.rows.push((Row { line: odd.line, kind: "flag", part: odd.part, fields }, odd.when, None));
-                reworded.extend(odd.is_reworded.then_some(self.rows.len()));
+                if odd.is_reworded {
+                    reworded.insert(self.rows.len(), (odd.line, warning));
+                } else {
+                    self.warnings.at(odd.line, warning);
+                }
             }
         }
         reworded
@@ -401,9 +402,9 @@ impl<'a> Sheet<'a> {
         }
         let has_repeats = self.repeats.values().any(|&count| count > 1);
         let names = self.parts.names(has_repeats, self.options, self.warnings)?;
-        let (parts, mut blanks) = (Vec::from_iter(names.iter().map(json)), BTreeMap::<_, HashSet<_>>::new());
+        let (parts, mut blanks) = (Vec::from_iter(names.iter().map(json)), BTreeMap::<_, HashMap<_, _>>::new());
         for (line, part, characteristic) in empty_rows {
-            blanks.entry(names[part].clone()).or_default().insert((characteristic, file.to_owned(), line));
+            blanks.entry(names[part].clone()).or_default().entry(characteristic).or_insert(line);
         }
         let times = self.times.settle(self.options)?;
         let (mut out, mut samplings) = (String::new(), Vec::new());

@@ -113,6 +113,7 @@ impl Record {
         let connect = || Client::connect(self.data.as_deref().context("a short id needs --data")?);
         patches.json_lines = super::short_ids::in_patches(connect, std::mem::take(&mut patches.json_lines))?;
         let Some(data) = self.data.filter(|_| !self.dry_run) else {
+            output::warn(patches.warnings_of(&patches.json_lines));
             let checked = twinlaw_laws::parse_patches(patches.json_lines.as_bytes());
             let drafts = checked.map_err(|bad| anyhow!(patches.locate(bad.to_string())))?;
             // With no tablet there is no plan, so only the file's own limits and verdicts can fail a value.

@@ -1,7 +1,7 @@
 //! Saves what a file adds to its parts' histories, and nothing twice.
 
 use crate::client::{Answer, Client, Problem};
-use crate::output::words;
+use crate::output::{self, words};
 use anyhow::{Context, Result, anyhow, bail};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -85,11 +85,11 @@ impl Saving {
         found.unproven.retain(|line| !saved.contains(line));
         let unproven = self.unproven(&found)?;
         found.old.extend(saved);
-        let doubt = found.doubt.as_ref().or(unproven.as_ref());
+        let doubt = &Comparison::both(found.doubt.clone(), unproven);
         if (doubt.is_some() || found.old.len() == *count) && self.is_used(key)? {
             return self.known(&found);
         }
-        if let Some((cause, fix)) = doubt.filter(|_| !is_only_new) {
+        if let Some((cause, fix)) = doubt.as_ref().filter(|_| !is_only_new) {
             return self.refuse(&found, cause, fix);
         }
         if let Some(cause) = early.filter(|_| found.old.len() < *count) {
@@ -109,7 +109,9 @@ impl Saving {
     fn unproven(&self, found: &Comparison) -> Result<Option<(String, &'static str)>> {
         let Patches { key, json_lines, is_converted, .. } = &self.patches;
         // A repeat also brings back photos that were lost.
-        let is_a_repeat = !is_converted && !found.old.is_empty() && self.is_used_for(key, json_lines)?;
+        // After a restore, only the patches of a converted file show that it was loaded.
+        let may_repeat = !is_converted || !found.unproven.is_empty() && !self.is_used(key)?;
+        let is_a_repeat = may_repeat && !found.old.is_empty() && self.is_used_for(key, json_lines)?;
         let Some(line) = found.unproven.first().filter(|_| !is_a_repeat) else { return Ok(None) };
         for key in self.patches.keys_of_starts(found) {
             if self.is_used(&key)? {
@@ -126,11 +128,13 @@ impl Saving {
         let failures = self.patches.failures(&found.unheld, &self.node)?;
         let lacking = found.missing.iter().find(|(line, _)| !failures.contains(line)).map(|(_, source)| source);
         if failures.is_empty() {
+            self.remember(false);
             let remark = found.redated.as_ref().map(|source| format!("{source} is recorded with another time"));
             return lacking
                 .map_or(Ok(Saved { answer: None, remark: Ok(remark) }), |it| Err(lacks(it, "nothing changed")));
         }
         let answer = Some(self.post(None, &self.patches.only(found, |line| failures.contains(&line)))?);
+        self.remember(false);
         let remark = lacking.map_or(Ok(remark(found)), |it| Err(lacks(it, "only its new failures were saved")));
         Ok(Saved { answer, remark })
     }
@@ -163,7 +167,7 @@ impl Saving {
     }
 
     fn post(&self, key: Option<&String>, json_lines: &str) -> Result<Answer> {
-        self.call("/v1/patches", key, json_lines)
+        self.call("/v1/patches", key, json_lines).inspect(|_| output::warn(self.patches.warnings_of(json_lines)))
     }
 
     fn call(&self, path: &str, key: Option<&String>, json_lines: &str) -> Result<Answer> {

@@ -358,7 +358,21 @@ fn a_row_is_not_the_old_one_under_another_heading_or_with_another_description() 
     record(report(117)).fails(&["a.csv:3", "--again"]);
     let log = |rows: &str| format!("Serial,Char,Description,Result\n{}\n", rows.replace(';', ",OK\n"));
     record(log("P,C1,Bore size;")).ok();
-    assert_eq!(record(log("P,C1,Bore size;Q,C1,Hole size;")).ok(), "saved 2 patches\n");
+    let grown = record(log("P,C1,Bore size;Q,C1,Hole size;"));
+    assert!(grown.stderr.contains("line 3: flagged") && !grown.stderr.contains("line 2: flagged"), "{}", grown.stderr);
+    assert_eq!(grown.ok(), "saved 2 patches\n");
     record(log("T,C1,Thread check;U,C1,Thread check;V,C1,Thread check;")).ok();
     record(log("T,C1,Thread check;U,C1,Thread torn;V,C1,Thread check;")).fails(&["a.csv:3", "--again"]);
+}
+
+#[test]
+fn asking_about_a_key_saves_nothing_and_leaves_it_unused() {
+    let site = Site::new();
+    let tablet = site.tablet("bay", &[]);
+    let body = json_lines(&[note("P", "seen")]);
+    let headers = [("Authorization", &*format!("Bearer {}", tablet.token)), ("Idempotency-Key", "k")];
+    let is_repeated = |target| tablet.call_with("POST", target, &headers, body.as_bytes()).json()["repeated"] == true;
+    let (ask, save) = ("/v1/patches?only_repeat=true", "/v1/patches");
+    assert_eq!([ask, ask, save, ask].map(is_repeated), [false, false, false, true]);
+    assert_eq!(tablet.reading("P")["entries"], 1);
 }

@@ -125,6 +125,7 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
                 rows.iter().fold(format!("{head}{kept}"), |text, (result, time)| format!("{text}{result}{time}\n"));
             let name = format!("{}.csv", random.u8(..3));
             let (before, file) = (counts(&history.0), counts(&parsed(&read(&name, &text).json_lines)));
+            let doubt = read(&name, &text).compare("own", &history).unwrap().doubt.unwrap_or_default().0;
             let (saved, is_in_doubt) = history.load(&name, &text);
 
             let beyond = |(what, count): (&String, &usize)| {
@@ -156,7 +157,15 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
             assert!(is_in_doubt || !is_held_back, "seed {seed}, step {step}: left out in silence\n{text}");
             let may_be_new = counts(&settled).keys().any(|what| file.get(what) >= before.get(what));
             assert!(is_timed || is_in_doubt || !may_be_new, "seed {seed}, step {step}: no question\n{text}");
-            assert!(!is_timed || is_in_doubt == is_held_back, "seed {seed}, step {step}: refused\n{text}");
+            // The only other question is about a passing value in the place and at the time of one that the file lacks.
+            let slot =
+                |what: &String| Vec::from_iter(what.split(' ').map(str::to_owned).enumerate().filter(|it| it.0 != 2));
+            let lost = Vec::from_iter(before.keys().filter(|&what| file.get(what) < before.get(what)).map(slot));
+            let is_changed = saved_counts.keys().any(|what| !what.contains("11.50") && lost.contains(&slot(what)));
+            let says_changed = doubt.contains("another value at the same time");
+            assert!(is_changed || !says_changed, "seed {seed}, step {step}: {doubt}\n{text}");
+            let asks_more = is_in_doubt && (!says_changed || doubt.contains("; also, "));
+            assert!(!is_timed || asks_more == is_held_back, "seed {seed}, step {step}: refused\n{text}");
             doubts += usize::from(is_in_doubt);
             failures += saved.iter().filter(|it| it["value"] == "11.50").count();
         }

@@ -1,0 +1,13 @@
+# An emptied row was missed, or hid a failed retest
+
+**Found by** a tester, a model, who aimed at [the fix for emptied rows](value-that-was-taken-back-counts.md).
+
+**How it showed.** A sheet with an emptied or changed row loaded if it had another name, or if the row had moved. Where it was refused, the refusal named only that row, and its `--only-new` dropped a failed retest.
+
+**Cause.** The row was known by its file's name and its line. A refusal gave only one doubt.
+
+**Fix.** The row is known by its part and characteristic, among the values that the file lacks. Those must be from a file of this name, or from one that this file repeats. The refusal gives both doubts.
+
+**Test.** `emptied_row_is_missed_under_another_name` and `emptied_row_hides_a_failed_retest`, in `cases/clients`.
+
+**Cost.** A file under another name that repeats no row is still taken for another inspection. Otherwise a form could not leave empty what another machine measures.
