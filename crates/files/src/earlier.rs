@@ -258,7 +258,8 @@ impl Patch {
     fn minute(&self) -> Option<&str> {
         let text = self.time()?;
         let Some((before, _)) = text.split_once(':') else { return Some(text) };
-        text.get(before.trim_end_matches(|c: char| c.is_ascii_digit()).len()..before.len() + 3).or(Some(text))
+        let minute = text.get(before.trim_end_matches(|c: char| c.is_ascii_digit()).len()..before.len() + 3);
+        Some(minute.map_or(text, |it| it.trim_start_matches('0')))
     }
 
     fn has_a_moment(&self) -> bool {
@@ -362,7 +363,16 @@ impl Patch {
         let is_shifted = |other: i64| (own - other).abs() <= ZONES_APART_MS && (own - other) % ZONE_STEP_MS == 0;
         // The first release kept a local time only as text.
         let on_the_wall = |text| time::rfc3339(text, Some(UtcOffset(Offset::UTC)))?.parse::<Timestamp>().ok();
+        // Within one zone, a clock shows the same again after half a day or a day, give or take an hour of summer time.
+        let is_in_another_zone = || {
+            let (apart_minutes, span_ms) =
+                (own.div_euclid(MINUTE_MS).abs_diff(other.div_euclid(MINUTE_MS)), self.span_ms.max(held.span_ms));
+            self.minute() == held.minute()
+                && (span_ms == MINUTE_MS || span_ms < MINUTE_MS && is_shifted(other))
+                && matches!(apart_minutes, 15..660 | 781..1380)
+        };
         match (self.time(), held.time()) {
+            (Some(_), Some(_)) if is_in_another_zone() => Timing::Unsure,
             (_, None) if own < other && self.span_ms == DAY_MS => Timing::Open,
             (_, None) if own < other => Timing::Unsure,
             (Some(_), None) if self.span_ms < DAY_MS && is_shifted(other) => Timing::Unsure,

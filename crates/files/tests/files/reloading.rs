@@ -473,3 +473,24 @@ fn a_row_that_was_emptied_or_changed_is_in_doubt_until_its_value_is_withdrawn() 
         assert!(!is_in_doubt(&history), "{value}");
     }
 }
+
+#[test]
+fn a_time_that_is_written_anew_and_read_in_another_zone_is_in_doubt() {
+    let in_zone = |time: &str, offset: &str| {
+        let options = Options { utc_offset: Some(offset.parse().unwrap()), ..for_part("P") };
+        convert("a.csv", format!("Char,Value,Timestamp\nA,1,{time}\n"), &options)
+    };
+    let history = History(parsed(&in_zone("2026-03-22 07:05:09", "+01:00").json_lines));
+    for (time, offset, is_in_doubt) in [
+        ("2026-03-22 7:05", "+02:00", true),
+        ("3/22/2026 7:05", "-05:00", true),
+        ("22.03.2026 07:05:09", "+00:00", true),
+        ("2026-03-22 7:05:40", "+02:00", false),
+        ("3/22/2026 7:05 PM", "+01:00", false),
+        ("2026-03-23 7:05", "+01:00", false),
+        ("2026-03-23 7:05", "+02:00", false),
+    ] {
+        let found = in_zone(time, offset).compare("own", &history).unwrap();
+        assert_eq!((found.doubt.is_some(), found.old.len()), (is_in_doubt, usize::from(is_in_doubt)), "{time}");
+    }
+}
