@@ -6,6 +6,6 @@ The tester `t-clients`, a model, reproduced this lead by hiding the module. On W
 
 **Fix.** That call imports it.
 
-**Test.** `test_the_client_imports_without_fcntl`. No Windows machine has run it.
+**Test.** `test_the_client_imports_without_fcntl`. It fails with the import at the top. No Windows machine has run it.
 
 **Cost.** None.

@@ -86,6 +86,9 @@ struct Tally {
     timed_failures: Vec<(usize, Option<String>, Option<i64>)>,
     /// The first row that has each time, and whether another has it too.
     rows_at: HashMap<i64, (Option<usize>, bool)>,
+    /// The times of the old rows, and those of the recorded values that the file lacks.
+    old_times: HashSet<i64>,
+    lost_times: HashSet<i64>,
     /// The line and row of each repeated remark about a whole part.
     remarks: Vec<(usize, Option<usize>)>,
     last_value_row: Option<usize>,
@@ -345,6 +348,8 @@ impl Tally {
         }
         self.others.extend(others.into_iter().map(str::to_owned));
         self.twins.extend(twins.iter().flatten().filter_map(|it| it.id.clone()));
+        self.old_times.extend(read.iter().zip(&twins).filter_map(|(it, twin)| twin.and(it.instant)));
+        self.lost_times.extend(held.iter().filter(|it| !taken.contains(&it.line)).filter_map(|it| it.instant));
         self.repeated_files.extend(twins.iter().flatten().map(|it| it.file().to_owned()));
 
         let moved = moved(&read, &twins);
@@ -547,9 +552,10 @@ impl Tally {
         }
         // The only time that a file gives may be the start of a job, which other files share.
         let is_shared = |name: &Option<String>| file.is_converted && self.times.get(name).is_none_or(|it| !it.1);
-        // In a table, a row that alone has its time, among rows with others, is timed by itself.
+        // In a table, a row that alone has its time, and had it among old rows with others, is timed by itself.
         let is_own = |at: Option<i64>| {
-            file.is_a_table && self.rows_at.len() > 1 && at.and_then(|at| self.rows_at.get(&at)).is_some_and(|it| !it.1)
+            let is_alone = |at| !self.lost_times.contains(&at) && self.rows_at.get(&at).is_some_and(|it| !it.1);
+            file.is_a_table && self.old_times.len() > 1 && at.is_some_and(is_alone)
         };
         let shared = self.timed_failures.iter().filter(|it| is_shared(&it.1) && !is_own(it.2));
         self.found.unproven.extend(shared.map(|it| it.0));

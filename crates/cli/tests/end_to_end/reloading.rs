@@ -355,6 +355,8 @@ fn a_row_is_not_the_old_one_under_another_heading_or_with_another_description() 
     };
     let report = |number| format!("Report Number,{number}\nSerial,Char,Result\nS,leak,FAIL\n");
     record(report(101)).ok();
+    record(report(101).replace(',', ";")).fails(&["a.csv:3", "nothing changed", "--only-new"]);
+    assert!(site.run("record --data bay a.csv --only-new").ok().contains("nothing changed"));
     record(report(117)).fails(&["a.csv:3", "--again"]);
     let log = |rows: &str| format!("Serial,Char,Description,Result\n{}\n", rows.replace(';', ",OK\n"));
     record(log("P,C1,Bore size;")).ok();

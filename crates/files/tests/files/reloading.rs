@@ -494,3 +494,26 @@ fn a_time_that_is_written_anew_and_read_in_another_zone_is_in_doubt() {
         assert_eq!((found.doubt.is_some(), found.old.len()), (is_in_doubt, usize::from(is_in_doubt)), "{time}");
     }
 }
+
+#[test]
+fn a_failures_time_is_its_own_only_if_it_stood_alone_among_old_rows() {
+    let sheet = |rows: &str| {
+        let row = |row: &str| format!("P,{},1,2026-03-02 0{}:00\n", row[..1].repeat(2), &row[1..]);
+        format!(
+            "Serial,Char,Value,Timestamp\nP,leak,FAIL,2026-03-02 06:00\n{}",
+            String::from_iter(rows.split(' ').map(row))
+        )
+    };
+    for (first, second, is_own) in [
+        ("A7", "A7 B8", true),
+        ("A6", "B8", false),
+        ("A7", "B8", false),
+        ("A6 B7", "B7", false),
+        ("A7", "A7 B6", false),
+    ] {
+        let mut history = History::default();
+        history.load("a.csv", &sheet(first));
+        let found = read("b.csv", &sheet(second)).compare("own", &history).unwrap();
+        assert_eq!(found.unproven.is_empty(), is_own, "{first}; {second}");
+    }
+}
