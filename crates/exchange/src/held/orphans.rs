@@ -212,12 +212,9 @@ impl Held {
             return;
         }
         let has_all = self.absent_plants(node, roster).is_empty() && !self.copies.is_behind();
-        let unsure = &self.unlisted_writers() | &self.retired_writers(node, roster);
+        let (unlisted, retired) = (self.unlisted(), self.retired_writers(node, roster));
         let revoked = BTreeSet::from_iter(node.view().revoked());
-        let parts = self.unlisted_parts();
-        let may_be_unseen = |lack: &Lack| {
-            unsure.contains(&lack.writer) || matches!(&lack.what, Missing::Entry { part, .. } if parts.contains(part))
-        };
+        let may_be_unseen = |lack: &Lack| retired.contains(&lack.writer) || unlisted.may_have(lack.writer, &lack.what);
         self.inquiry.conclude(has_all, |writer| revoked.contains(&writer), may_be_unseen);
         plants.into_iter().for_each(|id| _ = self.inquire(node, id, Party::Plant));
         for id in node.link_ids(|link| !link.mesh && link.opening.level_sent) {

@@ -6,7 +6,7 @@
 
 use super::copies::Listed;
 use super::resting::resting_on;
-use super::room::{Stage, Waiting, key_of};
+use super::room::{Stage, Waiting, key_of, name_of};
 use super::survey::{Finding, is_loose, survey};
 use super::{Event, Held};
 use crate::fetch::Fetch;
@@ -89,6 +89,20 @@ fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<&[Missing]>) -> 
     Ok(Some(findings))
 }
 
+/// The writers of some sealed suffixes, and the parts of the shelved ticks among them.
+#[derive(Default)]
+pub(super) struct Unlisted {
+    writers: BTreeSet<WriterId>,
+    parts: BTreeSet<String>,
+}
+
+impl Unlisted {
+    /// A missing entry is put down to whoever built on it, and may be in any plant's tick.
+    pub fn may_have(&self, writer: WriterId, what: &Missing) -> bool {
+        self.writers.contains(&writer) || matches!(what, Missing::Entry { part, .. } if self.parts.contains(part))
+    }
+}
+
 impl Held {
     /// What is stuck, if all that came by `latest_ms` has waited long enough. Sealed suffixes come first.
     pub(super) fn held_since(
@@ -121,21 +135,19 @@ impl Held {
         sealed.chain(self.loose.since(latest_ms))
     }
 
-    /// The writers of the sealed suffixes that wait here, and that the last survey knew nothing of.
-    pub(super) fn unlisted_writers(&self) -> BTreeSet<WriterId> {
-        self.unlisted().flat_map(|waiting| waiting.suffix().seals()).map(|seal| seal.writer).collect()
-    }
-
-    /// The parts of the shelved ticks among those. A missing entry is put down to whoever built on it, and may be in one.
-    pub(super) fn unlisted_parts(&self) -> BTreeSet<String> {
-        let is_tick =
-            |it: &&Waiting| it.is_shelved() && it.suffix().seals().iter().any(|seal| seal.role == Role::Plant);
-        self.unlisted().filter(is_tick).flat_map(|waiting| waiting.suffix().parts()).map(str::to_owned).collect()
-    }
-
-    fn unlisted(&self) -> impl Iterator<Item = &Waiting> {
-        let is_unlisted = |it: &&Waiting| it.stage() != Stage::Adopted && !self.stuck.ids.contains(&it.suffix().id());
-        self.room.all().map(|(_, waiting)| waiting).filter(is_unlisted)
+    /// What waits here and is not both in the last survey and on the list for the other plants. A suffix leaves that list
+    /// as soon as it is no longer stuck, which may be long before the next survey ends.
+    pub(super) fn unlisted(&self) -> Unlisted {
+        let (listed, mut unlisted) = (self.copies.names(), Unlisted::default());
+        let is_listed = |it: &Verified| self.stuck.ids.contains(&it.id()) && listed.contains(&name_of(it));
+        for (_, waiting) in self.room.all().filter(|(_, it)| it.stage() != Stage::Adopted && !is_listed(it.suffix())) {
+            let suffix = waiting.suffix();
+            unlisted.writers.extend(suffix.seals().iter().map(|seal| seal.writer));
+            if waiting.is_shelved() && suffix.seals().iter().any(|seal| seal.role == Role::Plant) {
+                unlisted.parts.extend(suffix.parts().map(str::to_owned));
+            }
+        }
+        unlisted
     }
 
     pub fn sweep_stuck(&mut self, node: &mut Node, fetch: &Fetch, is_flooded: bool) {

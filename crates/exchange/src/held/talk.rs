@@ -97,13 +97,13 @@ impl Held {
         }
         // A tablet that was restored may carry packs of its own on its shelf. A plant lists only what is stuck.
         let carried = if node.role() == Role::Tablet { self.shelf.tips(Some(node.me())) } else { Vec::new() };
-        let unsure = (node.role() == Role::Plant).then(|| self.unlisted_writers());
+        let unsure = (node.role() == Role::Plant).then(|| self.unlisted());
         let is_silent = node.role() == Role::Plant && !(self.has_started() && self.has_listed_all(id));
         let look = move |host: &dyn Host| {
             let log = host.store().snapshot();
             let is_lacked = |(writer, what): &(WriterId, Missing)| {
                 !is_silent
-                    && unsure.as_ref().is_none_or(|unsure| !unsure.contains(writer))
+                    && unsure.as_ref().is_none_or(|unsure| !unsure.may_have(*writer, what))
                     && log.holder(what).is_ok_and(|holder| holder.is_none())
             };
             let writers = BTreeSet::from_iter(packs.iter().map(|(writer, _)| *writer));

@@ -201,30 +201,32 @@ fn ticks_behind_a_gap_are_soon_stranded_once_their_plant_is_back_without_them() 
 /// A tick whose writer is in reach counts as stuck only after a while, and no survey sees it until then.
 #[test]
 fn a_shift_is_not_called_stranded_while_its_cause_is_in_a_tick_that_has_just_been_shelved() {
-    let mut fleet = split_fleet();
-    let Fleet { ref mut world, north, south, tablet, .. } = fleet;
-    world.order(north, &hold("D")).unwrap();
-    let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
-    world.order(north, &hold("C")).unwrap();
-    world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
-    world.follow(tablet, &["C"]).unwrap();
-    world.sync(tablet, north).unwrap();
-    count(world, tablet, "C");
-    let mut shift = Vec::new();
-    world.replica(tablet).write_suffix(&Contents::Everything, &mut shift).unwrap();
-    fleet.destroy_north();
-    let world = &mut fleet.world;
-    world.run_for(ADOPTED_MS);
-    world.import(south, &file).unwrap_err();
-    world.import(south, &shift).unwrap_err();
-    lose_disk(world, tablet);
-    for _ in 0..60 {
-        // It says that it lacks the cause too.
-        drop(world.sync(tablet, south));
-        assert_eq!(world.status(south).unwrap().exchange.stranded.len(), 0);
-        world.run_for(1_000);
+    for is_elsewhere in [false, true] {
+        let mut fleet = split_fleet();
+        let Fleet { ref mut world, north, south, west, tablet } = fleet;
+        world.order(north, &hold("D")).unwrap();
+        let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
+        world.order(north, &hold("C")).unwrap();
+        world.replica(north).write_suffix(&Contents::Beyond(before), &mut file).unwrap();
+        world.follow(tablet, &["C"]).unwrap();
+        world.sync(tablet, north).unwrap();
+        count(world, tablet, "C");
+        let mut shift = Vec::new();
+        world.replica(tablet).write_suffix(&Contents::Everything, &mut shift).unwrap();
+        fleet.destroy_north();
+        let world = &mut fleet.world;
+        world.run_for(ADOPTED_MS);
+        world.import(if is_elsewhere { west } else { south }, &file).unwrap_err();
+        world.import(south, &shift).unwrap_err();
+        lose_disk(world, tablet);
+        for _ in 0..60 {
+            // It says that it lacks the cause too.
+            drop(world.sync(tablet, south));
+            assert_eq!(world.status(south).unwrap().exchange.stranded.len(), 0, "{is_elsewhere}");
+            world.run_for(1_000);
+        }
+        assert_eq!(cycles(world, south, "C"), "1");
     }
-    assert_eq!(cycles(world, south, "C"), "1");
 }
 
 /// The shift is surveyed alone, and its causes come before the plant has looked at them.
@@ -254,10 +256,10 @@ fn a_shift_is_not_stranded_when_a_slow_tablet_has_just_given_its_cause() {
     }
 }
 
-/// South lists the tick while its writer is out of reach. When it is asked for it, the writer is back, so it is not stuck.
-#[test]
-fn a_listed_tick_is_sent_though_it_is_no_longer_stuck() {
-    let mut fleet = split_fleet();
+/// North has lost an order about A and C, and has its run of C from the tablet. South has its tick, behind a gap, and has
+/// been cut off for this long.
+fn with_tick_at_south_alone(seed: u64, cut_ms: u64) -> Fleet {
+    let mut fleet = split(twinlaw_sim::World::new(seed));
     let Fleet { ref mut world, north, south, tablet, .. } = fleet;
     world.order(north, &hold("D")).unwrap();
     let (before, mut file) = (world.replica(north).frontier().unwrap(), Vec::new());
@@ -268,14 +270,38 @@ fn a_listed_tick_is_sent_though_it_is_no_longer_stuck() {
     count(world, tablet, "C");
     fleet.destroy_north();
     fleet.world.run_for(ADOPTED_MS);
-    // The cut is too short to end the links, so the list comes as soon as it heals.
     fleet.world.isolate(&[south]);
-    fleet.world.run_for(2_000);
+    fleet.world.run_for(cut_ms);
     fleet.hand_over(tablet, north);
-    let world = &mut fleet.world;
-    world.import(south, &file).unwrap_err();
-    world.run_for(1_800);
+    fleet.world.import(south, &file).unwrap_err();
+    fleet
+}
+
+fn is_shown_whole_once_healed(Fleet { mut world, north, .. }: Fleet) -> bool {
     world.heal();
-    assert!(world.run_until(2 * ADOPTED_MS, |world| world.read(north, "C").is_ok()));
-    assert_eq!(world.read(north, "A").expect("the order is shown whole")["status"], "held");
+    assert!(world.run_until(4 * ADOPTED_MS, |world| world.read(north, "C").is_ok()));
+    world.read(north, "A").is_ok_and(|it| it["status"] == "held")
+}
+
+/// South lists the tick while its writer is out of reach. When it is asked for it, the writer is back, so it is not stuck.
+#[test]
+fn a_listed_tick_is_sent_though_it_is_no_longer_stuck() {
+    // The cut is too short to end the links, so the list comes as soon as it heals.
+    let mut fleet = with_tick_at_south_alone(1, 2_000);
+    fleet.world.run_for(1_800);
+    assert!(is_shown_whole_once_healed(fleet));
+}
+
+/// The tick leaves south's list when its writer is back, and south is asked for it before its next survey has ended.
+#[test]
+fn a_slow_plant_does_not_deny_a_tick_that_has_left_its_list() {
+    for seed in 2..8 {
+        let mut fleet = with_tick_at_south_alone(seed, 10_000);
+        let Fleet { ref mut world, south, west, .. } = fleet;
+        world.run_for(3_000);
+        world.slow_down(south, 3_000);
+        world.heal_between(south, west);
+        world.run_for(3_700);
+        assert!(is_shown_whole_once_healed(fleet), "seed {seed}");
+    }
 }

@@ -62,6 +62,11 @@ impl Copies {
         }
     }
 
+    /// The names on this plant's list.
+    pub fn names(&self) -> BTreeSet<Hash> {
+        self.stuck.values().map(|listed| listed.name).collect()
+    }
+
     fn note_seen(&mut self, name: Hash) {
         if self.seen.len() >= NAMES_MAX {
             self.seen.clear();
