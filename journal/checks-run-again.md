@@ -52,3 +52,8 @@ The operator's wait before `--start-alone` changed no check, and stays. At 5b5de
 
 Seed 110002568 of `losses` failed `keepers` at 02da330, and the check was wrong. Images had taken a later list from every keeper, which the guarantees list. One of those keepers was heard on its image, and was
 restored again 112 ms before the plant became ready. The check looked only at the last replacement. The plant could not tell that keeper from one that still ran. Now the image counts until the keeper runs again.
+
+Seeds 110013913 of `clones` and 110017365 of `leaving` did not converge. Two processes were left of the fleet, and each had retired plants while they were apart. When they met, those plants counted again, as
+`docs/protocol.md` says. The simulated operator did not retire them once more, as `docs/operating.md` tells it to. It now does that, once, and the tally counts it.
+
+Seed 110013762 of `clones` still fails `prompt`. One plant ran three times, and a hold had to be fetched twice in turn. The check allows time for one fetch. No document promises that time, and the limit was left as it is.

@@ -4,6 +4,7 @@
 
 use super::Run;
 use crate::NodeId;
+use std::collections::BTreeSet;
 use twinlaw_history::{Decree, Role};
 use twinlaw_runtime::Code;
 
@@ -85,6 +86,20 @@ impl Run {
                 self.tell_of_departure(index);
             }
         }
+    }
+
+    /// Plants that are half of the fleet or less, and have each retired others, count those again when they meet. The
+    /// operator must then retire them once more. False if that cannot have happened.
+    pub(super) fn retire_once_more(&mut self) -> bool {
+        let retired = self.faults.departures.iter().filter(|it| it.is_retired);
+        let told = BTreeSet::from_iter(retired.clone().filter_map(|it| Some(it.told?.0)));
+        let left = BTreeSet::from_iter(self.plants.iter().map(|it| self.world.identity(*it).id()));
+        if told.len() < 2 || left.len() > retired.count() {
+            return false;
+        }
+        self.check.tally.add("excused: retirements that a few plants made apart, and that an operator must repeat", 1);
+        self.faults.departures.iter_mut().filter(|it| it.is_retired).for_each(|it| it.told = None);
+        true
     }
 
     /// A plant refuses to retire another until it has noticed that the link is dead.
