@@ -7,8 +7,6 @@ history is not. The sync succeeds, and the tablet reads A as an escape and B as 
 Right: the sync fails, or the tablet shows the hold on both parts or on neither. With CONTROL=1 it adds B to its list instead.
 """
 
-# expect: fail
-
 import json
 
 import _starts

@@ -35,6 +35,14 @@ pub trait Host: Send + Sync {
         false
     }
     fn save_list_fetched(&self) {}
+    /// False if a node that follows everything is known to show every part.
+    fn may_withhold(&self) -> bool {
+        false
+    }
+    /// Fails while it does not show some part, because that may lack half of a tick or shift.
+    fn require_all_shown(&self) -> Result<(), Deferral> {
+        Ok(())
+    }
     /// The list without the parts that have joined it, if it [has grown](Host::has_list_grown).
     fn list_before_growth(&self) -> Option<WorkList> {
         None

@@ -1,7 +1,7 @@
 //! Takes the exchange that opens each link as far as it can go, and ends it when no part has more to do for it.
 
 use crate::message::{ChainTip, Message};
-use crate::{Exchange, LinkId, Problem, Reply, Synced};
+use crate::{Class, Exchange, LinkId, Problem, Reply, Synced};
 use twinlaw_history::Role;
 
 impl Exchange {
@@ -93,7 +93,17 @@ impl Exchange {
             round_trips: link.hops.div_ceil(2),
             saved_ms: sync.saved_ms.unwrap_or(self.node.now.steady_ms) - sync.called_ms,
         });
+        let may_be_behind = whole && link.peer_whole && outcome.is_ok() && self.node.host.may_withhold();
         self.hang_up(id, "the exchange is over");
-        self.end_sync(id, sync, outcome);
+        if !may_be_behind {
+            return self.end_sync(id, sync, outcome);
+        }
+        self.job(
+            Class::Bulk,
+            |host| host.require_all_shown(),
+            move |it, shown| {
+                it.end_sync(id, sync, shown.map_err(Problem::Deferred).and(outcome));
+            },
+        );
     }
 }

@@ -94,6 +94,14 @@ impl twinlaw_exchange::Host for Host {
         self.0.on_rest_fetched(list, rest)
     }
 
+    fn may_withhold(&self) -> bool {
+        self.0.tablet.is_some() && !self.0.is_known_to_have_all_packs()
+    }
+
+    fn require_all_shown(&self) -> Result<(), Deferral> {
+        Ok(self.0.require_all_shown()?)
+    }
+
     fn save_list_fetched(&self) {
         self.0.save_joined();
     }

@@ -1,5 +1,6 @@
 //! Which lanes an export carries.
 
+use crate::tablet::withheld::Withheld;
 use crate::{Code, Error, Replica, Result};
 use std::collections::{BTreeSet, VecDeque};
 use twinlaw_history::Lane;
@@ -22,11 +23,14 @@ pub(super) struct Chosen {
     pub is_subject: bool,
 }
 
-/// The part, then its components, then the other lanes that their receipts name. Lanes that are not held are left out.
-pub(super) fn choose(replica: &Replica, snapshot: &Snapshot, part: &str) -> Result<Vec<Chosen>> {
+/// The part, then its components, then the other lanes that their receipts name. Lanes that are not held or shown are left out.
+pub(super) fn choose(replica: &Replica, snapshot: &Snapshot, part: &str, withheld: &Withheld) -> Result<Vec<Chosen>> {
     let (mut chosen, mut named, mut entries, mut runs) = (Vec::new(), Vec::new(), 0, 0);
     let (mut waiting, mut met) = (VecDeque::from([part.to_owned()]), BTreeSet::from([part.to_owned()]));
     while let Some(part) = waiting.pop_front() {
+        if withheld.has(&part)? {
+            continue;
+        }
         let places = snapshot.lane(&part, LogPosition::default())?;
         (entries, runs) = (entries + entries_in(&places), runs + places.len());
         if entries > SUBJECT_ENTRIES_MAX || runs > SUBJECT_RUNS_MAX {
@@ -47,7 +51,9 @@ pub(super) fn choose(replica: &Replica, snapshot: &Snapshot, part: &str) -> Resu
     }
     let mut room = CONTEXT_ENTRIES_MAX;
     for part in named.into_iter().filter(|part| met.insert(part.clone())) {
-        if let Some(left) = room.checked_sub(entries_in(&snapshot.lane(&part, LogPosition::default())?)) {
+        if !withheld.has(&part)?
+            && let Some(left) = room.checked_sub(entries_in(&snapshot.lane(&part, LogPosition::default())?))
+        {
             room = left;
             chosen.push(load(replica, snapshot, part, false)?);
         }

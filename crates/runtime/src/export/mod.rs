@@ -39,12 +39,15 @@ impl Replica {
         let ExportRequest { part, at, photos, now_ms } = request;
         // Even at an earlier basis, it signs that these are all the heads that it holds.
         self.require_ready()?;
-        let basis = self.reader_for(at)?.basis(part, at)?;
+        let basis = self.reader_for(part, at)?.basis(part, at)?;
         if self.needs_seal() {
             self.seal(Vec::new())?;
         }
-        let snapshot = self.store().snapshot();
-        let mut chosen = lanes::choose(self, &snapshot, part)?;
+        let reader = self.reader();
+        let (withheld, snapshot) = (reader.withheld()?, reader.snapshot.clone());
+        drop(reader);
+        withheld.refuse(part)?;
+        let mut chosen = lanes::choose(self, &snapshot, part, &withheld)?;
         let lane = &chosen.iter().find(|chosen| chosen.part == *part).ok_or_else(|| no_such_part(part))?.lane;
         let basis = basis.map_or(Ok(lane.heads()), |basis| under(lane, part, &basis).map(|lane| lane.heads()))?;
         if basis.positions().is_empty() {

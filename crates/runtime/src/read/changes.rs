@@ -2,7 +2,7 @@
 
 use super::{Reader, no_such_part};
 use crate::driver::pool::lower_priority;
-use crate::{Code, Component, Error, Replica, Result};
+use crate::{At, Code, Component, Error, Replica, Result};
 use serde::Serialize;
 use std::collections::BTreeSet;
 use twinlaw_laws::Status;
@@ -14,6 +14,8 @@ const PAGE_PARTS_MAX: usize = 10_000;
 const PROMPT_BYTES_MAX: u64 = 1 << 20;
 /// Against an import's thread, this gets a tenth of a core that both want.
 const NICENESS: i32 = 15;
+/// Stands between a cursor and the earlier one that it goes back to.
+const OWED: &str = "~~";
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct PartStatus {
@@ -113,15 +115,39 @@ fn stale_cursor() -> Error {
 
 impl Replica {
     pub fn part_status(&self, part: &str) -> Result<PartStatus> {
-        self.require_ready()?;
-        self.reader().status(part)?.ok_or_else(|| no_such_part(part))
+        self.reader_for(part, &At::Latest)?.status(part)?.ok_or_else(|| no_such_part(part))
     }
 
     /// About `limit` of the parts that changed after a cursor, each as it stands now. With no cursor the feed starts
     /// at the beginning, and with `now` at the end.
+    ///
+    /// A cursor that has passed a withheld part also says where, and the feed goes back there when the wait is over.
     pub fn changes(&self, after: Option<&str>, limit: usize) -> Result<ChangesPage> {
         self.require_ready()?;
         let reader = self.reader();
+        let withheld = reader.withheld()?;
+        let (after, mut owed) = match after.and_then(|text| text.split_once(OWED)) {
+            None => (after, None),
+            Some((after, owed)) if withheld.is_waiting() => (Some(after), Some(owed)),
+            Some((after, owed)) => {
+                reader.parse_cursor(after)?;
+                (Some(owed), None)
+            }
+        };
+        let mut page = self.page_of_changes(reader, after, limit)?;
+        let start = Cursor::default().to_string();
+        for change in std::mem::take(&mut page.changes) {
+            if withheld.has(&change.part)? {
+                owed = owed.or(after).or(Some(&start));
+            } else {
+                page.changes.push(change);
+            }
+        }
+        page.cursor.extend(owed.into_iter().flat_map(|owed| [OWED, owed]));
+        Ok(page)
+    }
+
+    fn page_of_changes(&self, reader: Reader<'_>, after: Option<&str>, limit: usize) -> Result<ChangesPage> {
         let end = reader.snapshot.cursor();
         let (after, mut write) = match after {
             None => (Cursor::default(), 0),

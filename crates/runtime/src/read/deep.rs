@@ -84,7 +84,8 @@ impl Replica {
     /// No sync has brought a later hold on a part that is not followed, or was not at the last one. So as a component it
     /// counts as not held, unless what is held of it already counts against it.
     pub(crate) fn is_stale_release(&self, part: &str, status: Status) -> bool {
-        status == Status::Released && (!self.work_list().follows(part) || self.is_unsynced(part))
+        status == Status::Released
+            && (!self.work_list().follows(part) || self.joined().is_some_and(|joined| joined.held.contains(part)))
     }
 
     /// The worst status among a part and its components, with the basis of each, as JSON.
@@ -96,7 +97,8 @@ impl Replica {
 
     /// [`Replica::deep_reading`] under any number of the laws.
     pub fn deep_reading_by(&self, laws: Laws, part: &str, at: &At) -> Result<Vec<u8>> {
-        let mut reader = self.reader_for(at)?;
+        let mut reader = self.reader_for(part, at)?;
+        let withheld = reader.withheld_at(at)?;
         reader.exact = true;
         let frontier = match at {
             At::Latest => Some(self.name_frontier(&mut reader)?),
@@ -104,10 +106,14 @@ impl Replica {
             At::Basis(_) => None,
         };
         // Where every chain is held, a tick is in all its lanes or in none.
-        let is_atomic = *self.work_list() == WorkList::All && *at == At::Latest && !self.has_runs_without_packs();
+        let is_atomic = *self.work_list() == WorkList::All && *at == At::Latest && !withheld.is_waiting();
         let (mut parts, mut links, mut reading) = (BTreeMap::new(), BTreeMap::new(), None);
         let mut seen_as = BTreeMap::<String, Vec<(Taking, Named)>>::new();
         let deep = twinlaw_laws::deep(part, |name| {
+            if withheld.has(name)? {
+                parts.insert(name.to_owned(), None);
+                return Ok(None);
+            }
             let basis = match at {
                 At::Basis(_) if name != part => Some(reader.as_named(name, seen_as.get(name).map_or(&[], |all| all))?),
                 _ => reader.basis(name, at)?,

@@ -15,6 +15,7 @@ pub(crate) use reader::{Reader, extended, under};
 pub use trail::Trail;
 pub use writers::WriterStatus;
 
+use crate::tablet::withheld::Withheld;
 use crate::{Code, Error, Replica, Result};
 use bytes::Bytes;
 use std::ops::Range;
@@ -44,7 +45,7 @@ impl Replica {
 
     /// [`Replica::reading`] under any number of the laws.
     pub fn reading_by(&self, laws: Laws, part: &str, at: &At) -> Result<Vec<u8>> {
-        let reader = self.reader_for(at)?;
+        let reader = self.reader_for(part, at)?;
         let basis = reader.basis(part, at)?;
         let show = |state: &State, heads: &Basis| twinlaw_laws::reading(&state.clone().under(laws), part, heads);
         let reading = reader.state(part, basis.as_ref(), show)?;
@@ -53,19 +54,19 @@ impl Replica {
 
     /// A part's entries by position, as JSON Lines. For a long one, [`Replica::trail_after`] takes less memory.
     pub fn trail(&self, part: &str, at: &At) -> Result<Vec<u8>> {
-        let lane = self.reader_for(at)?.lane_at(part, at)?;
+        let lane = self.reader_for(part, at)?.lane_at(part, at)?;
         Ok(twinlaw_laws::trail(&lane))
     }
 
     /// The lines of a part's trail that are past `after`. They are made as they are taken.
     pub fn trail_after(&self, part: &str, at: &At, after: Option<Position>) -> Result<Trail> {
-        let lane = self.reader_for(at)?.lane_at(part, at)?;
+        let lane = self.reader_for(part, at)?.lane_at(part, at)?;
         Ok(Trail::new(lane, after))
     }
 
     /// Some rows of a part's history as a graph of runs, in JSON. Row 0 is the newest.
     pub fn graph(&self, part: &str, at: &At, rows: Range<usize>) -> Result<Vec<u8>> {
-        let reader = self.reader_for(at)?;
+        let reader = self.reader_for(part, at)?;
         let lane = reader.lane_at(part, at)?;
         let open = reader.state(part, Some(&lane.heads()), |state, _| state.open_findings())?;
         let snapshot = reader.snapshot.clone();
@@ -111,7 +112,7 @@ impl Replica {
         photo.ok_or_else(|| Error::new(Code::NoSuchPhoto, format!("photo {id} is not held here")))
     }
 
-    pub(crate) fn reader_for(&self, at: &At) -> Result<Reader<'_>> {
+    pub(crate) fn reader_for(&self, part: &str, at: &At) -> Result<Reader<'_>> {
         if *at == At::Latest {
             self.require_ready()?;
         }
@@ -119,6 +120,18 @@ impl Replica {
         if let At::Frontier(frontier) = at {
             frontier.check(&reader)?;
         }
+        reader.withheld_at(at)?.refuse(part)?;
         Ok(reader)
+    }
+}
+
+impl Reader<'_> {
+    /// A basis names what it shows, and chains alone name whole ticks and shifts.
+    fn withheld_at(&self, at: &At) -> Result<Withheld> {
+        match at {
+            At::Latest => self.withheld(),
+            At::Frontier(frontier) if !frontier.lanes.is_empty() => self.withheld(),
+            _ => Ok(Withheld::default()),
+        }
     }
 }

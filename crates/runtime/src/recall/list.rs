@@ -83,6 +83,8 @@ impl Replica {
     /// At most `limit` matching parts. With the `next` of a page, it goes on at that page's frontier.
     pub fn parts(&self, filter: &Filter, next: Option<&str>, limit: usize) -> Result<PartsPage> {
         let (moment, mut bookmark) = self.resume(next)?;
+        // Any of them might match.
+        moment.withheld.refuse_any(&filter.prefix)?;
         bookmark.from = bookmark.from.max(filter.prefix.clone());
         let (parts, from) = self.mending_catalogue(|| moment.page(filter, &bookmark.from, limit.max(1)))?;
         let (frontier, changes) = (bookmark.frontier, bookmark.cursor.clone());

@@ -27,6 +27,7 @@ pub use upkeep::Upkeep;
 pub use uses::{Use, Uses};
 
 use crate::read::Reader;
+use crate::tablet::withheld::Withheld;
 use crate::{Replica, Result};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,6 +43,8 @@ struct Moment<'a> {
     end: LogPosition,
     /// A copy of a tablet's journal.
     unsealed: BTreeMap<String, Vec<Arc<Run>>>,
+    /// They count as not held.
+    withheld: Withheld,
 }
 
 impl Replica {
@@ -59,13 +62,16 @@ impl<'a> Reader<'a> {
     fn moment(self) -> Result<Moment<'a>> {
         let unsealed = self.unsealed_parts(0).map(|part| Ok((part.to_owned(), self.unsealed_runs(part)?)));
         let (unsealed, snapshot) = (unsealed.collect::<Result<_>>()?, self.snapshot.clone());
-        Ok(Moment { replica: self.replica, end: snapshot.position(), snapshot, unsealed })
+        Ok(Moment { replica: self.replica, end: snapshot.position(), snapshot, unsealed, withheld: self.withheld()? })
     }
 }
 
 impl Moment<'_> {
     /// Calls `show` with a part's state, unless it had no entry.
     fn state<T>(&self, part: &str, show: impl Fn(&State) -> T) -> Result<Option<T>> {
+        if self.withheld.has(part)? {
+            return Ok(None);
+        }
         match self.folded_state(part, &show)? {
             Some(Ok(shown)) => Ok(Some(shown)),
             _ => self.loaded_state(part, show),
@@ -81,7 +87,7 @@ impl Moment<'_> {
 
     /// The fold is outside the lane's lock, where it holds up no reader.
     fn loaded_state<T>(&self, part: &str, show: impl Fn(&State) -> T) -> Result<Option<T>> {
-        let Moment { replica, snapshot, end, unsealed } = self;
+        let Moment { replica, snapshot, end, unsealed, .. } = self;
         let mut view = replica.with_passing_lane(part, snapshot, |lane| Ok(lane.all.prefix(lane.runs_before(*end))))?;
         unsealed.get(part).into_iter().flatten().for_each(|run| _ = view.add(run.clone()));
         Ok(Some(view.state(replica, None)?).filter(|state| state.entries() > 0).map(show))

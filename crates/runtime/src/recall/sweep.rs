@@ -407,7 +407,13 @@ pub struct GaugeRecall {
 impl Replica {
     fn plants_moment(&self) -> Moment<'_> {
         let snapshot = self.store().snapshot();
-        Moment { replica: self, end: snapshot.position(), snapshot, unsealed: Default::default() }
+        Moment {
+            replica: self,
+            end: snapshot.position(),
+            snapshot,
+            unsealed: Default::default(),
+            withheld: Default::default(),
+        }
     }
 
     /// Comes before the commit of a recall's void, which may be all that is left of that recall. The sweep will look at

@@ -60,6 +60,7 @@ impl Replica {
     /// A part with no history is an error, since a mistyped name must not read as "used nowhere".
     pub fn uses(&self, asked: &BTreeSet<String>) -> Result<Uses> {
         let (moment, frontier, _) = self.moment()?;
+        asked.iter().try_for_each(|part| moment.withheld.refuse(part))?;
         let (mut found, mut waiting, mut assemblies) = (BTreeMap::new(), asked.clone(), BTreeSet::new());
         while let Some(part) = waiting.pop_first() {
             let place = |state: &State| {

@@ -90,15 +90,15 @@ impl Replica {
         Ok(!cursor.map_or(Ok(false), |cursor| snapshot.continues(&cursor))?)
     }
 
-    /// By part, the heads that end no run of a sealed pack.
-    pub(crate) fn loose_heads(&self, reader: &Reader<'_>) -> Result<BTreeMap<String, Basis>> {
-        let mut lanes = BTreeMap::new();
+    /// Brings what is known of the runs without packs up to the reader's snapshot.
+    fn with_loose<T>(&self, reader: &Reader<'_>, see: impl FnOnce(&LooseHeads) -> T) -> Result<Option<T>> {
+        let mut seen = None;
         if self.may_have_loose_heads(&reader.snapshot)? {
             // The reader holds the journal's lock, so callers come one at a time, each with a later snapshot.
             let mut loose = self.loose.lock();
             loose.follow(&reader.snapshot)?;
-            lanes.clone_from(&loose.lanes);
-            if lanes.is_empty() && loose.partial.is_empty() && !loose.may_grow {
+            seen = Some(see(&loose));
+            if loose.lanes.is_empty() && loose.partial.is_empty() && !loose.may_grow {
                 // A failure costs only time.
                 let _ = self.set_note(NOTE, Some(reader.snapshot.cursor().to_string().as_bytes()));
             }
@@ -107,15 +107,20 @@ impl Replica {
             self.loose.lock().is_known = true;
             self.end_growth_if_whole();
         }
-        Ok(lanes)
+        Ok(seen)
     }
 
-    /// Whether it had a run without its pack when [`Replica::loose_heads`] last looked. It may then show half of a tick or shift.
-    pub(crate) fn has_runs_without_packs(&self) -> bool {
-        !self.loose.lock().partial.is_empty()
+    /// By part, the heads that end no run of a sealed pack.
+    pub(crate) fn loose_heads(&self, reader: &Reader<'_>) -> Result<BTreeMap<String, Basis>> {
+        Ok(self.with_loose(reader, |loose| loose.lanes.clone())?.unwrap_or_default())
     }
 
-    /// Whether it is known to have had none. It never waits.
+    /// The first part that has a run without its pack.
+    pub(crate) fn part_without_pack(&self, reader: &Reader<'_>) -> Result<Option<String>> {
+        Ok(self.with_loose(reader, |loose| loose.partial.first().cloned())?.flatten())
+    }
+
+    /// Whether it had no such part when it last looked. It never waits.
     pub(crate) fn is_known_to_have_all_packs(&self) -> bool {
         self.loose.try_lock().is_some_and(|loose| loose.is_known && loose.partial.is_empty())
     }

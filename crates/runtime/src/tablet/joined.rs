@@ -19,6 +19,8 @@ pub(crate) struct Growth {
     pub held: BTreeSet<String>,
     /// The parts that have been on the list all along, or that a plant has served since.
     pub settled: BTreeSet<String>,
+    /// It went back to a list while it [withheld](super::withheld) the other parts, so it still does.
+    pub may_be_halved: bool,
     /// A tablet that now follows everything has been level with a whole-history node, which may have lacked some of its runs.
     was_level: AtomicBool,
 }
@@ -26,11 +28,13 @@ pub(crate) struct Growth {
 /// Without a readable file, any part may have joined.
 pub(super) fn read(disk: &dyn Disk, log: &Snapshot) -> Joined {
     let bytes = read_file(disk, FILE).transpose()?;
-    let parts = bytes.ok().and_then(|bytes| <(Vec<String>, Vec<String>)>::from_cbor(&bytes).ok());
-    let (held, settled) = parts.unwrap_or_else(|| (log.all_parts().into_iter().flatten().collect(), Vec::new()));
+    let parts = bytes.ok().and_then(|bytes| <((Vec<String>, Vec<String>), bool)>::from_cbor(&bytes).ok());
+    let ((held, settled), may_be_halved) =
+        parts.unwrap_or_else(|| ((log.all_parts().into_iter().flatten().collect(), Vec::new()), false));
     Some(Arc::new(Growth {
         held: held.into_iter().collect(),
         settled: settled.into_iter().collect(),
+        may_be_halved,
         ..Growth::default()
     }))
 }
@@ -38,15 +42,19 @@ pub(super) fn read(disk: &dyn Disk, log: &Snapshot) -> Joined {
 pub(super) fn write(disk: &dyn Disk, joined: &Joined) -> Result<()> {
     let listed = |parts: &BTreeSet<String>| Vec::from_iter(parts.iter().cloned());
     match joined {
-        Some(growth) => replace_file(disk, FILE, &(listed(&growth.held), listed(&growth.settled)).to_cbor())?,
+        Some(growth) => replace_file(
+            disk,
+            FILE,
+            &((listed(&growth.held), listed(&growth.settled)), growth.may_be_halved).to_cbor(),
+        )?,
         // A file that stays only makes the next start doubt those parts again.
         None => _ = disk.remove(FILE),
     }
     Ok(())
 }
 
-/// What has joined once the list `old` has become `new`.
-pub(super) fn after(joined: Joined, old: &WorkList, new: &WorkList, log: &Snapshot) -> Result<Joined> {
+/// What has joined once the list `old` has become `new`. `waits` says that some parts are withheld.
+pub(super) fn after(joined: Joined, old: &WorkList, new: &WorkList, log: &Snapshot, waits: bool) -> Result<Joined> {
     let (mut held, mut settled) = (joined.as_ref().map(|it| it.held.clone()).unwrap_or_default(), BTreeSet::new());
     let was_settled = |part: &&String| joined.as_ref().is_none_or(|it| it.settled.contains(*part));
     match (old, new) {
@@ -63,11 +71,13 @@ pub(super) fn after(joined: Joined, old: &WorkList, new: &WorkList, log: &Snapsh
             settled.extend(old.iter().filter(was_settled).cloned());
             held.extend(log.all_parts()?.into_iter().filter(|part| !old.contains(part)));
         }
-        // It may still have runs without their packs, from an earlier list.
+        (WorkList::All, _) if waits => {
+            settled.extend(joined.iter().flat_map(|it| &it.settled).filter(|part| new.follows(part)).cloned());
+        }
         (WorkList::All, _) => {}
     }
     held.remove(twinlaw_laws::RECALLS);
-    Ok(Some(Arc::new(Growth { held, settled, ..Growth::default() })))
+    Ok(Some(Arc::new(Growth { held, settled, may_be_halved: waits, ..Growth::default() })))
 }
 
 impl Replica {
@@ -78,20 +88,8 @@ impl Replica {
     /// The parts on the work list whose lanes are from before they joined it. A sync with a plant ends that.
     pub fn unsynced_parts(&self) -> Vec<String> {
         self.look_for_runs_without_packs();
-        let (list, Some(joined)) = (self.work_list(), self.joined()) else { return Vec::new() };
-        let mut parts = joined.held.clone();
-        if *list == WorkList::All && self.has_runs_without_packs() {
-            let all = self.store().snapshot().all_parts().into_iter().flatten();
-            parts.extend(all.filter(|part| !joined.settled.contains(part) && part != twinlaw_laws::RECALLS));
-        }
-        parts.into_iter().filter(|part| list.follows(part)).collect()
-    }
-
-    /// Whether a followed part is among the [`Replica::unsynced_parts`], as of the last history hash.
-    pub(crate) fn is_unsynced(&self, part: &str) -> bool {
-        let Some(joined) = self.joined() else { return false };
-        let may_be_halved = || *self.work_list() == WorkList::All && self.has_runs_without_packs();
-        joined.held.contains(part) || (!joined.settled.contains(part) && may_be_halved())
+        let (list, joined) = (self.work_list(), self.joined().unwrap_or_default());
+        joined.held.iter().filter(|part| list.follows(part)).cloned().collect()
     }
 
     fn look_for_runs_without_packs(&self) {
@@ -133,7 +131,8 @@ impl Replica {
         let settled = BTreeSet::from_iter(rest.iter().filter(|part| *part != twinlaw_laws::RECALLS).cloned());
         let is_news = !settled.is_subset(&growth.settled);
         if is_news {
-            *growth = Arc::new(Growth { held: &growth.held - rest, settled, ..Growth::default() });
+            let (held, may_be_halved) = (&growth.held - rest, growth.may_be_halved);
+            *growth = Arc::new(Growth { held, settled, may_be_halved, ..Growth::default() });
         }
         is_news
     }

@@ -18,6 +18,7 @@ mod seal;
 mod stage;
 mod unsealed;
 mod unsent;
+pub(crate) mod withheld;
 pub(crate) mod work_list;
 
 pub use record::{RECORD_BYTES_MAX, Recorded};

@@ -65,7 +65,8 @@ impl Replica {
             self.expect_loose_heads()?;
         }
         let bytes = encode(&list)?;
-        let joined = joined::after(self.joined(), &self.work_list(), &list, &self.store().snapshot())?;
+        let waits = self.reader().withheld().map_or(true, |withheld| withheld.is_waiting());
+        let joined = joined::after(self.joined(), &self.work_list(), &list, &self.store().snapshot(), waits)?;
         joined::write(&*self.disk, &joined)?;
         replace_file(&*self.disk, FILE, &bytes)?;
         self.store().set_holding(holding(&list));

@@ -71,12 +71,19 @@ impl Checker {
     pub fn read_latest(&mut self, world: &World, node: NodeId, part: &str) -> bool {
         let shown = match self.read(world, node, part, &At::Latest) {
             Err(error) if error.kind() == Code::NoSuchPart => None,
+            Err(error) if error.kind() == Code::Deferred && self.may_withhold(world, node, part) => {
+                self.tally.add("reads that waited for the pack of a fetched run", 1);
+                return false;
+            }
             Err(error) => {
                 self.check_read_error(world, node, &error);
                 return false;
             }
             Ok(read) => Some(read),
         };
+        if shown.is_some() {
+            self.check_no_half(world, node, part);
+        }
         let (machine, nothing) = (&self.machines[&node], HashSet::default());
         let shown = shown.as_ref().map_or(&nothing, |read| &read.ids);
         for (_, id) in machine.saved.iter().flat_map(|saved| &saved.patches).filter(|(of, _)| of == part) {

@@ -66,6 +66,7 @@ struct Machine {
     writer: WriterId,
     role: Role,
     is_whole: bool,
+    has_been_whole: bool,
     holdings: Holdings,
     /// All that its log has had, on any disk.
     ever_logged: foldhash::HashSet<facts::Thing>,
@@ -126,6 +127,7 @@ impl Checker {
             writer,
             role,
             is_whole: role == Role::Plant,
+            has_been_whole: false,
             holdings: Holdings::default(),
             ever_logged: Default::default(),
             held_from_ms: BTreeMap::new(),
@@ -193,6 +195,7 @@ impl Checker {
     fn look_at_disk(&mut self, world: &World, node: NodeId, restarted: bool) {
         let (replica, machine) = (world.replica(node), self.machines.get_mut(&node).expect("the node was added"));
         let was_whole = std::mem::replace(&mut machine.is_whole, *replica.work_list() == WorkList::All);
+        machine.has_been_whole |= machine.is_whole;
         let earlier = restarted.then(|| std::mem::take(&mut machine.holdings));
         if restarted {
             (machine.started_ms, machine.ready_ms) = (world.now_ms(), None);

@@ -1,8 +1,8 @@
 //! P3: each suffix is admitted whole or not at all, and in causal order.
 
-use super::facts::PackFacts;
-use super::{Machine, demand};
-use crate::NodeId;
+use super::facts::{PackFacts, RunFacts};
+use super::{Checker, Machine, demand};
+use crate::{NodeId, World};
 use foldhash::HashSet;
 use twinlaw_history::Role;
 
@@ -30,5 +30,38 @@ pub(super) fn check_tips(node: NodeId, machine: &Machine) {
     for (id, pack) in &machine.holdings.open {
         let is_own = machine.role == Role::Tablet && pack.writer() == Some(machine.writer);
         demand!("P3", is_own, "{node} shows half a shift, which ends at {id:?}");
+    }
+}
+
+impl Checker {
+    /// A tablet may refuse a part that has joined its list, if it has a run without its pack. A list that it has gone back to
+    /// may still be waiting after that pack has come.
+    pub(super) fn may_withhold(&self, world: &World, node: NodeId, part: &str) -> bool {
+        let (machine, before) = (&self.machines[&node], world.replica(node).list_before_growth());
+        let sealed = machine.holdings.log.iter().filter(|pack| pack.seal.is_some());
+        let sealed: HashSet<_> = sealed.flat_map(|pack| pack.ids()).collect();
+        let waits = match machine.is_whole {
+            true => machine.holdings.runs().flat_map(|run| &run.ids).any(|id| !sealed.contains(id)),
+            false => machine.has_been_whole && before.is_some(),
+        };
+        machine.role == Role::Tablet && waits && !before.is_some_and(|before| before.follows(part))
+    }
+
+    /// A tablet that follows everything has just shown this part. It must have the part's runs of each pack of which it shows
+    /// another, unless that one is a piece or was sealed twice, or this lane has only the tablet's own patches.
+    pub(super) fn check_no_half(&self, world: &World, node: NodeId, part: &str) {
+        let Machine { holdings, role, is_whole, writer, .. } = &self.machines[&node];
+        let mut others = holdings.log.iter().filter(|pack| pack.writer() != Some(*writer));
+        if *role != Role::Tablet || !is_whole || !others.any(|pack| pack.runs.iter().any(|run| run.part == part)) {
+            return;
+        }
+        let has = |run: &RunFacts| run.ids.iter().all(|id| holdings.things.contains(&id.0));
+        let packs = || self.catalogue.sealed.values();
+        let is_only_there = |run: &RunFacts| !run.is_adopted && packs().filter(|it| it.has(&run.ids[0].0)).count() == 1;
+        for pack in packs().filter(|pack| pack.runs.iter().any(|run| run.part == part && !has(run))) {
+            let mut held = pack.runs.iter().filter(|run| run.part != part && has(run) && is_only_there(run));
+            let shown = held.find(|run| world.read(node, &run.part).is_ok()).map(|run| &run.part);
+            demand!("P3", shown.is_none(), "{node} shows {:?} on {shown:?} and not on {part}", pack.id());
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::split_fleet::{count, cycles, hold};
-use twinlaw_runtime::Code;
+use twinlaw_runtime::{At, Code, ExportRequest};
 
 const HOLD_BOTH: &str = r#"{"key":"h","by":"quality","steps":[
     {"kind":"hold","part":"A","ref":"H","text":"check"},{"kind":"hold","part":"B","ref":"H","text":"check"}]}"#;
@@ -423,34 +423,83 @@ fn a_part_that_joins_a_list_comes_with_its_run_of_a_deferred_shift_that_the_tabl
     assert_eq!(world.sync(tablet, plant).unwrap_err().kind(), Code::Deferred);
 }
 
+/// The tablet has fetched a hold on A and B for A alone, at the first plant. The second lacks it, and has a revision of B.
+fn with_half_an_order() -> (World, [NodeId; 3]) {
+    let (mut world, [far, near]) = fleet();
+    let revise = json!({"kind": "revise", "part": "B", "revision": "1", "characteristics": []});
+    world.order(near, &json!({"key": "k", "by": "quality", "steps": [revise]}).to_string()).unwrap();
+    world.run_until_quiet();
+    world.cut(far, near);
+    let tablet = following(&mut world, &["A", "C"]);
+    world.order(far, HOLD_BOTH).unwrap();
+    world.sync(tablet, far).unwrap();
+    world.set_work_list(tablet, WorkList::All).unwrap();
+    (world, [far, near, tablet])
+}
+
 #[test]
-fn a_tablet_that_follows_everything_doubts_the_parts_that_joined_until_it_has_the_packs_of_its_fetched_runs() {
+fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has_the_packs_of_its_fetched_runs() {
     for builds_on_it in [false, true] {
-        let (mut world, [far, near]) = fleet();
-        let revise = json!({"kind": "revise", "part": "B", "revision": "1", "characteristics": []});
-        world.order(near, &json!({"key": "k", "by": "quality", "steps": [revise]}).to_string()).unwrap();
-        world.run_until_quiet();
-        world.cut(far, near);
-        let tablet = following(&mut world, &["A"]);
-        world.order(far, HOLD_BOTH).unwrap();
-        world.sync(tablet, far).unwrap();
-        world.set_work_list(tablet, WorkList::All).unwrap();
+        let (mut world, [far, near, tablet]) = with_half_an_order();
+        world.order(near, &hold("C")).unwrap();
         for _ in 0..2 {
-            _ = world.sync(tablet, near);
+            assert_eq!(world.sync(tablet, near).unwrap_err().kind(), Code::Deferred);
             if builds_on_it {
-                count(&mut world, tablet, "A");
+                ["A", "new"].iter().for_each(|part| count(&mut world, tablet, part));
                 world.replica(tablet).seal(Vec::new()).unwrap();
+                world.read(tablet, "new").unwrap();
             }
-            assert_eq!(held(&world, tablet), [true, false]);
-            assert_eq!(world.replica(tablet).unsynced_parts(), ["B"]);
+            assert!(["A", "C"].iter().all(|part| world.read(tablet, part).unwrap()["status"] == "held"));
+            let replica = world.replica(tablet);
+            let export = ExportRequest { part: "B".into(), at: At::Latest, photos: false, now_ms: 0 };
+            let views = [
+                replica.reading("B", &At::Latest).err(),
+                replica.reading("B", &At::Frontier(replica.frontier().unwrap())).err(),
+                replica.deep_reading("B", &At::Latest).err(),
+                replica.trail("B", &At::Latest).err(),
+                replica.parts(&Default::default(), None, 10).err(),
+                replica.uses(&["B".to_owned()].into()).err(),
+                replica.export(&export).err(),
+            ];
+            assert_eq!(views.map(|error| error.map(|it| it.kind())), [Some(Code::Deferred); 7]);
             world.restart(tablet);
         }
         world.sync(tablet, far).unwrap();
         assert_eq!(held(&world, tablet), [true; 2]);
-        assert!(
-            world.replica(tablet).unsynced_parts().is_empty() && world.replica(tablet).list_before_growth().is_none()
-        );
+        assert!(world.replica(tablet).list_before_growth().is_none());
     }
+}
+
+#[test]
+fn the_feed_gives_a_withheld_part_once_the_wait_is_over() {
+    let (mut world, [far, near, tablet]) = with_half_an_order();
+    world.order(near, &hold("D")).unwrap();
+    world.sync(tablet, near).unwrap_err();
+    let mut cursor = None;
+    let mut has_d = |world: &World| {
+        let page = world.replica(tablet).changes(cursor.as_deref(), 100).unwrap();
+        cursor = Some(page.cursor);
+        page.changes.iter().any(|it| it.part == "D")
+    };
+    assert_eq!([has_d(&world), has_d(&world)], [false; 2]);
+    world.sync(tablet, far).unwrap();
+    assert_eq!([has_d(&world), has_d(&world)], [true, false]);
+}
+
+#[test]
+fn a_withheld_part_stays_so_on_a_list_until_a_plant_serves_that() {
+    let (mut world, [far, near, tablet]) = with_half_an_order();
+    world.sync(tablet, near).unwrap_err();
+    world.follow(tablet, &["A", "B", "C"]).unwrap();
+    world.order(near, &hold("C")).unwrap();
+    for _ in 0..2 {
+        world.sync(tablet, near).unwrap_err();
+        assert_eq!(world.read(tablet, "B").unwrap_err().kind(), Code::Deferred);
+        assert_eq!(world.read(tablet, "C").unwrap()["status"], "held");
+        world.restart(tablet);
+    }
+    world.sync(tablet, far).unwrap();
+    assert_eq!(held(&world, tablet), [true; 2]);
 }
 
 /// The plant answers for the shift while it is on the shelf, and only then brings its cause.
