@@ -6,8 +6,6 @@ that part, and syncs with the plants, which have everything. The loose lanes sta
 Right: within 10 s nothing is deferred. With CONTROL=1 the part is on its list.
 """
 
-# expect: fail at times
-
 import _faults
 from _faults import CONTROL
 

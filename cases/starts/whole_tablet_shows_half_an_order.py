@@ -2,7 +2,7 @@
 
 One plant of four is cut off, and takes one order that holds the released parts A and B. A tablet that follows A fetches it there.
 It then follows everything, and syncs with another plant. A list that has grown is refused by a plant that is behind, but the whole
-history is not. The sync succeeds, and the tablet reads A as an escape and B as released. It only lists B as `unsynced`.
+history is not. So the tablet could read A as an escape and B as released.
 
 Right: the sync fails, or the tablet shows the hold on both parts or on neither. With CONTROL=1 it adds B to its list instead.
 """

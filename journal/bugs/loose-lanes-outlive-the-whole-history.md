@@ -1,11 +1,13 @@
-# A tablet keeps loose lanes after it gives up the whole history
-
-This is open. Nothing is lost, but the status lists them as deferred and they take room.
+# A tablet kept loose lanes after it gave up the whole history
 
 **Found by** a tester, a model, in seed 30016 of the runs that check the promises.
 
-**Cause.** Loose lanes leave the shelf when the log has their entries. A tablet with a list never fetches those of other parts.
+**How it showed.** Nothing was lost, but the status listed them as deferred for good, and they took room.
 
-**Test.** `cases/known/loose_lanes_outlive_the_whole_history.py`. It fails in about one run of three, probably when the tablet lets the shift go before it has fetched its lanes.
+**Cause.** Loose lanes leave the shelf when the log has their entries. A tablet with a list fetched those of other parts only while it still carried the shift that rested on them.
 
-**Not tried.** They may be the last copy of a run, so they cannot just be dropped. The tablet would have to name their seals to a plant, as it does for [former lanes](../former-lanes.md), and hear that two plants have those.
+**Fix.** On each link with a plant it asks for those lanes, as it does for the lanes of a carried shift. They may be the last copy of a run, so they still leave only for the log.
+
+**Test.** `loose_lanes_that_are_off_the_list_leave_the_shelf_once_a_plant_has_admitted_them`, in the simulator's `delivery/carriers.rs`, and `cases/known/loose_lanes_outlive_the_whole_history.py`.
+
+**Cost.** The tablet holds those lanes in its log. If the plant admits the runs only later, they stay until the next sync or link.

@@ -1,18 +1,19 @@
 # A tablet that changed to following everything showed half of an order
 
-This is partly fixed.
-
 **Found by** a tester, a model.
 
 **How it showed.** A tablet fetched a hold on one of an order's two parts at a plant that was cut off. It then followed everything, and synced with another plant. It read the second part as released, with no warning.
 
 **Cause.** Any whole-history peer was taken to complete every tick, even one that lacked a run which the tablet had fetched without its pack.
 
-**Fix.** While the tablet has such a run, every part outside its old list is `unsynced`. So `read` warns, and such a component does not count as released. That ends when the pack comes, or a plant adopts the run.
+**Fix.** While the tablet has such a run, it [withholds](../../docs/protocol.md#from-a-list-to-everything) the parts outside its old list, and its sync fails. The rule is in the reads, so it does not matter who brought the other lanes.
+Going back to a list does not lift it.
 
-**Test.** `a_tablet_that_follows_everything_doubts_the_parts_that_joined_until_it_has_the_packs_of_its_fetched_runs`, in the simulator's `delivery/between_tablets.rs`.
+**What failed.** The first mend only listed those parts as `unsynced`, and their readings still said `released`. The second let a frontier with no loose lanes be read. But the tablet's own pack can rest on the fetched run, and then the chains name it.
 
-**Cost.** In that state `GET /v1/worklist` lists nearly every part.
+**Not chosen.** The tablet could go on fetching its old list until a peer has those packs. That needs a second mode in the exchange, and another rule for files.
 
-**What is open.** The part's own reading still says `released`, and the sync succeeds. `cases/starts/whole_tablet_shows_half_an_order.py` shows that. A fix is possible: the tablet could go on fetching its old list
-until a peer has those packs. To refuse the chains without that would keep holds from the parts that it has long followed. It was not tried.
+**Test.** `cases/starts/whole_tablet_shows_half_an_order.py`, and the three tests that use `with_half_an_order` in the simulator's `delivery/between_tablets.rs`. The seeded runs check every read at a tablet that follows everything.
+
+**Cost.** A run does not say where else its tick or shift writes, so one such run withholds nearly every part. If it is stranded, that lasts until an operator adopts it. `record` needs `--again` for a file on a withheld part.
+A lane with only the tablet's own patches is shown, as on a list that has grown, so that work on new parts goes on offline.

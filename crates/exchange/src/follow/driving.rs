@@ -56,6 +56,12 @@ impl Follower {
         link.into_iter().for_each(|id| self.follow_once(node, id, writer));
     }
 
+    /// Loose lanes leave the shelf only when the log has their entries, so a plant is asked for those too.
+    pub fn follow_loose(&mut self, node: &mut Node, id: LinkId, lanes: &Verified) {
+        self.unread.add((node.me(), lanes.id()), lanes.parts().map(str::to_owned).collect());
+        self.follow_once(node, id, node.me());
+    }
+
     /// The peer has handed over this writer's chain, so it should have the lanes too.
     pub fn follow_once(&mut self, node: &mut Node, id: LinkId, writer: WriterId) {
         if self.unread.want(id, writer) {

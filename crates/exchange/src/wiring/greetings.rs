@@ -81,6 +81,11 @@ impl Exchange {
                 .for_each(|it| it.on_link_up(id, self.node.links[&id].peer.id(), self.node.now.steady_ms));
             self.held.list_for_start(&mut self.node, &self.fetch, id);
         }
+        if !self.node.is_whole() && self.node.link(id).is_some_and(|link| link.peer.role() == Role::Plant) {
+            for lanes in self.held.bundles().filter_map(|name| self.held.bundle(name)) {
+                self.follower.follow_loose(&mut self.node, id, lanes);
+            }
+        }
         hello.offers.into_iter().for_each(|offer| self.on_offer(id, offer));
         if let Some(hash) = both_whole.filter(|_| listener) {
             self.on_history_hash(id, hash, true);

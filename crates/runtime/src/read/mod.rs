@@ -126,12 +126,8 @@ impl Replica {
 }
 
 impl Reader<'_> {
-    /// A basis names what it shows, and chains alone name whole ticks and shifts.
+    /// A basis names what it shows.
     fn withheld_at(&self, at: &At) -> Result<Withheld> {
-        match at {
-            At::Latest => self.withheld(),
-            At::Frontier(frontier) if !frontier.lanes.is_empty() => self.withheld(),
-            _ => Ok(Withheld::default()),
-        }
+        if let At::Basis(_) = at { Ok(Withheld::default()) } else { self.withheld() }
     }
 }

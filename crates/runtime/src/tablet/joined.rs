@@ -69,6 +69,15 @@ pub(super) fn after(joined: Joined, old: &WorkList, new: &WorkList, log: &Snapsh
         }
         (WorkList::Parts(old), WorkList::All) => {
             settled.extend(old.iter().filter(was_settled).cloned());
+            // Another tablet has served these, which it does only if they then agree with the rest of the list.
+            for part in old.iter().filter(|part| !waits && !was_settled(part) && !held.contains(*part)) {
+                for place in log.lane(part, Default::default())? {
+                    if log.seal_at(place.position)?.is_none() {
+                        settled.insert(part.clone());
+                        break;
+                    }
+                }
+            }
             held.extend(log.all_parts()?.into_iter().filter(|part| !old.contains(part)));
         }
         (WorkList::All, _) if waits => {

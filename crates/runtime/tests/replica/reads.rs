@@ -123,6 +123,7 @@ fn a_tablet_that_gave_up_its_list_names_the_lanes_whose_packs_it_lacks() {
     let site = Site::new();
     let (plant, other, tablet) = (site.plant(), site.plant(), site.tablet());
     site.accept(&plant, &[hold("A", "H")]);
+    tablet.set_work_list(WorkList::Parts(["A".to_owned()].into())).unwrap();
     fetch(&tablet, &plant, &["A"]);
     tablet.set_work_list(WorkList::All).unwrap();
     let tablet = site.restart(tablet);

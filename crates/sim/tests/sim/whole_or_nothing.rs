@@ -206,7 +206,7 @@ fn a_tablet_that_has_come_to_follow_everything_gives_what_only_it_has() {
     world.order(north, &hold("A")).unwrap();
     world.sync(tablet, north).unwrap();
     world.set_work_list(tablet, WorkList::All).unwrap();
-    world.sync(tablet, south).unwrap();
+    assert!(world.sync(tablet, south).unwrap_err().detail().contains("this tablet does not show part"));
     world.wipe(tablet);
     assert_eq!(release_a(&mut world, south).unwrap_err().kind(), Code::Deferred);
 }

@@ -498,6 +498,8 @@ fn a_withheld_part_stays_so_on_a_list_until_a_plant_serves_that() {
         assert_eq!(world.read(tablet, "C").unwrap()["status"], "held");
         world.restart(tablet);
     }
+    world.heal();
+    world.run_for(60_000);
     world.sync(tablet, far).unwrap();
     assert_eq!(held(&world, tablet), [true; 2]);
 }

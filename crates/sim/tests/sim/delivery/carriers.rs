@@ -345,6 +345,27 @@ fn loose_lanes_are_passed_on_by_a_tablet_that_has_gone_to_a_list() {
 }
 
 #[test]
+fn loose_lanes_that_are_off_the_list_leave_the_shelf_once_a_plant_has_admitted_them() {
+    let (mut world, [plant, _]) = fleet();
+    let [writer, whole] = tablets(&mut world);
+    world.follow(writer, &["A"]).unwrap();
+    world.order(plant, HOLD).unwrap();
+    world.sync(writer, plant).unwrap();
+    world.record(writer, COUNT).unwrap();
+    world.set_work_list(whole, WorkList::All).unwrap();
+    _ = world.sync(writer, whole);
+    assert_eq!(carried(&world, whole), 2);
+    world.sync(writer, plant).unwrap();
+    world.run_until_quiet();
+    world.follow(whole, &["B"]).unwrap();
+    for _ in 0..2 {
+        world.sync(whole, plant).unwrap();
+        world.run_for(10_000);
+    }
+    assert_eq!(carried(&world, whole), 0);
+}
+
+#[test]
 fn a_branch_that_a_carrier_is_letting_go_is_not_unsent_again() {
     let (mut world, [plant, _]) = fleet();
     let [writer, carrier] = tablets(&mut world);
