@@ -193,7 +193,10 @@ impl Held {
 
     /// Call this for every commit, in log order.
     pub fn on_commit(&mut self, commit: &Commit) {
-        self.stuck.on_commit(commit.suffix.has_adoptions());
+        // Only a tablet admits lanes without their packs. They may be all that its loose lanes were kept for.
+        let is_fetched = commit.suffix.seals().is_empty();
+        let ends_loose = is_fetched && self.loose.all().any(|it| it.parts().any(|part| commit.suffix.touches(part)));
+        self.stuck.on_commit(commit.suffix.has_adoptions() || ends_loose);
         self.retries.due = true;
     }
 

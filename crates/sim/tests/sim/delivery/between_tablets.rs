@@ -242,14 +242,22 @@ struct Bay {
     tablets: Vec<(NodeId, Vec<&'static str>)>,
     /// The parts of each order and shift. Each leaves its index as a mark on them.
     writes: Vec<Vec<&'static str>>,
+    /// The tablets that record nothing, and may change to following everything.
+    readers: Vec<NodeId>,
 }
 
 impl Bay {
     fn new(seed: u64) -> Bay {
         let mut world = World::new(seed);
         let plant = world.add_plant("plant", &[]);
-        let mut bay =
-            Bay { world, rng: fastrand::Rng::with_seed(seed), plant, tablets: Vec::new(), writes: Vec::new() };
+        let mut bay = Bay {
+            world,
+            rng: fastrand::Rng::with_seed(seed),
+            plant,
+            tablets: Vec::new(),
+            writes: Vec::new(),
+            readers: Vec::new(),
+        };
         for index in 0..5 {
             let parts = if index == 0 { PARTS.to_vec() } else { bay.some_parts() };
             let tablet = following(&mut bay.world, &parts);
@@ -285,7 +293,7 @@ impl Bay {
                     .unwrap();
                 self.writes.push(parts);
             }
-            2 | 3 => {
+            2 | 3 if !self.readers.contains(&tablet) => {
                 let parts = self.some_parts();
                 let tags = Vec::from_iter(
                     parts.iter().map(|part| json!({"kind": "tag", "part": part, "tag": mark}).to_string()),
@@ -307,7 +315,10 @@ impl Bay {
         for (tablet, list) in &self.tablets {
             let read =
                 |part: &&str| self.world.read(*tablet, part).map_or(String::new(), |reading| reading.to_string());
-            let readings = Vec::from_iter(list.iter().zip(list.iter().map(read)));
+            let mut readings = Vec::from_iter(list.iter().zip(list.iter().map(read)));
+            if self.readers.contains(tablet) && *self.world.replica(*tablet).work_list() == WorkList::All {
+                readings = Vec::from_iter(PARTS.iter().zip(PARTS.iter().map(read)).filter(|it| !it.1.is_empty()));
+            }
             for (index, parts) in self.writes.iter().enumerate() {
                 let listed = readings.iter().filter(|(part, _)| parts.contains(part));
                 let shown = Vec::from_iter(listed.map(|(_, reading)| reading.contains(&format!("write {index}."))));
@@ -330,6 +341,25 @@ fn tablets_that_meet_at_random_never_show_half_of_anything() {
         }
     }
     assert!(whole > 1_000, "too little was shown to tell");
+}
+
+#[test]
+fn tablets_that_change_to_following_everything_never_show_half_of_anything() {
+    for seed in 0..15 {
+        let mut bay = Bay::new(seed);
+        bay.readers = Vec::from_iter(bay.tablets[2..].iter().map(|(tablet, _)| *tablet));
+        for step in 0..80 {
+            if let Some(index) = [30, 40, 50].iter().position(|at| *at == step) {
+                bay.world.set_work_list(bay.readers[index], WorkList::All).unwrap();
+            }
+            bay.step();
+            bay.check(seed);
+        }
+        for tablet in bay.tablets.iter().chain(&bay.tablets).map(|(tablet, _)| *tablet) {
+            _ = bay.world.sync(tablet, bay.plant);
+        }
+        bay.readers.iter().for_each(|tablet| _ = bay.world.sync(*tablet, bay.plant).unwrap());
+    }
 }
 
 #[test]

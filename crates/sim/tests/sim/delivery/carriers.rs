@@ -362,7 +362,7 @@ fn loose_lanes_that_are_off_the_list_leave_the_shelf_once_a_plant_has_admitted_t
         world.sync(whole, plant).unwrap();
         world.run_for(10_000);
     }
-    assert_eq!(carried(&world, whole), 0);
+    assert_eq!(carried(&world, whole), 0, "{:?}", world.status(whole).unwrap().exchange.deferred);
 }
 
 #[test]
