@@ -7,7 +7,9 @@
 **Cause.** Loose lanes leave the shelf when the log has their entries. A tablet with a list fetched those of other parts only while it still carried the shift that rested on them.
 
 **Fix.** On each link with a plant it asks for those lanes, as it does for the lanes of a carried shift. They may be the last copy of a run, so they still leave only for the log.
-That alone left them for up to a minute, until the next survey of the shelf. So a fetch of such a lane now starts one.
+A fetch of such a lane starts a survey of the shelf, which otherwise comes once a minute.
+
+**What failed.** Noting them at the plant's hello was too late, since a sync asks for its list before that.
 
 **Test.** `loose_lanes_that_are_off_the_list_leave_the_shelf_once_a_plant_has_admitted_them`, in the simulator's `delivery/carriers.rs`, and `cases/known/loose_lanes_outlive_the_whole_history.py`.
 

@@ -19,6 +19,12 @@ impl Exchange {
 
     fn send_hello(&mut self, id: LinkId, theirs: &[Offer]) {
         self.held.note_log_at_hello(&self.node, id);
+        // The list may be asked for before the plant's hello has come.
+        if !self.node.is_whole() && self.node.link(id).is_some_and(|link| link.peer.role() == Role::Plant) {
+            for lanes in self.held.bundles().filter_map(|name| self.held.bundle(name)) {
+                self.follower.follow_loose(&mut self.node, id, lanes);
+            }
+        }
         let (offers, standing) = (self.opening_offers(id, theirs), self.vouching.standing_for(&self.node, id));
         let whole = self.node.is_whole().then(|| self.node.chains(|chains| chains.history_hash()));
         let loose = if self.node.role == Role::Tablet { self.held.loose_digest() } else { 0 };
@@ -80,11 +86,6 @@ impl Exchange {
                 .iter_mut()
                 .for_each(|it| it.on_link_up(id, self.node.links[&id].peer.id(), self.node.now.steady_ms));
             self.held.list_for_start(&mut self.node, &self.fetch, id);
-        }
-        if !self.node.is_whole() && self.node.link(id).is_some_and(|link| link.peer.role() == Role::Plant) {
-            for lanes in self.held.bundles().filter_map(|name| self.held.bundle(name)) {
-                self.follower.follow_loose(&mut self.node, id, lanes);
-            }
         }
         hello.offers.into_iter().for_each(|offer| self.on_offer(id, offer));
         if let Some(hash) = both_whole.filter(|_| listener) {
