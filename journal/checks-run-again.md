@@ -51,9 +51,15 @@ Another model read those changes to the checks, and tightened three.
 The operator's wait before `--start-alone` changed no check, and stays. At 5b5de14, seeds 100001493 and 100003285 fail, and both pass with today's `busy` check and that wait.
 
 Seed 110002568 of `losses` failed `keepers` at 02da330, and the check was wrong. Images had taken a later list from every keeper, which the guarantees list. One of those keepers was heard on its image, and was
-restored again 112 ms before the plant became ready. The check looked only at the last replacement. The plant could not tell that keeper from one that still ran. Now the image counts until the keeper runs again.
+restored again 112 ms before the plant became ready. The check looked only at the last replacement. Seed 110024895 was alike. Now an image counts if the keeper ran on it, without the tick, during that start.
 
 Seeds 110013913 of `clones` and 110017365 of `leaving` did not converge. Two processes were left of the fleet, and each had retired plants while they were apart. When they met, those plants counted again, as
 `docs/protocol.md` says. The simulated operator did not retire them once more, as `docs/operating.md` tells it to. It now does that, once, and the tally counts it.
 
-Seed 110013762 of `clones` still fails `prompt`. One plant ran three times, and a hold had to be fetched twice in turn. The check allows time for one fetch. No document promises that time, and the limit was left as it is.
+These seeds still fail. None was given an excuse.
+
+| seed | checker | cause |
+| --- | --- | --- |
+| 110023065, `leaving` | `keepers` | A plant's clone built on the plant's last list of keepers, and declared another. The store then forgets the first list, although it is still the last on the plant's own branch. After a rollback of the plant and two keepers, it believed the clone's list and started without an order. The guarantees list clones. A plant could declare again once its list is forgotten. That was not tried. |
+| 110013762, `clones` | `prompt` | One plant ran three times, and a hold had to be fetched twice in turn. The check allows time for one fetch. No document promises that time. |
+| 110026011, `losses` | P8 | The check changed a tablet's list while the only plant had that tablet's run of a listed part as a loose lane, and awaited a wiped tablet. The refusal is the documented one, and the check took the fleet to be healthy. |

@@ -37,11 +37,19 @@ pub(crate) enum Age {
     Later,
 }
 
+/// An image on which a plant ran, until that disk was replaced too.
+struct PastImage {
+    plant: NodeId,
+    until_ms: u64,
+    held_from_ms: BTreeMap<SealId, u64>,
+}
+
 #[derive(Default)]
 pub(super) struct Keepers {
     copied: Vec<Copied>,
-    /// When each disk was replaced, and whether by an image.
-    rolled_back: BTreeMap<NodeId, Vec<(u64, bool)>>,
+    /// When each disk was last replaced, and whether by an image.
+    rolled_back: BTreeMap<NodeId, (u64, bool)>,
+    past_images: Vec<PastImage>,
     /// That of the copy which last replaced each disk.
     ages: BTreeMap<NodeId, Age>,
     /// The plants that `--keeper` limits to fewer than three keepers.
@@ -64,12 +72,11 @@ impl Checker {
         std::iter::successors(self.catalogue.sealed.get(&tick), previous)
     }
 
-    /// Whether the plant's disk is an image, or it ran on one after `since_ms` and has not run since.
-    fn is_image(&self, plant: NodeId, since_ms: u64) -> bool {
-        let disks = self.keepers.rolled_back.get(&plant).map_or(&[][..], Vec::as_slice);
-        let (run, unrun) = disks.split_at(disks.partition_point(|(ms, _)| *ms <= self.machines[&plant].started_ms));
-        let is_image = |disks: &[(u64, bool)]| disks.last().is_some_and(|(_, is_image)| *is_image);
-        is_image(disks) || (is_image(run) && unrun.first().is_some_and(|(ms, _)| *ms > since_ms))
+    /// Whether the plant's disk is an image, or it has run on one without the pack since `since_ms`. A start may have heard that.
+    fn is_image(&self, plant: NodeId, pack: SealId, since_ms: u64) -> bool {
+        let has_lacked = |it: &PastImage| it.held_from_ms.get(&pack).is_none_or(|ms| *ms >= since_ms);
+        self.keepers.rolled_back.get(&plant).is_some_and(|(_, is_image)| *is_image)
+            || self.keepers.past_images.iter().any(|it| it.plant == plant && it.until_ms > since_ms && has_lacked(it))
     }
 
     /// Whether an image has taken the pack from each plant in `list` that has had it. A wipe or a restore leaves a trace,
@@ -80,7 +87,7 @@ impl Checker {
         let is_listed = |it: &WriterId| list.contains(it) || (list.is_empty() && *it != writer);
         let mut keepers = had.iter().filter(|it| is_listed(&self.machines[it].writer));
         let has_lacked = |it: &NodeId| self.machines[it].held_from_ms.get(&pack).is_none_or(|ms| *ms >= started_ms);
-        let is_image = |it: &NodeId| self.is_image(*it, started_ms);
+        let is_image = |it: &NodeId| self.is_image(*it, pack, started_ms);
         keepers.clone().all(|it| has_lacked(it) && (is_image(it) || copied.was_missed.get())) && keepers.any(is_image)
     }
 
@@ -170,7 +177,12 @@ impl Checker {
     /// The node's disk has been replaced by a copy, which may be one that it cannot tell from a disk that is current.
     pub fn on_rolled_back(&mut self, node: NodeId, unawares: bool, age: Age, now_ms: u64) {
         self.keepers.ages.insert(node, age);
-        self.keepers.rolled_back.entry(node).or_default().push((now_ms, unawares));
+        let Machine { started_ms, held_from_ms, .. } = &self.machines[&node];
+        let earlier = self.keepers.rolled_back.insert(node, (now_ms, unawares));
+        if earlier.is_some_and(|(ms, is_image)| is_image && ms <= *started_ms) {
+            let image = PastImage { plant: node, until_ms: now_ms, held_from_ms: held_from_ms.clone() };
+            self.keepers.past_images.push(image);
+        }
     }
 
     /// Call this before looking at what the node has gained.
@@ -295,16 +307,20 @@ mod tests {
     }
 
     #[test]
-    fn a_wiped_keeper_counts_as_an_image_only_if_it_last_ran_on_one_during_the_start() {
+    fn a_wiped_keeper_counts_as_an_image_only_if_it_ran_on_one_without_the_pack_during_the_start() {
+        let pack = SealId([1; 32]);
         // The image comes at 100 ms and the wipe at 300 ms.
-        for (ran_ms, since_ms, counts) in [(200, 150, true), (50, 150, false), (400, 150, false), (200, 350, false)] {
+        let cases =
+            [(200, false, 150, true), (50, false, 150, false), (200, true, 150, false), (200, false, 350, false)];
+        for case @ (ran_ms, has_pack, since_ms, counts) in cases {
             let (mut world, mut check) = (World::new(1), Checker::default());
             let keeper = world.add_plant("keeper", &[]);
             check.add(&world, keeper);
             check.on_rolled_back(keeper, true, Age::Later, 100);
-            check.on_rolled_back(keeper, false, Age::Later, 300);
             check.machine(keeper).started_ms = ran_ms;
-            assert_eq!(check.is_image(keeper, since_ms), counts, "{ran_ms} {since_ms}");
+            check.machine(keeper).held_from_ms.extend(has_pack.then_some((pack, 10)));
+            check.on_rolled_back(keeper, false, Age::Later, 300);
+            assert_eq!(check.is_image(keeper, pack, since_ms), counts, "{case:?}");
         }
     }
 
