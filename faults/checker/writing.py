@@ -143,6 +143,23 @@ def is_a_plants_own(entry: Json, lane: dict[str, Json], recalled: set[str]) -> b
     )
 
 
+def holds_a_half_move(evidence: Evidence, entry: Json) -> bool:
+    """Whether this is a plant's hold on an assembly, about a component of which a client's move is marked as a piece."""
+    if entry["kind"] != "submission" or not entry["key"].startswith("adoption/move/"):
+        return False
+    (hold, *rest), assembly = entry["steps"], entry["part"]
+    orders = (call.body for call in evidence.record.calls("orders"))
+    moves = [(order["key"], step) for order in orders for step in order["steps"] if "assembly" in step]
+    for part in {step["part"] for _, step in moves if step["assembly"] == assembly}:
+        keys = {key for key, step in moves if step["part"] == part}
+        lanes = [evidence.lanes[name].entries for name in (part, assembly) if name in evidence.lanes]
+        steps = ((lane, step) for lane in lanes for line in lane.values() for step in line.get("steps", ()))
+        pieces = (lane.get(run, {}) for lane, step in steps if step["kind"] == "piece" for run in step["runs"])
+        if f" {part} " in hold.get("text", "") and any(piece.get("key") in keys for piece in pieces):
+            return hold["kind"] == "hold" and not rest
+    return False
+
+
 def once(evidence: Evidence, verdict: Verdict) -> None:
     """P8: nothing is in the history twice, or without having been sent, and a plant's count is that of its trails."""
     record = evidence.record
@@ -152,6 +169,7 @@ def once(evidence: Evidence, verdict: Verdict) -> None:
     seen: set[str] = set()
     for part, lane in evidence.lanes.items():
         marks = {entry["key"] for entry in lane.entries.values() if is_a_plants_own(entry, lane.entries, recalled)}
+        marks |= {entry["key"] for entry in lane.entries.values() if holds_a_half_move(evidence, entry)}
         for id, entry in lane.entries.items():
             if entry["kind"] in ("submission", "receipt"):
                 if not verdict.holds(entry["key"] in evidence.first_sent or entry["key"] in marks):

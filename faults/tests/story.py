@@ -31,6 +31,7 @@ def basis_text(entries: list[Json]) -> str:
 
 def reading_of(entries: list[Json]) -> Json:
     flags = [{"id": entry["id"]} for entry in entries if entry["kind"] == "flag"]
+    holds = sorted(step["id"] for entry in entries for step in entry.get("steps", ()) if step["kind"] == "hold")
     counts = sum(entry["kind"] == "count" for entry in entries)
     return {
         "basis": basis_text(entries),
@@ -38,9 +39,9 @@ def reading_of(entries: list[Json]) -> Json:
         "entries": len(entries),
         "counters": {"n": str(counts)} if counts else {},
         "open_findings": flags,
-        "status": "nonconforming" if flags else "in-work",
+        "status": "nonconforming" if flags else "held" if holds else "in-work",
         "tags": [],
-        "holds": [],
+        "holds": [{"id": id} for id in holds],
         "installed_in": [],
         "measurements": {},
         "pieces": [

@@ -62,6 +62,18 @@ def a_mark_names_a_run_of_another_lane(story: Story, wrong: bool) -> None:
     story.judge("p0", "adoption/1", step)
 
 
+@breaks("once")
+def a_plant_holds_an_assembly_whose_move_is_no_piece(story: Story, wrong: bool) -> None:
+    step = {"kind": "install", "part": "A", "assembly": "B"}
+    receipt = story.judge("p1", "move", step)
+    body = {"key": "move", "by": "me", "steps": [step]}
+    story.event("call", id="unanswered", node="p1", life=0, verb="orders", body=body)
+    story.give("p1", "p0")
+    story.destroy("p1")
+    story.judge("p0", "adoption/move/1", {"kind": "hold", "part": "B", "ref": "half", "text": "removed A here"})
+    story.adopt("p0", receipt, marked=not wrong)
+
+
 @breaks("forks")
 def a_fork_goes_unreported(story: Story, wrong: bool) -> None:
     story.record("t0", "s")
