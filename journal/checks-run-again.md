@@ -63,3 +63,14 @@ These seeds still fail. None was given an excuse.
 | 110023065, `leaving` | `keepers` | A plant's clone built on the plant's last list of keepers, and declared another. The store then forgets the first list, although it is still the last on the plant's own branch. After a rollback of the plant and two keepers, it believed the clone's list and started without an order. The guarantees list clones. A plant could declare again once its list is forgotten. That was not tried. |
 | 110013762, `clones` | `prompt` | One plant ran three times, and a hold had to be fetched twice in turn. The check allows time for one fetch. No document promises that time. |
 | 110026011, `losses` | P8 | The check changed a tablet's list while the only plant had that tablet's run of a listed part as a loose lane, and awaited a wiped tablet. The refusal is the documented one, and the check took the fleet to be healthy. |
+| 110038451, `losses` | `pieces` | A clone adopted a run while its twin had the tick. A wiped plant had denied the tick, and fetched it from the twin a moment later. A plant could stay silent until it is ready. That was not tried. |
+
+Those are all the failures in 48,000 seeds from 110,000,000: 30,000 at 02da330, 12,000 at efa9d54 and 6,000 at b5b89f6. Scripting an earlier bug found [one more](bugs/unlisted-tick-was-denied.md).
+
+### Fault runs
+
+Each theme and one plain draw ran at efa9d54, on seeds 110001 to 110010.
+
+- Three runs lost nodes to a SIGHUP, in the second in which the shell that started them ended. They were run again from a detached shell.
+- `once` failed in `rollback`, `two-disks` and the second `backlog`. The checker did not know a plant's hold on half of a move. It now demands that such a move is marked as a piece, and the three records hold.
+- The plain draw, 110010, fails `unaided`. One of two plants was never ready, and the other lost its disk. No established disk was left, so the wait is the documented one. The check takes a plant's first disk to be established, and was left as it is.
