@@ -294,7 +294,7 @@ the order even waited longer than before. Two scripted tests could not tell the 
 
 The operator's wait of 15 s went, as did the conditions that switched off `copies`, `prompt`, P7 and mending, and none of that broke a seed but for the two exceptions that [the reference](../crates/sim/README.md) now states.
 The new faults found four bugs: [a hole at the last mark](bugs/hole-where-the-last-mark-was.md), [an unreadable sector](bugs/unreadable-sector-never-mended.md),
-[a retired keeper](bugs/retired-named-keeper-has-no-stand-in.md) and [a shift stranded too soon](bugs/stranded-beside-its-cause.md).
+[a retired keeper](bugs/retired-named-keeper-has-no-stand-in.md) and [a shift stranded too soon](bugs/stranded-beside-an-unsurveyed-tick.md).
 
 Two kinds of failure are left, and neither is excused. A tablet whose list has grown is served nothing while it shows a run that plants have only on their shelves. That is about one seed in a thousand, and the failure says
 "the work list has grown". In one seed of 4,000, two connected tablets went on asking each other for a lane, though no plant had anything stranded, so traffic never died down. That is not traced.

@@ -6,8 +6,6 @@ An `untag` then lists only the last. That speaks for the moved adds below it, an
 Right: the part has no tag. With CONTROL=1 no sector is lost.
 """
 
-# expect: fail
-
 import shutil
 
 from _disk import CONTROL, log_files, lose_sector, stop

@@ -6,8 +6,6 @@ with its parity, so the second correction is moved to a lower height. It is deli
 Right: the value is 10.04. Wrong: the first correction wins by its height. With CONTROL=1 no sector is lost.
 """
 
-# expect: fail
-
 import shutil
 
 from _disk import CONTROL, lose_sector, records, stop

@@ -5,8 +5,6 @@ An offline tablet saves 300 calls. One loses a sector, with its parity, and the 
 Right: at least 250 calls are left. Wrong: the start made one batch of them all, so none is. With CONTROL=1 the first sector is not lost.
 """
 
-# expect: fail
-
 from _disk import CONTROL, log_files, lose_sector, stop
 
 import twin

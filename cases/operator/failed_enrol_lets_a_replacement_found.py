@@ -6,8 +6,6 @@ enrolled as the replacement of the first plant, which has put P on hold. It is s
 Right: it waits for the fleet. Wrong: it is ready with no history, and releases P. With CONTROL=1 no `enrol` has failed there.
 """
 
-# expect: fail
-
 import subprocess
 
 from _tools import CONTROL

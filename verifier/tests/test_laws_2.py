@@ -7,6 +7,7 @@ import pytest
 
 from twinlaw_verifier.format import cbor, hashes, plans
 from twinlaw_verifier.format.fields import Id
+from twinlaw_verifier.format.runs import Run
 from twinlaw_verifier.laws.readings import reading
 from twinlaw_verifier.replay import replay
 
@@ -126,6 +127,36 @@ def test_a_withdrawn_measurement_is_not_voided(twinlaw: Twinlaw) -> None:
     assert _read(twinlaw, sketch)["voided"] == {"C1": {"count": 1, "samples": ["1"]}}
     sketch.write(sketch.tablet, "A", [[6, 0, None, id, "there was no such sample"]])
     assert _read(twinlaw, sketch)["voided"] == {}
+
+
+def _save_again(sketch: Sketch, height: int, patches: Tree) -> Run:
+    """Patches of the first life from `height` on, after damage took all that was below them."""
+    mark = bytes([254]) * 19 + bytes(8) + height.to_bytes(5, "big")
+    return sketch.write(sketch.tablet, "A", patches, (), seen=[mark], nonce=bytes([2]) * 8)
+
+
+def test_a_moved_fix_goes_by_the_height_that_it_had(twinlaw: Twinlaw) -> None:
+    sketch = Sketch(laws=3)
+    value = sketch.write(sketch.tablet, "A", [_measure(1, PASS)]).last
+
+    def fix(to: int) -> Tree:
+        return record(6, 0, None, value.id, "misread", [0, to], None)
+
+    lost = sketch.write(sketch.tablet, "A", [NOTE] * 4 + [fix(2)]).last
+    moved = _save_again(sketch, lost.height + 1, [fix(3)])
+    assert _read(twinlaw, sketch, 3)["measurements"]["C1"]["value"] == "3"
+    after = (moved.last.position,)
+    sketch.write(sketch.tablet, "A", [fix(4)], after, seen=[moved.last.id], nonce=bytes([3]) * 8)
+    assert _read(twinlaw, sketch, 3)["measurements"]["C1"]["value"] == "4"
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_moved_add_speaks_for_those_that_were_below_it(twinlaw: Twinlaw, is_lost: bool) -> None:
+    sketch, add = Sketch(laws=3), [3, 0, None, "checked"]
+    old = sketch.write(sketch.tablet, "A", [NOTE, add]).last
+    moved = _save_again(sketch, old.height + is_lost, [add] * (2 - is_lost)).last
+    sketch.write(sketch.tablet, "A", [[4, 0, None, "checked", [moved.id]]], nonce=bytes([3]) * 8)
+    assert _read(twinlaw, sketch, 3)["tags"] == []
 
 
 @pytest.mark.parametrize("moved", [0, 1, 2])

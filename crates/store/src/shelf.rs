@@ -14,6 +14,8 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Hash, cbor_enum};
 
 const NAME: &str = "shelf";
+/// A compaction copies this much in one batch, or one suffix.
+const SHARED_BATCH_BYTES_MAX: u64 = 16 << 10;
 /// More than a suffix's note, commit and mark take.
 const OVERHEAD_BYTES: u64 = 128;
 
@@ -364,11 +366,29 @@ impl Shelf {
         Ok(())
     }
 
-    /// Returns where that file starts.
-    fn copy_to_new_file(&self, appender: &mut Appender, suffixes: &[(Hash, Range<u64>)]) -> Result<u64> {
+    /// Returns where that file starts. Damage costs a whole batch, so only small suffixes share one.
+    fn copy_to_new_file(&self, appender: &mut Appender, mut suffixes: &[(Hash, Range<u64>)]) -> Result<u64> {
+        let mut start = None;
+        loop {
+            let sizes = suffixes.iter().scan(0, |sum, (_, packs)| {
+                *sum += packs.end - packs.start;
+                Some(*sum)
+            });
+            let count = sizes.take_while(|sum| *sum <= SHARED_BATCH_BYTES_MAX).count().max(1);
+            let (batch, rest) = suffixes.split_at(count.min(suffixes.len()));
+            let first = self.copy_batch(appender, batch, start)?;
+            if rest.is_empty() {
+                return Ok(first);
+            }
+            (suffixes, start) = (rest, Some(first));
+        }
+    }
+
+    /// It begins a new file unless given the `start` of one. Returns that start.
+    fn copy_batch(&self, appender: &mut Appender, suffixes: &[(Hash, Range<u64>)], start: Option<u64>) -> Result<u64> {
         let mut damaged = None;
         let copied = appender.batch(|appender| {
-            let start = appender.roll()?;
+            let start = start.map_or_else(|| appender.roll(), Ok)?;
             let copy = |(id, packs): (Hash, Range<u64>)| {
                 damaged = Some((id, packs.clone()));
                 append(appender, id, self.packs(packs))

@@ -33,12 +33,12 @@ def is_late(entry: Entry, copies: Iterable[Entry]) -> bool:
     return any(saving(it)[:2] < saving(entry)[:2] and date(it) <= date(entry) for it in copies)
 
 
-def _life(entry: Entry) -> Hashable:
+def first_life(entry: Entry) -> Hashable:
     """Its writer, and the nonce that it was first saved with."""
     return entry.writer, entry.move_mark[19:27] if entry.move_mark else entry.nonce
 
 
-def _height(entry: Entry) -> int:
+def first_height(entry: Entry) -> int:
     """The one that it was first saved at."""
     mark = entry.move_mark
     return int.from_bytes(mark[27:], "big") + entry.index if mark else entry.height
@@ -48,7 +48,7 @@ def _said(entry: Entry) -> Hashable:
     """What a patch shares with its copies, apart from its place. None if it can have none."""
     assert isinstance(entry.body, Patch)
     content, kind = _content(entry), type(entry.body.content).__name__
-    return None if content is None else (_life(entry), kind, content)
+    return None if content is None else (first_life(entry), kind, content)
 
 
 def _place(entry: Entry, mark: Id) -> int:
@@ -71,19 +71,19 @@ class Calls:
         self._unmarked_starts = Bags[Hashable, int]()
 
     def change(self, entry: Entry, sign: int) -> None:
-        life, mark, said = _life(entry), entry.call_mark, _said(entry)
+        life, mark, said = first_life(entry), entry.call_mark, _said(entry)
         self._marked.change(life, (mark or entry.move_mark) is not None, sign)
         if mark is None:
-            self._unmarked_starts.change(life, _height(entry) - entry.index, sign)
+            self._unmarked_starts.change(life, first_height(entry) - entry.index, sign)
         if said is not None and mark is None:
-            self._at_height.change((said, _height(entry)), entry.id, sign)
+            self._at_height.change((said, first_height(entry)), entry.id, sign)
         elif said is not None and mark is not None:
             self._at_place.change((said, _place(entry, mark)), entry.id, sign)
             self._in_call.change(_in_call(entry, mark), entry.id, sign)
 
     def is_mixed(self, entry: Entry) -> bool:
         """Whether some runs of its life have a mark of either kind, and some have no call mark."""
-        life = _life(entry)
+        life = first_life(entry)
         return True in self._marked[life] and len(self._unmarked_starts[life]) > 0
 
     def copies(self, entry: Entry) -> list[Id]:
@@ -93,6 +93,6 @@ class Calls:
             return [entry.id]
         if mark is not None and not is_mixed:
             return list(self._in_call[_in_call(entry, mark)])
-        lowest = min(self._unmarked_starts[_life(entry)])
-        place = _height(entry) - lowest if mark is None else _place(entry, mark)
+        lowest = min(self._unmarked_starts[first_life(entry)])
+        place = first_height(entry) - lowest if mark is None else _place(entry, mark)
         return [*self._at_place[said, place], *self._at_height[said, lowest + place]]

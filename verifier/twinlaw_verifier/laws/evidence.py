@@ -11,7 +11,7 @@ from ..format.patches import Correct, Flag, Measure, Patch, Tag
 from ..format.plans import Line
 from ..format.records import Decimal, Verdict
 from ..format.runs import Entry
-from .calls import is_late
+from .calls import first_height, is_late
 from .cursors import Cursor
 from .effects import NEEDS_ANSWER
 from .gauges import Voiding
@@ -103,15 +103,20 @@ class Evidence:
         """Those of a measurement and of its copies, each once and in their order."""
         corrections = (it for copy in self.copies(entry) for it in self._corrections[copy.id])
         fixes = {it.id: (self._originals(it), fix) for it, fix in corrections if is_fix(fix)}
-        last = {id: originals[-1].id for id, (originals, _) in fixes.items()}
-        waiting = sorted(set(last.values()), key=lambda id: fixes[id][0][-1].position)
-        has_copies, ordered = len(waiting) < len(fixes), []
+
+        def rank(fix: Entry) -> tuple[int, Id]:
+            return first_height(fix) if self._laws >= 3 else fix.height, fix.id
+
+        last = {id: max(originals, key=rank).id for id, (originals, _) in fixes.items()}
+        waiting = sorted(set(last.values()), key=lambda id: max(map(rank, fixes[id][0])))
+        has_moved = any(rank(it)[0] != it.height for its, _ in fixes.values() for it in its)
+        goes_by_sight, ordered = has_moved or len(waiting) < len(fixes), []
 
         def is_free(id: Id) -> bool:
             seen = (last[it] for copy in fixes[id][0] for it in copy.seen if it in last)
             return not any(it != id and it in waiting for it in seen)
 
-        while has_copies and waiting:
+        while goes_by_sight and waiting:
             ordered.append(next(filter(is_free, waiting), waiting[0]))
             waiting.remove(ordered[-1])
         return [fixes[id][1] for id in ordered + waiting]

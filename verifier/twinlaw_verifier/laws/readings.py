@@ -1,13 +1,14 @@
 """laws.md, "The reading"."""
 
 from collections import defaultdict
+from collections.abc import Hashable
 
 from ..format import hashes, lanes
 from ..format.fields import Id, basis_text
 from ..format.patches import Correct, Count, Flag, Tag, Untag
 from ..format.runs import Entry
 from . import canonical
-from .calls import saving
+from .calls import first_height, first_life, saving
 from .evidence import Finding, patches_of
 from .measurements import Measurement
 from .states import State
@@ -177,14 +178,22 @@ def _tags(state: State) -> list[str]:
         for tag, entry in adds
         if state.laws >= 2 and (tag, entry.id) in listed
     }
+    highest_first = defaultdict[Hashable, int](int)
+    for tag, entry in adds:
+        if state.laws >= 3 and (tag, entry.id) in listed:
+            life = tag, first_life(entry)
+            highest_first[life] = max(highest_first[life], first_height(entry))
+    removed = {
+        entry.id
+        for tag, entry in adds
+        if (tag, entry.id) in listed
+        or entry.height < highest_listed.get((tag, entry.writer, entry.nonce), 0)
+        or first_height(entry) < highest_first[tag, first_life(entry)]
+    }
     present = {
         tag
         for tag, entry in adds
-        if not any(
-            (patch.tag, copy.id) in listed
-            for copy, patch in patches_of(state.evidence.copies(entry), Tag)
-        )
-        and entry.height >= highest_listed.get((tag, entry.writer, entry.nonce), 0)
+        if not any(copy.id in removed for copy in state.evidence.copies(entry))
     }
     return sorted(present)
 

@@ -12,7 +12,7 @@
 use super::evidence::{Evidence, IndexMap, IndexSet, Subject};
 use super::moved::Moved;
 use super::patches::life_of;
-use super::tags::{Life, Tags};
+use super::tags::Life;
 use crate::Laws;
 use indexmap::map::Entry;
 use std::mem::{Discriminant, discriminant};
@@ -91,10 +91,6 @@ impl Saved {
     pub fn tag_id(&self) -> Option<EntryId> {
         if let Saved::Tag(_, id) = self { Some(*id) } else { None }
     }
-
-    pub fn is_listed_in(&self, tags: &Tags) -> bool {
-        matches!(self, Saved::Tag(tag, id) if tags.is_listed(*tag, *id))
-    }
 }
 
 /// What a patch says, apart from its time, its author and what it saw.
@@ -127,6 +123,15 @@ pub(super) struct Placed {
     pub saving: Saving,
     /// It has a call mark or a move mark.
     pub is_marked: bool,
+    /// The nonce in its move mark.
+    pub moved_from: Option<Nonce>,
+}
+
+impl Placed {
+    /// The height that the run's patch at `position` was first saved at, as far as a move mark tells.
+    pub fn first_height(&self, position: Position) -> Height {
+        Height(self.call.map_or(self.place + (position.height.0 - self.height.0), |_| position.height.0))
+    }
 }
 
 /// One patch, or measurements that follow each other in their places and their rows.
@@ -210,7 +215,7 @@ impl Evidence {
         }
         let (place, saving) =
             marked.map_or((first.height.0, Saving::default()), |marked| (marked.place, marked.saving));
-        Placed { life: index, call, place, height, saving, is_marked }
+        Placed { life: index, call, place, height, saving, is_marked, moved_from: moved.map(|moved| moved.nonce) }
     }
 
     /// For a nonce that has just become mixed, or whose places have moved.

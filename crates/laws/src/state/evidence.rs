@@ -44,6 +44,8 @@ pub(crate) struct Row {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Fix {
     pub position: Position,
+    /// The height that it had before damage moved it.
+    pub first_height: Height,
     pub at: Time,
     pub target: EntryId,
     pub value: Option<Decimal>,
@@ -167,7 +169,12 @@ impl Evidence {
             Body::Flag(flag) => Saved::Subject(self.flag(position, patch.at, flag, view)),
             Body::Correct(correction) => Saved::Subject(self.correct(position, patch.at, correction, origin)?),
             Body::Note { .. } => return None,
-            Body::Tag { tag } => Saved::Tag(self.tags.add(tag, &origin.life, position), position.id),
+            Body::Tag { tag } => {
+                if let Some(nonce) = origin.placed.moved_from {
+                    self.tags.note_moved(position.id, &(origin.life.0, nonce), origin.placed.first_height(position));
+                }
+                Saved::Tag(self.tags.add(tag, &origin.life, position), position.id)
+            }
             Body::Untag { tag, adds } => Saved::Untag(self.tags.remove(tag, origin.placed.saving, adds)),
             Body::Count { counter, delta } => {
                 self.count(counter, *delta);
@@ -266,7 +273,15 @@ impl Evidence {
             amendment.withdrawn = true;
             return None;
         }
-        let fix = Fix { position, at, target, value, verdict, view: origin.view };
+        let fix = Fix {
+            position,
+            first_height: origin.placed.first_height(position),
+            at,
+            target,
+            value,
+            verdict,
+            view: origin.view,
+        };
         let index = self.fixes.insert_full(position.id, fix).0 as u32;
         amendment.add(index, &fix, &self.views[fix.view as usize], origin.placed.is_marked);
         Some(Subject::Fix(index))

@@ -2,6 +2,7 @@
 //!
 //! The last by position wins. But a keyed call that is repeated after a restore saves an old fix again, perhaps above
 //! the one that replaced it. So a fix's run lists the fixes that it replaces, and it comes after all of their copies.
+//! A fix that damage has moved goes by the height that it had, since what was lost below it may come back.
 
 use super::evidence::{Amendment, Evidence, Fix, Row};
 use crate::Laws;
@@ -67,13 +68,24 @@ impl Evidence {
     #[cold]
     fn fixes_in_order(&self, laws: Laws, target: &EntryId) -> Vec<&Fix> {
         let all = self.amendments_of(laws, target).flat_map(|it| &it.fixes).map(|index| &self.fixes[*index as usize]);
+        let rank = |fix: &Fix| match laws >= Laws::Three {
+            true => Position { height: fix.first_height, ..fix.position },
+            false => fix.position,
+        };
+        let has_moved = self.amendments_of(laws, target).flat_map(|it| &it.fixes).any(|index| {
+            let fix = &self.fixes[*index as usize];
+            rank(fix) != fix.position
+        });
         // Copies go by the last of them that is not late.
         let last_original = |fix: &Fix| {
-            self.originals(laws, &fix.position.id).map(|copy| self.origin(copy).0).max().unwrap_or(fix.position)
+            self.originals(laws, &fix.position.id)
+                .map(|copy| rank(&self.fixes[&self.origin(copy).0.id]))
+                .max()
+                .unwrap_or(rank(fix))
         };
         let places: BTreeMap<_, _> = all.map(|fix| (fix.position.id, last_original(fix))).collect();
         let mut replaced: BTreeMap<_, _> = places.values().map(|place| (*place, BTreeSet::new())).collect();
-        if replaced.len() < places.len() {
+        if has_moved || replaced.len() < places.len() {
             for (id, place) in &places {
                 let fix = self.subject(id).filter(|fix| !self.is_late(laws, *fix));
                 let seen = fix.into_iter().flat_map(|fix| &self.views[self.origin(fix).1 as usize]);

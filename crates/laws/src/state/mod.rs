@@ -118,8 +118,13 @@ impl State {
     /// Its tags, ascending.
     pub fn tags(&self) -> impl Iterator<Item = &str> {
         let (evidence, tags) = (&**self.evidence, self.evidence.tags_by(self.laws()));
-        let is_untagged =
-            |id: &_| evidence.calls.copies_of(self.laws(), id).iter().any(|copy| copy.is_listed_in(&tags));
+        // A move mark counts as a repeat.
+        let has_copies = self.laws() >= Laws::Three && evidence.calls.repeats() > 0;
+        let removed = if has_copies { tags.removed() } else { Default::default() };
+        let is_untagged = |id: &_| {
+            let copies = evidence.calls.copies_of(self.laws(), id).iter().filter_map(|copy| copy.tag_id());
+            copies.chain([*id]).any(|id| removed.contains(&id))
+        };
         ascending(tags.present(self.laws(), is_untagged).map(|tag| evidence.tags.name(tag)))
     }
 

@@ -36,6 +36,8 @@ pub(crate) struct Tags {
     /// All that was folded, for when an `untag` turns out to be a repeat.
     adds: Vec<(u32, u32, Position)>,
     untags: Vec<(u32, Saving, Vec<EntryId>)>,
+    /// The life and the height that each moved add had.
+    moved: HashMap<EntryId, (u32, Height), FixedState>,
     other_bytes: usize,
 }
 
@@ -61,9 +63,23 @@ impl Tags {
         }
     }
 
-    /// Whether an `untag` lists an add that is here.
-    pub fn is_listed(&self, tag: u32, add: EntryId) -> bool {
-        !self.unlisted.contains_key(&(tag, add))
+    pub fn note_moved(&mut self, add: EntryId, life: &Life, height: Height) {
+        self.moved.insert(add, (self.lives.insert_full(*life).0 as u32, height));
+    }
+
+    /// The adds that are removed under laws 3, copies aside. A listed add also speaks for those below where it was first saved.
+    pub fn removed(&self) -> HashSet<EntryId, FixedState> {
+        let first = |life: u32, add: &Position| self.moved.get(&add.id).copied().unwrap_or((life, add.height));
+        let mut floors = BTreeMap::new();
+        for (tag, life, add) in self.adds.iter().filter(|(tag, _, add)| !self.unlisted.contains_key(&(*tag, add.id))) {
+            let (life, height) = first(*life, add);
+            floors.entry((*tag, life)).and_modify(|floor: &mut Height| *floor = height.max(*floor)).or_insert(height);
+        }
+        let is_removed = |(tag, life, add): &&(u32, u32, Position)| {
+            let (first_life, height) = first(*life, add);
+            !self.live.contains(&(*tag, *life, *add)) || floors.get(&(*tag, first_life)) > Some(&height)
+        };
+        self.adds.iter().filter(is_removed).map(|(.., add)| add.id).collect()
     }
 
     /// Returns the `untag`'s index.
@@ -86,7 +102,8 @@ impl Tags {
     /// The same, where each of these sets of `untag`s is one. A repeat may list adds that came after the call, so a set lists
     /// only what all the copies that were saved first do, under that id or one of the add's `other_ids`.
     pub fn with_each_once(&self, repeated: &[Vec<u32>], other_ids: impl Fn(&EntryId) -> Vec<EntryId>) -> Tags {
-        let mut once = Tags { names: self.names.clone(), ..Tags::default() };
+        let mut once =
+            Tags { names: self.names.clone(), adds: self.adds.clone(), moved: self.moved.clone(), ..Tags::default() };
         self.adds.iter().for_each(|(tag, life, position)| once.insert(*tag, *life, *position));
         let mut untags = Vec::from_iter(self.untags.iter().map(Some));
         for set in repeated {
@@ -158,6 +175,6 @@ impl Tags {
 
     pub fn size_bytes(&self) -> usize {
         let others = self.names.len() + self.lives.len() + self.listed_early.len() + self.floors.len();
-        self.other_bytes + 64 * (self.adds.len() + self.unlisted.len() + self.live.len() + others)
+        self.other_bytes + 64 * (self.adds.len() + self.unlisted.len() + self.live.len() + self.moved.len() + others)
     }
 }

@@ -66,6 +66,9 @@ impl DataFolder {
         }
         if enrolment.role() == Role::Plant && is_first {
             mark::leave(path)?;
+        } else if mark::read(path)?.is_some() {
+            // An enrolment that failed here has left it.
+            mark::use_up(path)?;
         }
         files::write_hex(&path.join(ENROLMENT), &enrolment.to_cbor())?;
         Ok(DataFolder { path: path.to_owned() })

@@ -194,18 +194,6 @@ pub(crate) struct Unsealed {
 }
 
 impl Unsealed {
-    /// Records from which the next start reads this again.
-    pub(super) fn records(&self) -> Result<Vec<Record>> {
-        let mut records = Vec::new();
-        for (part, lane) in &self.lanes {
-            records
-                .extend(lane.runs()?.iter().map(|run| Record::Run { part: part.clone(), bytes: run.bytes().clone() }));
-        }
-        records.extend(self.photos.iter().map(|(id, bytes)| Record::Photo { id: *id, bytes: bytes.clone() }));
-        records.extend(self.keys.iter().map(|(key, memo)| Record::Key { key: *key, memo: memo.clone() }));
-        Ok(records)
-    }
-
     /// Takes in a change, whose lanes stand in for those that they grew from.
     pub(super) fn absorb(&mut self, change: Unsealed) {
         self.lanes.extend(change.lanes);

@@ -324,6 +324,22 @@ pub fn batch_to_lose(tablet: &Node, part: &str) -> usize {
 }
 
 #[test]
+fn a_journal_that_was_written_again_loses_only_the_calls_that_damage_hits() {
+    let site = Site::new();
+    let (plant, mut tablet) = (site.plant(), site.tablet());
+    for call in 0..30 {
+        record(&tablet, &[count("A"), note("A", call, 1000), count("B")]);
+    }
+    for _ in 0..3 {
+        let name = tablet.disk.list().unwrap().into_iter().find(|name| name.starts_with("journal.v1.")).unwrap();
+        tablet = lose_sector(&site, tablet, &name, 8192);
+    }
+    deliver(&tablet, &plant);
+    let [a, b] = ["A", "B"].map(|part| read(&plant, part)["counters"]["n"].as_str().map_or(0, |n| n.parse().unwrap()));
+    assert!(a == b && (24..=27).contains(&a) && plant.entries() == 3 * a, "{a} and {b} calls are left");
+}
+
+#[test]
 fn sealed_patches_count_once_though_a_crash_kept_them_in_a_journal_that_then_lost_a_batch() {
     for (lost, has_prints) in [(0, false), (0, true), (2, false), (2, true)] {
         let site = Site::new();

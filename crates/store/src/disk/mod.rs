@@ -13,7 +13,7 @@ pub use overlay::Overlay;
 pub use real::RealDisk;
 pub use small::{read_file, replace_file};
 pub use stand_in::StandIn;
-pub(crate) use temporary::{Temporaries, Temporary};
+pub(crate) use temporary::{PREFIX as TEMPORARY_PREFIX, Temporaries, Temporary};
 pub use unreadable::is_unreadable;
 pub(crate) use unreadable::{PAGE_BYTES, SECTOR_BYTES, read_or_zeros};
 

@@ -9,8 +9,8 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-/// A start may write this much to memory, or half of what the machine has if that is more.
-const WRITTEN_BYTES_MIN: u64 = 1 << 30;
+/// The memory that a process is taken to have if the system does not say.
+const ASSUMED_MEMORY_BYTES: u64 = 2 << 30;
 /// Another start is worth trying once the free room has doubled, and grown by this much.
 const MORE_ROOM_BYTES: u64 = 1 << 20;
 /// It also is once the disk takes this many new files, if it did not.
@@ -37,10 +37,20 @@ impl Allowance {
 
 struct Handle(Arc<dyn File>, Arc<Allowance>);
 
+/// The machine's, or the limit of this process's cgroup if that is less.
+fn memory_bytes() -> Option<u64> {
+    use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+    let (mut system, own) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
+    system.refresh_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
+    let machine_bytes = Some(system.total_memory()).filter(|bytes| *bytes > 0)?;
+    let limits = system.process(own).and_then(|process| process.cgroup_limits()).or_else(|| system.cgroup_limits());
+    Some(limits.map_or(machine_bytes, |limits| limits.total_memory.min(machine_bytes)))
+}
+
 impl StandIn {
     pub fn new(below: Arc<dyn Disk>) -> StandIn {
-        let machine = rustix::system::sysinfo();
-        let allowed_bytes = WRITTEN_BYTES_MIN.max(machine.totalram as u64 * u64::from(machine.mem_unit) / 2);
+        let allowed_bytes = memory_bytes().unwrap_or(ASSUMED_MEMORY_BYTES) / 2;
         let (overlay, allowance) = (Overlay::new(below.clone()), Arc::new(Allowance(allowed_bytes.into())));
         StandIn {
             free_bytes: below.free_bytes().unwrap_or(0),

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-pub(super) const PREFIX: &str = "temporary.";
+pub(crate) const PREFIX: &str = "temporary.";
 
 /// Hands out the temporary files of one folder.
 pub(crate) struct Temporaries {

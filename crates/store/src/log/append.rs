@@ -279,6 +279,35 @@ impl Appender {
         Ok(())
     }
 
+    /// As [`Appender::roll`], for a file that already has these batches. It gets its name last, so a crash leaves all or none.
+    pub fn roll_with<'a>(&mut self, batches: impl Iterator<Item = Vec<(Kind, &'a [u8])>>) -> Result<u64> {
+        // The next start removes a file of this name.
+        let (disk, draft) = (self.log.disk.clone(), format!("{}{}", disk::TEMPORARY_PREFIX, self.log.name));
+        let start = self.position()?;
+        let rolled = (|| {
+            let (file, mut end, mut bytes) = (disk.create(&draft)?, self.end, Vec::new());
+            let mut batches = batches.peekable();
+            while let Some(batch) = batches.next() {
+                for (kind, payload) in batch {
+                    frame::encode(kind, 0, payload, &mut bytes);
+                    end.digest = frame::extend_digest(end.digest, frame::summary(kind, payload));
+                }
+                frame::encode(Kind::Commit, 0, &end.digest.to_le_bytes(), &mut bytes);
+                frame::encode(Kind::Mark, end.position + bytes.len() as u64, &[], &mut bytes);
+                if bytes.len() >= COPY_BYTES || batches.peek().is_none() {
+                    file.write_at(end.position - start, &bytes)?;
+                    end.position += bytes.len() as u64;
+                    bytes.clear();
+                }
+            }
+            file.sync()?;
+            self.continue_in(|name| disk.rename(&draft, name).map(|()| file))?;
+            self.end = end;
+            Ok(start)
+        })();
+        rolled.inspect_err(|_| drop(disk.remove(&draft)))
+    }
+
     /// Starts a new file and returns its position, so that what came before can be dropped after the next commit.
     pub fn roll(&mut self) -> Result<u64> {
         let disk = self.log.disk.clone();

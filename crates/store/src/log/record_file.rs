@@ -16,6 +16,7 @@ pub struct RecordFile {
     appender: Appender,
     size_bytes: u64,
     gaps: Vec<Gap>,
+    batch_ends: Vec<usize>,
 }
 
 /// Batches that were acknowledged and cannot be read.
@@ -72,6 +73,7 @@ impl RecordFile {
         let mut gaps = Vec::from_iter(copies.into_iter().map(|copy| Gap::new(0, copy)));
         let mut scan = Scan::new(&log, End { position: log.start(), digest: 0 });
         let (mut records, mut cancelled_end, mut damage, mut is_damaged) = (Vec::new(), 0, Vec::new(), false);
+        let mut batch_ends = Vec::new();
         loop {
             match scan.next_batch()? {
                 Ok(batch) => {
@@ -79,12 +81,14 @@ impl RecordFile {
                         match record.kind {
                             // Damage to what it cancels is no loss.
                             Kind::Note => {
+                                batch_ends.clear();
                                 (records, gaps, damage, cancelled_end) =
                                     (Vec::new(), Vec::new(), Vec::new(), record.position)
                             }
                             _ => records.push(record.payload(&log)?.ok_or_else(damaged)?),
                         }
                     }
+                    batch_ends.extend((batch_ends.last().unwrap_or(&0) < &records.len()).then_some(records.len()));
                 }
                 Err(Ending::Tail) => break,
                 Err(Ending::Damage(range)) => {
@@ -107,12 +111,18 @@ impl RecordFile {
         log.keep_tail(scan.end)?;
         let mut appender = Appender::recover(log.clone(), &scan)?;
         let _ = appender.drop_before(cancelled_end);
-        let mut file = RecordFile { appender, size_bytes: size_of_all(&records)?, gaps };
+        let mut file = RecordFile { appender, size_bytes: size_of_all(&records)?, gaps, batch_ends };
         if is_damaged && file.gaps.is_empty() {
             // If this fails, the next start passes over the damage again.
-            let _ = file.replace(&records);
+            let _ = file.replace(&file.batches(&records));
         }
         Ok((file, records))
+    }
+
+    /// Divides the records that [`RecordFile::open`] returned into the batches that they were saved in.
+    pub fn batches<'a>(&self, records: &'a [Vec<u8>]) -> Vec<&'a [Vec<u8>]> {
+        let starts = [&0].into_iter().chain(&self.batch_ends);
+        starts.zip(&self.batch_ends).map(|(start, end)| &records[*start..*end]).collect()
     }
 
     /// What could not be read when the file was opened. Each opening finds it until [`RecordFile::replace`].
@@ -145,13 +155,20 @@ impl RecordFile {
         Ok(())
     }
 
-    /// Durably and atomically puts these records in place of all earlier ones, and frees their space.
-    pub fn replace(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
-        let size_bytes = size_of_all(records)?;
+    /// Durably and atomically puts these batches in place of all earlier ones, and frees their space. They stay apart, so
+    /// that damage to one costs no other.
+    pub fn replace(&mut self, batches: &[impl AsRef<[Vec<u8>]>]) -> Result<()> {
+        let size_bytes = batches.iter().map(|batch| size_of_all(batch.as_ref())).sum::<Result<u64>>()?;
         let start = self.appender.batch(|appender| {
+            if batches.len() > 1 {
+                return appender.roll_with(batches.iter().enumerate().map(|(index, batch)| {
+                    let note = (index == 0).then_some((Kind::Note, &[][..]));
+                    note.into_iter().chain(batch.as_ref().iter().map(|record| (Kind::Data, &record[..]))).collect()
+                }));
+            }
             let start = appender.roll()?;
             appender.append(Kind::Note, &[])?;
-            append_all(appender, records).map(|()| start)
+            batches.iter().try_for_each(|batch| append_all(appender, batch.as_ref())).map(|()| start)
         })?;
         self.size_bytes = size_bytes;
         // The note has already cancelled the old files. Any that stay are dropped next time.
@@ -162,7 +179,7 @@ impl RecordFile {
     /// Durably drops all records. A new file costs several syncs more, so a short one goes on after a note.
     pub fn clear(&mut self) -> Result<()> {
         if self.appender.log_bytes() > CANCELLED_BYTES_MAX {
-            return self.replace(&[[]; 0]);
+            return self.replace(&[[]]);
         }
         // The room after a log's end could not be told from the start of an empty record.
         self.appender.batch(|appender| appender.append(Kind::Note, &[1]))?;

@@ -19,7 +19,7 @@ fn a_record_file_keeps_whole_batches_across_crashes() {
             let batch: Vec<Vec<u8>> = (0..rng.usize(..3)).map(|_| vec![rng.u8(..); rng.usize(..1500)]).collect();
             let replace = rng.u8(..4) == 0;
             attempted = if replace { batch.clone() } else { [saved.clone(), batch.clone()].concat() };
-            if if replace { file.replace(&batch) } else { file.append(&batch) }.is_err() {
+            if if replace { file.replace(&Vec::from_iter(batch.chunks(1))) } else { file.append(&batch) }.is_err() {
                 break;
             }
             saved.clone_from(&attempted);

@@ -126,7 +126,7 @@ fn damage_to_the_last_page_is_not_taken_into_the_parity_of_a_later_batch() {
 fn what_was_cut_off_never_comes_back_over_later_batches() {
     let (disk, mut records) = written(&[100, 60_000]);
     disk.lose(&file(&disk), PAGE..usize::MAX, false);
-    journal(&disk).0.replace(&records[..1]).unwrap();
+    journal(&disk).0.replace(&[&records[..1]]).unwrap();
     journal(&disk).0.append(&[vec![7; 9000]]).unwrap();
     records[1] = vec![7; 9000];
     disk.lose(&file(&disk), 0..PAGE, false);

@@ -68,6 +68,22 @@ fn a_damaged_suffix_does_not_take_the_others_with_it() {
     }
 }
 
+#[test]
+fn damage_after_a_compaction_leaves_most_suffixes() {
+    let (disk, store) = fresh();
+    let suffixes = suffixes(&store, 150);
+    suffixes.iter().for_each(|suffix| store.shelf().put(&[suffix]).unwrap());
+    drop(store);
+    scribble(&disk, "shelf", 100);
+    let store = open(&disk);
+    assert!(store.needs_maintenance() && try_settle(&store).is_ok());
+    drop(store);
+    let start = u64::from_str_radix(names(&disk, "shelf.")[0].rsplit('.').next().unwrap(), 16).unwrap();
+    scribble(&disk, "shelf", start + 100);
+    let left = ids(&open(&disk)).len();
+    assert!((100..149).contains(&left), "{left} are left");
+}
+
 /// Holds up the first thread named "reader" that opens a file of the shelf, for as long as a compaction could take.
 struct SlowToOpen(MemoryDisk, std::sync::Mutex<Option<Sender<()>>>);
 

@@ -1,5 +1,8 @@
 //! The file that makes a patch durable before it is sealed.
 
+mod batches;
+
+use self::batches::Batches;
 use super::recover::{Recovered, recover};
 use super::rescue;
 use super::reserve::Reserve;
@@ -26,6 +29,7 @@ pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
     is_offered: bool,
     pub unsealed: Unsealed,
+    batches: Batches,
     entries: u64,
     /// The bytes of the file's records that the store does not have yet.
     size_bytes: u64,
@@ -69,6 +73,7 @@ impl Journal {
         let is_log_whole = Loss::all(&*disk)?.iter().all(|loss| loss.place() != "log");
         let read = || {
             let (mut file, records) = RecordFile::open(disk.clone(), FILE)?;
+            let batches = Batches::read(identity.id(), &file.batches(&records));
             let Recovered { unsealed, moved, has_sealed, to_shelve } =
                 recover(identity.id(), records, file.gaps(), store, (is_offered, is_log_whole))?;
             if moved.is_some() && !may_move {
@@ -78,13 +83,13 @@ impl Journal {
             rescue::shelve(store, identity, to_shelve)?;
             if was_damaged {
                 // The new ids must be the same at every later start, since patches will build on them.
-                file.replace(&encoded(&unsealed.records()?))?;
+                file.replace(&batches.encode(&unsealed)?)?;
             } else if has_sealed {
-                warn_if_kept(file.replace(&encoded(&unsealed.records()?)));
+                warn_if_kept(file.replace(&batches.encode(&unsealed)?));
             }
-            Result::<_>::Ok((file, unsealed, moved, was_damaged))
+            Result::<_>::Ok((file, unsealed, batches, moved, was_damaged))
         };
-        let (file, unsealed, moved, was_damaged) = match read() {
+        let (file, unsealed, batches, moved, was_damaged) = match read() {
             Err(error) if error.kind() == Code::DiskFull => {
                 reserve.release();
                 read()?
@@ -102,6 +107,7 @@ impl Journal {
                 disk,
                 is_offered,
                 unsealed,
+                batches,
                 entries,
                 size_bytes,
                 writes: 1,
@@ -155,7 +161,7 @@ impl Journal {
         if records.is_empty() {
             return Ok(());
         }
-        let records = encoded(records);
+        let (batch, records) = (records, encoded(records));
         let size_bytes = self.size_bytes + records.iter().map(|record| record.len() as u64).sum::<u64>();
         if size_bytes > SIZE_BYTES_MAX {
             let detail =
@@ -167,10 +173,11 @@ impl Journal {
         self.file.append(&records).inspect_err(|_| self.fit_reserve())?;
         self.size_bytes = size_bytes;
         self.writes += 1;
-        for (part, lane) in &mut change.lanes {
+        let entries = change.lanes.iter_mut().map(|(part, lane)| {
             lane.write = self.writes;
-            self.entries += lane.entries() - self.unsealed.lanes.get(part).map_or(0, |earlier| earlier.entries());
-        }
+            (part, lane.entries() - self.unsealed.lanes.get(part).map_or(0, |earlier| earlier.entries()))
+        });
+        self.batches.push(entries.inspect(|(_, count)| self.entries += count), batch);
         self.unsealed.absorb(change);
         Ok(())
     }
@@ -182,7 +189,7 @@ impl Journal {
 
     /// Forgets everything, now that the store has it. The file keeps it until [`Journal::drop_sealed`].
     pub(super) fn forget(&mut self) {
-        (self.unsealed, self.entries, self.size_bytes) = (Unsealed::default(), 0, 0);
+        (self.unsealed, self.batches, self.entries, self.size_bytes) = Default::default();
     }
 
     /// Empties the file, unless it has something unsealed. The store must have made the rest durable.
@@ -203,11 +210,11 @@ impl Journal {
 
     /// Returns what writes all that is unsealed now as a new journal on another disk.
     pub fn copy(&self) -> Result<impl FnOnce(Arc<dyn Disk>) -> Result<()> + use<>> {
-        let records = encoded(&self.unsealed.records()?);
+        let batches = self.batches.encode(&self.unsealed)?;
         Ok(move |disk: Arc<dyn Disk>| {
             // This life goes on, and may deliver them.
-            (!records.is_empty()).then(|| leave_sign(&*disk)).transpose()?;
-            Ok(RecordFile::open(disk, FILE)?.0.replace(&records)?)
+            (!batches.is_empty()).then(|| leave_sign(&*disk)).transpose()?;
+            Ok(RecordFile::open(disk, FILE)?.0.replace(&batches)?)
         })
     }
 
