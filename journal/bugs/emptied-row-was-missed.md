@@ -11,3 +11,9 @@
 **Test.** `emptied_row_is_missed_under_another_name` and `emptied_row_hides_a_failed_retest`, in `cases/clients`.
 
 **Cost.** A file under another name that repeats no row is still taken for another inspection. Otherwise a form could not leave empty what another machine measures.
+
+It stays open as `emptied_row_is_missed_if_no_row_repeats`. A copy whose only row was emptied, and a second machine's form that leaves that row empty, can have the same bytes. To refuse both would refuse every such form.
+
+**A regression.** A tester, a model, found that a log which was begun anew under its old name, with an empty row for a part of the day before, was refused each time that it grew.
+A load now marks a key of its text down to its last such row, with the ids of the values that stood. The same rows beside the same values raise no second doubt. The test is `log_with_an_empty_row_is_refused_when_it_grows`.
+That costs one more trail for each part with an empty row, also at a first load.

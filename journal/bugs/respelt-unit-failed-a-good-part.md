@@ -10,6 +10,6 @@
 
 **Test.** `another_spelling_of_the_plans_unit_is_no_finding`, the verifier's `test_only_laws_3_know_a_unit_in_another_spelling`, and `cases/clients/respelt_unit_fails_a_good_part.py`.
 
-**Cost.** Old findings that had only this cause are gone under laws 3, with any rework of them. A scrap stands. A unit that is not listed must still be spelt as in the plan.
+**Cost.** Old findings that had only this cause are gone under laws 3, unless they have had a disposition. So a rework of one must still be answered, and a scrap stands. A unit that is not listed must still be spelt as in the plan.
 
 **What did not work.** The first fix had `record` spell a unit as the part's plan does, which a tablet without the plan could not. One spelling in all readers would fail values against plans that are stored in another.

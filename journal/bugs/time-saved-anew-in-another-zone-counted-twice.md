@@ -6,8 +6,8 @@
 
 **Cause.** Neither its text nor its instant matched.
 
-**Fix.** An equal result with the same clock time, at an instant that only another zone explains, refuses the file.
+**Fix.** An equal result with the same day and clock time, at an instant that only another zone explains, refuses the file.
 
 **Test.** `a_time_that_is_written_anew_and_read_in_another_zone_is_in_doubt`.
 
-**What stays.** Zones that are 11 to 13 hours apart look like the next shift's `7:05 PM`, and those 23 or more apart like the next day. `19:05` is not known again as `7:05 PM` in another zone.
+**What did not work.** The first fix compared the clock's digits, and guessed the day from the gap. It missed `19:05` as `7:05 PM` and zones 11 to 13 hours apart, and refused the next day's row in another zone. `cases/clients/time_in_another_form_and_zone_counts_twice.py` shows that.

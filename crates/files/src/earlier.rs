@@ -15,6 +15,8 @@ use crate::{UtcOffset, time, words};
 
 const MINUTE_MS: i64 = 60_000;
 const DAY_MS: i64 = 24 * 60 * MINUTE_MS;
+/// Summer time starts on it.
+const SHORTEST_DAY_MS: i64 = 23 * 60 * MINUTE_MS;
 const ZONES_APART_MS: i64 = 26 * 60 * MINUTE_MS;
 const ZONE_STEP_MS: i64 = 15 * MINUTE_MS;
 
@@ -49,6 +51,9 @@ pub(crate) struct Patch {
     /// How long its time lasts, as the file writes it.
     #[serde(skip)]
     span_ms: i64,
+    /// The hour and minute in [`Patch::time`].
+    #[serde(skip)]
+    minute: Option<(i8, i8)>,
     #[serde(flatten)]
     fields: Fields,
 }
@@ -112,8 +117,8 @@ pub(crate) struct Timeline<'a> {
     local: Vec<&'a Patch>,
     exact: Vec<&'a Patch>,
     others: Vec<&'a Patch>,
-    /// By [`Patch::minute`], since one text may have been read in two zones.
-    by_text: HashMap<Option<&'a str>, Vec<&'a Patch>>,
+    /// By their minute, since one text may have been read in two zones.
+    by_text: HashMap<Option<(i8, i8)>, Vec<&'a Patch>>,
 }
 
 impl<'a> Timeline<'a> {
@@ -121,7 +126,7 @@ impl<'a> Timeline<'a> {
         patches.sort_by_key(|it| it.instant);
         let (timed, others): (Vec<&Patch>, _) = patches.into_iter().partition(|it| it.has_a_moment());
         let (local, exact): (Vec<&Patch>, _) = timed.into_iter().partition(|it| it.time().is_some());
-        Self { by_text: grouped(local.iter().copied(), Patch::minute), local, exact, others }
+        Self { by_text: grouped(local.iter().copied(), |it| it.minute), local, exact, others }
     }
 
     /// Those whose time may be that of `own`.
@@ -136,7 +141,7 @@ impl<'a> Timeline<'a> {
                 from(&self.exact, -ZONES_APART_MS),
             ),
         };
-        let alike = self.by_text.get(&own.minute()).map_or(&[][..], Vec::as_slice);
+        let alike = self.by_text.get(&own.minute).map_or(&[][..], Vec::as_slice);
         [local, &self.exact[exact..], &self.others, alike].into_iter().flatten().copied()
     }
 }
@@ -169,6 +174,7 @@ impl Patch {
     pub fn parse(line: &str) -> Option<Patch> {
         let mut patch = serde_json::from_str::<Patch>(line).ok()?;
         patch.instant = patch.at.as_ref().and_then(|at| at.parse().ok()).map(Timestamp::as_millisecond);
+        patch.minute = patch.time().and_then(time::minute_of);
         patch.span_ms = match patch.time() {
             Some(text) if !time::has_clock(text) || time::lacks_a_day(text) => DAY_MS,
             Some(text) if text.matches(':').count() == 1 => MINUTE_MS,
@@ -252,14 +258,6 @@ impl Patch {
     /// Databases write a bare date as its midnight.
     pub fn may_be_a_day(&self) -> bool {
         self.time().map_or_else(|| self.instant.is_some_and(|at| at % DAY_MS == 0), time::is_midnight)
-    }
-
-    /// The hours and minutes in [`Patch::time`], which stay when a spreadsheet drops the seconds. Without a colon, all of it.
-    fn minute(&self) -> Option<&str> {
-        let text = self.time()?;
-        let Some((before, _)) = text.split_once(':') else { return Some(text) };
-        let minute = text.get(before.trim_end_matches(|c: char| c.is_ascii_digit()).len()..before.len() + 3);
-        Some(minute.map_or(text, |it| it.trim_start_matches('0')))
     }
 
     fn has_a_moment(&self) -> bool {
@@ -363,16 +361,15 @@ impl Patch {
         let is_shifted = |other: i64| (own - other).abs() <= ZONES_APART_MS && (own - other) % ZONE_STEP_MS == 0;
         // The first release kept a local time only as text.
         let on_the_wall = |text| time::rfc3339(text, Some(UtcOffset(Offset::UTC)))?.parse::<Timestamp>().ok();
-        // Within one zone, a clock shows the same again after half a day or a day, give or take an hour of summer time.
-        let is_in_another_zone = || {
-            let (apart_minutes, span_ms) =
-                (own.div_euclid(MINUTE_MS).abs_diff(other.div_euclid(MINUTE_MS)), self.span_ms.max(held.span_ms));
-            self.minute() == held.minute()
+        let is_in_another_zone = |own_text, held_text| {
+            let (apart_ms, span_ms) = ((own - other).abs(), self.span_ms.max(held.span_ms));
+            self.minute == held.minute
                 && (span_ms == MINUTE_MS || span_ms < MINUTE_MS && is_shifted(other))
-                && matches!(apart_minutes, 15..660 | 781..1380)
+                && (ZONE_STEP_MS - MINUTE_MS..ZONES_APART_MS + MINUTE_MS).contains(&apart_ms)
+                && time::share_a_day(own_text, held_text).unwrap_or(apart_ms < SHORTEST_DAY_MS - MINUTE_MS)
         };
         match (self.time(), held.time()) {
-            (Some(_), Some(_)) if is_in_another_zone() => Timing::Unsure,
+            (Some(own), Some(held)) if is_in_another_zone(own, held) => Timing::Unsure,
             (_, None) if own < other && self.span_ms == DAY_MS => Timing::Open,
             (_, None) if own < other => Timing::Unsure,
             (Some(_), None) if self.span_ms < DAY_MS && is_shifted(other) => Timing::Unsure,

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use sha2::{Digest, Sha256};
 
 use crate::earlier::Patch;
+use crate::free_text::UNREAD_REMARK;
 use crate::sheet::{Row, json};
 use crate::{Comparison, Patches, UtcOffset, time};
 
@@ -92,6 +93,20 @@ impl Patches {
     pub fn text_key(&self) -> String {
         let last = self.text.lines().last().map_or(0, |(line, _)| line);
         self.text.keys(last..=last).concat()
+    }
+
+    /// The key that a load marks if it has a remark, so that a later file can show that it has the same heading.
+    pub fn heading_key(&self) -> Option<String> {
+        self.json_lines.contains(UNREAD_REMARK).then_some(())?;
+        let values = self.json_lines.lines().filter_map(Patch::parse).filter(|it| it.kind() == "measure");
+        let first = values.filter_map(|it| it.row()).min()?;
+        Some(format!("heading-{}", self.text.keys(1..=first.saturating_sub(1)).pop().unwrap_or_default()))
+    }
+
+    /// Once marked, it says that the text down to this empty row was loaded while these values stood.
+    pub(crate) fn key_of_empty_rows(&self, last_row: usize, ids: &[String]) -> String {
+        let start = self.text.keys(1..=last_row).pop().unwrap_or_default();
+        format!("empty-{}", hex::encode(Sha256::digest(json(&(start, ids)))))
     }
 
     /// If one of these is marked, the file starts with a loaded one that has each [unproven](Comparison::unproven) line.

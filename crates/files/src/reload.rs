@@ -30,6 +30,10 @@ pub trait Histories {
     /// Gives `see` each line of a part's trail.
     fn trail(&self, part: &str, see: &mut dyn FnMut(&str)) -> Result<(), Self::Error>;
     fn reading(&self, part: &str) -> Result<Value, Self::Error>;
+    /// Whether a load has marked this key.
+    fn is_marked(&self, _key: &str) -> Result<bool, Self::Error> {
+        Ok(false)
+    }
 }
 
 /// What the histories of a file's parts say of it. Lines are those of the JSON Lines, from 1.
@@ -55,6 +59,8 @@ pub struct Comparison {
     pub redated: Option<String>,
     /// The lines that the parts have in no form.
     pub unheld: BTreeSet<usize>,
+    /// The key to mark once the file is loaded, so that its empty rows raise no doubt when it grows.
+    pub empty_rows_key: Option<String>,
     /// The new sample of each line whose own was taken.
     samples: HashMap<usize, Option<String>>,
 }
@@ -155,8 +161,8 @@ impl Patches {
             tally.add_rest(&rest, &trail, writer);
             tally.add(self, own, &trail, writer, &mut Reading { histories, part, value: None })?;
         }
-        // With no old row, this is another inspection on the same form.
-        for (part, blanks) in self.hints.blanks.iter().filter(|_| !tally.found.old.is_empty()) {
+        let (mut emptied, mut last_row, mut ids) = (None, 0, Vec::new());
+        for (part, blanks) in &self.hints.blanks {
             let mut trail = Trail::default();
             histories.trail(part, &mut |line| trail.see(line))?;
             let is_lost = |it: &&Patch| {
@@ -164,9 +170,25 @@ impl Patches {
                     && (it.file() == self.name || it.place().is_some() && tally.repeated_files.contains(it.file()))
                     && it.id.as_ref().is_none_or(|id| !tally.twins.contains(id))
             };
-            let mut lost = trail.patches.iter().filter(is_lost);
-            let emptied = lost.find_map(|it| Some((*blanks.get(it.characteristic()?)?, it.origin())));
-            tally.emptied = tally.emptied.or(emptied);
+            for lost in trail.patches.iter().filter(is_lost) {
+                if let Some(&row) = lost.characteristic().and_then(|name| blanks.get(name)) {
+                    emptied.get_or_insert_with(|| (row, lost.origin()));
+                    last_row = last_row.max(row);
+                    ids.extend(lost.id.clone());
+                }
+            }
+        }
+        if emptied.is_some() {
+            let key = self.key_of_empty_rows(last_row, &ids);
+            // With no old row, this is another inspection on the same form.
+            if !histories.is_marked(&key)? && !tally.found.old.is_empty() {
+                tally.emptied = emptied;
+            }
+            tally.found.empty_rows_key = Some(key);
+        }
+        // Under another heading, a repeated footer may be that of another report.
+        if !tally.remarks.is_empty() && !self.heading_key().map_or(Ok(false), |key| histories.is_marked(&key))? {
+            tally.remarks.clear();
         }
         Ok(tally.finish(self))
     }

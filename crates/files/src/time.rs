@@ -179,6 +179,18 @@ pub(crate) fn is_midnight(text: &str) -> bool {
     Written::parse(text, None).and_then(|it| it.clock).is_some_and(|(clock, _)| clock == Time::midnight())
 }
 
+/// The hour and minute of the first time of day, which stay when a spreadsheet writes it anew.
+pub(crate) fn minute_of(text: &str) -> Option<(i8, i8)> {
+    clock(&CLOCK.captures(text)?).map(|(time, _)| (time.hour(), time.minute()))
+}
+
+/// Whether both can mean one day. `None` if either is not one date.
+pub(crate) fn share_a_day(text: &str, other: &str) -> Option<bool> {
+    let days = |text| Some(Written::parse(text, None)?.days).filter(|days| !days.is_empty());
+    let (days, others) = (days(text)?, days(other)?);
+    Some(days.iter().any(|day| others.iter().any(|other| other.1 == day.1)))
+}
+
 pub(crate) fn lacks_a_day(text: &str) -> bool {
     Written::parse(text, None).is_some_and(|it| it.days.is_empty())
 }

@@ -43,7 +43,7 @@ impl Saving {
         let saved = if is_begun { self.saved_at_refusal(&self.compare()?)? } else { BTreeSet::new() };
         let rest = self.patches.only(&Comparison::default(), |line| !saved.contains(&line));
         let answer = Some(self.post(None, &Patches::after_rework(&rest))?);
-        self.remember(true);
+        self.remember(true, None);
         Ok(Saved { answer, remark: Ok((!saved.is_empty()).then(|| SAVED_AT_REFUSAL.into())) })
     }
 
@@ -51,7 +51,7 @@ impl Saving {
         let mut saved = BTreeSet::new();
         if self.is_used(&self.key("refused"))? {
             let held = (1..=self.patches.json_lines.lines().count()).filter(|line| !found.unheld.contains(line));
-            for line in self.patches.failures(&held.collect(), &self.node)? {
+            for line in self.patches.failures(&held.collect(), self)? {
                 saved.extend(self.is_used(&self.key(&format!("refused-{line}")))?.then_some(line));
             }
         }
@@ -101,7 +101,7 @@ impl Saving {
             Err(error) if has_code(&error, "key-reused") => return self.known(&found),
             answer => answer?,
         };
-        self.remember(doubt.is_some());
+        self.remember(doubt.is_some(), found.empty_rows_key.as_ref());
         Ok(Saved { answer, remark: Ok(remark(&found)) })
     }
 
@@ -125,23 +125,23 @@ impl Saving {
 
     /// This very file was loaded, but another release or other options may have read it in another way.
     fn known(&self, found: &Comparison) -> Result<Saved> {
-        let failures = self.patches.failures(&found.unheld, &self.node)?;
+        let failures = self.patches.failures(&found.unheld, self)?;
         let lacking = found.missing.iter().find(|(line, _)| !failures.contains(line)).map(|(_, source)| source);
         if failures.is_empty() {
-            self.remember(false);
+            self.remember(false, None);
             let remark = found.redated.as_ref().map(|source| format!("{source} is recorded with another time"));
             return lacking
                 .map_or(Ok(Saved { answer: None, remark: Ok(remark) }), |it| Err(lacks(it, "nothing changed")));
         }
         let answer = Some(self.post(None, &self.patches.only(found, |line| failures.contains(&line)))?);
-        self.remember(false);
+        self.remember(false, None);
         let remark = lacking.map_or(Ok(remark(found)), |it| Err(lacks(it, "only its new failures were saved")));
         Ok(Saved { answer, remark })
     }
 
     /// Fails, after saving the file's new failures. They do not take the file's key, since the rest is still to be loaded.
     fn refuse(&self, found: &Comparison, cause: &str, fix: &str) -> Result<Saved> {
-        let failures = self.patches.failures(&found.unsaved, &self.node)?;
+        let failures = self.patches.failures(&found.unsaved, self)?;
         if failures.is_empty() {
             bail!("{cause}; nothing changed; {fix}");
         }
@@ -158,7 +158,7 @@ impl Saving {
     }
 
     fn compare(&self) -> Result<Comparison> {
-        self.patches.compare(&words(&self.node.get("/v1/status")?.json()?["writer"]), &self.node)
+        self.patches.compare(&words(&self.node.get("/v1/status")?.json()?["writer"]), self)
     }
 
     /// A further key of the file's.
@@ -177,9 +177,10 @@ impl Saving {
 
     /// Notes that the file is loaded, and whether an option settled what it is. The load stands even if that fails,
     /// and a later one then asks.
-    fn remember(&self, is_settled: bool) {
-        let lines = self.patches.text_key();
-        is_settled.then_some(&self.patches.reading_key).into_iter().chain([&lines]).for_each(|key| _ = self.mark(key));
+    fn remember(&self, is_settled: bool, empty_rows: Option<&String>) {
+        let (text, heading) = (self.patches.text_key(), self.patches.heading_key());
+        let keys = [is_settled.then_some(&self.patches.reading_key), Some(&text), heading.as_ref(), empty_rows];
+        keys.into_iter().flatten().for_each(|key| _ = self.mark(key));
     }
 
     /// Uses up a key, with no patch.
@@ -200,20 +201,24 @@ impl Saving {
     }
 }
 
-impl Histories for Client {
+impl Histories for Saving {
     type Error = anyhow::Error;
 
     /// A part with no history has no lines, and nor has one whose name the node will refuse.
     fn trail(&self, part: &str, see: &mut dyn FnMut(&str)) -> Result<()> {
-        let answer = match self.post_json("/v1/trail", &json!({ "part": part })) {
+        let answer = match self.node.post_json("/v1/trail", &json!({ "part": part })) {
             Err(error) if has_code(&error, "no-such-part") || has_code(&error, "bad-input") => return Ok(()),
             answer => answer.context("cannot tell whether the file is recorded already; --again records it anyway")?,
         };
         BufReader::new(answer.reader()).lines().try_for_each(|line| Ok(line.map(|line| see(&line))?))
     }
 
+    fn is_marked(&self, key: &str) -> Result<bool> {
+        self.is_used(&key.to_owned())
+    }
+
     fn reading(&self, part: &str) -> Result<Value> {
-        match self.post_json("/v1/reading", &json!({ "part": part })) {
+        match self.node.post_json("/v1/reading", &json!({ "part": part })) {
             Err(error) if has_code(&error, "no-such-part") => Ok(Value::Null),
             answer => answer?.json(),
         }

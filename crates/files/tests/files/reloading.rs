@@ -96,7 +96,7 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
         let head = format!("Serial,Char,Gauge,USL,Value{}\n", if style == 0 { "" } else { ",Timestamp" });
         let kept = format!("R,C1,G-8,10.5,10.00{}\n", time(0));
         let (mut history, mut rows, mut settled) = (History::default(), Vec::<(String, String)>::new(), Vec::new());
-        let mut disowned = Vec::new();
+        let (mut disowned, mut struck) = (Vec::new(), Vec::new());
         for step in 0..24 {
             let at = random.usize(..=rows.len());
             match random.u8(..6) {
@@ -119,6 +119,9 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
                     }
                     _ => history.order(part, json!({"kind": "void", "measurements": [id]}), json!({})),
                 }
+                // Each row is dated before any void, so a gauge's void strikes all of its part's values.
+                let is_disposed = fate == 3 && old["value"] == "11.50";
+                struck.extend((!is_disposed).then(|| if fate == 2 { part } else { id }).cloned());
                 settled.push(old);
             }
             let text =
@@ -126,6 +129,8 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
             let name = format!("{}.csv", random.u8(..3));
             let (before, file) = (counts(&history.0), counts(&parsed(&read(&name, &text).json_lines)));
             let doubt = read(&name, &text).compare("own", &history).unwrap().doubt.unwrap_or_default().0;
+            let stands = |it: &&Value| !struck.contains(&it["id"]) && !struck.contains(&it["part"]);
+            let standing = Vec::from_iter(history.0.iter().filter(stands).cloned());
             let (saved, is_in_doubt) = history.load(&name, &text);
 
             let beyond = |(what, count): (&String, &usize)| {
@@ -157,13 +162,23 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
             assert!(is_in_doubt || !is_held_back, "seed {seed}, step {step}: left out in silence\n{text}");
             let may_be_new = counts(&settled).keys().any(|what| file.get(what) >= before.get(what));
             assert!(is_timed || is_in_doubt || !may_be_new, "seed {seed}, step {step}: no question\n{text}");
-            // The only other question is about a passing value in the place and at the time of one that the file lacks.
-            let slot =
-                |what: &String| Vec::from_iter(what.split(' ').map(str::to_owned).enumerate().filter(|it| it.0 != 2));
-            let lost = Vec::from_iter(before.keys().filter(|&what| file.get(what) < before.get(what)).map(slot));
-            let is_changed = saved_counts.keys().any(|what| !what.contains("11.50") && lost.contains(&slot(what)));
+            // The only other question is about a pass with the sample and time of a standing value that the file lacks.
+            let rivals = Vec::from_iter(standing.iter().filter(|old| {
+                let is_lacking = counts([*old]).keys().all(|what| file.get(what) < before.get(what));
+                let is_in_its_place = |new: &Value| {
+                    new["value"] != "11.50"
+                        && ["kind", "part", "characteristic", "sample", "at"].iter().all(|it| new[it] == old[it])
+                };
+                is_timed && is_lacking && saved.iter().any(is_in_its_place)
+            }));
             let says_changed = doubt.contains("another value at the same time");
-            assert!(is_changed || !says_changed, "seed {seed}, step {step}: {doubt}\n{text}");
+            assert!(!rivals.is_empty() || !says_changed, "seed {seed}, step {step}: {doubt}\n{text}");
+            // It must be asked if that value came under this name, and the file has none that equals it.
+            let is_plainly_changed = rivals.iter().any(|old| {
+                old["source"].as_str().unwrap().starts_with(&name)
+                    && counts([*old]).keys().all(|what| !file.contains_key(what))
+            });
+            assert!(says_changed || !is_plainly_changed, "seed {seed}, step {step}: changed in silence\n{text}");
             let asks_more = is_in_doubt && (!says_changed || doubt.contains("; also, "));
             assert!(!is_timed || asks_more == is_held_back, "seed {seed}, step {step}: refused\n{text}");
             doubts += usize::from(is_in_doubt);
@@ -485,6 +500,10 @@ fn a_time_that_is_written_anew_and_read_in_another_zone_is_in_doubt() {
         ("2026-03-22 7:05", "+02:00", true),
         ("3/22/2026 7:05", "-05:00", true),
         ("22.03.2026 07:05:09", "+00:00", true),
+        ("3/22/2026 7:05 AM", "-11:00", true),
+        ("3/22/2026 7:05", "+13:00", true),
+        ("3/22/2026 7:05 PM", "+03:00", false),
+        ("2026-03-23 7:05", "+03:00", false),
         ("2026-03-22 7:05:40", "+02:00", false),
         ("3/22/2026 7:05 PM", "+01:00", false),
         ("2026-03-23 7:05", "+01:00", false),
