@@ -121,7 +121,7 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
                 }
                 // Each row is dated before any void, so a gauge's void strikes all of its part's values.
                 let is_disposed = fate == 3 && old["value"] == "11.50";
-                struck.extend((!is_disposed).then(|| if fate == 2 { part } else { id }).cloned());
+                struck.extend((!is_disposed).then_some(if fate == 2 { part } else { id }).cloned());
                 settled.push(old);
             }
             let text =
@@ -173,9 +173,12 @@ fn no_change_to_a_file_revives_or_doubles_a_value_or_drops_a_failure() {
             }));
             let says_changed = doubt.contains("another value at the same time");
             assert!(!rivals.is_empty() || !says_changed, "seed {seed}, step {step}: {doubt}\n{text}");
-            // It must be asked if that value came under this name, and the file has none that equals it.
+            // It must be asked if the file has no equal value, and has the name or a row of the file that gave that one.
+            let file_of = |it: &Value| it["source"].as_str().unwrap()[..name.len()].to_owned();
+            let is_kept = |it: &&Value| counts([*it]).keys().any(|what| file.get(what) >= before.get(what));
+            let kept_files = Vec::from_iter(standing.iter().filter(is_kept).map(file_of));
             let is_plainly_changed = rivals.iter().any(|old| {
-                old["source"].as_str().unwrap().starts_with(&name)
+                (file_of(old) == name || kept_files.contains(&file_of(old)))
                     && counts([*old]).keys().all(|what| !file.contains_key(what))
             });
             assert!(says_changed || !is_plainly_changed, "seed {seed}, step {step}: changed in silence\n{text}");
