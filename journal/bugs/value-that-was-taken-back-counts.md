@@ -10,8 +10,12 @@
 
 Under laws 3 a withdrawal also takes back the extremes that stand just after its value. A void by id needs no such rule, since the value's own sample is then owed.
 
-**What is not tied.** A QIF `overall` after a flag on the same result, and a profile's deviations, which are a characteristic of their own. Those must be withdrawn by their own ids.
+**What was guessed wrongly.** A second tester, a model, found that the place and the name were not enough. A withdrawal took away another gauge's sample that was named `overall`,
+and so its void: an escape read `released`. It also took the `max` that a restored tablet's other life had written at that height. So an extreme now needs its result's gauge and time.
+And an emptied row stayed refused after its value was withdrawn, since a reload took its `max` and its companions to stand.
 
-**Test.** `a_row_that_was_emptied_or_changed_is_in_doubt_until_its_value_is_withdrawn`. `a_withdrawal_takes_back_the_extremes_of_its_value_and_no_others`.
+**What is not tied.** A QIF `overall` after a flag on the same result, and a profile's deviations, which are a characteristic of their own. Those must be withdrawn by their own ids. `cases/clients/withdrawal_leaves_part_of_a_qif_result.py` is marked as expected to fail.
 
-**Cost.** A second inspection on the same form needs `--only-new` if it repeats one row and leaves another empty. A lane with an extreme keeps the index that companions need.
+**Test.** `a_row_that_was_emptied_or_changed_is_in_doubt_until_its_value_is_withdrawn`. `a_withdrawal_takes_back_the_extremes_of_its_value_and_no_others`. `a_withdrawal_leaves_an_extreme_of_another_gauge_or_time`. `a_withdrawal_settles_a_row_with_its_extremes_and_further_gauges`.
+
+**Cost.** A second inspection on the same form needs `--only-new` if it repeats one row and leaves another empty. A lane with an extreme keeps the index that companions need. An undated extreme that is sent in a later call than its value is a sample of its own.

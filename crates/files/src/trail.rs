@@ -90,7 +90,30 @@ impl Trail {
 
     /// Whether it is a value of this tablet's that counts as it was recorded.
     pub fn stands(&self, patch: &Patch, writer: &str) -> bool {
-        patch.kind() == "measure" && patch.is_by(writer) && !self.is_struck(patch)
+        patch.kind() == "measure" && patch.is_by(writer) && !self.is_struck(patch) && !self.is_taken_back(patch)
+    }
+
+    /// Whether it is an extreme or a companion whose row's value was withdrawn.
+    fn is_taken_back(&self, patch: &Patch) -> bool {
+        fn stem(sample: Option<&str>) -> Option<&str> {
+            Some(sample?.rsplit_once('/')?.0)
+        }
+        let own = if patch.is_a_companion() { stem(patch.sample()) } else { patch.sample() };
+        let is_extreme = matches!(own.and_then(|it| it.rsplit('/').next()), Some("min" | "max" | "to" | "overall"));
+        let sample = if is_extreme { stem(own) } else { own };
+        let is_of_its_row = |it: &&Patch| {
+            it.kind() == "measure"
+                && (&it.source, &it.writer, it.instant) == (&patch.source, &patch.writer, patch.instant)
+                && it.characteristic() == patch.characteristic()
+        };
+        let is_its_value = |it: &&Patch| it.sample() == sample;
+        let value = match (is_extreme, patch.is_a_companion()) {
+            _ if self.corrections.is_empty() => None,
+            (true, _) => self.patches[..patch.line].iter().rev().take_while(is_of_its_row).find(is_its_value),
+            (false, true) => self.patches[patch.line..].iter().take_while(is_of_its_row).find(is_its_value),
+            (false, false) => None,
+        };
+        value.is_some_and(|value| self.corrections(value).any(|it| it.gist()[1].is_none()))
     }
 
     fn is_voided(&self, patch: &Patch) -> bool {

@@ -62,6 +62,12 @@ def _by_characteristic(measurements: Iterable[Measurement]) -> dict[str, list[Me
     return found
 
 
+def _taking(entry: Entry, own: Measure) -> Hashable:
+    """What a result and its extremes have in common."""
+    assert isinstance(entry.body, Patch)
+    return own.gauge, entry.body.at
+
+
 class Evidence:
     """It holds until the cursor moves. Its collections are by position, and made when asked for."""
 
@@ -198,9 +204,9 @@ class Evidence:
         for step in range(1, reach + 1):
             ids = self._cursor.by_height[extreme.writer, extreme.height - step]
             below = list(patches_of((self._cursor.patches[id] for id in ids), Measure))
-            found = [it for it, its in below if (its.characteristic, its.sample) == wanted]
+            found = [(it, its) for it, its in below if (its.characteristic, its.sample) == wanted]
             if found or not any(is_extreme(its) or is_companion(its) for _, its in below):
-                return found
+                return [it for it, its in found if _taking(it, its) == _taking(extreme, own)]
         return []
 
     def _is_taken_back(self, entry: Entry) -> bool:

@@ -170,7 +170,7 @@ impl Story {
         on_two_gauges[0]["sample"] = "gauge 2".into();
         let at = self.rng.usize(..4);
         let mut extreme = measure("C1", "1.6");
-        extreme["sample"] = "max".into();
+        (extreme["sample"], extreme["gauge"]) = ("max".into(), if at == 0 { "G-3" } else { "G-4" }.into());
         patches.splice(at..at, on_two_gauges.into_iter().chain([extreme]));
         let (run, lost) = (self.world.run(tablet, part, &patches), self.rng.u64(..4));
         self.world.seal(tablet, vec![twinlaw_history::Item::Run(run.clone())], false);

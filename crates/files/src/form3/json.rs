@@ -242,22 +242,23 @@ impl Trail {
 
     /// Takes from `values`, which lack the withdrawn measurements, the extremes that stand just after those.
     fn drop_extremes(&self, name: &str, values: &mut BTreeMap<usize, Option<&str>>) {
-        // Each writer's last sample, if that was withdrawn.
+        // The last sample of each writer, gauge and time, if that was withdrawn.
         let mut withdrawn = HashMap::new();
         for &at in self.by_characteristic.get(name).into_iter().flatten() {
             let it = &self.entries[at];
             let sample = it.sample.as_deref();
             let (stem, last) =
                 sample.and_then(|it| it.rsplit_once('/')).map_or((None, sample), |(a, b)| (Some(a), Some(b)));
+            let taking = (&it.writer, &it.gauge, &it.at);
             match last {
                 _ if it.kind != "measure" => {}
-                Some("min" | "max" | "to" | "overall") if withdrawn.get(&it.writer) == Some(&stem) => {
+                Some("min" | "max" | "to" | "overall") if withdrawn.get(&taking) == Some(&stem) => {
                     values.remove(&at);
                 }
                 Some("min" | "max" | "to" | "overall") => {}
                 Some(last) if last.starts_with("gauge ") => {}
-                _ if values.contains_key(&at) => _ = withdrawn.remove(&it.writer),
-                _ => _ = withdrawn.insert(&it.writer, sample),
+                _ if values.contains_key(&at) => _ = withdrawn.remove(&taking),
+                _ => _ = withdrawn.insert(taking, sample),
             }
         }
     }

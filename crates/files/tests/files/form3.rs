@@ -237,3 +237,13 @@ fn the_extremes_of_a_withdrawn_value_leave_the_form() {
     part.record("char,value,unit,gauge\nC2,8.04,mm,G-3\n");
     assert_eq!(part.table(&[4, 5, 7])[0], "8.04|G-3|");
 }
+
+#[test]
+fn an_extreme_of_another_gauge_stays_on_the_form() {
+    let mut part = planned();
+    let ids = part.record("char,value,measured max,unit,gauge\nC2,8.01,8.03,mm,G-2\n");
+    let own = json!({"kind": "measure", "characteristic": "C2", "value": "8.02", "unit": "mm", "gauge": "G-3", "sample": "overall"});
+    part.record(&own.to_string());
+    part.record(&json!({"kind": "correct", "target": ids[0], "text": "the wrong piece"}).to_string());
+    assert_eq!(part.table(&[4, 5, 7])[0], "8.02|G-3|");
+}

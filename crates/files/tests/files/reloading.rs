@@ -493,6 +493,24 @@ fn a_row_that_was_emptied_or_changed_is_in_doubt_until_its_value_is_withdrawn() 
 }
 
 #[test]
+fn a_withdrawal_settles_a_row_with_its_extremes_and_further_gauges() {
+    let log = |cells| {
+        format!(
+            "Serial,Char,Value,Measured Max,Gauge,Timestamp\nP,A,{cells},G-1 + G-2,2026-03-02 07:05\nQ,A,2,,G-1,2026-03-02 08:05\n"
+        )
+    };
+    for cells in [",", "1.1,1.2"] {
+        let mut history = History::default();
+        history.load("a.csv", &log("1.5,1.6"));
+        let is_in_doubt =
+            |history: &History| read("a.csv", &log(cells)).compare("own", history).unwrap().doubt.is_some();
+        assert!(is_in_doubt(&history), "{cells}");
+        history.push(json!({"kind": "correct", "part": "P", "target": "1"}));
+        assert!(!is_in_doubt(&history), "{cells}");
+    }
+}
+
+#[test]
 fn a_time_that_is_written_anew_and_read_in_another_zone_is_in_doubt() {
     let in_zone = |time: &str, offset: &str| {
         let options = Options { utc_offset: Some(offset.parse().unwrap()), ..for_part("P") };

@@ -406,10 +406,10 @@ fn a_value_and_its_companion_stay_tied_whichever_of_them_damage_has_moved() {
 #[test]
 fn a_withdrawal_takes_back_the_extremes_of_its_value_and_no_others() {
     for stem in ["", "hole A/"] {
-        let of = |value, sample: &str| with(measure(value), "sample", format!("{stem}{sample}"));
+        let dated = |value| with(measure(value), "at", "2026-03-02T08:00:00Z");
+        let of = |value, sample: &str| with(dated(value), "sample", format!("{stem}{sample}"));
         let result = |site: &mut Site, value| {
-            let id =
-                site.patch(if stem.is_empty() { measure(value) } else { with(measure(value), "sample", "hole A") });
+            let id = site.patch(if stem.is_empty() { dated(value) } else { with(dated(value), "sample", "hole A") });
             ["min/gauge 2", "min", "max/gauge 2", "max"].into_iter().for_each(|it| _ = site.patch(of(value, it)));
             id
         };
@@ -431,5 +431,17 @@ fn a_withdrawal_takes_back_the_extremes_of_its_value_and_no_others() {
         // Samples with such names still count where they follow no value.
         site.patch(of("1.5", "max"));
         assert_eq!((site.status(P), shown(&site)), (Status::Released, [json!(1), json!("1.5")]));
+    }
+}
+
+#[test]
+fn a_withdrawal_leaves_an_extreme_of_another_gauge_or_time() {
+    let value = || with(with(measure("1.5"), "gauge", "G"), "at", "2026-03-02T08:00:00Z");
+    for (field, other) in [("gauge", "H"), ("at", "2026-03-02T08:00:01Z")] {
+        let mut site = revised();
+        let id = site.patch(value());
+        site.patch(with(with(value(), "sample", "overall"), field, other));
+        site.patch(correct(id));
+        assert_eq!(site.reading(P)["measurements"]["C1"]["count"], 1, "{field}");
     }
 }

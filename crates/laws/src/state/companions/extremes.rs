@@ -44,8 +44,10 @@ impl Evidence {
         let (writer, height) = (self.writer_of(extreme), extreme.position.height.0);
         let is_result = |row: &&Row| row.characteristic == extreme.characteristic && self.label(row.sample) == sample;
         for height in (height.saturating_sub(REACH)..height).rev() {
-            let found = Vec::from_iter(self.rows_at(writer, height).filter(is_result));
+            let mut found = Vec::from_iter(self.rows_at(writer, height).filter(is_result));
             if !found.is_empty() || !self.can_be_passed(writer, height) {
+                // A sample of its own can have such a name, and two lives of a tablet can write at one height.
+                found.retain(|row| (row.gauge, row.at) == (extreme.gauge, extreme.at));
                 return found;
             }
         }
