@@ -121,7 +121,8 @@ impl Replica {
     /// About `limit` of the parts that changed after a cursor, each as it stands now. With no cursor the feed starts
     /// at the beginning, and with `now` at the end.
     ///
-    /// A cursor that has passed a withheld part also says where, and the feed goes back there when the wait is over.
+    /// While parts are withheld, any change may bear on one that no page can name. So a cursor that has passed a change then
+    /// also says where, and the feed goes back there when the wait is over.
     pub fn changes(&self, after: Option<&str>, limit: usize) -> Result<ChangesPage> {
         self.require_ready()?;
         let reader = self.reader();
@@ -136,10 +137,12 @@ impl Replica {
         };
         let mut page = self.page_of_changes(reader, after, limit)?;
         let start = Cursor::default().to_string();
+        // The wait may also have begun while the page was made.
+        if !page.changes.is_empty() && (withheld.is_waiting() || self.reader().withheld()?.is_waiting()) {
+            owed = owed.or(after).or(Some(&start));
+        }
         for change in std::mem::take(&mut page.changes) {
-            if withheld.has(&change.part)? {
-                owed = owed.or(after).or(Some(&start));
-            } else {
+            if !withheld.has(&change.part)? {
                 page.changes.push(change);
             }
         }

@@ -76,6 +76,12 @@ impl Replica {
         Ok(twinlaw_laws::graph(&lane, rows, &open.ok_or_else(|| no_such_part(part))?, name))
     }
 
+    /// The basis of all that is held of a part, even if that is withheld.
+    pub fn basis_held(&self, part: &str) -> Result<Basis> {
+        self.require_ready()?;
+        self.reader().state(part, None, |_, heads| heads.clone())?.ok_or_else(|| no_such_part(part))
+    }
+
     /// Whether a read at `basis` would be answered. It loads no lane.
     pub fn holds(&self, part: &str, basis: &Basis) -> Result<bool> {
         let reader = self.reader();

@@ -38,6 +38,8 @@ struct Read {
     frontier: Option<FrontierFile>,
     #[serde(default)]
     deep: bool,
+    #[serde(default)]
+    as_held: bool,
     laws: Option<u64>,
     #[serde(default)]
     wait_ms: u64,
@@ -63,6 +65,10 @@ async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
         (asked.after.is_some() && view != View::Trail, "after goes only with a trail"),
         (skip.is_some() && view != View::Graph, "skip goes only with a graph"),
         (limit.is_some() && view == View::Reading, "a reading takes no limit"),
+        (
+            asked.as_held && (deep || asked.basis.is_some() || asked.frontier.is_some()),
+            "as_held does not go with deep, a basis or a frontier",
+        ),
         (limit == Some(0), "limit is at least 1"),
     ];
     if let Some((_, detail)) = misplaced.into_iter().find(|(wrong, _)| *wrong) {
@@ -99,7 +105,7 @@ async fn read(api: Api, view: View, asked: Read) -> Answer<Response> {
 /// Calls `fetch` on a reading thread, after waiting as long as was asked for what it needs.
 async fn fetch_once_held<T: Send + 'static>(
     api: &Api,
-    Read { part, basis, frontier, wait_ms, .. }: Read,
+    Read { part, basis, frontier, as_held, wait_ms, .. }: Read,
     fetch: impl Fn(&Replica, &str, &At) -> Result<T, Error> + Copy + Send + Sync + 'static,
 ) -> Answer<T> {
     let deadline = waiting::deadline(wait_ms)?;
@@ -110,7 +116,11 @@ async fn fetch_once_held<T: Send + 'static>(
     let asked = Arc::new((part, at));
     let attempt = || {
         let asked = asked.clone();
-        api.reads.run(move |runtime| Ok(fetch(runtime.replica(), &asked.0, &asked.1)?))
+        api.reads.run(move |runtime| {
+            let (replica, (part, at)) = (runtime.replica(), &*asked);
+            let held = as_held.then(|| replica.basis_held(part).map(At::Basis)).transpose()?;
+            Ok(fetch(replica, part, held.as_ref().unwrap_or(at))?)
+        })
     };
     match attempt().await {
         Err(Problem(error)) if matches!(error.kind(), Code::NoSuchPart | Code::BasisNotHeld) && wait_ms > 0 => {

@@ -1,0 +1,13 @@
+# The feed missed a withheld assembly
+
+**Found by** a tester, a model, on the day that tablets began to withhold parts.
+
+**How it showed.** A tablet withheld a released assembly, and showed one of its components. That component was put on hold. The feed never gave the assembly, even after the wait.
+
+**Cause.** A cursor remembered its place only if a page had named a withheld part. A withheld assembly counts as not held, so the search above the component did not name it.
+
+**Fix.** Any change during a wait makes the cursor remember its place.
+
+**Test.** `cases/starts/feed_misses_a_withheld_assembly.py`.
+
+**Cost.** The changes of a wait are given twice.
