@@ -13,4 +13,4 @@ The scripts `lost_correction_comes_back_and_wins` and `backup_revives_a_tag_of_m
 
 **What went wrong.** The first form forgot the adds when an `untag` was repeated. A random history of the verifier's showed it.
 
-**What is left.** A keyed call's run has no move mark, so its fix goes by its new height.
+**What is left.** A keyed call's run has no move mark, so its fix goes by its new height. The script `lost_correction_wins_over_a_keyed_one` shows it.

@@ -16,6 +16,8 @@ use twinlaw_history::{Hash, cbor_enum};
 const NAME: &str = "shelf";
 /// A compaction copies this much in one batch, or one suffix.
 const SHARED_BATCH_BYTES_MAX: u64 = 16 << 10;
+/// More than a new file's first parity, and the zeros after its end.
+const SPARE_BYTES: u64 = 192 << 10;
 /// More than a suffix's note, commit and mark take.
 const OVERHEAD_BYTES: u64 = 128;
 
@@ -368,6 +370,11 @@ impl Shelf {
 
     /// Returns where that file starts. Damage costs a whole batch, so only small suffixes share one.
     fn copy_to_new_file(&self, appender: &mut Appender, mut suffixes: &[(Hash, Range<u64>)]) -> Result<u64> {
+        let copy_bytes: u64 = suffixes.iter().map(|(_, packs)| packs.end - packs.start + OVERHEAD_BYTES).sum();
+        // A copy that may not fit is one batch, since only that gives all of its room back if it fails.
+        if self.disk.free_bytes().is_some_and(|free| free < copy_bytes + copy_bytes / 16 + SPARE_BYTES) {
+            return self.copy_batch(appender, suffixes, None);
+        }
         let mut start = None;
         loop {
             let sizes = suffixes.iter().scan(0, |sum, (_, packs)| {

@@ -84,6 +84,27 @@ fn damage_after_a_compaction_leaves_most_suffixes() {
     assert!((100..149).contains(&left), "{left} are left");
 }
 
+#[test]
+fn a_compaction_that_does_not_fit_gives_its_room_back() {
+    let (disk, store) = fresh();
+    // Small ones share a file.
+    let pack = |number| tablet(number).seal([tablet(number).patches("a", &[], 1)]);
+    let suffixes = Vec::from_iter((0..500).map(|number| store.verify_packs([&pack(number)], Source::Peer).unwrap()));
+    store.shelf().put(&[&suffixes[0]]).unwrap();
+    store.shelf().put(&Vec::from_iter(&suffixes[1..])).unwrap();
+    drop(store);
+    scribble(&disk, "shelf", 100);
+    let store = open(&disk);
+    let (held, used_bytes) = (ids(&store), disk.used_bytes());
+    let room_bytes = store.shelf().list().iter().map(|shelved| shelved.size_bytes).sum::<u64>() / 2;
+    disk.set_capacity(Some(used_bytes + room_bytes));
+    assert!(try_settle(&store).is_err());
+    assert!(disk.used_bytes() < used_bytes + room_bytes / 4, "it keeps a part of its copy");
+    disk.set_capacity(None);
+    assert!(try_settle(&store).is_ok() && !store.needs_maintenance());
+    assert_eq!(ids(&store), held);
+}
+
 /// Holds up the first thread named "reader" that opens a file of the shelf, for as long as a compaction could take.
 struct SlowToOpen(MemoryDisk, std::sync::Mutex<Option<Sender<()>>>);
 

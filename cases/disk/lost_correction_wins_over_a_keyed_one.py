@@ -1,0 +1,45 @@
+"""A later correction wins over an earlier one, also if a keyed call saved it (C28, B8; rank 2).
+
+A tablet measures, corrects the value to 10.00 at the end of a batch, and is backed up. A keyed call then corrects the value to 11. The first batch loses a
+sector, with its parity, so the keyed correction is moved to a lower height. It is delivered, and the backup is restored to get the batch back.
+
+Right: the value is 11. Wrong: the first correction wins by its height. With CONTROL=1 no sector is lost.
+"""
+
+# expect: fail
+
+import json
+import shutil
+import urllib.request
+
+from _disk import CONTROL, lose_sector, records, stop
+
+import twin
+from entries import require
+from outcome import verdict
+
+with twin.fleet() as fleet:
+    plant, tablet, backup = fleet.plants(1)[0], fleet.tablet(), fleet.root / "backup"
+    plant.order(require("P", ["C1"]))
+    tablet.follow("P")
+    tablet.sync(plant)
+    (target,) = tablet.record([twin.measure("P", "C1", "10.01")])
+    fix = {"kind": "correct", "part": "P", "target": target, "text": "misread"}
+    tablet.record([{"kind": "note", "part": "P", "text": "long " * 600}, fix | {"value": "10.00"}])
+    twin.cli("backup", "--data", tablet.data, "--output", backup)
+    headers = {"Authorization": f"Bearer {tablet.token()}", "Content-Type": "application/x-ndjson"}
+    body = json.dumps(fix | {"value": "11"}).encode()
+    call = urllib.request.Request(f"http://{tablet.api}/v1/patches", body, headers | {"Idempotency-Key": "fix-2"})
+    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(call).close()
+    stop(tablet)
+    if not CONTROL:
+        file, at, size, _ = max(records(tablet, "journal"), key=lambda record: record[2])
+        lose_sector(file, at + size // 2)
+    tablet.start().sync(plant)
+    tablet.kill()
+    shutil.rmtree(tablet.data)
+    twin.cli("restore", backup, "--data", tablet.data)
+    tablet.start().sync(plant)
+    reading = plant.reading("P")
+    value = reading["measurements"]["C1"]["value"]
+    verdict(value == "11", f"the value reads {value}, and the part {reading['status']}")
