@@ -20,7 +20,7 @@ EXPECTED_CODES = {
     "frontier": BUSY,
     "recalls": BUSY,
     "framed": {"no-such-part", "basis-not-held"} | BUSY,
-    "photo": {"no-such-photo"},
+    "photo": {"no-such-photo", "catching-up"},
     "parts": {"stale-cursor"} | BUSY,
     "changes": {"stale-cursor"} | BUSY,
     "orders": {"key-reused", "too-few-copies", "out-of-touch", "basis-not-held", "deferred"} | BUSY,

@@ -206,6 +206,7 @@ fn a_plant_that_holds_its_own_revocation_passes_it_on_and_takes_no_more_orders()
     let refuses = |graz: &Node| {
         eventually("graz said why", || graz.status()["waiting_for"].as_str()?.contains("is revoked").then_some(()));
         graz.call("POST", "/v1/orders", order("k", hold("P", "H-1"))).is_problem(503, "catching-up", &["is revoked"]);
+        graz.get(&format!("/v1/photo?id={}", "0".repeat(64))).is_problem(503, "catching-up", &["is revoked"]);
     };
     refuses(&graz);
     eventually("lyon heard of it", || lyon.get("/v1/writers").text().contains(r#""revoked":true"#).then_some(()));

@@ -187,13 +187,15 @@ async fn photo(State(api): State<Api>, Query(Photo { id }): Query<Photo>) -> Ans
     let bytes = match attempt().await {
         // A tablet gets other writers' photos only on demand.
         Err(Problem(error)) if error.kind() == Code::NoSuchPhoto => {
+            // A plant that is catching up may have yet to get back one that it had.
+            let readiness = api.runtime.replica().require_ready();
             let (reply, fetched) = work::reply();
             api.runtime.fetch_photo(id, reply);
             let unfetched = |Problem(why)| {
                 let code = if why.kind() == Code::Unreachable { Code::NoSuchPhoto } else { why.kind() };
                 Problem::new(code, format!("{error}, and was not fetched: {why}"))
             };
-            fetched.await.map_err(unfetched)?;
+            fetched.await.map_err(|why| readiness.map_or_else(Problem, |()| unfetched(why)))?;
             attempt().await
         }
         outcome => outcome,
