@@ -6,8 +6,6 @@ a file with a failure on B twice, then that file with a further row, and then a 
 Right: each `record` succeeds, and B is an escape with three values after a sync. With CONTROL=1 the tablet keeps its list.
 """
 
-# expect: fail
-
 import json
 
 import _starts
