@@ -71,7 +71,14 @@ def test_a_failure_blocks_a_release_and_each_answer_has_its_type(site: Path) -> 
         assert types.OrderAnswer.__required_keys__ == set(rejected)
         assert types.Synced.__required_keys__ == set(synced)
         assert set(types.Reading.__annotations__) == set(reading)
-        assert set(types.Measured.__annotations__) == set(reading["measurements"]["bore"])
+        assert set(types.Measured.__annotations__) - {"incomplete"} == set(reading["measurements"]["bore"])
+
+        plant.order(
+            [{"kind": "void", "part": PART, "measurements": recorded["ids"], "text": "-"}], key="k3", by="quality"
+        )
+        tablet.record([{"kind": "measure", "part": PART, "characteristic": "bore", "value": "10", "sample": "2"}])
+        tablet.sync(json.loads((site / "plant/node.json").read_text())["listen"])
+        assert set(types.Measured.__annotations__) == set(tablet.reading(PART)["measurements"]["bore"])
 
 
 def test_a_recall_is_listed_until_and_after_its_end(site: Path) -> None:
