@@ -33,3 +33,16 @@ And with the fixes up to `11e93c1`, where each commit takes a third fsync. Proce
 | Saved at a plant, p99 | 49, 55, 60 | 88, 80, 72 |
 | Receipt, p99 | 14, 14, 14 | 31, 33, 27 |
 | Hold at every plant, p99 | 26, 20, 25 | 37, 37, 37 |
+
+And with the fixes up to `17f1268`. Processor time rose by 13%, from 487, 495 and 512 s to 561, 576 and 562 s.
+
+| ms, in each run | `e3b2326` | `17f1268` |
+| --- | --- | --- |
+| Catch-up, p99 | 123, 129, 143 | 131, 143, 129 |
+| Saved at a plant, p99 | 55, 57, 58 | 65, 68, 72 |
+| Receipt, p99 | 14, 15, 15 | 32, 32, 32 |
+| Hold at every plant, p99 | 22, 23, 21 | 40, 34, 34 |
+
+A warm-up of each came first and is not counted. In the order of the rows, it gave 139, 30, 14 and 20 at `e3b2326`, and 143, 57, 32 and 36 at `17f1268`.
+In all eight runs every answer that was checked was right. All 5,000,000 patches and 20,202 orders were read back as submitted, and every plant had the same history hash.
+Each part's trails and readings were checked at two of the eight plants, not at all of them.
