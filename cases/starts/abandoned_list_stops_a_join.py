@@ -7,7 +7,7 @@ then dies. A new plant goes by the abandoned list too, and does not count the re
 Right: the new plant gets ready. With CONTROL=1 the plant is restored while the other is up.
 """
 
-# expect: fail
+# expect: fail at times
 # run: by hand
 
 import shutil

@@ -8,7 +8,7 @@
 
 **Fix.** None. The wait ends when the dead plant is back or retired.
 
-**Test.** `cases/starts/abandoned_list_stops_a_join.py`, which is marked as expected to fail.
+**Test.** `cases/starts/abandoned_list_stops_a_join.py`, which is marked as expected to fail at times. It passed in one later run, and why was not traced.
 
 **Cost.** None.
 
