@@ -223,10 +223,12 @@ impl Roster {
         self.met.iter().any(|(id, has_forgotten)| *has_forgotten && self.name(*id) == Some(name))
     }
 
-    /// For a plant that is ready.
+    /// For a plant that is ready. One that may have forgotten too is no witness, unless there is nobody else to ask.
     fn recall_plants(&mut self, me: WriterId) {
-        let has_met_most =
-            |others: usize| others == 0 || 2 * self.joined_among(|id| self.met.contains_key(&id)) > others;
+        let has_met_most = |others: usize| {
+            2 * self.joined_among(|id| self.met.get(&id) == Some(&false)) > others
+                || self.joined_among(|id| self.met.contains_key(&id)) == others
+        };
         if self.has_forgotten && has_met_most(self.joined().len()) {
             (self.has_forgotten, self.is_saved) = (false, false);
             self.untold.insert(me);

@@ -726,6 +726,42 @@ fn a_wiped_plant_that_let_others_join_makes_no_majority_of_those_that_missed_it(
 }
 
 #[test]
+fn two_wiped_plants_do_not_end_each_others_doubt_of_who_joined() {
+    let (mut world, first, others) = fleet::<6>();
+    let release = releasable(&mut world, first, "A");
+    world.run_until_quiet();
+    let few = keepers_of(&world, first)[..3].to_vec();
+    let mut most = Vec::from_iter(others.into_iter().filter(|it| !few.contains(it)));
+    most.sort_by_key(|it| keepers_of(&world, *it).iter().filter(|keeper| few.contains(keeper)).count());
+    let (holder, movers) = (most[0], [first, most[2]]);
+    for name in ["first", "second", "third", "fourth"] {
+        let new = world.enrol(name, Role::Plant);
+        world.isolate(&few);
+        world.set_peers(new, &[holder]);
+        world.config(new).start_alone = true;
+        world.start(new).unwrap();
+        assert!(world.run_until(60_000, |world| is_ready(world, new)));
+        world.run_for(5_000);
+        world.order(new, &hold(name)).unwrap();
+    }
+    movers.into_iter().for_each(|it| world.wipe(it));
+    world.run_for(60_000);
+    world.heal();
+    world.isolate(&[&few[..], &movers].concat());
+    // Six plants of eleven have this hold.
+    world.order(holder, &hold("A")).unwrap();
+    for mover in movers {
+        world.set_peers(mover, &few);
+        world.start(mover).unwrap();
+    }
+    assert!(world.run_until(60_000, |world| movers.iter().all(|it| is_ready(world, *it))));
+    [few[0], first].into_iter().for_each(|plant| assert_is_not_released(&mut world, plant, &release));
+    world.heal();
+    world.run_for(60_000);
+    assert_releases(&mut world, first, "B");
+}
+
+#[test]
 fn no_plant_joins_on_a_consent_that_a_snapshot_could_take_back() {
     let (mut world, mover, others) = fleet::<6>();
     let release = releasable(&mut world, mover, "A");
