@@ -7,8 +7,6 @@ the order's pack, B is read at that frontier without the hold, and A with it.
 Right: that frontier is refused, or shows the hold on both parts or on neither. With CONTROL=1 it is named after the pack has come.
 """
 
-# expect: fail
-
 import json
 
 import _starts

@@ -247,8 +247,12 @@ impl Frontier {
         let status = self.target.format.checked(node.get("/v1/status"))?.json()?;
         let (stale, unheard) = (super::root::why_stale(&status), super::root::census(&node, &status, None)?);
         let mut text = self.target.format.checked(node.get("/v1/frontier"))?.text()?;
+        let frontier: twinlaw_runtime::FrontierFile = serde_json::from_str(&text)?;
+        output::warn(frontier.withheld.then_some(
+            "this tablet withholds parts, so only `send --after` takes this frontier. To read at one, name it after a \
+             sync that succeeds",
+        ));
         if stale.is_some() || !unheard.is_empty() {
-            let frontier: twinlaw_runtime::FrontierFile = serde_json::from_str(&text)?;
             let stale = stale.or(frontier.stale);
             text = serde_json::to_string(&twinlaw_runtime::FrontierFile { stale, unheard, ..frontier })?;
         }

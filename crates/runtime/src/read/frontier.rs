@@ -36,6 +36,9 @@ pub struct FrontierFile {
     /// The plants that may have held more, with their names. A revocation of any other writer should not rest on it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unheard: BTreeMap<WriterId, String>,
+    /// Its tablet withheld parts, so it may name half of an order. It serves to ask for history, and no read takes it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withheld: bool,
 }
 
 impl Replica {
@@ -48,6 +51,7 @@ impl Replica {
         };
         let mut reader = self.reader();
         let history_hash = self.name_frontier(&mut reader)?;
+        let withheld = reader.withheld()?.refuse_any("").is_err();
         let (chains, lanes): (BTreeMap<_, _>, _);
         if *self.work_list() == WorkList::All {
             chains = reader.snapshot.all_tips().filter(|(_, tips)| !tips.is_empty()).collect();
@@ -75,6 +79,7 @@ impl Replica {
             beyond_tips,
             stale,
             unheard: BTreeMap::new(),
+            withheld,
         })
     }
 }
@@ -133,6 +138,11 @@ impl FrontierFile {
     pub(super) fn check(&self, reader: &Reader<'_>) -> Result<()> {
         if self.fleet != reader.replica.identity.fleet() {
             return Err(Error::new(Code::BadInput, format!("this frontier is of another fleet, {:.12}", self.fleet)));
+        }
+        if self.withheld {
+            let detail = "this frontier was named while its tablet withheld parts, so it may have half of an order or a \
+                          shift: name another after a sync that succeeds";
+            return Err(Error::new(Code::BadInput, detail));
         }
         for (writer, tip) in self.chains.iter().flat_map(|(writer, tips)| tips.iter().map(move |tip| (writer, tip))) {
             if !reader.snapshot.holds_seal(*writer, *tip)? {

@@ -59,11 +59,11 @@ struct Bookmark {
     /// The feed's.
     cursor: String,
     frontier: Hash,
-    /// The frontier has a tablet's unsealed runs, which no position in the log can name.
-    has_unsealed: bool,
+    /// A tablet had unsealed runs or withheld parts, so no position in the log names what it showed.
+    is_fleeting: bool,
     from: String,
 }
-cbor_struct!(Bookmark { cursor, frontier, has_unsealed, from });
+cbor_struct!(Bookmark { cursor, frontier, is_fleeting, from });
 
 impl Bookmark {
     fn text(&self) -> String {
@@ -94,8 +94,8 @@ impl Replica {
     fn resume(&self, next: Option<&str>) -> Result<(Moment<'_>, Bookmark)> {
         let (mut moment, frontier, cursor) = self.moment()?;
         let Some(text) = next else {
-            let has_unsealed = !moment.unsealed.is_empty();
-            return Ok((moment, Bookmark { cursor, frontier, has_unsealed, from: String::new() }));
+            let is_fleeting = !moment.unsealed.is_empty() || moment.withheld.is_waiting();
+            return Ok((moment, Bookmark { cursor, frontier, is_fleeting, from: String::new() }));
         };
         let (bookmark, cursor) = Bookmark::parse(text)
             .ok_or_else(|| Error::new(Code::BadInput, "this is not a page's `next`: copy it whole"))?;
@@ -103,7 +103,7 @@ impl Replica {
         if !moment.snapshot.continues(&cursor)? {
             return stale("the last page was from another node, or from before this one was restored");
         }
-        if !bookmark.has_unsealed {
+        if !bookmark.is_fleeting {
             (moment.end, moment.unsealed) = (cursor.position(), Default::default());
         } else if bookmark.frontier != frontier {
             return stale("this tablet's history has changed since the first page");

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::split_fleet::{count, cycles, hold};
-use twinlaw_runtime::{At, Code, ExportRequest};
+use twinlaw_runtime::{At, Code, ExportRequest, Filter};
 
 const HOLD_BOTH: &str = r#"{"key":"h","by":"quality","steps":[
     {"kind":"hold","part":"A","ref":"H","text":"check"},{"kind":"hold","part":"B","ref":"H","text":"check"}]}"#;
@@ -472,6 +472,7 @@ fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has
     for builds_on_it in [false, true] {
         let (mut world, [far, near, tablet]) = with_half_an_order();
         world.order(near, &hold("C")).unwrap();
+        let earlier = At::Frontier(world.replica(near).frontier().unwrap());
         for _ in 0..2 {
             assert_eq!(world.sync(tablet, near).unwrap_err().kind(), Code::Deferred);
             if builds_on_it {
@@ -484,7 +485,7 @@ fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has
             let export = ExportRequest { part: "B".into(), at: At::Latest, photos: false, now_ms: 0 };
             let views = [
                 replica.reading("B", &At::Latest).err(),
-                replica.reading("B", &At::Frontier(replica.frontier().unwrap())).err(),
+                replica.reading("B", &earlier).err(),
                 replica.deep_reading("B", &At::Latest).err(),
                 replica.trail("B", &At::Latest).err(),
                 replica.parts(&Default::default(), None, 10).err(),
@@ -498,6 +499,61 @@ fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has
         assert_eq!(held(&world, tablet), [true; 2]);
         assert!(world.replica(tablet).list_before_growth().is_none());
     }
+}
+
+#[test]
+fn no_node_reads_at_a_frontier_that_was_named_while_parts_were_withheld() {
+    for goes_back in [false, true] {
+        let (mut world, [far, near, tablet]) = with_half_an_order();
+        let before = At::Frontier(world.replica(tablet).frontier().unwrap());
+        world.sync(tablet, near).unwrap_err();
+        if goes_back {
+            world.follow(tablet, &["A", "B"]).unwrap();
+        }
+        let frontier = world.replica(tablet).frontier().unwrap();
+        if goes_back {
+            world.sync(tablet, far).unwrap();
+        } else {
+            let mut file = Vec::new();
+            world.replica(far).write_suffix(&Contents::Beyond(frontier.clone()), &mut file).unwrap();
+            world.import(tablet, &file).unwrap();
+        }
+        assert_eq!(held(&world, tablet), [true; 2]);
+        let (during, after) = (At::Frontier(frontier), At::Frontier(world.replica(tablet).frontier().unwrap()));
+        for replica in [tablet, far].map(|node| world.replica(node)) {
+            let export = ExportRequest { part: "B".into(), at: during.clone(), photos: false, now_ms: 0 };
+            let views = [replica.reading("B", &during), replica.deep_reading("B", &during), replica.export(&export)];
+            assert_eq!(views.map(|view| view.err().map(|it| it.kind())), [Some(Code::BadInput); 3]);
+            for (part, at) in [("A", &before), ("B", &after)] {
+                assert_eq!(replica.reading(part, at).unwrap(), replica.reading(part, &At::Latest).unwrap());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_listing_that_began_while_parts_were_withheld_does_not_go_on_to_show_them_as_they_were() {
+    let (mut world, [far, near]) = fleet();
+    let revise = |part| json!({"kind": "revise", "part": part, "revision": "1", "characteristics": []});
+    let release = |part| json!({"kind": "release", "part": part});
+    let install = json!({"kind": "install", "part": "B", "assembly": "A2"});
+    let steps = [revise("A2"), revise("B"), release("B"), install, release("A2")];
+    world.order(near, &json!({"key": "k", "by": "quality", "steps": steps}).to_string()).unwrap();
+    world.run_until_quiet();
+    world.cut(far, near);
+    let tablet = following(&mut world, &["A", "A2"]);
+    world.order(far, HOLD_BOTH).unwrap();
+    world.sync(tablet, far).unwrap();
+    world.set_work_list(tablet, WorkList::All).unwrap();
+    world.sync(tablet, near).unwrap_err();
+
+    let filter = Filter { prefix: "A".into(), ..Filter::default() };
+    let first = world.replica(tablet).parts(&filter, None, 1).unwrap();
+    assert_eq!(first.parts[0].status.to_string(), "held");
+    let second = |world: &World| world.replica(tablet).parts(&filter, first.next.as_deref(), 1);
+    assert_eq!(second(&world).unwrap().parts[0].unreleased_component.as_ref().unwrap().part, "B");
+    world.sync(tablet, far).unwrap();
+    assert_eq!(second(&world).map_err(|error| error.kind()), Err(Code::StaleCursor));
 }
 
 #[test]
@@ -518,20 +574,32 @@ fn the_feed_gives_a_withheld_part_once_the_wait_is_over() {
 
 #[test]
 fn a_withheld_part_stays_so_on_a_list_until_a_plant_serves_that() {
-    let (mut world, [far, near, tablet]) = with_half_an_order();
-    world.sync(tablet, near).unwrap_err();
-    world.follow(tablet, &["A", "B", "C"]).unwrap();
-    world.order(near, &hold("C")).unwrap();
-    for _ in 0..2 {
-        world.sync(tablet, near).unwrap_err();
-        assert_eq!(world.read(tablet, "B").unwrap_err().kind(), Code::Deferred);
-        assert_eq!(world.read(tablet, "C").unwrap()["status"], "held");
-        world.restart(tablet);
+    for is_far_behind in [false, true] {
+        let (mut world, [far, near, tablet]) = with_half_an_order();
+        let withholds_b = |world: &World| world.read(tablet, "B").is_err_and(|error| error.kind() == Code::Deferred);
+        let is_refused =
+            |world: &mut World, plant| world.sync(tablet, plant).is_err_and(|error| error.kind() == Code::Deferred);
+        assert!(is_refused(&mut world, near));
+        world.follow(tablet, &["A", "B", "C"]).unwrap();
+        if is_far_behind {
+            world.order(near, &hold("C")).unwrap();
+        }
+        for _ in 0..2 {
+            assert!(is_refused(&mut world, near) && withholds_b(&world));
+            assert_eq!(world.read(tablet, "A").unwrap()["status"], "held");
+            assert_eq!(world.read(tablet, "C").is_ok_and(|reading| reading["status"] == "held"), is_far_behind);
+            world.restart(tablet);
+        }
+        // Each plant then lacks something that the tablet has fetched.
+        if is_far_behind {
+            assert!(is_refused(&mut world, far) && withholds_b(&world));
+            world.heal();
+            world.run_for(60_000);
+            assert!(withholds_b(&world), "time alone has ended the wait");
+        }
+        world.sync(tablet, far).unwrap();
+        assert_eq!(held(&world, tablet), [true; 2]);
     }
-    world.heal();
-    world.run_for(60_000);
-    world.sync(tablet, far).unwrap();
-    assert_eq!(held(&world, tablet), [true; 2]);
 }
 
 /// The plant answers for the shift while it is on the shelf, and only then brings its cause.
