@@ -14,7 +14,7 @@ Under laws 3 a withdrawal also takes back the extremes that stand just after its
 and so its void: an escape read `released`. It also took the `max` that a restored tablet's other life had written at that height. So an extreme now needs its result's gauge and time.
 And an emptied row stayed refused after its value was withdrawn, since a reload took its `max` and its companions to stand.
 
-**What is not tied.** A QIF `overall` after a flag on the same result, and a profile's deviations, which are a characteristic of their own. Those must be withdrawn by their own ids. `cases/clients/withdrawal_leaves_part_of_a_qif_result.py` is marked as expected to fail.
+**What it missed.** [Parts of a QIF result](withdrawal-leaves-part-of-a-qif-result.md), and [a user's own `max`](withdrawal-takes-a-sample-named-max.md).
 
 **Test.** `a_row_that_was_emptied_or_changed_is_in_doubt_until_its_value_is_withdrawn`. `a_withdrawal_takes_back_the_extremes_of_its_value_and_no_others`. `a_withdrawal_leaves_an_extreme_of_another_gauge_or_time`. `a_withdrawal_settles_a_row_with_its_extremes_and_further_gauges`.
 

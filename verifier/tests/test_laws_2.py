@@ -183,15 +183,16 @@ def test_a_value_stays_tied_to_its_companion_and_extreme_whichever_damage_has_mo
 
 
 @pytest.mark.parametrize(("at", "gauge", "left"), [(0, "G", 0), (1, "G", 1), (0, "H", 1)])
+@pytest.mark.parametrize("name", ["C1", "C1 deviation", "C2 deviation"])
 def test_an_extreme_is_withdrawn_only_with_a_value_of_its_gauge_and_time(
-    twinlaw: Twinlaw, at: int, gauge: str, left: int
+    twinlaw: Twinlaw, name: str, at: int, gauge: str, left: int
 ) -> None:
     sketch = Sketch(laws=3)
     value = sketch.write(sketch.tablet, "A", [_measure(1, PASS)]).last
-    extreme = record(0, at, None, "C1", [0, 2], gauge, None, PASS, "max")
+    extreme = record(0, at, None, name, [0, 2], gauge, None, PASS, "max")
     sketch.write(sketch.tablet, "A", [extreme])
     sketch.write(sketch.tablet, "A", [[6, 0, None, value.id, "another piece"]])
-    assert len(_read(twinlaw, sketch, 3)["measurements"]) == left
+    assert len(_read(twinlaw, sketch, 3)["measurements"]) == (left or name == "C2 deviation")
 
 
 def test_a_recall_has_its_least_words_and_its_latest_end(twinlaw: Twinlaw) -> None:

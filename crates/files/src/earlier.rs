@@ -26,7 +26,10 @@ pub(crate) struct Patch {
     pub part: String,
     #[serde(default)]
     pub source: Option<String>,
-    at: Option<String>,
+    pub at: Option<String>,
+    /// A line of a file has none yet.
+    #[serde(default)]
+    pub height: u64,
     pub id: Option<String>,
     pub target: Option<String>,
     pub writer: Option<String>,

@@ -8,6 +8,7 @@ mod callout;
 mod descriptions;
 mod dfq;
 mod earlier;
+mod extremes;
 mod fits;
 mod form3;
 mod free_text;

@@ -156,8 +156,10 @@ pub(crate) struct Sheet<'a> {
     /// The rows as the [key](crate::key) has them.
     keyed: Vec<Keyed>,
     is_keying: bool,
-    /// Where the patches of the last two measurements start in `rows`.
+    /// Where the patches of the last two measurements start in `rows`. Each has its extremes after it.
     latest: [usize; 2],
+    /// The latest result gave a measurement, which is the last of those.
+    is_recorded: bool,
     pub parts: Parts,
     /// How many results each part, characteristic and feature has had.
     repeats: HashMap<(usize, String, Option<String>), usize>,
@@ -185,6 +187,7 @@ impl<'a> Sheet<'a> {
             keyed,
             is_keying,
             latest,
+            is_recorded: false,
             parts,
             repeats,
             measured,
@@ -215,18 +218,22 @@ impl<'a> Sheet<'a> {
         let result = self.sampling.as_ref().map_or(0, |last| last.result + 1);
         let sample =
             self.sampling.insert(Sampling { result, name: joined([measure.feature, measure.sample]), number }).sample();
-        self.add_sample(origin, text, measure, sample)
+        let start = self.add_sample(origin, text, measure, sample.as_deref())?;
+        self.is_recorded = start.is_some();
+        self.latest = start.map_or(self.latest, |start| [self.latest[1], start]);
+        Ok(sample)
     }
 
+    /// Returns where its measurements start in `rows`, if it has any.
     fn add_sample(
         &mut self,
         origin: Origin,
         text: Option<&str>,
         measure: Measure,
-        sample: Option<String>,
-    ) -> Result<Option<String>, Error> {
+        sample: Option<&str>,
+    ) -> Result<Option<usize>, Error> {
         let part = self.part_index(origin)?;
-        let measure = Measure { sample: sample.as_deref(), ..measure };
+        let measure = Measure { sample, ..measure };
         check_names(origin.line, [Some(measure.characteristic), measure.sample, measure.unit])?;
         match (text, measure.value, measure.verdict) {
             (Some(text), None, verdict) => {
@@ -234,12 +241,12 @@ impl<'a> Sheet<'a> {
                 self.flag(origin, UNREADABLE_VALUE, Some(measure.characteristic), &text)?;
                 // A pass that rests on a value that nobody can read is no evidence.
                 if verdict != Some(Verdict::Fail) {
-                    return Ok(sample);
+                    return Ok(None);
                 }
             }
             (None, None, None) => {
                 self.blanks.push((origin.line, part, measure.characteristic.to_owned()));
-                return Ok(sample);
+                return Ok(None);
             }
             _ => {}
         }
@@ -251,14 +258,16 @@ impl<'a> Sheet<'a> {
         }
         let common = self.common_gauges.entry(part).or_insert_with(|| gauges.iter().map(|&it| it.to_owned()).collect());
         common.retain(|gauge| gauges.contains(&&**gauge));
-        self.latest = [self.latest[1], self.rows.len()];
+        let start = self.rows.len();
         let (limits, unit) = measure.keyed_limits.unwrap_or((measure.limits, measure.unit));
         let keyed = Measure { limits, unit, ..measure }.for_each_of(measure.keyed_gauges);
         self.push(origin, "measure", measure.for_each_of(&gauges), keyed)?;
-        Ok(sample)
+        Ok(Some(start))
     }
 
     /// Adds a further value of a measurement, such as its `max`, as a sample of its own under the same limits.
+    ///
+    /// It goes before the measurement's flags, since the laws tie it only to a value that stands just below it.
     pub fn extreme(
         &mut self,
         origin: Origin,
@@ -269,7 +278,11 @@ impl<'a> Sheet<'a> {
     ) -> Result<(), Error> {
         let keyed_gauges = of.keyed_gauges.get(..1).unwrap_or_default();
         let measure = Measure { value, verdict: None, keyed_gauges, ..of };
-        self.add_sample(origin, Some(text), measure, joined([of.sample, Some(which)])).map(drop)
+        self.add_sample(origin, Some(text), measure, joined([of.sample, Some(which)]).as_deref())?;
+        if self.is_recorded {
+            self.rows[self.latest[1]..].sort_by_key(|(row, ..)| row.kind != "measure");
+        }
+        Ok(())
     }
 
     /// Adds a note of a remark, after all other patches. The [key](crate::key) does not cover it.

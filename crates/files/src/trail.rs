@@ -1,11 +1,14 @@
 //! What a part's trail holds, and what has become of each result in it.
 
+use std::cell::OnceCell;
 use std::collections::{HashMap, HashSet};
 
 use jiff::Timestamp;
 use serde::Deserialize;
 
 use crate::earlier::Patch;
+use crate::extremes::{self, Measured};
+use crate::gauges::GAUGES_MAX;
 
 /// A submission or a receipt.
 #[derive(Deserialize)]
@@ -45,6 +48,8 @@ pub(crate) struct Trail {
     voided: HashMap<String, Option<i64>>,
     /// For the last void of each gauge, how many patches precede it, and its time.
     voided_gauges: HashMap<String, (usize, Option<i64>)>,
+    /// Where the extremes of withdrawn values stand in `patches`. It is worked out after the last line.
+    taken_back: OnceCell<HashSet<usize>>,
 }
 
 impl Trail {
@@ -85,35 +90,46 @@ impl Trail {
 
     /// Whether it may no longer count as it was recorded.
     pub fn is_struck(&self, patch: &Patch) -> bool {
-        self.is_disowned(patch) || self.is_voided(patch)
+        self.is_disowned(patch) || self.is_voided(patch) || self.is_taken_back(patch)
     }
 
     /// Whether it is a value of this tablet's that counts as it was recorded.
     pub fn stands(&self, patch: &Patch, writer: &str) -> bool {
-        patch.kind() == "measure" && patch.is_by(writer) && !self.is_struck(patch) && !self.is_taken_back(patch)
+        patch.kind() == "measure" && patch.is_by(writer) && !self.is_struck(patch)
+    }
+
+    fn is_withdrawn(&self, patch: &Patch) -> bool {
+        self.corrections(patch).any(|it| it.gist()[1].is_none())
     }
 
     /// Whether it is an extreme or a companion whose row's value was withdrawn.
     fn is_taken_back(&self, patch: &Patch) -> bool {
-        fn stem(sample: Option<&str>) -> Option<&str> {
-            Some(sample?.rsplit_once('/')?.0)
+        if self.corrections.is_empty() {
+            return false;
         }
-        let own = if patch.is_a_companion() { stem(patch.sample()) } else { patch.sample() };
-        let is_extreme = matches!(own.and_then(|it| it.rsplit('/').next()), Some("min" | "max" | "to" | "overall"));
-        let sample = if is_extreme { stem(own) } else { own };
+        let extremes = self.taken_back.get_or_init(|| {
+            extremes::taken_back(self.patches.iter().filter(|it| it.kind() == "measure").map(|it| Measured {
+                index: it.line,
+                writer: it.writer.as_deref(),
+                height: it.height,
+                characteristic: it.characteristic().unwrap_or_default(),
+                sample: it.sample(),
+                taking: [it.gauge(), it.at.as_deref()],
+                is_withdrawn: self.is_withdrawn(it),
+            }))
+        });
+        if !patch.is_a_companion() {
+            return extremes.contains(&patch.line);
+        }
+        let stem = patch.sample().and_then(|it| it.rsplit_once('/')).map(|it| it.0);
         let is_of_its_row = |it: &&Patch| {
             it.kind() == "measure"
-                && (&it.source, &it.writer, it.instant) == (&patch.source, &patch.writer, patch.instant)
-                && it.characteristic() == patch.characteristic()
+                && (&it.source, it.instant, it.characteristic())
+                    == (&patch.source, patch.instant, patch.characteristic())
         };
-        let is_its_value = |it: &&Patch| it.sample() == sample;
-        let value = match (is_extreme, patch.is_a_companion()) {
-            _ if self.corrections.is_empty() => None,
-            (true, _) => self.patches[..patch.line].iter().rev().take_while(is_of_its_row).find(is_its_value),
-            (false, true) => self.patches[patch.line..].iter().take_while(is_of_its_row).find(is_its_value),
-            (false, false) => None,
-        };
-        value.is_some_and(|value| self.corrections(value).any(|it| it.gist()[1].is_none()))
+        let above = self.patches[patch.line..].iter().filter(|it| it.writer == patch.writer).take(GAUGES_MAX);
+        let value = above.take_while(is_of_its_row).find(|it| it.sample() == stem);
+        value.is_some_and(|value| self.is_withdrawn(value) || extremes.contains(&value.line))
     }
 
     fn is_voided(&self, patch: &Patch) -> bool {
@@ -134,7 +150,7 @@ impl Trail {
             has_a_void_gauge |= self.is_voided(value);
             if !value.is_a_companion() {
                 let list = if std::mem::take(&mut has_a_void_gauge) { &mut voided } else { &mut others };
-                list.extend(self.corrections(value).all(|fix| fix.gist()[1].is_some()).then_some(value));
+                list.extend((!self.is_withdrawn(value) && !self.is_taken_back(value)).then_some(value));
             }
         }
         let measured = HashSet::<_>::from_iter(others.iter().map(|it| (it.characteristic(), it.sample())));

@@ -199,12 +199,13 @@ class Evidence:
 
     def _results(self, extreme: Entry, own: Measure) -> list[Entry]:
         stem, slash, _ = (own.sample or "").rpartition("/")
-        wanted = own.characteristic, stem if slash else None
+        names = own.characteristic, own.characteristic.removesuffix(" deviation")
+        wanted = {(name, stem if slash else None) for name in names}
         reach = EXTREME_REACH if self._laws >= 3 and is_extreme(own) else 0
         for step in range(1, reach + 1):
             ids = self._cursor.by_height[extreme.writer, extreme.height - step]
             below = list(patches_of((self._cursor.patches[id] for id in ids), Measure))
-            found = [(it, its) for it, its in below if (its.characteristic, its.sample) == wanted]
+            found = [(it, its) for it, its in below if (its.characteristic, its.sample) in wanted]
             if found or not any(is_extreme(its) or is_companion(its) for _, its in below):
                 return [it for it, its in found if _taking(it, its) == _taking(extreme, own)]
         return []

@@ -6,6 +6,7 @@ use jiff::Timestamp;
 use serde::Deserialize;
 
 use crate::Error;
+use crate::extremes::{self, Measured};
 
 #[derive(Deserialize)]
 pub(super) struct Reading {
@@ -136,6 +137,7 @@ pub(super) struct Trail {
     entries: Vec<Entry>,
     indexes: HashMap<String, usize>,
     by_characteristic: HashMap<String, Vec<usize>>,
+    taken_back: HashSet<usize>,
 }
 
 impl Trail {
@@ -148,7 +150,7 @@ impl Trail {
             return Err(other_basis());
         }
         let indexes = entries.iter().enumerate().map(|(index, entry)| (entry.id.clone(), index)).collect();
-        let mut trail = Self { entries, indexes, by_characteristic: HashMap::new() };
+        let mut trail = Self { entries, indexes, by_characteristic: HashMap::new(), taken_back: HashSet::new() };
         let mut by_characteristic: HashMap<_, Vec<_>> = HashMap::new();
         for (index, name) in
             trail.entries.iter().enumerate().filter_map(|(at, it)| Some((at, trail.characteristic(it)?)))
@@ -156,6 +158,9 @@ impl Trail {
             by_characteristic.entry(name.to_owned()).or_default().push(index);
         }
         trail.by_characteristic = by_characteristic;
+        if reading.laws >= 3 {
+            trail.taken_back = trail.find_taken_back();
+        }
         Ok(trail)
     }
 
@@ -184,13 +189,7 @@ impl Trail {
             }
             fixed.extend(target.copied());
         }
-        if reading.laws >= 3 && values.len() as u64 > summary.count && !fixed.is_empty() {
-            let with_extremes = values.clone();
-            self.drop_extremes(name, &mut values);
-            if (values.len() as u64) < summary.count {
-                values = with_extremes;
-            }
-        }
+        values.retain(|at, _| !self.taken_back.contains(at));
         let ties = if reading.laws >= 3 { self.ties(name) } else { Vec::new() };
         // Where two lives wrote the same at one height, a companion goes by the first value.
         let mut tied = BTreeMap::new();
@@ -240,27 +239,20 @@ impl Trail {
         values.into_iter().map(|(at, value)| (&self.entries[at], value)).collect()
     }
 
-    /// Takes from `values`, which lack the withdrawn measurements, the extremes that stand just after those.
-    fn drop_extremes(&self, name: &str, values: &mut BTreeMap<usize, Option<&str>>) {
-        // The last sample of each writer, gauge and time, if that was withdrawn.
-        let mut withdrawn = HashMap::new();
-        for &at in self.by_characteristic.get(name).into_iter().flatten() {
-            let it = &self.entries[at];
-            let sample = it.sample.as_deref();
-            let (stem, last) =
-                sample.and_then(|it| it.rsplit_once('/')).map_or((None, sample), |(a, b)| (Some(a), Some(b)));
-            let taking = (&it.writer, &it.gauge, &it.at);
-            match last {
-                _ if it.kind != "measure" => {}
-                Some("min" | "max" | "to" | "overall") if withdrawn.get(&taking) == Some(&stem) => {
-                    values.remove(&at);
-                }
-                Some("min" | "max" | "to" | "overall") => {}
-                Some(last) if last.starts_with("gauge ") => {}
-                _ if values.contains_key(&at) => _ = withdrawn.remove(&taking),
-                _ => _ = withdrawn.insert(taking, sample),
-            }
-        }
+    /// The extremes that are withdrawn with their results.
+    fn find_taken_back(&self) -> HashSet<usize> {
+        let withdrawals = self.entries.iter().filter(|it| it.value.is_none() && it.verdict.is_none());
+        let withdrawn = HashSet::<_>::from_iter(withdrawals.filter_map(|it| it.target.as_ref()));
+        let measurements = self.entries.iter().enumerate().filter(|(_, it)| it.kind == "measure");
+        extremes::taken_back(measurements.map(|(index, it)| Measured {
+            index,
+            writer: it.writer.as_deref(),
+            height: it.height,
+            characteristic: it.characteristic.as_deref().unwrap_or_default(),
+            sample: it.sample.as_deref(),
+            taking: [it.gauge.as_deref(), it.at.as_deref()],
+            is_withdrawn: withdrawn.contains(&it.id),
+        }))
     }
 
     /// Each of a characteristic's companions that is tied to a value, with that value. A companion repeats it for a

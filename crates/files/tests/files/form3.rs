@@ -10,7 +10,7 @@ use twinlaw_history::entry::{Plan, Time};
 use twinlaw_history::{Basis, Header, Lane, PlanId, RunBuilder, WriterId};
 use twinlaw_laws::{Lanes, Order, Since, Stamp, State};
 
-use crate::{alone, convert, for_part};
+use crate::{alone, convert, for_part, qif};
 
 #[derive(Default)]
 struct Part {
@@ -114,6 +114,54 @@ fn a_companion_shares_the_correction_of_its_value() {
     assert_eq!(part.table(&[4])[1], "0.2");
     part.record("char,value,unit,gauge\nC2,8.04,mm,G-3\n");
     assert_eq!(part.table(&[4, 5, 7])[0], "8.04|G-3|");
+}
+
+fn withdrawal(id: &str) -> String {
+    json!({"kind": "correct", "target": id, "text": "the wrong piece"}).to_string()
+}
+
+#[test]
+fn a_withdrawal_takes_back_all_the_values_of_a_qif_result() {
+    let deviations =
+        "<WorstPositiveDeviation>0.01</WorstPositiveDeviation><WorstNegativeDeviation>-0.01</WorstNegativeDeviation>";
+    let extremes = "<MinValue>0.01</MinValue><MaxValue>0.03</MaxValue>";
+    // Each is a kind, a description, the further values, and whether a measurement of 0 follows.
+    for (kind, remark, further, has_a_zero) in [
+        ("Flatness", "burr found", "<MaxFlatness>0.03</MaxFlatness>", false),
+        ("Flatness", "flat", "<MinValue>?</MinValue><MaxValue>0.03</MaxValue>", false),
+        ("Flatness", "flat", extremes, true),
+        ("SurfaceProfile", "face", deviations, false),
+        ("SurfaceProfile", "face", deviations, true),
+    ] {
+        let zero = if has_a_zero { qif::measurement("PASS", "<Value>0</Value>") } else { String::new() };
+        let measured = qif::measurement("PASS", &format!("<Value>0.02</Value>{further}")) + &zero;
+        let text = qif::file(kind, "<ToleranceValue>0.05</ToleranceValue>", &measured)
+            .replace("</Name>", &format!("</Name><Description>{remark}</Description>"))
+            .replace(">S1<", ">P<");
+        let mut part = Part::default();
+        part.record(&text);
+        let trail = part.trail();
+        let mut lines = trail.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        part.record(&withdrawal(lines.find(|it| it["value"] == "0.02").unwrap()["id"].as_str().unwrap()));
+        let reading: Value = serde_json::from_str(&part.reading()).unwrap();
+        let left = reading["measurements"].as_object().unwrap().values().map(|it| it["count"].as_u64().unwrap());
+        assert_eq!(left.sum::<u64>(), u64::from(has_a_zero), "{further} {has_a_zero}");
+    }
+}
+
+#[test]
+fn the_form_has_the_extremes_that_the_reading_has() {
+    let measure = |name, sample: Option<&str>, gauge| {
+        json!({"kind": "measure", "characteristic": name, "sample": sample, "value": "8", "gauge": gauge}).to_string()
+    };
+    let of_its_own = [measure("C2", None, "G-1"), measure("C10", None, "G-1"), measure("C2", Some("max"), "G-1")];
+    let tied =
+        [measure("C2", None, "G-2"), measure("C2", Some("max"), "G-2"), measure("C2 deviation", Some("max"), "G-2")];
+    let mut part = planned();
+    let ids = [of_its_own, tied].map(|lines| part.record(&lines.join("\n")).remove(0));
+    part.record(&[measure("C2", Some("a"), "G-3"), measure("C2 deviation", Some("a"), "G-3")].join("\n"));
+    ids.iter().for_each(|id| _ = part.record(&withdrawal(id)));
+    assert_eq!(part.table(&[0, 5])[..2], ["C2|G-1; G-3", "C2 deviation|G-3"]);
 }
 
 #[test]

@@ -29,6 +29,7 @@ impl Histories for History {
 impl History {
     fn push(&mut self, mut line: Value) {
         line["id"] = self.0.len().to_string().into();
+        line["height"] = self.0.iter().filter(|it| it["part"] == line["part"]).count().into();
         if line["at"].as_str().is_none_or(|at| at == "unknown") {
             line["at"] = LOADED.into();
         }
@@ -507,6 +508,23 @@ fn a_withdrawal_settles_a_row_with_its_extremes_and_further_gauges() {
         assert!(is_in_doubt(&history), "{cells}");
         history.push(json!({"kind": "correct", "part": "P", "target": "1"}));
         assert!(!is_in_doubt(&history), "{cells}");
+    }
+}
+
+#[test]
+fn what_a_withdrawal_took_back_is_not_saved_again_at_another_tablet() {
+    let line = |(name, sample, value)| {
+        let at = "2026-03-02T07:05:09Z";
+        json!({"kind": "measure", "part": "P", "characteristic": name, "sample": sample, "value": value, "at": at})
+    };
+    let lines = [("A", None, "1.5"), ("A", Some("max"), "1.6"), ("A deviation", Some("min"), "0.1")].map(line);
+    let sheet = "Serial,Char,Value,Measured Max,Gauge,Timestamp\nP,A,1.5,1.6,G-1,2026-03-02 07:05\n";
+    for (name, text) in [("a.jsonl", &*lines.map(|it| format!("{it}\n")).concat()), ("a.csv", sheet)] {
+        let mut history = History::default();
+        history.load(name, text);
+        history.0.iter_mut().for_each(|line| line["writer"] = "other".into());
+        history.push(json!({"kind": "correct", "part": "P", "target": "0"}));
+        assert_eq!(history.load(name, text), (Vec::new(), false), "{name}");
     }
 }
 

@@ -435,6 +435,25 @@ fn a_withdrawal_takes_back_the_extremes_of_its_value_and_no_others() {
 }
 
 #[test]
+fn a_withdrawal_takes_back_the_worst_deviations_of_its_value() {
+    let dated = || with(measure("1.5"), "at", "2026-03-02T08:00:00Z");
+    for (name, sample, is_left) in
+        [("C1 deviation", "max", false), ("C2 deviation", "max", true), ("C1 deviation", "a", true)]
+    {
+        let mut site = revised();
+        let id = site.patch(dated());
+        site.patch(with(with(dated(), "characteristic", name), "sample", sample));
+        let mut kept = site.state(P);
+        twinlaw_laws::reading(&kept, P, &site.heads(P));
+        site.patch(correct(id));
+        kept.fold(site.log.last().unwrap(), 0..1, &|id: &_| site.plans.get(id).cloned()).unwrap();
+        assert_eq!(twinlaw_laws::reading(&kept, P, &site.heads(P)), by_laws(Laws::Three, &site).reading_bytes(P));
+        assert_eq!(site.reading(P)["measurements"].get(name).is_some(), is_left, "{name} {sample}");
+        assert_eq!(by_laws(Laws::Two, &site).reading(P)["measurements"][name]["count"], 1);
+    }
+}
+
+#[test]
 fn a_withdrawal_leaves_an_extreme_of_another_gauge_or_time() {
     let value = || with(with(measure("1.5"), "gauge", "G"), "at", "2026-03-02T08:00:00Z");
     for (field, other) in [("gauge", "H"), ("at", "2026-03-02T08:00:01Z")] {

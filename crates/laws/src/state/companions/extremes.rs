@@ -1,6 +1,7 @@
 //! The further values of one result, such as its `min` and `max`.
 //!
-//! They are recorded as samples of their own, just after it. Under laws 3 its withdrawal takes them back too.
+//! They are recorded as samples of their own, just after it. Under laws 3 its withdrawal takes them back too. The worst deviations
+//! of a profile `C1` have limits of their own, and so are the extremes of a characteristic `C1 deviation`.
 
 use super::{Evidence, Row};
 use crate::Laws;
@@ -42,7 +43,11 @@ impl Evidence {
     fn results_below(&self, extreme: &Row) -> Vec<&Row> {
         let Some(sample) = self.label(extreme.sample).and_then(sample_of_result) else { return Vec::new() };
         let (writer, height) = (self.writer_of(extreme), extreme.position.height.0);
-        let is_result = |row: &&Row| row.characteristic == extreme.characteristic && self.label(row.sample) == sample;
+        let profile = self.name(extreme.characteristic).strip_suffix(" deviation");
+        let is_result = |row: &&Row| {
+            (row.characteristic == extreme.characteristic || profile == Some(self.name(row.characteristic)))
+                && self.label(row.sample) == sample
+        };
         for height in (height.saturating_sub(REACH)..height).rev() {
             let mut found = Vec::from_iter(self.rows_at(writer, height).filter(is_result));
             if !found.is_empty() || !self.can_be_passed(writer, height) {
