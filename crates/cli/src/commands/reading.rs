@@ -248,9 +248,9 @@ impl Frontier {
         let (stale, unheard) = (super::root::why_stale(&status), super::root::census(&node, &status, None)?);
         let mut text = self.target.format.checked(node.get("/v1/frontier"))?.text()?;
         let frontier: twinlaw_runtime::FrontierFile = serde_json::from_str(&text)?;
-        output::warn(frontier.withheld.then_some(
-            "this tablet withholds parts, so only `send --after` takes this frontier. To read at one, name it after a \
-             sync that succeeds",
+        output::warn(frontier.only.is_some().then_some(
+            "this tablet withholds parts, so only those of its earlier work list can be read at this frontier. For the \
+             others, name one after a sync that succeeds",
         ));
         if stale.is_some() || !unheard.is_empty() {
             let stale = stale.or(frontier.stale);

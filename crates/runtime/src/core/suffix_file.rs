@@ -10,6 +10,7 @@ use twinlaw_history::{Item, Pack, Role, Tip};
 
 /// What goes in a suffix file.
 #[derive(Debug, Clone)]
+#[expect(clippy::large_enum_variant, reason = "a file has one, and borrows it")]
 pub enum Contents {
     /// All that this node keeps whole: a whole-history node's history and what it has deferred, or a tablet's own packs,
     /// those it carries and the root's.

@@ -3,7 +3,7 @@
 use super::Reader;
 use crate::{Code, Error, Replica, Result, WorkList};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Basis, FleetId, Hash, PhotoId, Role, SealNumber, Tip, Trusted, WriterId};
 use twinlaw_store::{LogPosition, Snapshot};
 
@@ -36,9 +36,9 @@ pub struct FrontierFile {
     /// The plants that may have held more, with their names. A revocation of any other writer should not rest on it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unheard: BTreeMap<WriterId, String>,
-    /// Its tablet withheld parts, so it may name half of an order. It serves to ask for history, and no read takes it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub withheld: bool,
+    /// If its tablet withheld parts, the only ones that can be read at it. Any other may lack half of an order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only: Option<BTreeSet<String>>,
 }
 
 impl Replica {
@@ -51,7 +51,7 @@ impl Replica {
         };
         let mut reader = self.reader();
         let history_hash = self.name_frontier(&mut reader)?;
-        let withheld = reader.withheld()?.refuse_any("").is_err();
+        let only = reader.withheld()?.old_list().cloned();
         let (chains, lanes): (BTreeMap<_, _>, _);
         if *self.work_list() == WorkList::All {
             chains = reader.snapshot.all_tips().filter(|(_, tips)| !tips.is_empty()).collect();
@@ -79,7 +79,7 @@ impl Replica {
             beyond_tips,
             stale,
             unheard: BTreeMap::new(),
-            withheld,
+            only,
         })
     }
 }
@@ -139,11 +139,6 @@ impl FrontierFile {
         if self.fleet != reader.replica.identity.fleet() {
             return Err(Error::new(Code::BadInput, format!("this frontier is of another fleet, {:.12}", self.fleet)));
         }
-        if self.withheld {
-            let detail = "this frontier was named while its tablet withheld parts, so it may have half of an order or a \
-                          shift: name another after a sync that succeeds";
-            return Err(Error::new(Code::BadInput, detail));
-        }
         for (writer, tip) in self.chains.iter().flat_map(|(writer, tips)| tips.iter().map(move |tip| (writer, tip))) {
             if !reader.snapshot.holds_seal(*writer, *tip)? {
                 let detail = format!("seal {} of writer {writer:.12} in this frontier is not held here", tip.number);
@@ -155,6 +150,13 @@ impl FrontierFile {
 
     /// The ends of all runs that it names in one lane.
     pub(super) fn basis(&self, reader: &Reader<'_>, part: &str) -> Result<Basis> {
+        if self.only.as_ref().is_some_and(|only| !only.contains(part)) {
+            let detail = format!(
+                "this frontier was named while its tablet withheld parts, so part {part:?} may lack half of an order or \
+                 a shift there: name another after a sync that succeeds"
+            );
+            return Err(Error::new(Code::BadInput, detail));
+        }
         let named = self.lanes.get(part).map(|basis| basis.parse::<Basis>()).transpose();
         let named = named.map_err(|cause| Error::new(Code::BadInput, format!("frontier, part {part:?}: {cause}")))?;
         let mut places = Vec::new();

@@ -6,6 +6,7 @@
 use super::joined::Growth;
 use crate::read::Reader;
 use crate::{Code, Error, Replica, Result, WorkList};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use twinlaw_history::WriterId;
 use twinlaw_store::Snapshot;
@@ -26,6 +27,11 @@ struct Wait {
 impl Withheld {
     pub fn is_waiting(&self) -> bool {
         self.0.is_some()
+    }
+
+    /// While it waits, the parts that are known to agree with each other.
+    pub fn old_list(&self) -> Option<&BTreeSet<String>> {
+        self.0.as_ref().map(|wait| &wait.growth.settled)
     }
 
     /// A lane with only this tablet's own patches has never been served, so it is shown as on any list.

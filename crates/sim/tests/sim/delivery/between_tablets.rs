@@ -472,7 +472,6 @@ fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has
     for builds_on_it in [false, true] {
         let (mut world, [far, near, tablet]) = with_half_an_order();
         world.order(near, &hold("C")).unwrap();
-        let earlier = At::Frontier(world.replica(near).frontier().unwrap());
         for _ in 0..2 {
             assert_eq!(world.sync(tablet, near).unwrap_err().kind(), Code::Deferred);
             if builds_on_it {
@@ -485,7 +484,7 @@ fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has
             let export = ExportRequest { part: "B".into(), at: At::Latest, photos: false, now_ms: 0 };
             let views = [
                 replica.reading("B", &At::Latest).err(),
-                replica.reading("B", &earlier).err(),
+                replica.reading("B", &At::Frontier(replica.frontier().unwrap())).err(),
                 replica.deep_reading("B", &At::Latest).err(),
                 replica.trail("B", &At::Latest).err(),
                 replica.parts(&Default::default(), None, 10).err(),
@@ -502,10 +501,9 @@ fn a_tablet_that_follows_everything_withholds_the_parts_that_joined_until_it_has
 }
 
 #[test]
-fn no_node_reads_at_a_frontier_that_was_named_while_parts_were_withheld() {
+fn no_node_reads_a_withheld_part_at_a_frontier_from_that_time() {
     for goes_back in [false, true] {
         let (mut world, [far, near, tablet]) = with_half_an_order();
-        let before = At::Frontier(world.replica(tablet).frontier().unwrap());
         world.sync(tablet, near).unwrap_err();
         if goes_back {
             world.follow(tablet, &["A", "B"]).unwrap();
@@ -524,7 +522,7 @@ fn no_node_reads_at_a_frontier_that_was_named_while_parts_were_withheld() {
             let export = ExportRequest { part: "B".into(), at: during.clone(), photos: false, now_ms: 0 };
             let views = [replica.reading("B", &during), replica.deep_reading("B", &during), replica.export(&export)];
             assert_eq!(views.map(|view| view.err().map(|it| it.kind())), [Some(Code::BadInput); 3]);
-            for (part, at) in [("A", &before), ("B", &after)] {
+            for (part, at) in [("A", &during), ("B", &after)] {
                 assert_eq!(replica.reading(part, at).unwrap(), replica.reading(part, &At::Latest).unwrap());
             }
         }
