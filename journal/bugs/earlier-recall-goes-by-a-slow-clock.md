@@ -47,3 +47,5 @@ A date in the future, in `cases/known/earlier_future_date_makes_escapes.py`:
 | Spare values that were recorded on top of a void with the end | One from an old file that was loaded after the end, and is dated after the slow end |
 | Bound the end by when another plant wrote it into a lane | Any, if both plants took their time from one wrong source |
 | Ignore a date that is still in the future at the upgrade | Any, if the plant is still slow |
+
+**What ends them** was tried on folders of e3b2326. A new measurement ends both escapes, and the old value with its old date does not. A second recall strikes the value that left no sign, even if the clock is still slow.
