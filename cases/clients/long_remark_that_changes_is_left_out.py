@@ -12,7 +12,8 @@ from _bench import CONTROL, load, record
 
 import sheets
 
-START = "small scratch" if CONTROL else "small scratch on the outer flange near the second hole, which was blended out by hand"
+REST = " on the outer flange near the second hole, which was blended out by hand"
+START = "small scratch" + ("" if CONTROL else REST)
 SHEET = """Serial,Char,Result,Timestamp,Comment
 S1,visual,PASS,2026-03-02 07:00:01,"{}"
 S2,visual,PASS,2026-03-02 07:05:01,
