@@ -7,8 +7,6 @@ Right: at least 30 reach the plant. Wrong: the cut shelved them in one batch, so
 With CONTROL=1 the first sector is not lost, and the second is the log's.
 """
 
-# expect: fail
-
 import os
 
 from _disk import CONTROL, lose_sector, records, stop

@@ -14,5 +14,3 @@ A tester, a model, found it. After one lost sector, a second cost an offline tab
 its room back, and whose suffixes share their fate. If something else fills the disk during a copy, the copied batches still stay. The tests are `shelf::a_compaction_that_does_not_fit_gives_its_room_back` and the script `failed_compaction_fills_the_disk`.
 
 **What was rejected.** Batches of a fixed size would part a call from its photo or its key.
-
-**What is left.** A cut of the pack log still shelves many suffixes in one batch. Those that stay there share its fate until the shelf is compacted. The script `cut_shelves_shifts_in_one_batch` shows it.

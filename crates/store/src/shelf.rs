@@ -14,8 +14,10 @@ use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Hash, cbor_enum};
 
 const NAME: &str = "shelf";
-/// A compaction copies this much in one batch, or one suffix.
+/// A cut or a compaction copies this much in one batch, or one suffix.
 const SHARED_BATCH_BYTES_MAX: u64 = 16 << 10;
+/// The same at a tablet, which may have the only copy of its shifts.
+const TABLET_BATCH_BYTES_MAX: u64 = 2 << 10;
 /// More than a new file's first parity, and the zeros after its end.
 const SPARE_BYTES: u64 = 192 << 10;
 /// More than a suffix's note, commit and mark take.
@@ -181,16 +183,43 @@ impl Shelf {
     }
 
     /// Shelves what a recovery saves from the log, whatever the limits. It goes in small files, which can be freed one by one.
+    /// After an error the first of them may be there.
     pub(crate) fn put_salvaged(&self, suffixes: &[(Hash, Spool)]) -> Result<()> {
         let mut appender = self.appender.lock();
-        let placed = appender.batch(|appender| {
-            if appender.file_bytes()? >= self.options.step_bytes() {
-                appender.roll()?;
-            }
-            suffixes.iter().map(|(id, spool)| append(appender, *id, spool.packs())).collect()
-        })?;
-        self.contents.lock().extend(placed);
+        for (index, batch) in self.batches(suffixes, |(_, spool)| spool.len()).into_iter().enumerate() {
+            let placed = appender.batch(|appender| {
+                if index == 0 && appender.file_bytes()? >= self.options.step_bytes() {
+                    appender.roll()?;
+                }
+                batch.iter().map(|(id, spool)| append(appender, *id, spool.packs())).collect()
+            })?;
+            self.contents.lock().extend(placed);
+        }
         Ok(())
+    }
+
+    /// How much of a copy of this size may share a batch. Damage costs a whole batch, so that is little. But a copy that may not
+    /// fit is one batch, since only that gives all of its room back if it fails.
+    pub(crate) fn shared_batch_bytes(&self, copy_bytes: u64) -> u64 {
+        if self.disk.free_bytes().is_some_and(|free| free < copy_bytes + copy_bytes / 16 + SPARE_BYTES) {
+            return u64::MAX;
+        }
+        if self.options.is_tablet { TABLET_BATCH_BYTES_MAX } else { SHARED_BATCH_BYTES_MAX }
+    }
+
+    /// One or more.
+    fn batches<'a, T>(&self, mut suffixes: &'a [T], size_bytes: impl Fn(&T) -> u64) -> Vec<&'a [T]> {
+        let copy_bytes: u64 = suffixes.iter().map(|suffix| size_bytes(suffix) + OVERHEAD_BYTES).sum();
+        let (bytes_max, mut batches) = (self.shared_batch_bytes(copy_bytes), Vec::new());
+        while batches.is_empty() || !suffixes.is_empty() {
+            let sizes = suffixes.iter().scan(0, |sum, suffix| {
+                *sum += size_bytes(suffix);
+                Some(*sum)
+            });
+            let count = sizes.take_while(|sum| *sum <= bytes_max).count().max(1);
+            batches.extend(suffixes.split_off(..count.min(suffixes.len())));
+        }
+        batches
     }
 
     /// Durably puts these suffixes in place of one whose packs they share out, whatever the limits. Returns their ids.
@@ -368,27 +397,13 @@ impl Shelf {
         Ok(())
     }
 
-    /// Returns where that file starts. Damage costs a whole batch, so only small suffixes share one.
-    fn copy_to_new_file(&self, appender: &mut Appender, mut suffixes: &[(Hash, Range<u64>)]) -> Result<u64> {
-        let copy_bytes: u64 = suffixes.iter().map(|(_, packs)| packs.end - packs.start + OVERHEAD_BYTES).sum();
-        // A copy that may not fit is one batch, since only that gives all of its room back if it fails.
-        if self.disk.free_bytes().is_some_and(|free| free < copy_bytes + copy_bytes / 16 + SPARE_BYTES) {
-            return self.copy_batch(appender, suffixes, None);
-        }
+    /// Returns where that file starts.
+    fn copy_to_new_file(&self, appender: &mut Appender, suffixes: &[(Hash, Range<u64>)]) -> Result<u64> {
         let mut start = None;
-        loop {
-            let sizes = suffixes.iter().scan(0, |sum, (_, packs)| {
-                *sum += packs.end - packs.start;
-                Some(*sum)
-            });
-            let count = sizes.take_while(|sum| *sum <= SHARED_BATCH_BYTES_MAX).count().max(1);
-            let (batch, rest) = suffixes.split_at(count.min(suffixes.len()));
-            let first = self.copy_batch(appender, batch, start)?;
-            if rest.is_empty() {
-                return Ok(first);
-            }
-            (suffixes, start) = (rest, Some(first));
+        for batch in self.batches(suffixes, |(_, packs)| packs.end - packs.start) {
+            start = Some(self.copy_batch(appender, batch, start)?);
         }
+        Ok(start.expect("there is a batch"))
     }
 
     /// It begins a new file unless given the `start` of one. Returns that start.

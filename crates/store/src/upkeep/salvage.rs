@@ -20,8 +20,8 @@ use std::sync::Arc;
 use twinlaw_history::cbor::Codec;
 use twinlaw_history::{Hash, PackHead};
 
-/// Suffixes are shelved, and admitted again, with one sync for this many at most.
-const SUFFIXES_PER_SYNC: usize = 256;
+/// At most this many suffixes wait to be shelved, or to leave the shelf once they are admitted again.
+const WAITING_SUFFIXES_MAX: usize = 256;
 
 /// The key of the one memo that vouches for all the log before it, and so must not outlive damage there.
 pub const TOKENS_MEMO: &[u8] = b"tokens";
@@ -111,10 +111,11 @@ impl Salvage {
             for Salvaged { id, spool, source } in found.into_iter().filter(|suffix| !suffix.spool.is_empty()) {
                 let id = id.finish();
                 salvage.suffixes.extend(source.map(|source| (id, source)));
-                waiting.push((id, spool));
+                // A start that was cut short may have shelved it, and a second copy would take room.
+                waiting.extend((!shelf.contains(id)).then_some((id, spool)));
             }
             let ends_step = steps.ends.binary_search(&end).is_ok();
-            if ends_step || waiting.len() >= SUFFIXES_PER_SYNC {
+            if ends_step || waiting.len() >= WAITING_SUFFIXES_MAX {
                 shelf.put_salvaged(&std::mem::take(&mut waiting))?;
                 temporaries.remove_litter();
             }
@@ -151,12 +152,17 @@ impl Salvage {
         let mut suffixes = self.suffixes.iter();
         while suffixes.len() > 0 {
             let (mut writer, mut settled, mut size_bytes) = (store.writer(), Vec::new(), 0);
+            let (bytes_max, mut batch_bytes) = (store.shelf().shared_batch_bytes(2 * store.options().step_bytes()), 0);
             while size_bytes <= store.options().step_bytes()
-                && settled.len() < SUFFIXES_PER_SYNC
+                && settled.len() < WAITING_SUFFIXES_MAX
                 && let Some(&(id, source)) = suffixes.next()
             {
                 let Some(spool) = store.shelf().load(id)? else { continue };
-                size_bytes += spool.len();
+                if batch_bytes + spool.len() > bytes_max {
+                    writer.commit()?;
+                    batch_bytes = 0;
+                }
+                (size_bytes, batch_bytes) = (size_bytes + spool.len(), batch_bytes + spool.len());
                 let outcome = match crate::suffix::verify(writer.snapshot(), spool.into(), source, None) {
                     Ok(suffix) => writer.add(&suffix)?,
                     Err(Error::Missing(missing)) => Outcome::Deferred(missing),

@@ -154,6 +154,59 @@ fn damage_found_in_recovery_loses_only_the_damaged_pack_even_if_that_recovery_cr
     }
 }
 
+/// A tablet's log whose first shift is damaged. Each of the 100 after it is in a batch of its own, and may have to wait for that one.
+fn damaged_before_many_shifts(must_wait: bool) -> (MemoryDisk, Options) {
+    let options = Options { checkpoint_bytes: 1 << 30, large_suffix_bytes: 1 << 20, is_tablet: true, ..options() };
+    let (disk, mut authors) = (MemoryDisk::new(1), [tablet(1), tablet(2)]);
+    let store = Store::open(Arc::new(disk.clone()), options.clone()).unwrap();
+    for part in 0..=100 {
+        let author = &mut authors[usize::from(part > 0 && !must_wait)];
+        let run = author.patches(&part.to_string(), &[], 5);
+        admit(&store, &author.seal([run]));
+    }
+    let first = store.snapshot().scan().next().unwrap().unwrap().0;
+    drop(store);
+    scribble(&disk, "log", first.0 + 50);
+    (disk, options)
+}
+
+#[test]
+fn damage_after_a_cut_leaves_most_of_the_shifts_that_it_moved() {
+    for must_wait in [true, false] {
+        let (disk, options) = damaged_before_many_shifts(must_wait);
+        let open = || Store::open(Arc::new(disk.clone()), options.clone()).unwrap();
+        let kept = |store: Store| {
+            let shelved = store.shelf().list().into_iter().flat_map(|suffix| store.shelf().packs_of(suffix.id));
+            store.snapshot().scan().count() + shelved.count()
+        };
+        let store = open();
+        let second = store.snapshot().scan().nth(1).map(|pack| pack.unwrap().0);
+        assert_eq!((second.is_none(), kept(store)), (must_wait, 100));
+        second.map_or_else(|| scribble(&disk, "shelf", 100), |second| scribble(&disk, "log", second.0));
+        let left = kept(open());
+        assert!((85..100).contains(&left), "{left} are left");
+    }
+}
+
+#[test]
+fn a_cut_that_is_interrupted_shelves_no_shift_twice() {
+    let (damaged, options) = damaged_before_many_shifts(true);
+    for operations in (0..).step_by(23) {
+        let disk = damaged.snapshot();
+        let open = || Store::open(Arc::new(disk.clone()), options.clone());
+        disk.fail_after(operations);
+        let has_finished = open().is_ok();
+        disk.power_loss();
+        let store = open().unwrap();
+        let file_bytes: usize = names(&disk, "shelf.v1").iter().map(|name| disk.map(name).unwrap().len()).sum();
+        assert_eq!(store.shelf().list().len(), 100);
+        assert!((file_bytes as u64) < store.shelf().size_bytes() * 3 / 2);
+        if has_finished {
+            break;
+        }
+    }
+}
+
 #[test]
 fn damage_to_the_last_commit_is_not_taken_for_a_torn_tail() {
     let scene = scene(5, false);
