@@ -6,8 +6,6 @@ have their number in a column.
 Right: each second report is refused, or its part is not released. With CONTROL=1 the second reports have no further row.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

@@ -6,8 +6,6 @@ and its `min`. The `max` no longer stands just after its value, so the value's w
 Right: S1 is not released, since C1 has no measurement. With CONTROL=1 the file has `--only-new` from the start.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record, values
 
 import sheets

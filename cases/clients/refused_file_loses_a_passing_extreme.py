@@ -6,8 +6,6 @@ further reading of an old value, and leaves it out. Form 3 gives 10.07 as the le
 Right: S1 has all three values. With CONTROL=1 the file has `--only-new` from the start.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record, values
 
 import sheets

@@ -9,10 +9,10 @@
 | The very same file was refused after a restore. | The key of its text has no patch, so no sync brings it back. | The file's own key is asked for with its patches. | `file_with_a_failure_is_refused_after_a_restore` |
 | A log from an earlier release was refused when it grew. | Loading a known file marked no key of its text. | It does. | `grown_log_is_refused_after_an_upgrade` |
 | A retest's remark about the whole part was left out, and the part was released. | Every such remark was excused as a standing footer. | Only one below the last value is, and only if the file has new results. | `repeated_remark_of_a_retest_is_left_out` |
-| So was a footer of another report with one more row. | Any growth excused a footer. | A load with a remark marks a key of the text above its table, and the footer needs that key. | `footer_of_another_report_is_left_out` |
+| So was a footer of another report with one more row. | Any growth excused a footer. | A load with a remark marks a key of its text, and the file must have that text without its new rows. A key of only the text above the table missed a number in a column or below. | `footer_of_another_report_is_left_out`, `footer_of_a_report_numbered_elsewhere_is_left_out` |
 
 **What did not work.** The first fix for own times looked only at the new file, so a retest with a stale time passed for old beside a later row. `a_failures_time_is_its_own_only_if_it_stood_alone_among_old_rows` shows that.
 
-**Cost.** A log that grows before its first load after the upgrade needs `--only-new` once. So does one that has grown since a restore took the key of its text. So does a sheet with a standing remark whose heading is edited as it grows.
+**Cost.** A log that grows before its first load after the upgrade needs `--only-new` once. So does one that has grown since a restore took the key of its text. So does a sheet with a standing remark whose other text is edited as it grows.
 
 **What stays.** `sheet_of_one_failure_is_refused_when_it_grows`. A retest with a stale time, beside a later row, can have the same bytes.

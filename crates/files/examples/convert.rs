@@ -26,6 +26,7 @@ fn run() -> Result<(), Box<dyn Error>> {
             "--blank-gauge" => options.blank_gauge = Some(value()?.parse()?),
             "--ignore" => options.ignore.push(value()?),
             "--rename" => options.rename = true,
+            "--one-serial" => options.one_serial = true,
             "--same-piece" => options.same_piece = true,
             "--encoding" => options.encoding = Some(value()?),
             "--utc-offset" => options.utc_offset = Some(value()?.parse()?),

@@ -109,7 +109,7 @@ pub(crate) enum Timing {
     Same,
     /// There is no time of day to go by.
     Open,
-    /// They differ, but the recorded one may be in another zone, or be only the time of its load.
+    /// They differ, but the recorded one may be in another zone, or be only the time of its load or of a job's start.
     Unsure,
     Other,
 }
@@ -127,7 +127,9 @@ pub(crate) struct Timeline<'a> {
 impl<'a> Timeline<'a> {
     pub fn new(mut patches: Vec<&'a Patch>) -> Self {
         patches.sort_by_key(|it| it.instant);
-        let (timed, others): (Vec<&Patch>, _) = patches.into_iter().partition(|it| it.has_a_moment());
+        // Earlier releases dropped the time of day beside a date's midnight.
+        let is_timed = |it: &&Patch| it.has_a_moment() && it.minute != Some((0, 0));
+        let (timed, others): (Vec<&Patch>, _) = patches.into_iter().partition(is_timed);
         let (local, exact): (Vec<&Patch>, _) = timed.into_iter().partition(|it| it.time().is_some());
         Self { by_text: grouped(local.iter().copied(), |it| it.minute), local, exact, others }
     }
@@ -177,8 +179,9 @@ impl Patch {
     pub fn parse(line: &str) -> Option<Patch> {
         let mut patch = serde_json::from_str::<Patch>(line).ok()?;
         patch.instant = patch.at.as_ref().and_then(|at| at.parse().ok()).map(Timestamp::as_millisecond);
-        patch.minute = patch.time().and_then(time::minute_of);
-        patch.span_ms = match patch.time() {
+        let text = patch.time().map(|text| time::without_filler(text).into_owned());
+        patch.minute = text.as_deref().and_then(time::minute_of);
+        patch.span_ms = match text.as_deref() {
             Some(text) if !time::has_clock(text) || time::lacks_a_day(text) => DAY_MS,
             Some(text) if text.matches(':').count() == 1 => MINUTE_MS,
             Some(_) => 1000,
@@ -352,10 +355,11 @@ impl Patch {
         };
         let instants = self.instant.zip(held.instant);
         if is_a_match || instants.is_some_and(|(own, other)| overlap(own, other)) {
-            return if self.span_ms.max(held.span_ms) < DAY_MS && !self.may_be_a_day() {
-                Timing::Same
-            } else {
-                Timing::Open
+            return match self.time().zip(held.time()) {
+                Some((own, other)) if time::differ_in_a_clock(own, other) => Timing::Unsure,
+                _ if self.span_ms.max(held.span_ms) >= DAY_MS || self.may_be_a_day() => Timing::Open,
+                _ if self.time() != held.time() && held.may_be_a_day() => Timing::Open,
+                _ => Timing::Same,
             };
         }
         let Some((own, other)) = instants else {

@@ -4,6 +4,7 @@
 //! fields that the first readers took from it. Whatever a reader has learnt to take since, such as a further gauge, an
 //! inherited time or a limit in a name, is recorded but not keyed. Otherwise a file would count again after an upgrade.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use sha2::{Digest, Sha256};
@@ -59,6 +60,12 @@ pub(crate) fn of_reading(key: &str, converted: Option<(&str, &str)>) -> String {
     format!("{key}-read-{}", hex::encode(Sha256::digest(nameless)))
 }
 
+/// Once marked, it says that a failure of this time was saved from a refused file. So that failure does not show
+/// that the rows beside it are old.
+pub(crate) fn key_of_refused_time(instant: i64) -> String {
+    format!("refused-time-{instant}")
+}
+
 /// How far the end of an earlier file may be from its last row, or else from the first new one.
 const ENDS_TRIED_MAX: usize = 64;
 
@@ -95,12 +102,20 @@ impl Patches {
         self.text.keys(last..=last).concat()
     }
 
-    /// The key that a load marks if it has a remark, so that a later file can show that it has the same heading.
-    pub fn heading_key(&self) -> Option<String> {
+    /// The key of the text without its empty rows and its new ones, by their lines in the JSON Lines. A load marks it if
+    /// it has a remark, so that a later file can show that it has only gained rows.
+    pub fn sheet_key(&self, is_new: impl Fn(usize) -> bool) -> Option<String> {
         self.json_lines.contains(UNREAD_REMARK).then_some(())?;
-        let values = self.json_lines.lines().filter_map(Patch::parse).filter(|it| it.kind() == "measure");
-        let first = values.filter_map(|it| it.row()).min()?;
-        Some(format!("heading-{}", self.text.keys(1..=first.saturating_sub(1)).pop().unwrap_or_default()))
+        let news = (1..).zip(self.json_lines.lines()).filter(|it| is_new(it.0)).filter_map(|it| Patch::parse(it.1));
+        let news = news.filter(|it| it.characteristic().is_some()).filter_map(|it| it.row());
+        let left_out = BTreeSet::from_iter(news.chain(self.hints.blanks.values().flat_map(|it| it.values().copied())));
+        let kept = Vec::from_iter(self.text.lines().filter(|it| !left_out.contains(&it.0)).map(|it| it.1));
+        Some(format!("sheet-{}", hex::encode(Sha256::digest(json(&(&self.text.part, kept))))))
+    }
+
+    /// The keys to mark before some lines are saved although their file is refused.
+    pub fn keys_of_refused_times(saved: &str) -> BTreeSet<String> {
+        saved.lines().filter_map(|line| Patch::parse(line)?.instant).map(key_of_refused_time).collect()
     }
 
     /// Once marked, it says that the text down to this empty row was loaded while these values stood.

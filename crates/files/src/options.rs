@@ -37,6 +37,8 @@ pub struct Options {
     pub ignore: Vec<String>,
     /// `--same-piece`: results that have the same serial number, or none, are of one piece.
     pub same_piece: bool,
+    /// `--one-serial`: a serial number such as `S1/S2` is that of one part, and no list.
+    pub one_serial: bool,
     /// `--rename`: `--part` is right, although the file gives another serial number or part number.
     pub rename: bool,
 }

@@ -1,6 +1,9 @@
 //! The parts that a file is about, and the names that they are recorded under.
 
 use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use regex::Regex;
 
 use crate::report::{Warnings, quoted};
 use crate::{Error, Options, words};
@@ -9,6 +12,13 @@ const SERIAL: &str = "{serial}";
 const NUMBER: &str = "{number}";
 const PLACEHOLDERS: &str = "tbd tba tbc unknown null nil";
 const SERIAL_MARKS: &str = "sn s n ser serial no";
+const SERIAL_WORDS_MAX: usize = 32;
+const NEIGHBOURS_APART_MAX: u64 = 100;
+
+static LAST_NUMBERS: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?<earlier>[0-9]-)?(?<first>[0-9]+)(?<sign>\s*[-/\\|~–—]\s*|\s+)(?<last>[0-9]+)$";
+    Regex::new(pattern).expect("the pattern is fixed")
+});
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Part {
@@ -27,13 +37,48 @@ impl Part {
     }
 }
 
-/// As `S1, S2` and `101 to 105` are.
-fn is_a_list(serial: &str) -> bool {
+/// As `S1, S2`, `S1/S2` and `101-105` may be, and `PN-7/SN-12` and `2026-0012` are not.
+fn may_be_a_list(serial: &str) -> bool {
     let text = serial.to_lowercase();
     let is_numbered = |(first, rest): (&str, &str)| first.contains(char::is_numeric) && rest.contains(char::is_numeric);
-    [",", ";", "&", "\n", " and ", " to ", " thru ", " through "]
-        .iter()
-        .any(|it| text.split_once(it).is_some_and(is_numbered))
+    let signs = [",", ";", "&", "+", "..", "…", "\n", " and ", " or ", " to ", " thru ", " through ", " und ", " bis "];
+    signs.iter().any(|it| text.split_once(it).is_some_and(is_numbered))
+        || repeats_its_form(&text)
+        || ends_with_neighbours(&text)
+}
+
+/// Whether some words come twice, but for the number or the last letter of the last: `sn-1 sn-4`, `7a/7b`.
+fn repeats_its_form(text: &str) -> bool {
+    let words = text.split(|c: char| !c.is_alphanumeric()).filter(|it| !it.is_empty());
+    let words = Vec::from_iter(words.take(SERIAL_WORDS_MAX));
+    let is_twice = |both: &[&str]| {
+        let (first, second) = both.split_at(both.len() / 2);
+        let (Some((own, before)), Some((other, between))) = (first.split_last(), second.split_last()) else {
+            return false;
+        };
+        let letters = [own, other].map(|it| it.split(char::is_numeric).filter(|it| !it.is_empty()).collect::<String>());
+        let stems = [own, other].map(|it| it.strip_suffix(char::is_alphabetic));
+        before == between
+            && [own, other].iter().all(|it| it.contains(char::is_numeric))
+            && (letters[0] == letters[1] && (!before.is_empty() || !letters[0].is_empty())
+                || stems[0].is_some() && stems[0] == stems[1])
+    };
+    (1..=words.len() / 2).any(|length| words.windows(2 * length).any(is_twice))
+}
+
+/// Whether its last two numbers are near each other and written alike, as in `s1/2` and `101-105`.
+fn ends_with_neighbours(text: &str) -> bool {
+    let Some(found) = LAST_NUMBERS.captures(text) else { return false };
+    let (first, last, is_hyphen) = (&found["first"], &found["last"], &found["sign"] == "-");
+    let (Ok(from), Ok(to)) = (first.parse::<u64>(), last.parse::<u64>()) else { return false };
+    let has_one_width = first.len() == last.len();
+    // A range has two ends, and a code such as `2026-03-05` has more.
+    let is_a_code = is_hyphen && found.name("earlier").is_some();
+    let half = first.len().div_ceil(2);
+    (from < to || from > to && has_one_width && !is_hyphen)
+        && (from.abs_diff(to) <= NEIGHBOURS_APART_MAX || has_one_width && first[..half] == last[..half])
+        && last == format!("{to:0width$}", width = first.len())
+        && !is_a_code
 }
 
 /// What is filled in is not searched again.
@@ -139,11 +184,12 @@ impl Parts {
                 || words::listed(PLACEHOLDERS, &text)
                 || text.bytes().all(|it| it == b'0') && !counts_from_zero
         };
+        let is_in_doubt = |serial: &&str| pattern.contains(SERIAL) && !options.one_serial && may_be_a_list(serial);
         let mut first_lines = HashMap::new();
         let names = self.listed.iter().map(|&(ref part, line)| {
             let name = part.name(pattern).map_err(|cause| Error::at(line, cause))?;
-            if let Some(serial) = part.serial.as_deref().filter(|it| pattern.contains(SERIAL) && is_a_list(it)) {
-                let fix = "give each its own rows, or name the part with --part";
+            if let Some(serial) = part.serial.as_deref().filter(is_in_doubt) {
+                let fix = "give each its own rows; if each serial in this file is of one part, give --one-serial";
                 return Err(Error::at(line, format_args!("{} may be several serial numbers; {fix}", quoted(serial))));
             }
             if let Some(serial) = part.serial.as_deref().filter(|_| pattern.contains(SERIAL)).filter(is_placeholder) {

@@ -12,6 +12,7 @@ use serde_json::Value;
 use crate::Patches;
 use crate::earlier::{Patch, Timing};
 use crate::free_text::UNREAD_REMARK;
+use crate::key::key_of_refused_time;
 use crate::pairing::{self, Pairing};
 use crate::report::quoted;
 use crate::trail::Trail;
@@ -92,14 +93,15 @@ struct Tally {
     timed_failures: Vec<(usize, Option<String>, Option<i64>)>,
     /// The first row that has each time, and whether another has it too.
     rows_at: HashMap<i64, (Option<usize>, bool)>,
-    /// The times of the old rows, and those of the recorded values that the file lacks.
-    old_times: HashSet<i64>,
+    /// How many parts have each time.
+    parts_at: HashMap<i64, usize>,
+    /// The characteristic and time of each result that has its twin's time, and whether it fails.
+    old_times: Vec<(Option<String>, i64, bool)>,
+    /// The times of the recorded values that the file lacks.
     lost_times: HashSet<i64>,
     /// The line and row of each repeated remark about a whole part.
     remarks: Vec<(usize, Option<usize>)>,
     last_value_row: Option<usize>,
-    /// Each characteristic's first time, and whether it has another. `None` stands for all of them.
-    times: HashMap<Option<String>, (i64, bool)>,
     /// The ids of the recorded patches that the file has, and the names of their files.
     twins: HashSet<String>,
     repeated_files: HashSet<String>,
@@ -186,21 +188,30 @@ impl Patches {
             }
             tally.found.empty_rows_key = Some(key);
         }
-        // Under another heading, a repeated footer may be that of another report.
-        if !tally.remarks.is_empty() && !self.heading_key().map_or(Ok(false), |key| histories.is_marked(&key))? {
+        // If anything else has changed, a repeated footer may be that of another report.
+        let key = (!tally.remarks.is_empty()).then(|| self.sheet_key(|line| !tally.found.old.contains(&line)));
+        if !key.flatten().map_or(Ok(false), |key| histories.is_marked(&key))? {
             tally.remarks.clear();
         }
+        tally.check_times(self, histories)?;
         Ok(tally.finish(self))
     }
 
     /// Those of `lines` that fail, by themselves or by their part's plan.
+    ///
+    /// A value and its extremes count as one, since they are withdrawn together only if they were saved together.
     pub fn failures<H: Histories>(&self, lines: &BTreeSet<usize>, histories: &H) -> Result<BTreeSet<usize>, H::Error> {
         let mut failures = BTreeSet::new();
         for own in self.by_part() {
             let mut reading = Reading { histories, part: own[0].part.clone(), value: None };
-            for patch in own.iter().filter(|it| lines.contains(&it.line)) {
-                failures.extend(reading.fails(patch)?.then_some(patch.line));
+            let mut results = HashMap::<_, (Vec<usize>, bool)>::new();
+            for (patch, leader) in own.iter().zip(pairing::leaders(&own)).filter(|it| lines.contains(&it.0.line)) {
+                let first = Some(own[leader].line).filter(|line| lines.contains(line)).unwrap_or(patch.line);
+                let (result, fails) = results.entry(first).or_default();
+                result.push(patch.line);
+                *fails |= reading.fails(patch)?;
             }
+            failures.extend(results.into_values().filter(|it| it.1).flat_map(|it| it.0));
         }
         Ok(failures)
     }
@@ -334,12 +345,11 @@ impl Tally {
         reading: &mut Reading<H>,
     ) -> Result<(), H::Error> {
         for (patch, instant) in read.iter().filter_map(|it| Some((it, it.instant?))) {
-            for name in [None, patch.characteristic().map(str::to_owned)] {
-                let (first, has_another) = self.times.entry(name).or_insert((instant, false));
-                *has_another |= *first != instant;
-            }
             let (first, has_another) = self.rows_at.entry(instant).or_insert((patch.row(), false));
             *has_another |= *first != patch.row();
+        }
+        for instant in HashSet::<_>::from_iter(read.iter().filter_map(|it| it.instant)) {
+            *self.parts_at.entry(instant).or_default() += 1;
         }
         let rows = read.iter().filter(|it| it.kind() == "measure").map(Patch::row);
         self.last_value_row = rows.fold(self.last_value_row, Option::max);
@@ -370,7 +380,6 @@ impl Tally {
         }
         self.others.extend(others.into_iter().map(str::to_owned));
         self.twins.extend(twins.iter().flatten().filter_map(|it| it.id.clone()));
-        self.old_times.extend(read.iter().zip(&twins).filter_map(|(it, twin)| twin.and(it.instant)));
         self.lost_times.extend(held.iter().filter(|it| !taken.contains(&it.line)).filter_map(|it| it.instant));
         self.repeated_files.extend(twins.iter().flatten().map(|it| it.file().to_owned()));
 
@@ -460,6 +469,8 @@ impl Tally {
         self.found.awaiting.extend((is_failure && !is_struck && !is_disposed).then_some(line));
         let is_a_remark = patch.has_code(UNREAD_REMARK) && patch.characteristic().is_none();
         self.remarks.extend(is_a_remark.then(|| (line, patch.row())));
+        let own_time = patch.instant.filter(|_| timing == Timing::Same);
+        self.old_times.extend(own_time.map(|at| (patch.characteristic().map(str::to_owned), at, is_failure)));
         let mut is_settled = false;
         if is_struck && (timing != Timing::Same || !patch.is_covered_by(twin)) {
             self.doubt(line, twin, "and was withdrawn, corrected or voided");
@@ -558,6 +569,35 @@ impl Tally {
         Ok(())
     }
 
+    /// A failure's time may be the start of a job, which its retest shares. Only old rows with other times show that
+    /// it is not, since a retest can stand beside any new row.
+    fn check_times<H: Histories>(&mut self, file: &Patches, histories: &H) -> Result<(), H::Error> {
+        if !file.is_converted || self.timed_failures.is_empty() {
+            return Ok(());
+        }
+        // Up to two times of each characteristic. `None` stands for all of them.
+        let mut times = HashMap::<_, BTreeSet<i64>>::new();
+        for (name, at, is_failure) in &self.old_times {
+            let is_needed = times.get(name).is_none_or(|them| them.len() < 2 && !them.contains(at));
+            if is_needed && !(*is_failure && histories.is_marked(&key_of_refused_time(*at))?) {
+                times.entry(name).or_default().insert(*at);
+                times.entry(&None).or_default().insert(*at);
+            }
+        }
+        for (line, name, at) in &self.timed_failures {
+            let has_another = |name| times.get(name).is_some_and(|them| them.iter().any(|it| Some(*it) != *at));
+            // In a table, a row that alone has had its time needs no other of its own characteristic.
+            let is_alone = |at| !self.lost_times.contains(&at) && self.rows_at.get(&at).is_some_and(|it| !it.1);
+            let is_own = match file.is_a_table {
+                true => has_another(name) || has_another(&None) && at.is_some_and(is_alone),
+                // A machine's file may hold several jobs.
+                false => has_another(name) && at.is_some_and(|at| self.parts_at.get(&at) == Some(&1)),
+            };
+            self.found.unproven.extend((!is_own).then_some(line));
+        }
+        Ok(())
+    }
+
     fn finish(mut self, file: &Patches) -> Comparison {
         // A file that lacks some of an earlier one may have been edited, or be of a second inspection.
         for (line, _, source) in self.untimed.into_iter().filter(|(_, name, _)| self.others.contains(name)) {
@@ -572,15 +612,6 @@ impl Tally {
             self.found.unsaved.extend(settled);
             self.found.earlier = None;
         }
-        // The only time that a file gives may be the start of a job, which other files share.
-        let is_shared = |name: &Option<String>| file.is_converted && self.times.get(name).is_none_or(|it| !it.1);
-        // In a table, a row that alone has its time, and had it among old rows with others, is timed by itself.
-        let is_own = |at: Option<i64>| {
-            let is_alone = |at| !self.lost_times.contains(&at) && self.rows_at.get(&at).is_some_and(|it| !it.1);
-            file.is_a_table && self.old_times.len() > 1 && at.is_some_and(is_alone)
-        };
-        let shared = self.timed_failures.iter().filter(|it| is_shared(&it.1) && !is_own(it.2));
-        self.found.unproven.extend(shared.map(|it| it.0));
         // A sheet's standing footer moves down as its table grows.
         for (line, _) in self.remarks.iter().filter(|(_, row)| self.has_news && *row > self.last_value_row) {
             self.found.unproven.remove(line);

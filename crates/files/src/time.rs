@@ -3,7 +3,8 @@
 //! A value is dated at the earliest instant that its file can mean. Dated later, it could pass for one that was taken
 //! after its gauge's recall had ended.
 
-use std::collections::HashMap;
+use std::borrow::Cow;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use jiff::civil::{Date, DateTime, Time};
@@ -16,6 +17,10 @@ use crate::{DateOrder, Error, Options, UtcOffset, words};
 
 /// How far a measuring machine's clock may be ahead of this one.
 const CLOCK_LEAD_MAX: SignedDuration = SignedDuration::from_secs(60);
+/// Databases write a bare time of day on 1 January 1900.
+const FIRST_YEAR: i16 = 1901;
+/// And they write a bare date with this time of day.
+const FILLER: (Time, Option<Offset>) = (Time::midnight(), None);
 const LOCAL_FORMATS: [&str; 4] = ["%d.%m.%Y/%H:%M:%S", "%d.%m.%Y %H:%M:%S", "%d.%m.%Y/%H:%M", "%d.%m.%Y %H:%M"];
 
 static CLOCK: LazyLock<Regex> = LazyLock::new(|| {
@@ -158,7 +163,7 @@ fn days(text: &str, given: Option<DateOrder>) -> Option<Vec<(Option<DateOrder>, 
         let century = if year.len() == 2 { "20" } else { "" };
         let text = format!("{century}{year} {month} {day}");
         let date = ["%Y %m %d", "%Y %b %d", "%Y %B %d"].iter().find_map(|format| Date::strptime(format, &text).ok());
-        date.filter(|date| (1900..9000).contains(&date.year()))
+        date.filter(|date| (FIRST_YEAR..9000).contains(&date.year()))
     };
     let is_name = |at: usize| fields[at].starts_with(char::is_alphabetic);
     let only = if is_name(0) {
@@ -179,14 +184,37 @@ pub(crate) fn is_midnight(text: &str) -> bool {
     Written::parse(text, None).and_then(|it| it.clock).is_some_and(|(clock, _)| clock == Time::midnight())
 }
 
+/// Each time of day in the joined texts of a value's time.
+fn clocks(text: &str) -> impl Iterator<Item = Captures<'_>> {
+    std::iter::successors(CLOCK.captures(text), |last| {
+        CLOCK.captures_at(text, last.get_match().start() + last.get_match().as_str().trim_end().len())
+    })
+}
+
+/// Leaves out the midnight of a date that has another time of day beside it.
+pub(crate) fn without_filler(text: &str) -> Cow<'_, str> {
+    let filler = text.contains(":00").then(|| clocks(text).find(|it| clock(it) == Some(FILLER))).flatten();
+    let rest = filler.map(|it| format!("{} {}", &text[..it.get_match().start()], &text[it.get_match().end()..]));
+    rest.filter(|rest| has_clock(rest)).map_or(text.into(), Cow::from)
+}
+
 /// The hour and minute of the first time of day, which stay when a spreadsheet writes it anew.
 pub(crate) fn minute_of(text: &str) -> Option<(i8, i8)> {
     clock(&CLOCK.captures(text)?).map(|(time, _)| (time.hour(), time.minute()))
 }
 
+/// Whether both give several times of day, such as a job's and a row's, and not the same ones.
+pub(crate) fn differ_in_a_clock(text: &str, other: &str) -> bool {
+    let minutes = |text| BTreeSet::from_iter(clocks(text).filter_map(|it| minute_of(it.get_match().as_str())));
+    text != other && {
+        let (own, others) = (minutes(text), minutes(other));
+        !own.is_subset(&others) && !others.is_subset(&own)
+    }
+}
+
 /// Whether both can mean one day. `None` if either is not one date.
 pub(crate) fn share_a_day(text: &str, other: &str) -> Option<bool> {
-    let days = |text| Some(Written::parse(text, None)?.days).filter(|days| !days.is_empty());
+    let days = |text| Some(Written::parse(&without_filler(text), None)?.days).filter(|days| !days.is_empty());
     let (days, others) = (days(text)?, days(other)?);
     Some(days.iter().any(|day| others.iter().any(|other| other.1 == day.1)))
 }
@@ -312,7 +340,10 @@ fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Opti
         // A bare day takes its time from a `Time` beside it, or from another time of the same day that is no end.
         let others = claims.iter().filter(|other| other.1.is_none_or(|other| other == day));
         let others = others.filter(|other| is_an_end(&claim.name) || !is_an_end(&other.0.name));
-        let clock = claim.written.clock.or_else(|| others.filter_map(|it| it.0.written.clock).min_by_key(|it| it.0));
+        // One that is written as its midnight takes only that of a `Time`.
+        let own = claim.written.clock;
+        let others = others.filter(|other| own.is_none() || own == Some(FILLER) && other.1.is_none());
+        let clock = others.filter_map(|it| it.0.written.clock).min_by_key(|it| it.0).or(own);
         let (time, offset) = clock.unwrap_or((Time::midnight(), None));
         let offset = offset.or(options.utc_offset.map(|given| given.0));
         let zone = offset.map(TimeZone::fixed).or_else(|| Some(options.loading.as_ref()?.zone.clone()));
@@ -372,6 +403,10 @@ mod tests {
             ("2026-03-05|2026-03-02 09:00|2026-03-02", "2026-03-02T07:00:00Z"),
             ("2026-03-05>2026-03-02", "2026-03-04T22:00:00Z"),
             ("03/04/2026|03/24/2026", "2026-03-03T22:00:00Z"),
+            ("2026-03-02 00:00:00|07:05:09", "2026-03-02T05:05:09Z"),
+            ("7:05 AM>3/22/2026 12:00:00 AM", "2026-03-22T05:05:00Z"),
+            ("2026-03-02 00:00|2026-03-02 07:05", "2026-03-01T22:00:00Z"),
+            ("2026-03-02T00:00Z|07:05", "2026-03-02T00:00:00Z"),
             ("07:05:09", ""),
         ] {
             assert_eq!(at(text).as_deref(), Ok(earliest), "{text}");
@@ -385,6 +420,7 @@ mod tests {
             ("46353.4375", "count of days"),
             ("night shift", "--ignore \"Date\""),
             ("2026-03-02 07:05 CST", "--ignore \"Date\""),
+            ("2026-03-02|1900-01-01 07:05", "--ignore \"Date\""),
             ("2026-02-30", "--ignore \"Date\""),
             ("03/04/2026", "--date-order"),
             ("25-12-26", "--date-order"),

@@ -72,6 +72,9 @@ pub struct Record {
     /// Results with the same serial number, or with none, are of one piece, where the file leaves it in doubt
     #[arg(long)]
     same_piece: bool,
+    /// A serial number such as S1/S2 or 101-105 is that of one part, and no list
+    #[arg(long)]
+    one_serial: bool,
     /// Which field of a date such as 03/04/2026 comes first, where the file leaves it in doubt
     #[arg(long, value_name = "day-first|month-first|year-first")]
     date_order: Option<DateOrder>,
@@ -103,10 +106,19 @@ const ALREADY_RECORDED: &str = "this file is already recorded, so nothing change
 impl Record {
     pub fn run(self) -> Result<()> {
         let is_piped = self.source.file == *"-";
-        let Record { part, rename, same_piece, date_order, gauge_list, blank_gauge, .. } = self;
+        let Record { part, rename, same_piece, one_serial, date_order, gauge_list, blank_gauge, .. } = self;
         let loading = Some(twinlaw_files::Loading::here_and_now());
-        let of_part =
-            Options { part, loading, rename, same_piece, date_order, gauge_list, blank_gauge, ..Options::default() };
+        let of_part = Options {
+            part,
+            loading,
+            rename,
+            same_piece,
+            one_serial,
+            date_order,
+            gauge_list,
+            blank_gauge,
+            ..Options::default()
+        };
         let mut patches = self.source.convert(of_part, twinlaw_files::patches)?;
         patches.mark_undated(is_piped);
         output::warn(&patches.warnings);

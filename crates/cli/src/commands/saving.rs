@@ -147,6 +147,7 @@ impl Saving {
         }
         failures.iter().try_for_each(|line| self.mark(&self.key(&format!("refused-{line}"))))?;
         let failures = self.patches.only(found, |line| failures.contains(&line));
+        Patches::keys_of_refused_times(&failures).iter().try_for_each(|key| self.mark(key))?;
         let answer = match self.post(Some(&self.key("refused")), &failures) {
             Err(error) if has_code(&error, "key-reused") => self.post(None, &failures),
             answer => answer,
@@ -178,8 +179,8 @@ impl Saving {
     /// Notes that the file is loaded, and whether an option settled what it is. The load stands even if that fails,
     /// and a later one then asks.
     fn remember(&self, is_settled: bool, empty_rows: Option<&String>) {
-        let (text, heading) = (self.patches.text_key(), self.patches.heading_key());
-        let keys = [is_settled.then_some(&self.patches.reading_key), Some(&text), heading.as_ref(), empty_rows];
+        let (text, sheet) = (self.patches.text_key(), self.patches.sheet_key(|_| false));
+        let keys = [is_settled.then_some(&self.patches.reading_key), Some(&text), sheet.as_ref(), empty_rows];
         keys.into_iter().flatten().for_each(|key| _ = self.mark(key));
     }
 

@@ -575,3 +575,58 @@ fn a_failures_time_is_its_own_only_if_it_stood_alone_among_old_rows() {
         assert_eq!(found.unproven.is_empty(), is_own, "{first}; {second}");
     }
 }
+
+#[test]
+fn only_old_rows_show_that_a_failures_time_is_not_the_start_of_a_job() {
+    let sheet = |rows: &str| {
+        let row = |row: &str| format!("{},leak,PASS,2026-03-02 0{}:00\n", &row[..1], &row[1..]);
+        let rows = String::from_iter(rows.split(' ').map(row));
+        format!("Serial,Char,Result,Timestamp\n{rows}P,leak,FAIL,2026-03-02 06:00\n")
+    };
+    for (first, second, is_own) in [("Q6", "R7", false), ("Q6", "R8 S7 Q6", false), ("Q7", "R8 Q7", true)] {
+        let mut history = History::default();
+        history.load("a.csv", &sheet(first));
+        let found = read("b.csv", &sheet(second)).compare("own", &history).unwrap();
+        assert_eq!(found.unproven.is_empty(), is_own, "{first}; {second}");
+    }
+}
+
+#[test]
+fn a_time_beside_a_date_with_a_clock_tells_two_tests_apart() {
+    let file = |date: &str, time: &str| format!("Serial,Char,Value,Date,Time\nP,A,1,{date},{time}\n");
+    for (first, second, time, is_old, is_in_doubt) in [
+        ("2026-03-22 00:00:00", "2026-03-22 00:00:00", "09:05:09", false, false),
+        ("2026-03-22 00:00:00", "3/22/2026 0:00", "7:05", true, false),
+        ("2026-03-22 00:00:00", "2026-03-22", "07:05:09", true, false),
+        ("2026-03-22T00:00:00Z", "2026-03-22T00:00:00Z", "09:05:09", true, true),
+        ("2026-03-22 06:00", "2026-03-22 06:00", "09:05:09", true, true),
+        ("2026-03-22 06:00", "22.03.2026 6:00", "7:05", true, false),
+    ] {
+        let mut history = History::default();
+        history.load("a.csv", &file(first, "07:05:09"));
+        let (saved, doubt) = history.load("b.csv", &file(second, time));
+        assert_eq!((saved.is_empty(), doubt), (is_old, is_in_doubt), "{first}; {second} {time}");
+    }
+    // Both releases dropped the `Time`, so their failure may be any of that day.
+    let held = r#"{"kind":"measure","part":"P","characteristic":"A","verdict":"fail","source":"a.csv:2 (2026-03-22 00:00:00)","at":"2026-03-22T00:00:00Z"}"#;
+    let timed = r#"{"kind":"measure","part":"P","characteristic":"A","value":"1","source":"a.csv:3","at":"2026-03-23T08:00:00Z"}"#;
+    let text = "Serial,Char,Value,Date,Time\nP,A,FAIL,2026-03-22 00:00:00,07:05\nP,A,1,2026-03-23T08:00:00Z,\n";
+    let found = read("a.csv", text).compare("own", &History(parsed(&[held, timed].join("\n")))).unwrap();
+    assert_eq!((found.old.len(), Vec::from_iter(found.unproven)), (2, vec![1]));
+}
+
+#[test]
+fn a_time_that_parts_of_one_job_share_is_not_their_own() {
+    let job = |index, parts: &str| {
+        let values =
+            parts.chars().map(|part| format!("K0001/{index} {}\nK0014/{index} {part}\n", u8::from(part == 'P')));
+        let head = format!("K1001/{index} PN-{index}\nK1204/{index} 02.03.2026/0{index}:00:00\n");
+        format!("{head}K2001/{index} Leak\nK2111/{index} 0.5\n{}", String::from_iter(values))
+    };
+    for (parts, is_own) in [("P", true), ("PQ", false)] {
+        let (mut history, file) =
+            (History::default(), |others| format!("K0100 2\n{}{}", job(1, parts), job(2, others)));
+        history.load("a.dfq", &file("R"));
+        assert_eq!(read("b.dfq", &file("SR")).compare("own", &history).unwrap().unproven.is_empty(), is_own, "{parts}");
+    }
+}

@@ -1,0 +1,15 @@
+# A new row made a stale time pass for a failure's own
+
+**Found by** a tester, a model.
+
+**How it showed.** A retest failed again, with the start of its job for a time. It was left out as old, since another part's row in its file had a later time. A second job in a DFQ file did the same, and so did a QIF value's own time beside an overall failure.
+
+**Cause.** Any second time of the characteristic was taken to show that each row has its own. But a retest can stand beside any new row.
+
+**Fix.** Only old rows show that. A failure that was saved when its file was refused does not, or giving the command twice would drop the retest. A refusal marks a key of each such time. In QIF and DFQ, a time that several parts share is never their own.
+
+**Test.** `only_old_rows_show_that_a_failures_time_is_not_the_start_of_a_job`, `a_time_that_parts_of_one_job_share_is_not_their_own`, and `new_time_of_another_part_hides_a_failed_retest` and `start_of_a_job_is_taken_for_a_failures_own_time` in `cases/clients`.
+
+**Cost.** A log that has not only grown at its end needs `--only-new` while its old rows have one time and a failure.
+
+**What stays.** A retest with a stale time is still taken for old beside a repeated row with another time. A log that was rolled has the same bytes.

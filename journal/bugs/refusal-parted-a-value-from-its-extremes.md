@@ -1,0 +1,13 @@
+# A refusal parted a value from its extremes
+
+**Found by** a tester, a model.
+
+**How it showed.** A refused file's failing value was saved, and `--only-new` then left out its passing `min` for good. If only the `max` failed, the value was saved later, and its withdrawal left the `max` standing.
+
+**Cause.** A refusal saved single patches. The laws tie an extreme to the value just before it, and reloading takes the extreme of an old value for old.
+
+**Fix.** A new value and its extremes are saved together if any of them fails.
+
+**Test.** `refused_file_loses_a_passing_extreme` and `refusal_parts_a_value_from_its_extremes`, in `cases/clients`.
+
+**Cost.** An undated value that is saved so answers no rework, even if `--again` follows.
