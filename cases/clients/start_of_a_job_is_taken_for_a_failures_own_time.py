@@ -6,8 +6,6 @@ the overall FAIL has the job's `InspectionStart`, and the value has a `TimeStamp
 Right: each second file is refused, or its part is not released. With CONTROL=1 no file gives the start of its job.
 """
 
-# expect: fail
-
 import _qif
 from _bench import CONTROL, load, record
 
