@@ -7,7 +7,7 @@ then dies. A new plant goes by the abandoned list too, and does not count the re
 Right: the new plant gets ready. With CONTROL=1 the plant is restored while the other is up.
 """
 
-# expect: fail at times
+# expect: fail
 # run: by hand
 
 import shutil
@@ -25,7 +25,10 @@ with _starts.fleet() as fleet:
     second.order(revise("A"))
     twin.cli("backup", "--data", second.data, "--output", fleet.root / "backup")
     second.kill()
-    given(second.start(first).order(revise("B"))["copies"] == 2, "the order has one copy")
+    second.start(first).order(revise("B"))
+    # A start declares its keepers with the first order that comes once they have answered.
+    time.sleep(1)
+    given(second.order(revise("B2"))["copies"] == 2, "the order has one copy")
     second.kill()
     shutil.rmtree(second.data)
     twin.cli("restore", fleet.root / "backup", "--data", second.data)
