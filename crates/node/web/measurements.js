@@ -3,9 +3,9 @@
 import { el, pill, svg, table } from "./dom.js";
 import { counted, joined, number } from "./words.js";
 
-/** @import { Line, Measured, Reading } from "./shapes.js" */
+/** @import { Finding, Line, Measured, Reading } from "./shapes.js" */
 /** @import { Tone } from "./dom.js" */
-/** @typedef {{name: string, line?: Line, revision?: string, measured?: Measured, findings: number, doubt?: string}} Row */
+/** @typedef {{name: string, line?: Line, revision?: string, measured?: Measured, findings: Finding[], doubt?: string}} Row */
 /** @typedef {{lower?: string | null, upper?: string | null, unit?: string | null, nominal?: string}} Limits */
 
 /** @type {Tone[]} */
@@ -24,19 +24,27 @@ function outside(value, line) {
   return value && line?.upper && exact(value) > exact(line.upper) ? "Above" : null;
 }
 
-/** @type {(row: Row) => boolean} */
-const hasOtherUnit = ({ line, measured }) =>
-  typeof line?.unit === "string" && typeof measured?.unit === "string" && line.unit !== measured.unit;
+/**
+ * Whether the last value has its line's unit. Only the laws know which spellings mean the same, and a closed finding no longer says.
+ * @param {Row} row
+ */
+function unit({ line, measured, findings }) {
+  const [planned, given] = [line?.unit, measured?.unit];
+  if (!planned || !given || planned === given || measured?.result !== "fail") return "same";
+  const breaks = findings.filter((it) => [it.id, it.target].includes(measured.id)).map((it) => it.breaks ?? []);
+  if (!breaks.length) return "unknown";
+  return breaks.flat().some((it) => it.unit === planned) ? "other" : "same";
+}
 
 /** @type {(row: Row) => [Tone, string]} */
 function result(row) {
   const { line, measured, findings, doubt } = row;
   const [side, ownSide] = [line, measured].map((limits) => measured && outside(measured.value, limits));
-  if (hasOtherUnit(row)) return ["bad", "Wrong unit"];
-  if (side) return ["bad", `${side} limit`];
+  if (unit(row) === "other") return ["bad", "Wrong unit"];
+  if (side && unit(row) === "same") return ["bad", `${side} limit`];
   if (ownSide) return ["bad", `${ownSide} own limit`];
   if (measured?.result === "fail") return ["bad", "Failed"];
-  if (findings) return ["bad", counted(findings, "open finding")];
+  if (findings.length) return ["bad", counted(findings.length, "open finding")];
   if (doubt) return ["warn", doubt];
   if (!measured) return line?.required ? ["warn", "Not measured"] : ["plain", "Optional"];
   if (measured.incomplete && (measured.value || !limits(line))) return ["warn", "Incomplete"];
@@ -60,7 +68,7 @@ function picture(row) {
   const { measured } = row;
   /** @type {Limits | undefined} */
   const line = limits(row.line) ? row.line : measured;
-  if (!line || !(line.lower || line.upper) || !measured?.min || !measured.max || hasOtherUnit(row)) return null;
+  if (!line || !(line.lower || line.upper) || !measured?.min || !measured.max || unit(row) !== "same") return null;
   const [width, from, to] = [132, 26, 106];
   const limit = Number(line.lower ?? line.upper);
   // With one limit, the scale comes from how far the values are from it.
@@ -111,7 +119,7 @@ function rows({ revisions, releases, measurements, open_findings, unjudged, void
   const row = (name) => ({
     name,
     measured: measured.get(name),
-    findings: findings.get(name)?.length ?? 0,
+    findings: findings.get(name) ?? [],
     doubt: doubts.get(name),
   });
   // Contested revisions each have their say.

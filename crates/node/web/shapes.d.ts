@@ -13,6 +13,7 @@ export type Line = {
 };
 
 export type Measured = {
+  id: string;
   count: number;
   unit: string | null;
   value: string | null;

@@ -135,7 +135,7 @@ test("a long run opens, in pages, down to each entry", () =>
 
 test("limits are exact, and a failure is not hidden by a later pass", async () => {
   const upper = "1.00000000000000000001";
-  const names = ["edge", "over", "again", "inches", "__proto__"];
+  const names = ["edge", "over", "again", "inches", "__proto__", "respelt", "spelt over"];
   const characteristics = names.map((characteristic) => ({ characteristic, lower: "-0.5", upper, unit: "mm" }));
   await lyon.order("exact", { kind: "revise", revision: "A", characteristics });
   await bay.sync(lyon, "exact");
@@ -145,6 +145,8 @@ test("limits are exact, and a failure is not hidden by a later pass", async () =
     ["again", "-0.51"],
     ["again", "0"],
     ["inches", "0", "in"],
+    ["respelt", "0", "MM"],
+    ["spelt over", "2", "millimetres"],
   ];
   await bay.record(
     "exact",
@@ -153,6 +155,7 @@ test("limits are exact, and a failure is not hidden by a later pass", async () =
   await bay.sync(lyon);
   await visit(partLink("exact"), async (page) => {
     const results = ["Within limits", "Above limit", "1 open finding", "Wrong unit", "Not measured"];
+    results.push("Within limits", "Above limit");
     for (const [index, name] of names.entries()) await hasRow(page, "Measurements", name, `${results[index]}`);
   });
 });
