@@ -25,16 +25,16 @@ with _starts.fleet() as fleet:
     second.order(revise("A"))
     twin.cli("backup", "--data", second.data, "--output", fleet.root / "backup")
     second.kill()
-    second.start(first).order(revise("B"))
-    # A start declares its keepers with the first order that comes once they have answered.
-    time.sleep(1)
-    given(second.order(revise("B2"))["copies"] == 2, "the order has one copy")
+    given(second.start(first).order(revise("B"))["copies"] == 2, "the order has one copy")
     second.kill()
     shutil.rmtree(second.data)
     twin.cli("restore", fleet.root / "backup", "--data", second.data)
     if not CONTROL:
         first.kill()
     second.start(first, options=[] if CONTROL else ["--start-alone"]).order(revise("C"))
+    # A plant goes on from its higher branch.
+    for number in range(5):
+        second.order(revise(f"D{number}"))
     if not CONTROL:
         first.start(second)
     twin.converge(plants)

@@ -7,8 +7,6 @@ Right: the plant answers 503 `catching-up` for the photo, as it does for the rea
 With CONTROL=1 the second tablet is not linked.
 """
 
-# expect: fail
-
 import time
 
 import _starts

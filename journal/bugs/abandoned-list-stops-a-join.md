@@ -8,7 +8,8 @@
 
 **Fix.** None. The wait ends when the dead plant is back or retired.
 
-**Test.** `cases/starts/abandoned_list_stops_a_join.py`, which is marked as expected to fail at times. It passed in one later run, and why was not traced.
+**Test.** `cases/starts/abandoned_list_stops_a_join.py`, which is marked as expected to fail. At first it passed in one run of ten, in which the plant went on from the branch that had the list.
+It now makes the other branch the higher. The first guess, that the list had yet to be declared, was wrong.
 
 **Cost.** None.
 

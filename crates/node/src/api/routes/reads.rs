@@ -195,8 +195,11 @@ async fn photo(State(api): State<Api>, Query(Photo { id }): Query<Photo>) -> Ans
                 let code = if why.kind() == Code::Unreachable { Code::NoSuchPhoto } else { why.kind() };
                 Problem::new(code, format!("{error}, and was not fetched: {why}"))
             };
-            fetched.await.map_err(|why| readiness.map_or_else(Problem, |()| unfetched(why)))?;
-            attempt().await
+            let outcome = match fetched.await {
+                Ok(_) => attempt().await,
+                Err(why) => Err(unfetched(why)),
+            };
+            outcome.map_err(|why| readiness.map_or_else(Problem, |()| why))
         }
         outcome => outcome,
     };
