@@ -1,4 +1,3 @@
-# expect: fail
 # run: by hand
 """Release e3b2326 accepts an order that ends a recall and releases a part. The client repeats it after the upgrade.
 

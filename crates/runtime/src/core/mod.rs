@@ -151,7 +151,8 @@ impl Core {
 
     /// Submits an order to a plant.
     pub fn order(&mut self, order: WaitingOrder, reply: Reply<OrderAnswer>) {
-        match self.check_ready_plant("orders").and(order.check_key()).and_then(|()| self.check_room(&order)) {
+        let checked = self.check_ready_plant("orders").and_then(|()| self.replica.check_order(&order));
+        match checked.and_then(|()| self.check_room(&order)) {
             Ok(()) => {
                 if order.needs_touch() {
                     self.exchange.hear_plants_after(self.now.steady_ms);

@@ -6,7 +6,7 @@
 
 mod remedies;
 
-use super::WaitingOrder;
+use super::{Decision, WaitingOrder};
 use crate::replica::possible_twins;
 use crate::{Code, Commit, Error, Replica, Result};
 use remedies::{AUTHORITY, End, TrustedEnds, ends_in, orders_about};
@@ -19,13 +19,25 @@ use twinlaw_store::{LoggedPack, Snapshot};
 
 impl WaitingOrder {
     /// For a client's order. With the key of one of these orders, it would take that one's place.
-    pub(crate) fn check_key(&self) -> Result<()> {
+    fn check_key(&self) -> Result<()> {
         if self.order.key().split_once('/').is_some_and(|(first, _)| first == AUTHORITY) {
             let detail =
                 format!("keys that start with \"{AUTHORITY}/\" are for the orders that plants write themselves");
             return Err(Error::new(Code::BadInput, detail));
         }
         self.check_recalls()
+    }
+}
+
+impl Replica {
+    /// For a client's order. An earlier release may have decided one that is refused now, and its retry gets that receipt.
+    pub(crate) fn check_order(&self, order: &WaitingOrder) -> Result<()> {
+        let Err(refusal) = order.check_key() else { return Ok(()) };
+        match Decision::stored(&self.store().snapshot(), &order.order) {
+            Ok(Some(_)) => Ok(()),
+            Err(error) if error.kind() != Code::KeyReused => Err(error),
+            _ => Err(refusal),
+        }
     }
 }
 

@@ -325,6 +325,23 @@ fn a_trial_run_during_a_tick_hides_no_deferred_patch_from_it() {
 }
 
 #[test]
+fn an_order_that_is_refused_now_may_be_retried_if_it_has_a_receipt() {
+    let shift = Shift::new(1, 128 << 10);
+    let order = |key: &str, text: String| {
+        let order = json!({ "key": key, "by": "q", "steps": [{ "kind": "end-recall", "gauge": "G", "text": text }] });
+        WaitingOrder::parse(order.to_string().as_bytes(), "api").unwrap()
+    };
+    let refusal = |order: &WaitingOrder| shift.plant.check_order(order).err().map(|error| error.kind());
+    for (key, bytes, code) in [("k", 1025, Code::TooLarge), ("twinlaw/recall/1", 1, Code::BadInput)] {
+        let [first, other] = ["x", "y"].map(|letter| order(key, letter.repeat(bytes)));
+        assert_eq!(refusal(&first), Some(code));
+        // A tick takes it, as an earlier release did.
+        shift.plant.tick(shift.input(vec![first.clone()])).unwrap();
+        assert_eq!([refusal(&first), refusal(&other)], [None, Some(code)]);
+    }
+}
+
+#[test]
 fn a_large_lane_of_few_runs_is_not_folded_again_for_each_order() {
     let mut shift = Shift::new(1, 128 << 10);
     let header = Header { part: PART.into(), nonce: [0; 8], parents: Basis::default(), seen: Vec::new() };
