@@ -161,6 +161,7 @@ impl DataFolder {
         if let Some(fault) = verification.faults.first() {
             return Err(Error::new(Code::Damaged, format!("the backup's history is not sound: {fault}")));
         }
+        replica.make_later_than_its_folder()?;
         let is_kept = |name: &PathBuf| !is_history(name) && name != Path::new(API_TOKEN);
         manifest.files.iter().filter(|(name, _)| is_kept(name)).try_for_each(|file| take(file, true))?;
         // The owner's token may have been replaced since the backup was made, because it had leaked.

@@ -214,6 +214,23 @@ fn a_backup_refuses_an_api_key_that_the_disk_has_lost() {
 }
 
 #[test]
+fn a_tablet_that_is_restored_from_an_earlier_releases_backup_is_a_later_generation_too() {
+    let (scratch, manifest) = to_back_up(b"key");
+    let (backup, mut manifest) = (scratch.path().join("backup"), manifest.unwrap());
+    let restored = |name: &str| {
+        let path = scratch.path().join(name);
+        DataFolder::restore(&backup, &path, &|_, _, _| {}).unwrap();
+        DataFolder::open(&path).unwrap().open_replica().unwrap().generation()
+    };
+    // A start adds one if it sees that the folder is a copy.
+    assert!(matches!(restored("new"), 64 | 65));
+    // An earlier release noted none.
+    manifest.files.retain(|name, _| !name.to_string_lossy().contains("notes"));
+    std::fs::write(backup.join(Manifest::FILE), serde_json::to_vec(&manifest).unwrap()).unwrap();
+    assert_eq!(restored("old"), 64);
+}
+
+#[test]
 fn a_restore_that_was_killed_among_its_last_moves_can_be_repeated_and_takes_no_other_key() {
     let (scratch, _) = to_back_up(b"key");
     let names = ["api-key.pem", "api-token", "key", "store", "enrolment"];

@@ -28,6 +28,12 @@ impl Replica {
         self.set_note(GENERATION_NOTE, Some(&self.generation().saturating_add(by).to_be_bytes()))
     }
 
+    /// For a copy that is being restored. An earlier release gave its backups no generation.
+    pub(crate) fn make_later_than_its_folder(&self) -> Result<()> {
+        let lacks_one = self.tablet.is_some() && self.generation() == 0;
+        if lacks_one { self.raise_generation(GENERATIONS_IN_A_BACKUP) } else { Ok(()) }
+    }
+
     /// Copies all that it held before the call into an empty folder, which then opens as this node. It fails if any of
     /// that cannot be read.
     pub fn backup(&self, target: Arc<dyn Disk>) -> Result<BackedUp> {
