@@ -319,8 +319,22 @@ impl Carrier {
         }
         (self.idle_offers, self.offered_ms) = (self.idle_offers + 1, now_ms);
         let offers = [self.logged_offers(node, Role::Tablet), shelved()].concat();
-        for id in node.link_ids(|link| link.greeted && !link.once && !offers.is_empty()) {
-            node.send(id, &Message::Offers(offers.clone()));
+        let to_plants = [offers.clone(), self.safe_but_unanswered(&node.snapshot())].concat();
+        for id in node.link_ids(|link| link.greeted && !link.once) {
+            let offers = if node.links()[&id].peer.role() == Role::Plant { &to_plants } else { &offers };
+            if !offers.is_empty() {
+                node.send(id, &Message::Offers(offers.clone()));
+            }
         }
+    }
+
+    /// The tips of its own chain that two plants have, but that count as unsent until one answers again, as after a late photo.
+    fn safe_but_unanswered(&self, log: &Snapshot) -> Vec<Offer> {
+        let Some(Reached { packs, photos }) = self.marks.delivered.logged.get(&self.me) else { return Vec::new() };
+        let tips = log.tips(self.me).into_iter().filter(|tip| !(packs.contains(tip) && photos.contains(tip)));
+        tips.map(|tip| (self.me, tip))
+            .filter(|tip| self.marks.safe.contains(tip))
+            .map(|tip| self.hand(log, tip))
+            .collect()
     }
 }

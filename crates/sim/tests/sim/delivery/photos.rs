@@ -197,3 +197,22 @@ fn a_delivered_photo_is_not_unsent_because_a_pack_from_the_plant_cites_it_again(
         assert_eq!(unsent(&mut world, whole), 0);
     }
 }
+
+#[test]
+fn a_photo_of_an_earlier_life_does_not_stay_unsent_at_a_connected_tablet() {
+    let (mut world, [plant, _]) = fleet();
+    let [tablet, carrier] = tablets(&mut world);
+    let photo = photograph(&mut world, tablet, 1);
+    [carrier, plant].iter().for_each(|peer| _ = world.sync(tablet, *peer).unwrap());
+    world.set_peers(tablet, &[plant]);
+    crate::split_fleet::lose_disk(&mut world, tablet);
+    world.set_work_list(tablet, WorkList::All).unwrap();
+    count(&mut world, tablet, "A");
+    world.run_for(60_000);
+    assert!(!has_photo(&world, tablet, photo));
+    world.sync(carrier, tablet).unwrap();
+    world.run_for(60_000);
+    assert!(has_photo(&world, tablet, photo));
+    assert_eq!(unsent(&mut world, tablet), 0);
+    assert!(world.status(tablet).unwrap().exchange.peers.iter().all(|peer| peer.level));
+}
