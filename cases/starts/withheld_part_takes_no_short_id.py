@@ -6,8 +6,6 @@ file that corrects that value to a failing one, by its short id, and flags a cra
 Right: `record` succeeds. With CONTROL=1 the tablet keeps its list.
 """
 
-# expect: fail
-
 import json
 
 import _starts

@@ -8,8 +8,10 @@
 
 **Fix.** After such a refusal it reads with `as_held`, which gives the part at the basis of all that is held.
 
+**What failed.** That left out short ids, so one in a correction still had its whole file refused. Another tester found it, and they now use the same read.
+
 **Not chosen.** Taking the part for one with no history would record a grown file's old rows twice.
 
-**Test.** `cases/starts/withheld_part_takes_no_file.py`.
+**Test.** `cases/starts/withheld_part_takes_no_file.py`, and `withheld_part_takes_no_short_id.py` beside it.
 
 **Cost.** The API has one more field.

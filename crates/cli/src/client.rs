@@ -2,7 +2,7 @@
 
 use crate::output;
 use anyhow::{Context, Result, anyhow};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::io::Read;
 use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -117,6 +117,16 @@ impl Client {
 
     pub fn post_json(&self, path: &str, body: &Value) -> Result<Answer> {
         self.send_json(Method::POST, path, body)
+    }
+
+    /// A view of what is recorded already, even on a part that the tablet withholds. It is not for showing.
+    pub fn read_held(&self, path: &str, part: &str) -> Result<Answer> {
+        match self.post_json(path, &json!({ "part": part })) {
+            Err(error) if error.downcast_ref().is_some_and(|problem: &Problem| problem.code == "deferred") => {
+                self.post_json(path, &json!({ "part": part, "as_held": true }))
+            }
+            answer => answer,
+        }
     }
 }
 

@@ -7,8 +7,8 @@ use crate::client::Client;
 use crate::output::{SHORT_ID_CHARS, items};
 use anyhow::{Context, Result, bail};
 use serde::Deserialize;
+use serde_json::Value;
 use serde_json::value::RawValue;
-use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader};
 
@@ -46,7 +46,7 @@ fn only<'a>(short: &str, ids: impl Iterator<Item = &'a str>) -> Result<Option<St
 
 impl Names {
     pub fn of(node: &Client, part: &str) -> Result<Names> {
-        let (trail, mut names) = (node.post_json("/v1/trail", &json!({ "part": part }))?, Names::default());
+        let (trail, mut names) = (node.read_held("/v1/trail", part)?, Names::default());
         for line in BufReader::new(trail.reader()).lines() {
             names.add(&serde_json::from_str(&line?)?);
         }
@@ -148,6 +148,7 @@ pub fn in_patches(connect: impl Fn() -> Result<Client>, json_lines: String) -> R
 #[cfg(test)]
 mod tests {
     use super::*;
+    use serde_json::json;
 
     #[test]
     fn ids_that_start_alike_are_refused_by_name_until_enough_is_typed() {
