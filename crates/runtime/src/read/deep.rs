@@ -110,7 +110,8 @@ impl Replica {
         let (mut parts, mut links, mut reading) = (BTreeMap::new(), BTreeMap::new(), None);
         let mut seen_as = BTreeMap::<String, Vec<(Taking, Named)>>::new();
         let deep = twinlaw_laws::deep(part, |name| {
-            if withheld.has(name)? {
+            let is_left_out = name != part && matches!(at, At::Frontier(frontier) if frontier.leaves_out(name));
+            if is_left_out || withheld.has(name)? {
                 parts.insert(name.to_owned(), None);
                 return Ok(None);
             }

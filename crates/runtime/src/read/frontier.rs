@@ -148,9 +148,13 @@ impl FrontierFile {
         Ok(())
     }
 
+    pub(super) fn leaves_out(&self, part: &str) -> bool {
+        self.only.as_ref().is_some_and(|only| !only.contains(part))
+    }
+
     /// The ends of all runs that it names in one lane.
     pub(super) fn basis(&self, reader: &Reader<'_>, part: &str) -> Result<Basis> {
-        if self.only.as_ref().is_some_and(|only| !only.contains(part)) {
+        if self.leaves_out(part) {
             let detail = format!(
                 "this frontier was named while its tablet withheld parts, so part {part:?} may lack half of an order or \
                  a shift there: name another after a sync that succeeds"
