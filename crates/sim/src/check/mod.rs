@@ -66,7 +66,8 @@ struct Machine {
     writer: WriterId,
     role: Role,
     is_whole: bool,
-    has_been_whole: bool,
+    /// It last went back to a list with a run that lacked its pack, and no start since has found that list served.
+    went_back_waiting: bool,
     holdings: Holdings,
     /// All that its log has had, on any disk.
     ever_logged: foldhash::HashSet<facts::Thing>,
@@ -127,7 +128,7 @@ impl Checker {
             writer,
             role,
             is_whole: role == Role::Plant,
-            has_been_whole: false,
+            went_back_waiting: false,
             holdings: Holdings::default(),
             ever_logged: Default::default(),
             held_from_ms: BTreeMap::new(),
@@ -195,7 +196,8 @@ impl Checker {
     fn look_at_disk(&mut self, world: &World, node: NodeId, restarted: bool) {
         let (replica, machine) = (world.replica(node), self.machines.get_mut(&node).expect("the node was added"));
         let was_whole = std::mem::replace(&mut machine.is_whole, *replica.work_list() == WorkList::All);
-        machine.has_been_whole |= machine.is_whole;
+        let went_back = was_whole && !machine.is_whole;
+        let was_waiting = went_back && machine.has_run_without_pack();
         let earlier = restarted.then(|| std::mem::take(&mut machine.holdings));
         if restarted {
             (machine.started_ms, machine.ready_ms) = (world.now_ms(), None);
@@ -222,6 +224,9 @@ impl Checker {
         if restarted || !unshelved.is_empty() {
             self.machine(node).forget_what_is_gone();
         }
+        if went_back {
+            self.machine(node).went_back_waiting = was_waiting || self.machines[&node].has_run_without_pack();
+        }
         new_packs.iter().for_each(|pack| self.check_adoptions(world, node, pack));
         whole::check_tips(node, &self.machines[&node]);
         self.check_calls_sealed_whole(node);
@@ -230,7 +235,10 @@ impl Checker {
             unshelved.extend(earlier.shelved().cloned());
         }
         self.check_unshelved(node, &unshelved);
-        if was_whole && !self.machines[&node].is_whole {
+        if restarted && replica.list_before_growth().is_none() {
+            self.machine(node).went_back_waiting = false;
+        }
+        if went_back {
             self.note_losses();
         }
     }

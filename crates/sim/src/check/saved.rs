@@ -25,6 +25,7 @@ pub(crate) struct Kept {
     holdings: Holdings,
     saved: Vec<Rc<Saved>>,
     is_whole: bool,
+    went_back_waiting: bool,
 }
 
 #[derive(Default)]
@@ -69,8 +70,13 @@ impl Checker {
     }
 
     pub fn kept(&self, node: NodeId) -> Kept {
-        let Machine { holdings, saved, is_whole, .. } = &self.machines[&node];
-        Kept { holdings: holdings.clone(), saved: saved.clone(), is_whole: *is_whole }
+        let Machine { holdings, saved, is_whole, went_back_waiting, .. } = &self.machines[&node];
+        Kept {
+            holdings: holdings.clone(),
+            saved: saved.clone(),
+            is_whole: *is_whole,
+            went_back_waiting: *went_back_waiting,
+        }
     }
 
     /// The node is down, and its disk has been replaced.
@@ -78,7 +84,7 @@ impl Checker {
         let machine = self.machine(node);
         (machine.holdings, machine.saved) = (kept.holdings, kept.saved);
         (machine.is_whole, machine.losses) = (kept.is_whole || machine.role == Role::Plant, machine.losses + 1);
-        machine.is_established = false;
+        (machine.is_established, machine.went_back_waiting) = (false, kept.went_back_waiting);
         machine.forget_what_is_gone();
         self.note_losses();
     }

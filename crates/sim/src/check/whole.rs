@@ -33,26 +33,35 @@ pub(super) fn check_tips(node: NodeId, machine: &Machine) {
     }
 }
 
-impl Checker {
-    /// A tablet may refuse a part that has joined its list, if it has a run without its pack. A list that it has gone back to
-    /// may still be waiting after that pack has come.
-    pub(super) fn may_withhold(&self, world: &World, node: NodeId, part: &str) -> bool {
-        let (machine, before) = (&self.machines[&node], world.replica(node).list_before_growth());
-        let sealed = machine.holdings.log.iter().filter(|pack| pack.seal.is_some());
+impl Machine {
+    pub(super) fn has_run_without_pack(&self) -> bool {
+        let sealed = self.holdings.log.iter().filter(|pack| pack.seal.is_some());
         let sealed: HashSet<_> = sealed.flat_map(|pack| pack.ids()).collect();
-        let waits = match machine.is_whole {
-            true => machine.holdings.runs().flat_map(|run| &run.ids).any(|id| !sealed.contains(id)),
-            false => machine.has_been_whole && before.is_some(),
-        };
-        machine.role == Role::Tablet && waits && !before.is_some_and(|before| before.follows(part))
+        self.holdings.runs().flat_map(|run| &run.ids).any(|id| !sealed.contains(id))
+    }
+
+    fn has_more_than_own_patches(&self, part: &str) -> bool {
+        let mut others = self.holdings.log.iter().filter(|pack| pack.writer() != Some(self.writer));
+        others.any(|pack| pack.runs.iter().any(|run| run.part == part))
+    }
+}
+
+impl Checker {
+    /// A tablet that follows everything may refuse a part that has joined, if it has a run without its pack. If it goes back to a
+    /// list then, it may until a plant has served that. It never may if the lane has only its own patches, or is not followed.
+    pub(super) fn may_withhold(&self, world: &World, node: NodeId, part: &str) -> bool {
+        let (machine, replica) = (&self.machines[&node], world.replica(node));
+        let waits = if machine.is_whole { machine.has_run_without_pack() } else { machine.went_back_waiting };
+        let has_joined =
+            replica.work_list().follows(part) && replica.list_before_growth().is_some_and(|old| !old.follows(part));
+        machine.role == Role::Tablet && waits && has_joined && machine.has_more_than_own_patches(part)
     }
 
     /// A tablet that follows everything has just shown this part. It must have the part's runs of each pack of which it shows
     /// another, unless that one is a piece or was sealed twice, or this lane has only the tablet's own patches.
     pub(super) fn check_no_half(&self, world: &World, node: NodeId, part: &str) {
-        let Machine { holdings, role, is_whole, writer, .. } = &self.machines[&node];
-        let mut others = holdings.log.iter().filter(|pack| pack.writer() != Some(*writer));
-        if *role != Role::Tablet || !is_whole || !others.any(|pack| pack.runs.iter().any(|run| run.part == part)) {
+        let machine @ Machine { holdings, role, is_whole, .. } = &self.machines[&node];
+        if *role != Role::Tablet || !is_whole || !machine.has_more_than_own_patches(part) {
             return;
         }
         let has = |run: &RunFacts| run.ids.iter().all(|id| holdings.things.contains(&id.0));

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::split_fleet::{count, cycles, hold};
+use std::collections::BTreeMap;
 use twinlaw_runtime::{At, Code, ExportRequest, Filter};
 
 const HOLD_BOTH: &str = r#"{"key":"h","by":"quality","steps":[
@@ -244,6 +245,8 @@ struct Bay {
     writes: Vec<Vec<&'static str>>,
     /// The tablets that record nothing, and may change to following everything.
     readers: Vec<NodeId>,
+    /// Those that have changed, and whether a whole-history node had served their list by then.
+    changed: BTreeMap<NodeId, bool>,
 }
 
 impl Bay {
@@ -257,6 +260,7 @@ impl Bay {
             tablets: Vec::new(),
             writes: Vec::new(),
             readers: Vec::new(),
+            changed: BTreeMap::new(),
         };
         for index in 0..5 {
             let parts = if index == 0 { PARTS.to_vec() } else { bay.some_parts() };
@@ -309,22 +313,28 @@ impl Bay {
         self.world.run_for(self.rng.u64(..400));
     }
 
-    /// Returns how many orders and shifts tablets show on more than one part.
-    fn check(&self, seed: u64) -> usize {
-        let mut whole = 0;
-        for (tablet, list) in &self.tablets {
-            let read =
-                |part: &&str| self.world.read(*tablet, part).map_or(String::new(), |reading| reading.to_string());
-            let mut readings = Vec::from_iter(list.iter().zip(list.iter().map(read)));
-            if self.readers.contains(tablet) && *self.world.replica(*tablet).work_list() == WorkList::All {
-                readings = Vec::from_iter(PARTS.iter().zip(PARTS.iter().map(read)).filter(|it| !it.1.is_empty()));
-            }
-            for (index, parts) in self.writes.iter().enumerate() {
-                let listed = readings.iter().filter(|(part, _)| parts.contains(part));
-                let shown = Vec::from_iter(listed.map(|(_, reading)| reading.contains(&format!("write {index}."))));
-                assert!(shown.iter().all(|it| *it == shown[0]), "seed {seed}: {tablet} shows half of write {index}");
-                whole += usize::from(shown.len() > 1 && shown[0]);
-            }
+    /// A part's reading, which is empty if it has no history. None if the tablet rightly does not vouch for the part yet.
+    fn read(&self, tablet: NodeId, part: &str, is_listed: bool) -> Option<String> {
+        let has_joined = self.changed.get(&tablet).is_some_and(|was_served| !(*was_served && is_listed));
+        let may_wait = has_joined && self.world.replica(tablet).list_before_growth().is_some();
+        match self.world.read(tablet, part) {
+            Ok(reading) => Some(reading.to_string()),
+            Err(error) if error.kind() == Code::Deferred && may_wait => None,
+            Err(error) if error.kind() == Code::NoSuchPart => (is_listed || !may_wait).then(String::new),
+            Err(error) => panic!("{tablet} does not show {part}: {error}"),
+        }
+    }
+
+    /// Returns how many orders and shifts the tablet shows on more than one part.
+    fn check_at(&self, seed: u64, (tablet, list): &(NodeId, Vec<&str>)) -> usize {
+        let parts = if self.changed.contains_key(tablet) { &PARTS[..] } else { list };
+        let read = |part| Some((part, self.read(*tablet, part, list.contains(&part))?));
+        let (readings, mut whole) = (Vec::from_iter(parts.iter().copied().filter_map(read)), 0);
+        for (index, parts) in self.writes.iter().enumerate() {
+            let listed = readings.iter().filter(|(part, _)| parts.contains(part));
+            let shown = Vec::from_iter(listed.map(|(_, reading)| reading.contains(&format!("write {index}."))));
+            assert!(shown.iter().all(|it| *it == shown[0]), "seed {seed}: {tablet} shows half of write {index}");
+            whole += usize::from(shown.len() > 1 && shown[0]);
         }
         whole
     }
@@ -337,7 +347,7 @@ fn tablets_that_meet_at_random_never_show_half_of_anything() {
         let mut bay = Bay::new(seed);
         for _ in 0..60 {
             bay.step();
-            whole += bay.check(seed);
+            whole += bay.tablets.iter().map(|tablet| bay.check_at(seed, tablet)).sum::<usize>();
         }
     }
     assert!(whole > 1_000, "too little was shown to tell");
@@ -345,21 +355,37 @@ fn tablets_that_meet_at_random_never_show_half_of_anything() {
 
 #[test]
 fn tablets_that_change_to_following_everything_never_show_half_of_anything() {
+    // At the tablets that have changed: what they showed whole while they waited, and afterwards.
+    let (mut waiting, mut after) = (0, 0);
     for seed in 0..15 {
         let mut bay = Bay::new(seed);
         bay.readers = Vec::from_iter(bay.tablets[2..].iter().map(|(tablet, _)| *tablet));
         for step in 0..80 {
             if let Some(index) = [30, 40, 50].iter().position(|at| *at == step) {
-                bay.world.set_work_list(bay.readers[index], WorkList::All).unwrap();
+                let reader = bay.readers[index];
+                bay.changed.insert(reader, bay.world.replica(reader).list_before_growth().is_none());
+                bay.world.set_work_list(reader, WorkList::All).unwrap();
             }
             bay.step();
-            bay.check(seed);
+            for tablet in &bay.tablets {
+                let whole = bay.check_at(seed, tablet);
+                if bay.changed.contains_key(&tablet.0) {
+                    let waits = bay.world.replica(tablet.0).list_before_growth().is_some();
+                    *if waits { &mut waiting } else { &mut after } += whole;
+                }
+            }
         }
         for tablet in bay.tablets.iter().chain(&bay.tablets).map(|(tablet, _)| *tablet) {
             _ = bay.world.sync(tablet, bay.plant);
         }
-        bay.readers.iter().for_each(|tablet| _ = bay.world.sync(*tablet, bay.plant).unwrap());
+        let wide = bay.writes.iter().filter(|parts| parts.len() > 1).count();
+        for tablet in &bay.tablets[2..] {
+            bay.world.sync(tablet.0, bay.plant).unwrap();
+            assert!(bay.world.replica(tablet.0).list_before_growth().is_none(), "seed {seed}: the wait goes on");
+            assert_eq!(bay.check_at(seed, tablet), wide, "seed {seed}: {} does not show every write", tablet.0);
+        }
     }
+    assert!(waiting > 1_000 && after > 6_000, "too little was shown to tell: {waiting} and {after}");
 }
 
 #[test]
@@ -530,7 +556,7 @@ fn no_node_reads_a_withheld_part_at_a_frontier_from_that_time() {
 }
 
 #[test]
-fn a_listing_that_began_while_parts_were_withheld_does_not_go_on_to_show_them_as_they_were() {
+fn a_withheld_component_is_not_shown_later_by_a_listing_or_a_frontier_from_that_time() {
     let (mut world, [far, near]) = fleet();
     let revise = |part| json!({"kind": "revise", "part": part, "revision": "1", "characteristics": []});
     let release = |part| json!({"kind": "release", "part": part});
@@ -550,8 +576,11 @@ fn a_listing_that_began_while_parts_were_withheld_does_not_go_on_to_show_them_as
     assert_eq!(first.parts[0].status.to_string(), "held");
     let second = |world: &World| world.replica(tablet).parts(&filter, first.next.as_deref(), 1);
     assert_eq!(second(&world).unwrap().parts[0].unreleased_component.as_ref().unwrap().part, "B");
+    let at = At::Frontier(world.replica(tablet).frontier().unwrap());
+    let deep = world.replica(tablet).deep_reading("A2", &at).unwrap();
     world.sync(tablet, far).unwrap();
     assert_eq!(second(&world).map_err(|error| error.kind()), Err(Code::StaleCursor));
+    assert_eq!(world.replica(far).deep_reading("A2", &at).unwrap(), deep);
 }
 
 #[test]
