@@ -1,5 +1,6 @@
 """The client against real nodes. `twinlaw` must be on the PATH."""
 
+import fcntl
 import json
 import pickle
 import socket
@@ -89,6 +90,33 @@ def test_a_recall_is_listed_until_and_after_its_end(site: Path) -> None:
         assert types.Recall.__required_keys__ == set(recall)
         assert plant.end_recall("G-3", key="e", by="ana", text="calibrated")["verdict"] == "accepted"
         assert plant.recalls()[0]["ended"] is not None
+
+
+def test_a_tablet_that_follows_everything_is_asked_about_parts_that_it_never_listed(site: Path) -> None:
+    with node(site, "plant") as plant, node(site, "tablet") as tablet:
+        address = json.loads((site / "plant/node.json").read_text())["listen"]
+        holds: list[types.Step] = [{"kind": "hold", "part": part, "ref": "H", "text": "-"} for part in ("A", PART)]
+        plant.order(holds, key="k", by="quality")
+        tablet.follow("A")
+        tablet.sync(address)
+        tablet.call("PUT", "/v1/worklist", b'{"all": true}')
+        tablet.sync(address)
+        assert tablet.parts("held")["parts"] == [{"part": "A", "status": "held"}, {"part": PART, "status": "held"}]
+        assert (tablet.reading(PART), tablet.uses(PART)) == (plant.reading(PART), plant.uses(PART))
+
+
+def test_a_node_with_no_room_for_its_file_is_found_by_its_sign_while_that_is_locked(site: Path) -> None:
+    folder = site / "tablet"
+    with node(site, "tablet") as tablet:
+        sign = folder / f".node-at-{json.loads((folder / 'node.json').read_text())['api']}"
+        (folder / "node.json").unlink()
+        # As a node on a full disk leaves it: a second name for its enrolment.
+        sign.hardlink_to(folder / "enrolment")
+        with sign.open() as held:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            assert Client.for_folder(folder).status()["name"] == tablet.status()["name"]
+        with pytest.raises(ConnectionError, match="no node is running"):
+            Client.for_folder(folder)
 
 
 def test_errors_carry_their_code(site: Path) -> None:
