@@ -2,6 +2,7 @@
 
 mod holdings;
 mod revoke;
+mod unheard;
 
 pub(super) use holdings::{census, why_stale};
 pub use revoke::Revoke;
@@ -10,6 +11,7 @@ use super::Target;
 use crate::client::Client;
 use crate::output;
 use anyhow::{Context, Result, ensure};
+use holdings::Holdings;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use twinlaw_history::{Decree, SCHEMA};
@@ -37,7 +39,8 @@ impl Herald {
     }
 
     /// Hands over the whole chain, so that it does not matter which decrees the node has heard of.
-    fn proclaim(&self, decree: Decree) -> Result<()> {
+    fn proclaim(&self, decree: Decree, holdings: &Holdings<'_>) -> Result<()> {
+        unheard::check(&self.fleet, holdings, &decree)?;
         self.fleet.decree(decree)?;
         let mut suffix = Vec::new();
         self.fleet.chain()?.iter().for_each(|pack| pack.append_to(&mut suffix));
@@ -73,7 +76,7 @@ impl Schema {
             "this build reads only schema {SCHEMA}, so its plants would stop releasing parts, and that cannot be undone: \
              upgrade every plant and this command, or give --force"
         );
-        herald.proclaim(Decree::Schema(self.number))?;
+        herald.proclaim(Decree::Schema(self.number), &Holdings::Node(&Client::connect(&self.target.data)?))?;
         let described = |_: &_| vec![format!("switched on schema {}", self.number)];
         self.target.format.print(&json!({ "schema": self.number }), described)
     }

@@ -81,12 +81,14 @@ impl Revoke {
                 holdings.of(writer, None)?
             }
         };
-        herald.proclaim(Decree::revoking(writer, trusted.clone()))?;
+        herald.proclaim(Decree::revoking(writer, trusted.clone()), &holdings)?;
         let (name, which) = (&self.name, describe(&trusted));
         let again = if earlier.is_empty() { "" } else { " again" };
         let described = |_: &_| match &self.output {
             Some(file) => {
-                vec![format!("{} revokes {name}{again} once a plant receives it, and trusts {which}", file.display())]
+                let line =
+                    format!("{} revokes {name}{again} once a plant receives it, and trusts {which}", file.display());
+                vec![line, format!("this cannot be withdrawn: if {name} turns up, enrol it anew before it is used")]
             }
             None => vec![format!("revoked {name}{again}, and trusted {which}")],
         };
