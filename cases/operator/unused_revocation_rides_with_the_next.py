@@ -1,4 +1,3 @@
-# expect: fail
 """A tablet is lost, and `revoke --output` writes its file. The tablet is found, so nobody receives the file, and the tablet works on.
 Later another device is revoked. That hands over the first revocation too, and says nothing of it.
 

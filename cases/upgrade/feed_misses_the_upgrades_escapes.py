@@ -1,4 +1,3 @@
-# expect: fail
 # run: by hand
 """A client follows the feed. One value of a released part is voided, and only laws 3 make that an escape. The plant is upgraded.
 

@@ -5,7 +5,7 @@ use crate::driver::pool::lower_priority;
 use crate::{At, Code, Component, Error, Replica, Result};
 use serde::Serialize;
 use std::collections::BTreeSet;
-use twinlaw_laws::Status;
+use twinlaw_laws::{Laws, Status};
 use twinlaw_store::Cursor;
 
 /// The most parts that a caller can ask for at once. A page ends only between packs, so it may have more.
@@ -16,6 +16,8 @@ const PROMPT_BYTES_MAX: u64 = 1 << 20;
 const NICENESS: i32 = 15;
 /// Stands between a cursor and the earlier one that it goes back to.
 const OWED: &str = "~~";
+/// Stands between the number of the laws and the rest of a cursor. The cursors of laws 1 and 2 have neither.
+const UNDER_LAWS: char = '.';
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct PartStatus {
@@ -70,7 +72,8 @@ impl Reader<'_> {
     /// The journal's writes count from the start of a life, so a tablet's cursor names that. A later life must be able to
     /// tell whether it still has the journal's patches. So while there are any, a cursor also has the number of all entries.
     fn cursor(&self, stored: Cursor, write: u64) -> String {
-        let Some(journal) = self.journal() else { return stored.to_string() };
+        let stored = format!("{}{UNDER_LAWS}{stored}", Laws::NEWEST.number());
+        let Some(journal) = self.journal() else { return stored };
         let cursor = format!("{stored}~{}~{write}", self.replica.life());
         if journal.unsealed.lanes.is_empty() {
             return cursor;
@@ -85,6 +88,16 @@ impl Reader<'_> {
 
     /// The store's cursor, and the journal's last write that the caller has seen.
     fn parse_cursor(&self, text: &str) -> Result<(Cursor, u64)> {
+        let (stored, write) = self.parse_place(text)?;
+        if text.starts_with(&format!("{}{UNDER_LAWS}", Laws::NEWEST.number())) {
+            return Ok((stored, write));
+        }
+        // Other laws can change any part's status with no new entry.
+        self.snapshot.changes(&stored, 1)?.ok_or_else(stale_cursor)?;
+        Ok((Cursor::default(), 0))
+    }
+
+    fn parse_place(&self, text: &str) -> Result<(Cursor, u64)> {
         let bad = || Error::new(Code::BadInput, "this is not a cursor: copy it whole from a page of changes");
         let fields = Vec::from_iter(text.split('~'));
         let stored = place_in_log(text).ok_or_else(bad)?;
@@ -105,7 +118,7 @@ impl Reader<'_> {
 
 /// The store's share of a cursor.
 pub(crate) fn place_in_log(cursor: &str) -> Option<Cursor> {
-    cursor.split('~').next()?.parse().ok()
+    cursor.split('~').next()?.rsplit(UNDER_LAWS).next()?.parse().ok()
 }
 
 fn stale_cursor() -> Error {

@@ -236,6 +236,19 @@ fn the_feed_gives_each_changed_part_and_refuses_a_cursor_from_before_a_restore()
 }
 
 #[test]
+fn a_cursor_from_other_laws_gives_every_part_again() {
+    let site = Site::new();
+    let plant = site.plant();
+    let restored = site.copy(&plant);
+    site.accept(&plant, &[revise("A"), hold("B", "H")]);
+    let earlier = plant.store().snapshot().cursor().to_string();
+    let page = plant.changes(Some(&earlier), 9).unwrap();
+    assert_eq!(parts(&page), ["A", "B"]);
+    assert_eq!(plant.changes(Some(&page.cursor), 9).unwrap().changes, []);
+    assert_eq!(restored.changes(Some(&earlier), 9).unwrap_err().kind(), Code::StaleCursor);
+}
+
+#[test]
 fn a_tablets_feed_has_its_unsealed_patches() {
     let site = Site::new();
     let tablet = site.tablet();
