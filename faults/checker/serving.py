@@ -154,7 +154,7 @@ def progress(evidence: Evidence, verdict: Verdict) -> None:
         verdict.broken(f"the records of hosts {sorted(unfinished)} have no end")
     for call in record.all_calls:
         expected = call.status in (0, 200) or call.code in EXPECTED_CODES.get(call.verb, ()) or may_fail(record, call)
-        if call.verb in ("reading", "trail", "export") and call.node not in record.plants:
+        if call.verb in ("reading", "trail", "export", "photo") and call.node not in record.plants:
             expected = expected and call.code != "catching-up"
         if not verdict.holds(expected and call.error != "TimeoutError"):
             verdict.broken(f"{call} got {call.error or call.lines[0][:300]}")

@@ -48,18 +48,29 @@ def empty(evidence: Evidence, verdict: Verdict) -> None:
                 verdict.broken(f"{plant}.{life} answered at {first:.3f}, before it could hear a plant with a disk")
 
 
-def is_lost(evidence: Evidence, plant: str, life: int, time: float) -> bool:
-    """Whether this life is empty, or a backup of one that was, and is not known to have been ready by this time."""
-    if life == 0 or any(each == life and answered < time for _, answered, each in evidence.trouble.served[plant]):
-        return False
+def was_never_ready(evidence: Evidence, plant: str, time: float) -> bool:
+    """Whether the plant's first process was killed before it was due to be ready, and had not said that it was."""
+    record = evidence.record
+    killed = min((it["t"] for it in record.events["killed"] if it["node"] == plant), default=math.inf)
+    said = [call.json["ready"] for call in record.answered("status") if call.node == plant and call.answered < killed]
+    return killed < min(time, record.begin["t"] + READY_S) and bool(said) and not any(said)
+
+
+def unready_since(evidence: Evidence, plant: str, life: int, time: float) -> int | None:
+    """The life in which this disk began empty, or the one of which it is a backup did. None if it has been ready since."""
+    if any(each == life and answered < time for _, answered, each in evidence.trouble.served[plant]):
+        return None
+    if life == 0:
+        return 0 if was_never_ready(evidence, plant, time) else None
     backup_began = evidence.record.rebirths[plant][life]["backup_began"]
-    return backup_began is None or is_lost(evidence, plant, life - 1, backup_began)
+    return life if backup_began is None else unready_since(evidence, plant, life - 1, backup_began)
 
 
 def none_can_found(evidence: Evidence, time: float) -> bool:
-    """Every plant has lost its store. Only an operator can end that."""
+    """No plant has a disk on which it was ready, and one has lost its store. Only an operator can end that."""
     record = evidence.record
-    return all(is_lost(evidence, plant, record.life_at(plant, time), time) for plant in record.plants)
+    lives = [unready_since(evidence, plant, record.life_at(plant, time), time) for plant in record.plants]
+    return None not in lives and any(lives)
 
 
 def unaided(evidence: Evidence, verdict: Verdict) -> None:

@@ -1,6 +1,7 @@
 """The promises about what writers are told: keys, copies, counting once, and forks."""
 
 import math
+import re
 from collections import Counter, defaultdict
 from functools import cache, partial
 
@@ -143,21 +144,33 @@ def is_a_plants_own(entry: Json, lane: dict[str, Json], recalled: set[str]) -> b
     )
 
 
-def holds_a_half_move(evidence: Evidence, entry: Json) -> bool:
-    """Whether this is a plant's hold on an assembly, about a component of which a client's move is marked as a piece."""
-    if entry["kind"] != "submission" or not entry["key"].startswith("adoption/move/"):
-        return False
-    (hold, *rest), assembly = entry["steps"], entry["part"]
-    orders = (call.body for call in evidence.record.calls("orders"))
-    moves = [(order["key"], step) for order in orders for step in order["steps"] if "assembly" in step]
-    for part in {step["part"] for _, step in moves if step["assembly"] == assembly}:
-        keys = {key for key, step in moves if step["part"] == part}
-        lanes = [evidence.lanes[name].entries for name in (part, assembly) if name in evidence.lanes]
-        steps = ((lane, step) for lane in lanes for line in lane.values() for step in line.get("steps", ()))
-        pieces = (lane.get(run, {}) for lane, step in steps if step["kind"] == "piece" for run in step["runs"])
-        if f" {part} " in hold.get("text", "") and any(piece.get("key") in keys for piece in pieces):
-            return hold["kind"] == "hold" and not rest
-    return False
+def halved_moves(evidence: Evidence, part: str, assembly: str) -> set[str]:
+    """The clients' orders that moved this part into or out of this assembly, and are marked as a piece in one of the two."""
+    halves = set()
+    for name in {part, assembly} & evidence.lanes.keys():
+        lane = evidence.lanes[name].entries
+        steps = [step for entry in lane.values() for step in entry.get("steps", ())]
+        installs = {step["id"] for step in steps if step["kind"] == "install" and step["assembly"] == assembly}
+        for receipt in (lane.get(run, {}) for step in steps if step["kind"] == "piece" for run in step["runs"]):
+            if receipt.get("verdict") == "accepted" and receipt.get("key") in evidence.first_sent:
+                for move, outcome in zip(lane[receipt["parents"][0]]["steps"], receipt["outcomes"], strict=False):
+                    # A move is also written to the assembly of each install that it replaces.
+                    is_here = assembly in (move.get("assembly"), name) or installs & set(outcome.get("replaces", ()))
+                    halves |= {receipt["order"]} if "assembly" in move and move["part"] == part and is_here else set()
+    return halves
+
+
+def holds_on_half_moves(evidence: Evidence, assembly: str) -> set[str]:
+    """The keys of the plants' holds on this assembly, for each component that has no more of them than halved moves."""
+    keys: dict[str, set[str]] = defaultdict(set)
+    for entry in evidence.lanes[assembly].entries.values():
+        if entry["kind"] == "submission" and entry["key"].startswith("adoption/move/"):
+            hold, *rest = entry["steps"]
+            named = re.search(r"removed (\S+) here", hold.get("text", ""))
+            if named and hold["kind"] == "hold" and not rest:
+                keys[named[1]].add(entry["key"])
+    due = (holds for part, holds in keys.items() if len(holds) <= len(halved_moves(evidence, part, assembly)))
+    return {key for holds in due for key in holds}
 
 
 def once(evidence: Evidence, verdict: Verdict) -> None:
@@ -169,7 +182,7 @@ def once(evidence: Evidence, verdict: Verdict) -> None:
     seen: set[str] = set()
     for part, lane in evidence.lanes.items():
         marks = {entry["key"] for entry in lane.entries.values() if is_a_plants_own(entry, lane.entries, recalled)}
-        marks |= {entry["key"] for entry in lane.entries.values() if holds_a_half_move(evidence, entry)}
+        marks |= holds_on_half_moves(evidence, part)
         for id, entry in lane.entries.items():
             if entry["kind"] in ("submission", "receipt"):
                 if not verdict.holds(entry["key"] in evidence.first_sent or entry["key"] in marks):

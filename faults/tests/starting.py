@@ -52,6 +52,39 @@ def a_backup_of_an_empty_plant_founds_nothing(story: Story, wrong: bool) -> None
     start_alone(story, "p1")
 
 
+def die_while_founding(story: Story, plant: str) -> None:
+    story.status(plant, ready=False)
+    story.event("killed", node=plant)
+    story.event("start", node=plant)
+
+
+@breaks("unaided")
+def a_first_disk_that_was_ready_later_needs_no_operator(story: Story, wrong: bool) -> None:
+    die_while_founding(story, "p0")
+    story.status("p0", ready=wrong)
+    for plant in PLANTS[1:]:
+        story.destroy(plant)
+    start_alone(story, "p1")
+
+
+@breaks("unaided")
+def a_first_disk_had_time_to_be_ready(story: Story, wrong: bool) -> None:
+    story.now += 11 * wrong
+    die_while_founding(story, "p0")
+    for plant in PLANTS[1:]:
+        story.destroy(plant)
+    start_alone(story, "p1")
+
+
+@breaks("unaided")
+def a_new_fleet_needs_no_operator(story: Story, wrong: bool) -> None:
+    for plant in PLANTS:
+        die_while_founding(story, plant)
+    if not wrong:
+        story.destroy("p0")
+    start_alone(story, "p1")
+
+
 def stop(story: Story, plant: str) -> None:
     story.event("fault", id=plant, kind="kill", nodes=[plant], others=[])
     story.event("killed", node=plant)

@@ -62,16 +62,32 @@ def a_mark_names_a_run_of_another_lane(story: Story, wrong: bool) -> None:
     story.judge("p0", "adoption/1", step)
 
 
-@breaks("once")
-def a_plant_holds_an_assembly_whose_move_is_no_piece(story: Story, wrong: bool) -> None:
+def halve_a_move(story: Story, marked: bool = True, holds: int = 1, **fields: object) -> None:
+    """A plant holds B, and adopts the half in A's lane of an install in B."""
     step = {"kind": "install", "part": "A", "assembly": "B"}
-    receipt = story.judge("p1", "move", step)
+    receipt = story.judge("p1", "move", step, **fields)
     body = {"key": "move", "by": "me", "steps": [step]}
     story.event("call", id="unanswered", node="p1", life=0, verb="orders", body=body)
     story.give("p1", "p0")
     story.destroy("p1")
-    story.judge("p0", "adoption/move/1", {"kind": "hold", "part": "B", "ref": "half", "text": "removed A here"})
-    story.adopt("p0", receipt, marked=not wrong)
+    for n in range(holds):
+        story.judge("p0", f"adoption/move/{n}", {"kind": "hold", "part": "B", "ref": "half", "text": "removed A here"})
+    story.adopt("p0", receipt, marked)
+
+
+@breaks("once")
+def a_plant_holds_an_assembly_whose_move_is_no_piece(story: Story, wrong: bool) -> None:
+    halve_a_move(story, marked=not wrong)
+
+
+@breaks("once")
+def a_plant_holds_an_assembly_twice_for_one_move(story: Story, wrong: bool) -> None:
+    halve_a_move(story, holds=1 + wrong)
+
+
+@breaks("once")
+def a_plant_holds_an_assembly_for_a_move_that_was_rejected(story: Story, wrong: bool) -> None:
+    halve_a_move(story, holds=wrong, verdict="rejected", reason="cycle")
 
 
 @breaks("forks")
@@ -128,6 +144,11 @@ def a_node_dies_unasked(story: Story, wrong: bool) -> None:
 @breaks("progress")
 def an_offline_tablet_refuses_work(story: Story, wrong: bool) -> None:
     story.call("t0" if wrong else "p0", "reading", {"code": "catching-up"}, 503, query={"part": "A"})
+
+
+@breaks("progress")
+def a_tablet_says_that_it_is_catching_up_on_a_photo(story: Story, wrong: bool) -> None:
+    story.call("t0" if wrong else "p0", "photo", {"code": "catching-up"}, 503, query={"id": "f"})
 
 
 @breaks("backups")
