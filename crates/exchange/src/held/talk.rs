@@ -98,7 +98,9 @@ impl Held {
         // A tablet that was restored may carry packs of its own on its shelf. A plant lists only what is stuck.
         let carried = if node.role() == Role::Tablet { self.shelf.tips(Some(node.me())) } else { Vec::new() };
         let unsure = (node.role() == Role::Plant).then(|| self.unlisted());
-        let is_silent = node.role() == Role::Plant && !(self.has_started() && self.has_listed_all(id));
+        // A plant that is catching up may be about to fetch the pack, from one that the asker cannot hear.
+        let is_silent =
+            node.role() == Role::Plant && !(node.host().is_ready() && self.has_started() && self.has_listed_all(id));
         let look = move |host: &dyn Host| {
             let log = host.store().snapshot();
             let is_lacked = |(writer, what): &(WriterId, Missing)| {

@@ -1,8 +1,10 @@
 //! Nodes that run twice.
 
-use crate::regressions::{file_of, under_many_timers};
+use crate::keepers::{fleet, is_ready};
+use crate::regressions::{file_of, hold_step, order, under_many_timers};
 use crate::split_fleet::{ADOPTED_MS, Fleet, count, hold, with_orphans};
-use twinlaw_runtime::{Contents, WorkList};
+use serde_json::json;
+use twinlaw_runtime::{Code, Contents, WorkList};
 
 #[test]
 fn empty_clones_that_have_met_each_other_still_find_the_plants_that_have_their_disks() {
@@ -110,5 +112,80 @@ fn each_of_two_clones_that_sync_at_once_is_asked_for_a_missing_cause() {
         world.run_for(5_000);
         let deferred = world.status(south).unwrap().exchange.deferred;
         assert!(deferred.iter().any(|it| !it.loose && it.causes_held), "at {distance_ms} ms: {deferred:?}");
+    }
+}
+
+/// The clone's list is then the last of a chain that has not forked, so it is the only one that an old disk believes.
+#[test]
+fn a_plant_says_two_copies_only_once_the_keepers_that_its_clone_has_declared_can_lead_to_them() {
+    for (has_declared, is_cut) in [(true, true), (false, true), (true, false)] {
+        let (mut world, plant, [keeper, clones_keeper, other]) = fleet();
+        world.config(plant).keepers = vec!["other-0".to_owned()];
+        world.restart(plant);
+        world.run_until_quiet();
+        world.order(plant, &hold("A")).unwrap();
+        world.run_until_quiet();
+        if !has_declared {
+            world.restart(plant);
+            world.run_until_quiet();
+        }
+        let clone = world.clone_node(plant);
+        world.config(clone).keepers = vec!["other-1".to_owned()];
+        world.set_peers(clone, &[keeper, clones_keeper, other]);
+        world.start(clone).unwrap();
+        world.run_until_quiet();
+        world.order(clone, &hold("B")).unwrap();
+        world.run_until_quiet();
+        world.kill(clone);
+        world.run_until_quiet();
+        assert_eq!(world.read(plant, "B").unwrap()["status"], "held");
+        let image = world.backup(plant);
+
+        if is_cut {
+            world.isolate(&[plant, keeper]);
+            world.run_for(30_000);
+        }
+        let copies = world.order(plant, &hold("C")).unwrap().copies;
+        world.restore(plant, &image);
+        world.config(plant).keepers.clear();
+        world.heal();
+        world.isolate(&[keeper]);
+        world.start(plant).unwrap();
+        world.run_for(20_000);
+        assert!(copies == 1 || !is_ready(&world, plant) || world.read(plant, "C").is_ok());
+        assert_eq!(copies, if is_cut { 1 } else { 2 }, "{has_declared}");
+    }
+}
+
+/// Only the clone's twin has the tick, and the clone cannot hear that twin.
+#[test]
+fn a_plant_that_is_catching_up_denies_no_pack() {
+    let (mut world, writer, [twin, other]) = fleet();
+    let clone = world.clone_node(twin);
+    world.set_peers(clone, &[writer, other]);
+    world.isolate(&[writer, twin]);
+    world.order(writer, &order("both", &[hold_step("A", "H"), hold_step("B", "H")])).unwrap();
+    let tablet = world.add_tablet("tablet", &[]);
+    world.follow(tablet, &["A"]).unwrap();
+    world.sync(tablet, twin).unwrap();
+
+    world.heal();
+    world.isolate(&[twin]);
+    world.wipe(writer);
+    world.cut(writer, other);
+    world.config(clone).start_alone = true;
+    [clone, writer].into_iter().for_each(|plant| world.start(plant).unwrap());
+    world.run_for(10_000);
+    drop(world.sync(tablet, clone));
+    world.run_for(ADOPTED_MS);
+    assert!(!is_ready(&world, writer));
+    assert_eq!(world.read(clone, "A").unwrap_err().kind(), Code::NoSuchPart);
+    assert_eq!(world.status(clone).unwrap().exchange.deferred[0].awaits, ["plant"]);
+
+    world.heal_between(writer, twin);
+    world.run_for(ADOPTED_MS);
+    for part in ["A", "B"] {
+        let reading = world.read(clone, part).unwrap();
+        assert_eq!((&reading["status"], &reading["pieces"]), (&json!("held"), &json!([])));
     }
 }

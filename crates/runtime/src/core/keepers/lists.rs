@@ -61,6 +61,8 @@ pub(super) struct Lists {
     pub declared_ms: u64,
     /// How long after that a list may be declared that is only better.
     rest_ms: u64,
+    /// The seal of the last declaration that this start wrote or took over.
+    last_in: Option<Tip>,
     /// The seals of the declarations that this start knew of as it became ready, until they are closed.
     pub inherited: Vec<Tip>,
     /// Whether this start's latest declaration names outgoing lists.
@@ -83,6 +85,7 @@ impl Lists {
 
     pub fn on_declared(&mut self, declared: Declaration, tip: Tip, now_ms: u64) {
         (self.names_outgoing, self.waived) = (!declared.outgoing.is_empty(), false);
+        self.last_in = Some(tip);
         if self.declared_in.is_none() || declared.keepers != self.now.keepers {
             let rest_ms = match now_ms - self.declared_ms {
                 since_ms if since_ms < self.rest_ms => self.rest_ms,
@@ -99,14 +102,10 @@ impl Core {
     /// Takes over the lists that the chain has, as this plant becomes ready.
     pub(in crate::core) fn inherit_keepers(&mut self) {
         let (snapshot, declarations) = (self.replica.store().snapshot(), self.own_declarations());
-        let (lists, me) = (&mut self.plant.keepers.lists, self.replica.identity().id());
+        let lists = &mut self.plant.keepers.lists;
         (lists.waived, lists.inherited) = (self.config.start_alone, declarations.iter().map(|it| it.tip).collect());
-        let open = declarations.into_iter().filter(|it| it.plant == me && it.is_open && !self.config.start_alone);
-        let mut outgoing = Vec::from_iter(open.flat_map(|it| it.lists));
-        if let Some(keepers) = outgoing.pop() {
-            let mut seen = BTreeSet::from([keepers.clone()]);
-            outgoing.retain(|list| seen.insert(list.clone()));
-            lists.now = Declaration { outgoing, keepers };
+        if !self.config.start_alone {
+            self.take_over_lists(Vec::new());
         }
         self.count_fleet();
         let is_plant = |name: &&String| {
@@ -115,6 +114,31 @@ impl Core {
         };
         for name in self.config.keepers.iter().filter(|name| !is_plant(name)) {
             tracing::warn!(name, "--keeper names no plant that this one knows of, so orders may say copies: 1");
+        }
+    }
+
+    /// Puts the chain's open lists in force, and then `own`. The last is the latest, and has yet to be declared.
+    fn take_over_lists(&mut self, own: Vec<List>) {
+        let me = self.replica.identity().id();
+        let open = Vec::from_iter(self.own_declarations().into_iter().filter(|it| it.plant == me && it.is_open));
+        let lists = &mut self.plant.keepers.lists;
+        (lists.last_in, lists.declared_in) = (open.last().map(|it| it.tip), None);
+        let mut outgoing = Vec::from_iter(open.into_iter().flat_map(|it| it.lists).chain(own));
+        if let Some(keepers) = outgoing.pop() {
+            let mut seen = BTreeSet::from([keepers.clone()]);
+            outgoing.retain(|list| seen.insert(list.clone()));
+            lists.now = Declaration { outgoing, keepers };
+        }
+    }
+
+    /// A clone or an earlier life may have declared on top of this start's list. A copy of this disk would believe only
+    /// that, so this start's list must follow it.
+    fn follow_displacing_lists(&mut self) {
+        let (snapshot, lists) = (self.replica.store().snapshot(), &self.plant.keepers.lists);
+        let is_displaced = |last: Tip| snapshot.declarations(self.replica.identity().id()).all(|(tip, _)| tip != last);
+        if lists.last_in.is_some_and(is_displaced) {
+            self.take_over_lists(lists.in_force().cloned().collect());
+            self.count_fleet();
         }
     }
 
@@ -188,6 +212,9 @@ impl Core {
             return None;
         }
         let may_choose = std::mem::take(&mut keepers.has_looked);
+        if busy {
+            self.follow_displacing_lists();
+        }
         let lists = &self.plant.keepers.lists;
         let Declaration { outgoing, keepers: latest } = &lists.now;
         let can_hand_over = || self.quorum_in_reach(|plant| plant.responsive);
