@@ -56,14 +56,14 @@ restored again 112 ms before the plant became ready. The check looked only at th
 Seeds 110013913 of `clones` and 110017365 of `leaving` did not converge. Two processes were left of the fleet, and each had retired plants while they were apart. When they met, those plants counted again, as
 `docs/protocol.md` says. The simulated operator did not retire them once more, as `docs/operating.md` tells it to. It now does that, once, and the tally counts it.
 
-These seeds still fail. None was given an excuse.
+Four more seeds failed, and were mended later.
 
 | seed | checker | cause |
 | --- | --- | --- |
-| 110023065, `leaving` | `keepers` | A plant's clone built on the plant's last list of keepers, and declared another. The store then forgets the first list, although it is still the last on the plant's own branch. After a rollback of the plant and two keepers, it believed the clone's list and started without an order. The guarantees list clones. A plant could declare again once its list is forgotten. That was not tried. |
-| 110013762, `clones` | `prompt` | One plant ran three times, and a hold had to be fetched twice in turn. The check allows time for one fetch. No document promises that time. |
-| 110026011, `losses` | P8 | The check changed a tablet's list while the only plant had that tablet's run of a listed part as a loose lane, and awaited a wiped tablet. The refusal is the documented one, and the check took the fleet to be healthy. |
-| 110038451, `losses` | `pieces` | A clone adopted a run while its twin had the tick. A wiped plant had denied the tick, and fetched it from the twin a moment later. A plant could stay silent until it is ready. That was not tried. |
+| 110023065, `leaving` | `keepers` | [A bug](bugs/clones-list-displaces-the-plants.md) |
+| 110038451, `losses` | `pieces` | [A bug](bugs/starting-plant-denied-a-tick.md) |
+| 110013762, `clones` | `prompt` | The check was wrong. It allows two comparisons in turn, and two were made. But their timers run out only at a sweep, and this seed drew sweeps of 150 ms. The check now rounds both timers up to a sweep, which changes nothing at the default timers. |
+| 110026011, `losses` | P8 | The check took the fleet to be healthy while a plant had a loose lane, which the status lists only once it is stuck. A grown list was then refused, as documented. The ending now waits until the status can list the lane, and so also demands its adoption. No refusal is excused. |
 
 Those are all the failures in 48,000 seeds from 110,000,000: 30,000 at 02da330, 12,000 at efa9d54 and 6,000 at b5b89f6. Scripting an earlier bug found [one more](bugs/unlisted-tick-was-denied.md).
 
@@ -73,7 +73,8 @@ Each theme and one plain draw ran at efa9d54, on seeds 110001 to 110010.
 
 - Three runs lost nodes to a SIGHUP, in the second in which the shell that started them ended. They were run again from a detached shell.
 - `once` failed in `rollback`, `two-disks` and the second `backlog`. The checker did not know a plant's hold on half of a move. It now demands that such a move is marked as a piece, and the three records hold.
-- The plain draw, 110010, fails `unaided`. One of two plants was never ready, and the other lost its disk. No established disk was left, so the wait is the documented one. The check takes a plant's first disk to be established, and was left as it is.
+- The plain draw, 110010, failed `unaided`, and the check was wrong. One of two plants was never ready, and the other was, and lost its disk. A start without an operator could have missed that one's orders, so the wait is right.
+  The check took each first disk to be established. It still does, unless the plant was killed in its first 10 s, had said that it was not ready, and was never seen ready. Some plant must also have lost its store. The record holds.
 
 ### The promises, from outside
 
@@ -91,5 +92,23 @@ on a denial once the plant is ready, and on a later refusal of a cursor.
 Its other three checks still fail on that record, which has only the errors. So copies of its five plants were started. The damaged one gave all 283 photos, and the same readings, listings and uses as a sound one.
 It was then damaged once more, started again by itself, and gave them all after 1.8 s of asking again. Two new runs of `wide`, 40003 and 40030, held.
 
-One answer is doubtful, and the product was left as it is. While that plant caught up, it answered 404 `no-such-photo` for eight confirmed photos, where its listings said 503 `catching-up`.
-The message was true: the photo was not held, and no peer was connected. But the code looks final. The check asks again after that 404 too.
+That plant also [denied photos while it caught up](bugs/photo-is-denied-while-catching-up.md).
+
+## A third reading
+
+Another model read those changes. Five were looser than the promise.
+
+| check | what it had let pass | what it demands now |
+| --- | --- | --- |
+| The simulator's `keepers` | An image on which a keeper had stopped before the start began, if it was replaced only later | The keeper ran on it during that start. |
+| The simulated operator's second retirement | Any two retirements at two plants, also if each had heard of the other | Each plant still counted the one that the other retired. |
+| The fault runs' `progress` | `catching-up` for a photo at a tablet | Only a plant says that. |
+| `once`, in the fault runs and the promises | Any number of holds for one half move. In the fault runs, also a rejected move or one into another assembly. | One hold for each accepted move that is a piece. That includes the assembly which a move leaves, as `docs/laws.md` has it. In the promises, each life of a plant writes it once. |
+| The promises' last reads | 25 s of any errors for each asker and phase, with no restart, and 404 for a photo | 25 s in all for a plant. Each error says `damaged`, or falls in a start of the plant's own. |
+
+The four seeds that had needed the first two still pass. Seeds 41001 to 41005 of the promises then ran at 17f1268, four of them `wide`. Two failed, through faults of the checks:
+
+- In 41001, `backup` named wide damage in a log and failed, as `docs/operating.md` says. That is now allowed, while the plant has damage that it has not cut out.
+- In 41003, a client used a connection from before a plant's own start. The new check of the last reads now counts that error from when the connection was made.
+
+Both checks then held on those records, with the time of the connection and of the backup put in by hand. The kept records fail without the damage or the start, with a second hold, and with one hold written again and again.

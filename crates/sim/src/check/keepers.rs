@@ -37,10 +37,10 @@ pub(crate) enum Age {
     Later,
 }
 
-/// An image on which a plant ran, until that disk was replaced too.
+/// An image on which a plant ran, and that has been replaced too.
 struct PastImage {
     plant: NodeId,
-    until_ms: u64,
+    ran_ms: u64,
     held_from_ms: BTreeMap<SealId, u64>,
 }
 
@@ -76,7 +76,7 @@ impl Checker {
     fn is_image(&self, plant: NodeId, pack: SealId, since_ms: u64) -> bool {
         let has_lacked = |it: &PastImage| it.held_from_ms.get(&pack).is_none_or(|ms| *ms >= since_ms);
         self.keepers.rolled_back.get(&plant).is_some_and(|(_, is_image)| *is_image)
-            || self.keepers.past_images.iter().any(|it| it.plant == plant && it.until_ms > since_ms && has_lacked(it))
+            || self.keepers.past_images.iter().any(|it| it.plant == plant && it.ran_ms >= since_ms && has_lacked(it))
     }
 
     /// Whether an image has taken the pack from each plant in `list` that has had it. A wipe or a restore leaves a trace,
@@ -177,10 +177,10 @@ impl Checker {
     /// The node's disk has been replaced by a copy, which may be one that it cannot tell from a disk that is current.
     pub fn on_rolled_back(&mut self, node: NodeId, unawares: bool, age: Age, now_ms: u64) {
         self.keepers.ages.insert(node, age);
-        let Machine { started_ms, held_from_ms, .. } = &self.machines[&node];
+        let Machine { started_ms, ran_ms, held_from_ms, .. } = &self.machines[&node];
         let earlier = self.keepers.rolled_back.insert(node, (now_ms, unawares));
         if earlier.is_some_and(|(ms, is_image)| is_image && ms <= *started_ms) {
-            let image = PastImage { plant: node, until_ms: now_ms, held_from_ms: held_from_ms.clone() };
+            let image = PastImage { plant: node, ran_ms: *ran_ms, held_from_ms: held_from_ms.clone() };
             self.keepers.past_images.push(image);
         }
     }
@@ -309,15 +309,15 @@ mod tests {
     #[test]
     fn a_wiped_keeper_counts_as_an_image_only_if_it_ran_on_one_without_the_pack_during_the_start() {
         let pack = SealId([1; 32]);
-        // The image comes at 100 ms and the wipe at 300 ms.
+        // The image comes at 100 ms and the wipe at 300 ms. The keeper runs for 20 ms.
         let cases =
-            [(200, false, 150, true), (50, false, 150, false), (200, true, 150, false), (200, false, 350, false)];
+            [(200, false, 150, true), (50, false, 150, false), (200, true, 150, false), (200, false, 250, false)];
         for case @ (ran_ms, has_pack, since_ms, counts) in cases {
             let (mut world, mut check) = (World::new(1), Checker::default());
             let keeper = world.add_plant("keeper", &[]);
             check.add(&world, keeper);
             check.on_rolled_back(keeper, true, Age::Later, 100);
-            check.machine(keeper).started_ms = ran_ms;
+            (check.machine(keeper).started_ms, check.machine(keeper).ran_ms) = (ran_ms, ran_ms + 20);
             check.machine(keeper).held_from_ms.extend(has_pack.then_some((pack, 10)));
             check.on_rolled_back(keeper, false, Age::Later, 300);
             assert_eq!(check.is_image(keeper, pack, since_ms), counts, "{case:?}");

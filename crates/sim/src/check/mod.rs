@@ -82,6 +82,8 @@ struct Machine {
     /// The start, and the count of its disk's operations, at the last look.
     seen: (u64, u64),
     started_ms: u64,
+    /// When it was last seen running.
+    ran_ms: u64,
     ready_ms: Option<u64>,
     /// It has been ready since its disk was last replaced, for long enough to note that there.
     is_established: bool,
@@ -137,6 +139,7 @@ impl Checker {
             losses: 0,
             seen: (0, 0),
             started_ms: 0,
+            ran_ms: 0,
             ready_ms: None,
             is_established: false,
             has_left: false,
@@ -176,6 +179,7 @@ impl Checker {
         if !world.is_running(node) {
             return;
         }
+        self.machine(node).ran_ms = world.now_ms();
         let seen = (world.life(node), world.disk(node).operations());
         let before = std::mem::replace(&mut self.machine(node).seen, seen);
         if before != seen {

@@ -143,6 +143,12 @@ impl Run {
             self.wait(tablet, pending).err().map(|error| format!("{tablet} cannot sync with {plant}: {error}"))
         });
         let failed = failed.last();
+        // The status lists a loose lane only once it is stuck.
+        if self.plants.iter().any(|it| !self.world.replica(*it).store().shelf().list().is_empty()) {
+            let timers = self.plants.iter().map(|it| self.world.config(*it).tuning);
+            let stuck_ms = timers.map(|it| it.stuck_ms + 2 * it.stuck_look_ms).max();
+            self.run_for(stuck_ms.unwrap_or(0));
+        }
         let deferred = self.plants.clone().into_iter().find_map(|plant| {
             let deferred = self.status(plant).exchange.deferred;
             deferred.first().map(|suffix| format!("{plant} still defers {suffix:?}"))

@@ -73,6 +73,8 @@ pub(super) struct Faults {
     backups: BTreeMap<NodeId, Replacement>,
     clones: usize,
     pub departures: Vec<super::leaving::Departure>,
+    /// Each plant that was retired, with each that still counted at the plant which retired it.
+    pub retired_beside: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Run {

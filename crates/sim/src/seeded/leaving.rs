@@ -92,9 +92,13 @@ impl Run {
     /// operator must then retire them once more. False if that cannot have happened.
     pub(super) fn retire_once_more(&mut self) -> bool {
         let retired = self.faults.departures.iter().filter(|it| it.is_retired);
-        let told = BTreeSet::from_iter(retired.clone().filter_map(|it| Some(it.told?.0)));
+        let is_unheard_at = |a: &Departure, b: &Departure| self.faults.retired_beside.contains(&(b.node, a.node));
+        let were_apart = |a: &Departure, b: &Departure| {
+            a.told.zip(b.told).is_some_and(|(a, b)| a.0 != b.0) && is_unheard_at(a, b) && is_unheard_at(b, a)
+        };
+        let has_met = retired.clone().any(|a| retired.clone().any(|b| were_apart(a, b)));
         let left = BTreeSet::from_iter(self.plants.iter().map(|it| self.world.identity(*it).id()));
-        if told.len() < 2 || left.len() > retired.count() {
+        if !has_met || left.len() > retired.count() {
             return false;
         }
         self.check.tally.add("excused: retirements that a few plants made apart, and that an operator must repeat", 1);
@@ -147,6 +151,8 @@ impl Run {
             Err(error) => run.check.check_error(plant, &error, &[Code::Stopping]),
         };
         if is_retired {
+            let counted = self.world.nodes().filter(|it| self.world.knows_by_key(plant, *it));
+            self.faults.retired_beside.extend(counted.map(|other| (node, other)));
             // A plant that has lost its disk may know it only by the start of its id.
             let name = if self.rng.bool() { name } else { format!("{writer:.12}") };
             let pending = self.world.begin(plant, move |core, reply| core.retire(&[name], reply));

@@ -27,7 +27,9 @@ impl Run {
         let mut crossing_ms = HOPS * (one_way_ms + 2 * gather_ms) + SLACK_MS;
         // The relays take a plant and its clone for one. The other, and the plants behind it, must compare and fetch.
         if plants.iter().any(|plant| self.check.has_clone(*plant)) {
-            let timers = plants.iter().map(|it| self.world.config(*it).tuning).map(|it| it.probe_ms + it.grace_ms);
+            // A timer runs out only at a sweep.
+            let timers = (plants.iter().map(|it| self.world.config(*it).tuning))
+                .map(|it| it.probe_ms.next_multiple_of(it.sweep_ms) + it.grace_ms.next_multiple_of(it.sweep_ms));
             crossing_ms += 2 * timers.max().unwrap_or(0) + FETCH_TRIPS * one_way_ms;
         }
 
