@@ -6,8 +6,6 @@ looks for it only among values that have a withdrawal of their own.
 Right: the sheet is refused, or S1 is not released. With CONTROL=1 the sheet keeps its value.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record, values
 
 import sheets

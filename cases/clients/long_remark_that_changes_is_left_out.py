@@ -6,8 +6,6 @@ after its first finding was closed. The new text becomes only a note, and the pa
 Right: the sheet is refused, or S1 is not released. With CONTROL=1 the remark is short.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

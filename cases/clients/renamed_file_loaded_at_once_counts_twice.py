@@ -6,8 +6,6 @@ the failures that its old comparison found lacking.
 Right: each part has its failure once. With CONTROL=1 one command waits for the other.
 """
 
-# expect: fail at times
-
 import subprocess
 
 from _bench import CONTROL

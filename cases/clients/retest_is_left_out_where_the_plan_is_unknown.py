@@ -6,8 +6,6 @@ the plan allows none. The first finding is closed as `no-defect`. The second val
 Right: the second file is refused, or S1 is not released. With CONTROL=1 the tablet follows S1.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

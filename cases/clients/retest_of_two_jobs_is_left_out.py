@@ -6,8 +6,6 @@ file has just those two parts, and both fail again. Each is taken for an old row
 Right: the second file is refused, or S1 is not released. With CONTROL=1 both jobs have one start.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

@@ -6,10 +6,12 @@
 
 **Cause.** Any second time of the characteristic was taken to show that each row has its own. But a retest can stand beside any new row.
 
-**Fix.** Only old rows show that. A failure that was saved when its file was refused does not, or giving the command twice would drop the retest. A refusal marks a key of each such time. In QIF and DFQ, a time that several parts share is never their own.
+**Fix.** Only old passes show that, and only with a time in their own row. In QIF and DFQ, a time that several parts share is never their own.
 
-**Test.** `only_old_rows_show_that_a_failures_time_is_not_the_start_of_a_job`, `a_time_that_parts_of_one_job_share_is_not_their_own`, and `new_time_of_another_part_hides_a_failed_retest` and `start_of_a_job_is_taken_for_a_failures_own_time` in `cases/clients`.
+**Test.** `only_old_rows_show_that_a_failures_time_is_not_the_start_of_a_job`, `a_time_that_parts_of_one_job_share_is_not_their_own`, and `new_time_of_another_part_hides_a_failed_retest`, `retest_of_two_jobs_is_left_out` and `start_of_a_job_is_taken_for_a_failures_own_time` in `cases/clients`.
 
-**Cost.** A log that has not only grown at its end needs `--only-new` while its old rows have one time and a failure.
+**Cost.** A log that has not only grown at its end needs `--only-new` if it has an old failure and no such pass. That includes a QIF file that gains results, dated only by their starts.
 
-**What stays.** A retest with a stale time is still taken for old beside a repeated row with another time. A log that was rolled has the same bytes.
+**What did not work.** At first any old row would do. Two retests of two jobs then vouched for each other.
+
+**What stays.** A retest with a stale time is still taken for old beside a repeated pass with another time in its row. A log that was rolled has the same bytes.

@@ -11,3 +11,5 @@
 **Test.** `refused_file_loses_a_passing_extreme` and `refusal_parts_a_value_from_its_extremes`, in `cases/clients`.
 
 **Cost.** An undated value that is saved so answers no rework, even if `--again` follows.
+
+**What stays.** If the value itself may be old, a refusal saves only its new failing `max`, and `--again` saves the value apart. Saving the value at the refusal could count it twice, and saving neither would let the part be released meanwhile. Nothing else was tried. `cases/clients/failing_max_of_a_repeated_value_stands_alone.py` is marked for that.

@@ -10,6 +10,7 @@ use twinlaw_history::{Domain, PhotoId, units};
 
 use crate::number::{self, Decimal, Limits};
 use crate::pairing::grouped;
+use crate::report::quoted;
 use crate::sheet::{Sampling, UNREADABLE_VALUE, joined};
 use crate::{UtcOffset, time, words};
 
@@ -276,6 +277,21 @@ impl Patch {
         kind == "flag"
             || verdict.as_deref() == Some("fail")
             || self.value().is_some_and(|it| Limits { lower, upper }.exclude(it))
+    }
+
+    /// Whether it is a value that only a plan can judge.
+    pub fn is_bare(&self) -> bool {
+        let Fields { verdict, lower, upper, .. } = &self.fields;
+        self.kind() == "measure" && [verdict, lower, upper].iter().all(|it| it.is_none())
+    }
+
+    /// Whether it quotes only the start of the remark that `note` has in full.
+    pub fn is_cut_from(&self, note: &Patch) -> bool {
+        self.fields.text.as_ref().zip(note.fields.text.as_deref()).is_some_and(|(own, whole)| {
+            let remark = self.characteristic().and_then(|name| whole.strip_prefix(name)?.strip_prefix(": "));
+            let start = quoted(remark.unwrap_or(whole));
+            !start.ends_with('"') && own.contains(&start)
+        })
     }
 
     /// Whether a plan in its part's reading fails it.

@@ -60,12 +60,6 @@ pub(crate) fn of_reading(key: &str, converted: Option<(&str, &str)>) -> String {
     format!("{key}-read-{}", hex::encode(Sha256::digest(nameless)))
 }
 
-/// Once marked, it says that a failure of this time was saved from a refused file. So that failure does not show
-/// that the rows beside it are old.
-pub(crate) fn key_of_refused_time(instant: i64) -> String {
-    format!("refused-time-{instant}")
-}
-
 /// How far the end of an earlier file may be from its last row, or else from the first new one.
 const ENDS_TRIED_MAX: usize = 64;
 
@@ -111,11 +105,6 @@ impl Patches {
         let left_out = BTreeSet::from_iter(news.chain(self.hints.blanks.values().flat_map(|it| it.values().copied())));
         let kept = Vec::from_iter(self.text.lines().filter(|it| !left_out.contains(&it.0)).map(|it| it.1));
         Some(format!("sheet-{}", hex::encode(Sha256::digest(json(&(&self.text.part, kept))))))
-    }
-
-    /// The keys to mark before some lines are saved although their file is refused.
-    pub fn keys_of_refused_times(saved: &str) -> BTreeSet<String> {
-        saved.lines().filter_map(|line| Patch::parse(line)?.instant).map(key_of_refused_time).collect()
     }
 
     /// Once marked, it says that the text down to this empty row was loaded while these values stood.

@@ -42,9 +42,9 @@ fn may_be_a_list(serial: &str) -> bool {
     let text = serial.to_lowercase();
     let is_numbered = |(first, rest): (&str, &str)| first.contains(char::is_numeric) && rest.contains(char::is_numeric);
     let signs = [",", ";", "&", "+", "..", "…", "\n", " and ", " or ", " to ", " thru ", " through ", " und ", " bis "];
+    let is_a_uuid = text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
     signs.iter().any(|it| text.split_once(it).is_some_and(is_numbered))
-        || repeats_its_form(&text)
-        || ends_with_neighbours(&text)
+        || !is_a_uuid && (repeats_its_form(&text) || ends_with_neighbours(&text))
 }
 
 /// Whether some words come twice, but for the number or the last letter of the last: `sn-1 sn-4`, `7a/7b`.

@@ -12,7 +12,6 @@ use serde_json::Value;
 use crate::Patches;
 use crate::earlier::{Patch, Timing};
 use crate::free_text::UNREAD_REMARK;
-use crate::key::key_of_refused_time;
 use crate::pairing::{self, Pairing};
 use crate::report::quoted;
 use crate::trail::Trail;
@@ -47,8 +46,8 @@ pub struct Comparison {
     /// The lines of the other results. In JSON Lines, only of those that their parts lack.
     pub unsaved: BTreeSet<usize>,
     pub doubt: Option<Doubt>,
-    /// The old lines with no time of their own that it would do harm to leave out, if they are new after all: failures,
-    /// and whatever in JSON Lines is no result. Only [a key](Patches::keys_of_starts) shows that they are old.
+    /// The old lines with no time of their own that it would do harm to leave out, if they are new after all: what may
+    /// fail, and whatever in JSON Lines is no result. Only [a key](Patches::keys_of_starts) shows that they are old.
     pub unproven: BTreeSet<usize>,
     /// The lines of new values with no date that would answer an open rework, and whether the part has had each before.
     pub early: Vec<(usize, bool)>,
@@ -91,12 +90,14 @@ struct Tally {
     settled: Vec<(usize, bool)>,
     /// The line, characteristic and time of each repeated failure that has its twin's time.
     timed_failures: Vec<(usize, Option<String>, Option<i64>)>,
+    /// The same for passes.
+    timed_passes: Vec<(usize, Option<String>, Option<i64>)>,
+    /// The lines of those that only a plan could fail, where there is none.
+    timed_bare: Vec<usize>,
     /// The first row that has each time, and whether another has it too.
     rows_at: HashMap<i64, (Option<usize>, bool)>,
     /// How many parts have each time.
     parts_at: HashMap<i64, usize>,
-    /// The characteristic and time of each result that has its twin's time, and whether it fails.
-    old_times: Vec<(Option<String>, i64, bool)>,
     /// The times of the recorded values that the file lacks.
     lost_times: HashSet<i64>,
     /// The line and row of each repeated remark about a whole part.
@@ -109,6 +110,8 @@ struct Tally {
     changed: Vec<(usize, String)>,
     /// The row that is now empty, and the source of the value that it had.
     emptied: Option<(usize, String)>,
+    /// How many parts the file has.
+    parts: usize,
     repeats_more: bool,
     has_news: bool,
 }
@@ -128,6 +131,11 @@ impl<H: Histories> Reading<'_, H> {
 
     fn fails(&mut self, patch: &Patch) -> Result<bool, H::Error> {
         Ok(patch.is_failure() || patch.kind() == "measure" && patch.fails_the_plan(self.get()?))
+    }
+
+    /// With no plan here, nothing shows that a bare value passes.
+    fn cannot_judge(&mut self, patch: &Patch) -> Result<bool, H::Error> {
+        Ok(patch.is_bare() && self.get()?["revisions"].as_array().is_none_or(Vec::is_empty))
     }
 
     fn is_open(&mut self, finding: &str) -> Result<bool, H::Error> {
@@ -155,8 +163,9 @@ impl Patches {
     ///
     /// `writer` is the tablet's id. What only another tablet has recorded counts again, unless it was struck.
     pub fn compare<H: Histories>(&self, writer: &str, histories: &H) -> Result<Comparison, H::Error> {
-        let mut tally = Tally::default();
-        for own in self.by_part() {
+        let parts = self.by_part();
+        let mut tally = Tally { parts: parts.len(), ..Tally::default() };
+        for own in parts {
             let (part, mut trail) = (own[0].part.clone(), Trail::default());
             histories.trail(&part, &mut |line| trail.see(line))?;
             let (own, rest): (Vec<_>, Vec<_>) = own.into_iter().partition(|it| self.is_converted || it.is_a_result());
@@ -193,7 +202,7 @@ impl Patches {
         if !key.flatten().map_or(Ok(false), |key| histories.is_marked(&key))? {
             tally.remarks.clear();
         }
-        tally.check_times(self, histories)?;
+        tally.check_times(self);
         Ok(tally.finish(self))
     }
 
@@ -378,6 +387,7 @@ impl Tally {
         if !file.are_events {
             pair_with_struck(&read, &mut twins, &mut taken, trail, reading)?;
         }
+        self.check_long_remarks(&read, &mut twins, &held);
         self.others.extend(others.into_iter().map(str::to_owned));
         self.twins.extend(twins.iter().flatten().filter_map(|it| it.id.clone()));
         self.lost_times.extend(held.iter().filter(|it| !taken.contains(&it.line)).filter_map(|it| it.instant));
@@ -439,6 +449,24 @@ impl Tally {
         self.check_reworks(file, &own, &twins, &moved, trail, reading)
     }
 
+    /// A flag has only the start of a long remark. The note beside it shows whether the rest has changed.
+    fn check_long_remarks(&mut self, own: &[Patch], twins: &mut [Option<&Patch>], held: &[&Patch]) {
+        let new_notes = own.iter().zip(&*twins).filter(|(it, twin)| it.kind() == "note" && twin.is_none());
+        let new_notes = pairing::grouped(new_notes.map(|it| it.0), Patch::row);
+        let old_notes = pairing::grouped(held.iter().copied().filter(|it| it.kind() == "note"), Patch::row);
+        for (flag, twin) in own.iter().zip(twins).filter(|(it, _)| it.kind() == "flag") {
+            let is_among = |notes: Option<&Vec<&Patch>>| notes.into_iter().flatten().any(|it| flag.is_cut_from(it));
+            let Some(old) = twin.filter(|_| is_among(new_notes.get(&flag.row()))) else {
+                continue;
+            };
+            if is_among(old_notes.get(&old.row())) {
+                *twin = None;
+            } else {
+                self.doubt(flag.line, old, "but only with the start of its remark");
+            }
+        }
+    }
+
     /// Notes how the record differs from the file, in case the file is known by its key. Returns true if it does not.
     fn check_record(&mut self, patch: &Patch, twin: Option<&Patch>, others: &[&Patch]) -> bool {
         let source = || patch.origin();
@@ -466,25 +494,27 @@ impl Tally {
         self.found.earlier.get_or_insert_with(|| source.clone());
         let (is_struck, is_disposed) = (trail.is_struck(twin), trail.is_disposed(twin));
         let is_failure = reading.fails(patch)?;
+        // The sheet of one part that has a value where it was is no other batch's.
+        let may_fail = is_failure || (self.parts > 1 || patch.source != twin.source) && reading.cannot_judge(patch)?;
         self.found.awaiting.extend((is_failure && !is_struck && !is_disposed).then_some(line));
         let is_a_remark = patch.has_code(UNREAD_REMARK) && patch.characteristic().is_none();
         self.remarks.extend(is_a_remark.then(|| (line, patch.row())));
-        let own_time = patch.instant.filter(|_| timing == Timing::Same);
-        self.old_times.extend(own_time.map(|at| (patch.characteristic().map(str::to_owned), at, is_failure)));
+        let timed = || (line, patch.characteristic().map(str::to_owned), patch.instant);
+        self.timed_passes.extend((timing == Timing::Same && !is_failure).then(timed));
         let mut is_settled = false;
         if is_struck && (timing != Timing::Same || !patch.is_covered_by(twin)) {
             self.doubt(line, twin, "and was withdrawn, corrected or voided");
         } else if timing == Timing::Unsure || !patch.is_covered_by(twin) {
             self.doubt(line, twin, "but not as it is read now");
         } else if timing == Timing::Same {
-            self.timed_failures
-                .extend(is_failure.then(|| (line, patch.characteristic().map(str::to_owned), patch.instant)));
+            self.timed_failures.extend(is_failure.then(timed));
+            self.timed_bare.extend((may_fail && !is_failure).then_some(line));
         } else if is_disposed && !patch.has_code(UNREAD_REMARK) {
             self.doubt(line, twin, "and has had its disposition");
             self.settled.push((line, is_superseded));
             is_settled = true;
         } else {
-            self.found.unproven.extend(is_failure.then_some(line));
+            self.found.unproven.extend(may_fail.then_some(line));
             self.untimed.push((line, twin.file().to_owned(), source));
         }
         self.repeats_more |= !is_settled;
@@ -569,20 +599,21 @@ impl Tally {
         Ok(())
     }
 
-    /// A failure's time may be the start of a job, which its retest shares. Only old rows with other times show that
-    /// it is not, since a retest can stand beside any new row.
-    fn check_times<H: Histories>(&mut self, file: &Patches, histories: &H) -> Result<(), H::Error> {
-        if !file.is_converted || self.timed_failures.is_empty() {
-            return Ok(());
+    /// A failure's time may be the start of a job, which its retest shares. Only old passes with other times of their
+    /// own show that it is not, since a retest can stand beside any new row and any other retest.
+    fn check_times(&mut self, file: &Patches) {
+        if !file.is_converted {
+            return;
         }
-        // Up to two times of each characteristic. `None` stands for all of them.
+        // Most bare values pass, so any other time will do for them.
+        if BTreeSet::from_iter(self.timed_passes.iter().chain(&self.timed_failures).map(|it| it.2)).len() < 2 {
+            self.found.unproven.extend(&self.timed_bare);
+        }
+        // `None` stands for all characteristics.
         let mut times = HashMap::<_, BTreeSet<i64>>::new();
-        for (name, at, is_failure) in &self.old_times {
-            let is_needed = times.get(name).is_none_or(|them| them.len() < 2 && !them.contains(at));
-            if is_needed && !(*is_failure && histories.is_marked(&key_of_refused_time(*at))?) {
-                times.entry(name).or_default().insert(*at);
-                times.entry(&None).or_default().insert(*at);
-            }
+        for (_, name, at) in self.timed_passes.iter().filter(|it| !file.hints.inherited_times.contains(&it.0)) {
+            times.entry(name).or_default().extend(at);
+            times.entry(&None).or_default().extend(at);
         }
         for (line, name, at) in &self.timed_failures {
             let has_another = |name| times.get(name).is_some_and(|them| them.iter().any(|it| Some(*it) != *at));
@@ -595,7 +626,6 @@ impl Tally {
             };
             self.found.unproven.extend((!is_own).then_some(line));
         }
-        Ok(())
     }
 
     fn finish(mut self, file: &Patches) -> Comparison {
@@ -605,7 +635,8 @@ impl Tally {
             self.doubts.push((line, cause, OLD_OR_AGAIN));
         }
         // A file that repeats nothing else reports its failures anew, unless it may be a log that has grown since.
-        if !self.repeats_more && self.settled.iter().all(|&(_, is_superseded)| is_superseded || !self.has_news) {
+        let is_anew = |&(_, is_superseded): &(usize, bool)| is_superseded && self.parts == 1 || !self.has_news;
+        if !self.repeats_more && self.settled.iter().all(is_anew) {
             let settled = HashSet::<_>::from_iter(self.settled.iter().map(|&(line, _)| line));
             self.found.old.retain(|line| !settled.contains(line));
             self.doubts.retain(|(line, ..)| !settled.contains(line));

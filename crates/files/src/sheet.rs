@@ -118,6 +118,8 @@ pub(crate) struct Hints {
     pub blanks: BTreeMap<String, HashMap<String, usize>>,
     /// The lines of JSON Lines that gave no `at` of their own, and were given one.
     pub undated: HashSet<usize>,
+    /// The lines whose time of day is that of their table, job or inspection.
+    pub inherited_times: HashSet<usize>,
 }
 
 impl Sampling {
@@ -420,9 +422,10 @@ impl<'a> Sheet<'a> {
             blanks.entry(names[part].clone()).or_default().entry(characteristic).or_insert(line);
         }
         let times = self.times.settle(self.options)?;
-        let (mut out, mut samplings) = (String::new(), Vec::new());
+        let (mut out, mut samplings, mut inherited_times) = (String::new(), Vec::new(), HashSet::new());
         for (row, when, sampling) in self.rows {
             samplings.push(sampling);
+            inherited_times.extend(when.is_some_and(|it| it.is_inherited).then_some(samplings.len()));
             let dated = when.map(|when| times.get(when));
             let local = dated.map(|it| &*it.text).filter(|text| time::rfc3339(text, None).is_none());
             check_names(row.line, [local])?;
@@ -433,7 +436,11 @@ impl<'a> Sheet<'a> {
                 return Err(too_large(row.line, MAX_FILE_BYTES));
             }
         }
-        Ok((out, Content::Rows(self.keyed, parts), Hints { samplings, reworded, blanks, ..Hints::default() }))
+        Ok((
+            out,
+            Content::Rows(self.keyed, parts),
+            Hints { samplings, reworded, blanks, inherited_times, ..Hints::default() },
+        ))
     }
 }
 

@@ -232,7 +232,11 @@ pub(crate) fn is_an_end(name: &str) -> bool {
 
 /// The place in [`Times`] of what a file says of one value's time.
 #[derive(Clone, Copy)]
-pub(crate) struct When(usize);
+pub(crate) struct When {
+    place: usize,
+    /// Its time of day is that of its table, job or inspection.
+    pub is_inherited: bool,
+}
 
 struct Claim {
     line: usize,
@@ -265,12 +269,13 @@ impl Times {
     /// Takes the times that hold for a value, from its own to those of the whole file. The first that give a day stand,
     /// unless they say only when the inspection ended.
     pub fn add(&mut self, line: usize, levels: &[&[Stated]]) -> Result<Option<When>, Error> {
-        let mut when = Vec::new();
-        for level in levels {
+        let (mut when, mut is_inherited) = (Vec::new(), true);
+        for (depth, level) in levels.iter().enumerate() {
             let has_clock = when.iter().any(|&at: &usize| self.claims[at].written.clock.is_some());
             let mut has_start = false;
             for &stated in *level {
                 let at = self.claim(line, stated)?;
+                is_inherited &= depth > 0 || self.claims[at].written.clock.is_none();
                 has_start |= !self.claims[at].written.days.is_empty() && !is_an_end(stated.0);
                 if !(when.contains(&at) || has_clock && self.claims[at].written.days.is_empty()) {
                     when.push(at);
@@ -286,7 +291,7 @@ impl Times {
         if self.whens.last() != Some(&when) {
             self.whens.push(when);
         }
-        Ok(Some(When(self.whens.len() - 1)))
+        Ok(Some(When { place: self.whens.len() - 1, is_inherited }))
     }
 
     fn claim(&mut self, line: usize, (name, text): Stated) -> Result<usize, Error> {
@@ -362,8 +367,8 @@ fn earliest(claims: &[(&Claim, Option<Date>)], options: &Options) -> Result<Opti
 pub(crate) struct Settled(Vec<Dated>);
 
 impl Settled {
-    pub fn get(&self, When(at): When) -> &Dated {
-        &self.0[at]
+    pub fn get(&self, when: When) -> &Dated {
+        &self.0[when.place]
     }
 }
 

@@ -160,7 +160,10 @@ impl Trail {
 
     /// Whether `own` may be the struck `held`, with its sample, its digits or its time written in another way.
     pub fn may_revive(&self, own: &Patch, held: &Patch) -> bool {
-        let fixes = self.corrections(held).map(|it| it.instant);
+        // An extreme goes by the withdrawal of its row's value.
+        let row = if self.is_taken_back(held) { &self.patches[..held.line] } else { &[] };
+        let row = row.iter().rev().filter(|it| it.writer == held.writer).take_while(|it| it.source == held.source);
+        let fixes = row.chain([held]).flat_map(|it| self.corrections(it)).map(|it| it.instant);
         let void = held.id.as_ref().and_then(|id| self.voided.get(id)).copied();
         // A row that names a gauge meets that gauge's voids by itself.
         let of_gauge = held.gauge().filter(|_| own.gauge().is_none()).and_then(|it| self.voided_gauges.get(it));

@@ -125,6 +125,9 @@ impl Saving {
 
     /// This very file was loaded, but another release or other options may have read it in another way.
     fn known(&self, found: &Comparison) -> Result<Saved> {
+        // Another command may have loaded it since it was compared.
+        let fresh = (!found.missing.is_empty()).then(|| self.compare()).transpose()?;
+        let found = fresh.as_ref().unwrap_or(found);
         let failures = self.patches.failures(&found.unheld, self)?;
         let lacking = found.missing.iter().find(|(line, _)| !failures.contains(line)).map(|(_, source)| source);
         if failures.is_empty() {
@@ -147,7 +150,6 @@ impl Saving {
         }
         failures.iter().try_for_each(|line| self.mark(&self.key(&format!("refused-{line}"))))?;
         let failures = self.patches.only(found, |line| failures.contains(&line));
-        Patches::keys_of_refused_times(&failures).iter().try_for_each(|key| self.mark(key))?;
         let answer = match self.post(Some(&self.key("refused")), &failures) {
             Err(error) if has_code(&error, "key-reused") => self.post(None, &failures),
             answer => answer,

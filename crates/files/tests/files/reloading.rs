@@ -617,16 +617,19 @@ fn a_time_beside_a_date_with_a_clock_tells_two_tests_apart() {
 
 #[test]
 fn a_time_that_parts_of_one_job_share_is_not_their_own() {
-    let job = |index, parts: &str| {
-        let values =
-            parts.chars().map(|part| format!("K0001/{index} {}\nK0014/{index} {part}\n", u8::from(part == 'P')));
-        let head = format!("K1001/{index} PN-{index}\nK1204/{index} 02.03.2026/0{index}:00:00\n");
-        format!("{head}K2001/{index} Leak\nK2111/{index} 0.5\n{}", String::from_iter(values))
+    // P fails, and the second job's values have its start for a time, or one of their own.
+    let job = |index, parts: &str, key: &str| {
+        let time = format!("{key}/{index} 02.03.2026/0{index}:00:00\n");
+        let (start, own) = if key == "K1204" { (&*time, "") } else { ("", &*time) };
+        let value = |part| format!("K0001/{index} {}\n{own}K0014/{index} {part}\n", u8::from(part == 'P'));
+        let head = format!("K1001/{index} PN-{index}\n{start}K2001/{index} Leak\nK2111/{index} 0.5\n");
+        head + &String::from_iter(parts.chars().map(value))
     };
-    for (parts, is_own) in [("P", true), ("PQ", false)] {
-        let (mut history, file) =
-            (History::default(), |others| format!("K0100 2\n{}{}", job(1, parts), job(2, others)));
+    for (parts, key, is_own) in [("P", "K0004", true), ("PQ", "K0004", false), ("P", "K1204", false)] {
+        let file = |others| format!("K0100 2\n{}{}", job(1, parts, key), job(2, others, key));
+        let mut history = History::default();
         history.load("a.dfq", &file("R"));
-        assert_eq!(read("b.dfq", &file("SR")).compare("own", &history).unwrap().unproven.is_empty(), is_own, "{parts}");
+        let found = read("b.dfq", &file("SR")).compare("own", &history).unwrap();
+        assert_eq!(found.unproven.is_empty(), is_own, "{parts} {key}");
     }
 }

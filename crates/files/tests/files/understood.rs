@@ -399,7 +399,7 @@ fn a_list_of_serials_names_no_part() {
         }
     }
     let serials = "PN-48213/SN-0012345|PN-1/S2|SN#1234-56789|1234-5678|123-456|2026-0012|26/0045|24/001|4821/7|4821-1|\
-        A1-B2|2026-03-05|4821-01-02|1.2|S1|S1 A|SN 12|3fa85f64-5717-4562-b3fc-2c963f66afa6";
+        A1-B2|2026-03-05|4821-01-02|1.2|S1|S1 A|SN 12|3fa85f64-5717-4562-b3fc-2c963f66afa6|3f2a1c9e-4e12-8e33-b3fc-2c963f66afa6";
     for serial in serials.split('|') {
         assert_eq!(fields(&convert("a.csv", file(serial), &Options::default()), "part"), [serial]);
     }
