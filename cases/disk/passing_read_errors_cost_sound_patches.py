@@ -7,8 +7,6 @@ Right: the plant has all 200 flags. A start may fail meanwhile.
 With CONTROL=1 all reads fail, and not only some.
 """
 
-# expect: fail at times
-
 import os
 import subprocess
 

@@ -7,6 +7,8 @@ use std::io;
 pub(crate) const SECTOR_BYTES: u64 = 512;
 /// The most that one bad sector makes unreadable, since the system reads whole pages.
 pub(crate) const PAGE_BYTES: u64 = 4 << 10;
+/// A loose contact fails reads at random, and loses nothing. So a sector is lost only after this many in a row.
+const TRIES: usize = 16;
 
 /// Whether this is how a disk reports a lost sector.
 pub fn is_unreadable(error: &io::Error) -> bool {
@@ -22,23 +24,68 @@ pub(crate) fn read_or_zeros(file: &dyn File, offset: u64, buffer: &mut [u8]) -> 
         Err(error) if is_unreadable(&error) && answers(file)? => {}
         read => return read.map(|()| false),
     }
-    let (mut done, mut has_holes) = (0, false);
+    let (mut done, mut lost_page) = (0, None);
     while done < buffer.len() {
         let at = offset + done as u64;
         let end = buffer.len().min(done + (SECTOR_BYTES - at % SECTOR_BYTES) as usize);
-        match file.read_at(at, &mut buffer[done..end]) {
-            Err(error) if is_unreadable(&error) => {
-                buffer[done..end].fill(0);
-                has_holes = true;
-            }
-            read => read?,
+        // A read that fails can take seconds.
+        let tries = if lost_page == Some(at / PAGE_BYTES) { 1 } else { TRIES };
+        if !try_to_read(file, at, &mut buffer[done..end], tries)? {
+            buffer[done..end].fill(0);
+            lost_page = Some(at / PAGE_BYTES);
         }
         done = end;
     }
-    Ok(has_holes)
+    Ok(lost_page.is_some())
+}
+
+/// False if each try fails while the file still answers.
+fn try_to_read(file: &dyn File, offset: u64, buffer: &mut [u8], tries: usize) -> io::Result<bool> {
+    for _ in 0..tries {
+        match file.read_at(offset, buffer) {
+            Err(error) if is_unreadable(&error) && answers(file)? => {}
+            read => return read.map(|()| true),
+        }
+    }
+    Ok(false)
 }
 
 fn answers(file: &dyn File) -> io::Result<bool> {
     let size_bytes = file.size_bytes()?;
     Ok(size_bytes <= PAGE_BYTES || [0, size_bytes - 1].into_iter().any(|at| file.read_at(at, &mut [0]).is_ok()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use parking_lot::Mutex;
+
+    /// Every byte is 7, and three reads in ten fail.
+    struct Loose(Mutex<fastrand::Rng>);
+
+    impl File for Loose {
+        fn read_at(&self, _: u64, buffer: &mut [u8]) -> io::Result<()> {
+            buffer.fill(7);
+            if self.0.lock().u8(..10) < 3 { Err(Errno::IO.into()) } else { Ok(()) }
+        }
+        fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+            unreachable!()
+        }
+        fn size_bytes(&self) -> io::Result<u64> {
+            Ok(2 * PAGE_BYTES)
+        }
+        fn truncate(&self, _: u64) -> io::Result<()> {
+            unreachable!()
+        }
+        fn sync(&self) -> io::Result<()> {
+            unreachable!()
+        }
+    }
+
+    #[test]
+    fn reads_that_fail_at_random_lose_no_sector() {
+        let (file, mut page) = (Loose(Mutex::new(fastrand::Rng::with_seed(1))), [0; PAGE_BYTES as usize]);
+        let has_holes = Vec::from_iter((0..1000).filter_map(|_| read_or_zeros(&file, 0, &mut page).ok()));
+        assert!(has_holes.len() > 800 && !has_holes.contains(&true));
+    }
 }
