@@ -273,8 +273,9 @@ impl<'a> Stage<'a> {
 /// They may still arrive, from the shelf or from a plant, so saving them again here could count them twice.
 fn taken_by_damage(part: &str) -> Error {
     let detail = format!(
-        "this tablet saved these patches, and damage has taken some from its log. Follow part {part:?}, sync, and repeat \
-         the call. If it still gets this answer, record under a new key the patches that the plant does not show"
+        "this tablet saved these patches, and damage has taken some from its log or changed their ids. Follow part \
+         {part:?}, sync, and repeat the call. If it still gets this answer, record under a new key only \
+         the patches that the plant does not show"
     );
     Error::new(Code::BasisNotHeld, detail)
 }
