@@ -6,8 +6,6 @@ sector, with its parity, so the keyed correction is moved to a lower height. It 
 Right: the value is 11. Wrong: the first correction wins by its height. With CONTROL=1 no sector is lost.
 """
 
-# expect: fail
-
 import json
 import shutil
 import urllib.request

@@ -6,8 +6,6 @@ first height. The tablet corrects the value twice more, last to 11. The batch of
 Right: the value is 11. Wrong: the last correction lists only the lost one, so the first wins by its first height. With CONTROL=1 the notes are not lost.
 """
 
-# expect: fail
-
 from _disk import CONTROL, lose_sector, records, stop
 
 import twin

@@ -13,7 +13,4 @@ The scripts `lost_correction_comes_back_and_wins` and `backup_revives_a_tag_of_m
 
 **What went wrong.** The first form forgot the adds when an `untag` was repeated. A random history of the verifier's showed it.
 
-**What is left.** A keyed call's run has no move mark, so its fix goes by its new height. The script `lost_correction_wins_over_a_keyed_one` shows it.
-
-This fix also made a bug. A fix lists only those that no other has listed, so a second loss can take the only one that lists a moved fix. That then wins over later ones by its first height.
-The script `moved_correction_wins_after_a_second_loss` shows it. No fix was tried. Each later fix could list every moved one, also when it is moved itself.
+This fix missed keyed calls, and made a bug. [Both are mended](later-correction-loses-after-damage.md), except for tablets of an earlier release.

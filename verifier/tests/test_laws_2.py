@@ -150,6 +150,18 @@ def test_a_moved_fix_goes_by_the_height_that_it_had(twinlaw: Twinlaw) -> None:
     assert _read(twinlaw, sketch, 3)["measurements"]["C1"]["value"] == "4"
 
 
+@pytest.mark.parametrize(("laws", "shown"), [(2, "2"), (3, "3")])
+def test_a_fix_comes_after_a_higher_one_that_it_lists(
+    twinlaw: Twinlaw, laws: int, shown: str
+) -> None:
+    sketch = Sketch(laws=3)
+    value = sketch.write(sketch.tablet, "A", [_measure(1, PASS)]).last
+    first, second = (record(6, 0, None, value.id, "misread", [0, to], None) for to in (2, 3))
+    lost = sketch.write(sketch.tablet, "A", [NOTE] * 4 + [first]).last
+    sketch.write(sketch.tablet, "A", [second], (), seen=[lost.id], nonce=bytes([3]) * 8)
+    assert _read(twinlaw, sketch, laws)["measurements"]["C1"]["value"] == shown
+
+
 @pytest.mark.parametrize("is_lost", [False, True])
 def test_a_moved_add_speaks_for_those_that_were_below_it(twinlaw: Twinlaw, is_lost: bool) -> None:
     sketch, add = Sketch(laws=3), [3, 0, None, "checked"]

@@ -115,14 +115,13 @@ class Evidence:
 
         last = {id: max(originals, key=rank).id for id, (originals, _) in fixes.items()}
         waiting = sorted(set(last.values()), key=lambda id: max(map(rank, fixes[id][0])))
-        has_moved = any(rank(it)[0] != it.height for its, _ in fixes.values() for it in its)
-        goes_by_sight, ordered = has_moved or len(waiting) < len(fixes), []
+        ordered = list[Id]()
 
         def is_free(id: Id) -> bool:
             seen = (last[it] for copy in fixes[id][0] for it in copy.seen if it in last)
             return not any(it != id and it in waiting for it in seen)
 
-        while goes_by_sight and waiting:
+        while self._laws >= 3 and waiting:
             ordered.append(next(filter(is_free, waiting), waiting[0]))
             waiting.remove(ordered[-1])
         return [fixes[id][1] for id in ordered + waiting]

@@ -95,7 +95,8 @@ impl Draft {
         if self.reads_state()
             && let Body::Correct(Correction { target, .. }) = self.decoded().body
         {
-            return Sight { follows: state.evidence.fixes_to_replace(state.laws(), &target), barred: Vec::new() };
+            let follows = state.evidence.fixes_to_replace(state.laws(), &target, self.call.is_some());
+            return Sight { follows, barred: Vec::new() };
         }
         if state.decisions.reworks.is_empty() && !self.may_meet_a_void(state) {
             return Sight::default();

@@ -310,6 +310,11 @@ impl Calls {
         Saved::Count(known.unwrap_or_else(|| self.counters.insert_full(counter.into()).0) as u32, delta)
     }
 
+    /// For a move that no mark shows. It counts as a repeat, as a move mark does.
+    pub(super) fn note_move(&mut self) {
+        self.repeats += 1;
+    }
+
     pub fn repeats(&self) -> usize {
         self.repeats
     }

@@ -282,8 +282,12 @@ impl Evidence {
             verdict,
             view: origin.view,
         };
-        let index = self.fixes.insert_full(position.id, fix).0 as u32;
-        amendment.add(index, &fix, &self.views[fix.view as usize], origin.placed.is_marked);
+        let (index, seen) = (self.fixes.insert_full(position.id, fix).0 as u32, &self.views[fix.view as usize]);
+        // Only a fix that was moved is below one that it lists, or is folded before it.
+        if self.mentioned.contains(&EffectId(position.id.0)) || amendment.has_any_above(position, seen, &self.fixes) {
+            self.calls.note_move();
+        }
+        amendment.add(index, &fix, seen, origin.placed.is_marked);
         Some(Subject::Fix(index))
     }
 

@@ -2,9 +2,10 @@
 //!
 //! The last by position wins. But a keyed call that is repeated after a restore saves an old fix again, perhaps above
 //! the one that replaced it. So a fix's run lists the fixes that it replaces, and it comes after all of their copies.
-//! A fix that damage has moved goes by the height that it had, since what was lost below it may come back.
+//! A fix that damage has moved goes by the height that it had, since what was lost below it may come back. One of a keyed
+//! call cannot, so it always lists those that it replaces.
 
-use super::evidence::{Amendment, Evidence, Fix, Row};
+use super::evidence::{Amendment, Evidence, Fix, IndexMap, Row};
 use crate::Laws;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::entry::{Decimal, Verdict};
@@ -12,6 +13,8 @@ use twinlaw_history::{EffectId, EntryId, Position};
 
 /// The most fixes of one measurement that a new one lists. Only writers that are apart leave more than one to list.
 const REPLACED_MAX: usize = 32;
+/// It also lists this many of the first and of the latest, since damage may take those that have listed them.
+const LISTED_AGAIN: usize = 8;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct LastFixes {
@@ -30,6 +33,12 @@ impl LastFixes {
 }
 
 impl Amendment {
+    /// Whether a new fix, whose run has `seen`, lists one of these that is above it.
+    pub(super) fn has_any_above(&self, position: Position, seen: &[EffectId], all: &IndexMap<EntryId, Fix>) -> bool {
+        let is_above = |id: &EffectId| all.get(&EntryId(id.0)).is_some_and(|fix| fix.position > position);
+        self.last.is_some_and(|last| last.verdict.0 > position) && seen.iter().any(is_above)
+    }
+
     /// Takes in the fix with this index, whose run has `seen`.
     pub(super) fn add(&mut self, index: u32, fix: &Fix, seen: &[EffectId], is_keyed: bool) {
         self.fixes.push(index);
@@ -72,10 +81,6 @@ impl Evidence {
             true => Position { height: fix.first_height, ..fix.position },
             false => fix.position,
         };
-        let has_moved = self.amendments_of(laws, target).flat_map(|it| &it.fixes).any(|index| {
-            let fix = &self.fixes[*index as usize];
-            rank(fix) != fix.position
-        });
         // Copies go by the last of them that is not late.
         let last_original = |fix: &Fix| {
             self.originals(laws, &fix.position.id)
@@ -85,7 +90,7 @@ impl Evidence {
         };
         let places: BTreeMap<_, _> = all.map(|fix| (fix.position.id, last_original(fix))).collect();
         let mut replaced: BTreeMap<_, _> = places.values().map(|place| (*place, BTreeSet::new())).collect();
-        if has_moved || replaced.len() < places.len() {
+        if laws >= Laws::Three && replaced.len() > 1 {
             for (id, place) in &places {
                 let fix = self.subject(id).filter(|fix| !self.is_late(laws, *fix));
                 let seen = fix.into_iter().flat_map(|fix| &self.views[self.origin(fix).1 as usize]);
@@ -96,10 +101,17 @@ impl Evidence {
         Vec::from_iter(in_order(replaced).into_iter().map(|place| &self.fixes[&place.id]))
     }
 
-    /// What the run of a new fix of `target` must list. It is nothing unless one of them may be saved again.
-    pub fn fixes_to_replace(&self, laws: Laws, target: &EntryId) -> Vec<EffectId> {
-        let is_needed = self.amendments_of(laws, target).any(|it| it.has_keyed_fix);
-        self.amendments_of(laws, target).filter(|_| is_needed).flat_map(|it| it.unlisted.iter().copied()).collect()
+    /// What the run of a new fix of `target` must list. It is nothing unless it or one of them is keyed or was moved.
+    pub fn fixes_to_replace(&self, laws: Laws, target: &EntryId, is_keyed: bool) -> Vec<EffectId> {
+        let is_needed = is_keyed || self.amendments_of(laws, target).any(|it| it.has_keyed_fix);
+        let mut ids = BTreeSet::new();
+        for amendment in self.amendments_of(laws, target).filter(|_| is_needed) {
+            let again =
+                amendment.fixes.iter().take(LISTED_AGAIN).chain(amendment.fixes.iter().rev().take(LISTED_AGAIN));
+            ids.extend(again.map(|index| EffectId(self.fixes[*index as usize].position.id.0)));
+            ids.extend(&amendment.unlisted);
+        }
+        Vec::from_iter(ids)
     }
 }
 

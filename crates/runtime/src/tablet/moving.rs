@@ -76,8 +76,11 @@ impl<'a> Mover<'a> {
         let has_mark = is_moved && place_in_call(run).is_none() && self.joined.has_true_heights();
         let first = first.unwrap_or(Moved { nonce: old.nonce, height: run.first_height() });
         self.lives.extend(has_mark.then_some(first.nonce));
+        // The fixes that it lists may have moved too.
+        let listed = old.seen.iter().map(|id| self.joined.id_of(EntryId(id.0)));
+        let listed = Vec::from_iter(listed.map(|id| EffectId(self.moves.get(&id).map_or(id, |new| new.id).0)));
         let header = |parents, index: u64, fixes: Vec<EffectId>| {
-            let kept = old.seen.iter().copied().filter(|id| !has_mark || Moved::of_mark(id).is_none());
+            let kept = old.seen.iter().chain(&listed).copied().filter(|id| !has_mark || Moved::of_mark(id).is_none());
             let mark = has_mark.then(|| Moved { height: Height(first.height.0 + index), ..first }.mark());
             let seen = Vec::from_iter(BTreeSet::from_iter(kept.chain(mark).chain(fixes)));
             Header { part: old.part.clone(), nonce: if has_mark { nonce } else { old.nonce }, parents, seen }

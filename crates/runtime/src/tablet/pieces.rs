@@ -128,11 +128,16 @@ impl Joined {
         !self.renamed.is_empty()
     }
 
+    /// The id that an entry has in `runs`.
+    pub fn id_of(&self, saved: EntryId) -> EntryId {
+        self.renamed.get(&print(&saved)).copied().unwrap_or(saved)
+    }
+
     /// Takes each unsealed entry in order, and makes it name the entries whose ids a gap has changed. Without prints, a
     /// correction's target cannot be found. Then this gives a flag, so that a person decides.
     pub fn mend(&mut self, id: EntryId, entry: &mut Entry<'_>) -> Option<Entry<'static>> {
         let Entry::Patch(patch) = entry else { return None };
-        let follow = |id: &mut EntryId| *id = *self.renamed.get(&print(id)).unwrap_or(id);
+        let follow = |id: &mut EntryId| *id = self.id_of(*id);
         match &mut patch.body {
             Body::Correct(correction) => follow(&mut correction.target),
             Body::Untag { adds, .. } => adds.iter_mut().for_each(follow),

@@ -259,6 +259,39 @@ fn moved_patches_mean_the_same_when_a_backup_from_any_time_brings_their_old_ids(
     }
 }
 
+/// Loses the sector of the journal that has the middle of the `note` with this seed and a size of 4000.
+fn lose_note(site: &Site, tablet: Node, seed: u64) -> Node {
+    let name = tablet.disk.list().unwrap().into_iter().find(|name| name.starts_with("journal.v1.")).unwrap();
+    let text = noise(seed, 32);
+    let at = tablet.disk.map(&name).unwrap().windows(32).position(|bytes| bytes == text.as_bytes()).unwrap();
+    lose_sector(site, tablet, &name, at + 2000)
+}
+
+#[test]
+fn the_last_correction_wins_whichever_others_are_lost_moved_or_brought_back() {
+    for choice in 0..16 {
+        let [first_is_keyed, last_is_keyed, moves_again, loses_many] = [1, 2, 4, 8].map(|bit| choice & bit != 0);
+        let site = Site::new();
+        let (plant, tablet) = (site.plant(), site.tablet());
+        let target = record(&tablet, &[measure("A", "1")])[0];
+        let fix = |value| json!({"kind": "correct", "part": "A", "target": target, "text": "typo", "value": value});
+        record(&tablet, &[note("A", 1, 4000)]);
+        record(&tablet, &[vec![count("A"); 40], vec![note("A", 2, 4000), fix("2")]].concat());
+        let backup = site.copy(&tablet);
+        tablet.record(&lines(&[fix("3")]), first_is_keyed.then_some("first"), NOW_MS).unwrap();
+        let tablet = lose_note(&site, tablet, 2);
+        record(&tablet, &[vec![fix("4"); if loses_many { 10 } else { 1 }], vec![note("A", 3, 4000)]].concat());
+        tablet.record(&lines(&[fix("5")]), last_is_keyed.then_some("last"), NOW_MS).unwrap();
+        let tablet = lose_note(&site, if moves_again { lose_note(&site, tablet, 1) } else { tablet }, 3);
+        for node in [&tablet, &backup] {
+            assert_eq!(deliver(node, &plant), 0);
+            let reading = read(&plant, "A");
+            let measured = reading["measurements"].as_object().unwrap().values().next().unwrap();
+            assert_eq!(measured["value"], "5", "{choice}");
+        }
+    }
+}
+
 #[test]
 fn a_moved_untag_that_listed_only_the_last_of_many_adds_removes_those_that_kept_their_ids() {
     for (is_sealed, is_last_lost) in [(false, false), (false, true), (true, false), (true, true)] {
