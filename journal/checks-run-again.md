@@ -101,7 +101,7 @@ Another model read those changes. Five were looser than the promise.
 | check | what it had let pass | what it demands now |
 | --- | --- | --- |
 | The simulator's `keepers` | An image on which a keeper had stopped before the start began, if it was replaced only later | The keeper ran on it during that start. |
-| The simulated operator's second retirement | Any two retirements at two plants, also if each had heard of the other | Each plant still counted the one that the other retired. |
+| The simulated operator's second retirement | Any two retirements at two plants, also if each had heard of the other | Neither had heard of the other's. A first try demanded that each still counted that plant. Seed 120000661 of `leaving` showed that a wiped one may not know it at all. |
 | The fault runs' `progress` | `catching-up` for a photo at a tablet | Only a plant says that. |
 | `once`, in the fault runs and the promises | Any number of holds for one half move. In the fault runs, also a rejected move or one into another assembly. | One hold for each accepted move that is a piece. That includes the assembly which a move leaves, as `docs/laws.md` has it. In the promises, each life of a plant writes it once. |
 | The promises' last reads | 25 s of any errors for each asker and phase, with no restart, and 404 for a photo | 25 s in all for a plant. Each error says `damaged`, or falls in a start of the plant's own. |

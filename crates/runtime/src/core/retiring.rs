@@ -3,7 +3,7 @@
 use super::{Core, Reply};
 use crate::{Code, Error};
 use std::collections::BTreeSet;
-use twinlaw_history::Role;
+use twinlaw_history::{Role, WriterId};
 
 /// How long the answer waits for the list of plants to be saved.
 const SAVE_MS_MAX: u64 = 10_000;
@@ -14,6 +14,11 @@ pub(super) type Retirements = Vec<(u64, Reply<BTreeSet<String>>)>;
 const UNSAVED: &str = "the list of plants cannot be saved. The retirement holds for now, but a restart may undo it: repeat it once the disk is mended";
 
 impl Core {
+    /// Whether this plant has heard that another is revoked or retired.
+    pub fn is_known_gone(&self, plant: WriterId) -> bool {
+        self.exchange.is_gone(plant)
+    }
+
     /// Stops counting the plants of these names, until one is linked again. It answers with those that still count.
     pub fn retire(&mut self, names: &[String], reply: Reply<BTreeSet<String>>) {
         if self.replica.role() != Role::Plant {

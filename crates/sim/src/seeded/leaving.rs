@@ -151,8 +151,8 @@ impl Run {
             Err(error) => run.check.check_error(plant, &error, &[Code::Stopping]),
         };
         if is_retired {
-            let counted = self.world.nodes().filter(|it| self.world.knows_by_key(plant, *it));
-            self.faults.retired_beside.extend(counted.map(|other| (node, other)));
+            let unheard = self.world.nodes().filter(|it| !self.world.knows_gone(plant, *it));
+            self.faults.retired_beside.extend(unheard.map(|other| (node, other)));
             // A plant that has lost its disk may know it only by the start of its id.
             let name = if self.rng.bool() { name } else { format!("{writer:.12}") };
             let pending = self.world.begin(plant, move |core, reply| core.retire(&[name], reply));

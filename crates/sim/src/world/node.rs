@@ -219,6 +219,12 @@ impl World {
         known.contains(&KnownPlant::Writer(self.identity(other).id()))
     }
 
+    /// Whether a running plant has heard that the other is revoked or retired.
+    pub fn knows_gone(&self, node: NodeId, other: NodeId) -> bool {
+        let running = self.nodes[node.0].running.as_ref().expect("the node is running");
+        running.core.is_known_gone(self.identity(other).id())
+    }
+
     pub fn start(&mut self, node: NodeId) -> Result<()> {
         assert!(!self.is_running(node), "the node is running already");
         let (now, seed) = (Now { steady_ms: 0, wall_ms: self.wall_ms(node) }, self.rng.u64(..));
