@@ -1,4 +1,3 @@
-# expect: fail
 # run: by hand
 """A fleet of an earlier release has revoked a tablet. Before any plant is upgraded, the new program switches on schema 3, as the guide says.
 

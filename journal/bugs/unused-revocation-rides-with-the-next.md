@@ -14,4 +14,5 @@ A plant that cannot speak for the fleet, a file and a repeat only warn: a wiped 
 
 **Cost.** One more command, for an operator who left a file unused.
 
-**Also tried, or left.** The sealed revocation still cannot be taken back. The folder cannot know that no copy of the file exists, and a plant may act on any seal of the root.
+**Also tried, or left.** The first draft broke `schema` at a plant of an earlier release, which cannot answer the question. The same tester found that, and `cases/upgrade/schema_fails_at_an_earlier_plant.py` shows it. Such a plant now gets the warning.
+The sealed revocation still cannot be taken back. The folder cannot know that no copy of the file exists, and a plant may act on any seal of the root.

@@ -3,7 +3,6 @@
 use super::holdings::{Holdings, census, why_stale};
 use crate::output;
 use anyhow::{Result, ensure};
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use twinlaw_history::{Decree, Item, WriterId};
 use twinlaw_runtime::folder::FleetFolder;
@@ -20,7 +19,7 @@ pub(super) fn check(fleet: &FleetFolder, holdings: &Holdings<'_>, decree: &Decre
         let status = node.get("/v1/status")?.json()?;
         is_sure = why_stale(&status).is_none();
         for root in BTreeSet::from_iter(unheard.iter().map(|(root, _)| *root)) {
-            is_sure = is_sure && census(node, &status, Some(root))?.is_empty();
+            is_sure = is_sure && census(node, &status, Some(root)).is_ok_and(|unheard| unheard.is_empty());
         }
         unheard = unheard_revocations(fleet, holdings, decree)?;
     }
@@ -50,12 +49,9 @@ fn unheard_revocations(
         for item in pack.items()? {
             let Item::Decree(earlier) = item else { continue };
             let Some(writer) = earlier.revoked().filter(|it| Some(*it) != decree.revoked()) else { continue };
-            let tips = match (held.entry(seal.writer), holdings) {
-                (Entry::Occupied(known), _) => known.into_mut(),
-                (Entry::Vacant(new), Holdings::Unknown) => new.insert(Vec::new()),
-                (Entry::Vacant(new), _) => new.insert(holdings.of(seal.writer, None)?.tips),
-            };
-            let is_held = tips.iter().any(|tip| tip.number >= seal.tip().number);
+            // With no frontier, or at a plant of an earlier release, nothing shows that it is held.
+            let chain = held.entry(seal.writer).or_insert_with(|| holdings.of(seal.writer, None).unwrap_or_default());
+            let is_held = chain.tips.iter().any(|tip| tip.number >= seal.tip().number);
             unheard.extend((!is_held).then_some((seal.writer, writer)));
         }
     }
