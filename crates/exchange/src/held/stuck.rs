@@ -15,7 +15,7 @@ use crate::roster::Roster;
 use crate::{Class, Host, Node};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use twinlaw_history::{Hash, Position, Role, WriterId};
+use twinlaw_history::{Hash, Position, Role, SealNumber, WriterId};
 use twinlaw_store::{Error, LogPosition, Missing, Verified};
 
 #[derive(Default)]
@@ -92,14 +92,21 @@ fn look(host: &dyn Host, stuck: &[Arc<Verified>], lacks: Option<&[Missing]>) -> 
 /// The writers of some sealed suffixes, and the parts of the shelved ticks among them.
 #[derive(Default)]
 pub(super) struct Unlisted {
-    writers: BTreeSet<WriterId>,
+    /// With the lowest number of a pack whose runs they may have.
+    writers: BTreeMap<WriterId, SealNumber>,
     parts: BTreeSet<String>,
 }
 
 impl Unlisted {
     /// A missing entry is put down to whoever built on it, and may be in any plant's tick.
     pub fn may_have(&self, writer: WriterId, what: &Missing) -> bool {
-        self.writers.contains(&writer) || matches!(what, Missing::Entry { part, .. } if self.parts.contains(part))
+        let lowest = self.writers.get(&writer);
+        match what {
+            // A tablet's later packs do not count, or one that goes on working would never be adopted.
+            Missing::Seal { tip, .. } => lowest.is_some_and(|lowest| *lowest <= tip.number),
+            Missing::Entry { part, .. } => lowest.is_some() || self.parts.contains(part),
+            _ => lowest.is_some(),
+        }
     }
 }
 
@@ -142,7 +149,15 @@ impl Held {
         let is_listed = |it: &Verified| self.stuck.ids.contains(&it.id()) && listed.contains(&name_of(it));
         for (_, waiting) in self.room.all().filter(|(_, it)| it.stage() != Stage::Adopted && !is_listed(it.suffix())) {
             let suffix = waiting.suffix();
-            unlisted.writers.extend(suffix.seals().iter().map(|seal| seal.writer));
+            for seal in suffix.seals() {
+                // A tick may adopt the runs of any earlier one.
+                let number = if seal.role == Role::Tablet { seal.tip.number } else { SealNumber(0) };
+                unlisted
+                    .writers
+                    .entry(seal.writer)
+                    .and_modify(|lowest| *lowest = number.min(*lowest))
+                    .or_insert(number);
+            }
             if waiting.is_shelved() && suffix.seals().iter().any(|seal| seal.role == Role::Plant) {
                 unlisted.parts.extend(suffix.parts().map(str::to_owned));
             }

@@ -305,3 +305,31 @@ fn a_slow_plant_does_not_deny_a_tick_that_has_left_its_list() {
         assert!(is_shown_whole_once_healed(fleet), "seed {seed}");
     }
 }
+
+#[test]
+fn a_lost_pack_is_adopted_while_its_writer_goes_on_recording() {
+    let (mut world, [plant]) = crate::delivery::fleet();
+    let [writer, other] = ["writer", "other"].map(|name| world.add_tablet(name, &[]));
+    [writer, other].iter().for_each(|tablet| world.follow(*tablet, &["A"]).unwrap());
+    world.order(plant, &hold("N")).unwrap();
+    world.run_until_quiet();
+    let backups = [plant, writer].map(|node| (node, world.run_backup(node)));
+    count(&mut world, writer, "A");
+    [writer, other].iter().for_each(|tablet| _ = world.sync(*tablet, plant).unwrap());
+    for (node, backup) in backups {
+        world.restore(node, &backup);
+        world.start(node).unwrap();
+    }
+    assert!(world.run_until(ADOPTED_MS, |world| world.replica(plant).is_ready()));
+    world.sync(writer, other).unwrap();
+    count(&mut world, writer, "A");
+    world.set_peers(writer, &[plant]);
+    world.restart(writer);
+    for _ in 0..150 {
+        count(&mut world, writer, "A");
+        world.run_for(200);
+    }
+    assert_ne!(cycles(&world, plant, "A"), "", "the plant shows nothing after 30 s");
+    world.run_until_quiet();
+    assert_eq!(cycles(&world, plant, "A"), "152");
+}
