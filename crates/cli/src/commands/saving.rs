@@ -3,7 +3,7 @@
 use crate::client::{Answer, Client, Problem};
 use crate::output::{self, words};
 use anyhow::{Context, Result, anyhow, bail};
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use twinlaw_files::{Comparison, Histories, Patches};
@@ -186,16 +186,6 @@ impl Saving {
         keys.into_iter().flatten().for_each(|key| _ = self.mark(key));
     }
 
-    /// What is recorded already counts, even on a part that the tablet withholds.
-    fn read(&self, path: &str, part: &str) -> Result<Answer> {
-        match self.node.post_json(path, &json!({ "part": part })) {
-            Err(error) if has_code(&error, "deferred") => {
-                self.node.post_json(path, &json!({ "part": part, "as_held": true }))
-            }
-            answer => answer,
-        }
-    }
-
     /// Uses up a key, with no patch.
     fn mark(&self, key: &String) -> Result<()> {
         self.post(Some(key), "").map(drop)
@@ -219,7 +209,7 @@ impl Histories for Saving {
 
     /// A part with no history has no lines, and nor has one whose name the node will refuse.
     fn trail(&self, part: &str, see: &mut dyn FnMut(&str)) -> Result<()> {
-        let answer = match self.read("/v1/trail", part) {
+        let answer = match self.node.read_held("/v1/trail", part) {
             Err(error) if has_code(&error, "no-such-part") || has_code(&error, "bad-input") => return Ok(()),
             answer => answer.context("cannot tell whether the file is recorded already; --again records it anyway")?,
         };
@@ -231,7 +221,7 @@ impl Histories for Saving {
     }
 
     fn reading(&self, part: &str) -> Result<Value> {
-        match self.read("/v1/reading", part) {
+        match self.node.read_held("/v1/reading", part) {
             Err(error) if has_code(&error, "no-such-part") => Ok(Value::Null),
             answer => answer?.json(),
         }

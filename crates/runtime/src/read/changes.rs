@@ -82,8 +82,10 @@ impl Reader<'_> {
         format!("{cursor}~{}", self.snapshot.entries() + self.unsealed_entries())
     }
 
-    pub(crate) fn cursor_at_end(&self) -> String {
-        self.cursor(self.snapshot.cursor(), self.writes())
+    /// Where the feed goes on from what is shown now. That leaves out any withheld part, so after a wait it starts again.
+    pub(crate) fn cursor_at_end(&self) -> Result<String> {
+        let end = self.cursor(self.snapshot.cursor(), self.writes());
+        Ok(if self.withheld()?.is_waiting() { format!("{end}{OWED}{}", Cursor::default()) } else { end })
     }
 
     /// The store's cursor, and the journal's last write that the caller has seen.
@@ -148,6 +150,9 @@ impl Replica {
                 (Some(owed), None)
             }
         };
+        if after == Some("now") {
+            return Ok(ChangesPage { changes: Vec::new(), cursor: reader.cursor_at_end()?, more: false });
+        }
         let mut page = self.page_of_changes(reader, after, limit)?;
         let start = Cursor::default().to_string();
         // The wait may also have begun while the page was made.
@@ -167,7 +172,6 @@ impl Replica {
         let end = reader.snapshot.cursor();
         let (after, mut write) = match after {
             None => (Cursor::default(), 0),
-            Some("now") => (end, reader.writes()),
             Some(text) => reader.parse_cursor(text)?,
         };
         // A tablet's reader holds the journal's lock, which must not wait for spare time.

@@ -149,7 +149,7 @@ impl FrontierFile {
     }
 
     pub(super) fn leaves_out(&self, part: &str) -> bool {
-        self.only.as_ref().is_some_and(|only| !only.contains(part))
+        part != twinlaw_laws::RECALLS && self.only.as_ref().is_some_and(|only| !only.contains(part))
     }
 
     /// The ends of all runs that it names in one lane.

@@ -53,7 +53,7 @@ impl Replica {
         self.require_ready()?;
         let mut reader = self.reader();
         let frontier = self.name_frontier(&mut reader)?;
-        let changes = reader.cursor_at_end();
+        let changes = reader.cursor_at_end()?;
         Ok((reader.moment()?, frontier, changes))
     }
 }

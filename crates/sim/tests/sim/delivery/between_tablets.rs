@@ -581,6 +581,7 @@ fn a_withheld_component_is_not_shown_later_by_a_listing_or_a_frontier_from_that_
     world.sync(tablet, far).unwrap();
     assert_eq!(second(&world).map_err(|error| error.kind()), Err(Code::StaleCursor));
     assert_eq!(world.replica(far).deep_reading("A2", &at).unwrap(), deep);
+    assert_eq!(world.replica(far).reading(twinlaw_laws::RECALLS, &at).unwrap_err().kind(), Code::NoSuchPart);
 }
 
 #[test]
@@ -597,6 +598,23 @@ fn the_feed_gives_a_withheld_part_once_the_wait_is_over() {
     assert_eq!([has_d(&world), has_d(&world)], [false; 2]);
     world.sync(tablet, far).unwrap();
     assert_eq!([has_d(&world), has_d(&world)], [true, false]);
+}
+
+#[test]
+fn a_feed_that_starts_in_a_wait_gives_the_parts_that_were_withheld() {
+    let (mut world, [far, near, tablet]) = with_half_an_order();
+    world.order(near, &hold("D")).unwrap();
+    world.sync(tablet, near).unwrap_err();
+    let listing = world.replica(tablet).parts(&Filter { prefix: "A".into(), ..Filter::default() }, None, 10).unwrap();
+    let page = |world: &World, after: &str| world.replica(tablet).changes(Some(after), 100).unwrap();
+    let pages = ["now", &listing.changes].map(|after| page(&world, after));
+    assert!(pages.iter().all(|page| page.changes.is_empty()));
+    world.sync(tablet, far).unwrap();
+    for cursor in pages.iter().map(|page| &page.cursor).chain([&listing.changes]) {
+        let page = page(&world, cursor);
+        assert!(page.changes.iter().any(|it| it.part == "D"), "{cursor} gave {page:?}");
+    }
+    assert!(page(&world, &page(&world, "now").cursor).changes.is_empty());
 }
 
 #[test]
