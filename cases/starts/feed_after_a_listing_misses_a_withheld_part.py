@@ -6,8 +6,6 @@ and is told that ASM has a component that is not held. The wait ends, and the cl
 Right: the listing or the feed says that C is an escape. With CONTROL=1 the client lists after the wait.
 """
 
-# expect: fail
-
 import json
 import urllib.parse
 
