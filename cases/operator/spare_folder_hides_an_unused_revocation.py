@@ -7,8 +7,6 @@ the number of the unused one, so the command takes that revocation to be in forc
 Right: the command leaves the found tablet's values alone, or names that tablet. With CONTROL=1 the spare copy revokes nothing.
 """
 
-# expect: fail
-
 import shutil
 
 from _tools import CONTROL, text

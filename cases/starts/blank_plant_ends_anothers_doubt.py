@@ -7,7 +7,6 @@ four of six. Four plants of eleven then release over a hold that six have.
 Right: they do not release the part. With CONTROL=1 the two wiped plants never meet.
 """
 
-# expect: fail
 # run: by hand
 
 import signal

@@ -90,7 +90,7 @@ impl Roster {
             self.recall_plants(node.me());
             self.on_established(node.me(), |id| is_linked(node, id));
         }
-        if let Some(news) = self.take_news(node.now_ms()) {
+        if let Some(news) = self.take_news(node.now_ms(), node.me()) {
             node.send_to_plants(&Message::Roster(news));
         }
         if let Some(listing) = self.take_unsaved(node.now_ms()) {

@@ -118,8 +118,14 @@ impl Roster {
         self.members.values().cloned().collect()
     }
 
-    pub fn listing(&self) -> Listing {
-        self.listing_of(self.members())
+    pub fn listing(&self, me: WriterId) -> Listing {
+        self.telling(self.members(), me)
+    }
+
+    /// A plant learns that it has forgotten only from one that has not. So until it has been ready, it says that it may have.
+    fn telling(&self, members: Vec<Member>, me: WriterId) -> Listing {
+        let has_forgotten = self.has_forgotten || self.members.get(&me).is_none_or(|own| own.is_joining);
+        Listing { has_forgotten, ..self.listing_of(members) }
     }
 
     fn listing_of(&self, members: Vec<Member>) -> Listing {
@@ -263,20 +269,20 @@ impl Roster {
     }
 
     /// The changes that the other plants should be told of now.
-    pub fn take_news(&mut self, now_ms: u64) -> Option<Listing> {
+    pub fn take_news(&mut self, now_ms: u64, me: WriterId) -> Option<Listing> {
         if self.untold.is_empty() || now_ms < self.tell_ms {
             return None;
         }
         self.tell_ms = now_ms + TELL_MS;
         let changed = std::mem::take(&mut self.untold).iter().map(|id| self.members[id].clone()).collect();
-        Some(self.listing_of(changed))
+        Some(self.telling(changed, me))
     }
 
     /// The list, if it should be saved now. [`Roster::on_saved`] must follow.
     pub fn take_unsaved(&mut self, now_ms: u64) -> Option<Listing> {
         self.save_ms.take_if(|due_ms| !self.is_saved && *due_ms <= now_ms)?;
         self.is_saved = true;
-        Some(self.listing())
+        Some(self.listing_of(self.members()))
     }
 
     pub fn on_saved(&mut self, worked: bool, now_ms: u64) {

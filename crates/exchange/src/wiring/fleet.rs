@@ -100,8 +100,9 @@ impl Exchange {
         };
         let knows_all = !links.is_empty() && (self.is_established() || self.known_plants().iter().all(is_named));
         for id in links {
+            let me = self.node.me();
             let introduction =
-                || [Message::Plants(self.dialler.addresses()), Message::Introduced(self.roster.listing())];
+                || [Message::Plants(self.dialler.addresses()), Message::Introduced(self.roster.listing(me))];
             if let Err(reason) = self.vouching.speak(&mut self.node, id, knows_all.then_some(introduction)) {
                 self.close(id, reason);
             }
