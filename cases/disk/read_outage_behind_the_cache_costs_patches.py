@@ -1,0 +1,52 @@
+# expect: fail
+"""A disk that stops reading for a while, and loses no byte, costs no acknowledged patch (B2, O12; rank 2).
+
+An offline tablet records 200 flags, each in a call of its own. During one start its disk stops reading, after it has given the journal's first page.
+Pages that were read before still answer, as they do from the system's cache. No sector is bad, and no write fails. The next start finds a sound disk.
+
+Right: the plant gets all 200 flags. The first start may fail. Wrong: a cached page shows that the file "answers", so all other pages count as lost.
+With CONTROL=1 nothing is cached.
+"""
+
+import os
+
+from _disk import CONTROL, serve
+
+import twin
+from nodes import preload
+from outcome import reply, verdict
+
+SOURCE = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <unistd.h>
+static char cached[1 << 22], is_out;
+ssize_t pread64(int fd, void *bytes, size_t size, off64_t at) {
+    struct stat file;
+    fstat(fd, &file);
+    for (long page = at / 4096; page * 4096 < at + size && page * 4096 < file.st_size; page++) {
+        char *is_cached = &cached[(file.st_ino * 1009 + page) % sizeof cached];
+        is_out |= file.st_ino == atol(getenv("JOURNAL")) && page == 1;
+        if (is_out && !(*is_cached && atoi(getenv("CACHES")))) return errno = EIO, -1;
+        *is_cached = 1;
+    }
+    return ((__typeof__(pread64) *)dlsym(RTLD_NEXT, "pread64"))(fd, bytes, size, at);
+}
+"""
+
+with twin.fleet() as fleet:
+    (plant,), tablet = fleet.plants(1), fleet.tablet()
+    for n in range(200):
+        tablet.record([{"kind": "flag", "part": "A", "code": f"crack-{n}", "text": os.urandom(100).hex()}])
+    tablet.kill()
+    (journal,) = tablet.data.glob("store/journal.v1.*")
+    settings = {"JOURNAL": str(journal.stat().st_ino), "CACHES": "0" if CONTROL else "1"}
+    print(serve(tablet, env=preload(fleet.root / "outage.so", SOURCE) | settings) or "it starts")
+    tablet.kill()
+    tablet.start()
+    synced, flags = reply(lambda: tablet.sync(plant)), twin.kinds(plant, "A", "flag")
+    kept = sum(file.read_bytes().count(b"crack-") for file in tablet.data.glob("store/damaged-*"))
+    verdict(flags == 200, f"the plant has {flags} of 200 flags, and {kept} are set aside. The sync: {synced}")
