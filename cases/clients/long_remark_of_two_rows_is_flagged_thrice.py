@@ -6,8 +6,6 @@ saves the new flag without its note, and the second load saves that flag again.
 Right: S1 has two flags. With CONTROL=1 the remark is short.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

@@ -5,8 +5,6 @@ Promise K16, rank 2. Only an old pass can show that a failure's time is its own.
 Right: the new row is saved. With CONTROL=1 the first row passes.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

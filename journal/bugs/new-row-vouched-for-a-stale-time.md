@@ -12,6 +12,6 @@
 
 **Cost.** A log that has not only grown at its end needs `--only-new` if it has an old failure and no such pass. That includes a QIF file that gains results, dated only by their starts.
 
-**What did not work.** At first any old row would do. Two retests of two jobs then vouched for each other.
+**What did not work.** At first any old row would do. Two retests of two jobs then vouched for each other. Passes alone then refused a log of failures that grew above its footer. So a text that was loaded whole, with several times in its rows, is proof too: `timed_log_of_failures_is_refused_when_it_grows`. A rolling log of only failures still needs the option.
 
 **What stays.** A retest with a stale time is still taken for old beside a repeated pass with another time in its row. A log that was rolled has the same bytes.

@@ -279,10 +279,10 @@ impl Patch {
             || self.value().is_some_and(|it| Limits { lower, upper }.exclude(it))
     }
 
-    /// Whether it is a value that only a plan can judge.
+    /// Whether it is a value that only a plan can judge. An extreme goes by its value.
     pub fn is_bare(&self) -> bool {
         let Fields { verdict, lower, upper, .. } = &self.fields;
-        self.kind() == "measure" && [verdict, lower, upper].iter().all(|it| it.is_none())
+        self.kind() == "measure" && self.addition().is_none() && [verdict, lower, upper].iter().all(|it| it.is_none())
     }
 
     /// Whether it quotes only the start of the remark that `note` has in full.

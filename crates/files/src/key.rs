@@ -78,6 +78,11 @@ impl Text {
             .filter(|(_, text)| text.contains(|c: char| !c.is_whitespace() && c != ',' && c != ';'))
     }
 
+    fn key(&self) -> String {
+        let last = self.lines().last().map_or(0, |(line, _)| line);
+        self.keys(last..=last).concat()
+    }
+
     /// The key of each start of the text that has one of these numbers of lines.
     fn keys(&self, ends: RangeInclusive<usize>) -> Vec<String> {
         let (mut hash, mut keys) = (Sha256::new_with_prefix(json(&self.part)), Vec::new());
@@ -92,17 +97,28 @@ impl Text {
 impl Patches {
     /// The key that a load marks, so that a later file can show that it starts with this one.
     pub fn text_key(&self) -> String {
-        let last = self.text.lines().last().map_or(0, |(line, _)| line);
-        self.text.keys(last..=last).concat()
+        self.text.key()
+    }
+
+    /// The rows of results in the file, for some lines of the JSON Lines.
+    fn rows_of(&self, is_chosen: impl Fn(usize) -> bool) -> BTreeSet<usize> {
+        let chosen = (1..).zip(self.json_lines.lines()).filter(|it| is_chosen(it.0));
+        chosen.filter_map(|it| Patch::parse(it.1).filter(|it| it.characteristic().is_some())?.row()).collect()
+    }
+
+    /// The [key](Self::text_key) that the text had without its new rows.
+    pub(crate) fn text_key_without(&self, is_new: impl Fn(usize) -> bool) -> String {
+        let news = self.rows_of(is_new);
+        let whole = self.text.lines().filter(|it| !news.contains(&it.0)).flat_map(|it| [it.1, "\n"]).collect();
+        Text { whole, part: self.text.part.clone() }.key()
     }
 
     /// The key of the text without its empty rows and its new ones, by their lines in the JSON Lines. A load marks it if
     /// it has a remark, so that a later file can show that it has only gained rows.
     pub fn sheet_key(&self, is_new: impl Fn(usize) -> bool) -> Option<String> {
         self.json_lines.contains(UNREAD_REMARK).then_some(())?;
-        let news = (1..).zip(self.json_lines.lines()).filter(|it| is_new(it.0)).filter_map(|it| Patch::parse(it.1));
-        let news = news.filter(|it| it.characteristic().is_some()).filter_map(|it| it.row());
-        let left_out = BTreeSet::from_iter(news.chain(self.hints.blanks.values().flat_map(|it| it.values().copied())));
+        let mut left_out = self.rows_of(is_new);
+        left_out.extend(self.hints.blanks.values().flat_map(|it| it.values()));
         let kept = Vec::from_iter(self.text.lines().filter(|it| !left_out.contains(&it.0)).map(|it| it.1));
         Some(format!("sheet-{}", hex::encode(Sha256::digest(json(&(&self.text.part, kept))))))
     }

@@ -92,8 +92,8 @@ struct Tally {
     timed_failures: Vec<(usize, Option<String>, Option<i64>)>,
     /// The same for passes.
     timed_passes: Vec<(usize, Option<String>, Option<i64>)>,
-    /// The lines of those that only a plan could fail, where there is none.
-    timed_bare: Vec<usize>,
+    /// The lines of values from another file that only a plan could fail, where there is none.
+    bare: Vec<(usize, Timing)>,
     /// The first row that has each time, and whether another has it too.
     rows_at: HashMap<i64, (Option<usize>, bool)>,
     /// How many parts have each time.
@@ -202,7 +202,7 @@ impl Patches {
         if !key.flatten().map_or(Ok(false), |key| histories.is_marked(&key))? {
             tally.remarks.clear();
         }
-        tally.check_times(self);
+        tally.check_times(self, histories)?;
         Ok(tally.finish(self))
     }
 
@@ -254,6 +254,11 @@ fn moved<'a>(own: &'a [Patch], twins: &[Option<&Patch>]) -> Moved<'a> {
     moved.collect()
 }
 
+/// A flag has a characteristic too, but takes no sample.
+fn sample_of(patch: &Patch) -> Option<(Option<&str>, Option<&str>)> {
+    (patch.kind() == "measure").then(|| (patch.characteristic(), patch.sample()))
+}
+
 /// Gives each old repeat the number that it was recorded with. A new one among rows that have moved gets one that
 /// no sample has had. Returns the numbers that change.
 fn numbers(own: &[Patch], twins: &[Option<&Patch>], moved: &Moved, trail: &Trail) -> Vec<Option<usize>> {
@@ -263,8 +268,8 @@ fn numbers(own: &[Patch], twins: &[Option<&Patch>], moved: &Moved, trail: &Trail
         let (name, number) = patch.repeat();
         highest.entry((patch.characteristic(), name)).and_modify(|it| *it = number.max(*it)).or_insert(number);
     }
-    let taken: HashSet<_> = twins.iter().flatten().map(|it| (it.characteristic(), it.sample())).collect();
-    let used: HashSet<_> = trail.patches.iter().map(|it| (it.characteristic(), it.sample())).collect();
+    let taken: HashSet<_> = twins.iter().flatten().copied().filter_map(sample_of).collect();
+    let used: HashSet<_> = trail.patches.iter().filter_map(sample_of).collect();
     let is_taken = |patch: &Patch| {
         let has_moved = patch.series().is_some_and(|name| moved.contains(&(patch.characteristic(), name)));
         if has_moved { &used } else { &taken }.contains(&(patch.characteristic(), patch.sample()))
@@ -455,14 +460,17 @@ impl Tally {
         let new_notes = pairing::grouped(new_notes.map(|it| it.0), Patch::row);
         let old_notes = pairing::grouped(held.iter().copied().filter(|it| it.kind() == "note"), Patch::row);
         for (flag, twin) in own.iter().zip(twins).filter(|(it, _)| it.kind() == "flag") {
-            let is_among = |notes: Option<&Vec<&Patch>>| notes.into_iter().flatten().any(|it| flag.is_cut_from(it));
-            let Some(old) = twin.filter(|_| is_among(new_notes.get(&flag.row()))) else {
+            let Some(old) = *twin else { continue };
+            let [new, recorded] = [new_notes.get(&flag.row()), old_notes.get(&old.row())].map(|notes| {
+                Vec::from_iter(notes.into_iter().flatten().filter(|it| flag.is_cut_from(it)).map(|it| it.gist()))
+            });
+            if new.iter().all(|it| recorded.contains(it)) {
                 continue;
-            };
-            if is_among(old_notes.get(&old.row())) {
-                *twin = None;
-            } else {
+            }
+            if recorded.is_empty() {
                 self.doubt(flag.line, old, "but only with the start of its remark");
+            } else {
+                *twin = None;
             }
         }
     }
@@ -494,8 +502,8 @@ impl Tally {
         self.found.earlier.get_or_insert_with(|| source.clone());
         let (is_struck, is_disposed) = (trail.is_struck(twin), trail.is_disposed(twin));
         let is_failure = reading.fails(patch)?;
-        // The sheet of one part that has a value where it was is no other batch's.
-        let may_fail = is_failure || (self.parts > 1 || patch.source != twin.source) && reading.cannot_judge(patch)?;
+        // Under its old name, a file of such values is taken for the same sheet.
+        let is_bare = !is_failure && patch.file() != twin.file() && reading.cannot_judge(patch)?;
         self.found.awaiting.extend((is_failure && !is_struck && !is_disposed).then_some(line));
         let is_a_remark = patch.has_code(UNREAD_REMARK) && patch.characteristic().is_none();
         self.remarks.extend(is_a_remark.then(|| (line, patch.row())));
@@ -508,13 +516,14 @@ impl Tally {
             self.doubt(line, twin, "but not as it is read now");
         } else if timing == Timing::Same {
             self.timed_failures.extend(is_failure.then(timed));
-            self.timed_bare.extend((may_fail && !is_failure).then_some(line));
+            self.bare.extend(is_bare.then_some((line, timing)));
         } else if is_disposed && !patch.has_code(UNREAD_REMARK) {
             self.doubt(line, twin, "and has had its disposition");
             self.settled.push((line, is_superseded));
             is_settled = true;
         } else {
-            self.found.unproven.extend(may_fail.then_some(line));
+            self.found.unproven.extend(is_failure.then_some(line));
+            self.bare.extend(is_bare.then_some((line, timing)));
             self.untimed.push((line, twin.file().to_owned(), source));
         }
         self.repeats_more |= !is_settled;
@@ -601,13 +610,24 @@ impl Tally {
 
     /// A failure's time may be the start of a job, which its retest shares. Only old passes with other times of their
     /// own show that it is not, since a retest can stand beside any new row and any other retest.
-    fn check_times(&mut self, file: &Patches) {
+    fn check_times<H: Histories>(&mut self, file: &Patches, histories: &H) -> Result<(), H::Error> {
         if !file.is_converted {
-            return;
+            return Ok(());
         }
-        // Most bare values pass, so any other time will do for them.
-        if BTreeSet::from_iter(self.timed_passes.iter().chain(&self.timed_failures).map(|it| it.2)).len() < 2 {
-            self.found.unproven.extend(&self.timed_bare);
+        let timed = || self.timed_passes.iter().chain(&self.timed_failures);
+        // Most bare values pass, so any rows' own times will do for them, and so will the growth of one part's sheet.
+        let has_own_times = BTreeSet::from_iter(timed().map(|it| it.2)).len() > 1
+            && timed().all(|it| !file.hints.inherited_times.contains(&it.0));
+        let bare =
+            self.bare.iter().filter(|it| !(it.1 == Timing::Same && has_own_times || self.parts == 1 && self.has_news));
+        self.found.unproven.extend(bare.map(|it| it.0));
+        // A log of failures has no pass, but it may still have all of a loaded text.
+        if has_own_times
+            && self.has_news
+            && !self.timed_failures.is_empty()
+            && histories.is_marked(&file.text_key_without(|line| !self.found.old.contains(&line)))?
+        {
+            return Ok(());
         }
         // `None` stands for all characteristics.
         let mut times = HashMap::<_, BTreeSet<i64>>::new();
@@ -626,6 +646,7 @@ impl Tally {
             };
             self.found.unproven.extend((!is_own).then_some(line));
         }
+        Ok(())
     }
 
     fn finish(mut self, file: &Patches) -> Comparison {

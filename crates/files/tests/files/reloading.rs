@@ -633,3 +633,20 @@ fn a_time_that_parts_of_one_job_share_is_not_their_own() {
         assert_eq!(found.unproven.is_empty(), is_own, "{parts} {key}");
     }
 }
+
+#[test]
+fn a_flag_that_a_refusal_saved_takes_no_sample_from_its_value() {
+    let (mut history, text) = (History::default(), "Serial,Char,Value,Comment\nP,A,1,rattles\n");
+    history.push(parsed(&read("a.csv", text).json_lines).into_iter().find(|it| it["kind"] == "flag").unwrap());
+    let (saved, _) = history.load("a.csv", text);
+    assert_eq!((saved.len(), &saved[0]["value"], &saved[0]["sample"]), (1, &json!("1"), &Value::Null));
+}
+
+#[test]
+fn the_starts_of_two_jobs_do_not_show_that_a_bare_value_is_old() {
+    let job = |hour, part| format!("Inspection Date: 2026-03-02 0{hour}:00\nSerial,Char,Value\n{part},pores,3\n");
+    let mut history = History::default();
+    history.load("a.csv", &[job(6, "P"), job(7, "Q"), job(8, "R")].concat());
+    let found = read("b.csv", &[job(6, "P"), job(7, "Q")].concat()).compare("own", &history).unwrap();
+    assert_eq!(found.unproven.len(), 2);
+}
