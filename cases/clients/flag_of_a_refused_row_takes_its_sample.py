@@ -5,8 +5,6 @@ Promise K16, rank 2. The flag is taken for a recorded value with no sample. A va
 Right: the value has no sample. With CONTROL=1 `--only-new` is given at once.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record, values
 
 import sheets

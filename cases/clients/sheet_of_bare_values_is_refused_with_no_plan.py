@@ -5,8 +5,6 @@ Promise K16, rank 2. Each old value counts as a failure that may be a retest. Th
 Right: the new value is saved. With CONTROL=1 the tablet has the plans.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

@@ -16,3 +16,4 @@
 A long remark in two rows was flagged three times, until the notes' texts were compared: `long_remark_of_two_rows_is_flagged_thrice`.
 
 **What stays.** Under the first file's name, a bare retest is still left out with a warning: `retest_under_one_name_is_left_out_with_no_plan`. It looks like a rolling log of passes, which would need an option at each load.
+So is one whose rows have the starts of two jobs in a column: `bare_retest_of_two_jobs_is_left_out`. Only starts in labels and headers are told from the times of rows.
