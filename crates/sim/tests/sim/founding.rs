@@ -184,3 +184,25 @@ fn a_wiped_plant_waits_for_the_keepers_that_it_is_given_though_a_straggler_knows
     assert!(world.run_until(20_000, |world| is_ready(world, first)));
     assert_eq!(world.read(first, "A").unwrap()["status"], "held");
 }
+
+/// The guarantees list this case: the plant looks like one that joins beside a dead plant.
+#[test]
+#[should_panic(expected = "it is ready without its order")]
+fn an_image_from_before_the_first_tick_waits_though_images_have_taken_its_first_list_from_keepers() {
+    let (mut world, holder, [behind, keeper, other]) = crate::keepers::fleet();
+    let plant = world.add_plant("new", &[behind, keeper]);
+    let images = [plant, keeper, other].map(|it| (it, world.backup(it)));
+    world.isolate(&[behind]);
+    assert!(world.run_until(30_000, |world| is_ready(world, plant)));
+    assert!(world.order(plant, &hold("A")).unwrap().copies >= 2);
+    world.run_for(30_000);
+    world.kill(holder);
+    images.iter().for_each(|(it, image)| world.restore(*it, image));
+    world.heal();
+    images.iter().for_each(|(it, _)| world.start(*it).unwrap());
+    world.run_for(30_000);
+    let was_wrong = is_ready(&world, plant) && world.read(plant, "A").is_err();
+    world.start(holder).unwrap();
+    assert!(world.run_until(30_000, |world| world.read(plant, "A").is_ok()));
+    assert!(!was_wrong, "it is ready without its order");
+}
