@@ -17,6 +17,6 @@ could explain is recorded as a possible loss, with all that follows from a real 
 **Cost.** A third fsync for each commit. In an earlier release's folder, the zeros after a sound batch that ends at or just before a sector's end are, byte for byte,
 a lost batch. So 2 sound logs in 512 get a false alarm at the upgrade, or 3 if they have 64 KiB of room. It was 4, until the start asked whether a record whose length ends in those zeros
 would fit. `room_in_an_earlier_release_is_a_possible_loss_only_where_a_lost_sector_leaves_the_same_bytes` builds both histories for each alarm that is left, and compares their bytes.
-The note of 0.2.0-dev cannot settle it, since a power loss may have taken its last write.
+The note of 0.2.0-dev cannot settle it, since a power loss may have taken its last write. `cases/disk/sound_journal_is_a_possible_loss.py` shows the false alarm, and is expected to fail.
 
 **What else was tried.** A thread for that fsync, to overlap it with the parity's, saved no time and doubled the system's share of the processor. Doubting every end beside damaged parity needs no fsync. But a plain power loss tears parity too, and would have raised false alarms.

@@ -12,3 +12,4 @@ Other sectors of a page that has a lost one get one more read.
 **Cost.** A page that is really lost takes about three times as many failed reads. On some disks each of those takes seconds.
 
 **What is left.** The tries do not wait. A sector that fails for longer than they take, while an end of its file answers, still counts as lost. So does one of a file that has only one page.
+An end can also answer from the system's cache while the disk reads nothing. A start then gives up sound patches, and reports the loss. That is open, and `cases/disk/read_outage_behind_the_cache_costs_patches.py` is marked for it.

@@ -10,7 +10,7 @@
 
 **Test.** `refused_file_loses_a_passing_extreme` and `refusal_parts_a_value_from_its_extremes`, in `cases/clients`.
 
-A flag that a refusal had saved also made its row's value take the sample `2`. Only measurements take samples now: `a_flag_that_a_refusal_saved_takes_no_sample_from_its_value`.
+A flag that a refusal had saved also made its row's value take the sample `2`. Only measurements take samples now: `a_flag_that_a_refusal_saved_takes_no_sample_from_its_value`, and the script `flag_of_a_refused_row_takes_its_sample`.
 
 **Cost.** An undated value that is saved so answers no rework, even if `--again` follows: `again_after_a_refusal_answers_no_rework` is marked for that. No fix was tried.
 

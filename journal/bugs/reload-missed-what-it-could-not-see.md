@@ -12,7 +12,7 @@
 
 **Cost.** With no plan on the tablet, an undated file of bare values needs `--only-new` if it was sorted or saved anew under another name.
 
-**What did not work.** To ask about every bare value refused a batch sheet at each cell that was filled in. To ask about every grown file refused a part's second failure after its rework, so a file of one part keeps that rule.
+**What did not work.** To ask about every bare value refused a batch sheet at each cell that was filled in: `sheet_of_bare_values_is_refused_with_no_plan`. To ask about every grown file refused a part's second failure after its rework, so a file of one part keeps that rule.
 A long remark in two rows was flagged three times, until the notes' texts were compared: `long_remark_of_two_rows_is_flagged_thrice`.
 
 **What stays.** Under the first file's name, a bare retest is still left out with a warning: `retest_under_one_name_is_left_out_with_no_plan`. It looks like a rolling log of passes, which would need an option at each load.
