@@ -9,7 +9,7 @@ A start that follows an interrupted cut skips what is on the shelf already, so i
 
 **Test.** `damage::damage_after_a_cut_leaves_most_of_the_shifts_that_it_moved`, `damage::a_cut_that_is_interrupted_shelves_no_shift_twice`, and the script `cut_shelves_shifts_in_one_batch`.
 
-**Cost.** A cut syncs for each batch, on the way to the shelf and on the way back.
+**Cost.** A cut syncs for each batch, on the way to the shelf and on the way back. In a debug build, a plant with 17,000 batches served after 1.8 s in place of 0.7 s.
 
 **What went wrong.** The first form had 16 KiB at a tablet too, which is dozens of small shifts.
 
