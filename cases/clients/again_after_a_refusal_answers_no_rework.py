@@ -5,8 +5,6 @@ Promise K16, rank 2. The refusal saves the undated value as one that answers no 
 Right: S1 is released once its `max` is disposed of. With CONTROL=1 `--again` is given at once.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

@@ -6,6 +6,8 @@ row is saved anew with no question, because it repeats nothing else and S1 was m
 Right: the log is refused, or S1 stays released. With CONTROL=1 the log's rows have a time.
 """
 
+# expect: fail
+
 from _bench import CONTROL, load, record
 
 import sheets

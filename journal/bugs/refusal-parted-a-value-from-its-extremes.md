@@ -12,6 +12,8 @@
 
 A flag that a refusal had saved also made its row's value take the sample `2`. Only measurements take samples now: `a_flag_that_a_refusal_saved_takes_no_sample_from_its_value`, and the script `flag_of_a_refused_row_takes_its_sample`.
 
-**Cost.** An undated value that is saved so answers no rework, even if `--again` follows: `again_after_a_refusal_answers_no_rework` is marked for that. No fix was tried.
+**What did not work.** An undated value that was saved so answered no rework, even if `--again` followed: `again_after_a_refusal_answers_no_rework`. So where a passing patch of the row would answer a rework, a refusal saves only those that fail.
+
+**Cost.** Such a failing `max` outlives its value's withdrawal. But that withdrawal also opens the rework again.
 
 **What stays.** If the value itself may be old, a refusal saves only its new failing `max`, and `--again` saves the value apart. Saving the value at the refusal could count it twice, and saving neither would let the part be released meanwhile. Nothing else was tried. `cases/clients/failing_max_of_a_repeated_value_stands_alone.py` is marked for that.

@@ -209,18 +209,25 @@ impl Patches {
     /// Those of `lines` that fail, by themselves or by their part's plan.
     ///
     /// A value and its extremes count as one, since they are withdrawn together only if they were saved together.
-    pub fn failures<H: Histories>(&self, lines: &BTreeSet<usize>, histories: &H) -> Result<BTreeSet<usize>, H::Error> {
-        let mut failures = BTreeSet::new();
+    /// That is not so if one of them is [`early`](Comparison::early): once saved, it could never answer its rework.
+    pub fn failures<H: Histories>(
+        &self,
+        lines: &BTreeSet<usize>,
+        early: &[(usize, bool)],
+        histories: &H,
+    ) -> Result<BTreeSet<usize>, H::Error> {
+        let (mut failures, early) = (BTreeSet::new(), HashSet::<_>::from_iter(early.iter().map(|it| it.0)));
         for own in self.by_part() {
             let mut reading = Reading { histories, part: own[0].part.clone(), value: None };
-            let mut results = HashMap::<_, (Vec<usize>, bool)>::new();
+            let mut results = HashMap::<_, Vec<(usize, bool)>>::new();
             for (patch, leader) in own.iter().zip(pairing::leaders(&own)).filter(|it| lines.contains(&it.0.line)) {
                 let first = Some(own[leader].line).filter(|line| lines.contains(line)).unwrap_or(patch.line);
-                let (result, fails) = results.entry(first).or_default();
-                result.push(patch.line);
-                *fails |= reading.fails(patch)?;
+                results.entry(first).or_default().push((patch.line, reading.fails(patch)?));
             }
-            failures.extend(results.into_values().filter(|it| it.1).flat_map(|it| it.0));
+            for result in results.values() {
+                let is_whole = result.iter().any(|it| it.1) && !result.iter().any(|it| early.contains(&it.0));
+                failures.extend(result.iter().filter(|it| is_whole || it.1).map(|it| it.0));
+            }
         }
         Ok(failures)
     }
@@ -656,8 +663,7 @@ impl Tally {
             self.doubts.push((line, cause, OLD_OR_AGAIN));
         }
         // A file that repeats nothing else reports its failures anew, unless it may be a log that has grown since.
-        let is_anew = |&(_, is_superseded): &(usize, bool)| is_superseded && self.parts == 1 || !self.has_news;
-        if !self.repeats_more && self.settled.iter().all(is_anew) {
+        if !self.repeats_more && self.settled.iter().all(|&(_, is_superseded)| is_superseded || !self.has_news) {
             let settled = HashSet::<_>::from_iter(self.settled.iter().map(|&(line, _)| line));
             self.found.old.retain(|line| !settled.contains(line));
             self.doubts.retain(|(line, ..)| !settled.contains(line));

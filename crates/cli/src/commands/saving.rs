@@ -51,7 +51,7 @@ impl Saving {
         let mut saved = BTreeSet::new();
         if self.is_used(&self.key("refused"))? {
             let held = (1..=self.patches.json_lines.lines().count()).filter(|line| !found.unheld.contains(line));
-            for line in self.patches.failures(&held.collect(), self)? {
+            for line in self.patches.failures(&held.collect(), &[], self)? {
                 saved.extend(self.is_used(&self.key(&format!("refused-{line}")))?.then_some(line));
             }
         }
@@ -128,7 +128,7 @@ impl Saving {
         // Another command may have loaded it since it was compared.
         let fresh = (!found.missing.is_empty()).then(|| self.compare()).transpose()?;
         let found = fresh.as_ref().unwrap_or(found);
-        let failures = self.patches.failures(&found.unheld, self)?;
+        let failures = self.patches.failures(&found.unheld, &[], self)?;
         let lacking = found.missing.iter().find(|(line, _)| !failures.contains(line)).map(|(_, source)| source);
         if failures.is_empty() {
             self.remember(false, None);
@@ -144,7 +144,7 @@ impl Saving {
 
     /// Fails, after saving the file's new failures. They do not take the file's key, since the rest is still to be loaded.
     fn refuse(&self, found: &Comparison, cause: &str, fix: &str) -> Result<Saved> {
-        let failures = self.patches.failures(&found.unsaved, self)?;
+        let failures = self.patches.failures(&found.unsaved, &found.early, self)?;
         if failures.is_empty() {
             bail!("{cause}; nothing changed; {fix}");
         }
