@@ -6,8 +6,6 @@ its new seal has a lower number than the last trusted one. Later another device 
 Right: the part that the restored tablet measured stays released. With CONTROL=1 the tablet is not restored.
 """
 
-# expect: fail
-
 import shutil
 
 from _tools import CONTROL, text

@@ -12,9 +12,5 @@ Other sectors of a page that has a lost one get one more read.
 **Cost.** A page that is really lost takes about three times as many failed reads. On some disks each of those takes seconds.
 
 **What is left.** The tries do not wait. A sector that fails for longer than they take, while an end of its file answers, still counts as lost. So does one of a file that has only one page.
-An end can also answer from the system's cache while the disk reads nothing. A start then gives up sound patches, and reports the loss. That is open, and `cases/disk/read_outage_behind_the_cache_costs_patches.py` is marked for it.
 
-One fix was tried and undone. It probed nine pages before the file's end in place of its first byte, since parity restores eight. The script then passed, also with 600 flags.
-But a journal of 60 flags is too short for that, and still lost 47. And a tablet whose journal stays unreadable from its eleventh page on no longer started, so it delivered nothing.
-
-Two ways were not tried. A probe could pass by the system's cache, with `O_DIRECT`. Or a start could keep each file that gave a read error, and a later start could take back what it then reads there.
+An end could also answer from the system's cache while the disk read nothing, as another tester, a model, found. That has [its own file](cached-page-spoke-for-a-dead-disk.md).

@@ -17,4 +17,5 @@ They refuse a new decree if that plant holds work of the device which the revoca
 **Also tried, or left.** The first draft broke `schema` at a plant of an earlier release, which cannot answer the question. The same tester found that, and `cases/upgrade/schema_fails_at_an_earlier_plant.py` shows it. Such a plant now gets the warning.
 The second draft refused whenever a census of all plants found the revocation missing. That stopped a `revoke` after the only plant with an earlier one had burnt, which an existing test showed.
 Another tester found that it gave way with one plant down, and that it took a seal of a spare folder for the missing one, by its number. Asking what would be lost needs no census.
+The third draft compared the numbers of seals, and a third tester found that it missed the work of a restored tablet: `unused_revocation_voids_a_restored_tablets_work.py`.
 The sealed revocation still cannot be taken back. The folder cannot know that no copy of the file exists, and a plant may act on any seal of the root.

@@ -80,6 +80,11 @@ pub trait File: Send + Sync {
     /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// Whether the disk itself can read the sector with this offset. A cache does not speak for it.
+    fn can_read(&self, offset: u64) -> bool {
+        self.read_at(offset, &mut [0]).is_ok()
+    }
+
     /// On failure, any part of `bytes` may have been written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 

@@ -1,8 +1,11 @@
+use super::unreadable::{PAGE_BYTES, SECTOR_BYTES, is_unreadable};
 use super::{Disk, File};
 use crate::{Error, Result};
 use bytes::Bytes;
+use rustix::fs::OFlags;
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -155,6 +158,18 @@ impl Drop for Mapped {
     }
 }
 
+/// Reads the sector with this offset past the system's cache. Some disks take no less than a page.
+fn read_directly(file: &fs::File, offset: u64) -> io::Result<usize> {
+    #[repr(align(4096))]
+    struct Page([u8; PAGE_BYTES as usize]);
+
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    let direct = OpenOptions::new().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path)?;
+    let mut page = Page([0; _]);
+    let mut read = |bytes: u64| FileExt::read_at(&direct, &mut page.0[..bytes as usize], offset - offset % bytes);
+    read(SECTOR_BYTES).or_else(|error| if is_unreadable(&error) { Err(error) } else { read(PAGE_BYTES) })
+}
+
 impl File for fs::File {
     fn size_bytes(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
@@ -162,6 +177,14 @@ impl File for fs::File {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
+    }
+
+    fn can_read(&self, offset: u64) -> bool {
+        match read_directly(self, offset) {
+            // Not every file system can pass by its cache.
+            Err(error) if !is_unreadable(&error) => self.read_exact_at(&mut [0], offset).is_ok(),
+            read => read.is_ok(),
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -52,7 +52,7 @@ fn try_to_read(file: &dyn File, offset: u64, buffer: &mut [u8], tries: usize) ->
 
 fn answers(file: &dyn File) -> io::Result<bool> {
     let size_bytes = file.size_bytes()?;
-    Ok(size_bytes <= PAGE_BYTES || [0, size_bytes - 1].into_iter().any(|at| file.read_at(at, &mut [0]).is_ok()))
+    Ok(size_bytes <= PAGE_BYTES || [0, size_bytes - 1].into_iter().any(|at| file.can_read(at)))
 }
 
 #[cfg(test)]

@@ -54,8 +54,17 @@ impl Holdings<'_> {
         Ok(if any { chain(node, writer, "")?.revocations } else { Vec::new() })
     }
 
+    /// Whether it shows that `seal` is one of the trusted seals, or comes before one.
+    pub fn shows_trusted(&self, writer: WriterId, seal: Tip, trusted: &Trusted) -> Result<bool> {
+        let mut is_trusted = trusted.seals().any(|last| last == seal);
+        for last in trusted.seals() {
+            is_trusted = is_trusted || self.shows_before(writer, seal, last)?;
+        }
+        Ok(is_trusted)
+    }
+
     /// Whether it shows that `seal` comes before `last`.
-    pub fn shows_before(&self, writer: WriterId, seal: Tip, last: Tip) -> Result<bool> {
+    fn shows_before(&self, writer: WriterId, seal: Tip, last: Tip) -> Result<bool> {
         Ok(seal.number < last.number
             && match self {
                 Holdings::Node(node) => {

@@ -161,12 +161,8 @@ impl Revoke {
                 _ => format!("seal {seal} is not a tip of that writer in the frontier"),
             })?;
             for before in earlier {
-                let mut is_trusted = before.seals().any(|last| last == tip);
-                for last in before.seals() {
-                    is_trusted = is_trusted || holdings.shows_before(writer, tip, last)?;
-                }
                 ensure!(
-                    is_trusted,
+                    holdings.shows_trusted(writer, tip, before)?,
                     "{} is revoked already, with trust in {}. Nothing here shows that seal {seal} is among those, \
                      and a later revocation cannot trust more",
                     self.name,

@@ -10,11 +10,10 @@ use twinlaw_runtime::folder::FleetFolder;
 /// Names each other writer that this decree would shut out. A new decree is refused if one of them has worked on.
 pub(super) fn check(fleet: &FleetFolder, holdings: &Holdings<'_>, decree: &Decree) -> Result<()> {
     let (enrolled, is_repeat) = (fleet.all_enrolled()?, fleet.decrees()?.contains(decree));
-    let last = |trusted: &Trusted| trusted.seals().map(|tip| tip.number).max();
     for (writer, trusted) in unheard(fleet, holdings)?.into_iter().filter(|it| Some(it.0) != decree.revoked()) {
         let name = enrolled.iter().find(|it| it.id() == writer).map_or(writer.to_string(), |it| it.name().into());
         ensure!(
-            is_repeat || !holdings.of(writer, None).is_ok_and(|held| last(&held) > last(&trusted)),
+            is_repeat || !has_worked_on(holdings, writer, &trusted)?,
             "this folder has sealed a revocation of {name} that the plant has not received, and {name} has written \
              since. It cannot be withdrawn, and goes with any later decree, so that work would lose its trust for \
              good. To go on, `twinlaw receive` its file or repeat that `twinlaw revoke` with --data, and start again"
@@ -22,6 +21,16 @@ pub(super) fn check(fleet: &FleetFolder, holdings: &Holdings<'_>, decree: &Decre
         output::warn(Some(format!("this also hands on the revocation of {name}, which may not be in force yet")));
     }
     Ok(())
+}
+
+/// Whether the plant holds a seal of this writer that is not known to be trusted, on any branch.
+fn has_worked_on(holdings: &Holdings<'_>, writer: WriterId, trusted: &Trusted) -> Result<bool> {
+    for seal in holdings.of(writer, None).unwrap_or_default().seals() {
+        if !holdings.shows_trusted(writer, seal, trusted)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn unheard(fleet: &FleetFolder, holdings: &Holdings<'_>) -> Result<Vec<(WriterId, Trusted)>> {
