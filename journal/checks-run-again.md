@@ -109,6 +109,7 @@ Another model read those changes. Five were looser than the promise.
 The four seeds that had needed the first two still pass. Seeds 41001 to 41005 of the promises then ran at 17f1268, four of them `wide`. Two failed, through faults of the checks:
 
 - In 41001, `backup` named wide damage in a log and failed, as `docs/operating.md` says. That is now allowed, while the plant has damage that it has not cut out.
+  At first only a cut at a start of its own ended that excuse. Another model read that, and now any cut or wipe does.
 - In 41003, a client used a connection from before a plant's own start. The new check of the last reads now counts that error from when the connection was made.
 
 Both checks then held on those records, with the time of the connection and of the backup put in by hand. The kept records fail without the damage or the start, with a second hold, and with one hold written again and again.
