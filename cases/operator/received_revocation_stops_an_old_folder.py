@@ -6,8 +6,6 @@ names only the root's last seal, which the copy lacks. So all of the copy's revo
 Right: with `--id`, as the docs say, another tablet is revoked, at the latest after the refusal's advice. With CONTROL=1 the copy lacks no decree.
 """
 
-# expect: fail
-
 import shutil
 
 from _tools import CONTROL, text

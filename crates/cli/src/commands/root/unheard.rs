@@ -7,16 +7,18 @@ use std::collections::BTreeSet;
 use twinlaw_history::{Decree, Item, Trusted, WriterId};
 use twinlaw_runtime::folder::FleetFolder;
 
-/// Names each other writer that this decree would shut out. A new decree is refused if one of them has worked on.
+/// Names each other writer that this decree would shut out. A new decree is refused at a node if one of them has worked
+/// on. A file changes nothing until it is received, and a frontier cannot show every seal of the root that a plant has.
 pub(super) fn check(fleet: &FleetFolder, holdings: &Holdings<'_>, decree: &Decree) -> Result<()> {
-    let (enrolled, is_repeat) = (fleet.all_enrolled()?, fleet.decrees()?.contains(decree));
+    let enrolled = fleet.all_enrolled()?;
+    let may_refuse = matches!(holdings, Holdings::Node(_)) && !fleet.decrees()?.contains(decree);
     for (writer, trusted) in unheard(fleet, holdings)?.into_iter().filter(|it| Some(it.0) != decree.revoked()) {
         let name = enrolled.iter().find(|it| it.id() == writer).map_or(writer.to_string(), |it| it.name().into());
         ensure!(
-            is_repeat || !has_worked_on(holdings, writer, &trusted)?,
-            "this folder has sealed a revocation of {name} that the plant has not received, and {name} has written \
-             since. It cannot be withdrawn, and goes with any later decree, so that work would lose its trust for \
-             good. To go on, `twinlaw receive` its file or repeat that `twinlaw revoke` with --data, and start again"
+            !(may_refuse && has_worked_on(holdings, writer, &trusted)?),
+            "this folder has sealed a revocation of {name} that the plant has not received. It cannot be withdrawn, and \
+             goes with any later decree. The plant holds work of {name} that would then lose its trust for good. To \
+             go on, `twinlaw receive` its file or repeat that `twinlaw revoke` with --data, and start again"
         );
         output::warn(Some(format!("this also hands on the revocation of {name}, which may not be in force yet")));
     }
