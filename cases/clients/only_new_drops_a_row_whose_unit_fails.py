@@ -5,8 +5,6 @@ Promise K16, rank 2. The row is paired with the recorded value, which has no uni
 Right: S1 is not released. With CONTROL=1 the second load has `--again`.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load
 
 import sheets

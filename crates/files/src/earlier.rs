@@ -207,6 +207,10 @@ impl Patch {
         self.fields.gauge.as_deref()
     }
 
+    pub fn unit(&self) -> Option<&str> {
+        self.fields.unit.as_deref()
+    }
+
     pub fn has_code(&self, code: &str) -> bool {
         self.fields.code.as_deref() == Some(code)
     }

@@ -395,6 +395,13 @@ impl Tally {
             *twin = twin
                 .filter(|it| !file.are_events && !is_of_other_values(it) || patch.timing(it) == Timing::Same)
                 .filter(|it| file.is_converted || trail.is_struck(it) || patch.details() == it.details());
+            // A failure is never the twin of a pass, even if only the plan fails its new unit.
+            if let Some(old) = twin.filter(|it| patch.unit() != it.unit() && patch.gist() == it.gist())
+                && reading.fails(patch)?
+                && !reading.fails(old)?
+            {
+                *twin = None;
+            }
         }
         if !file.are_events {
             pair_with_struck(&read, &mut twins, &mut taken, trail, reading)?;
