@@ -6,8 +6,6 @@ The file is refused for its repeated note, and says that nothing changed.
 Right: S1 is not released. With CONTROL=1 the file has no note.
 """
 
-# expect: fail
-
 import json
 
 from _bench import CONTROL, load, record, values

@@ -283,6 +283,15 @@ impl Patch {
             || self.value().is_some_and(|it| Limits { lower, upper }.exclude(it))
     }
 
+    /// This measurement after its corrections, unless one withdraws it.
+    pub fn corrected<'a>(&self, mut corrections: impl Iterator<Item = &'a Patch>) -> Option<Patch> {
+        corrections.try_fold(self.clone(), |mut own, fix| {
+            own.fields.value = fix.fields.value.clone().or(own.fields.value);
+            own.fields.verdict.clone_from(&fix.fields.verdict);
+            fix.gist()[1].map(|_| own)
+        })
+    }
+
     /// Whether it is a value that only a plan can judge. An extreme goes by its value.
     pub fn is_bare(&self) -> bool {
         let Fields { verdict, lower, upper, .. } = &self.fields;

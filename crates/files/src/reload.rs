@@ -45,6 +45,8 @@ pub struct Comparison {
     pub old: BTreeSet<usize>,
     /// The lines of the other results. In JSON Lines, only of those that their parts lack.
     pub unsaved: BTreeSet<usize>,
+    /// The lines of the new fixes of each value that they leave failing. The last fix counts, so they go together.
+    pub failing_fixes: BTreeSet<usize>,
     pub doubt: Option<Doubt>,
     /// The old lines with no time of their own that it would do harm to leave out, if they are new after all: what may
     /// fail, and whatever in JSON Lines is no result. Only [a key](Patches::keys_of_starts) shows that they are old.
@@ -170,7 +172,9 @@ impl Patches {
             histories.trail(&part, &mut |line| trail.see(line))?;
             let (own, rest): (Vec<_>, Vec<_>) = own.into_iter().partition(|it| self.is_converted || it.is_a_result());
             tally.add_rest(&rest, &trail, writer);
-            tally.add(self, own, &trail, writer, &mut Reading { histories, part, value: None })?;
+            let mut reading = Reading { histories, part, value: None };
+            tally.check_fixes(&rest, &trail, &mut reading)?;
+            tally.add(self, own, &trail, writer, &mut reading)?;
         }
         let (mut emptied, mut last_row, mut ids) = (None, 0, Vec::new());
         for (part, blanks) in &self.hints.blanks {
@@ -355,6 +359,26 @@ impl Tally {
                 self.found.unheld.insert(patch.line);
             }
         }
+    }
+
+    /// Judges each value that JSON Lines correct, as it would be after them.
+    fn check_fixes<H: Histories>(
+        &mut self,
+        own: &[Patch],
+        trail: &Trail,
+        reading: &mut Reading<H>,
+    ) -> Result<(), H::Error> {
+        let news = own.iter().filter(|it| it.kind() == "correct" && !self.found.old.contains(&it.line));
+        let news = pairing::grouped(news, |it| it.target.as_deref());
+        for target in trail.patches.iter().filter(|it| it.kind() == "measure") {
+            if let Some(fixes) = news.get(&target.id.as_deref())
+                && let Some(value) = target.corrected(trail.corrections(target).chain(fixes.iter().copied()))
+                && reading.fails(&value)?
+            {
+                self.found.failing_fixes.extend(fixes.iter().map(|it| it.line));
+            }
+        }
+        Ok(())
     }
 
     fn add<H: Histories>(

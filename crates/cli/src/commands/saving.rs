@@ -144,7 +144,7 @@ impl Saving {
 
     /// Fails, after saving the file's new failures. They do not take the file's key, since the rest is still to be loaded.
     fn refuse(&self, found: &Comparison, cause: &str, fix: &str) -> Result<Saved> {
-        let failures = self.patches.failures(&found.unsaved, &found.early, self)?;
+        let failures = &self.patches.failures(&found.unsaved, &found.early, self)? | &found.failing_fixes;
         if failures.is_empty() {
             bail!("{cause}; nothing changed; {fix}");
         }
