@@ -5,8 +5,6 @@ Promise K16, rank 2. Both commands compare their files with an empty history, an
 Right: each part has its failure once. With CONTROL=1 one command waits for the other.
 """
 
-# expect: fail at times
-
 import subprocess
 
 from _bench import CONTROL

@@ -7,7 +7,8 @@ use crate::output::{self, counted, items, words};
 use crate::progress;
 use anyhow::{Context, Result, anyhow};
 use serde_json::{Value, json};
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use twinlaw_files::{
     Beside, BlankGauge, BlankTolerance, Column, DateOrder, DecimalMark, GaugeList, LowerTolerance, Options, UtcOffset,
 };
@@ -103,6 +104,12 @@ pub struct Record {
 const DRY_RUN_FAILURES_MAX: usize = 100;
 const ALREADY_RECORDED: &str = "this file is already recorded, so nothing changed; --again records it once more";
 
+/// Files take turns, so that each is compared with all that the last one saved. The lock is on the token, which every
+/// command reads and no node locks, so nothing is written. Where it cannot be had, the load goes ahead.
+fn take_turn(data: &Path) -> Option<File> {
+    File::open(data.join("api-token")).ok().filter(|token| token.lock().is_ok())
+}
+
 impl Record {
     pub fn run(self) -> Result<()> {
         let is_piped = self.source.file == *"-";
@@ -144,7 +151,11 @@ impl Record {
         // Only a file is the same when it comes twice. Two equal JSON lines from a script are two events.
         let is_keyed = patches.is_converted || !is_piped;
         let saving = Saving { node, patches };
-        let save = || if self.again { saving.again() } else { saving.once(is_keyed, self.only_new) };
+        let turn = is_keyed.then(|| progress::of_step("waiting for another `twinlaw record`", || take_turn(&data)));
+        let save = || {
+            let _turn = turn;
+            if self.again { saving.again() } else { saving.once(is_keyed, self.only_new) }
+        };
         let Saved { answer, remark } = match progress::of_step("saving", save) {
             Ok(saved) => saved,
             Err(error) => return self.format.print_answer(Err(error), |_| Vec::new()).map(drop),
