@@ -5,8 +5,6 @@ Promises K14 and K16, rank 2. Any second time is taken to show that a bare value
 Right: the second file is refused, or S1 is not released. With CONTROL=1 the tablet follows S1.
 """
 
-# expect: fail
-
 from _bench import CONTROL, load, record
 
 import sheets

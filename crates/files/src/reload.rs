@@ -95,7 +95,10 @@ struct Tally {
     /// The same for passes.
     timed_passes: Vec<(usize, Option<String>, Option<i64>)>,
     /// The lines of values from another file that only a plan could fail, where there is none.
-    bare: Vec<(usize, Timing)>,
+    /// Each has its time, if that is its twin's.
+    bare: Vec<(usize, Option<i64>)>,
+    /// The times of the new results.
+    new_times: HashSet<i64>,
     /// The first row that has each time, and whether another has it too.
     rows_at: HashMap<i64, (Option<usize>, bool)>,
     /// How many parts have each time.
@@ -474,6 +477,7 @@ impl Tally {
                 }
                 (None, _) => {
                     self.has_news = true;
+                    self.new_times.extend(patch.instant);
                     self.found.unsaved.extend((file.is_converted || !is_recorded).then_some(patch.line));
                 }
             }
@@ -554,14 +558,14 @@ impl Tally {
             self.doubt(line, twin, "but not as it is read now");
         } else if timing == Timing::Same {
             self.timed_failures.extend(is_failure.then(timed));
-            self.bare.extend(is_bare.then_some((line, timing)));
+            self.bare.extend(is_bare.then_some((line, patch.instant)));
         } else if is_disposed && !patch.has_code(UNREAD_REMARK) {
             self.doubt(line, twin, "and has had its disposition");
             self.settled.push((line, is_superseded));
             is_settled = true;
         } else {
             self.found.unproven.extend(is_failure.then_some(line));
-            self.bare.extend(is_bare.then_some((line, timing)));
+            self.bare.extend(is_bare.then_some((line, None)));
             self.untimed.push((line, twin.file().to_owned(), source));
         }
         self.repeats_more |= !is_settled;
@@ -656,15 +660,16 @@ impl Tally {
         // Most bare values pass, so any rows' own times will do for them, and so will the growth of one part's sheet.
         let has_own_times = BTreeSet::from_iter(timed().map(|it| it.2)).len() > 1
             && timed().all(|it| !file.hints.inherited_times.contains(&it.0));
-        let bare =
-            self.bare.iter().filter(|it| !(it.1 == Timing::Same && has_own_times || self.parts == 1 && self.has_news));
+        // But a time that several parts and a new row have may be a job's start, unless the file has all of a loaded text.
+        let is_shared = |at: i64| self.new_times.contains(&at) && self.parts_at.get(&at).is_some_and(|&it| it > 1);
+        let old = &self.found.old;
+        let is_whole = || histories.is_marked(&file.text_key_without(|line| !old.contains(&line)));
+        let has_grown = self.bare.iter().any(|it| it.1.is_some_and(is_shared)) && is_whole()?;
+        let is_own = |at: i64| has_own_times && (has_grown || !is_shared(at));
+        let bare = self.bare.iter().filter(|it| !(it.1.is_some_and(is_own) || self.parts == 1 && self.has_news));
         self.found.unproven.extend(bare.map(|it| it.0));
         // A log of failures has no pass, but it may still have all of a loaded text.
-        if has_own_times
-            && self.has_news
-            && !self.timed_failures.is_empty()
-            && histories.is_marked(&file.text_key_without(|line| !self.found.old.contains(&line)))?
-        {
+        if has_own_times && self.has_news && !self.timed_failures.is_empty() && is_whole()? {
             return Ok(());
         }
         // `None` stands for all characteristics.
