@@ -6,7 +6,6 @@ It needs TWINLAW_OLD.
 Right: S1 gains no measurement. With CONTROL=1 the result has a plain value.
 """
 
-# expect: fail
 # run: by hand
 
 import _qif

@@ -460,6 +460,11 @@ impl Patch {
             && fixes.chain([held]).any(|it| self.is_rounded_from(it))
     }
 
+    /// Whether it has the verdict of `own`, for the same sample, and no value.
+    pub fn is_the_verdict_of(&self, own: &Patch) -> bool {
+        self.fields.value.is_none() && self.fields.verdict == own.fields.verdict && own.may_be_of_the_same_as(self)
+    }
+
     pub fn is_rounded_from(&self, other: &Patch) -> bool {
         let Some((own, other)) = self.value().zip(other.value()) else { return self.gist()[1] == other.gist()[1] };
         let half = number::parse(&format!("0.{}5", "0".repeat(own.scale().into())));

@@ -326,6 +326,7 @@ fn slot(patch: &Patch) -> ([Option<&str>; 3], Option<i64>) {
 
 /// A passing value with no twin may still be a struck one that the file does not otherwise have.
 fn pair_with_struck<'a, H: Histories>(
+    file: &Patches,
     own: &[Patch],
     twins: &mut [Option<&'a Patch>],
     taken: &mut HashSet<usize>,
@@ -339,7 +340,8 @@ fn pair_with_struck<'a, H: Histories>(
             && patch.kind() == "measure"
             && patch.addition().is_none()
             && let Some(alike) = struck.get_mut(&patch.gist()[0])
-            && let Some(at) = alike.iter().position(|held| trail.may_revive(patch, held))
+            && let Some(at) =
+                alike.iter().position(|held| trail.may_revive(patch, held, file.is_converted && !file.is_a_table))
             && !reading.fails(patch)?
         {
             taken.insert(twin.insert(alike.swap_remove(at)).line);
@@ -431,7 +433,7 @@ impl Tally {
             }
         }
         if !file.are_events {
-            pair_with_struck(&read, &mut twins, &mut taken, trail, reading)?;
+            pair_with_struck(file, &read, &mut twins, &mut taken, trail, reading)?;
         }
         self.check_long_remarks(&read, &mut twins, &held);
         self.others.extend(others.into_iter().map(str::to_owned));

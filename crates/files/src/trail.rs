@@ -159,7 +159,9 @@ impl Trail {
     }
 
     /// Whether `own` may be the struck `held`, with its sample, its digits or its time written in another way.
-    pub fn may_revive(&self, own: &Patch, held: &Patch) -> bool {
+    ///
+    /// Of some results in a machine's file, the first release kept only the verdict.
+    pub fn may_revive(&self, own: &Patch, held: &Patch, is_of_a_machine: bool) -> bool {
         // An extreme goes by the withdrawal of its row's value.
         let row = if self.is_taken_back(held) { &self.patches[..held.line] } else { &[] };
         let row = row.iter().rev().filter(|it| it.writer == held.writer).take_while(|it| it.source == held.source);
@@ -169,7 +171,8 @@ impl Trail {
         let of_gauge = held.gauge().filter(|_| own.gauge().is_none()).and_then(|it| self.voided_gauges.get(it));
         let mut strikes = fixes.chain(void).chain(of_gauge.map(|&(_, at)| at));
         strikes.any(|at| !own.is_clearly_after(at, held))
-            && self.corrections(held).chain([held]).any(|it| own.is_rounded_from(it) || it.is_rounded_from(own))
+            && (is_of_a_machine && held.is_the_verdict_of(own)
+                || self.corrections(held).chain([held]).any(|it| own.is_rounded_from(it) || it.is_rounded_from(own)))
     }
 
     /// Whether it, or a fix of it, has had a disposition.
