@@ -650,3 +650,47 @@ fn the_starts_of_two_jobs_do_not_show_that_a_bare_value_is_old() {
     let found = read("b.csv", &[job(6, "P"), job(7, "Q")].concat()).compare("own", &history).unwrap();
     assert_eq!(found.unproven.len(), 2);
 }
+
+#[test]
+fn a_withdrawn_verdict_holds_back_the_values_of_a_machines_result() {
+    let result = crate::qif::measurement("PASS", "<MaxValue>0.02</MaxValue><MinValue>0.01</MinValue>");
+    let qif = crate::qif::file("Flatness", "<ToleranceValue>0.05</ToleranceValue>", &result);
+    // A person who replaces a verdict with a value has made a new row.
+    for (name, text, saved) in [("a.qif", &*qif, 0), ("a.csv", "Serial,Char,Value,Result\nS1,R&1,0.01,PASS\n", 1)] {
+        let (mut history, source) = (History::default(), format!("{name}:3"));
+        history.push(
+            json!({"kind": "measure", "part": "S1", "characteristic": "R&1", "verdict": "pass", "source": source}),
+        );
+        history.push(json!({"kind": "correct", "part": "S1", "target": "0"}));
+        assert_eq!(history.load(name, text).0.len(), saved, "{name}");
+    }
+}
+
+#[test]
+fn a_bare_value_whose_time_a_new_part_shares_is_old_only_if_its_file_has_grown() {
+    struct Marked(History, String);
+    impl Histories for Marked {
+        type Error = ();
+
+        fn trail(&self, part: &str, see: &mut dyn FnMut(&str)) -> Result<(), ()> {
+            self.0.trail(part, see)
+        }
+
+        fn reading(&self, part: &str) -> Result<Value, ()> {
+            self.0.reading(part)
+        }
+
+        fn is_marked(&self, key: &str) -> Result<bool, ()> {
+            Ok(key == self.1)
+        }
+    }
+    let sheet = |parts: &str| {
+        let rows = String::from_iter(parts.chars().map(|part| format!("{part},pores,3,2026-03-02 07:00\n")));
+        format!("Serial,Char,Value,Timestamp\n{rows}Z,burrs,2,2026-03-02 09:00\n")
+    };
+    let mut history = Marked(History::default(), read("a.csv", &sheet("QP")).text_key());
+    history.0.load("a.csv", &sheet("QP"));
+    for (parts, unproven) in [("RQP", 0), ("RP", 1)] {
+        assert_eq!(read("b.csv", &sheet(parts)).compare("own", &history).unwrap().unproven.len(), unproven, "{parts}");
+    }
+}
