@@ -13,5 +13,6 @@
 A load that is suspended while it saves holds up the others, which say so. Where the file system gives no lock, loads do not take turns.
 
 **What stays.** The pairing with a withdrawn verdict mends only values that pass. One that fails still comes back: `withdrawn_failed_verdict_returns_as_values`.
-The record has no value to tell it from a failed retest, which `--only-new` would then drop. So the pairing was not widened to failures.
+To pair failures too was tried and undone. A failed retest with other values was then refused with nothing saved, and `--only-new` dropped it.
+The record has only the verdict, so an undated retest looks like the old result.
 Events on standard input are not compared for corrections, so a refusal of those saves none.
