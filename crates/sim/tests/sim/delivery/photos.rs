@@ -216,3 +216,31 @@ fn a_photo_of_an_earlier_life_does_not_stay_unsent_at_a_connected_tablet() {
     assert_eq!(unsent(&mut world, tablet), 0);
     assert!(world.status(tablet).unwrap().exchange.peers.iter().all(|peer| peer.level));
 }
+
+/// P7 allows an idle node 300 B/s beside the heartbeats of its links.
+#[test]
+#[should_panic(expected = "it goes on asking")]
+fn plants_fall_quiet_though_hundreds_of_photos_are_gone_for_good() {
+    let [usual, with_loss] = [false, true].map(|is_lost| {
+        let (mut world, plants) = fleet::<2>();
+        let [writer] = tablets(&mut world);
+        count(&mut world, writer, "A");
+        world.sync(writer, plants[0]).unwrap();
+        for number in 0..260 {
+            let attachment = json!({"name": "view.jpg", "type": "image/jpeg", "base64": format!("{number:04}")});
+            let patch = json!({"kind": "note", "part": "A", "text": "see", "attachment": attachment});
+            world.record(writer, &patch.to_string()).unwrap();
+        }
+        let file = everything(&world, writer);
+        world.wipe(writer);
+        // The last pack cites the photos.
+        world.import(plants[0], if is_lost { packs(&file).pop().unwrap() } else { &file }).unwrap();
+        // The back-off has reached its limit by then.
+        world.run_for(400_000);
+        assert_eq!(plants.map(|plant| world.status(plant).unwrap().photos_missing), [if is_lost { 260 } else { 0 }; 2]);
+        let before = world.bytes_sent();
+        world.run_for(128_000);
+        (world.bytes_sent() - before) / 128 / 2
+    });
+    assert!(with_loss <= usual + 300, "it goes on asking: a plant sends {with_loss} B/s, and {usual} with no loss");
+}
