@@ -2,7 +2,7 @@
 
 use crate::keepers::{fleet, is_ready};
 use crate::regressions::{file_of, hold_step, order, under_many_timers};
-use crate::split_fleet::{ADOPTED_MS, Fleet, count, hold, with_orphans};
+use crate::split_fleet::{ADOPTED_MS, Fleet, count, hold, split_fleet, with_orphans};
 use serde_json::json;
 use twinlaw_runtime::{Code, Contents, WorkList};
 
@@ -85,6 +85,42 @@ fn a_connected_tablet_tells_its_plant_of_what_it_has_fetched_from_that_plants_cl
         world.run_for(ADOPTED_MS);
         assert_eq!(world.read(plant, "A").unwrap()["status"], "held");
     });
+}
+
+/// The tablet syncs with the clone before its next sweep, which would have told the plant.
+#[test]
+#[should_panic(expected = "the plant is not told until a sync")]
+fn a_connected_tablet_tells_its_plant_of_runs_from_elsewhere_though_it_has_told_that_plants_clone() {
+    let is_read_by_itself = |has_told_clone: bool| {
+        let Fleet { mut world, north, south, tablet, .. } = split_fleet();
+        let clone = world.clone_node(south);
+        world.set_peers(clone, &[]);
+        world.config(clone).start_alone = true;
+        world.set_peers(tablet, &[south]);
+        world.config(tablet).tuning.sweep_ms = 1_000;
+        world.restart(tablet);
+        world.isolate(&[clone]);
+        world.heal_between(tablet, clone);
+        world.start(clone).unwrap();
+        world.run_for(10_500);
+        world.order(north, &hold("A")).unwrap();
+        world.sync(tablet, north).unwrap();
+        if has_told_clone {
+            world.sync(tablet, clone).unwrap();
+        }
+        world.kill(clone);
+        world.wipe(north);
+        world.heal();
+        world.start(north).unwrap();
+        world.run_for(ADOPTED_MS);
+        let is_read = world.read(south, "A").is_ok();
+        world.sync(tablet, south).unwrap();
+        world.run_for(ADOPTED_MS);
+        assert_eq!(world.read(south, "A").unwrap()["status"], "held");
+        is_read
+    };
+    assert!(is_read_by_itself(false));
+    assert!(is_read_by_itself(true), "the plant is not told until a sync");
 }
 
 /// Both carry a shift whose cause is lost. Only the one that follows everything has that cause, and its turn comes later.

@@ -102,3 +102,26 @@ fn a_tablet_refuses_to_retire_a_plant() {
     let pending = world.begin(tablet, |core, reply| core.retire(&[], reply));
     assert_eq!(world.wait(pending).unwrap_err().kind(), twinlaw_runtime::Code::WrongRole);
 }
+
+/// The manual lists this case: the plant looks like a site that goes on alone.
+#[test]
+#[should_panic(expected = "the retirement is undone")]
+fn a_retirement_at_a_wiped_plant_that_is_cut_off_stands_when_it_meets_the_fleet() {
+    let (mut world, plant, [dead, other, _]) = crate::keepers::fleet();
+    world.order(dead, &hold("A")).unwrap();
+    world.run_until_quiet();
+    world.kill(dead);
+    world.isolate(&[plant]);
+    world.wipe(plant);
+    world.start(plant).unwrap();
+    world.import(plant, &file_of(&world, other, &Contents::Everything)).unwrap();
+    world.run_for(10_000);
+    assert!(!retire(&mut world, plant, &["other-0"]).contains("other-0"));
+    world.heal();
+    world.run_for(30_000);
+    let was_undone = retire(&mut world, plant, &[]).contains("other-0");
+    retire(&mut world, plant, &["other-0"]);
+    world.run_for(30_000);
+    assert!(!retire(&mut world, other, &[]).contains("other-0"));
+    assert!(!was_undone, "the retirement is undone");
+}
