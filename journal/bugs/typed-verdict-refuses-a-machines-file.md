@@ -1,0 +1,11 @@
+# A struck verdict that was typed refuses a machine's file (open)
+
+**Found by** a tester, a model. It came with [a fix to loading a file again](reload-four-gaps.md).
+
+**How it showed.** A `pass` from a plug gauge was voided. The first QIF file of that part, which had a value and no time, was refused as already recorded. `--only-new` dropped its value.
+
+**Cause.** `may_revive` takes any struck verdict with no value for what 0.1.0 kept of the file, even one that came from no file.
+
+**Fix.** None yet. `--again` saves the value.
+
+**Test.** `cases/clients/voided_verdict_refuses_a_machines_value.py`, which is marked as expected to fail.
