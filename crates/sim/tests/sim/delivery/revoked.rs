@@ -72,3 +72,32 @@ fn what_only_a_revoked_plant_has_is_unsent_again() {
         assert_eq!(cycles(&world, good, "A") == "1", is_delivered_again);
     }
 }
+
+#[test]
+#[should_panic(expected = "it syncs with a revoked plant")]
+fn a_tablet_fetches_a_revocation_that_it_could_only_carry() {
+    let (mut world, [good, other, revoked]) = fleet();
+    let [writer, carrier] = tablets(&mut world);
+    [good, other].iter().for_each(|plant| world.cut(*plant, revoked));
+    revoke(&mut world, writer, revoked);
+    count(&mut world, writer, "A");
+    let mut file = Vec::new();
+    world.replica(writer).write_suffix(&Contents::Everything, &mut file).unwrap();
+    world.sync(writer, good).unwrap();
+    world.run_for(10_000);
+    // The log refuses the decree, so it goes to the shelf with the rest of the file.
+    world.disk(carrier).fail_next_sync();
+    world.import(carrier, &file).unwrap();
+    let decrees = |world: &World| world.replica(carrier).store().snapshot().decrees().len();
+    assert_eq!(decrees(&world), 0);
+    // The first sync delivers the decree, and the tablet lets go of it.
+    for _ in 0..3 {
+        world.sync(carrier, good).unwrap();
+        world.run_for(60_000);
+    }
+    let was_fooled = world.sync(carrier, revoked).is_ok();
+    world.restart(carrier);
+    world.sync(carrier, good).unwrap();
+    assert_eq!(decrees(&world), 1);
+    assert!(!was_fooled, "it syncs with a revoked plant");
+}
