@@ -5,8 +5,6 @@ Promise K16, rank 2. Of the corrections that a refusal saves, `--again` leaves o
 Right: S1 has the correction once. With CONTROL=1 the correction has that verdict.
 """
 
-# expect: fail
-
 import json
 
 from _bench import CONTROL, load, record, values

@@ -5,8 +5,6 @@ Promise K16, rank 2. The refusal saves both. `--again` leaves out the second, wh
 Right: the last correction of S1 is the file's last. With CONTROL=1 the file is only loaded with `--again`.
 """
 
-# expect: fail
-
 import json
 
 from _bench import CONTROL, load, record, values

@@ -5,8 +5,6 @@ Promises K16 and L14, rank 2. Any struck `pass` with no value is taken for what 
 Right: the file loads, and S1 is released. With CONTROL=1 the voided measurement has a value.
 """
 
-# expect: fail
-
 import _qif
 from _bench import CONTROL, record
 

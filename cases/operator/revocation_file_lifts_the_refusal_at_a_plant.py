@@ -6,8 +6,6 @@ shows this work. That only warns, and seals the decree. At the plant the command
 Right: the first tablet's part stays released. With CONTROL=1 the second file is never written.
 """
 
-# expect: fail
-
 from _tools import CONTROL, text
 
 import twin

@@ -1,4 +1,4 @@
-# `--again` repeats a correction that a refusal saved (open)
+# `--again` repeats a correction that a refusal saved
 
 **Found by** a tester, a model. It came with [a fix to loading a file again](reload-four-gaps.md).
 
@@ -7,6 +7,8 @@ Of two corrections, it repeated only the first, so the value ended as 10.02 and 
 
 **Cause.** `saved_at_refusal` asks only about lines that fail by themselves. A correction does so only with the verdict `fail`.
 
-**Fix.** None yet. It could ask about every correction that the part has.
+**Fix.** It also asks about each correction that the part has.
 
-**Test.** `cases/clients/again_repeats_a_refused_files_correction.py` and `again_reverses_a_refused_files_corrections.py`, which are marked as expected to fail.
+**Test.** `cases/clients/again_repeats_a_refused_files_correction.py` and `again_reverses_a_refused_files_corrections.py`, which failed before.
+
+**Cost.** One more call for each such correction of a file that was refused.

@@ -7,8 +7,8 @@ With that copy, `revoke --id --frontier` of another device is refused, since "th
 
 **Cause.** A frontier names only the root's last seal. The copy lacks that seal, so `unheard` finds none of its own seals held.
 
-**Fix.** With `--output` the command only names the other device. The file changes nothing until it is received. That also lets two devices be revoked in one trip to the root key.
+**Fix.** If the folder lacks a seal of the root that the frontier names, the command only names the other device. The first draft refused no file at all, which made [a worse bug](revocation-file-lifts-a-refusal.md).
 
 **Test.** `cases/operator/received_revocation_stops_an_old_folder.py`, which failed before.
 
-**Cost.** An operator who overlooks the warning and receives the file puts the unused revocation in force.
+**Cost.** With such a folder, an operator who overlooks the warning can put an unused revocation in force.

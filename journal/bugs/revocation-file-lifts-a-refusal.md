@@ -1,4 +1,4 @@
-# A revocation file lifts the refusal at a plant (open)
+# A revocation file lifts the refusal at a plant
 
 **Found by** a tester, a model. It came with [the fix for old copies of the folder](old-folder-takes-a-revocation-for-unheard.md).
 
@@ -7,6 +7,8 @@ The same `revoke` with `--data` was then not refused, and a released part read `
 
 **Cause.** `unheard::check` refuses no file. The decree is then sealed, so at a plant it counts as a repeat.
 
-**Fix.** None yet. It could refuse a file if the folder has the root's seal that the frontier names.
+**Fix.** A file is refused too, unless the frontier names a seal of the root that the folder lacks.
 
-**Test.** `cases/operator/revocation_file_lifts_the_refusal_at_a_plant.py`, which is marked as expected to fail.
+**Test.** `cases/operator/revocation_file_lifts_the_refusal_at_a_plant.py`, which failed before.
+
+**Cost.** After `revoke --output --last-seal`, a second device can be revoked only with a frontier from after the first file was received.

@@ -6,6 +6,6 @@
 
 **Cause.** The wait for the lock on `api-token` has no limit.
 
-**Fix.** None yet. The waiting command says that it waits. Resume or end the other one.
+**Fix.** None. The lock stays, since a row that counts twice is worse than a wait. The waiting command says that it waits. Resume or end the other one.
 
 **Test.** `cases/clients/stopped_load_holds_up_every_other.py`, which is marked as expected to fail and is run by hand.

@@ -1,4 +1,4 @@
-# A struck verdict that was typed refuses a machine's file (open)
+# A struck verdict that was typed refuses a machine's file
 
 **Found by** a tester, a model. It came with [a fix to loading a file again](reload-four-gaps.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** `may_revive` takes any struck verdict with no value for what 0.1.0 kept of the file, even one that came from no file.
 
-**Fix.** None yet. `--again` saves the value.
+**Fix.** The verdict must come from a file of the same name.
 
-**Test.** `cases/clients/voided_verdict_refuses_a_machines_value.py`, which is marked as expected to fail.
+**Test.** `cases/clients/voided_verdict_refuses_a_machines_value.py`, which failed before.
+
+**Cost.** A file that 0.1.0 loaded, and that has since been renamed, brings such a withdrawn result back.

@@ -460,9 +460,12 @@ impl Patch {
             && fixes.chain([held]).any(|it| self.is_rounded_from(it))
     }
 
-    /// Whether it has the verdict of `own`, for the same sample, and no value.
+    /// Whether it has the verdict of `own`, from a file of the same name and for the same sample, and no value.
     pub fn is_the_verdict_of(&self, own: &Patch) -> bool {
-        self.fields.value.is_none() && self.fields.verdict == own.fields.verdict && own.may_be_of_the_same_as(self)
+        self.fields.value.is_none()
+            && self.fields.verdict == own.fields.verdict
+            && self.file() == own.file()
+            && own.may_be_of_the_same_as(self)
     }
 
     pub fn is_rounded_from(&self, other: &Patch) -> bool {

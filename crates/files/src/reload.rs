@@ -47,6 +47,8 @@ pub struct Comparison {
     pub unsaved: BTreeSet<usize>,
     /// The lines of the new fixes of each value that they leave failing. The last fix counts, so they go together.
     pub failing_fixes: BTreeSet<usize>,
+    /// The lines of the fixes that their parts have, perhaps from a refusal.
+    pub old_fixes: BTreeSet<usize>,
     pub doubt: Option<Doubt>,
     /// The old lines with no time of their own that it would do harm to leave out, if they are new after all: what may
     /// fail, and whatever in JSON Lines is no result. Only [a key](Patches::keys_of_starts) shows that they are old.
@@ -373,7 +375,9 @@ impl Tally {
         trail: &Trail,
         reading: &mut Reading<H>,
     ) -> Result<(), H::Error> {
-        let news = own.iter().filter(|it| it.kind() == "correct" && !self.found.old.contains(&it.line));
+        let fixes = own.iter().filter(|it| it.kind() == "correct");
+        let (old, news): (Vec<_>, Vec<_>) = fixes.partition(|it| self.found.old.contains(&it.line));
+        self.found.old_fixes.extend(old.iter().map(|it| it.line));
         let news = pairing::grouped(news, |it| it.target.as_deref());
         for target in trail.patches.iter().filter(|it| it.kind() == "measure") {
             if let Some(fixes) = news.get(&target.id.as_deref())

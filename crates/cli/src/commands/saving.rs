@@ -51,7 +51,7 @@ impl Saving {
         let mut saved = BTreeSet::new();
         if self.is_used(&self.key("refused"))? {
             let held = (1..=self.patches.json_lines.lines().count()).filter(|line| !found.unheld.contains(line));
-            for line in self.patches.failures(&held.collect(), &[], self)? {
+            for line in &self.patches.failures(&held.collect(), &[], self)? | &found.old_fixes {
                 saved.extend(self.is_used(&self.key(&format!("refused-{line}")))?.then_some(line));
             }
         }

@@ -4,14 +4,13 @@ use super::holdings::Holdings;
 use crate::output;
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
-use twinlaw_history::{Decree, Item, Trusted, WriterId};
+use twinlaw_history::{Decree, Item, Pack, Trusted, WriterId};
 use twinlaw_runtime::folder::FleetFolder;
 
-/// Names each other writer that this decree would shut out. A new decree is refused at a node if one of them has worked
-/// on. A file changes nothing until it is received, and a frontier cannot show every seal of the root that a plant has.
+/// Names each other writer that this decree would shut out. A new decree is refused if one of them has worked on.
 pub(super) fn check(fleet: &FleetFolder, holdings: &Holdings<'_>, decree: &Decree) -> Result<()> {
     let enrolled = fleet.all_enrolled()?;
-    let may_refuse = matches!(holdings, Holdings::Node(_)) && !fleet.decrees()?.contains(decree);
+    let may_refuse = !hides_root_seals(fleet, holdings)? && !fleet.decrees()?.contains(decree);
     for (writer, trusted) in unheard(fleet, holdings)?.into_iter().filter(|it| Some(it.0) != decree.revoked()) {
         let name = enrolled.iter().find(|it| it.id() == writer).map_or(writer.to_string(), |it| it.name().into());
         ensure!(
@@ -23,6 +22,15 @@ pub(super) fn check(fleet: &FleetFolder, holdings: &Holdings<'_>, decree: &Decre
         output::warn(Some(format!("this also hands on the revocation of {name}, which may not be in force yet")));
     }
     Ok(())
+}
+
+/// A frontier names only a root's last seal. If the folder lacks that one, any of its own may come before it.
+fn hides_root_seals(fleet: &FleetFolder, holdings: &Holdings<'_>) -> Result<bool> {
+    let Holdings::Frontier(frontier) = holdings else { return Ok(false) };
+    let chain = fleet.chain()?;
+    let seals = BTreeSet::from_iter(chain.iter().filter_map(Pack::seal).map(|it| (it.writer, it.tip())));
+    let mut tips = seals.iter().flat_map(|(root, _)| frontier.chains.get(root).map(|tips| (*root, tips)));
+    Ok(tips.any(|(root, tips)| tips.iter().any(|tip| !seals.contains(&(root, *tip)))))
 }
 
 /// Whether the plant holds a seal of this writer that is not known to be trusted, on any branch.
