@@ -6,7 +6,7 @@ use crate::level::{FIRST_TIP, LAST_TIP};
 use crate::message::{ChainTip, Floor, Offer, OfferKind};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use twinlaw_history::{Hash, PhotoId, Tip, WriterId};
+use twinlaw_history::{Hash, PhotoId, Role, Tip, WriterId};
 use twinlaw_store::Verified;
 
 const RELEASED_MAX: usize = 10_000;
@@ -28,6 +28,8 @@ pub(crate) struct Shelf {
     absent_photos: BTreeMap<WriterId, BTreeMap<Hash, Vec<PhotoId>>>,
     /// What this start has let go of. A tablet that has not met a plant goes on offering it.
     released: BTreeSet<ChainTip>,
+    /// The roots whose packs have been here. Those belong in every log, so they are fetched again once they are let go.
+    roots: BTreeSet<WriterId>,
     unloaded: Vec<Hash>,
     /// Those that are being read or are going through the intake, in that order.
     current: VecDeque<Hash>,
@@ -73,13 +75,15 @@ impl Shelf {
     }
 
     pub fn released(&self, writer: WriterId) -> impl DoubleEndedIterator<Item = Tip> {
-        self.released.range((writer, FIRST_TIP)..=(writer, LAST_TIP)).map(|(_, tip)| *tip)
+        let is_root = self.roots.contains(&writer);
+        self.released.range((writer, FIRST_TIP)..=(writer, LAST_TIP)).filter(move |_| !is_root).map(|(_, tip)| *tip)
     }
 
     pub fn shelved(&mut self, suffix: &Verified) {
         // The end of each branch, with the seal that the branch starts after.
         let mut ends = BTreeMap::new();
         for seal in suffix.seals() {
+            self.roots.extend((seal.role == Role::Root).then_some(seal.writer));
             let continued = seal.previous.and_then(|previous| ends.remove(&(seal.writer, previous)));
             ends.insert((seal.writer, seal.tip), continued.unwrap_or(seal.previous));
         }

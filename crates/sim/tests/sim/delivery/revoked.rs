@@ -74,7 +74,6 @@ fn what_only_a_revoked_plant_has_is_unsent_again() {
 }
 
 #[test]
-#[should_panic(expected = "it syncs with a revoked plant")]
 fn a_tablet_fetches_a_revocation_that_it_could_only_carry() {
     let (mut world, [good, other, revoked]) = fleet();
     let [writer, carrier] = tablets(&mut world);
