@@ -1,7 +1,5 @@
 # A plant's clone takes the news that a tablet had for the plant
 
-**Open.**
-
 **Found by** the simulator, at seed 130011606 in the run at 1045e98. The seed fails at 17f1268 and 5b5de14 too.
 
 **How it showed.** A tablet with a work list had a standing link to one plant. It fetched runs from a second plant, and 40 ms later stated its list to a running clone of the first.
@@ -9,10 +7,6 @@ The second plant and the runs' writer then lost their disks. The tablet kept the
 
 **Cause.** `has_fetched_news` is kept for each writer id, and a sweep acts on it. A fetch from the clone that begins before the sweep clears it. 3b615ef covered only runs that come from the clone itself.
 
-**What was tried.** When a fetch has brought new entries, `on_lanes_fetched` can call `on_changed` for the standing links to all other plants, and not only to the peer's clones. With those three lines the test, the seed,
-and the tests of the exchange and the simulator passed. The change was left out: the last long run of the simulator had begun, and would not have covered it.
+**Fix.** When a fetch has brought new entries, the tablet asks again on its standing links to all other plants, and not only on those to the peer's clones. It does not leave that to the sweep.
 
-**Test.** `clones::a_connected_tablet_tells_its_plant_of_runs_from_elsewhere_though_it_has_told_that_plants_clone`, which is marked as expected to fail.
-It also demands that the plant is told if the clone is not, and that a sync brings the runs.
-
-**The check.** `convergence` is right, and was given no excuse. So the seed still fails.
+**Test.** `clones::a_connected_tablet_tells_its_plant_of_runs_from_elsewhere_though_it_has_told_that_plants_clone`, which failed before. The seed passes.

@@ -384,8 +384,10 @@ impl Follower {
         if admitted.is_some_and(|(_, new_entries)| new_entries > 0) {
             // What is remembered of a peer goes by its id, so its clone would be taken to know of these runs.
             let start = node.link(id).map(|link| link.peer_start);
-            let is_clone = |link: &Link| !link.once && link.peer.id() == peer && Some(link.peer_start) != start;
-            node.link_ids(is_clone).into_iter().for_each(|clone| self.on_changed(node, clone));
+            // Nor can any other plant be left to the sweep: a sync with its clone may come first.
+            let must_hear = |link: &Link| link.peer.id() == peer || link.peer.role() == Role::Plant;
+            let is_due = |link: &Link| !link.once && must_hear(link) && Some(link.peer_start) != start;
+            node.link_ids(is_due).into_iter().for_each(|other| self.on_changed(node, other));
         }
         node.link_ids(|_| true).into_iter().for_each(|id| node.stir(id));
         let Some(opening) = node.opening_mut(id) else { return };

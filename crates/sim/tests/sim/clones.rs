@@ -89,7 +89,6 @@ fn a_connected_tablet_tells_its_plant_of_what_it_has_fetched_from_that_plants_cl
 
 /// The tablet syncs with the clone before its next sweep, which would have told the plant.
 #[test]
-#[should_panic(expected = "the plant is not told until a sync")]
 fn a_connected_tablet_tells_its_plant_of_runs_from_elsewhere_though_it_has_told_that_plants_clone() {
     let is_read_by_itself = |has_told_clone: bool| {
         let Fleet { mut world, north, south, tablet, .. } = split_fleet();
