@@ -2,7 +2,7 @@
 
 **Open.** [The guarantees](../../docs/guarantees.md#keepers) list this case.
 
-**Found by** the simulator, at seed 120049036 with no theme, in 50,000 new seeds at a4ed042. The seed fails at 17f1268 too.
+**Found by** the simulator, at seed 120049036 with no theme, in 50,000 new seeds at a4ed042. The seed fails at 17f1268 too. Seed 130096232 showed the case again at 1045e98.
 
 **How it showed.** Of four plants, one was copied before it was first ready. Two others got its first list and an order. It and one of those two were put back to images, and the other was cut off.
 It heard the image and the plant that had never had the list, and started without the order.

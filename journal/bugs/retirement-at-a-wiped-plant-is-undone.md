@@ -14,4 +14,4 @@ If the retirement stood in the second, releases could miss that plant's holds. S
 
 **Test.** `leaving::a_retirement_at_a_wiped_plant_that_is_cut_off_stands_when_it_meets_the_fleet`, which is marked as expected to fail. It also demands that a second retirement stands.
 
-**The check.** The simulated operator does not retire again in this case, and `convergence` was given no excuse. So both seeds still fail.
+**The check.** The simulated operator does not retire again in this case, and `convergence` was given no excuse. So the first seed still fails. At 71ad06a the second takes another course, and passes.

@@ -268,3 +268,37 @@ fn suffixes_that_wait_on_one_branch_of_a_fork_do_not_hold_up_the_other() {
     world.run_for(10_000);
     assert_eq!(cycles(&world, south, "B"), "31");
 }
+
+/// The carrier has an old part of the lane, which the plant's locator is too sparse to rule out.
+#[test]
+#[should_panic(expected = "it goes on asking")]
+fn a_connected_carrier_of_a_suffix_whose_cause_is_on_no_disk_falls_quiet() {
+    let [usual, carrying] = [false, true].map(|carries| {
+        let mut fleet = with_orphans();
+        let Fleet { ref mut world, south, tablet, .. } = fleet;
+        let (carrier, mut file) = (world.add_tablet("carrier", &[south]), Vec::new());
+        world.replica(tablet).write_suffix(&Contents::Everything, &mut file).unwrap();
+        world.wipe(tablet);
+        let (writer, mut rng) = (world.add_tablet("writer", &[]), fastrand::Rng::with_seed(1));
+        world.follow(carrier, &["A"]).unwrap();
+        for number in 0..100 {
+            let text = String::from_iter((0..2_000).map(|_| rng.alphanumeric()));
+            world.record(writer, &format!(r#"{{"kind":"note","part":"A","text":"{text}"}}"#)).unwrap();
+            world.sync(writer, south).unwrap();
+            if number == 30 {
+                world.run_for(1_000);
+                world.follow(carrier, &["C"]).unwrap();
+            }
+        }
+        if carries {
+            world.import(carrier, &file).unwrap();
+        }
+        fleet.destroy_north();
+        fleet.world.run_for(400_000);
+        assert_eq!(fleet.world.status(south).unwrap().exchange.shelved > 0, carries);
+        let before = fleet.world.bytes_sent_between(carrier, south);
+        fleet.world.run_for(100_000);
+        (fleet.world.bytes_sent_between(carrier, south) - before) / 100
+    });
+    assert!(carrying <= usual + 300, "it goes on asking: the carrier sends {carrying} B/s, and else {usual}");
+}
