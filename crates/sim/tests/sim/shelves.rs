@@ -282,3 +282,19 @@ fn two_syncs_are_both_answered_when_their_suffix_waits_in_memory_and_the_disk_fa
     world.run_for(5_000);
     assert_eq!(syncs.map(|sync| sync.poll().map(|answer| answer.is_err())), [Some(true); 2]);
 }
+
+/// A start could take about one such end in 250 for a loss. A running tablet knows where its journal ends.
+#[test]
+#[should_panic(expected = "a sound journal is called damaged")]
+fn verify_passes_a_sound_journal_though_the_note_of_its_end_has_a_flipped_bit() {
+    let (mut world, mut rng) = (World::new(1), fastrand::Rng::with_seed(1));
+    let tablet = world.add_tablet("tablet", &[]);
+    for _ in 0..600 {
+        let text = String::from_iter((0..rng.usize(1..100)).map(|_| rng.alphanumeric()));
+        world.record(tablet, &format!(r#"{{"kind":"note","part":"A","text":"{text}"}}"#)).unwrap();
+        assert!(world.replica(tablet).verify(&mut |_| {}).unwrap().is_sound());
+        world.disk(tablet).flip_bit("end-of-journal", 96);
+        let report = world.replica(tablet).verify(&mut |_| {}).unwrap();
+        assert!(report.is_sound(), "a sound journal is called damaged: {report:?}");
+    }
+}
