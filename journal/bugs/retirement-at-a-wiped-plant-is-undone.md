@@ -2,7 +2,7 @@
 
 **Open.** It follows from [the protocol's rule](../../docs/protocol.md#the-plants-that-count). [The manual](../../docs/operating.md#a-plant-that-has-left) did not name the case, and now does.
 
-**Found by** the simulator, at seeds 130033369 and 130057029 in the run at 1045e98. Both fail at 17f1268 too.
+**Found by** the simulator, at seeds 130033369 and 130057029 in the run at 1045e98. Seed 130187055 showed it at 71ad06a. All three fail at 17f1268 too.
 
 **How it showed.** In the first seed, one of five plants was gone. The operator retired it at a plant that had lost its disk and had yet to meet another. The command succeeded.
 When that plant met the fleet, the dead one counted again. A third plant, which had also lost its disk, went on waiting for it, and said so.
@@ -14,4 +14,4 @@ If the retirement stood in the second, releases could miss that plant's holds. S
 
 **Test.** `leaving::a_retirement_at_a_wiped_plant_that_is_cut_off_stands_when_it_meets_the_fleet`, which is marked as expected to fail. It also demands that a second retirement stands.
 
-**The check.** The simulated operator does not retire again in this case, and `convergence` was given no excuse. So the first seed still fails. At 71ad06a the second takes another course, and passes.
+**The check.** The simulated operator does not retire again in this case, and `convergence` was given no excuse. So the first and third seeds still fail. At 71ad06a the second takes another course, and passes.
