@@ -113,3 +113,24 @@ The four seeds that had needed the first two still pass. Seeds 41001 to 41005 of
 - In 41003, a client used a connection from before a plant's own start. The new check of the last reads now counts that error from when the connection was made.
 
 Both checks then held on those records, with the time of the connection and of the backup put in by hand. The kept records fail without the damage or the start, with a second hold, and with one hold written again and again.
+
+## The last run of the simulator
+
+It has 200,000 seeds from 130,000,000. The first 150,000 ran at 1045e98, and 11 failed. Two bugs were then fixed, and the run began again at 71ad06a, from its last seeds.
+The 40,000 from 130,160,000 failed three times there.
+
+| cause | whose | seeds | at 71ad06a |
+| --- | --- | --- | --- |
+| [A plant's clone takes a tablet's news](bugs/clone-takes-a-plants-news.md) | product | 130011606 | Fixed |
+| [A carried revocation is not fetched](bugs/carried-revocation-is-not-fetched.md) | product | 130058564 | Fixed |
+| [Plants keep asking for lost photos](bugs/plants-keep-asking-for-lost-photos.md) | product | 130011238 | Open |
+| [A plant keeps asking a connected carrier](bugs/plant-keeps-asking-a-carrier.md) | product | 130146334 | Open, though the seed passes |
+| [`verify` calls a sound journal damaged](bugs/sound-journal-is-called-damaged.md) | product | 130180005 | Open |
+| [A retirement at a wiped plant is undone](bugs/retirement-at-a-wiped-plant-is-undone.md) | product, a listed limit | 130033369, 130057029, 130187055 | Open, though the second seed passes |
+| [An image from before the first tick](bugs/image-from-before-the-first-tick.md) | product, a listed limit | 130096232 | Open |
+| [A first list of keepers after the tick](bugs/check-misses-a-first-list-after-the-tick.md) | check, at a listed limit | 130170860 | Open |
+| [A flipped bit in the index is found too late](bugs/simulators-ending-is-too-strict.md) | simulator | 130036492, 130134464 | Open |
+| [The operator does not drop a part](bugs/simulators-ending-is-too-strict.md) | simulator, at a listed limit | 130091663 | Open |
+| [A lost sector is met after the faults](bugs/simulators-ending-is-too-strict.md) | simulator | 130122677 | Open |
+
+All but 130134464 fail in the same way at 17f1268. That seed takes another course there, and its cause is in the simulator. No check was changed or given an excuse.
