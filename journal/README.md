@@ -59,6 +59,7 @@ For a first look, read these in order:
 - [Links in the field](links-in-the-field.md)
 - [What one peer may take, and what fuzzing did not find](one-peers-share.md)
 - [The fuzz targets, new seeds and planted bugs, run again](checks-run-again.md)
+- [The final check](final-check.md)
 - [What the code assumes of others](reliances.md)
 - [Finding a last copy in a lane that a tablet no longer follows](former-lanes.md)
 
