@@ -46,3 +46,17 @@ And with the fixes up to `17f1268`. Processor time rose by 13%, from 487, 495 an
 A warm-up of each came first and is not counted. In the order of the rows, it gave 139, 30, 14 and 20 at `e3b2326`, and 143, 57, 32 and 36 at `17f1268`.
 In all eight runs every answer that was checked was right. All 5,000,000 patches and 20,202 orders were read back as submitted, and every plant had the same history hash.
 Each part's trails and readings were checked at two of the eight plants, not at all of them.
+
+And with the fixes up to `71ad06a`. The median processor time rose by 13%. The runs took 486, 496 and 540 s before, and 539, 562 and 567 s after.
+
+| ms, in each run | `e3b2326` | `71ad06a` |
+| --- | --- | --- |
+| Catch-up, p99 | 139, 127, 156 | 152, 152, 139 |
+| Saved at a plant, p99 | 58, 62, 60 | 68, 70, 68 |
+| Receipt, p99 | 14, 15, 16 | 28, 32, 31 |
+| Hold at every plant, p99 | 25, 20, 25 | 31, 34, 38 |
+
+A warm-up of each came first and is not counted. In the order of the rows, it gave 139, 53, 14 and 23 at `e3b2326`, and 164, 70, 40 and 46 at `71ad06a`. It took 523 and 609 s of processor time.
+The machine's cores waited for their host for 18 and 65 s in the warm-ups, and for 18 s in the third run at `e3b2326`. In the other runs they waited for 1 to 6 s.
+In all eight runs every answer that was checked was right. All 5,000,000 patches and 20,202 orders were read back as submitted, and every plant had the same history hash.
+Each part's trails and readings were checked at two of the eight plants, not at all of them.
