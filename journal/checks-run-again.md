@@ -117,7 +117,7 @@ Both checks then held on those records, with the time of the connection and of t
 ## The last run of the simulator
 
 It has 200,000 seeds from 130,000,000. The first 150,000 ran at 1045e98, and 11 failed. Two bugs were then fixed, and the run began again at 71ad06a, from its last seeds.
-The 60,000 from 130,140,000 failed three times there.
+All 200,000 ran there, and 10 failed.
 
 | cause | whose | seeds | at 71ad06a |
 | --- | --- | --- | --- |
