@@ -33,5 +33,6 @@ mod short_ids;
 mod stored;
 mod tutorial;
 mod upgrading;
+mod upgrading_a_fleet;
 mod views;
 mod watching;
