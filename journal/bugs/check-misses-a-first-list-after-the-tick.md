@@ -1,12 +1,15 @@
-# The simulator's `keepers` misses a first list that follows the tick
+# The simulator's `keepers` went by the wrong keepers
 
-**Open.** The fault is in the check. [The guarantees](../../docs/guarantees.md#keepers) list the case: snapshots have taken the order from every keeper that had it.
+The fault was in the check. [The guarantees](../../docs/guarantees.md#keepers) list the case: snapshots have taken the order, or the list that leads to it, from every keeper that had it.
+The check worked out "every keeper that had it" at the plant's start, and not when the order was answered. That went wrong in two ways.
 
-**Found by** the simulator, at seed 130170860 in the run at 71ad06a. The seed fails at 17f1268 too.
+**Seed 130170860**, at 7f7db13. `--keeper` gave a plant one keeper. The order was in the plant's third tick, and its first list of keepers in its fourth. Both plants were put back to images from before the order.
+`is_hidden_by_images` looked for a list only in the tick and before it. It found none, and took all other plants for keepers. One of those still had the tick.
 
-**How it showed.** `--keeper` gave a plant one keeper. The plant answered an order with two copies. Both were put back to images from before that order, and the other plants that had it were out of reach. The plant started without it.
+**Seed 417006069**, at 7f7db13. It was first taken for a lost order. Plant 9 went from the keepers 7, 1, 10 and 5 to 2, 7, 10 and 8. Of the old list, 7 and 10 had the new one, which is a quorum.
+Plant 1 did not, since its disk was full. Then plant 9 was wiped, and images put 7 and 10 back. Plant 9 heard all of its old keepers, and no disk among them had a trace of the new list.
+Three seconds into that start, the disk of plant 1 was healed, and plant 1 got the list. The check then counted plant 1 as a keeper that had had the list and that no image had struck.
 
-**Cause.** The order was in the plant's third tick, and its first list of keepers in its fourth. `is_hidden_by_images` looks for a list only in the tick and before it. It found none, and took all other plants for keepers.
-One of those still had the tick.
+**Fix.** When an order is answered, the check notes the keepers in force and who has each list. It goes by that note. A plant in reach that has had the order since before the start still ends every excuse.
 
-**What was tried.** Only a print of the lists and the disks at the failure. The check was not changed, so the seed still fails, and it is the only test.
+**Test.** Both seeds pass with the change on top of 7f7db13, and each uses this one excuse once. The planted faults of `keepers` are still caught.

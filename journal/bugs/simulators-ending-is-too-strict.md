@@ -1,27 +1,25 @@
-# The simulator's ending fails on three things that the product may do
+# The simulator's ending failed on three things that the product may do
 
-**Open.** These faults are in the simulator. They were found in the run at 1045e98, and left because the last long run had begun. So the seeds still fail, and they are the only tests.
+The seeds below mean these runs only at 7f7db13, where the first two fixes were tried.
 
-## A flipped bit in the index is found too late
+## A flipped bit in the index was found too late
 
 **Seeds** 130036492 and 130134464. A bit was flipped in a segment of a running plant's index. A read in the last checks was refused as damaged, and the plant rebuilt its index, as it should.
 
-**Cause.** `find_flipped_bits` verifies each damaged node once. But `MemoryDisk::map` gives a copy, so a running node does not see a later flip. `retire_and_return` then restarted the plant, which mapped the damaged file.
+**Cause.** `find_flipped_bits` verified each damaged node once. But `MemoryDisk::map` gives a copy, so a running node does not see a later flip. `retire_and_return` then restarted the plant, which mapped the damaged file.
 
-**What was tried.** With a second call of `find_flipped_bits` after `retire_and_return`, both seeds passed.
+**Fix.** The ending looks for flipped bits again after that step. Both seeds pass.
 
-## The operator does not drop a part that holds back a list
+## The operator did not drop a part that held back a list
 
-**Seed** 130091663. A tablet's syncs went on failing, since [its list had grown](../../docs/protocol.md#a-list-that-has-grown) and it showed a run of a stranded shift. The README lists that limit.
+**Seed** 130091663. A tablet's syncs went on failing, since [its list had grown](../../docs/protocol.md#a-list-that-has-grown) and it showed a run of a stranded shift. The guarantees list that wait.
 
-**Cause.** The simulated operator drops such a part only in `converge`, which had nothing to wait for. `give_up_orphans` then demanded that every sync succeeds.
+**Cause.** The simulated operator dropped such a part only in `converge`, which had nothing to wait for. `give_up_orphans` then demanded that every sync succeeds.
 
-**What was tried.** With a call of `drop_parts_that_hold_back` near the end of that wait, the seed passed.
+**Fix.** The operator drops it at the end of that wait too, under the same exact conditions. The seed passes.
 
-## A lost sector is met after the faults are over
+## A lost sector was met after the faults were over
 
-**Seed** 130122677. A sector was lost among the zeros that a tablet's log had written ahead of its end. Eight seconds later an append ended in that sector, and got `EIO`. The sync failed and the batch was undone, as `docs/storage.md` says.
+**Seed** 130122677. A sector was lost among the zeros that a tablet's log had written ahead of its end. Eight seconds later an append ended in that sector, and got `EIO`. The sync failed and the batch was undone.
 
-**Cause.** `find_flipped_bits` reads what a log holds, and not those zeros. So `measure_syncs` took the disk for healthy.
-
-**What was tried.** A second sync succeeded. The seed was not brought to pass: the trial's extra syncs upset the check of their cost.
+**Cause.** To write a part of a sector, the system must read the rest. So a sector that held nothing could fail a call.

@@ -16,6 +16,10 @@ struct Copied {
     plant: NodeId,
     tick: SealId,
     holders: BTreeSet<NodeId>,
+    /// The keepers that it was answered under.
+    keepers: Vec<WriterId>,
+    /// Each list of keepers up to it in its chain, with the plants that had had that list by the answer.
+    lists: Vec<(SealId, BTreeSet<NodeId>)>,
     /// Each cause, with the other plants whose logs had it then, and how many disks each had lost.
     causes: Vec<(Thing, Vec<(NodeId, u32)>)>,
     /// The last time that each of them was without it.
@@ -94,11 +98,21 @@ impl Checker {
     /// Whether that is so of the tick and its own keepers, or of a later list and the keepers that this start believes in.
     fn is_hidden_by_images(&self, world: &World, node: NodeId, copied: &Copied) -> bool {
         let (machine, log) = (&self.machines[&node], world.replica(node).store().snapshot());
-        let lists = || self.chain_to(copied.tick).filter_map(|pack| pack.id().zip(pack.keepers.as_deref()));
-        let (own, believed) = (lists().next().map(|(_, list)| list), log.keepers(machine.writer));
-        let mut later = lists().map(|(id, _)| id).filter(|id| !machine.holdings.seals.contains(id));
-        self.is_taken_by_images(copied, copied.tick, &copied.holders, own.unwrap_or_default())
-            || later.any(|id| self.is_taken_by_images(copied, id, &self.copied_to[&id], believed.unwrap_or_default()))
+        let believed = log.keepers(machine.writer).unwrap_or_default();
+        let mut later = copied.lists.iter().filter(|(id, _)| !machine.holdings.seals.contains(id));
+        self.is_taken_by_images(copied, copied.tick, &copied.holders, &copied.keepers)
+            || later.any(|(id, had)| self.is_taken_by_images(copied, *id, had, believed))
+    }
+
+    /// The last list up to this tick. A tick from before its plant's first list is answered under the first that follows.
+    fn keepers_of(&self, plant: NodeId, tick: SealId) -> Vec<WriterId> {
+        let first_after = || {
+            let held = self.machines[&plant].holdings.seals.iter().copied();
+            let lists = held.filter(|id| self.catalogue.sealed[id].keepers.is_some());
+            let later = lists.filter_map(|id| Some((self.chain_to(id).position(|it| it.id() == Some(tick))?, id)));
+            self.catalogue.sealed[&later.min()?.1].keepers.clone()
+        };
+        self.chain_to(tick).find_map(|pack| pack.keepers.clone()).or_else(first_after).unwrap_or_default()
     }
 
     /// What a tick and those before it in its chain build on, and do not bring.
@@ -137,7 +151,11 @@ impl Checker {
                 let holders = others().filter(|(_, it)| it.holdings.things.contains(&cause));
                 causes.push((cause, holders.map(|(node, it)| (node, it.losses)).collect()));
             }
+            let lists = self.chain_to(tick).filter(|pack| pack.keepers.is_some()).filter_map(|pack| pack.id());
+            let lists = lists.map(|id| (id, self.copied_to[&id].clone())).collect();
             self.keepers.copied.push(Copied {
+                keepers: self.keepers_of(plant, tick),
+                lists,
                 causes,
                 plant,
                 tick,

@@ -53,6 +53,8 @@ impl Run {
         self.go_quiet();
         self.measure_syncs();
         self.retire_and_return();
+        // A running node does not see a flip in a file that it has mapped, and that step may have restarted one.
+        self.find_flipped_bits();
         self.check_promptness();
         self.check.check_recalls(&self.world);
         for node in self.nodes() {
@@ -129,7 +131,9 @@ impl Run {
     fn give_up_orphans(&mut self) {
         let deadline_ms = self.world.now_ms() + GIVE_UP_MS_MAX;
         while let Some(reason) = self.still_deferred() {
-            demand!("convergence", self.world.now_ms() < deadline_ms, "{reason}");
+            if self.world.now_ms() >= deadline_ms {
+                demand!("convergence", self.drop_parts_that_hold_back(), "{reason}");
+            }
             self.revoke_awaited_plants();
             self.run_for(ADOPT_MS_MAX);
         }
