@@ -7,7 +7,7 @@
 use super::ahead::Start;
 use super::loose::{is_causes, shelve_loose};
 use super::resting::{below, resting_on};
-use super::room::{Asked, Stage, Waiting, key_of};
+use super::room::{Stage, Waiting, key_of};
 use super::survey::{Lanes, is_loose, survey};
 use super::{Event, Held};
 use crate::level::Owed;
@@ -127,7 +127,7 @@ impl Held {
             return false;
         }
         let tuning = node.tuning();
-        let is_due = |waiting: &Waiting| waiting.is_unasked(link, now_ms.saturating_sub(tuning.causes_again_ms));
+        let is_due = |waiting: &Waiting| waiting.is_due(link, now_ms, tuning.causes_again_ms);
         let handed = asking.into_iter().flat_map(|asking| &asking.writers).flat_map(|writer| held.room.of(*writer));
         let batch: BTreeMap<_, _> = handed.filter(|(_, it)| it.lacks_support() && is_due(it)).collect();
         let is_early = |it: &&Waiting| {
@@ -247,7 +247,7 @@ impl Held {
         let Round { tablet, batch, heads, .. } = asking.round.take().expect("a round ends once");
         let has_failed = asking.failed;
         let gave = node.link(id).filter(|_| !has_failed && node.role() == Role::Plant).map(|link| link.peer_loose);
-        batch.iter().for_each(|key| self.room.note_asked(key, tablet, Asked { at_ms: now_ms, gave }));
+        batch.iter().for_each(|key| self.room.note_asked(key, tablet, now_ms, gave));
         if !heads.is_empty() {
             self.causes.end_giving(tablet.0).into_iter().for_each(|other| node.stir(other));
         }

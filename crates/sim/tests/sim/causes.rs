@@ -271,7 +271,6 @@ fn suffixes_that_wait_on_one_branch_of_a_fork_do_not_hold_up_the_other() {
 
 /// The carrier has an old part of the lane, which the plant's locator is too sparse to rule out.
 #[test]
-#[should_panic(expected = "it goes on asking")]
 fn a_connected_carrier_of_a_suffix_whose_cause_is_on_no_disk_falls_quiet() {
     let [usual, carrying] = [false, true].map(|carries| {
         let mut fleet = with_orphans();

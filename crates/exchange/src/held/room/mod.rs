@@ -9,8 +9,9 @@ mod waiting;
 pub use deferred::Deferred;
 pub(crate) use stage::Stage;
 pub(crate) use stretches::Gapless;
+use waiting::Asked;
 pub use waiting::name_of;
-pub(crate) use waiting::{Asked, Waiting, key_of};
+pub(crate) use waiting::{Waiting, key_of};
 
 use crate::LinkId;
 use crate::held::ahead::Start;
@@ -127,8 +128,10 @@ impl Room {
         }
     }
 
-    pub fn note_asked(&mut self, key: &ChainTip, tablet: Start, asked: Asked) {
-        self.waiting.entry(*key).and_modify(|waiting| _ = waiting.asked.insert(tablet, asked));
+    pub fn note_asked(&mut self, key: &ChainTip, tablet: Start, at_ms: u64, gave: Option<u64>) {
+        if let Some(Waiting { asked, .. }) = self.waiting.get_mut(key) {
+            asked.insert(tablet, Asked::after(asked.get(&tablet), at_ms, gave));
+        }
     }
 
     /// What tablets gave has been lost.

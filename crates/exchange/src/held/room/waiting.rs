@@ -11,11 +11,23 @@ use twinlaw_history::{Hash, Role};
 use twinlaw_store::{Missing, Verified};
 
 #[derive(Clone, Copy)]
-pub(crate) struct Asked {
+pub(super) struct Asked {
     pub at_ms: u64,
     /// At a plant, the digest of the tablet's loose lanes, if it gave all that it had. It states any run that its log gets
     /// later, so no sync need ask it again until that digest changes.
     pub gave: Option<u64>,
+    /// How many answers in a row before this one had all that the tablet had, with the same digest.
+    repeats: u32,
+}
+
+/// The rest before a connected tablet is asked again doubles with each answer that tells nothing new, this many times.
+const DOUBLINGS_MAX: u32 = 8;
+
+impl Asked {
+    pub(super) fn after(earlier: Option<&Asked>, at_ms: u64, gave: Option<u64>) -> Asked {
+        let repeated = earlier.filter(|it| gave.is_some() && it.gave == gave);
+        Asked { at_ms, gave, repeats: repeated.map_or(0, |it| DOUBLINGS_MAX.min(it.repeats + 1)) }
+    }
 }
 
 pub(crate) struct Waiting {
@@ -55,6 +67,12 @@ impl Waiting {
         self.asked.get(&(link.peer.id(), link.peer_start)).is_none_or(|asked| {
             asked.at_ms < since_ms.max(link.opened_ms) && !(link.once && asked.gave == Some(link.peer_loose))
         })
+    }
+
+    /// Whether that is so once the tablet has had its rest, which is at least `rest_ms`.
+    pub fn is_due(&self, link: &Link, now_ms: u64, rest_ms: u64) -> bool {
+        let asked = self.asked.get(&(link.peer.id(), link.peer_start)).filter(|it| it.gave == Some(link.peer_loose));
+        self.is_unasked(link, now_ms.saturating_sub(rest_ms << asked.map_or(0, |it| it.repeats)))
     }
 
     /// It is durable, and a tablet may have a cause of it that this node does not.
