@@ -5,7 +5,7 @@ Promise K16, rank 2. The earlier release marked no key of the log's text, and lo
 Right: the grown log loads. With CONTROL=1 the first load is by this release.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import os
 

@@ -7,7 +7,7 @@ Right: S1 gains no measurement. With CONTROL=1 the file keeps its name.
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 import _qif
 from _bench import CONTROL

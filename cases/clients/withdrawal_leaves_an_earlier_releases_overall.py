@@ -7,7 +7,7 @@ Right: S1 is not released. With CONTROL=1 the description is harmless.
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 import _qif
 from _bench import CONTROL

@@ -7,7 +7,7 @@ Right: S1 gains no measurement. With CONTROL=1 the result has a plain value.
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 import _qif
 from _bench import CONTROL

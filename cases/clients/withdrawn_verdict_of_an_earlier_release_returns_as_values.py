@@ -6,7 +6,7 @@ It needs TWINLAW_OLD.
 Right: S1 gains no measurement. With CONTROL=1 the result has a plain value.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import _qif
 from _bench import CONTROL

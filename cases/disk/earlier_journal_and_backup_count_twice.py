@@ -8,7 +8,7 @@ Right: the plant's counter is the sum of the three calls. Wrong: the third count
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 import shutil
 

@@ -7,7 +7,7 @@ Right: the answer is 200, and the call counts once. Wrong: it is 409. CONTROL=1 
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 import http.client
 import json

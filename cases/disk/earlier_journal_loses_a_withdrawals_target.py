@@ -7,7 +7,7 @@ Right: the withdrawal names the measurement. Wrong: it names nothing, and must b
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 import random
 

@@ -6,7 +6,7 @@ That version kept no note of where its journal ends, so the last batch looks lik
 Right: the tablet has every patch, or `verify` and `backup` both fail. CONTROL=1 loses no sector.
 """
 
-# run: by hand
+# needs: earlier releases
 
 from _disk import CONTROL, log_files, lose_sector
 

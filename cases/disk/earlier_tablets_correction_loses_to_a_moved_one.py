@@ -8,7 +8,7 @@ Right: the value is 11. Wrong: that release lists no correction, so the moved on
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 from _disk import CONTROL, lose_sector, records, stop
 

@@ -5,7 +5,7 @@ A tablet of version 0.1.0 saves six batches, seals them, and is killed. The firs
 Right: it has each patch once. CONTROL=1 loses no sector.
 """
 
-# run: by hand
+# needs: earlier releases
 
 from _disk import CONTROL, log_files, lose_sector
 

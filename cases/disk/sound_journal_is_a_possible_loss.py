@@ -7,7 +7,7 @@ Right: every note is there, and no loss is on record. With CONTROL=1 the journal
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 from _disk import CONTROL, SECTOR, records, stop
 

@@ -7,7 +7,7 @@ Right: P stays released. Wrong: it is an escape. With CONTROL=1 the first tablet
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 import _faults
 from _clock import Clock

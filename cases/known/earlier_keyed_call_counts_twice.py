@@ -7,7 +7,7 @@ Right: the plant counts the call once. With CONTROL=1 the present version takes 
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 import contextlib
 import http.client

@@ -6,7 +6,7 @@ plant is upgraded. Nothing is measured again. It needs `cc` and TWINLAW_PREVIOUS
 Right: the release is rejected. With CONTROL=1 the plant's clock is right.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import _faults
 from _clock import Clock

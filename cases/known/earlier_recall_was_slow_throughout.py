@@ -7,7 +7,7 @@ orders, and with one order that has both steps. It needs `cc` and TWINLAW_PREVIO
 Right: both releases are rejected. With CONTROL=1 the plant's clock is right.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import _faults
 from _clock import Clock

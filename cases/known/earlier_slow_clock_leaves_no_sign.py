@@ -7,7 +7,7 @@ Right: the release is rejected. With CONTROL=1 the plant's clock is right.
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 import _faults
 from _clock import Clock

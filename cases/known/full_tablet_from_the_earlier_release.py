@@ -7,7 +7,7 @@ Right: all the patches reach the plant, by either way.
 With CONTROL=1 the present version records them.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import contextlib
 

@@ -7,7 +7,7 @@ plant its orders back. So Q's value lies before the end in its log. It needs TWI
 Right: P stays released. Wrong: it is an escape. With CONTROL=1 the whole-history tablet syncs first.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import os
 import shutil

@@ -7,7 +7,7 @@ Right: it reads A as held. With CONTROL=1 the list changes after the upgrade.
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 from _faults import CONTROL
 

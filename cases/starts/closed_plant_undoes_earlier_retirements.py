@@ -8,7 +8,7 @@ Right: a release is accepted. With CONTROL=1 the closed plant stays off.
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 import time
 

@@ -8,7 +8,7 @@ Right: P stays released. Wrong: it is an escape. With CONTROL=1 the split heals 
 """
 
 # expect: fail
-# run: by hand
+# needs: earlier releases
 
 import time
 

@@ -8,7 +8,7 @@ Right: the failing value reaches the plant. Wrong: it never does, although each 
 CONTROL=1 removes the file after the first start.
 """
 
-# run: by hand
+# needs: earlier releases
 
 from collections.abc import Iterator
 

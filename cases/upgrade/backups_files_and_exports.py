@@ -4,7 +4,7 @@ A whole fleet is restored from backups that the earlier release made, of running
 that release's suffix file, and both verifiers replay its exports. The present build also backs up a folder that it never ran.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import os
 import subprocess

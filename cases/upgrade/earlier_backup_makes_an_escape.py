@@ -1,4 +1,4 @@
-# run: by hand
+# needs: earlier releases
 """A tablet is backed up, and the fleet is upgraded. P is reworked, and Q's gauge is voided. One keyed call measures both again, and both
 are released. The backup is restored for the first time, and the client repeats the call offline.
 

@@ -1,4 +1,4 @@
-# run: by hand
+# needs: earlier releases
 """A client follows the feed. One value of a released part is voided, and only laws 3 make that an escape. The plant is upgraded.
 
 Right: the client's cursor gives that part, or is refused, so that the client lists the parts again.

@@ -4,7 +4,7 @@ Four plants and three tablets run an earlier release. One tablet is level, one f
 unsent patches and photos, sealed and not. They are upgraded as the guide says, and the fleet goes on.
 """
 
-# run: by hand
+# needs: earlier releases
 
 from collections.abc import Iterator
 

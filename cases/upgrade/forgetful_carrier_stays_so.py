@@ -7,7 +7,7 @@ Right: `unsent` counts the crack, and the plant gets it. Wrong: `unsent` is 0, t
 With CONTROL=1 the carrier runs for 12 s more before it is killed.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import time
 from collections.abc import Iterator

@@ -7,7 +7,7 @@ Right: `twinlaw sync` delivers the crack. Wrong: `sync` and `send` say that no n
 With CONTROL=1 the disk does not fill.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import contextlib
 import subprocess

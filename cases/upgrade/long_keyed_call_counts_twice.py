@@ -6,7 +6,7 @@ run holds. Both nodes are upgraded, and the tablet is restored. Its client repea
 Right: the plant counts each once. With CONTROL=1 the call has 700 counts, which fit in one run.
 """
 
-# run: by hand
+# needs: earlier releases
 
 from collections.abc import Iterator
 

@@ -4,7 +4,7 @@ Five plants run an earlier release, and one of them is gone: retired, or revoked
 each plant that is ready takes a hold, and an old tablet records. Its patches go by file, and again by a sync after its upgrade.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import time
 from collections.abc import Iterator

@@ -4,7 +4,7 @@ A tablet is revoked at a seal below its last, and a replacement is enrolled. A h
 e3b2326, one gauge's recall is open and another's has ended, while a tablet has unsent values of both.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import json
 import time

@@ -1,4 +1,4 @@
-# run: by hand
+# needs: earlier releases
 """Release e3b2326 accepts an order that ends a recall and releases a part. The client repeats it after the upgrade.
 
 Right: it gets the first receipt, and not a 400 that says that nothing was done.

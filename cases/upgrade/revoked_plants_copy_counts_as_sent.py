@@ -3,7 +3,7 @@
 Right: the crack is unsent again once the tablet hears of that, and until another plant has it.
 """
 
-# run: by hand
+# needs: earlier releases
 
 import time
 from collections.abc import Iterator

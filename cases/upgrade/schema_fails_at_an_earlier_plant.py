@@ -1,4 +1,4 @@
-# run: by hand
+# needs: earlier releases
 """A fleet of an earlier release has revoked a tablet. Before any plant is upgraded, the new program switches on schema 3, as the guide says.
 
 Right: the command succeeds. With CONTROL=1 nothing was revoked.

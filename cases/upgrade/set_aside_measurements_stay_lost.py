@@ -7,7 +7,7 @@ that file. It says that they come back "only from another node", and to remove t
 Right: the crack reaches the plant. With CONTROL=1 the tablet is upgraded before its first start after the damage.
 """
 
-# run: by hand
+# needs: earlier releases
 
 from collections.abc import Iterator
 

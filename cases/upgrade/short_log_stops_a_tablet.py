@@ -7,7 +7,7 @@ Right: the tablet starts, reports the loss and delivers the crack. Wrong: every 
 or to start empty, either of which drops the crack. CONTROL=1 loses no sector.
 """
 
-# run: by hand
+# needs: earlier releases
 
 from collections.abc import Iterator
 

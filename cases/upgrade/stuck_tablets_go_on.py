@@ -4,7 +4,7 @@ One can no longer seal, after a sector of a sealed photo. One has its own sound 
 fetched. One does not start, after a sector of its work list. Each has a crack that no other node has, and must report its loss.
 """
 
-# run: by hand
+# needs: earlier releases
 
 from collections.abc import Iterator
 
