@@ -1,8 +1,9 @@
 // Calls to the node. The token lives in this tab's session storage, and leaves it only in a header.
 
-/** @import { Deep, Entry, Graph, Parts, Position, Reading, Status, Writers } from "./shapes.js" */
+/** @import { Component, Deep, Entry, Graph, Parts, Position, Reading, Status, Writers } from "./shapes.js" */
 
 const TOKEN = "twinlaw-token";
+const USES_MAX = 100_000;
 
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const keepToken = (/** @type {string} */ token) => sessionStorage.setItem(TOKEN, token);
@@ -60,7 +61,26 @@ export async function reading(signal, part, basis) {
   });
   if (!deep) return { ...own, inside: own.components.map((part) => ({ part, status: null })) };
   const all = Object.entries(deep.parts).map(([part, held]) => ({ part, status: held?.status ?? null }));
-  return { ...deep.reading, cycle: deep.cycle, inside: all.filter((it) => it.part !== part) };
+  const inside = all.filter((it) => it.part !== part);
+  const direct = deep.reading.components;
+  return { ...deep.reading, cycle: deep.cycle, inside: basis ? inside : await marked(signal, inside, direct) };
+}
+
+/**
+ * Gives each sub-assembly that the page lists its own worst component, as the list of parts does.
+ * @type {(signal: AbortSignal, inside: Component[], direct: string[]) => Promise<Component[]>}
+ */
+async function marked(signal, inside, direct) {
+  const isDirect = new Set(direct);
+  const listed = inside.filter(({ part, status }) => status && (status !== "released" || isDirect.has(part)));
+  if (inside.every(({ status }) => status === "released")) return inside;
+  const worst = new Map();
+  for (let skip = 0; skip < listed.length; skip += USES_MAX) {
+    /** @type {{parts: Component[]}} */
+    const uses = await json("uses", signal, { parts: listed.slice(skip, skip + USES_MAX).map(({ part }) => part) });
+    for (const { part, unreleased_component } of uses.parts) worst.set(part, unreleased_component);
+  }
+  return inside.map((it) => ({ ...it, unreleased_component: worst.get(it.part) }));
 }
 
 /** @type {(signal: AbortSignal, of: Reading, skip: number, limit: number) => Promise<Graph>} */

@@ -36,33 +36,60 @@ const rank = (/** @type {string | null} */ status) => [...STATUSES.keys()].index
 const worstFirst = (/** @type {Reading} */ { inside }) =>
   inside.toSorted((a, b) => rank(a.status) - rank(b.status) || Number(!a.status) - Number(!b.status));
 
-/** The worst component, if it is worse than the part itself. */
-export const worseComponent = (/** @type {Reading} */ reading) =>
-  worstFirst(reading).find(({ status }) => rank(status) < rank(reading.status));
+/**
+ * The components that any view of the part must name, worst first. A bad one always counts, and one that is in work or
+ * unknown counts in a released part. The node marks its lists of parts by the same rule.
+ * @param {Reading} reading
+ */
+export const badComponents = (reading) =>
+  worstFirst(reading).filter(({ status }) => rank(status) < Math.max(rank(reading.status), rank("in-work")));
+
+/** @type {(component: Component) => boolean} */
+const isSound = ({ status, unreleased_component }) => status === "released" && !unreleased_component;
 
 /** @type {(component: Component) => string} */
-const but = ({ part, status }) => `but component ${clipped(part, 80)} is ${status ?? UNKNOWN}`;
+const told = ({ part, status }) => `component ${clipped(part, 80)} is ${status ?? UNKNOWN}`;
 
 /** @type {(status: string | null) => Tone} */
-const tone = (status) => (status === "in-work" ? "warn" : (STATUSES.get(status ?? "")?.[0] ?? "warn"));
+const tone = (status) => STATUSES.get(status ?? "")?.[0] ?? "plain";
 
 /**
- * With a component that is worse, it names that and takes its colour. A part that is not followed is never green.
+ * With a bad component, it names that and is never green or blue. Nor is a part that is not followed.
  * @type {(status: string, component?: Component, isFollowed?: boolean) => HTMLElement}
  */
 export function statusPill(status, component, isFollowed = true) {
-  const own = component ? tone(component.status) : (STATUSES.get(status)?.[0] ?? "plain");
-  const words = joined(", ", status, component && but(component), !isFollowed && "as last known: not followed here");
-  return pill(isFollowed || own === "bad" ? own : "warn", words);
+  const isBad = tone(status) === "bad" || (component && tone(component.status) === "bad");
+  const words = joined(
+    ", ",
+    status,
+    component && `but ${told(component)}`,
+    !isFollowed && "as last known: not followed here",
+  );
+  return pill(isBad ? "bad" : component || !isFollowed ? "warn" : tone(status), words);
+}
+
+/**
+ * A status names only the worst component. This names the worst of each other status, so that a hold hides no crack.
+ * @param {Reading} reading
+ */
+export function otherComponents(reading) {
+  const bad = badComponents(reading);
+  const named = bad.filter(({ status }, at) => at > 0 && status !== bad[at - 1]?.status);
+  const rest = bad.length - 1 - named.length;
+  const all = joined(
+    ", and ",
+    ...named.map(told),
+    rest > 0 && `${counted(rest, "more component is", "more components are")} not released`,
+  );
+  return all && `Also, ${all}.`;
 }
 
 /** @param {Reading} reading */
 export function meaning(reading) {
-  const [own, component] = [STATUSES.get(reading.status)?.[1], worseComponent(reading)];
-  if (!component) return own;
-  return ["released", "in-work"].includes(reading.status)
-    ? `Nothing is open in its own history, ${but(component)}.`
-    : own;
+  const [component] = badComponents(reading);
+  return component && ["released", "in-work"].includes(reading.status)
+    ? `Nothing is open in its own history, but ${told(component)}.`
+    : STATUSES.get(reading.status)?.[1];
 }
 
 /** @type {<Item>(items: Item[], show: (item: Item) => Child) => Child} */
@@ -145,10 +172,13 @@ export function openMatters(reading) {
 export function componentsCard(reading, isPast) {
   const direct = new Set(reading.components);
   const shown = worstFirst(reading).filter(({ part, status }) => direct.has(part) || status !== "released");
+  shown.sort((a, b) => Number(isSound(a)) - Number(isSound(b)));
   /** @type {(component: Component) => Child[]} */
-  const cells = ({ part, status }) => [
+  const cells = ({ part, status, unreleased_component }) => [
     el("div", "", link(part), !direct.has(part) && el("small", "", "inside another component")),
-    status && !isPast ? statusPill(status) : pill(status ? "plain" : "warn", status ? `was ${status}` : UNKNOWN),
+    status && !isPast
+      ? statusPill(status, unreleased_component)
+      : pill(status ? "plain" : "warn", status ? `was ${status}` : UNKNOWN),
   ];
   const shape = {
     title: "Components",

@@ -3,7 +3,16 @@
 import * as api from "./api.js";
 import { card, download, el, facts, fill, loader, refill, table } from "./dom.js";
 import { describe, describeStep } from "./entries.js";
-import { componentsCard, identity, meaning, openMatters, statusPill, tally, worseComponent } from "./facts.js";
+import {
+  badComponents,
+  componentsCard,
+  identity,
+  meaning,
+  openMatters,
+  otherComponents,
+  statusPill,
+  tally,
+} from "./facts.js";
 import { groundsCard } from "./grounds.js";
 import { historyCard } from "./history.js";
 import { measurementsCard } from "./measurements.js";
@@ -17,7 +26,7 @@ import { joined, number, shortId, time } from "./words.js";
 /** @typedef {Reading & {isUnfollowed?: boolean}} Shown */
 
 const standing = (/** @type {Shown} */ reading) =>
-  statusPill(reading.status, worseComponent(reading), !reading.isUnfollowed);
+  statusPill(reading.status, badComponents(reading)[0], !reading.isUnfollowed);
 
 const gist = (/** @type {Shown} */ { basis, inside, isUnfollowed }) => JSON.stringify([basis, inside, isUnfollowed]);
 
@@ -45,7 +54,8 @@ function pastCard(latest, entries, page) {
     facts([
       ["Receipt", entry.kind === "receipt" && joined(": ", entry.verdict, entry.reason)],
       ["Blocked by", entry.blocked_by?.map(shortId).join(", ")],
-      ["By", entry.by],
+      [entry.token ? "By (only a claim)" : "By", entry.by],
+      ["Token", entry.token],
       ["Claimed time", entry.at && time(entry.at)],
       ["Gauge", entry.gauge],
       ["Own lower limit", entry.lower],
@@ -84,7 +94,11 @@ function heading(reading, page) {
     { className: "card heading", ariaLabel: "Part" },
     el("div", "name", el("h1", "", part), standing(reading)),
     el("div", "actions", save, el("label", "quiet", photos, "with photos")),
-    el("p", "", joined(" ", open && `It has ${open}.`, !reading.isUnfollowed && meaning(reading))),
+    el(
+      "p",
+      "",
+      joined(" ", open && `It has ${open}.`, !reading.isUnfollowed && meaning(reading), otherComponents(reading)),
+    ),
     identity(reading),
   );
 }
@@ -121,22 +135,23 @@ export function partPage(main, part, page) {
     }
     const entry = at === null ? null : position(at);
     history.choose(entry);
-    const [reading, entries] = entry
+    const [then, entries] = entry
       ? await Promise.all([api.reading(signal, part, api.basisOf(entry)), entryAt(signal, part, entry)])
       : [now, null];
+    const reading = { ...then, isUnfollowed: now.isUnfollowed };
     if (state.getBoundingClientRect().top < 0) scrollTo({ top: 0 });
     latest = now;
     fill(news);
-    const [components, isWorse] = [componentsCard(reading, entry !== null), worseComponent(reading) !== undefined];
+    const [components, isBad] = [componentsCard(reading, entry !== null), badComponents(reading).length > 0];
     return [
       entries && pastCard(now, entries, page),
       entries && stepsCard(entries, part),
       heading(reading, page),
-      isWorse && components,
+      isBad && components,
       ...openMatters(reading),
       groundsCard(reading),
       measurementsCard(reading),
-      !isWorse && components,
+      !isBad && components,
     ];
   };
 
@@ -158,7 +173,14 @@ export function partPage(main, part, page) {
     const onclick = () => (place().at === null ? show(null) : location.assign(partLink(part)));
     const button = el("button", { onclick }, "Show the latest");
     const words = "This page is out of date: the part has changed, and is now ";
-    const notice = el("p", { className: "notice warn", role: "status" }, words, standing(now), " ", button);
+    const notice = el(
+      "p",
+      { className: "notice warn", role: "status" },
+      words,
+      standing(now),
+      ` ${otherComponents(now)} `,
+      button,
+    );
     refill(news, gist(now) !== gist(shown) && notice);
   };
   fill(main, banner(polling(page, CHECK_EVERY_MS, check), news, doubts), el("div", "part", state, side));

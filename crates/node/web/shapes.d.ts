@@ -32,7 +32,7 @@ export type Finding = Entry & {
   breaks?: Texts<"lower" | "upper" | "unit" | "plan">[];
 };
 
-export type Component = { part: string; status: string | null };
+export type Component = { part: string; status: string | null; unreleased_component?: Component };
 
 export type Deep = { reading: Reading; cycle: string[]; parts: Record<string, { status: string } | null> };
 

@@ -46,7 +46,8 @@ impl<'a> Narrator<'a> {
             }
             (_, Some((submission, receipt))) => {
                 let (by, at) = (submission.by.escape_debug(), time(receipt.at.unix_ms()));
-                (entries::order(&submission, &receipt), format!("asked for by {by}, decided by {writer} at {at}"))
+                let asked = format!("sent with the token {:?}, by {by} (only a claim)", receipt.token);
+                (entries::order(&submission, &receipt), format!("{asked}, decided by {writer} at {at}"))
             }
             _ => ("join".to_owned(), format!("written by {writer}")),
         };

@@ -38,7 +38,7 @@ impl View<'_> {
         why.report.line(format_args!("Part {:?} reads {}: {}.", self.part, self.status(), meaning(self.status())));
         let components = self.components();
         if let Some((status, part)) = components.first()
-            && status.unwrap_or(Status::InWork) < self.status()
+            && self.status().is_marked_by(*status)
         {
             why.report.line(format_args!("But its component {part:?} is {}.", standing(*status)));
         }

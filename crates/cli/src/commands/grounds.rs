@@ -23,11 +23,11 @@ pub fn standing(status: Option<Status>) -> &'static str {
     status.map_or("not held", Status::name)
 }
 
-/// The part's own status, which never stands alone if a component is worse.
+/// The part's own status, which never stands alone if a component is bad.
 pub fn status(reading: &Value, components: &[(Option<Status>, String)]) -> String {
     let own = words(&reading["status"]);
     match components.first() {
-        Some((worst, part)) if Some(worst.unwrap_or(Status::InWork)) < Status::from_name(&own) => {
+        Some((worst, part)) if Status::from_name(&own).is_some_and(|own| own.is_marked_by(*worst)) => {
             format!("{own}, but component {part} is {}", worst.map_or("not held here", Status::name))
         }
         _ => own,

@@ -55,6 +55,28 @@ fn a_released_assembly_is_never_shown_without_the_bad_part_deep_inside_it() {
 }
 
 #[test]
+fn a_held_or_unfinished_assembly_is_never_shown_without_its_bad_component() {
+    let site = Site::new();
+    let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));
+    for (part, assembly) in [("pin", "hinge"), ("hinge", "door")] {
+        plant.accept(&format!("fit {part}"), json!({ "kind": "install", "part": part, "assembly": assembly }));
+    }
+    plant.accept("hold", hold("door", "H-1"));
+    for view in ["read --data lyon door", "why --data lyon door", "parts --data lyon", "uses --data lyon pin"] {
+        assert!(!site.run(view).ok().to_lowercase().contains("but "), "{view}");
+    }
+    tablet.record(&[json!({ "kind": "flag", "part": "pin", "code": "crack", "text": "at the head" })]);
+    tablet.sync(&plant).json();
+
+    let [door, hinge] = ["held", "in-work"].map(|own| format!("{own}, but component pin is nonconforming"));
+    says(&site, "read --data lyon door", &[&door]);
+    says(&site, "form3 --data lyon door", &[&door]);
+    says(&site, "why --data lyon door", &["But its component \"pin\" is nonconforming"]);
+    says(&site, "parts --data lyon", &[&door, &hinge]);
+    says(&site, "uses --data lyon pin", &[&door, &hinge]);
+}
+
+#[test]
 fn a_reading_names_the_limit_the_unit_the_scrap_or_the_void() {
     let site = Site::new();
     let (plant, tablet) = (site.plant("lyon", &[]), site.tablet("bay", &[]));

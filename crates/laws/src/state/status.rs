@@ -27,6 +27,12 @@ impl Status {
     pub fn from_name(name: &str) -> Option<Self> {
         Self::ALL.into_iter().find(|status| status.name() == name)
     }
+
+    /// Whether a view of an assembly with this status must also name such a component. A bad component always counts.
+    /// One that is in work, or is not held, counts only in a released assembly.
+    pub fn is_marked_by(self, component: Option<Status>) -> bool {
+        component.unwrap_or(Self::InWork) < self.max(Self::InWork)
+    }
 }
 
 impl std::fmt::Display for Status {

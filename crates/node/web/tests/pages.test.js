@@ -79,7 +79,7 @@ test("a wrong token is refused, and a right one is kept until it is forgotten", 
 test("a part is found by the start of its name, and shows what stands against it", () =>
   visit("", async (page) => {
     await page.getByRole("searchbox").fill("GB-");
-    await page.getByRole("link", { name: PART }).waitFor({ state: "detached" });
+    await page.getByRole("link", { name: `${PART} escape` }).waitFor({ state: "detached" });
     await page.getByRole("link", { name: "GB-900/SN-0417" }).waitFor();
     await page.getByRole("searchbox").fill("PN-48");
     await page.getByRole("link", { name: `${PART} escape` }).click();
@@ -448,6 +448,56 @@ test("a tablet never shows green for a part that it does not follow", async () =
     assert.equal(await page.locator(".good").count(), 0);
   };
   await visit(partLink("flap-pin"), use, bay, bay.token);
+});
+
+test("an entry's page is never green at a tablet that no longer follows the part", async () => {
+  await lyon.order("slat", ...RELEASED);
+  await bay.sync(lyon, "slat");
+  await bay.call("PATCH", "worklist", JSON.stringify({ drop: ["slat"] }));
+  const use = async (/** @type {Page} */ page) => {
+    await page.getByRole("link", { name: "Revision A; Release" }).click();
+    await card(page, "As it stood at this entry").getByText("By (only a claim)").waitFor();
+    await hasStatus(page, "released, as last known: not followed here");
+    assert.equal(await page.locator(".pill.good").count(), 0);
+  };
+  await visit(partLink("slat"), use, bay, bay.token);
+});
+
+test("a held assembly names each kind of bad component, in its heading and in its notice of a change", async () => {
+  await lyon.order("cowl-clip", revise("A"), { kind: "install", assembly: "cowl" });
+  await lyon.order("cowl-seal", revise("A"), { kind: "install", assembly: "cowl" });
+  await lyon.order("cowl", revise("A"), { kind: "hold", ref: "H-1", text: "paperwork" });
+  await visit(partLink("cowl"), async (page) => {
+    await hasStatus(page, "held");
+    await crack("cowl-clip");
+    await page.getByRole("status").getByText("held, but component cowl-clip is nonconforming").waitFor();
+    await page.getByRole("button", { name: "Show the latest" }).click();
+    await hasStatus(page, "held, but component cowl-clip is nonconforming");
+    assert.equal(await card(page, "Part").locator(".pill.bad").count(), 1);
+    assert.equal(await page.locator(".state > section").nth(1).getAttribute("aria-label"), "Components");
+    await lyon.order("cowl-seal", { kind: "hold", ref: "H-2", text: "paperwork" });
+    const crackToo = "Also, component cowl-clip is nonconforming.";
+    await page.getByRole("status").getByText(crackToo).waitFor();
+    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-held.png` });
+    await page.getByRole("button", { name: "Show the latest" }).click();
+    await card(page, "Part").getByText(crackToo).waitFor();
+  });
+});
+
+test("a table of components and the list of parts mark an assembly as its own page does", async () => {
+  await assemble("gear-leg", "gear-pin");
+  await lyon.order("gear-leg", { kind: "install", assembly: "gear" });
+  await lyon.order("gear", revise("A"));
+  await crack("gear-pin");
+  await visit(partLink("gear"), async (page) => {
+    await hasStatus(page, "in-work, but component gear-pin is escape");
+    await hasRow(page, "Components", "gear-leg", "released, but component gear-pin is escape");
+    assert.equal(await page.locator(".pill.good").count(), 0);
+    if (process.env.SHOT) await page.screenshot({ path: `${process.env.SHOT}-gear.png` });
+    await page.goto(lyon.url + findLink("gear"));
+    await page.getByRole("link", { name: "gear in-work, but component gear-pin is escape" }).waitFor();
+    assert.equal(await page.locator(".pill:not(.bad)").count(), 0);
+  });
 });
 
 test("a past view says how old its components are, beside a graph that is current", async () => {

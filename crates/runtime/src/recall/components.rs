@@ -1,4 +1,4 @@
-//! What is wrong inside released assemblies, so that a list never shows one as plainly released.
+//! What is wrong inside assemblies, so that a list never shows one as plainly sound.
 
 use super::Moment;
 use crate::{Replica, Result};
@@ -12,6 +12,13 @@ pub struct Component {
     pub part: String,
     /// None if its lane is not held here, or shows a release and is no longer followed.
     pub status: Option<Status>,
+}
+
+impl Component {
+    /// Itself, if an assembly with this status is to be shown with it.
+    pub(super) fn marking(self, assembly: Status) -> Option<Self> {
+        assembly.is_marked_by(self.status).then_some(self)
+    }
 }
 
 impl Replica {

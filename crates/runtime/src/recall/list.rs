@@ -37,7 +37,7 @@ pub struct Filter {
 pub struct Listed {
     pub part: String,
     pub status: Status,
-    /// Only for a released part.
+    /// See [`Status::is_marked_by`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreleased_component: Option<Component>,
 }
@@ -196,7 +196,7 @@ impl Moment<'_> {
             // Every tablet holds the lane of recalls. It is no part, and is listed only if something is amiss there.
             let is_part = part != twinlaw_laws::RECALLS || status != Status::InWork;
             if is_part && has_status && tag.is_none_or(|tag| folded.tags.contains(&tag)) {
-                if status == Status::Released && folded.components > 0 {
+                if folded.components > 0 {
                     fold_count += 1 + folded.components as usize;
                     assemblies.insert(part.clone());
                 }
@@ -206,8 +206,8 @@ impl Moment<'_> {
         drop(layers);
         self.keep(folds);
         let mut worst = self.worst_components(assemblies)?;
-        for listed in parts.iter_mut().filter(|listed| listed.status == Status::Released) {
-            listed.unreleased_component = worst.remove(&listed.part);
+        for listed in &mut parts {
+            listed.unreleased_component = worst.remove(&listed.part).and_then(|it| it.marking(listed.status));
         }
         Ok((parts, next))
     }

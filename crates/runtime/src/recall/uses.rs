@@ -16,7 +16,7 @@ pub struct Use {
     pub status: Option<Status>,
     /// More than one is a contest.
     pub installed_in: Vec<String>,
-    /// Only for a released part.
+    /// See [`Status::is_marked_by`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreleased_component: Option<Component>,
 }
@@ -70,7 +70,7 @@ impl Replica {
                     .then(|| ((state.status(), has_components), state.installed_in().map(str::to_owned).collect()))
             };
             let (standing, installed_in) = moment.state(&part, place)?.flatten().unzip();
-            assemblies.extend((standing == Some((Status::Released, true))).then(|| part.clone()));
+            assemblies.extend(standing.is_some_and(|(_, has_components)| has_components).then(|| part.clone()));
             let status = standing.map(|(status, _)| status);
             if status.is_none() && asked.contains(&part) {
                 return Err(no_such_part(&part));
@@ -79,9 +79,10 @@ impl Replica {
             waiting.extend(installed_in.iter().filter(|above| **above != part && !found.contains_key(*above)).cloned());
             found.insert(part.clone(), Use { part, status, installed_in, unreleased_component: None });
         }
-        let is_released = |it: &Use| it.status == Some(Status::Released);
         let mut worst = moment.worst_components(assemblies)?;
-        found.values_mut().filter(|it| is_released(it)).for_each(|it| it.unreleased_component = worst.remove(&it.part));
+        for it in found.values_mut() {
+            it.unreleased_component = worst.remove(&it.part).and_then(|worst| worst.marking(it.status?));
+        }
         Ok(Uses { parts: found.into_values().collect(), frontier })
     }
 }
